@@ -1,0 +1,23 @@
+cmake_minimum_required(VERSION 3.25)
+project(hexad VERSION 0.1.0 LANGUAGES C CXX)
+
+option(HEXAD_BUILD_TESTS "Build the tests and microbenchmarks" ON)
+set(HEXAD_SANITIZER "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# In dependency order: a layer uses only the layers before it.
+set(HEXAD_LAYERS runtime protocol metadata controller storage volume engine sql server cli)
+foreach(layer IN LISTS HEXAD_LAYERS)
+  add_subdirectory(src/${layer})
+endforeach()
+
+if(HEXAD_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests/simulation)
+  foreach(layer IN LISTS HEXAD_LAYERS)
+    add_subdirectory(tests/unit/${layer})
+  endforeach()
+endif()

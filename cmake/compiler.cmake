@@ -1,0 +1,25 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+# GCC 12 reports false -Wrestrict warnings in std::string (GCC bug 105329).
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+
+if(HEXAD_SANITIZER)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG")
+  add_compile_options(-fsanitize=${HEXAD_SANITIZER} -fno-sanitize-recover=all
+                      $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  add_link_options(-fsanitize=${HEXAD_SANITIZER})
+endif()
+
+find_program(HEXAD_CCACHE ccache)
+if(HEXAD_CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${HEXAD_CCACHE})
+endif()
+find_program(HEXAD_MOLD mold)
+if(HEXAD_MOLD)
+  add_link_options(-fuse-ld=mold)
+endif()

@@ -1,0 +1,30 @@
+set(HEXAD_GENERATED_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${HEXAD_GENERATED_DIRECTORY})
+
+# hexad_add_library(LAYER SOURCES ... [PROTOS ...] [LIBRARIES ...]) defines the static library hexad_LAYER.
+# LAYER/NAME.proto generates the header "LAYER/NAME.pb.h".
+function(hexad_add_library layer)
+  cmake_parse_arguments(ARG "" "" "SOURCES;PROTOS;LIBRARIES" ${ARGN})
+  foreach(proto IN LISTS ARG_PROTOS)
+    cmake_path(GET proto STEM stem)
+    set(output ${HEXAD_GENERATED_DIRECTORY}/${layer}/${stem}.pb)
+    add_custom_command(OUTPUT ${output}.cc ${output}.h DEPENDS ${proto} protobuf::protoc
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${HEXAD_GENERATED_DIRECTORY} ${layer}/${proto})
+    list(APPEND ARG_SOURCES ${output}.cc ${output}.h)
+  endforeach()
+  add_library(hexad_${layer} STATIC ${ARG_SOURCES})
+  set_target_properties(hexad_${layer} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(hexad_${layer} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_include_directories(hexad_${layer} SYSTEM PUBLIC $<BUILD_INTERFACE:${HEXAD_GENERATED_DIRECTORY}>)
+  target_link_libraries(hexad_${layer} PUBLIC ${ARG_LIBRARIES})
+endfunction()
+
+# hexad_add_test(NAME SOURCES ... LIBRARIES ...) defines a GoogleTest executable and registers its tests with CTest.
+function(hexad_add_test name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;LIBRARIES" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
+  include(GoogleTest)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

@@ -1,0 +1,3 @@
+hexad_add_library(controller
+  SOURCES controller.h
+  LIBRARIES hexad_metadata)

@@ -1,0 +1,3 @@
+hexad_add_library(engine
+  SOURCES engine.h
+  LIBRARIES hexad_volume)

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+namespace hexad::engine {
+
+// A failure that is reported to the client. The engine and the layers above it throw nothing else on purpose.
+class Error : public std::runtime_error {
+ public:
+  // `sql_state` is a five-character literal from engine/sql_state.h.
+  template <typename... Arguments>
+  Error(const char* sql_state, fmt::format_string<Arguments...> format, Arguments&&... arguments)
+      : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)), sql_state(sql_state) {}
+
+  const char* sql_state;
+  // Optional fields of the ErrorResponse message.
+  std::string detail;
+  std::string table_name;
+  std::string column_name;
+  std::string constraint_name;
+  // One-based character position in the statement, or 0.
+  int position = 0;
+};
+
+}  // namespace hexad::engine

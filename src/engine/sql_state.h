@@ -1,0 +1,82 @@
+// SQLSTATE codes, with the meanings that PostgreSQL gives them.
+#pragma once
+
+namespace hexad::sql_state {
+
+inline constexpr const char* kSuccessfulCompletion = "00000";
+inline constexpr const char* kConnectionFailure = "08006";
+inline constexpr const char* kTransactionResolutionUnknown = "08007";
+inline constexpr const char* kProtocolViolation = "08P01";
+inline constexpr const char* kFeatureNotSupported = "0A000";
+inline constexpr const char* kCardinalityViolation = "21000";
+inline constexpr const char* kStringDataRightTruncation = "22001";
+inline constexpr const char* kNumericValueOutOfRange = "22003";
+inline constexpr const char* kInvalidDatetimeFormat = "22007";
+inline constexpr const char* kDatetimeFieldOverflow = "22008";
+inline constexpr const char* kInvalidTimeZoneDisplacement = "22009";
+inline constexpr const char* kDivisionByZero = "22012";
+inline constexpr const char* kInvalidRowCountInLimit = "2201W";
+inline constexpr const char* kInvalidRowCountInOffset = "2201X";
+inline constexpr const char* kCharacterNotInRepertoire = "22021";
+inline constexpr const char* kInvalidParameterValue = "22023";
+inline constexpr const char* kInvalidTextRepresentation = "22P02";
+inline constexpr const char* kInvalidBinaryRepresentation = "22P03";
+inline constexpr const char* kBadCopyFileFormat = "22P04";
+inline constexpr const char* kNotNullViolation = "23502";
+inline constexpr const char* kUniqueViolation = "23505";
+inline constexpr const char* kCheckViolation = "23514";
+inline constexpr const char* kActiveSqlTransaction = "25001";
+inline constexpr const char* kReadOnlySqlTransaction = "25006";
+inline constexpr const char* kNoActiveSqlTransaction = "25P01";
+inline constexpr const char* kInFailedSqlTransaction = "25P02";
+inline constexpr const char* kIdleInTransactionSessionTimeout = "25P03";
+inline constexpr const char* kInvalidSqlStatementName = "26000";
+inline constexpr const char* kInvalidAuthorizationSpecification = "28000";
+inline constexpr const char* kInvalidPassword = "28P01";
+inline constexpr const char* kDependentObjectsStillExist = "2BP01";
+inline constexpr const char* kInvalidCursorName = "34000";
+inline constexpr const char* kInvalidSavepointSpecification = "3B001";
+inline constexpr const char* kInvalidCatalogName = "3D000";
+inline constexpr const char* kInvalidSchemaName = "3F000";
+inline constexpr const char* kSerializationFailure = "40001";
+inline constexpr const char* kDeadlockDetected = "40P01";
+inline constexpr const char* kInsufficientPrivilege = "42501";
+inline constexpr const char* kSyntaxError = "42601";
+inline constexpr const char* kDuplicateColumn = "42701";
+inline constexpr const char* kAmbiguousColumn = "42702";
+inline constexpr const char* kUndefinedColumn = "42703";
+inline constexpr const char* kUndefinedObject = "42704";
+inline constexpr const char* kDuplicateObject = "42710";
+inline constexpr const char* kAmbiguousFunction = "42725";
+inline constexpr const char* kGroupingError = "42803";
+inline constexpr const char* kDatatypeMismatch = "42804";
+inline constexpr const char* kWrongObjectType = "42809";
+inline constexpr const char* kCannotCoerce = "42846";
+inline constexpr const char* kUndefinedFunction = "42883";
+inline constexpr const char* kUndefinedTable = "42P01";
+inline constexpr const char* kUndefinedParameter = "42P02";
+inline constexpr const char* kDuplicateCursor = "42P03";
+inline constexpr const char* kDuplicatePreparedStatement = "42P05";
+inline constexpr const char* kDuplicateTable = "42P07";
+inline constexpr const char* kAmbiguousParameter = "42P08";
+inline constexpr const char* kInvalidColumnReference = "42P10";
+inline constexpr const char* kInvalidTableDefinition = "42P16";
+inline constexpr const char* kIndeterminateDatatype = "42P18";
+inline constexpr const char* kDiskFull = "53100";
+inline constexpr const char* kOutOfMemory = "53200";
+inline constexpr const char* kTooManyConnections = "53300";
+inline constexpr const char* kProgramLimitExceeded = "54000";
+inline constexpr const char* kStatementTooComplex = "54001";
+inline constexpr const char* kTooManyColumns = "54011";
+inline constexpr const char* kObjectNotInPrerequisiteState = "55000";
+inline constexpr const char* kCantChangeRuntimeParameter = "55P02";
+inline constexpr const char* kLockNotAvailable = "55P03";
+inline constexpr const char* kQueryCanceled = "57014";
+inline constexpr const char* kAdminShutdown = "57P01";
+inline constexpr const char* kCannotConnectNow = "57P03";
+inline constexpr const char* kIoError = "58030";
+inline constexpr const char* kSnapshotTooOld = "72000";
+inline constexpr const char* kInternalError = "XX000";
+inline constexpr const char* kDataCorrupted = "XX001";
+
+}  // namespace hexad::sql_state

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/lsn.h"
+#include "runtime/clock.h"
+
+namespace hexad::engine {
+
+// Names a B+tree that maps byte strings to byte strings, in memcmp order. Never reused.
+using TreeId = uint64_t;
+using SessionId = uint32_t;
+
+// Exists in every database. Its contents belong to the SQL layer.
+inline constexpr TreeId kCatalogTree = 1;
+
+// Both leave room for the encoding around the SQL limits (keys of 2 KiB, values of 1 MiB).
+inline constexpr size_t kMaxKeyBytes = 2600;
+inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
+
+enum class Isolation { kReadCommitted, kRepeatableRead };
+enum class TreeLockMode { kShared, kExclusive };
+
+struct KeyRange {
+  // Inclusive.
+  std::string start;
+  // Exclusive; unbounded if absent.
+  std::optional<std::string> end;
+};
+
+// Streams a range in bounded memory. It sees its statement's snapshot and the transaction's writes from before it
+// was opened, also if later statements run meanwhile. It must be destroyed before the transaction ends.
+class Cursor {
+ public:
+  virtual ~Cursor() = default;
+  // Moves to the next entry, or to the first. The views are valid until the next call.
+  virtual bool ReadNext(std::string_view& key, std::string_view& value) = 0;
+};
+
+// What must hold before a session's output so far may reach its client.
+struct OutputBarrier {
+  // The newest commit that the session made or observed: it must be durable.
+  Lsn lsn;
+  // A snapshot was taken without a valid lease: leadership must be confirmed.
+  bool needs_leadership = false;
+};
+
+// One session's transactions, one after another; reused so that a transaction allocates nothing in the steady state.
+// Use it from one fiber, except for Interrupt. Methods may suspend, and throw Error: 40001, 40P01, 55P03 (lock
+// timeout), 57014 (statement deadline or interruption), 72000, 54000 (limits), 25006 (a write on a replica), 57P03.
+// After an error, the caller rolls back, or rolls back to a savepoint. The destructor rolls back.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+
+  virtual void Begin() = 0;
+
+  // Starts a statement. It reads at a new snapshot, except that kRepeatableRead keeps the transaction's first.
+  // Every snapshot includes the session's own earlier commits, durable or not. A kReadCommitted snapshot is taken by
+  // the statement's first Get or Scan, so it follows LockTree, and a statement that only locks rows takes none.
+  // A zero `lock_timeout` means none.
+  virtual void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) = 0;
+
+  // Reads at the snapshot, with the transaction's own writes. Never waits for a lock.
+  virtual bool Get(TreeId tree, std::string_view key, std::string& value) = 0;
+  virtual std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) = 0;
+
+  // Locks `key`, present or not, until the transaction ends, then reads its latest committed value, or the
+  // transaction's own write. Under kRepeatableRead, throws 40001 if the entry changed after the snapshot.
+  virtual bool LockAndGet(TreeId tree, std::string_view key, std::string& value) = 0;
+
+  // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes.
+  virtual bool Insert(TreeId tree, std::string_view key, std::string_view value) = 0;
+
+  // Buffer a write. The caller excludes other writers of `key`: by its lock, by the lock of the row that an index
+  // entry belongs to, by an exclusive tree lock, or by having generated a unique key.
+  virtual void Put(TreeId tree, std::string_view key, std::string_view value) = 0;
+  virtual void Erase(TreeId tree, std::string_view key) = 0;
+
+  // Held until the transaction ends, with deadlock detection. An uncontended kShared lock touches no shared cache
+  // line. On a replica it does nothing: snapshots keep dropped trees readable.
+  virtual void LockTree(TreeId tree, TreeLockMode mode) = 0;
+
+  // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
+  virtual TreeId CreateTree() = 0;
+  virtual void DropTree(TreeId tree) = 0;
+
+  // Identifies the committed contents of kCatalogTree that this statement should use: the latest on the writer, the
+  // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans.
+  virtual uint64_t GetCatalogVersion() = 0;
+  // Scans that version of kCatalogTree, or a later one on the writer, with the transaction's own writes.
+  virtual std::unique_ptr<Cursor> ScanCatalog() = 0;
+
+  // Returns a number that no other call on this volume returns, increasing within a process: for keyless rows.
+  virtual uint64_t GenerateUniqueId() = 0;
+
+  // Savepoints nest. Rolling back undoes later writes, releases later locks, and keeps the savepoint itself.
+  virtual size_t CreateSavepoint() = 0;
+  virtual void RollbackToSavepoint(size_t savepoint) = 0;
+
+  // Applies the writes, appends their redo and releases the locks, without waiting for durability. Returns the
+  // commit's last LSN, or Lsn() if nothing was written. If it throws, the transaction has been rolled back.
+  virtual Lsn Commit() = 0;
+  virtual void Rollback() = 0;
+
+  // Covers everything that this session has read or committed so far.
+  virtual OutputBarrier TakeOutputBarrier() = 0;
+
+  // Throws 57014 if the statement is interrupted or past its deadline, and yields now and then. Cursors call it;
+  // so should any other long computation.
+  virtual void CheckForInterrupt() = 0;
+  // Thread-safe. Makes the running statement throw 57014 soon. BeginStatement clears it.
+  virtual void Interrupt() = 0;
+};
+
+}  // namespace hexad::engine

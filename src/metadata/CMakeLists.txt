@@ -1,0 +1,3 @@
+hexad_add_library(metadata
+  SOURCES key_value_store.h
+  LIBRARIES hexad_protocol)

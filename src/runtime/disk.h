@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace hexad {
+
+// Direct I/O needs buffers, offsets and sizes aligned to this. A power loss tears writes at no finer granularity
+// than 512 bytes.
+inline constexpr size_t kDiskBlockBytes = 4096;
+
+struct ReadRequest {
+  uint64_t offset;
+  std::span<char> buffer;
+};
+
+struct WriteRequest {
+  uint64_t offset;
+  std::span<const char> data;
+};
+
+// Every operation suspends, and may be called from any loop, concurrently. The requests of one call run in parallel.
+// A full disk is ResourceExhausted. Until Sync returns, a power loss may keep any subset of the written sectors.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Holes and bytes past the end of the file read as zero.
+  virtual absl::Status Read(std::span<const ReadRequest> requests) = 0;
+  virtual absl::Status Write(std::span<const WriteRequest> requests) = 0;
+  // fdatasync. After a failure, unsynced data may be lost even if a later Sync succeeds.
+  virtual absl::Status Sync() = 0;
+  // Write followed by Sync, in one submission.
+  virtual absl::Status WriteDurably(const WriteRequest& request) = 0;
+  virtual absl::Status PunchHole(uint64_t offset, uint64_t size) = 0;
+  virtual absl::Status Resize(uint64_t size) = 0;
+  virtual absl::StatusOr<uint64_t> GetSize() = 0;
+};
+
+enum class FileMode { kBuffered, kDirect };
+
+struct DiskSpace {
+  uint64_t capacity_bytes;
+  uint64_t available_bytes;
+};
+
+// The process's data directory, which is flat. Every operation suspends. Creations, renames and removals are
+// durable only after SyncDirectory.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Creates the file if it does not exist.
+  virtual absl::StatusOr<std::unique_ptr<File>> OpenFile(const std::string& name, FileMode mode) = 0;
+  virtual absl::Status RenameFile(const std::string& old_name, const std::string& new_name) = 0;
+  virtual absl::Status RemoveFile(const std::string& name) = 0;
+  // Sorted by name.
+  virtual absl::StatusOr<std::vector<std::string>> ListFiles() = 0;
+  virtual absl::Status SyncDirectory() = 0;
+  virtual absl::StatusOr<DiskSpace> GetSpace() = 0;
+};
+
+}  // namespace hexad

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "runtime/clock.h"
+#include "runtime/disk.h"
+#include "runtime/event_loop.h"
+#include "runtime/metrics.h"
+#include "runtime/network.h"
+
+namespace hexad {
+
+// Everything that one process uses of the outside world. Thread-safe.
+//
+// Processes are crash-only: long-lived components are never destroyed, and their fibers are never cancelled.
+// Behaviour must not depend on anything outside this interface (addresses, hash table iteration order, global
+// mutable state), so that the simulator replays a seed exactly.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual const Clock& GetClock() = 0;
+  virtual Network& GetNetwork() = 0;
+  virtual Disk& GetDisk() = 0;
+  virtual MetricRegistry& GetMetrics() = 0;
+
+  // Starts a loop that runs until the process ends. `name` has at most 15 characters.
+  virtual EventLoop& CreateEventLoop(std::string_view name) = 0;
+
+  // Uniform, and not for secrets.
+  virtual uint64_t DrawRandom() = 0;
+
+  // False where loops share a thread or a core, so that spinning cannot observe progress.
+  [[nodiscard]] virtual bool CanSpin() const = 0;
+
+  // Logs `reason` and ends the process with a failure status. Call from a fiber.
+  [[noreturn]] virtual void ExitProcess(std::string_view reason) = 0;
+  // Logs `reason` and replaces the process with a fresh instance of itself. Call from a fiber.
+  [[noreturn]] virtual void RestartProcess(std::string_view reason) = 0;
+};
+
+}  // namespace hexad

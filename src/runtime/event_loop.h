@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+
+#include "absl/functional/any_invocable.h"
+#include "runtime/clock.h"
+
+namespace hexad {
+
+using Task = absl::AnyInvocable<void()>;
+
+// Runs tasks one at a time. In production each loop has a thread; the simulator interleaves all loops on one thread.
+// Code therefore never blocks a thread on another loop's progress: it suspends a fiber (runtime/fiber.h) instead.
+class EventLoop {
+ public:
+  using TimerId = uint64_t;
+
+  virtual ~EventLoop() = default;
+
+  // The loop that is running the calling code, or null.
+  static EventLoop* GetCurrent();
+
+  // Thread-safe. Tasks posted by one thread run in order. A task runs outside any fiber and must not suspend.
+  virtual void Post(Task task) = 0;
+
+  // Only from this loop. Cancelling a timer that has fired does nothing.
+  virtual TimerId StartTimer(TimePoint deadline, Task task) = 0;
+  virtual void CancelTimer(TimerId timer) = 0;
+
+  [[nodiscard]] virtual const Clock& GetClock() const = 0;
+
+ protected:
+  static void SetCurrent(EventLoop* loop);
+};
+
+}  // namespace hexad

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "runtime/clock.h"
+
+namespace hexad {
+
+// An ordered byte stream. It binds to the loop that first reads or writes it; one fiber may read while another
+// writes. Every error is final, except DeadlineExceeded from Read. Destroying the stream closes it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Suspends until at least one byte is available. End of stream is Unavailable.
+  virtual absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline) = 0;
+  // Suspends until all of `data` is in the kernel's buffer.
+  virtual absl::Status Write(std::string_view data, TimePoint deadline) = 0;
+  // Fails every pending and later Read and Write. Only from the stream's loop.
+  virtual void Close() = 0;
+
+  // Runs the server side of a TLS handshake on a stream accepted with Security::kNone. Suspends. Returns the
+  // tls-server-end-point channel binding data of RFC 5929.
+  virtual absl::StatusOr<std::string> AcceptTls(TimePoint deadline) = 0;
+
+  [[nodiscard]] virtual std::string GetPeerAddress() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // Suspends. The stream is not yet bound to a loop. A mutual TLS handshake runs within its first Read or Write,
+  // which fails for an unauthenticated peer.
+  virtual absl::StatusOr<std::unique_ptr<Stream>> Accept() = 0;
+};
+
+enum class Security {
+  kMutualTls,  // Both sides present a certificate signed by the cluster's certificate authority.
+  kNone,
+};
+
+// Thread-safe. An address is "host:port".
+class Network {
+ public:
+  virtual ~Network() = default;
+  virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address, Security security) = 0;
+  // Connects with mutual TLS. Suspends. A refused or reset connection is Unavailable; silence is DeadlineExceeded.
+  virtual absl::StatusOr<std::unique_ptr<Stream>> Connect(const std::string& address, TimePoint deadline) = 0;
+};
+
+}  // namespace hexad

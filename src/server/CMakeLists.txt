@@ -1,0 +1,3 @@
+hexad_add_library(server
+  SOURCES server.h
+  LIBRARIES hexad_sql)

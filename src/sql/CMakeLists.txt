@@ -1,0 +1,3 @@
+hexad_add_library(sql
+  SOURCES session.h
+  LIBRARIES hexad_engine)

@@ -1,0 +1,25 @@
+// The stored form of keys and rows. Both are compact, because every byte is sent to six copies.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "sql/value.h"
+
+namespace hexad::sql {
+
+// Appends a self-delimiting encoding whose memcmp order is the SQL order, with NULL last. Values that compare equal
+// have the same encoding. Its first byte is never 0xff, so `prefix + "\xff"` bounds every key with that prefix.
+void AppendKeyColumn(TypeId type, const Value& value, std::string& key);
+// Consumes one column from the front of `key`.
+void ReadKeyColumn(TypeId type, std::string_view& key, Value& value);
+// False if ReadKeyColumn loses information (a numeric's scale, a char's padding), so the row must store the column too.
+bool IsKeyEncodingLossless(TypeId type);
+
+// Appends a self-delimiting encoding of a value or NULL.
+void AppendRowColumn(TypeId type, const Value& value, std::string& row);
+// Both consume one column from the front of `row`.
+void ReadRowColumn(TypeId type, std::string_view& row, Value& value);
+void SkipRowColumn(TypeId type, std::string_view& row);
+
+}  // namespace hexad::sql

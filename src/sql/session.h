@@ -1,0 +1,143 @@
+// The SQL layer as the wire protocol sees it. Methods may suspend, and throw engine::Error.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/engine.h"
+#include "sql/types.h"
+
+namespace hexad::sql {
+
+// A session's fiber needs this much stack for the deepest statement that the parser accepts.
+inline constexpr size_t kSessionStackBytes = size_t{2} << 20;
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+};
+
+// The client's side of a session. Methods may suspend for backpressure, and may throw.
+class Client {
+ public:
+  virtual ~Client() = default;
+  virtual void SendRow(std::span<const Value> row) = 0;
+  // `severity` is "NOTICE" or "WARNING".
+  virtual void SendNotice(std::string_view severity, const char* sql_state, std::string_view message) = 0;
+  virtual void SendParameterStatus(std::string_view name, std::string_view value) = 0;
+  virtual void BeginCopyIn(size_t column_count) = 0;
+  // Returns std::nullopt at CopyDone.
+  virtual std::optional<std::string_view> ReceiveCopyData() = 0;
+  virtual void BeginCopyOut(size_t column_count) = 0;
+  virtual void SendCopyData(std::string_view row) = 0;
+  virtual void EndCopyOut() = 0;
+};
+
+// One parsed statement, not yet analyzed.
+class ParsedStatement;
+
+// An analyzed statement. It plans again by itself after a schema change.
+class PreparedStatement {
+ public:
+  virtual ~PreparedStatement() = default;
+  [[nodiscard]] virtual std::span<const TypeId> GetParameterTypes() const = 0;
+  [[nodiscard]] virtual bool ReturnsRows() const = 0;
+  [[nodiscard]] virtual std::span<const ResultColumn> GetResultColumns() const = 0;
+};
+
+struct ExecutionResult {
+  // Such as "INSERT 0 1". Empty for an empty query. Valid until the session's next call.
+  std::string_view command_tag;
+  // The row limit was reached; execute the portal again for more.
+  bool is_suspended = false;
+  // The tag is that of a successful write, with no rows, inside a transaction block, so it may precede durability.
+  bool is_bare_write = false;
+};
+
+// A statement with its parameters and execution state. Reusable through Session::Bind, to avoid allocation.
+class Portal {
+ public:
+  virtual ~Portal() = default;
+  // One value for each parameter type, for the caller to fill after Bind.
+  virtual std::span<Value> GetParameters() = 0;
+  // False once the transaction that it was bound in has ended.
+  [[nodiscard]] virtual bool IsOpen() const = 0;
+};
+
+// The byte in ReadyForQuery.
+enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+// Use it from one fiber, except where stated. The destructor rolls back; destroy the portals first.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  [[nodiscard]] virtual engine::SessionId GetId() const = 0;
+
+  // Applies a parameter of the startup message, which RESET then returns to.
+  virtual void SetStartupParameter(std::string_view name, std::string_view value) = 0;
+  // Calls Client::SendParameterStatus for each reported parameter that changed since the last call, or for all.
+  virtual void ReportParameters() = 0;
+
+  // Parses zero or more statements.
+  virtual std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) = 0;
+  // A null `statement` is the empty query. Missing and kUnknown parameter types are inferred. The session keeps the
+  // result under `name`, unless that is empty, until CloseStatement, DEALLOCATE or DISCARD.
+  virtual std::shared_ptr<PreparedStatement> Prepare(std::string_view name,
+                                                     std::shared_ptr<const ParsedStatement> statement,
+                                                     std::span<const TypeId> parameter_types) = 0;
+  // Throws 26000 if absent.
+  virtual const std::shared_ptr<PreparedStatement>& FindStatement(std::string_view name) = 0;
+  virtual void CloseStatement(std::string_view name) = 0;
+
+  virtual std::unique_ptr<Portal> CreatePortal() = 0;
+  virtual void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) = 0;
+  // Starts an implicit transaction if none is open. A `row_limit` of 0 means none.
+  virtual ExecutionResult Execute(Portal& portal, uint64_t row_limit) = 0;
+
+  // At Sync, and before the last tag of a simple query: commits the implicit transaction, if one is open.
+  virtual void CommitImplicitTransaction() = 0;
+  // After any error: rolls back an implicit transaction, or marks a transaction block as failed.
+  virtual void AbortStatement() = 0;
+
+  [[nodiscard]] virtual TransactionStatus GetTransactionStatus() const = 0;
+  [[nodiscard]] virtual const TimeZone& GetTimeZone() const = 0;
+  // Zero means none.
+  [[nodiscard]] virtual Duration GetIdleInTransactionTimeout() const = 0;
+  virtual engine::OutputBarrier TakeOutputBarrier() = 0;
+
+  // Thread-safe. Cancels the running statement, if any.
+  virtual void Cancel() = 0;
+};
+
+struct SessionOptions {
+  std::string user;
+  std::string database;
+  std::string client_address;
+  bool is_read_only_user = false;
+  // Called from any thread by pg_terminate_backend, never after the session is destroyed.
+  std::function<void()> terminate;
+};
+
+// State that sessions share: the schema cache and the session list. Thread-safe.
+class Database {
+ public:
+  virtual ~Database() = default;
+  virtual std::unique_ptr<Session> CreateSession(SessionOptions options, Client& client) = 0;
+};
+
+struct DatabaseOptions {
+  // Bounds the memory of one sort or DISTINCT.
+  size_t work_memory_bytes = size_t{256} << 20;
+};
+
+std::unique_ptr<Database> CreateDatabase(Environment& environment, engine::Engine& engine,
+                                         const DatabaseOptions& options);
+
+}  // namespace hexad::sql

@@ -1,0 +1,51 @@
+// Conversion, comparison and arithmetic of values, with PostgreSQL's results and SQLSTATEs. Failures throw
+// engine::Error. No value passed to these functions is NULL.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sql/value.h"
+
+namespace hexad::sql {
+
+// The session's TimeZone setting. Copyable and cheap.
+class TimeZone {
+ public:
+  // UTC.
+  TimeZone() = default;
+  // Throws 22023 for an unknown name.
+  static TimeZone Load(std::string_view name);
+};
+
+enum class Format : int16_t { kText = 0, kBinary = 1 };
+
+// The name that error messages use, such as "character varying(10)".
+std::string FormatTypeName(Type type);
+// Looks up a name as the parser normalizes it, such as "int4", "bpchar" or "timestamptz".
+std::optional<TypeId> FindTypeByName(std::string_view name);
+std::optional<TypeId> FindTypeByOid(uint32_t oid);
+
+// Decodes into `value`, reusing its capacity. Validates UTF-8. Applies no modifier.
+void DecodeValue(TypeId type, Format format, std::string_view bytes, const TimeZone& time_zone, Value& value);
+void AppendEncodedValue(TypeId type, Format format, const Value& value, const TimeZone& time_zone, std::string& output);
+
+// In increasing order of permissiveness.
+enum class CastContext { kImplicit, kAssignment, kExplicit };
+
+bool CanCast(TypeId source, TypeId target, CastContext context);
+// Converts in place, then applies target.modifier (rounding, padding, or a length check).
+void CastValue(TypeId source, Type target, CastContext context, const TimeZone& time_zone, Value& value);
+
+// C collation; kChar ignores trailing spaces.
+std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& right);
+
+enum class ArithmeticOperator { kAdd, kSubtract, kMultiply, kDivide, kModulo };
+
+// left = left OPERATOR right, where both and the result have `type`: an integer type or numeric. Checks overflow.
+void ApplyArithmetic(ArithmeticOperator arithmetic_operator, TypeId type, Value& left, const Value& right);
+
+}  // namespace hexad::sql

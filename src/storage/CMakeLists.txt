@@ -1,0 +1,3 @@
+hexad_add_library(storage
+  SOURCES storage_node.h
+  LIBRARIES hexad_metadata)

@@ -1,0 +1,3 @@
+hexad_add_library(volume
+  SOURCES volume.h
+  LIBRARIES hexad_metadata)

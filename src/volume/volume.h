@@ -1,0 +1,98 @@
+// The storage layer's public interface: a volume of pages that changes only through redo records.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "protocol/redo_record.h"
+#include "runtime/clock.h"
+
+namespace hexad::volume {
+
+// What a database engine implements to follow a volume. Calls come from fibers, may suspend, and never overlap
+// (except GetOldestSnapshot and CheckContents, which may overlap with anything).
+//
+// A server starts detached, follows the current writer as a replica, and may be promoted once. It is never demoted
+// in place: after HandleDeposition its process restarts.
+class VolumeListener {
+ public:
+  virtual ~VolumeListener() = default;
+
+  // The replica is now at `position`, which is at least every earlier position. Unless `is_contiguous`, records
+  // since the previous position were skipped, so cached pages may be stale and must be dropped.
+  virtual void HandleAttachment(Lsn position, bool is_contiguous) = 0;
+
+  // Delivers every record after the previous position and up to `position`: whole, durable transactions. Records of
+  // one segment are in LSN order; records of different segments are in any order. Pages can already be read at
+  // `position`. The views are valid until the call returns.
+  virtual void HandleRedo(std::span<const RedoRecord> records, Lsn position) = 0;
+
+  // This server is now the writer, and the log ends at `position`. `is_contiguous` is as in HandleAttachment.
+  virtual void HandlePromotion(Lsn position, bool is_contiguous) = 0;
+
+  // This server is no longer the writer, and every wait has failed. The process restarts when the call returns.
+  virtual void HandleDeposition() = 0;
+
+  // The oldest snapshot that is in use, or that may still be taken. Polled several times a second.
+  virtual Lsn GetOldestSnapshot() = 0;
+
+  // For `hexad verify`, on the writer: checks the engine's own structures and returns a one-line summary.
+  virtual absl::StatusOr<std::string> CheckContents() = 0;
+};
+
+// Fixed when the volume is created.
+struct VolumeGeometry {
+  uint32_t pages_per_segment = 0;
+  // How many segments an allocator should fill at a time, to spread the load over all nodes.
+  uint32_t stripe_width = 0;
+};
+
+// Thread-safe. Usable from the first HandleAttachment or HandlePromotion on.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+
+  // Begins following or competing for the writer role. Call once, from a fiber; returns at once.
+  virtual void Start(VolumeListener& listener) = 0;
+
+  [[nodiscard]] virtual VolumeGeometry GetGeometry() const = 0;
+
+  // On the writer, VDL: the last transaction end up to which every record has a write quorum. On a replica, the
+  // position of the latest delivery to the listener. One atomic load.
+  [[nodiscard]] virtual Lsn GetDurableLsn() const = 0;
+
+  // Suspends until GetDurableLsn() >= lsn. DeadlineExceeded and Aborted (deposed) both leave the outcome unknown.
+  virtual absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) = 0;
+
+  // Reads the page as of `snapshot` from one copy, hedging and retrying as needed. Suspends, first until `snapshot`
+  // is durable. Returns OutOfRange if that version has been collected, and never returns another version. A page
+  // that has not changed since `snapshot` is always readable.
+  virtual absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) = 0;
+
+  // The methods below are for the writer only.
+
+  // Call before every Append, with no latch held. Suspends while too much redo lacks a quorum. Returns Unavailable,
+  // naming the cause, while writes are refused; the caller must then not append.
+  virtual absl::Status AdmitWrite(TimePoint deadline) = 0;
+
+  // Gives the records consecutive LSNs and queues them. Returns the first record's LSN. Never suspends or fails.
+  // `transaction` is not empty. The caller orders appends that touch the same page, by holding its latch.
+  virtual Lsn Append(const RedoTransaction& transaction) = 0;
+
+  // True if no other server can have become the writer yet. Check it after taking a snapshot. One clock read.
+  [[nodiscard]] virtual bool HasLease() const = 0;
+
+  // Proves, by the lease or else by one empty commit, that this server was the writer at the time of the call.
+  virtual absl::Status ConfirmLeadership(TimePoint deadline) = 0;
+
+  // Segments 0 to GetSegmentCount() - 1 may be written.
+  [[nodiscard]] virtual uint32_t GetSegmentCount() const = 0;
+
+  // Asks the controller to grow the volume to `segment_count` segments, which takes up to about a second. Does not
+  // suspend. An allocator calls it well ahead of need.
+  virtual void RequestSegments(uint32_t segment_count) = 0;
+};
+
+}  // namespace hexad::volume
