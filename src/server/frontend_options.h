@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "runtime/clock.h"
+
+namespace hexad::server {
+
+// Settings of the PostgreSQL protocol front end.
+struct FrontendOptions {
+  std::string client_address = "127.0.0.1:5432";
+  size_t session_thread_count = 4;
+  // Bounds authenticated connections. As many again may be starting up or cancelling.
+  size_t max_connections = 10'000;
+  // Refuses logins on connections without TLS.
+  bool require_tls = true;
+
+  // How long output waits for durability before the client gets 08007 (outcome unknown).
+  Duration commit_timeout = 30s;
+  // Bounds the time from accepting a connection to the end of its login.
+  Duration authentication_timeout = 10s;
+  // How long a closing connection waits for its client to read the last messages.
+  Duration close_timeout = 2s;
+  // How long a deposed writer lets its sessions send 08007 before the process restarts.
+  Duration deposition_grace_period = 100ms;
+  // Users are reloaded with this period, and after a failed login, but at most once per minimum interval.
+  Duration user_refresh_period = 2s;
+  Duration min_user_refresh_interval = 100ms;
+
+  // Bounds one message from an authenticated client.
+  size_t max_message_bytes = size_t{64} << 20;
+  // A session stops executing while this much of its output is unsent.
+  size_t max_buffered_output_bytes = size_t{256} << 10;
+  // Bounds the named portals of one session.
+  size_t max_portal_count = 1000;
+};
+
+}  // namespace hexad::server
