@@ -1,0 +1,235 @@
+#include "protocol/redo_operations.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <initializer_list>
+
+#include "protocol/slotted_page.h"
+#include "runtime/check.h"
+
+namespace hexad {
+namespace {
+
+using Code = RedoOperationCode;
+
+char* EncodeNumber(char* output, size_t number) {
+  HEXAD_CHECK(number <= kPagePayloadBytes, "redo operation argument {} exceeds the page payload", number);
+  if (number >= 0x80) {
+    *output++ = static_cast<char>(number | 0x80);
+    number >>= 7;
+  }
+  *output++ = static_cast<char>(number);
+  return output;
+}
+
+void AppendOperation(std::string& operations, Code code, std::initializer_list<size_t> numbers) {
+  std::array<char, 9> buffer;
+  char* end = buffer.data();
+  *end++ = static_cast<char>(code);
+  for (const size_t number : numbers) end = EncodeNumber(end, number);
+  operations.append(buffer.data(), end - buffer.data());
+}
+
+void AppendString(std::string& operations, std::string_view bytes) {
+  std::array<char, 2> buffer;
+  operations.append(buffer.data(), EncodeNumber(buffer.data(), bytes.size()) - buffer.data());
+  operations.append(bytes);
+}
+
+// Past the end of its input, it yields zeros and empty strings, and IsValid becomes false.
+class OperationReader {
+ public:
+  explicit OperationReader(std::string_view input) : position_(input.data()), end_(input.data() + input.size()) {}
+
+  [[nodiscard]] bool IsAtEnd() const { return position_ == end_; }
+  [[nodiscard]] bool IsValid() const { return is_valid_; }
+
+  uint8_t ReadByte() {
+    if (IsAtEnd()) [[unlikely]] {
+      is_valid_ = false;
+      return 0;
+    }
+    return static_cast<uint8_t>(*position_++);
+  }
+
+  size_t ReadNumber() {
+    const size_t first = ReadByte();
+    return first < 0x80 ? first : (first & 0x7f) | size_t{ReadByte()} << 7;
+  }
+
+  std::string_view ReadString() {
+    const size_t size = ReadNumber();
+    if (size > static_cast<size_t>(end_ - position_)) [[unlikely]] {
+      is_valid_ = false;
+      return {};
+    }
+    position_ += size;
+    return {position_ - size, size};
+  }
+
+ private:
+  const char* position_;
+  const char* end_;
+  bool is_valid_ = true;
+};
+
+// In the functions below, `undo` is null, or else receives the operation's inverse at its end.
+
+bool ApplyWrite(Page& page, size_t offset, std::string_view bytes, std::string* undo) {
+  if (offset + bytes.size() > kPagePayloadBytes) return false;
+  char* const target = page.payload.data() + offset;
+  if (undo != nullptr) AppendWriteBytes(*undo, offset, {target, bytes.size()});
+  if (!bytes.empty()) std::memmove(target, bytes.data(), bytes.size());
+  return true;
+}
+
+bool ApplyInsert(Page& page, size_t index, size_t count, OperationReader& reader, std::string* undo) {
+  OperationReader cells = reader;
+  size_t total_cell_bytes = 0;
+  for (size_t cell = 0; cell < count && reader.IsValid(); ++cell) total_cell_bytes += reader.ReadString().size();
+  if (!reader.IsValid() || !InsertSlots(page, index, count, total_cell_bytes)) return false;
+  for (size_t cell = 0; cell < count; ++cell) FillCell(page, index + cell, cells.ReadString());
+  if (undo != nullptr) AppendRemoveCells(*undo, index, count);
+  return true;
+}
+
+bool ApplyRemove(Page& page, size_t index, size_t count, std::string* undo) {
+  if (undo != nullptr) {
+    if (index + count > GetCellCount(page)) return false;
+    AppendOperation(*undo, Code::kInsertCells, {index, count});
+    for (size_t cell = 0; cell < count; ++cell) AppendString(*undo, GetCell(page, index + cell));
+  }
+  return RemoveCells(page, index, count);
+}
+
+bool ApplySplice(Page& page, size_t index, size_t offset, size_t removed_bytes, std::string_view bytes,
+                 std::string* undo) {
+  if (undo != nullptr) {
+    if (index >= GetCellCount(page) || offset + removed_bytes > GetCell(page, index).size() ||
+        bytes.size() > kPagePayloadBytes) {
+      return false;
+    }
+    AppendSpliceCell(*undo, index, offset, bytes.size(), GetCell(page, index).substr(offset, removed_bytes));
+  }
+  return SpliceCell(page, index, offset, removed_bytes, bytes);
+}
+
+bool ApplyNextOperation(OperationReader& reader, Page& page, std::string* undo) {
+  const auto code = static_cast<Code>(reader.ReadByte());
+  const size_t position = reader.ReadNumber();
+  switch (code) {
+    case Code::kWriteBytes:
+      return ApplyWrite(page, position, reader.ReadString(), undo);
+    case Code::kMoveBytes: {
+      const size_t source_offset = reader.ReadNumber();
+      const size_t size = reader.ReadNumber();
+      return source_offset + size <= kPagePayloadBytes &&
+             ApplyWrite(page, position, {page.payload.data() + source_offset, size}, undo);
+    }
+    case Code::kInsertCell:
+      return ApplyInsert(page, position, 1, reader, undo);
+    case Code::kInsertCells: {
+      const size_t count = reader.ReadNumber();
+      return ApplyInsert(page, position, count, reader, undo);
+    }
+    case Code::kRemoveCells:
+      return ApplyRemove(page, position, reader.ReadNumber(), undo);
+    case Code::kOverwriteCell: {
+      const size_t offset = reader.ReadNumber();
+      const std::string_view bytes = reader.ReadString();
+      return ApplySplice(page, position, offset, bytes.size(), bytes, undo);
+    }
+    case Code::kSpliceCell: {
+      const size_t offset = reader.ReadNumber();
+      const size_t removed_bytes = reader.ReadNumber();
+      return ApplySplice(page, position, offset, removed_bytes, reader.ReadString(), undo);
+    }
+    default:
+      return false;
+  }
+}
+
+bool ApplyToPayload(std::string_view operations, Page& page, std::string* undo) {
+  if (InitializesPage(operations)) {
+    page.payload.fill(0);
+    operations.remove_prefix(1);
+  }
+  OperationReader reader(operations);
+  while (!reader.IsAtEnd()) {
+    const size_t old_undo_bytes = undo != nullptr ? undo->size() : 0;
+    if (!ApplyNextOperation(reader, page, undo) || !reader.IsValid()) return false;
+    if (old_undo_bytes > 0) std::rotate(undo->begin(), undo->begin() + old_undo_bytes, undo->end());
+  }
+  return true;
+}
+
+absl::Status ApplyRecord(const RedoRecord& record, Page& page, std::string* undo) {
+  if (record.page_version != page.version && !InitializesPage(record.operations)) [[unlikely]] {
+    return MakeError(absl::StatusCode::kDataLoss,
+                     "record {} for page {}:{} expects page version {}, but the page has version {} at LSN {}",
+                     record.lsn, record.page.segment, record.page.index, record.page_version, page.version, page.lsn);
+  }
+  if (!ApplyToPayload(record.operations, page, undo)) [[unlikely]] {
+    return MakeError(absl::StatusCode::kDataLoss, "record {} for page {}:{} has a malformed operation", record.lsn,
+                     record.page.segment, record.page.index);
+  }
+  page.lsn = record.lsn;
+  page.version = GetNextPageVersion(page.version, record.operations);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AppendInitialize(std::string& operations) { operations.push_back(static_cast<char>(Code::kInitialize)); }
+
+void AppendWriteBytes(std::string& operations, size_t offset, std::string_view bytes) {
+  AppendOperation(operations, Code::kWriteBytes, {offset, bytes.size()});
+  operations.append(bytes);
+}
+
+void AppendMoveBytes(std::string& operations, size_t target_offset, size_t source_offset, size_t size) {
+  AppendOperation(operations, Code::kMoveBytes, {target_offset, source_offset, size});
+}
+
+void AppendInsertCell(std::string& operations, size_t index, std::string_view cell) {
+  AppendOperation(operations, Code::kInsertCell, {index, cell.size()});
+  operations.append(cell);
+}
+
+void AppendInsertCells(std::string& operations, size_t index, std::span<const std::string_view> cells) {
+  AppendOperation(operations, Code::kInsertCells, {index, cells.size()});
+  for (const std::string_view cell : cells) AppendString(operations, cell);
+}
+
+void AppendRemoveCells(std::string& operations, size_t index, size_t count) {
+  AppendOperation(operations, Code::kRemoveCells, {index, count});
+}
+
+void AppendSpliceCell(std::string& operations, size_t index, size_t offset, size_t removed_bytes,
+                      std::string_view bytes) {
+  if (removed_bytes == bytes.size()) {
+    AppendOperation(operations, Code::kOverwriteCell, {index, offset, bytes.size()});
+  } else {
+    AppendOperation(operations, Code::kSpliceCell, {index, offset, removed_bytes, bytes.size()});
+  }
+  operations.append(bytes);
+}
+
+bool InitializesPage(std::string_view operations) {
+  return !operations.empty() && operations.front() == static_cast<char>(Code::kInitialize);
+}
+
+absl::Status ApplyRedo(const RedoRecord& record, Page& page) { return ApplyRecord(record, page, nullptr); }
+
+absl::Status ApplyRedoInvertibly(const RedoRecord& record, Page& page, std::string& undo) {
+  return ApplyRecord(record, page, &undo);
+}
+
+bool ApplyOperations(std::string_view operations, Page& page) { return ApplyToPayload(operations, page, nullptr); }
+
+bool ApplyInvertibly(std::string_view operations, Page& page, std::string& undo) {
+  return ApplyToPayload(operations, page, &undo);
+}
+
+}  // namespace hexad

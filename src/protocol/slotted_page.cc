@@ -1,0 +1,156 @@
+#include "protocol/slotted_page.h"
+
+#include <algorithm>
+#include <array>
+
+namespace hexad {
+namespace {
+
+struct Header {
+  uint16_t cell_count;
+  uint16_t heap_bytes;
+  uint16_t dead_bytes;
+
+  [[nodiscard]] bool IsValid() const {
+    return cell_count * kSlotBytes + heap_bytes <= kSlottedCapacityBytes && dead_bytes <= heap_bytes;
+  }
+  [[nodiscard]] size_t GetContiguousBytes() const {
+    return kSlottedCapacityBytes - cell_count * kSlotBytes - heap_bytes;
+  }
+};
+static_assert(sizeof(Header) == kEngineHeaderOffset);
+
+struct Slot {
+  uint16_t offset;
+  uint16_t size;
+
+  [[nodiscard]] bool IsInHeap(const Header& header) const {
+    return offset >= kPagePayloadBytes - header.heap_bytes && size_t{offset} + size <= kPagePayloadBytes;
+  }
+};
+static_assert(sizeof(Slot) == kSlotBytes);
+
+constexpr Slot kEmptySlot{kPagePayloadBytes, 0};
+
+char* GetSlotAddress(Page& page, size_t index) { return page.payload.data() + kSlotArrayOffset + index * kSlotBytes; }
+Header LoadHeader(const Page& page) { return LoadPayloadInteger<Header>(page, 0); }
+Slot LoadSlot(const Page& page, size_t index) {
+  return LoadPayloadInteger<Slot>(page, kSlotArrayOffset + index * kSlotBytes);
+}
+void StoreHeader(Page& page, Header header) { std::memcpy(page.payload.data(), &header, sizeof(header)); }
+void StoreSlot(Page& page, size_t index, Slot slot) { std::memcpy(GetSlotAddress(page, index), &slot, sizeof(slot)); }
+
+// Rewrites the heap in slot order, without dead bytes.
+bool CompactHeap(Page& page) {
+  if (!IsWellFormedSlottedPage(page)) return false;
+  Header header = LoadHeader(page);
+  std::array<char, kPagePayloadBytes> heap;
+  size_t offset = kPagePayloadBytes;
+  for (size_t index = 0; index < header.cell_count; ++index) {
+    const Slot slot = LoadSlot(page, index);
+    offset -= slot.size;
+    std::memcpy(heap.data() + offset, page.payload.data() + slot.offset, slot.size);
+    StoreSlot(page, index, {static_cast<uint16_t>(offset), slot.size});
+  }
+  std::memcpy(page.payload.data() + offset, heap.data() + offset, kPagePayloadBytes - offset);
+  header.heap_bytes = kPagePayloadBytes - offset;
+  header.dead_bytes = 0;
+  StoreHeader(page, header);
+  return true;
+}
+
+bool ReserveContiguousBytes(Page& page, size_t size) {
+  const Header header = LoadHeader(page);
+  if (header.GetContiguousBytes() >= size) return true;
+  return header.GetContiguousBytes() + header.dead_bytes >= size && CompactHeap(page);
+}
+
+bool AddDeadBytes(Header& header, size_t size) {
+  if (header.dead_bytes + size > header.heap_bytes) return false;
+  header.dead_bytes += size;
+  return true;
+}
+
+}  // namespace
+
+bool IsWellFormedSlottedPage(const Page& page) {
+  const Header header = LoadHeader(page);
+  if (!header.IsValid()) return false;
+  size_t live_bytes = 0;
+  for (size_t index = 0; index < header.cell_count; ++index) {
+    const Slot slot = LoadSlot(page, index);
+    if (!slot.IsInHeap(header)) return false;
+    live_bytes += slot.size;
+  }
+  return live_bytes + header.dead_bytes == header.heap_bytes;
+}
+
+bool InsertSlots(Page& page, size_t index, size_t count, size_t total_cell_bytes) {
+  Header header = LoadHeader(page);
+  if (!header.IsValid() || index > header.cell_count ||
+      !ReserveContiguousBytes(page, count * kSlotBytes + total_cell_bytes)) {
+    return false;
+  }
+  header = LoadHeader(page);
+  std::memmove(GetSlotAddress(page, index + count), GetSlotAddress(page, index),
+               (header.cell_count - index) * kSlotBytes);
+  for (size_t added = 0; added < count; ++added) StoreSlot(page, index + added, kEmptySlot);
+  header.cell_count += count;
+  StoreHeader(page, header);
+  return true;
+}
+
+void FillCell(Page& page, size_t index, std::string_view cell) {
+  Header header = LoadHeader(page);
+  header.heap_bytes += cell.size();
+  const size_t offset = kPagePayloadBytes - header.heap_bytes;
+  std::copy(cell.begin(), cell.end(), page.payload.data() + offset);
+  StoreSlot(page, index, {static_cast<uint16_t>(offset), static_cast<uint16_t>(cell.size())});
+  StoreHeader(page, header);
+}
+
+bool RemoveCells(Page& page, size_t index, size_t count) {
+  Header header = LoadHeader(page);
+  if (!header.IsValid() || index + count > header.cell_count) return false;
+  size_t removed_bytes = 0;
+  for (size_t removed = 0; removed < count; ++removed) removed_bytes += LoadSlot(page, index + removed).size;
+  if (!AddDeadBytes(header, removed_bytes)) return false;
+  std::memmove(GetSlotAddress(page, index), GetSlotAddress(page, index + count),
+               (header.cell_count - index - count) * kSlotBytes);
+  header.cell_count -= count;
+  StoreHeader(page, header);
+  return true;
+}
+
+bool SpliceCell(Page& page, size_t index, size_t offset, size_t removed_bytes, std::string_view bytes) {
+  Header header = LoadHeader(page);
+  if (!header.IsValid() || index >= header.cell_count) return false;
+  const Slot slot = LoadSlot(page, index);
+  if (!slot.IsInHeap(header) || offset + removed_bytes > slot.size) return false;
+  char* const cell = page.payload.data() + slot.offset;
+  const size_t suffix_bytes = slot.size - offset - removed_bytes;
+  const size_t new_size = offset + bytes.size() + suffix_bytes;
+
+  if (new_size <= slot.size) {
+    std::copy(bytes.begin(), bytes.end(), cell + offset);
+    if (new_size == slot.size) return true;
+    if (!AddDeadBytes(header, slot.size - new_size)) return false;
+    std::memmove(cell + offset + bytes.size(), cell + offset + removed_bytes, suffix_bytes);
+    StoreSlot(page, index, {slot.offset, static_cast<uint16_t>(new_size)});
+    StoreHeader(page, header);
+    return true;
+  }
+
+  if (new_size > kSlottedCapacityBytes || !AddDeadBytes(header, slot.size)) return false;
+  std::array<char, kSlottedCapacityBytes> new_cell;
+  char* end = std::copy_n(cell, offset, new_cell.data());
+  end = std::copy(bytes.begin(), bytes.end(), end);
+  std::copy_n(cell + offset + removed_bytes, suffix_bytes, end);
+  StoreSlot(page, index, kEmptySlot);
+  StoreHeader(page, header);
+  if (!ReserveContiguousBytes(page, new_size)) return false;
+  FillCell(page, index, {new_cell.data(), new_size});
+  return true;
+}
+
+}  // namespace hexad
