@@ -26,11 +26,11 @@ absl::Status MakeError(absl::StatusCode code, fmt::format_string<Arguments...> f
 }  // namespace hexad
 
 // Checks an invariant of this program, in every build type. Never use it on input from a peer, a client or a disk.
-#define HEXAD_CHECK(condition, ...)                                                        \
-  do {                                                                                     \
-    if (!(condition)) [[unlikely]] {                                                       \
-      ::hexad::FailCheck(__FILE__, __LINE__, #condition, ::fmt::format("" __VA_ARGS__));   \
-    }                                                                                      \
+#define HEXAD_CHECK(condition, ...)                                                      \
+  do {                                                                                   \
+    if (!(condition)) [[unlikely]] {                                                     \
+      ::hexad::FailCheck(__FILE__, __LINE__, #condition, ::fmt::format("" __VA_ARGS__)); \
+    }                                                                                    \
   } while (false)
 
 #define HEXAD_RETURN_IF_ERROR(expression)                                            \
@@ -43,9 +43,9 @@ absl::Status MakeError(absl::StatusCode code, fmt::format_string<Arguments...> f
 #define HEXAD_CONCATENATE(left, right) HEXAD_CONCATENATE_TOKENS(left, right)
 
 // NOLINTBEGIN(bugprone-macro-parentheses): `target` may be a declaration.
-#define HEXAD_ASSIGN_OR_RETURN(target, expression)                   \
-  auto HEXAD_CONCATENATE(hexad_result, __LINE__) = (expression);     \
-  if (!HEXAD_CONCATENATE(hexad_result, __LINE__).ok()) [[unlikely]]  \
-    return HEXAD_CONCATENATE(hexad_result, __LINE__).status();       \
+#define HEXAD_ASSIGN_OR_RETURN(target, expression)                  \
+  auto HEXAD_CONCATENATE(hexad_result, __LINE__) = (expression);    \
+  if (!HEXAD_CONCATENATE(hexad_result, __LINE__).ok()) [[unlikely]] \
+    return HEXAD_CONCATENATE(hexad_result, __LINE__).status();      \
   target = *std::move(HEXAD_CONCATENATE(hexad_result, __LINE__))
 // NOLINTEND(bugprone-macro-parentheses)

@@ -7,6 +7,8 @@
 
 namespace hexad {
 
+class Fiber;
+
 using Task = absl::AnyInvocable<void()>;
 
 // Runs tasks one at a time. In production each loop has a thread; the simulator interleaves all loops on one thread.
@@ -31,6 +33,15 @@ class EventLoop {
 
  protected:
   static void SetCurrent(EventLoop* loop);
+
+  // Frees the stacks of this loop's suspended fibers without unwinding them, as a crash does. Call on the loop's
+  // thread, outside those fibers. Afterwards the loop must run no task, and nothing may notify those fibers.
+  void DiscardFibers();
+
+ private:
+  friend class Fiber;
+
+  Fiber* first_fiber_ = nullptr;
 };
 
 }  // namespace hexad

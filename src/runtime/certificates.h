@@ -1,0 +1,34 @@
+// Issues the cluster's certificates. All keys are EC P-256.
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace hexad {
+
+struct Credentials {
+  std::string certificate_pem;
+  std::string key_pem;
+};
+
+inline constexpr std::chrono::days kDefaultAuthorityValidity{7300};
+inline constexpr std::chrono::days kDefaultCertificateValidity{825};
+
+// Returns a new self-signed certificate authority.
+absl::StatusOr<Credentials> GenerateCertificateAuthority(const std::string& common_name,
+                                                         std::chrono::seconds validity = kDefaultAuthorityValidity);
+
+// Returns a certificate for both server and client authentication. Each of `hosts` is a DNS name or an IP address.
+absl::StatusOr<Credentials> IssueCertificate(const Credentials& authority, const std::string& common_name,
+                                             const std::vector<std::string>& hosts,
+                                             std::chrono::seconds validity = kDefaultCertificateValidity);
+
+// Replaces each file atomically and durably. `key_file` gets mode 0600.
+absl::Status WriteCredentials(const Credentials& credentials, const std::string& certificate_file,
+                              const std::string& key_file);
+absl::StatusOr<Credentials> ReadCredentials(const std::string& certificate_file, const std::string& key_file);
+
+}  // namespace hexad

@@ -1,0 +1,123 @@
+#include "runtime/fiber_context.h"
+
+#include <cxxabi.h>
+#include <sanitizer/common_interface_defs.h>
+#include <sanitizer/tsan_interface.h>
+
+#include <new>
+#include <utility>
+
+#include "runtime/check.h"
+#include "runtime/fiber_stack.h"
+
+namespace hexad {
+namespace {
+
+using boost::context::detail::jump_fcontext;
+using boost::context::detail::make_fcontext;
+
+constexpr size_t kFiberBytes = (sizeof(Fiber) + 63) / 64 * 64;
+
+thread_local Fiber* current_fiber = nullptr;
+
+}  // namespace
+
+Fiber::Fiber(EventLoop& loop, Task body, std::span<char> stack)
+    : loop_(loop),
+      body_(std::move(body)),
+      stack_(stack),
+      other_context_(make_fcontext(this, stack.size() - kFiberBytes, &RunBody)),
+      next_(std::exchange(loop.first_fiber_, this)),
+      link_to_this_(&loop.first_fiber_) {
+  if (next_ != nullptr) {
+    next_->link_to_this_ = &next_;
+  }
+#ifdef __SANITIZE_THREAD__
+  sanitizer_.thread_state = __tsan_create_fiber(0);
+#endif
+}
+
+Fiber::~Fiber() {
+  *link_to_this_ = next_;
+  if (next_ != nullptr) {
+    next_->link_to_this_ = link_to_this_;
+  }
+#ifdef __SANITIZE_THREAD__
+  __tsan_destroy_fiber(sanitizer_.thread_state);
+#endif
+}
+
+void Fiber::Start(EventLoop& loop, Task body, size_t stack_bytes) {
+  const std::span<char> stack = AllocateStack(stack_bytes);
+  (new (stack.last(kFiberBytes).data()) Fiber(loop, std::move(body), stack))->Resume();
+}
+
+Fiber& Fiber::GetCurrent() {
+  HEXAD_CHECK(current_fiber != nullptr, "a function that suspends was called outside a fiber");
+  return *current_fiber;
+}
+
+void Fiber::Destroy() {
+  const std::span<char> stack = stack_;
+  this->~Fiber();
+  ReleaseStack(stack);
+}
+
+void Fiber::RunBody(boost::context::detail::transfer_t transfer) noexcept {
+  Fiber& fiber = *static_cast<Fiber*>(transfer.data);
+  fiber.other_context_ = transfer.fctx;
+  fiber.FinishSwitchFromCaller();
+  {
+    // The captures are destroyed inside the fiber, because their destructors may suspend.
+    Task body = std::move(fiber.body_);
+    body();
+  }
+  fiber.finished_ = true;
+  fiber.Suspend();
+}
+
+void Fiber::Resume() {
+  Fiber* const caller = std::exchange(current_fiber, this);
+  SwapExceptionState();
+#ifdef __SANITIZE_ADDRESS__
+  void* caller_fake_stack = nullptr;
+  __sanitizer_start_switch_fiber(&caller_fake_stack, stack_.data(), stack_.size());
+#endif
+#ifdef __SANITIZE_THREAD__
+  sanitizer_.caller_thread_state = __tsan_get_current_fiber();
+  __tsan_switch_to_fiber(sanitizer_.thread_state, 0);
+#endif
+  other_context_ = jump_fcontext(other_context_, this).fctx;
+#ifdef __SANITIZE_THREAD__
+  __tsan_switch_to_fiber(sanitizer_.caller_thread_state, 0);
+#endif
+#ifdef __SANITIZE_ADDRESS__
+  __sanitizer_finish_switch_fiber(caller_fake_stack, nullptr, nullptr);
+#endif
+  SwapExceptionState();
+  current_fiber = caller;
+  if (finished_) {
+    Destroy();
+  }
+}
+
+void Fiber::Suspend() {
+#ifdef __SANITIZE_ADDRESS__
+  __sanitizer_start_switch_fiber(finished_ ? nullptr : &sanitizer_.fake_stack, sanitizer_.caller_stack,
+                                 sanitizer_.caller_stack_bytes);
+#endif
+  other_context_ = jump_fcontext(other_context_, nullptr).fctx;
+  FinishSwitchFromCaller();
+}
+
+void Fiber::FinishSwitchFromCaller() {
+#ifdef __SANITIZE_ADDRESS__
+  __sanitizer_finish_switch_fiber(sanitizer_.fake_stack, &sanitizer_.caller_stack, &sanitizer_.caller_stack_bytes);
+#endif
+}
+
+void Fiber::SwapExceptionState() {
+  std::swap(*reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals()), other_exception_state_);
+}
+
+}  // namespace hexad
