@@ -1,0 +1,26 @@
+// The frame that carries redo, from the writer to a storage node or to a replica.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "protocol/lsn.h"
+
+namespace hexad {
+
+struct AppendFrame {
+  // VDL. To a replica: the position that it reaches with this frame and the earlier ones.
+  Lsn durable_lsn;
+  // At most `durable_lsn`. Stored pages advance no further.
+  Lsn min_read_point;
+  // Encoded chunks, concatenated; none in a heartbeat. A node may receive a chunk twice, or after a hole.
+  std::string_view chunks;
+};
+
+// Appends the start of a frame's payload. The chunks follow it.
+void AppendFrameHeader(Lsn durable_lsn, Lsn min_read_point, std::string& output);
+
+absl::StatusOr<AppendFrame> ParseAppendFrame(std::string_view payload);
+
+}  // namespace hexad

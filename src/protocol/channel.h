@@ -1,0 +1,60 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "runtime/network.h"
+
+namespace hexad {
+
+inline constexpr size_t kMaxFrameBytes = size_t{32} << 20;
+inline constexpr size_t kFrameHeaderBytes = 4;
+
+// InvalidArgument if `bytes` is not an encoding of `message`'s type.
+absl::Status ParseMessage(std::string_view bytes, google::protobuf::MessageLite& message);
+
+// Length-prefixed frames on a stream. Use it on one loop: one fiber may receive while another sends.
+class Channel {
+ public:
+  explicit Channel(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
+
+  // Suspends. The payload is valid until the next call. After DeadlineExceeded the channel is still usable.
+  absl::StatusOr<std::string_view> ReceiveFrame(TimePoint deadline);
+  absl::Status ReceiveMessage(google::protobuf::MessageLite& message, TimePoint deadline);
+  // True if ReceiveFrame would return without suspending.
+  [[nodiscard]] bool HasBufferedFrame() const;
+
+  // A frame's payload is whatever the caller appends to the returned buffer until EndFrame, without suspending.
+  std::string& BeginFrame();
+  void EndFrame();
+  void QueueMessage(const google::protobuf::MessageLite& message);
+  [[nodiscard]] size_t GetQueuedBytes() const { return output_.size(); }
+  // Suspends until the queued frames are written. Other fibers may queue frames meanwhile, but not flush.
+  absl::Status Flush(TimePoint deadline);
+  absl::Status SendMessage(const google::protobuf::MessageLite& message, TimePoint deadline);
+
+  // Fails every pending and later operation.
+  void Close() { stream_->Close(); }
+  [[nodiscard]] std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
+
+ private:
+  // The size of the first buffered frame with its header, or of the header while that is incomplete.
+  [[nodiscard]] size_t GetNextFrameBytes() const;
+  void ReserveInput(size_t frame_bytes);
+
+  std::unique_ptr<Stream> stream_;
+  // Received bytes are input_[input_begin_, input_end_).
+  std::string input_;
+  size_t input_begin_ = 0;
+  size_t input_end_ = 0;
+  std::string output_;
+  std::string flushing_;
+  size_t frame_offset_ = 0;
+};
+
+}  // namespace hexad

@@ -1,0 +1,60 @@
+// Quorum arithmetic (I4).
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "protocol/cluster.pb.h"
+#include "protocol/lsn.h"
+
+namespace hexad {
+
+inline constexpr int kWriteQuorumSize = 4;
+inline constexpr int kMaxVotesPerSite = 2;
+inline constexpr size_t kMaxMemberCount = 32;
+
+// Bit i stands for QuorumRule::GetMembers()[i].
+using MemberSet = uint32_t;
+
+constexpr MemberSet GetMemberBit(size_t index) { return MemberSet{1} << index; }
+
+// One membership, arranged so that a quorum test is a few bit operations.
+class QuorumRule {
+ public:
+  QuorumRule() = default;
+  explicit QuorumRule(const pb::Membership& membership);
+
+  // Every copy once: the voters, the other next voters, and then the learners.
+  [[nodiscard]] std::span<const pb::Copy> GetMembers() const { return members_; }
+  [[nodiscard]] std::optional<size_t> FindMember(uint64_t copy_id) const;
+  [[nodiscard]] MemberSet SelectMembers(absl::FunctionRef<bool(size_t index)> predicate) const;
+  [[nodiscard]] MemberSet GetFullCopies() const { return full_copies_; }
+  // The voters of either set.
+  [[nodiscard]] MemberSet GetVoters() const { return voters_ | next_voters_; }
+
+  // Four voters, counting at most two from any site; under a joint membership, in both sets.
+  [[nodiscard]] bool IsWriteQuorum(MemberSet members) const;
+  // The same, in the next voters alone.
+  [[nodiscard]] bool IsNextWriteQuorum(MemberSet members) const { return HasFourVotes(members & next_voters_); }
+  // The other voters (of the old set, under a joint membership) hold no write quorum.
+  [[nodiscard]] bool IsReadQuorum(MemberSet members) const { return !HasFourVotes(~members & voters_); }
+
+  // The highest LSN that a write quorum has reached, given one LSN for each member; Lsn() if there is none.
+  [[nodiscard]] Lsn GetQuorumLsn(std::span<const Lsn> member_lsns) const;
+
+ private:
+  [[nodiscard]] bool HasFourVotes(MemberSet voters) const;
+  MemberSet AddMembers(const google::protobuf::RepeatedPtrField<pb::Copy>& copies);
+
+  std::vector<pb::Copy> members_;
+  std::vector<MemberSet> sites_;
+  MemberSet voters_ = 0;
+  MemberSet next_voters_ = 0;
+  MemberSet full_copies_ = 0;
+};
+
+}  // namespace hexad

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "runtime/clock.h"
+
+namespace hexad::volume {
+
+struct VolumeOptions {
+  // This server's name and site, and the address on which it serves replicas and status requests.
+  std::string name;
+  std::string site;
+  std::string peer_address;
+  // Exactly one server has this set: it becomes the first writer of a new volume, and goes first after a cold start.
+  bool is_preferred_writer = false;
+
+  // Threads that send redo and read pages. Storage nodes are divided among them.
+  size_t network_thread_count = 2;
+
+  // The writer trusts its lease for `lease_duration` from the start of a renewal. A successor waits for
+  // `lease_wait`, which must be longer by more than the clocks' rates can differ.
+  Duration lease_renewal_period = 200ms;
+  Duration lease_duration = 1500ms;
+  Duration lease_wait = 2s;
+  // How often etcd is read for memberships, the lease and switchover requests.
+  Duration metadata_poll_period = 100ms;
+
+  // An idle stream carries a frame this often.
+  Duration heartbeat_period = 200ms;
+  // A node that leaves a frame unanswered for this long is unreachable (I12). The extended timeout applies to full
+  // copies in a site where log-only copies can complete the quorum.
+  Duration silence_timeout = 1500ms;
+  Duration extended_silence_timeout = 30s;
+
+  // Older snapshots no longer hold back collection, and fail if they need a collected page version.
+  Duration max_snapshot_age = 60s;
+
+  // Writes wait while this much redo lacks a quorum.
+  size_t max_undurable_bytes = size_t{64} << 20;
+  // A node whose queue is longer skips the durable chunks, and fetches them from its peers.
+  size_t max_queue_bytes = size_t{8} << 20;
+  // Durable redo kept for replicas. One that falls further behind reattaches with an empty cache.
+  size_t replica_backlog_bytes = size_t{64} << 20;
+  // A batch is sealed at this size. At most half of kMaxChunkRecordBytes.
+  size_t max_batch_bytes = size_t{512} << 10;
+};
+
+}  // namespace hexad::volume
