@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "absl/status/status.h"
+#include "metadata/cluster_store.h"
+#include "runtime/environment.h"
+#include "storage/storage_options.h"
+
+namespace hexad::storage {
+
+// One storage node: serves protocol/storage.proto from the environment's data directory. See docs/storage.md.
+// Call both methods from a fiber on the node's main loop. It must live until the process ends.
+class StorageNode {
+ public:
+  StorageNode(Environment& environment, metadata::ClusterStore& cluster_store, StorageOptions options);
+  ~StorageNode();
+
+  // Recovers the disk, registers in etcd and listens. Waits for etcd for as long as it takes. Fails if the options
+  // are invalid, the address is in use, or the disk belongs to another node or cluster.
+  absl::Status Start();
+
+  // Stops acknowledging and saves the final WAL position in etcd, so that the next start needs no merge (I6).
+  // The process must end afterwards. May be called while Start is running.
+  void Shutdown();
+
+ private:
+  class Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace hexad::storage
