@@ -1,3 +1,4 @@
 hexad_add_library(controller
   SOURCES controller.h
+  PROTOS controller.proto
   LIBRARIES hexad_metadata)

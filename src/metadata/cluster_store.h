@@ -64,6 +64,14 @@ class ClusterStore {
   absl::StatusOr<NodeView> ReadNodeView(const std::string& node, TimePoint deadline);
   absl::Status SaveCleanShutdown(const std::string& node, const pb::WalPosition& position, TimePoint deadline);
 
+  // For operators. Each is NotFound unless the node has registered.
+  absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);
+  // FailedPrecondition while a membership names the node. A node that starts again registers again.
+  absl::Status RemoveNode(const std::string& node, TimePoint deadline);
+  // Sets `is_vouched` until the node next registers (I6). If the disk was in fact rolled back, acknowledged commits
+  // may be lost.
+  absl::Status VouchForDisk(const std::string& node, TimePoint deadline);
+
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
   // Creates the user or replaces it.
   absl::Status SaveUser(const pb::User& user, TimePoint deadline);

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "absl/status/status.h"
+#include "controller/controller_options.h"
+#include "metadata/cluster_store.h"
+#include "runtime/environment.h"
+
+namespace hexad::controller {
+
+// Creates and grows the volume, detects failures, and repairs, moves and adds copies. Each site runs one. All of them
+// observe the cluster and report its status; only the active one changes it. Must live until the process ends.
+class Controller {
+ public:
+  Controller(Environment& environment, metadata::ClusterStore& store, ControllerOptions options);
+  ~Controller();
+
+  // Suspends. Returns once the addresses are bound, without waiting for etcd. Runs on a loop of its own.
+  absl::Status Start();
+
+ private:
+  class Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace hexad::controller

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "runtime/clock.h"
+
+namespace hexad::controller {
+
+struct ServerEndpoint {
+  std::string name;
+  std::string site;
+  // The peer address, which serves ServerStatusRequest.
+  std::string address;
+};
+
+// When copies are replaced, added and moved. See journal/membership_and_repair.md.
+struct RepairOptions {
+  // A node that has not replied for this long is down. One that refuses connections is down at once.
+  Duration silence_timeout = 2s;
+  // A segment with five live full copies waits this long for the sixth to return. One with fewer does not wait.
+  Duration replacement_delay = 10s;
+  // Replaces `replacement_delay` for a silent node, which is usually stalled rather than dead. It also applies while
+  // a site is down, if extra voters complete the write quorum.
+  Duration stall_timeout = 30s;
+
+  // Once a site has been down for `site_outage_delay`, each segment gets this many more voters in each other site, so
+  // that one stalled node does not block every commit. 0 disables them.
+  uint32_t extra_voters_per_site = 2;
+  // False makes them full copies, which also survive further disk losses, but take minutes to hours to build and
+  // double the space used in the surviving sites. Only for small volumes; see journal/membership_and_repair.md.
+  bool extra_voters_are_log_only = true;
+  Duration site_outage_delay = 5s;
+  // The extra voters stay until every site has been up for this long, and the segment's copies have caught up.
+  Duration site_return_delay = 10s;
+
+  // A node receives at most this many copies at once for drains and rebalancing. Repairs are not limited.
+  uint32_t max_moves_per_node = 2;
+  // Copies move while two nodes of a site differ by more than this share of the site's mean copy count, and by more
+  // than two copies.
+  double rebalance_tolerance = 0.2;
+  // A node takes part in rebalancing once it has been up for this long.
+  Duration rebalance_delay = 10s;
+  // A node with less than this share of its disk available receives a full copy only if no other node can.
+  double min_available_share = 0.05;
+};
+
+struct ControllerOptions {
+  std::string name;
+  std::string site;
+  // Serves the requests of controller.proto, over mutual TLS.
+  std::string address;
+
+  // Serves the status page over HTTP. Empty: no page.
+  std::string http_address;
+  // Required unless `http_address` is a loopback address.
+  std::string http_password;
+
+  // The volume is created once all of these have registered or, after `creation_timeout`, two nodes in each of three
+  // sites. Nodes that are not listed may register and are used like the others.
+  std::vector<std::string> storage_nodes;
+  std::vector<ServerEndpoint> servers;
+
+  // These two apply only when the volume is created. The initial segment count is also the volume's stripe width.
+  uint32_t pages_per_segment = 1'310'720;  // 10 GiB
+  uint32_t initial_segment_count = 16;
+  Duration creation_timeout = 30s;
+
+  // The active controller rewrites its key, with the nodes' WAL positions, this often.
+  Duration renewal_period = 500ms;
+  // A standby takes over after it has seen that key unchanged for this long.
+  Duration takeover_timeout = 2s;
+  Duration etcd_poll_period = 100ms;
+  Duration etcd_timeout = 3s;
+  Duration wal_position_period = 1s;
+  // Memberships per etcd transaction.
+  size_t max_batch_size = 256;
+
+  Duration node_poll_period = 500ms;
+  // For a node that a membership change is waiting for.
+  Duration fast_poll_period = 25ms;
+  Duration node_timeout = 2s;
+  Duration server_poll_period = 1s;
+  // How long nodes are left to a membership's previous epoch while the writer reads the new one.
+  Duration writer_refresh_timeout = 200ms;
+  // Changes in progress advance on events. Everything else is planned this often.
+  Duration planning_period = 250ms;
+  // Samples of throughput and latency that the status page shows, one per `server_poll_period`.
+  size_t history_length = 600;
+
+  RepairOptions repair;
+};
+
+}  // namespace hexad::controller

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metadata/key_value_store.h"
+#include "runtime/environment.h"
+
+namespace hexad::metadata {
+
+struct EtcdEndpoint {
+  // The member's client address, as "host:port".
+  std::string address;
+  std::string site;
+};
+
+struct EtcdClientOptions {
+  std::vector<EtcdEndpoint> endpoints;
+  // Members in this site are tried first.
+  std::string site;
+  // A request that has no reply after this long is also sent to another member. The delay doubles each time.
+  Duration hedge_delay = 250ms;
+  // The pause after every member has failed a request.
+  Duration retry_delay = 50ms;
+};
+
+struct EtcdMember {
+  uint64_t id = 0;
+  // Empty until the member has started.
+  std::string name;
+  std::vector<std::string> peer_urls;
+  std::vector<std::string> client_urls;
+};
+
+// A KeyValueStore on etcd's v3 JSON gateway, over mutual TLS. Thread-safe; every method suspends.
+class EtcdClient final : public KeyValueStore {
+ public:
+  EtcdClient(Environment& environment, EtcdClientOptions options);
+  ~EtcdClient() override;
+
+  // Tries members until one replies or `deadline` passes.
+  absl::StatusOr<KeyValueResult> Execute(const KeyValueTransaction& transaction, TimePoint deadline) override;
+
+  absl::StatusOr<std::vector<EtcdMember>> ListMembers(TimePoint deadline);
+  // Returns all members, the new one included. Start it with --initial-cluster-state=existing.
+  absl::StatusOr<std::vector<EtcdMember>> AddMember(const std::string& peer_url, TimePoint deadline);
+  absl::Status RemoveMember(uint64_t member_id, TimePoint deadline);
+
+ private:
+  class Gateway;
+
+  std::shared_ptr<Gateway> gateway_;
+};
+
+}  // namespace hexad::metadata
