@@ -13,6 +13,24 @@ namespace hexad::engine {
 struct EngineOptions {
   // Bounds cached pages and their before-images together.
   size_t cache_bytes = size_t{1} << 30;
+  // Bounds a transaction's buffered writes and row locks, as does half of cache_bytes.
+  size_t max_transaction_bytes = size_t{1} << 30;
+
+  // A page read fails with 58030 after this.
+  Duration page_read_timeout = 30s;
+  // Bounds a commit's waits for admission, cache space and new segments. It has no LSN yet, so it is rolled back.
+  Duration commit_timeout = 30s;
+  // A lock wait is checked for deadlock, and appears in ListLockWaits, once it has lasted this long.
+  Duration deadlock_timeout = 10ms;
+  // Background work that has failed is retried after this.
+  Duration retry_period = 50ms;
+
+  // How many pages of one segment an event loop reserves at a time.
+  uint32_t extent_page_count = 32;
+  // The volume grows when it has less free space than this, or than two stripes if that is less.
+  size_t allocation_headroom_bytes = size_t{4} << 30;
+  // How many pages a scan or a commit loads ahead of need.
+  uint32_t read_ahead_page_count = 32;
 };
 
 enum class Role { kStarting, kReplica, kWriter, kDeposed };
@@ -26,6 +44,7 @@ struct LockWait {
 // The owner passes it to Volume::Start. The first writer of an empty volume formats it.
 class Engine : public volume::VolumeListener {
  public:
+  // Changes in the background, a few page reads after the volume's HandleAttachment or HandlePromotion.
   // Transactions may begin once this is kReplica or kWriter. A transaction that began on a replica stays read-only.
   [[nodiscard]] virtual Role GetRole() const = 0;
 

@@ -61,17 +61,29 @@ class Transaction {
   virtual void Begin() = 0;
 
   // Starts a statement. It reads at a new snapshot, except that kRepeatableRead keeps the transaction's first.
-  // Every snapshot includes the session's own earlier commits, durable or not. A kReadCommitted snapshot is taken by
-  // the statement's first Get or Scan, so it follows LockTree, and a statement that only locks rows takes none.
+  // Every snapshot includes, durable or not, the newest catalog commit and all that the session has committed or
+  // observed. A kReadCommitted snapshot is taken by the statement's first Get or Scan, so it follows LockTree, and a
+  // statement that only locks rows takes none. Statements of both levels may be mixed in one transaction.
   // A zero `lock_timeout` means none.
   virtual void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) = 0;
+  // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
+  virtual void ResumeStatement(TimePoint deadline) = 0;
 
-  // Reads at the snapshot, with the transaction's own writes. Never waits for a lock.
+  // A hint that `key` will soon be read or written: starts loading its page if that is not cached. Never suspends or
+  // throws, may be called outside a transaction, and costs almost nothing while the cache has no misses.
+  virtual void Prefetch(TreeId tree, std::string_view key) = 0;
+
+  // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
+  virtual bool ExistsAtSnapshot(TreeId tree) = 0;
+
+  // Reads at the snapshot, with the transaction's own writes. Never waits for a lock. A tree that does not exist at
+  // the snapshot is empty.
   virtual bool Get(TreeId tree, std::string_view key, std::string& value) = 0;
   virtual std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) = 0;
 
   // Locks `key`, present or not, until the transaction ends, then reads its latest committed value, or the
-  // transaction's own write. Under kRepeatableRead, throws 40001 if the entry changed after the snapshot.
+  // transaction's own write. Under kRepeatableRead, throws 40001 if the entry was inserted, written or erased after
+  // the snapshot. A tree that the transaction created or locked exclusively takes no row locks.
   virtual bool LockAndGet(TreeId tree, std::string_view key, std::string& value) = 0;
 
   // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes.
@@ -83,7 +95,8 @@ class Transaction {
   virtual void Erase(TreeId tree, std::string_view key) = 0;
 
   // Held until the transaction ends, with deadlock detection. An uncontended kShared lock touches no shared cache
-  // line. On a replica it does nothing: snapshots keep dropped trees readable.
+  // line. On a replica it does nothing: snapshots keep dropped trees readable. After kExclusive, the next
+  // kReadCommitted snapshot includes every commit so far, durable or not. A writer locks each tree that may be dropped.
   virtual void LockTree(TreeId tree, TreeLockMode mode) = 0;
 
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
@@ -91,7 +104,7 @@ class Transaction {
   virtual void DropTree(TreeId tree) = 0;
 
   // Identifies the committed contents of kCatalogTree that this statement should use: the latest on the writer, the
-  // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans.
+  // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans by equality.
   virtual uint64_t GetCatalogVersion() = 0;
   // Scans that version of kCatalogTree, or a later one on the writer, with the transaction's own writes.
   virtual std::unique_ptr<Cursor> ScanCatalog() = 0;

@@ -1,0 +1,3 @@
+add_library(hexad_memory_volume STATIC memory_volume.cc)
+target_include_directories(hexad_memory_volume PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(hexad_memory_volume PUBLIC hexad_protocol)
