@@ -1,3 +1,4 @@
 hexad_add_library(sql
-  SOURCES session.h
+  SOURCES copy_format.cc row_codec.cc
   LIBRARIES hexad_engine)
+add_subdirectory(types)

@@ -1,11 +1,14 @@
 // The text and CSV formats of COPY. Failures throw engine::Error.
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace hexad::sql {
 
@@ -20,13 +23,45 @@ struct CopyFormat {
 // NULL is std::nullopt.
 using CopyField = std::optional<std::string_view>;
 
-// Splits a byte stream into rows of unescaped fields, in memory bounded by one row.
+// Splits a byte stream into rows of unescaped fields, in memory bounded by one row. Like PostgreSQL, it takes the
+// line ending (LF, CRLF or CR) from the first line. It also skips a UTF-8 byte order mark, and refuses data after the
+// end-of-data marker instead of ignoring it.
 class CopyReader {
  public:
+  static constexpr size_t kDefaultMaxRowBytes = size_t{64} << 20;
+
   // `read_data` returns the next piece of input, valid until its next call, or std::nullopt at the end.
-  CopyReader(CopyFormat format, std::function<std::optional<std::string_view>()> read_data);
+  CopyReader(CopyFormat format, std::function<std::optional<std::string_view>()> read_data,
+             size_t max_row_bytes = kDefaultMaxRowBytes);
   // Returns std::nullopt after the last row, having consumed all input. The fields are valid until the next call.
   std::optional<std::span<const CopyField>> ReadRow();
+  // The one-based number of the row that was read last, for error messages.
+  [[nodiscard]] uint64_t GetLineNumber() const { return line_number_; }
+
+ private:
+  enum class LineEnding { kUnknown, kLineFeed, kCarriageReturn, kBoth };
+
+  bool FillInput();
+  void MoveToLine(size_t byte_count);
+  bool ReadLine();
+  void ReadLineEnding();
+  void SkipInputAfterMarker();
+  void SplitTextLine();
+  void SplitCsvLine();
+
+  const CopyFormat format_;
+  const std::function<std::optional<std::string_view>()> read_data_;
+  const size_t max_row_bytes_;
+  // The bytes that ReadLine must examine: line endings, and whatever can hide one.
+  std::array<bool, 256> is_special_ = {};
+
+  std::string_view input_;
+  bool is_input_exhausted_ = false;
+  LineEnding line_ending_ = LineEnding::kUnknown;
+  uint64_t line_number_ = 0;
+  // Unescaped in place; `fields_` points into it.
+  std::string line_;
+  std::vector<CopyField> fields_;
 };
 
 void AppendCopyRow(const CopyFormat& format, std::span<const CopyField> fields, std::string& output);

@@ -8,17 +8,33 @@
 #include <string>
 #include <string_view>
 
+#include "absl/time/time.h"
+#include "runtime/clock.h"
 #include "sql/value.h"
 
 namespace hexad::sql {
+
+// Decoding or casting a larger text or bytea value throws 54000.
+inline constexpr size_t kMaxValueBytes = size_t{1} << 20;
+inline constexpr int kMaxNumericDigits = 38;
+// The modifiers of char, varchar and numeric are offset by this (VARHDRSZ).
+inline constexpr int32_t kModifierOffset = 4;
 
 // The session's TimeZone setting. Copyable and cheap.
 class TimeZone {
  public:
   // UTC.
   TimeZone() = default;
-  // Throws 22023 for an unknown name.
+  // Accepts an IANA name, a number of hours east of UTC, or a fixed POSIX zone such as "GMT-05:00", which counts
+  // west. Throws 22023 for anything else.
   static TimeZone Load(std::string_view name);
+
+  [[nodiscard]] const absl::TimeZone& GetRules() const { return rules_; }
+
+ private:
+  explicit TimeZone(absl::TimeZone rules) : rules_(rules) {}
+
+  absl::TimeZone rules_;
 };
 
 enum class Format : int16_t { kText = 0, kBinary = 1 };
@@ -28,6 +44,14 @@ std::string FormatTypeName(Type type);
 // Looks up a name as the parser normalizes it, such as "int4", "bpchar" or "timestamptz".
 std::optional<TypeId> FindTypeByName(std::string_view name);
 std::optional<TypeId> FindTypeByOid(uint32_t oid);
+// pg_type.typlen: the size of the binary format, or -1 if it varies.
+int16_t GetTypeLength(TypeId type);
+
+// Throws 22021 unless `text` is UTF-8 without zero bytes.
+void ValidateText(std::string_view text);
+
+// Converts a time point to the value of a timestamptz.
+int64_t ConvertToTimestamp(WallTime time);
 
 // Decodes into `value`, reusing its capacity. Validates UTF-8. Applies no modifier.
 void DecodeValue(TypeId type, Format format, std::string_view bytes, const TimeZone& time_zone, Value& value);

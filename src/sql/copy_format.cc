@@ -1,0 +1,228 @@
+#include "sql/copy_format.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/error.h"
+#include "engine/sql_state.h"
+#include "sql/types/conversion.h"
+
+namespace hexad::sql {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr std::string_view kEndOfDataMarker = "\\.";
+// No table has this many columns. Without a bound, a line of delimiters would take many times its size in memory.
+constexpr size_t kMaxFieldCount = 4096;
+
+// The text format writes each of these control characters as a backslash and the letter at the same index.
+constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
+constexpr std::string_view kControlLetters = "bfnrtv";
+
+template <typename... Arguments>
+[[noreturn]] void ThrowFormatError(uint64_t line_number, fmt::format_string<Arguments...> format,
+                                   Arguments&&... arguments) {
+  throw engine::Error(sql_state::kBadCopyFileFormat, "{} (COPY line {})",
+                      fmt::format(format, std::forward<Arguments>(arguments)...), line_number);
+}
+
+// Consumes at most `max_digit_count` digits of `base`.
+char ConsumeCharacterCode(std::string_view& text, int base, int max_digit_count) {
+  int code = 0;
+  for (; max_digit_count > 0 && !text.empty(); --max_digit_count, text.remove_prefix(1)) {
+    const int digit = GetHexDigitValue(text.front());
+    if (digit < 0 || digit >= base) break;
+    code = code * base + digit;
+  }
+  return static_cast<char>(code);
+}
+
+// Decodes what follows a backslash in the text format. `text` is not empty.
+char ConsumeEscape(std::string_view& text) {
+  const char first = text.front();
+  if (first >= '0' && first <= '7') return ConsumeCharacterCode(text, 8, 3);
+  text.remove_prefix(1);
+  if (first == 'x' && !text.empty() && GetHexDigitValue(text.front()) >= 0) return ConsumeCharacterCode(text, 16, 2);
+  const size_t index = kControlLetters.find(first);
+  return index == std::string_view::npos ? first : kControlCharacters[index];
+}
+
+void AppendTextField(const CopyFormat& format, std::string_view field, std::string& output) {
+  for (const char character : field) {
+    const size_t index = character > '\r' ? std::string_view::npos : kControlCharacters.find(character);
+    if (index != std::string_view::npos || character == '\\' || character == format.delimiter) output.push_back('\\');
+    output.push_back(index == std::string_view::npos ? character : kControlLetters[index]);
+  }
+}
+
+void AppendCsvField(const CopyFormat& format, std::string_view field, bool is_only_field, std::string& output) {
+  const bool needs_quotes =
+      field == format.null_text || (is_only_field && field == kEndOfDataMarker) ||
+      std::ranges::any_of(field, [&](char character) {
+        return character == format.delimiter || character == format.quote || character == '\n' || character == '\r';
+      });
+  if (!needs_quotes) {
+    output += field;
+    return;
+  }
+  output.push_back(format.quote);
+  for (const char character : field) {
+    if (character == format.quote || character == format.escape) output.push_back(format.escape);
+    output.push_back(character);
+  }
+  output.push_back(format.quote);
+}
+
+}  // namespace
+
+CopyReader::CopyReader(CopyFormat format, std::function<std::optional<std::string_view>()> read_data,
+                       size_t max_row_bytes)
+    : format_(std::move(format)), read_data_(std::move(read_data)), max_row_bytes_(max_row_bytes) {
+  for (const char character :
+       {'\n', '\r', format_.is_csv ? format_.quote : '\\', format_.is_csv ? format_.escape : '\\'}) {
+    is_special_[static_cast<uint8_t>(character)] = true;
+  }
+}
+
+std::optional<std::span<const CopyField>> CopyReader::ReadRow() {
+  if (!FillInput()) return std::nullopt;
+  ++line_number_;
+  const bool has_line_ending = ReadLine();
+  if (line_number_ == 1 && line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
+  if (line_.empty() && !has_line_ending) return std::nullopt;
+  if (line_ == kEndOfDataMarker) {
+    SkipInputAfterMarker();
+    return std::nullopt;
+  }
+  // psql ends the marker with a line feed in any file, so the marker's own line ending is not checked.
+  if (has_line_ending) ReadLineEnding();
+  fields_.clear();
+  format_.is_csv ? SplitCsvLine() : SplitTextLine();
+  if (fields_.size() > kMaxFieldCount) ThrowFormatError(line_number_, "row has more than {} fields", kMaxFieldCount);
+  return fields_;
+}
+
+// Returns false if `input_` is empty and no more input follows.
+bool CopyReader::FillInput() {
+  while (input_.empty() && !is_input_exhausted_) {
+    const std::optional<std::string_view> data = read_data_();
+    is_input_exhausted_ = !data;
+    input_ = data.value_or("");
+  }
+  return !input_.empty();
+}
+
+void CopyReader::MoveToLine(size_t byte_count) {
+  if (line_.size() + byte_count > max_row_bytes_) {
+    throw engine::Error(sql_state::kProgramLimitExceeded, "row exceeds the limit of {} bytes (COPY line {})",
+                        max_row_bytes_, line_number_);
+  }
+  line_.append(input_.data(), byte_count);
+  input_.remove_prefix(byte_count);
+}
+
+// Reads up to the next line ending that is neither escaped nor quoted. Returns false if the input ends first.
+bool CopyReader::ReadLine() {
+  line_.clear();
+  bool is_quoted = false;
+  while (FillInput()) {
+    const auto* special = std::ranges::find_if(input_, [this](uint8_t byte) { return is_special_[byte]; });
+    MoveToLine(special - input_.begin());
+    if (input_.empty()) continue;
+    const char character = input_.front();
+    if ((character == '\n' || character == '\r') && !is_quoted) return true;
+    MoveToLine(1);
+    if (format_.is_csv && character == format_.quote) {
+      is_quoted = !is_quoted;
+    } else if (!format_.is_csv || (is_quoted && character == format_.escape)) {
+      if (FillInput()) MoveToLine(1);
+    }
+  }
+  return false;
+}
+
+void CopyReader::ReadLineEnding() {
+  LineEnding ending = LineEnding::kLineFeed;
+  if (!ConsumeCharacter(input_, '\n')) {
+    input_.remove_prefix(1);
+    ending = FillInput() && ConsumeCharacter(input_, '\n') ? LineEnding::kBoth : LineEnding::kCarriageReturn;
+  }
+  if (line_ending_ == LineEnding::kUnknown) line_ending_ = ending;
+  if (ending != line_ending_) {
+    ThrowFormatError(line_number_, "line ending differs from that of line 1; a newline or carriage return in data {}",
+                     format_.is_csv ? "must be quoted" : R"(must be written as \n or \r)");
+  }
+}
+
+void CopyReader::SkipInputAfterMarker() {
+  for (; FillInput(); input_ = {}) {
+    if (!TrimSpaces(input_).empty()) ThrowFormatError(line_number_, R"(data follows the end-of-data marker "\.")");
+  }
+}
+
+void CopyReader::SplitTextLine() {
+  std::string_view rest = line_;
+  do {
+    // The NULL text is matched before unescaping, which overwrites it.
+    if (rest.starts_with(format_.null_text) &&
+        (rest.size() == format_.null_text.size() || rest[format_.null_text.size()] == format_.delimiter)) {
+      rest.remove_prefix(format_.null_text.size());
+      fields_.emplace_back(std::nullopt);
+      continue;
+    }
+    char* const start = line_.data() + (line_.size() - rest.size());
+    char* end = start;
+    while (!rest.empty() && rest.front() != format_.delimiter) {
+      if (!ConsumeCharacter(rest, '\\')) {
+        *end++ = rest.front();
+        rest.remove_prefix(1);
+      } else if (rest.starts_with('.')) {
+        ThrowFormatError(line_number_, R"(end-of-data marker "\." is not alone on its line)");
+      } else if (!rest.empty()) {
+        *end++ = ConsumeEscape(rest);
+      }
+    }
+    fields_.emplace_back(std::string_view(start, end));
+  } while (fields_.size() <= kMaxFieldCount && ConsumeCharacter(rest, format_.delimiter));
+}
+
+void CopyReader::SplitCsvLine() {
+  std::string_view rest = line_;
+  do {
+    char* const start = line_.data() + (line_.size() - rest.size());
+    char* end = start;
+    bool is_quoted = false;
+    bool has_quotes = false;
+    for (; !rest.empty() && (is_quoted || rest.front() != format_.delimiter); rest.remove_prefix(1)) {
+      if (is_quoted && rest.front() == format_.escape && rest.size() > 1 &&
+          (rest[1] == format_.quote || rest[1] == format_.escape)) {
+        rest.remove_prefix(1);
+        *end++ = rest.front();
+      } else if (rest.front() == format_.quote) {
+        is_quoted = !is_quoted;
+        has_quotes = true;
+      } else {
+        *end++ = rest.front();
+      }
+    }
+    if (is_quoted) ThrowFormatError(line_number_, "unterminated CSV quoted field");
+    const std::string_view field(start, end);
+    fields_.push_back(!has_quotes && field == format_.null_text ? std::nullopt : CopyField(field));
+  } while (fields_.size() <= kMaxFieldCount && ConsumeCharacter(rest, format_.delimiter));
+}
+
+void AppendCopyRow(const CopyFormat& format, std::span<const CopyField> fields, std::string& output) {
+  for (const CopyField& field : fields) {
+    if (&field != fields.data()) output.push_back(format.delimiter);
+    if (!field) {
+      output += format.null_text;
+    } else if (format.is_csv) {
+      AppendCsvField(format, *field, fields.size() == 1, output);
+    } else {
+      AppendTextField(format, *field, output);
+    }
+  }
+  output.push_back('\n');
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,57 @@
+// Helpers that the codecs of all types share.
+#pragma once
+
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+#include "sql/value.h"
+
+namespace hexad::sql {
+
+template <typename Integer>
+Integer LoadBigEndian(const char* bytes) {
+  Integer value;
+  std::memcpy(&value, bytes, sizeof(value));
+  return boost::endian::big_to_native(value);
+}
+
+template <typename Integer>
+void AppendBigEndian(Integer value, std::string& output) {
+  boost::endian::native_to_big_inplace(value);
+  output.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+// Makes `value` an empty string, keeping its capacity.
+inline std::string& ResetToString(Value& value) {
+  if (auto* text = std::get_if<std::string>(&value)) {
+    text->clear();
+    return *text;
+  }
+  return value.emplace<std::string>();
+}
+
+inline bool IsDigit(char character) { return character >= '0' && character <= '9'; }
+inline bool IsSpace(char character) { return character == ' ' || (character >= '\t' && character <= '\r'); }
+// Returns -1 for a character that is not a hexadecimal digit.
+int GetHexDigitValue(char character);
+
+std::string_view TrimSpaces(std::string_view text);
+// Removes the blank padding of a char(n) value.
+std::string_view TrimPadding(std::string_view text);
+bool EqualsIgnoringCase(std::string_view left, std::string_view right);
+// Removes `character` from the front of `text`, if it is there.
+inline bool ConsumeCharacter(std::string_view& text, char character) {
+  if (!text.starts_with(character)) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
+// Returns `text` in double quotes, shortened for an error message. Throws 22021 if it is not UTF-8.
+std::string QuoteInput(std::string_view text);
+[[noreturn]] void ThrowInvalidSyntax(TypeId type, std::string_view text);
+// Throws unless the binary form `bytes` has `expected_size` bytes.
+void CheckBinarySize(TypeId type, std::string_view bytes, size_t expected_size);
+
+}  // namespace hexad::sql
