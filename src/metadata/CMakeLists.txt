@@ -1,4 +1,5 @@
 hexad_add_library(metadata
-  SOURCES key_value_store.h
+  SOURCES cluster_store.cc etcd_client.cc etcd_gateway.cc node_records.cc
   PROTOS records.proto
   LIBRARIES hexad_protocol)
+target_link_libraries(hexad_metadata PRIVATE nlohmann_json::nlohmann_json)

@@ -1,12 +1,18 @@
 #pragma once
 
+#include <atomic>
+#include <map>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "metadata/key_value_store.h"
 #include "metadata/records.pb.h"
 #include "protocol/cluster.pb.h"
+#include "protocol/page.h"
 
 namespace hexad::metadata {
 
@@ -30,7 +36,7 @@ struct NodeView {
   std::optional<pb::VolumeRecord> volume;
   // Every membership that names the node, in any role and with any incarnation.
   std::vector<pb::Membership> memberships;
-  // The other nodes in those memberships.
+  // The other nodes in those memberships, by name, as of `revision` or later.
   std::vector<pb::NodeRecord> peers;
 };
 
@@ -39,13 +45,41 @@ struct NodeRegistration {
   pb::WalPosition wal_position;
 };
 
+struct ControllerView {
+  pb::ControllerRecord controller;
+  // 0 before the first election.
+  Revision controller_revision = 0;
+};
+
+// Every update by a controller compares and rewrites the controller record. Updates therefore form one chain: each
+// applies only to the exact memberships that its author has seen, however many controllers consider themselves active.
+struct ControllerUpdate {
+  struct MembershipUpdate {
+    // Empty for a new segment.
+    pb::Membership previous;
+    pb::Membership next;
+  };
+
+  pb::ControllerRecord controller;
+  Revision controller_revision = 0;
+  // Where given, the volume record must be at this revision too; 0 requires that there is none.
+  std::optional<Revision> volume_revision;
+  std::optional<pb::VolumeRecord> new_volume;
+  std::vector<MembershipUpdate> memberships;
+  std::map<std::string, pb::WalPosition> wal_positions;
+};
+
+// The nodes that hold the membership's copies, in any role.
+std::set<std::string> ListMemberNodes(const pb::Membership& membership);
+
 // Typed cluster state. Thread-safe; every method suspends. A failed comparison is Aborted. After any other error, an
-// update may or may not take effect.
+// update may or may not take effect. If the store has a newer format, every method is FailedPrecondition and writes
+// nothing.
 class ClusterStore {
  public:
   explicit ClusterStore(KeyValueStore& store) : store_(store) {}
 
-  // Cheap when no membership or node has changed since `known_revision`. Pass 0 to read all of them.
+  // The cost is proportional to what has changed since `known_revision`. Pass 0 to read everything.
   absl::StatusOr<VolumeView> ReadVolume(Revision known_revision, TimePoint deadline);
 
   // Writes both records, if the volume record is still at `volume_revision` and, where given, the lease at
@@ -72,12 +106,40 @@ class ClusterStore {
   // may be lost.
   absl::Status VouchForDisk(const std::string& node, TimePoint deadline);
 
+  absl::StatusOr<ControllerView> ReadController(TimePoint deadline);
+  // Returns the controller record's new revision.
+  absl::StatusOr<Revision> ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline);
+
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
   // Creates the user or replaces it.
   absl::Status SaveUser(const pb::User& user, TimePoint deadline);
 
  private:
+  // What the last ReadNodeView found, so that the next one usually takes one transaction.
+  struct NodeViewCache {
+    std::set<SegmentId> segments;
+    // The revision of the node records' change marker, at or before which `peers` were read.
+    Revision nodes_revision = 0;
+    std::map<std::string, pb::NodeRecord> peers;
+  };
+  struct StoredNode {
+    NodeRegistration registration;
+    Revision revision = 0;
+  };
+
+  // Adds the format check. Aborted unless the comparisons held.
+  absl::StatusOr<KeyValueResult> Execute(KeyValueTransaction transaction, TimePoint deadline);
+  absl::StatusOr<StoredNode> ReadNode(const std::string& node, TimePoint deadline);
+  // Applies the writes that `edit` adds, and the node record as `edit` leaves it, provided the record is unchanged
+  // since `edit` saw it. Retries otherwise.
+  absl::StatusOr<Revision> UpdateNode(const std::string& node, TimePoint deadline,
+                                      absl::FunctionRef<absl::Status(NodeRegistration&, KeyValueTransaction&)> edit);
+  absl::Status ReadPeers(const std::string& node, NodeViewCache& cache, NodeView& view, TimePoint deadline);
+
   KeyValueStore& store_;
+  std::atomic<Revision> format_revision_ = 0;
+  std::mutex cache_mutex_;
+  NodeViewCache node_view_cache_;
 };
 
 }  // namespace hexad::metadata

@@ -22,9 +22,18 @@ struct EtcdClientOptions {
   std::string site;
   // A request that has no reply after this long is also sent to another member. The delay doubles each time.
   Duration hedge_delay = 250ms;
+  Duration max_hedge_delay = 1s;
   // The pause after every member has failed a request.
   Duration retry_delay = 50ms;
+  // A member that replied within this time is assumed to be up.
+  Duration trust_duration = 1s;
+  // How long a member of another site stays the first choice.
+  Duration remote_preference_duration = 10s;
+  // For one request to one member.
+  Duration request_timeout = 10s;
 };
+
+class EtcdGateway;
 
 struct EtcdMember {
   uint64_t id = 0;
@@ -40,7 +49,8 @@ class EtcdClient final : public KeyValueStore {
   EtcdClient(Environment& environment, EtcdClientOptions options);
   ~EtcdClient() override;
 
-  // Tries members until one replies or `deadline` passes.
+  // A transaction is applied at most once. One that only reads, or that writes a key which it compares, goes to
+  // further members until one replies or `deadline` passes. Any other is sent once, to a member that has just replied.
   absl::StatusOr<KeyValueResult> Execute(const KeyValueTransaction& transaction, TimePoint deadline) override;
 
   absl::StatusOr<std::vector<EtcdMember>> ListMembers(TimePoint deadline);
@@ -49,9 +59,7 @@ class EtcdClient final : public KeyValueStore {
   absl::Status RemoveMember(uint64_t member_id, TimePoint deadline);
 
  private:
-  class Gateway;
-
-  std::shared_ptr<Gateway> gateway_;
+  std::shared_ptr<EtcdGateway> gateway_;
 };
 
 }  // namespace hexad::metadata

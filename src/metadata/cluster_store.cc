@@ -1,0 +1,203 @@
+// The format check, and the records of the volume, the controller and users. Those of nodes are in node_records.cc.
+#include "metadata/cluster_store.h"
+
+#include <algorithm>
+#include <span>
+
+#include "absl/strings/numbers.h"
+#include "metadata/keys.h"
+#include "runtime/probe.h"
+
+namespace hexad::metadata {
+namespace {
+
+// After this many transactions that each found further changes, ReadVolume scans everything, which always suffices.
+constexpr int kMaxIncrementalReadCount = 3;
+// Beyond this, one scan is about as cheap as reading the prefixes one by one.
+constexpr size_t kMaxChangedPrefixCount = 96;
+
+absl::Status CheckFormat(const std::vector<KeyValue>& entries) {
+  int version = 0;
+  if (!entries.empty() && (!absl::SimpleAtoi(entries.front().value, &version) || version > kFormatVersion)) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "etcd holds metadata of format version {}, and this build supports at most version {}; upgrade it",
+                     entries.front().value, kFormatVersion);
+  }
+  return absl::OkStatus();
+}
+
+// The reads of ReadVolume's transaction. One read per changed prefix follows them.
+enum VolumeRead : size_t { kVolumeRead, kLeaseRead, kSwitchoverRead, kMarkerRead, kFirstPrefixRead };
+
+KeyValueTransaction BuildVolumeRead(Revision known_revision, const std::set<std::string>& prefixes) {
+  KeyValueTransaction transaction{
+      .reads = {{kVolumeKey}, {kLeaseKey}, {kSwitchoverKey}, {kMarkerPrefix, true, known_revision + 1}}};
+  for (const std::string& prefix : prefixes) {
+    transaction.reads.push_back({prefix, true, known_revision + 1});
+  }
+  return transaction;
+}
+
+absl::StatusOr<VolumeView> ParseVolumeView(const KeyValueResult& result) {
+  VolumeView view{.revision = result.revision};
+  if (!result.reads[kVolumeRead].empty()) {
+    HEXAD_ASSIGN_OR_RETURN(view.volume_revision, ParseOptionalRecord(result.reads[kVolumeRead], view.volume.emplace()));
+  }
+  HEXAD_ASSIGN_OR_RETURN(view.lease_revision, ParseOptionalRecord(result.reads[kLeaseRead], view.lease));
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[kSwitchoverRead], view.switchover).status());
+  for (const std::vector<KeyValue>& entries : std::span(result.reads).subspan(kFirstPrefixRead)) {
+    for (const KeyValue& entry : entries) {
+      HEXAD_RETURN_IF_ERROR(entry.key.starts_with(kNodePrefix) ? ParseRecord(entry, view.nodes.emplace_back())
+                                                               : ParseRecord(entry, view.memberships.emplace_back()));
+    }
+  }
+  return view;
+}
+
+void AddMembershipWrites(const ControllerUpdate::MembershipUpdate& update, KeyValueTransaction& transaction) {
+  const SegmentId segment = update.next.segment();
+  transaction.writes.push_back({GetSegmentKey(segment), update.next.SerializeAsString()});
+  std::set<std::string> former_nodes = ListMemberNodes(update.previous);
+  for (const std::string& node : ListMemberNodes(update.next)) {
+    if (former_nodes.erase(node) == 0) {
+      transaction.writes.push_back({GetIndexKey(node, segment)});
+    }
+  }
+  for (const std::string& node : former_nodes) {
+    transaction.writes.push_back({.key = GetIndexKey(node, segment), .is_deletion = true});
+  }
+}
+
+}  // namespace
+
+std::set<std::string> ListMemberNodes(const pb::Membership& membership) {
+  std::set<std::string> nodes;
+  for (const auto* copies : {&membership.voters(), &membership.next_voters(), &membership.learners()}) {
+    for (const pb::Copy& copy : *copies) {
+      nodes.insert(copy.node());
+    }
+  }
+  return nodes;
+}
+
+absl::StatusOr<KeyValueResult> ClusterStore::Execute(KeyValueTransaction transaction, TimePoint deadline) {
+  const bool has_writes = !transaction.writes.empty();
+  transaction.reads.push_back({kFormatKey});
+  if (has_writes) {
+    transaction.comparisons.push_back({kFormatKey, format_revision_.load()});
+  }
+  while (true) {
+    HEXAD_ASSIGN_OR_RETURN(KeyValueResult result, store_.Execute(transaction, deadline));
+    const std::vector<KeyValue> format = std::move(result.reads.back());
+    result.reads.pop_back();
+    HEXAD_RETURN_IF_ERROR(CheckFormat(format));
+    const Revision format_revision = format.empty() ? 0 : format.front().modified_revision;
+    format_revision_ = format_revision;
+    if (result.comparisons_held) {
+      return result;
+    }
+    if (!has_writes || transaction.comparisons.back().modified_revision == format_revision) {
+      return MakeError(absl::StatusCode::kAborted, "etcd key {} or another compared key was modified concurrently",
+                       transaction.comparisons.front().key);
+    }
+    transaction.comparisons.back().modified_revision = format_revision;
+  }
+}
+
+absl::StatusOr<VolumeView> ClusterStore::ReadVolume(Revision known_revision, TimePoint deadline) {
+  std::set<std::string> prefixes;
+  for (int read_count = 0;; ++read_count) {
+    const bool is_scan =
+        known_revision == 0 || read_count == kMaxIncrementalReadCount || prefixes.size() > kMaxChangedPrefixCount;
+    if (is_scan) {
+      prefixes = {kNodePrefix, kSegmentPrefix};
+    }
+    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(BuildVolumeRead(known_revision, prefixes), deadline));
+    if (result.revision < known_revision) {
+      RecordProbe("metadata.stale_read");
+      return MakeError(absl::StatusCode::kUnavailable, "etcd returned revision {}, which is below known_revision {}",
+                       result.revision, known_revision);
+    }
+    // The snapshot is atomic only if this same transaction read every prefix whose marker it saw changed.
+    const size_t read_prefix_count = prefixes.size();
+    for (const KeyValue& marker : result.reads[kMarkerRead]) {
+      prefixes.insert(GetMarkedPrefix(marker.key));
+    }
+    if (is_scan || prefixes.size() == read_prefix_count) {
+      return ParseVolumeView(result);
+    }
+  }
+}
+
+absl::StatusOr<Revision> ClusterStore::UpdateVolume(const pb::VolumeRecord& volume, const pb::Lease& lease,
+                                                    Revision volume_revision, std::optional<Revision> lease_revision,
+                                                    TimePoint deadline) {
+  KeyValueTransaction transaction{
+      .comparisons = {{kVolumeKey, volume_revision}},
+      .writes = {{kVolumeKey, volume.SerializeAsString()}, {kLeaseKey, lease.SerializeAsString()}}};
+  if (lease_revision) {
+    transaction.comparisons.push_back({kLeaseKey, *lease_revision});
+  }
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(std::move(transaction), deadline));
+  return result.revision;
+}
+
+absl::Status ClusterStore::UpdateLease(const pb::Lease& lease, Revision volume_revision, TimePoint deadline) {
+  return Execute({.comparisons = {{kVolumeKey, volume_revision}}, .writes = {{kLeaseKey, lease.SerializeAsString()}}},
+                 deadline)
+      .status();
+}
+
+absl::Status ClusterStore::RequestSwitchover(const pb::SwitchoverRequest& request, TimePoint deadline) {
+  return Execute({.writes = {{kSwitchoverKey, request.SerializeAsString()}}}, deadline).status();
+}
+
+absl::StatusOr<ControllerView> ClusterStore::ReadController(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kControllerKey}}}, deadline));
+  ControllerView view;
+  HEXAD_ASSIGN_OR_RETURN(view.controller_revision, ParseOptionalRecord(result.reads[0], view.controller));
+  return view;
+}
+
+absl::StatusOr<Revision> ClusterStore::ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline) {
+  KeyValueTransaction transaction{.comparisons = {{kControllerKey, update.controller_revision}},
+                                  .writes = {{kControllerKey, update.controller.SerializeAsString()}}};
+  if (update.controller_revision == 0) {
+    transaction.writes.push_back({kFormatKey, std::to_string(kFormatVersion)});
+  }
+  if (update.volume_revision) {
+    transaction.comparisons.push_back({kVolumeKey, *update.volume_revision});
+  }
+  if (update.new_volume) {
+    HEXAD_CHECK(update.volume_revision == 0, "new_volume requires volume_revision 0");
+    transaction.writes.push_back({kVolumeKey, update.new_volume->SerializeAsString()});
+  }
+  std::set<std::string> group_prefixes;
+  for (const ControllerUpdate::MembershipUpdate& membership : update.memberships) {
+    AddMembershipWrites(membership, transaction);
+    group_prefixes.insert(GetGroupPrefix(membership.next.segment()));
+  }
+  for (const std::string& prefix : group_prefixes) {
+    transaction.writes.push_back({GetMarkerKey(prefix)});
+  }
+  for (const auto& [node, position] : update.wal_positions) {
+    transaction.writes.push_back({kWalPositionPrefix + node, position.SerializeAsString()});
+  }
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(std::move(transaction), deadline));
+  return result.revision;
+}
+
+absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kUserPrefix, true}}}, deadline));
+  std::vector<pb::User> users;
+  for (const KeyValue& entry : result.reads[0]) {
+    HEXAD_RETURN_IF_ERROR(ParseRecord(entry, users.emplace_back()));
+  }
+  return users;
+}
+
+absl::Status ClusterStore::SaveUser(const pb::User& user, TimePoint deadline) {
+  return Execute({.writes = {{kUserPrefix + user.name(), user.SerializeAsString()}}}, deadline).status();
+}
+
+}  // namespace hexad::metadata

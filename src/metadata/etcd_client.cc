@@ -1,0 +1,168 @@
+// The JSON encoding of etcd's v3 API: bytes are base64, 64-bit integers are strings, and zero values are omitted.
+#include "metadata/etcd_client.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "absl/strings/escaping.h"
+#include "metadata/etcd_gateway.h"
+#include "runtime/check.h"
+#include "runtime/probe.h"
+
+namespace hexad::metadata {
+namespace {
+
+using Json = nlohmann::json;
+
+// The lowest key above every key with `prefix`. For etcd, "\0" stands for the end of the key space.
+std::string GetPrefixEnd(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') {
+    prefix.pop_back();
+  }
+  if (prefix.empty()) {
+    return {'\0'};
+  }
+  ++prefix.back();
+  return prefix;
+}
+
+std::string EncodeTransaction(const KeyValueTransaction& transaction) {
+  Json comparisons = Json::array();
+  for (const KeyValueTransaction::Comparison& comparison : transaction.comparisons) {
+    comparisons.push_back({{"key", absl::Base64Escape(comparison.key)},
+                           {"target", "MOD"},
+                           {"result", "EQUAL"},
+                           {"mod_revision", std::to_string(comparison.modified_revision)}});
+  }
+  Json success = Json::array();
+  for (const KeyValueTransaction::Write& write : transaction.writes) {
+    Json& request = success.emplace_back()[write.is_deletion ? "request_delete_range" : "request_put"];
+    request["key"] = absl::Base64Escape(write.key);
+    if (!write.is_deletion) {
+      request["value"] = absl::Base64Escape(write.value);
+    }
+  }
+  Json failure = Json::array();
+  for (const KeyValueTransaction::Read& read : transaction.reads) {
+    Json& request = success.emplace_back()["request_range"];
+    request["key"] = absl::Base64Escape(read.key);
+    if (read.is_prefix) {
+      request["range_end"] = absl::Base64Escape(GetPrefixEnd(read.key));
+    }
+    if (read.min_modified_revision > 0) {
+      request["min_mod_revision"] = std::to_string(read.min_modified_revision);
+    }
+    if (!transaction.comparisons.empty()) {
+      failure.push_back(success.back());
+    }
+  }
+  return Json{{"compare", std::move(comparisons)}, {"success", std::move(success)}, {"failure", std::move(failure)}}
+      .dump();
+}
+
+// The decoders throw on a malformed reply; DecodeReply converts that to a status.
+
+const Json& GetArray(const Json& object, const char* name) {
+  static const Json kEmptyArray = Json::array();
+  return object.contains(name) ? object.at(name) : kEmptyArray;
+}
+
+uint64_t GetInteger(const Json& object, const char* name) { return std::stoull(object.at(name).get<std::string>()); }
+
+std::string GetBytes(const Json& object, const char* name) {
+  std::string bytes;
+  if (object.contains(name) && !absl::Base64Unescape(object.at(name).get_ref<const std::string&>(), &bytes)) {
+    throw std::invalid_argument(fmt::format("field {} is not base64", name));
+  }
+  return bytes;
+}
+
+KeyValueResult DecodeResult(const Json& reply) {
+  KeyValueResult result{.comparisons_held = reply.value("succeeded", false),
+                        .revision = static_cast<Revision>(GetInteger(reply.at("header"), "revision"))};
+  for (const Json& response : GetArray(reply, "responses")) {
+    if (!response.contains("response_range")) {
+      continue;
+    }
+    std::vector<KeyValue>& entries = result.reads.emplace_back();
+    for (const Json& entry : GetArray(response.at("response_range"), "kvs")) {
+      entries.push_back(
+          {GetBytes(entry, "key"), GetBytes(entry, "value"), static_cast<Revision>(GetInteger(entry, "mod_revision"))});
+    }
+  }
+  return result;
+}
+
+std::vector<EtcdMember> DecodeMembers(const Json& reply) {
+  std::vector<EtcdMember> members;
+  for (const Json& member : GetArray(reply, "members")) {
+    members.push_back({.id = GetInteger(member, "ID"),
+                       .name = member.value("name", ""),
+                       .peer_urls = GetArray(member, "peerURLs").get<std::vector<std::string>>(),
+                       .client_urls = GetArray(member, "clientURLs").get<std::vector<std::string>>()});
+  }
+  return members;
+}
+
+template <typename Result>
+absl::StatusOr<Result> DecodeReply(const absl::StatusOr<EtcdGateway::Reply>& reply, Result (*decode)(const Json&)) {
+  HEXAD_RETURN_IF_ERROR(reply.status());
+  try {
+    return decode(Json::parse(reply->body));
+  } catch (const std::exception& error) {
+    return MakeError(absl::StatusCode::kInternal, "malformed reply from etcd: {}", error.what());
+  }
+}
+
+// True if applying the transaction falsifies one of its own comparisons, so that a duplicate has no effect.
+bool IsAppliedAtMostOnce(const KeyValueTransaction& transaction) {
+  return std::ranges::any_of(transaction.comparisons, [&](const KeyValueTransaction::Comparison& comparison) {
+    return std::ranges::any_of(transaction.writes, [&](const KeyValueTransaction::Write& write) {
+      return write.key == comparison.key && !write.is_deletion;
+    });
+  });
+}
+
+}  // namespace
+
+EtcdClient::EtcdClient(Environment& environment, EtcdClientOptions options)
+    : gateway_(std::make_shared<EtcdGateway>(environment, std::move(options))) {}
+
+EtcdClient::~EtcdClient() = default;
+
+absl::StatusOr<KeyValueResult> EtcdClient::Execute(const KeyValueTransaction& transaction, TimePoint deadline) {
+  const std::string path = "/v3/kv/txn";
+  const bool has_writes = !transaction.writes.empty();
+  const absl::StatusOr<EtcdGateway::Reply> reply =
+      !has_writes || IsAppliedAtMostOnce(transaction)
+          ? gateway_->PostWithFailover(path, EncodeTransaction(transaction), deadline)
+          : gateway_->PostOnce(path, EncodeTransaction(transaction), deadline);
+  HEXAD_ASSIGN_OR_RETURN(KeyValueResult result, DecodeReply(reply, DecodeResult));
+  if (result.reads.size() != transaction.reads.size()) {
+    return MakeError(absl::StatusCode::kInternal, "etcd answered {} of {} reads", result.reads.size(),
+                     transaction.reads.size());
+  }
+  if (has_writes && !result.comparisons_held && reply->may_be_duplicate) {
+    RecordProbe("metadata.etcd_ambiguous_comparison");
+    return absl::UnknownError("a comparison failed, possibly because another etcd member applied the same transaction");
+  }
+  return result;
+}
+
+absl::StatusOr<std::vector<EtcdMember>> EtcdClient::ListMembers(TimePoint deadline) {
+  return DecodeReply(gateway_->PostWithFailover("/v3/cluster/member/list", "{}", deadline), DecodeMembers);
+}
+
+absl::StatusOr<std::vector<EtcdMember>> EtcdClient::AddMember(const std::string& peer_url, TimePoint deadline) {
+  const Json request = {{"peerURLs", Json::array({peer_url})}};
+  const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return DecodeReply(gateway_->PostOnce("/v3/cluster/member/add", body, deadline), DecodeMembers);
+}
+
+absl::Status EtcdClient::RemoveMember(uint64_t member_id, TimePoint deadline) {
+  const Json request = {{"ID", std::to_string(member_id)}};
+  return gateway_->PostOnce("/v3/cluster/member/remove", request.dump(), deadline).status();
+}
+
+}  // namespace hexad::metadata

@@ -1,0 +1,51 @@
+// Chooses among etcd's members, and fails over between them. Internal to this layer.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "metadata/etcd_client.h"
+#include "runtime/http.h"
+
+namespace hexad::metadata {
+
+// Thread-safe. Held by shared_ptr, because a request to a slow member may outlive the call that started it.
+class EtcdGateway : public std::enable_shared_from_this<EtcdGateway> {
+ public:
+  struct Reply {
+    std::string body;
+    // The request also went to another member, which may have applied it.
+    bool may_be_duplicate = false;
+  };
+
+  EtcdGateway(Environment& environment, EtcdClientOptions options);
+
+  // Posts to one member after another, without abandoning the slow ones, and returns the first reply. Suspends.
+  absl::StatusOr<Reply> PostWithFailover(const std::string& path, std::string body, TimePoint deadline);
+  // Posts once, to a member that has just replied. Suspends.
+  absl::StatusOr<Reply> PostOnce(const std::string& path, std::string body, TimePoint deadline);
+
+ private:
+  struct Call;
+
+  absl::StatusOr<std::string> PostToMember(size_t member, const HttpRequest& request, TimePoint deadline);
+  void StartAttempt(const std::shared_ptr<Call>& call, size_t member, TimePoint deadline);
+  std::vector<size_t> RankMembers();
+  void PreferMember(size_t member);
+
+  const Clock& clock_;
+  // The endpoints are in the default order: this site's first, and then the other sites' in turn.
+  EtcdClientOptions options_;
+  std::deque<HttpClient> clients_;
+
+  std::mutex mutex_;
+  size_t preferred_member_ = 0;
+  TimePoint preferred_since_;
+  // Until then the preferred member is assumed to be up.
+  TimePoint trusted_until_ = TimePoint::min();
+};
+
+}  // namespace hexad::metadata

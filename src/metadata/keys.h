@@ -1,0 +1,89 @@
+// The layout of the cluster's state in etcd. Internal to this layer.
+//
+//   /hexad/format                          kFormatVersion, in decimal
+//   /hexad/volume                          VolumeRecord
+//   /hexad/lease                           Lease
+//   /hexad/switchover                      SwitchoverRequest
+//   /hexad/controller                      ControllerRecord
+//   /hexad/segments/GROUP/SEGMENT          Membership
+//   /hexad/nodes/NODE                      NodeRecord
+//   /hexad/node_segments/NODE/SEGMENT      empty; exists while the segment's membership names the node
+//   /hexad/wal_positions/NODE              WalPosition, saved by the controller
+//   /hexad/disk_states/NODE                WalPosition, of a clean shutdown or of a disk that an operator vouches for
+//   /hexad/users/USER                      User
+//   /hexad/changes/segments/GROUP/         empty; a change marker
+//   /hexad/changes/nodes/                  empty; a change marker
+//
+// etcd applies min_mod_revision only after loading every key of a range, so polling a large prefix is expensive even
+// when nothing has changed. A write under a marked prefix therefore also rewrites its marker, and pollers scan those.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "metadata/key_value_store.h"
+#include "protocol/page.h"
+#include "runtime/check.h"
+
+namespace hexad::metadata {
+
+inline constexpr int kFormatVersion = 1;
+inline constexpr SegmentId kSegmentsPerGroup = 32;
+
+inline constexpr std::string_view kRootPrefix = "/hexad/";
+inline constexpr const char* kFormatKey = "/hexad/format";
+inline constexpr const char* kVolumeKey = "/hexad/volume";
+inline constexpr const char* kLeaseKey = "/hexad/lease";
+inline constexpr const char* kSwitchoverKey = "/hexad/switchover";
+inline constexpr const char* kControllerKey = "/hexad/controller";
+inline constexpr const char* kSegmentPrefix = "/hexad/segments/";
+inline constexpr const char* kNodePrefix = "/hexad/nodes/";
+inline constexpr const char* kWalPositionPrefix = "/hexad/wal_positions/";
+inline constexpr const char* kDiskStatePrefix = "/hexad/disk_states/";
+inline constexpr const char* kUserPrefix = "/hexad/users/";
+inline constexpr const char* kMarkerPrefix = "/hexad/changes/";
+
+inline std::string GetGroupPrefix(SegmentId segment) {
+  return fmt::format("{}{:09}/", kSegmentPrefix, segment / kSegmentsPerGroup);
+}
+
+inline std::string GetSegmentKey(SegmentId segment) {
+  return fmt::format("{}{:010}", GetGroupPrefix(segment), segment);
+}
+
+inline std::string GetIndexPrefix(std::string_view node) { return fmt::format("/hexad/node_segments/{}/", node); }
+
+inline std::string GetIndexKey(std::string_view node, SegmentId segment) {
+  return fmt::format("{}{:010}", GetIndexPrefix(node), segment);
+}
+
+inline std::string GetMarkerKey(std::string_view marked_prefix) {
+  return fmt::format("{}{}", kMarkerPrefix, marked_prefix.substr(kRootPrefix.size()));
+}
+
+inline std::string GetMarkedPrefix(std::string_view marker_key) {
+  return fmt::format("{}{}", kRootPrefix, marker_key.substr(std::string_view(kMarkerPrefix).size()));
+}
+
+template <typename Record>
+absl::Status ParseRecord(const KeyValue& entry, Record& record) {
+  if (!record.ParseFromString(entry.value)) {
+    return MakeError(absl::StatusCode::kDataLoss, "etcd key {} does not hold a {}", entry.key, record.GetTypeName());
+  }
+  return absl::OkStatus();
+}
+
+// Parses the result of reading one key. Returns the key's revision, or 0 if it is absent.
+template <typename Record>
+absl::StatusOr<Revision> ParseOptionalRecord(const std::vector<KeyValue>& entries, Record& record) {
+  if (entries.empty()) {
+    return 0;
+  }
+  HEXAD_RETURN_IF_ERROR(ParseRecord(entries.front(), record));
+  return entries.front().modified_revision;
+}
+
+}  // namespace hexad::metadata

@@ -1,0 +1,262 @@
+// ClusterStore's methods for storage nodes' records and views.
+#include <algorithm>
+#include <span>
+
+#include "absl/strings/numbers.h"
+#include "metadata/cluster_store.h"
+#include "metadata/keys.h"
+#include "runtime/probe.h"
+
+namespace hexad::metadata {
+namespace {
+
+// A node with more segments or peers than this scans the whole prefix, which also bounds a transaction's size.
+constexpr size_t kMaxPointReadCount = 1024;
+
+// The reads of ReadNodeView's transaction. Those of memberships follow them.
+enum NodeViewRead : size_t { kVolumeRead, kNodeMarkerRead, kIndexRead, kFirstMembershipRead };
+
+KeyValueTransaction BuildNodeViewRead(const std::string& node, const std::set<SegmentId>& segments) {
+  KeyValueTransaction transaction{.reads = {{kVolumeKey}, {GetMarkerKey(kNodePrefix)}, {GetIndexPrefix(node), true}}};
+  if (segments.size() > kMaxPointReadCount) {
+    transaction.reads.push_back({kSegmentPrefix, true});
+    return transaction;
+  }
+  for (const SegmentId segment : segments) {
+    transaction.reads.push_back({GetSegmentKey(segment)});
+  }
+  return transaction;
+}
+
+absl::StatusOr<std::set<SegmentId>> ParseIndex(const std::vector<KeyValue>& entries) {
+  std::set<SegmentId> segments;
+  for (const KeyValue& entry : entries) {
+    SegmentId segment = 0;
+    if (!absl::SimpleAtoi(entry.key.substr(entry.key.rfind('/') + 1), &segment)) {
+      return MakeError(absl::StatusCode::kDataLoss, "etcd key {} does not end in a segment id", entry.key);
+    }
+    segments.insert(segment);
+  }
+  return segments;
+}
+
+// Omits memberships that were read but are not in `segments`.
+absl::StatusOr<NodeView> ParseNodeView(const KeyValueResult& result, const std::set<SegmentId>& segments) {
+  NodeView view{.revision = result.revision};
+  if (!result.reads[kVolumeRead].empty()) {
+    HEXAD_RETURN_IF_ERROR(ParseRecord(result.reads[kVolumeRead].front(), view.volume.emplace()));
+  }
+  for (const std::vector<KeyValue>& entries : std::span(result.reads).subspan(kFirstMembershipRead)) {
+    for (const KeyValue& entry : entries) {
+      HEXAD_RETURN_IF_ERROR(ParseRecord(entry, view.memberships.emplace_back()));
+      if (!segments.contains(view.memberships.back().segment())) {
+        view.memberships.pop_back();
+      }
+    }
+  }
+  return view;
+}
+
+absl::Status CheckRegistered(const std::string& name, const NodeRegistration& registration) {
+  if (!registration.node || registration.node->is_removed()) {
+    return MakeError(absl::StatusCode::kNotFound, "storage node {} is not registered", name);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::string& node, TimePoint deadline) {
+  const KeyValueTransaction read{
+      .reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kDiskStatePrefix + node}}};
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
+  StoredNode stored;
+  if (result.reads[0].empty()) {
+    return stored;
+  }
+  pb::NodeRecord& record = stored.registration.node.emplace();
+  pb::WalPosition reported;
+  pb::WalPosition disk_state;
+  HEXAD_ASSIGN_OR_RETURN(stored.revision, ParseOptionalRecord(result.reads[0], record));
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[1], reported).status());
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[2], disk_state).status());
+
+  // The controller and the node write separate keys, so a late report cannot erase a clean shutdown.
+  pb::WalPosition& position = stored.registration.wal_position;
+  if (disk_state.incarnation() == record.incarnation()) {
+    position = disk_state;
+  }
+  position.set_incarnation(record.incarnation());
+  if (reported.incarnation() == record.incarnation() && reported.position() > position.position()) {
+    position.set_position(reported.position());
+    position.set_is_clean_shutdown(false);
+  }
+  return stored;
+}
+
+absl::StatusOr<Revision> ClusterStore::UpdateNode(
+    const std::string& node, TimePoint deadline,
+    absl::FunctionRef<absl::Status(NodeRegistration&, KeyValueTransaction&)> edit) {
+  while (true) {
+    HEXAD_ASSIGN_OR_RETURN(StoredNode stored, ReadNode(node, deadline));
+    KeyValueTransaction transaction{.comparisons = {{kNodePrefix + node, stored.revision}}};
+    HEXAD_RETURN_IF_ERROR(edit(stored.registration, transaction));
+    transaction.writes.push_back({kNodePrefix + node, stored.registration.node->SerializeAsString()});
+    transaction.writes.push_back({GetMarkerKey(kNodePrefix)});
+    const absl::StatusOr<KeyValueResult> result = Execute(std::move(transaction), deadline);
+    if (result.ok()) {
+      return result->revision;
+    }
+    if (!absl::IsAborted(result.status())) {
+      return result.status();
+    }
+    RecordProbe("metadata.node_update_conflict");
+  }
+}
+
+absl::StatusOr<NodeRegistration> ClusterStore::ReadNodeRegistration(const std::string& node, TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(StoredNode stored, ReadNode(node, deadline));
+  return std::move(stored.registration);
+}
+
+absl::StatusOr<Revision> ClusterStore::RegisterNode(const pb::NodeRecord& node, TimePoint deadline) {
+  if (node.name().empty() || node.name().find('/') != std::string::npos) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "node name \"{}\" is empty or contains '/'", node.name());
+  }
+  return UpdateNode(node.name(), deadline, [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
+    const pb::NodeRecord previous = registration.node.value_or(pb::NodeRecord());
+    if (registration.node && previous.incarnation() == node.incarnation() && previous.site() != node.site()) {
+      return MakeError(absl::StatusCode::kFailedPrecondition,
+                       "node {} holds copies for site {}; it needs an empty data directory to move to site {}",
+                       node.name(), previous.site(), node.site());
+    }
+    registration.node = node;
+    registration.node->set_is_draining(previous.is_draining() && !previous.is_removed());
+    registration.node->set_is_removed(false);
+    // The position stays, because it may be above the controller's last report.
+    pb::WalPosition& position = registration.wal_position;
+    position.set_is_clean_shutdown(false);
+    position.set_is_vouched(false);
+    transaction.writes.push_back({kDiskStatePrefix + node.name(), position.SerializeAsString()});
+    return absl::OkStatus();
+  });
+}
+
+absl::Status ClusterStore::SaveCleanShutdown(const std::string& node, const pb::WalPosition& position,
+                                             TimePoint deadline) {
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
+    if (registration.node->incarnation() != position.incarnation()) {
+      return MakeError(absl::StatusCode::kFailedPrecondition, "node {} has incarnation {:x}, not {:x}", node,
+                       registration.node->incarnation(), position.incarnation());
+    }
+    pb::WalPosition disk_state = position;
+    disk_state.set_is_clean_shutdown(true);
+    transaction.writes.push_back({kDiskStatePrefix + node, disk_state.SerializeAsString()});
+    return absl::OkStatus();
+  };
+  return UpdateNode(node, deadline, edit).status();
+}
+
+absl::Status ClusterStore::VouchForDisk(const std::string& node, TimePoint deadline) {
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
+    registration.wal_position.set_is_vouched(true);
+    transaction.writes.push_back({kDiskStatePrefix + node, registration.wal_position.SerializeAsString()});
+    return absl::OkStatus();
+  };
+  return UpdateNode(node, deadline, edit).status();
+}
+
+absl::Status ClusterStore::SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline) {
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
+    registration.node->set_is_draining(is_draining);
+    return absl::OkStatus();
+  };
+  return UpdateNode(node, deadline, edit).status();
+}
+
+absl::Status ClusterStore::RemoveNode(const std::string& node, TimePoint deadline) {
+  // A copy that the controller assigns concurrently is replaced like that of any dead node.
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
+    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult index, Execute({.reads = {{GetIndexPrefix(node), true}}}, deadline));
+    if (!index.reads[0].empty()) {
+      return MakeError(absl::StatusCode::kFailedPrecondition, "node {} holds copies of {} segments; drain it first",
+                       node, index.reads[0].size());
+    }
+    registration.node->set_is_removed(true);
+    return absl::OkStatus();
+  };
+  return UpdateNode(node, deadline, edit).status();
+}
+
+absl::StatusOr<NodeView> ClusterStore::ReadNodeView(const std::string& node, TimePoint deadline) {
+  NodeViewCache cache;
+  {
+    const std::scoped_lock lock(cache_mutex_);
+    cache = node_view_cache_;
+  }
+  // The snapshot is atomic only if one transaction read both the index and every membership in it.
+  KeyValueResult result;
+  for (bool is_complete = false; !is_complete;) {
+    HEXAD_ASSIGN_OR_RETURN(result, Execute(BuildNodeViewRead(node, cache.segments), deadline));
+    HEXAD_ASSIGN_OR_RETURN(std::set<SegmentId> segments, ParseIndex(result.reads[kIndexRead]));
+    is_complete = cache.segments.size() > kMaxPointReadCount || std::ranges::includes(cache.segments, segments);
+    cache.segments = std::move(segments);
+  }
+  HEXAD_ASSIGN_OR_RETURN(NodeView view, ParseNodeView(result, cache.segments));
+
+  const std::vector<KeyValue>& marker = result.reads[kNodeMarkerRead];
+  if (const Revision revision = marker.empty() ? 0 : marker.front().modified_revision;
+      revision != cache.nodes_revision) {
+    cache.nodes_revision = revision;
+    cache.peers.clear();
+  }
+  HEXAD_RETURN_IF_ERROR(ReadPeers(node, cache, view, deadline));
+
+  const std::scoped_lock lock(cache_mutex_);
+  node_view_cache_ = std::move(cache);
+  return view;
+}
+
+absl::Status ClusterStore::ReadPeers(const std::string& node, NodeViewCache& cache, NodeView& view,
+                                     TimePoint deadline) {
+  std::set<std::string> names;
+  for (const pb::Membership& membership : view.memberships) {
+    names.merge(ListMemberNodes(membership));
+  }
+  names.erase(node);
+
+  KeyValueTransaction transaction;
+  for (const std::string& name : names) {
+    if (!cache.peers.contains(name)) {
+      transaction.reads.push_back({kNodePrefix + name});
+    }
+  }
+  if (transaction.reads.size() > kMaxPointReadCount) {
+    transaction.reads = {{kNodePrefix, true}};
+  }
+  if (!transaction.reads.empty()) {
+    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(std::move(transaction), deadline));
+    if (result.revision < view.revision) {
+      return MakeError(absl::StatusCode::kUnavailable, "etcd returned revision {} after revision {}", result.revision,
+                       view.revision);
+    }
+    for (const std::vector<KeyValue>& entries : result.reads) {
+      for (const KeyValue& entry : entries) {
+        pb::NodeRecord record;
+        HEXAD_RETURN_IF_ERROR(ParseRecord(entry, record));
+        cache.peers[record.name()] = record;
+      }
+    }
+  }
+  std::erase_if(cache.peers, [&](const auto& peer) { return !names.contains(peer.first); });
+  for (const auto& [name, record] : cache.peers) {
+    view.peers.push_back(record);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace hexad::metadata
