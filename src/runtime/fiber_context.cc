@@ -52,6 +52,8 @@ void Fiber::Start(EventLoop& loop, Task body, size_t stack_bytes) {
   (new (stack.last(kFiberBytes).data()) Fiber(loop, std::move(body), stack))->Resume();
 }
 
+bool Fiber::IsRunning() { return current_fiber != nullptr; }
+
 Fiber& Fiber::GetCurrent() {
   HEXAD_CHECK(current_fiber != nullptr, "a function that suspends was called outside a fiber");
   return *current_fiber;

@@ -14,6 +14,8 @@ class Fiber {
  public:
   // Runs `body` on a new stack until it first suspends. Only from a task of `loop`.
   static void Start(EventLoop& loop, Task body, size_t stack_bytes);
+  // Whether the calling code runs in a fiber.
+  static bool IsRunning();
   // Aborts outside a fiber.
   static Fiber& GetCurrent();
 

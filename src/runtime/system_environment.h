@@ -1,6 +1,7 @@
 // The production Environment: a thread per loop, TCP with TLS 1.3, and a directory of real files.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -11,12 +12,16 @@ namespace hexad {
 struct SystemOptions {
   // Created if missing, and locked against other processes. Empty: GetDisk must not be called.
   std::string data_directory;
+  // How long to wait for a previous process to release `data_directory`.
+  Duration lock_timeout = 5s;
 
   // PEM files, reloaded when they change. All empty: only Security::kNone listeners without AcceptTls work.
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
   Duration certificate_poll_period = 5s;
+  // A connection changes its key after sending this many records. RFC 8446, section 5.5, allows 2^24.5 with AES-GCM.
+  uint64_t tls_records_per_key = uint64_t{1} << 23;
 
   // A connection fails after its peer has acknowledged nothing, keepalive probes included, for this long.
   Duration tcp_user_timeout = 30s;

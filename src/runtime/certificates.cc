@@ -1,0 +1,147 @@
+#include "runtime/certificates.h"
+
+#include <arpa/inet.h>
+#include <openssl/pem.h>
+
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
+#include "runtime/check.h"
+#include "runtime/system/file_descriptor.h"
+#include "runtime/system/openssl_support.h"
+
+namespace hexad {
+namespace {
+
+// Validity starts in the past, so that a machine whose clock is behind accepts a new certificate.
+constexpr std::chrono::seconds kClockSkewAllowance = std::chrono::hours(24);
+constexpr int kSerialNumberBits = 127;
+
+struct Extension {
+  int identifier;
+  std::string value;
+};
+
+absl::Status CheckCall(bool succeeded, std::string_view operation) {
+  return succeeded ? absl::OkStatus()
+                   : MakeError(absl::StatusCode::kInvalidArgument, "cannot {}: {}", operation, TakeOpenSslError());
+}
+
+template <typename Writer>
+std::string EncodePem(const Writer& write) {
+  const OpenSslPointer<BIO> output(BIO_new(BIO_s_mem()));
+  HEXAD_CHECK(write(output.get()) == 1, "{}", TakeOpenSslError());
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), static_cast<void*>(&data));
+  return {data, size};
+}
+
+// A null `issuer` and `issuer_key` make the certificate self-signed.
+absl::StatusOr<Credentials> CreateCredentials(const std::string& common_name, const std::vector<Extension>& extensions,
+                                              std::chrono::seconds validity, X509* issuer, EVP_PKEY* issuer_key) {
+  const OpenSslPointer<EVP_PKEY> key(EVP_EC_gen("P-256"));
+  const OpenSslPointer<X509> owned_certificate(X509_new());
+  const OpenSslPointer<BIGNUM> serial_number(BN_new());
+  X509* certificate = owned_certificate.get();
+  HEXAD_RETURN_IF_ERROR(CheckCall(key != nullptr && certificate != nullptr, "generate a key"));
+  if (issuer == nullptr) {
+    issuer = certificate;
+    issuer_key = key.get();
+  }
+
+  const auto* name_bytes = reinterpret_cast<const unsigned char*>(common_name.c_str());
+  HEXAD_RETURN_IF_ERROR(CheckCall(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                                             MBSTRING_UTF8, name_bytes, -1, -1, 0) == 1,
+                                  fmt::format("use \"{}\" as a certificate's common name", common_name)));
+  HEXAD_RETURN_IF_ERROR(
+      CheckCall(X509_set_version(certificate, X509_VERSION_3) == 1 &&
+                    BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+                    BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) != nullptr &&
+                    X509_gmtime_adj(X509_getm_notBefore(certificate), -kClockSkewAllowance.count()) != nullptr &&
+                    X509_gmtime_adj(X509_getm_notAfter(certificate), validity.count()) != nullptr &&
+                    X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) == 1 &&
+                    X509_set_pubkey(certificate, key.get()) == 1,
+                "set a certificate's fields"));
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  for (const auto& [identifier, value] : extensions) {
+    const OpenSslPointer<X509_EXTENSION> extension(X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
+    HEXAD_RETURN_IF_ERROR(CheckCall(extension != nullptr && X509_add_ext(certificate, extension.get(), -1) == 1,
+                                    fmt::format("add the certificate extension \"{}\"", value)));
+  }
+  HEXAD_RETURN_IF_ERROR(CheckCall(X509_sign(certificate, issuer_key, EVP_sha256()) > 0, "sign a certificate"));
+
+  return Credentials{
+      .certificate_pem = EncodePem([&](BIO* output) { return PEM_write_bio_X509(output, certificate); }),
+      .key_pem = EncodePem([&](BIO* output) {
+        return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+      }),
+  };
+}
+
+absl::StatusOr<std::string> FormatAlternativeName(const std::string& host) {
+  if (in6_addr address{};
+      inet_pton(AF_INET, host.c_str(), &address) == 1 || inet_pton(AF_INET6, host.c_str(), &address) == 1) {
+    return "IP:" + host;
+  }
+  // OpenSSL parses the value as a list, so a comma in `host` would add a name.
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("-._*").find(character) != std::string_view::npos;
+  };
+  if (host.empty() || !std::ranges::all_of(host, is_name_character)) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "host \"{}\" is neither a DNS name nor an IP address", host);
+  }
+  return "DNS:" + host;
+}
+
+}  // namespace
+
+absl::StatusOr<Credentials> GenerateCertificateAuthority(const std::string& common_name,
+                                                         std::chrono::seconds validity) {
+  return CreateCredentials(common_name,
+                           {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                            {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                            {NID_subject_key_identifier, "hash"}},
+                           validity, nullptr, nullptr);
+}
+
+absl::StatusOr<Credentials> IssueCertificate(const Credentials& authority, const std::string& common_name,
+                                             const std::vector<std::string>& hosts, std::chrono::seconds validity) {
+  const auto issuers = ParseCertificates(authority.certificate_pem);
+  const auto issuer_key = ParsePrivateKey(authority.key_pem);
+  if (issuers.empty() || issuer_key == nullptr) {
+    return absl::InvalidArgumentError("the certificate authority needs a PEM certificate and an unencrypted PEM key");
+  }
+  HEXAD_RETURN_IF_ERROR(CheckCall(X509_check_private_key(issuers.front().get(), issuer_key.get()) == 1,
+                                  "use the certificate authority's key"));
+
+  std::vector<Extension> extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                       {NID_key_usage, "critical,digitalSignature"},
+                                       {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                       {NID_subject_key_identifier, "hash"},
+                                       {NID_authority_key_identifier, "keyid"}};
+  std::vector<std::string> names;
+  for (const std::string& host : hosts) {
+    HEXAD_ASSIGN_OR_RETURN(names.emplace_back(), FormatAlternativeName(host));
+  }
+  if (!names.empty()) {
+    extensions.push_back({NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))});
+  }
+  return CreateCredentials(common_name, extensions, validity, issuers.front().get(), issuer_key.get());
+}
+
+absl::Status WriteCredentials(const Credentials& credentials, const std::string& certificate_file,
+                              const std::string& key_file) {
+  HEXAD_RETURN_IF_ERROR(ReplaceFileDurably(key_file, credentials.key_pem, 0600));
+  return ReplaceFileDurably(certificate_file, credentials.certificate_pem, 0644);
+}
+
+absl::StatusOr<Credentials> ReadCredentials(const std::string& certificate_file, const std::string& key_file) {
+  Credentials credentials;
+  HEXAD_ASSIGN_OR_RETURN(credentials.certificate_pem, ReadWholeFile(certificate_file));
+  HEXAD_ASSIGN_OR_RETURN(credentials.key_pem, ReadWholeFile(key_file));
+  return credentials;
+}
+
+}  // namespace hexad

@@ -1,0 +1,157 @@
+#include "runtime/system/disk_executor.h"
+
+#include <liburing.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <cstring>
+
+#include "absl/container/inlined_vector.h"
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+#include "runtime/system/system_event_loop.h"
+
+namespace hexad {
+namespace {
+
+using Kind = DiskOperation::Kind;
+
+// Operations in flight per loop. The completion queue is twice as large, so it cannot overflow.
+constexpr unsigned kRingEntryCount = 256;
+// A longer transfer completes partially, and the caller continues it.
+constexpr size_t kMaxTransferBytes = size_t{1} << 30;
+
+struct Batch {
+  void CompleteOperation() {
+    if (pending_count.fetch_sub(1, std::memory_order_acq_rel) == 1) {
+      finished.Notify();
+    }
+  }
+
+  std::atomic<size_t> pending_count;
+  Event finished;
+};
+
+int GetWriteFlags(const DiskOperation& operation) { return operation.kind == Kind::kDurableWrite ? RWF_DSYNC : 0; }
+
+int64_t ExecuteSynchronously(const DiskOperation& operation) {
+  const iovec vector{operation.buffer.data(), operation.buffer.size()};
+  int64_t result = 0;
+  if (operation.kind == Kind::kSync) {
+    result = fdatasync(operation.descriptor);
+  } else if (operation.kind == Kind::kRead) {
+    result = preadv(operation.descriptor, &vector, 1, operation.offset);
+  } else {
+    result = pwritev2(operation.descriptor, &vector, 1, operation.offset, GetWriteFlags(operation));
+  }
+  return result < 0 ? -errno : result;
+}
+
+class IoRing final : public PollHandler {
+ public:
+  IoRing() {
+    const int result = io_uring_queue_init(kRingEntryCount, &ring_, 0);
+    // This feature marks Linux 5.12, before which the kernel's io_uring workers were unreliable.
+    is_available_ = result == 0 && (ring_.features & IORING_FEAT_NATIVE_WORKERS) != 0;
+    if (is_available_) {
+      SystemEventLoop::GetCurrentSystemLoop().AddDescriptor(ring_.ring_fd, EPOLLIN, this);
+    } else {
+      spdlog::info("io_uring is unavailable ({}); a thread pool does the disk I/O",
+                   result == 0 ? "it requires Linux 5.12" : std::strerror(-result));
+    }
+  }
+
+  [[nodiscard]] bool IsAvailable() const { return is_available_; }
+
+  void ExecuteOperations(std::span<DiskOperation> operations) {
+    Batch batch{.pending_count = operations.size()};
+    absl::InlinedVector<Submission, 4> submissions(operations.size());
+    for (size_t index = 0; index < operations.size(); ++index) {
+      if (!free_entries_.TryAcquire()) {
+        SubmitEntries();
+        free_entries_.Acquire();
+      }
+      submissions[index] = {&operations[index], &batch};
+      PrepareEntry(submissions[index]);
+    }
+    SubmitEntries();
+    // Reads from the page cache have completed already.
+    HandleEvents(EPOLLIN);
+    batch.finished.Wait();
+  }
+
+  void HandleEvents(uint32_t /*epoll_events*/) override {
+    io_uring_cqe* completion = nullptr;
+    while (io_uring_peek_cqe(&ring_, &completion) == 0) {
+      const Submission& submission = *static_cast<Submission*>(io_uring_cqe_get_data(completion));
+      submission.operation->result = completion->res;
+      io_uring_cqe_seen(&ring_, completion);
+      free_entries_.Release();
+      submission.batch->CompleteOperation();
+    }
+  }
+
+ private:
+  struct Submission {
+    DiskOperation* operation;
+    Batch* batch;
+  };
+
+  void PrepareEntry(Submission& submission) {
+    const DiskOperation& operation = *submission.operation;
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    HEXAD_CHECK(entry != nullptr);
+    const auto size = static_cast<unsigned>(std::min(operation.buffer.size(), kMaxTransferBytes));
+    if (operation.kind == Kind::kSync) {
+      io_uring_prep_fsync(entry, operation.descriptor, IORING_FSYNC_DATASYNC);
+    } else if (operation.kind == Kind::kRead) {
+      io_uring_prep_read(entry, operation.descriptor, operation.buffer.data(), size, operation.offset);
+    } else {
+      io_uring_prep_write(entry, operation.descriptor, operation.buffer.data(), size, operation.offset);
+      entry->rw_flags = GetWriteFlags(operation);
+    }
+    io_uring_sqe_set_data(entry, &submission);
+  }
+
+  void SubmitEntries() {
+    while (io_uring_sq_ready(&ring_) > 0) {
+      if (const int result = io_uring_submit(&ring_); result < 0) {
+        HEXAD_CHECK(result == -EAGAIN || result == -EBUSY || result == -EINTR || result == -ENOMEM,
+                    "io_uring_submit: {}", std::strerror(-result));
+        Sleep(1ms);
+      }
+    }
+  }
+
+  io_uring ring_{};
+  bool is_available_;
+  Semaphore free_entries_{kRingEntryCount};
+};
+
+}  // namespace
+
+void ExecuteInPool(BlockingPool& pool, std::span<DiskOperation> operations) {
+  Batch batch{.pending_count = operations.size()};
+  for (DiskOperation& operation : operations) {
+    pool.SubmitTask([&operation, &batch] {
+      operation.result = ExecuteSynchronously(operation);
+      batch.CompleteOperation();
+    });
+  }
+  batch.finished.Wait();
+}
+
+bool TryExecuteInRing(std::span<DiskOperation> operations) {
+  // Each loop has its own thread, which never exits.
+  thread_local IoRing ring;
+  if (ring.IsAvailable()) {
+    ring.ExecuteOperations(operations);
+  }
+  return ring.IsAvailable();
+}
+
+}  // namespace hexad

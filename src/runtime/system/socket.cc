@@ -1,0 +1,155 @@
+#include "runtime/system/socket.h"
+
+#include <sys/epoll.h>
+
+#include <cerrno>
+#include <cstring>
+#include <utility>
+
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+#include "runtime/synchronization.h"
+#include "runtime/system/system_event_loop.h"
+
+namespace hexad {
+namespace {
+
+constexpr int kMaxConsecutiveFullReads = 8;
+
+}  // namespace
+
+struct Socket::Registration final : PollHandler {
+  explicit Registration(SystemEventLoop& owning_loop) : loop(owning_loop) {}
+
+  void HandleEvents(uint32_t epoll_events) override {
+    hung_up |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if (hung_up || (epoll_events & EPOLLIN) != 0) {
+      drained = false;
+      readable.NotifyAll();
+    }
+    if (send_blocked && (hung_up || (epoll_events & EPOLLOUT) != 0)) {
+      writable.NotifyAll();
+    }
+  }
+
+  // Suspends. Returns false if `deadline` passed.
+  bool WaitUntilWritable(TimePoint deadline) {
+    send_blocked = true;
+    const bool notified = writable.Wait(deadline);
+    send_blocked = false;
+    return notified;
+  }
+
+  SystemEventLoop& loop;
+  ConditionVariable readable;
+  ConditionVariable writable;
+  bool drained = false;
+  bool send_blocked = false;
+  // An end of stream that arrived with the last data produces no further edge, so a short read proves nothing.
+  bool hung_up = false;
+};
+
+Socket::Socket(FileDescriptor descriptor, std::string peer_address)
+    : descriptor_(std::move(descriptor)), peer_address_(std::move(peer_address)) {}
+
+Socket::~Socket() { RemoveRegistration(); }
+
+Socket::Registration& Socket::GetRegistration() {
+  if (registration_ == nullptr || &registration_->loop != EventLoop::GetCurrent()) [[unlikely]] {
+    RemoveRegistration();
+    registration_ = std::make_unique<Registration>(SystemEventLoop::GetCurrentSystemLoop());
+    registration_->loop.AddDescriptor(GetDescriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, registration_.get());
+  }
+  return *registration_;
+}
+
+void Socket::RemoveRegistration() {
+  if (registration_ == nullptr) {
+    return;
+  }
+  SystemEventLoop& loop = registration_->loop;
+  loop.RemoveDescriptor(GetDescriptor());
+  // If the loop is another thread's, it may be dispatching an event to the registration now.
+  loop.Post([registration = std::move(registration_)] {});
+}
+
+absl::Status Socket::Connect(const sockaddr* address, socklen_t address_size, TimePoint deadline) {
+  if (connect(GetDescriptor(), address, address_size) != 0 && errno != EINPROGRESS) {
+    return FailConnection(std::strerror(errno));
+  }
+  if (!GetRegistration().WaitUntilWritable(deadline)) {
+    return FailConnection("connect timed out", absl::StatusCode::kDeadlineExceeded);
+  }
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(GetDescriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  return error_number == 0 ? absl::OkStatus() : FailConnection(std::strerror(error_number));
+}
+
+bool Socket::MayHaveInput() { return status_.ok() && !GetRegistration().drained; }
+
+size_t Socket::TryReceive(std::span<char> buffer) {
+  if (!MayHaveInput()) {
+    return 0;
+  }
+  const ssize_t size = recv(GetDescriptor(), buffer.data(), buffer.size(), 0);
+  if (std::cmp_equal(size, buffer.size())) {
+    ++consecutive_full_read_count_;
+    return size;
+  }
+  consecutive_full_read_count_ = 0;
+  if (size > 0) {
+    registration_->drained = !registration_->hung_up;
+    return size;
+  }
+  if (size < 0 && errno == EAGAIN) {
+    registration_->drained = true;
+  } else {
+    FailConnection(size == 0 ? "closed by the peer" : std::strerror(errno)).IgnoreError();
+  }
+  return 0;
+}
+
+absl::Status Socket::WaitForInput(TimePoint deadline) {
+  if (status_.ok() && !GetRegistration().readable.Wait(deadline)) {
+    return absl::DeadlineExceededError("read timed out");
+  }
+  return status_;
+}
+
+void Socket::YieldIfBusy() {
+  if (consecutive_full_read_count_ >= kMaxConsecutiveFullReads) {
+    consecutive_full_read_count_ = 0;
+    Yield();
+  }
+}
+
+absl::Status Socket::SendAll(std::string_view data, TimePoint deadline) {
+  while (status_.ok() && !data.empty()) {
+    const ssize_t size = send(GetDescriptor(), data.data(), data.size(), MSG_NOSIGNAL);
+    if (size >= 0) {
+      data.remove_prefix(size);
+    } else if (errno != EAGAIN) {
+      return FailConnection(std::strerror(errno));
+    } else if (!GetRegistration().WaitUntilWritable(deadline)) {
+      return FailConnection("write timed out", absl::StatusCode::kDeadlineExceeded);
+    }
+  }
+  return status_;
+}
+
+absl::Status Socket::FailConnection(std::string_view cause, absl::StatusCode code) {
+  if (!status_.ok()) {
+    return status_;
+  }
+  // A reader must not mistake a final error for its own deadline, so only this caller sees `code`.
+  status_ = MakeError(absl::StatusCode::kUnavailable, "connection with {}: {}", peer_address_, cause);
+  shutdown(GetDescriptor(), SHUT_RDWR);
+  if (registration_ != nullptr) {
+    registration_->readable.NotifyAll();
+    registration_->writable.NotifyAll();
+  }
+  return {code, status_.message()};
+}
+
+}  // namespace hexad

@@ -1,0 +1,162 @@
+#include "runtime/system/system_event_loop.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <span>
+#include <thread>
+
+#include "runtime/check.h"
+
+namespace hexad {
+namespace {
+
+// A chain of short tasks pays for one epoll_wait per interval, not per task.
+constexpr Duration kMinPollInterval = 10us;
+constexpr int kMaxSpinCredit = 8;
+
+}  // namespace
+
+SystemEventLoop::SystemEventLoop(std::string name, Duration max_spin_duration)
+    : max_spin_duration_(max_spin_duration),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  HEXAD_CHECK(epoll_.IsOpen() && wake_event_.IsOpen() && timer_.IsOpen(), "cannot create event loop {}: {}", name,
+              std::strerror(errno));
+  // Each write and each expiry is a new edge, so neither descriptor is ever read.
+  AddDescriptor(wake_event_.GetNumber(), EPOLLIN | EPOLLET, nullptr);
+  AddDescriptor(timer_.GetNumber(), EPOLLIN | EPOLLET, nullptr);
+  std::thread([this, name = std::move(name)] {
+    pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+    RunForever();
+  }).detach();
+}
+
+SystemEventLoop& SystemEventLoop::GetCurrentSystemLoop() {
+  HEXAD_CHECK(GetCurrent() != nullptr, "I/O was attempted outside an event loop");
+  return static_cast<SystemEventLoop&>(*GetCurrent());
+}
+
+void SystemEventLoop::Post(Task task) {
+  if (GetCurrent() == this) {
+    local_tasks_.push_back(std::move(task));
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  remote_tasks_.push_back(std::move(task));
+  has_remote_tasks_.store(true, std::memory_order_relaxed);
+  const bool was_sleeping = std::exchange(sleeping_, false);
+  lock.unlock();
+  if (was_sleeping) {
+    eventfd_write(wake_event_.GetNumber(), 1);
+  }
+}
+
+void SystemEventLoop::AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler) {
+  epoll_event event{.events = epoll_events, .data = {.ptr = handler}};
+  HEXAD_CHECK(epoll_ctl(epoll_.GetNumber(), EPOLL_CTL_ADD, descriptor, &event) == 0, "{}", std::strerror(errno));
+}
+
+void SystemEventLoop::RemoveDescriptor(int descriptor) {
+  HEXAD_CHECK(epoll_ctl(epoll_.GetNumber(), EPOLL_CTL_DEL, descriptor, nullptr) == 0, "{}", std::strerror(errno));
+}
+
+void SystemEventLoop::RunForever() {
+  SetCurrent(this);
+  TimePoint last_poll_time;
+  while (true) {
+    const TimePoint now = clock_.GetTime();
+    // Polling precedes timers, so that after a stall, data which has arrived beats its deadline.
+    if (timers_.GetEarliestDeadline() <= now) {
+      PollDescriptors(0);
+      last_poll_time = now;
+      while (timers_.GetEarliestDeadline() <= now) {
+        timers_.PopEarliestTimer()();
+      }
+    } else if (!HasTasks()) {
+      WaitForWork(now);
+      last_poll_time = clock_.GetTime();
+    } else if (now - last_poll_time >= kMinPollInterval) {
+      PollDescriptors(0);
+      last_poll_time = now;
+    }
+
+    if (has_remote_tasks_.load(std::memory_order_relaxed)) {
+      const std::scoped_lock lock(mutex_);
+      running_tasks_.swap(remote_tasks_);
+      has_remote_tasks_.store(false, std::memory_order_relaxed);
+    }
+    RunTasks(running_tasks_);
+    running_tasks_.swap(local_tasks_);
+    RunTasks(running_tasks_);
+  }
+}
+
+void SystemEventLoop::RunTasks(std::vector<Task>& tasks) {
+  for (Task& task : tasks) {
+    std::exchange(task, nullptr)();
+  }
+  tasks.clear();
+}
+
+bool SystemEventLoop::HasTasks() const {
+  return !local_tasks_.empty() || has_remote_tasks_.load(std::memory_order_relaxed);
+}
+
+bool SystemEventLoop::PollDescriptors(int timeout_ms) {
+  std::array<epoll_event, 256> events;
+  const int event_count = epoll_wait(epoll_.GetNumber(), events.data(), events.size(), timeout_ms);
+  HEXAD_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait: {}", std::strerror(errno));
+  for (const epoll_event& event : std::span(events.data(), std::max(event_count, 0))) {
+    if (event.data.ptr != nullptr) {
+      static_cast<PollHandler*>(event.data.ptr)->HandleEvents(event.events);
+    }
+  }
+  return event_count > 0;
+}
+
+void SystemEventLoop::WaitForWork(TimePoint idle_start) {
+  bool has_work = false;
+  if (spin_credit_ > kMaxSpinCredit / 2) {
+    const TimePoint spin_end = idle_start + max_spin_duration_;
+    for (TimePoint now = idle_start; !has_work && now < spin_end; now = clock_.GetTime()) {
+      has_work = PollDescriptors(0) || HasTasks() || timers_.GetEarliestDeadline() <= now;
+    }
+  }
+  if (!has_work) {
+    SleepUntilWoken();
+  }
+  const bool was_brief = clock_.GetTime() - idle_start < max_spin_duration_;
+  spin_credit_ = std::clamp(spin_credit_ + (was_brief ? 1 : -1), 0, kMaxSpinCredit);
+}
+
+void SystemEventLoop::SleepUntilWoken() {
+  // The kernel timer only ever moves earlier. Most timers are cancelled, and one spurious wake-up per timeout period
+  // is far cheaper than reprogramming the timer for each of them.
+  const TimePoint deadline = timers_.GetEarliestDeadline();
+  if (armed_deadline_ <= clock_.GetTime()) {
+    armed_deadline_ = kNoDeadline;
+  }
+  if (deadline < armed_deadline_) {
+    armed_deadline_ = deadline;
+    const itimerspec setting{.it_value = ConvertToTimespec(deadline.time_since_epoch())};
+    HEXAD_CHECK(timerfd_settime(timer_.GetNumber(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  }
+
+  std::unique_lock lock(mutex_);
+  const bool may_sleep = remote_tasks_.empty();
+  sleeping_ = may_sleep;
+  lock.unlock();
+  PollDescriptors(may_sleep ? -1 : 0);
+  lock.lock();
+  sleeping_ = false;
+}
+
+}  // namespace hexad

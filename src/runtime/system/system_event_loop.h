@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "runtime/system/file_descriptor.h"
+#include "runtime/system/system_clock.h"
+#include "runtime/system/timer_queue.h"
+
+namespace hexad {
+
+class PollHandler {
+ public:
+  virtual ~PollHandler() = default;
+  // May schedule fibers but must not resume them: they could destroy a handler whose event is later in the batch.
+  virtual void HandleEvents(uint32_t epoll_events) = 0;
+};
+
+// An epoll loop on a thread of its own. Never destroyed.
+class SystemEventLoop final : public EventLoop {
+ public:
+  SystemEventLoop(std::string name, Duration max_spin_duration);
+
+  // The calling thread must be running a SystemEventLoop.
+  static SystemEventLoop& GetCurrentSystemLoop();
+
+  void Post(Task task) override;
+  TimerId StartTimer(TimePoint deadline, Task task) override { return timers_.AddTimer(deadline, std::move(task)); }
+  void CancelTimer(TimerId timer) override { timers_.CancelTimer(timer); }
+  [[nodiscard]] const Clock& GetClock() const override { return clock_; }
+
+  // Thread-safe. After removal from another thread, the handler must live until a task posted afterwards has run.
+  void AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
+  void RemoveDescriptor(int descriptor);
+
+ private:
+  [[noreturn]] void RunForever();
+  void RunTasks(std::vector<Task>& tasks);
+  [[nodiscard]] bool HasTasks() const;
+  // Returns whether any descriptor was ready.
+  bool PollDescriptors(int timeout_ms);
+  void WaitForWork(TimePoint idle_start);
+  void SleepUntilWoken();
+
+  const Duration max_spin_duration_;
+  const SystemClock clock_;
+  const FileDescriptor epoll_;
+  const FileDescriptor wake_event_;
+  const FileDescriptor timer_;
+
+  TimerQueue timers_;
+  std::vector<Task> local_tasks_;
+  std::vector<Task> running_tasks_;
+  TimePoint armed_deadline_ = kNoDeadline;
+  // Raised by each idle period that spinning covered or would have covered, and lowered by each other one.
+  int spin_credit_ = 0;
+
+  // Other threads write the members below, so they start a cache line.
+  alignas(64) std::mutex mutex_;
+  std::vector<Task> remote_tasks_;
+  bool sleeping_ = false;
+  std::atomic<bool> has_remote_tasks_ = false;
+};
+
+}  // namespace hexad

@@ -1,0 +1,159 @@
+#include "runtime/system/system_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "absl/container/inlined_vector.h"
+#include "runtime/check.h"
+
+namespace hexad {
+namespace {
+
+using Kind = DiskOperation::Kind;
+using OperationList = absl::InlinedVector<DiskOperation, 4>;
+
+}  // namespace
+
+SystemFile::SystemFile(FileDescriptor descriptor, std::string path, FileMode mode, BlockingPool& pool,
+                       bool use_io_uring)
+    : descriptor_(std::move(descriptor)),
+      path_(std::move(path)),
+      mode_(mode),
+      pool_(pool),
+      use_io_uring_(use_io_uring) {}
+
+SystemFile::~SystemFile() {
+  // Closing a removed file frees its blocks, which can take long.
+  pool_.SubmitTask([descriptor = std::move(descriptor_)] {});
+}
+
+DiskOperation SystemFile::MakeWrite(Kind kind, const WriteRequest& request) const {
+  return {kind, descriptor_.GetNumber(), request.offset, {const_cast<char*>(request.data.data()), request.data.size()}};
+}
+
+void SystemFile::ExecuteOperations(std::span<DiskOperation> operations) {
+  if (!use_io_uring_ || !TryExecuteInRing(operations)) {
+    ExecuteInPool(pool_, operations);
+  }
+}
+
+absl::Status SystemFile::TransferFully(std::span<DiskOperation> operations) {
+  while (!operations.empty()) {
+    ExecuteOperations(operations);
+    size_t partial_count = 0;
+    for (DiskOperation operation : operations) {
+      if (operation.result == -EINTR || operation.result == -EAGAIN) {
+        operations[partial_count++] = operation;
+        continue;
+      }
+      const bool is_read = operation.kind == Kind::kRead;
+      if (operation.result < 0) {
+        return MakeFileError(-operation.result, is_read ? "read" : "write", path_);
+      }
+      operation.offset += operation.result;
+      operation.buffer = operation.buffer.subspan(operation.result);
+      // A direct read cannot continue from an unaligned offset, and stops at one only at the end of the file.
+      if (is_read &&
+          (operation.result == 0 || (mode_ == FileMode::kDirect && operation.result % kDiskBlockBytes != 0))) {
+        std::ranges::fill(operation.buffer, 0);
+      } else if (!operation.buffer.empty()) {
+        operations[partial_count++] = operation;
+      }
+    }
+    operations = operations.first(partial_count);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SystemFile::Read(std::span<const ReadRequest> requests) {
+  OperationList operations;
+  for (const ReadRequest& request : requests) {
+    operations.push_back({Kind::kRead, descriptor_.GetNumber(), request.offset, request.buffer});
+  }
+  return TransferFully(operations);
+}
+
+absl::Status SystemFile::Write(std::span<const WriteRequest> requests) {
+  OperationList operations;
+  for (const WriteRequest& request : requests) {
+    operations.push_back(MakeWrite(Kind::kWrite, request));
+  }
+  absl::Status status = TransferFully(operations);
+  ++modification_count_;
+  return status;
+}
+
+absl::Status SystemFile::Sync() {
+  const uint64_t covered_count = modification_count_;
+  DiskOperation operation{Kind::kSync, descriptor_.GetNumber()};
+  ExecuteOperations({&operation, 1});
+  if (operation.result < 0) {
+    return MakeFileError(-operation.result, "sync", path_);
+  }
+  // If concurrent calls store out of order, the count is too low, which costs only one more Sync.
+  synced_modification_count_ = covered_count;
+  return absl::OkStatus();
+}
+
+absl::Status SystemFile::WriteDurably(const WriteRequest& request) {
+  // RWF_DSYNC covers only its own range, so it equals Write and Sync only if the rest of the file is durable.
+  if (synced_modification_count_ != modification_count_) {
+    HEXAD_RETURN_IF_ERROR(Write({&request, 1}));
+    return Sync();
+  }
+  DiskOperation operation = MakeWrite(Kind::kDurableWrite, request);
+  absl::Status status = TransferFully({&operation, 1});
+  if (!status.ok()) {
+    ++modification_count_;
+  }
+  return status;
+}
+
+absl::Status SystemFile::PunchHole(uint64_t offset, uint64_t size) {
+  if (size == 0) {
+    return absl::OkStatus();
+  }
+  const int error_number = pool_.RunFunction([&] {
+    return fallocate(descriptor_.GetNumber(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) == 0 ? 0
+                                                                                                             : errno;
+  });
+  ++modification_count_;
+  if (error_number == EOPNOTSUPP) {
+    return WriteZeros(offset, size);
+  }
+  return error_number == 0 ? absl::OkStatus() : MakeFileError(error_number, "punch a hole in", path_);
+}
+
+absl::Status SystemFile::WriteZeros(uint64_t offset, uint64_t size) {
+  alignas(kDiskBlockBytes) static char zeros[size_t{1} << 20];
+  HEXAD_ASSIGN_OR_RETURN(const uint64_t file_size, GetSize());
+  for (const uint64_t end = std::min(offset + size, file_size); offset < end; offset += sizeof(zeros)) {
+    const WriteRequest request{offset, {zeros, std::min(sizeof(zeros), end - offset)}};
+    HEXAD_RETURN_IF_ERROR(Write({&request, 1}));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SystemFile::Resize(uint64_t size) {
+  absl::Status status = pool_.RunFunction([&] {
+    return ftruncate(descriptor_.GetNumber(), size) == 0 ? absl::OkStatus() : MakeFileError(errno, "resize", path_);
+  });
+  ++modification_count_;
+  return status;
+}
+
+absl::StatusOr<uint64_t> SystemFile::GetSize() {
+  return pool_.RunFunction([&]() -> absl::StatusOr<uint64_t> {
+    struct stat attributes{};
+    if (fstat(descriptor_.GetNumber(), &attributes) != 0) {
+      return MakeFileError(errno, "stat", path_);
+    }
+    return attributes.st_size;
+  });
+}
+
+}  // namespace hexad

@@ -1,0 +1,182 @@
+#include "runtime/system/system_network.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+#include "runtime/system/socket.h"
+#include "runtime/system/tls_session.h"
+
+namespace hexad {
+namespace {
+
+constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr int kKeepaliveProbeCount = 3;
+// The kernel lowers this to net.core.somaxconn.
+constexpr int kListenBacklog = 65535;
+
+void SetSocketOption(const FileDescriptor& socket, int level, int name, int value) {
+  setsockopt(socket.GetNumber(), level, name, &value, sizeof(value));
+}
+
+// Accepted sockets inherit these options from their listener.
+FileDescriptor CreateSocket(const SocketAddress& address, Security security, Duration peer_timeout) {
+  FileDescriptor descriptor(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.IsOpen()) {
+    return descriptor;
+  }
+  const int probe_period_seconds = std::max<int>(1, peer_timeout / 1s / (kKeepaliveProbeCount + 1));
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+  SetSocketOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, probe_period_seconds);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, probe_period_seconds);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  // This timeout also ends a connection whose live peer does not read, which an SQL client is entitled to do.
+  if (security == Security::kMutualTls) {
+    SetSocketOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, peer_timeout / 1ms);
+  }
+  return descriptor;
+}
+
+class TcpStream final : public Stream {
+ public:
+  TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context)
+      : socket_(std::move(descriptor), std::move(peer_address)), options_(options), tls_context_(tls_context) {}
+
+  absl::Status Connect(const SocketAddress& address, TimePoint deadline) {
+    HEXAD_RETURN_IF_ERROR(EnableTls(TlsRole::kMutualClient));
+    HEXAD_RETURN_IF_ERROR(socket_.Connect(address.GetPointer(), address.size, deadline));
+    return CompleteHandshake(deadline);
+  }
+
+  absl::Status EnableTls(TlsRole role) {
+    HEXAD_CHECK(!tls_.has_value());
+    HEXAD_ASSIGN_OR_RETURN(auto session, tls_context_.CreateSession(role));
+    tls_.emplace(socket_, std::move(session), options_.tls_records_per_key);
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline) override {
+    HEXAD_CHECK(!buffer.empty());
+    socket_.YieldIfBusy();
+    if (tls_.has_value()) {
+      return tls_->Read(buffer, deadline);
+    }
+    while (true) {
+      if (const size_t size = socket_.TryReceive(buffer); size > 0) {
+        return size;
+      }
+      HEXAD_RETURN_IF_ERROR(socket_.WaitForInput(deadline));
+    }
+  }
+
+  absl::Status Write(std::string_view data, TimePoint deadline) override {
+    return tls_.has_value() ? tls_->Write(data, deadline) : socket_.SendAll(data, deadline);
+  }
+
+  void Close() override { socket_.FailConnection("closed by this process").IgnoreError(); }
+
+  absl::StatusOr<std::string> AcceptTls(TimePoint deadline) override {
+    HEXAD_RETURN_IF_ERROR(EnableTls(TlsRole::kPublicServer));
+    HEXAD_RETURN_IF_ERROR(CompleteHandshake(deadline));
+    return ComputeChannelBinding(tls_->GetSession());
+  }
+
+  [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }
+
+ private:
+  absl::Status CompleteHandshake(TimePoint deadline) {
+    const absl::Status status = tls_->CompleteHandshake(deadline);
+    return absl::IsDeadlineExceeded(status) ? socket_.FailConnection("TLS handshake timed out", status.code()) : status;
+  }
+
+  Socket socket_;
+  const SystemOptions& options_;
+  TlsContext& tls_context_;
+  std::optional<TlsSession> tls_;
+};
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(FileDescriptor descriptor, const std::string& address, Security security, const SystemOptions& options,
+              TlsContext& tls_context)
+      : socket_(std::move(descriptor), address), security_(security), options_(options), tls_context_(tls_context) {}
+
+  absl::StatusOr<std::unique_ptr<Stream>> Accept() override {
+    bool is_first_failure = true;
+    while (true) {
+      SocketAddress peer;
+      FileDescriptor descriptor(
+          accept4(socket_.GetDescriptor(), peer.GetPointer(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (descriptor.IsOpen()) {
+        auto stream = std::make_unique<TcpStream>(std::move(descriptor), FormatAddress(peer), options_, tls_context_);
+        if (security_ == Security::kMutualTls) {
+          HEXAD_RETURN_IF_ERROR(stream->EnableTls(TlsRole::kMutualServer));
+        }
+        return stream;
+      }
+      if (errno == EAGAIN) {
+        HEXAD_RETURN_IF_ERROR(socket_.WaitForInput(kNoDeadline));
+      } else if (errno != ECONNABORTED) {
+        // Typically EMFILE. The connection stays in the backlog and produces no new edge, so this polls.
+        if (std::exchange(is_first_failure, false)) {
+          spdlog::warn("cannot accept on {}: {}; retrying", socket_.GetPeerAddress(), std::strerror(errno));
+        }
+        Sleep(kAcceptRetryDelay);
+      }
+    }
+  }
+
+ private:
+  Socket socket_;
+  const Security security_;
+  const SystemOptions& options_;
+  TlsContext& tls_context_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Listener>> SystemNetwork::Listen(const std::string& address, Security security) {
+  if (security == Security::kMutualTls) {
+    HEXAD_RETURN_IF_ERROR(tls_context_.CreateSession(TlsRole::kMutualServer).status());
+  }
+  HEXAD_ASSIGN_OR_RETURN(const auto candidates, resolver_.ResolveAddress(address, kNoDeadline));
+  const SocketAddress& local = candidates.front();
+  FileDescriptor descriptor = CreateSocket(local, security, options_.tcp_user_timeout);
+  if (!descriptor.IsOpen() || bind(descriptor.GetNumber(), local.GetPointer(), local.size) != 0 ||
+      listen(descriptor.GetNumber(), kListenBacklog) != 0) {
+    return MakeError(absl::StatusCode::kUnavailable, "cannot listen on {}: {}", address, std::strerror(errno));
+  }
+  return std::make_unique<TcpListener>(std::move(descriptor), address, security, options_, tls_context_);
+}
+
+absl::StatusOr<std::unique_ptr<Stream>> SystemNetwork::Connect(const std::string& address, TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const auto candidates, resolver_.ResolveAddress(address, deadline));
+  absl::Status first_error;
+  for (const SocketAddress& candidate : candidates) {
+    FileDescriptor descriptor = CreateSocket(candidate, Security::kMutualTls, options_.tcp_user_timeout);
+    if (!descriptor.IsOpen()) {
+      first_error.Update(
+          MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: {}", address, std::strerror(errno)));
+      continue;
+    }
+    auto stream = std::make_unique<TcpStream>(std::move(descriptor), address, options_, tls_context_);
+    const absl::Status status = stream->Connect(candidate, deadline);
+    if (status.ok()) {
+      return stream;
+    }
+    first_error.Update(status);
+  }
+  return first_error;
+}
+
+}  // namespace hexad

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/network.h"
+#include "runtime/system/address_resolver.h"
+#include "runtime/system/tls_context.h"
+#include "runtime/system_environment.h"
+
+namespace hexad {
+
+class SystemNetwork final : public Network {
+ public:
+  SystemNetwork(const SystemOptions& options, TlsContext& tls_context) : options_(options), tls_context_(tls_context) {}
+
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address, Security security) override;
+  absl::StatusOr<std::unique_ptr<Stream>> Connect(const std::string& address, TimePoint deadline) override;
+
+ private:
+  const SystemOptions& options_;
+  TlsContext& tls_context_;
+  AddressResolver resolver_;
+};
+
+}  // namespace hexad

@@ -1,0 +1,158 @@
+#include "runtime/system/tls_session.h"
+
+#include <openssl/err.h>
+
+#include <utility>
+
+#include "runtime/check.h"
+
+namespace hexad {
+namespace {
+
+// A Write up to this size is one send. A larger one would not fit a socket buffer anyway.
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+constexpr size_t kMaxRetainedOutputBytes = size_t{256} << 10;
+
+}  // namespace
+
+TlsSession::TlsSession(Socket& socket, OpenSslPointer<SSL> session, uint64_t records_per_key)
+    : socket_(socket), session_(std::move(session)), records_per_key_(records_per_key) {
+  BIO* bio = BIO_new(GetBioMethod());
+  HEXAD_CHECK(bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+}
+
+const BIO_METHOD* TlsSession::GetBioMethod() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "hexad socket");
+    BIO_meth_set_read(method, [](BIO* bio, char* buffer, int capacity) {
+      TlsSession& self = *static_cast<TlsSession*>(BIO_get_data(bio));
+      const size_t size = self.socket_.TryReceive({buffer, static_cast<size_t>(capacity)});
+      BIO_clear_retry_flags(bio);
+      if (size == 0) {
+        // Also after a socket failure, which the caller then finds in the socket's status.
+        self.needs_input_ = true;
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      return static_cast<int>(size);
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
+void TlsSession::CheckFailedCall() {
+  if (std::exchange(needs_input_, false)) {
+    return;
+  }
+  std::string cause = (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0 && ERR_peek_error() == 0
+                          ? "closed by the peer"
+                          : "TLS failed: " + TakeOpenSslError();
+  if (const long result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
+    cause += fmt::format(" ({})", X509_verify_cert_error_string(result));
+  }
+  socket_.FailConnection(cause).IgnoreError();
+}
+
+absl::Status TlsSession::CompleteHandshake(TimePoint deadline) {
+  while (handshake_running_) {
+    if (!handshake_stopped_.Wait(deadline)) {
+      return absl::DeadlineExceededError("TLS handshake timed out");
+    }
+  }
+  if (handshake_complete_) [[likely]] {
+    return socket_.GetStatus();
+  }
+  handshake_running_ = true;
+  absl::Status status = RunHandshake(deadline);
+  handshake_running_ = false;
+  handshake_stopped_.NotifyAll();
+  return status;
+}
+
+absl::Status TlsSession::RunHandshake(TimePoint deadline) {
+  while (socket_.GetStatus().ok()) {
+    needs_input_ = false;
+    const bool is_complete = SSL_do_handshake(session_.get()) == 1;
+    if (!is_complete && !needs_input_) {
+      // The alert tells the peer why. The error queue is per thread, so this must not suspend.
+      send(socket_.GetDescriptor(), output_.data(), output_.size(), MSG_NOSIGNAL);
+      CheckFailedCall();
+    }
+    HEXAD_RETURN_IF_ERROR(FlushOutput(deadline));
+    if (is_complete) {
+      handshake_complete_ = true;
+      break;
+    }
+    if (!socket_.MayHaveInput()) {
+      HEXAD_RETURN_IF_ERROR(socket_.WaitForInput(deadline));
+    }
+  }
+  return socket_.GetStatus();
+}
+
+absl::StatusOr<size_t> TlsSession::Read(std::span<char> buffer, TimePoint deadline) {
+  HEXAD_RETURN_IF_ERROR(CompleteHandshake(deadline));
+  while (true) {
+    size_t total_size = 0;
+    // SSL_read returns one record at a time.
+    while (total_size < buffer.size() &&
+           (SSL_has_pending(session_.get()) == 1 || (total_size == 0 && socket_.MayHaveInput()))) {
+      size_t size = 0;
+      needs_input_ = false;
+      if (SSL_read_ex(session_.get(), buffer.data() + total_size, buffer.size() - total_size, &size) != 1) {
+        CheckFailedCall();
+        break;
+      }
+      total_size += size;
+    }
+    if (total_size > 0) {
+      return total_size;
+    }
+    HEXAD_RETURN_IF_ERROR(socket_.WaitForInput(deadline));
+  }
+}
+
+absl::Status TlsSession::Write(std::string_view data, TimePoint deadline) {
+  if (const absl::Status status = CompleteHandshake(deadline); !status.ok()) {
+    return socket_.FailConnection(GetMessage(status), status.code());
+  }
+  while (!data.empty()) {
+    if (record_count_with_key_ >= records_per_key_) {
+      record_count_with_key_ = 0;
+      SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    }
+    const std::string_view batch = data.substr(0, kMaxBatchBytes);
+    const size_t record_count = batch.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+    record_count_with_key_ += record_count;
+    output_.reserve(output_.size() + batch.size() + record_count * SSL3_RT_MAX_ENCRYPTED_OVERHEAD);
+    size_t size = 0;
+    if (SSL_write_ex(session_.get(), batch.data(), batch.size(), &size) != 1) {
+      return socket_.FailConnection("TLS failed: " + TakeOpenSslError());
+    }
+    data.remove_prefix(size);
+    HEXAD_RETURN_IF_ERROR(FlushOutput(deadline));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status TlsSession::FlushOutput(TimePoint deadline) {
+  // The buffer is detached, because a concurrent Read may append an alert to `output_` while SendAll is suspended.
+  std::string ciphertext = std::exchange(output_, {});
+  absl::Status status = socket_.SendAll(ciphertext, deadline);
+  if (output_.empty() && ciphertext.capacity() <= kMaxRetainedOutputBytes) {
+    ciphertext.clear();
+    output_ = std::move(ciphertext);
+  }
+  return status;
+}
+
+}  // namespace hexad

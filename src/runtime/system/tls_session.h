@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "runtime/synchronization.h"
+#include "runtime/system/openssl_support.h"
+#include "runtime/system/socket.h"
+
+namespace hexad {
+
+// TLS over a Socket, with the contracts of Stream. OpenSSL itself never suspends: its input comes from non-blocking
+// receives and its output goes to a buffer, so one fiber may read while another writes.
+class TlsSession {
+ public:
+  TlsSession(Socket& socket, OpenSslPointer<SSL> session, uint64_t records_per_key);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  // These suspend. Read and Write first complete the handshake.
+  absl::Status CompleteHandshake(TimePoint deadline);
+  absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline);
+  absl::Status Write(std::string_view data, TimePoint deadline);
+
+  [[nodiscard]] const SSL& GetSession() const { return *session_; }
+
+ private:
+  static const BIO_METHOD* GetBioMethod();
+
+  absl::Status RunHandshake(TimePoint deadline);
+  absl::Status FlushOutput(TimePoint deadline);
+  // Handles an OpenSSL call that failed: fails the socket unless the call only needs more input.
+  void CheckFailedCall();
+
+  Socket& socket_;
+  const OpenSslPointer<SSL> session_;
+  const uint64_t records_per_key_;
+
+  std::string output_;
+  uint64_t record_count_with_key_ = 0;
+  bool needs_input_ = false;
+  bool handshake_running_ = false;
+  bool handshake_complete_ = false;
+  ConditionVariable handshake_stopped_;
+};
+
+}  // namespace hexad

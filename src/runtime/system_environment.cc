@@ -1,0 +1,218 @@
+#include "runtime/system_environment.h"
+
+#include <sched.h>
+#include <semaphore.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <cstring>
+#include <future>
+#include <iostream>
+#include <list>
+#include <random>
+
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+#include "runtime/system/system_disk.h"
+#include "runtime/system/system_event_loop.h"
+#include "runtime/system/system_network.h"
+
+namespace hexad {
+namespace {
+
+constexpr size_t kMainStackBytes = size_t{8} << 20;
+constexpr size_t kMaxDiskThreadCount = 32;
+constexpr int kMinCoreCountForSpinning = 4;
+
+// Posted by each termination signal, and by the end of the shutdown callback.
+sem_t termination_semaphore;
+
+int CountUsableCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+void ConfigureProcess() {
+  std::signal(SIGPIPE, SIG_IGN);
+  // A write beyond RLIMIT_FSIZE then fails like one to a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  // After RestartProcess the kernel has named the process "exe".
+  prctl(PR_SET_NAME, program_invocation_short_name);
+}
+
+void FlushOutput() {
+  spdlog::default_logger()->flush();
+  std::cout.flush();
+  std::fflush(nullptr);
+}
+
+class LinuxEnvironment final : public SystemEnvironment {
+ public:
+  explicit LinuxEnvironment(SystemOptions options) : options_(std::move(options)) {}
+
+  // Starts no thread unless it succeeds.
+  absl::Status StartEnvironment() {
+    const bool has_tls = !(options_.ca_file.empty() && options_.certificate_file.empty() && options_.key_file.empty());
+    if (has_tls) {
+      HEXAD_RETURN_IF_ERROR(tls_context_.LoadFiles());
+    }
+    if (!options_.data_directory.empty()) {
+      HEXAD_ASSIGN_OR_RETURN(disk_, OpenSystemDisk(options_, disk_pool_));
+    }
+    main_loop_ = &CreateEventLoop("main-loop");
+    if (has_tls) {
+      metrics_.AddCollector([this](MetricSink& sink) { tls_context_.CollectMetrics(sink); });
+      Spawn(*main_loop_, [this] { WatchCertificateFiles(); });
+    }
+    return absl::OkStatus();
+  }
+
+  const Clock& GetClock() override { return clock_; }
+  Network& GetNetwork() override { return network_; }
+  MetricRegistry& GetMetrics() override { return metrics_; }
+  EventLoop& GetMainLoop() override { return *main_loop_; }
+  [[nodiscard]] bool CanSpin() const override { return can_spin_; }
+
+  Disk& GetDisk() override {
+    HEXAD_CHECK(disk_ != nullptr, "SystemOptions::data_directory is empty");
+    return *disk_;
+  }
+
+  EventLoop& CreateEventLoop(std::string_view name) override {
+    const std::scoped_lock lock(loops_mutex_);
+    return loops_.emplace_back(std::string(name), can_spin_ ? options_.max_spin_duration : Duration::zero());
+  }
+
+  uint64_t DrawRandom() override {
+    thread_local std::mt19937_64 generator = [] {
+      std::random_device device;
+      std::seed_seq seed{device(), device(), device(), device()};
+      return std::mt19937_64(seed);
+    }();
+    return generator();
+  }
+
+  [[noreturn]] void ExitProcess(std::string_view reason) override {
+    spdlog::critical("exiting: {}", reason);
+    EndProcess(EXIT_FAILURE);
+  }
+
+  [[noreturn]] void RestartProcess(std::string_view reason) override {
+    spdlog::warn("restarting: {}", reason);
+    FlushOutput();
+    absl::StatusOr<std::string> command_line = ReadWholeFile("/proc/self/cmdline");
+    if (!command_line.ok()) {
+      ExitProcess(GetMessage(command_line.status()));
+    }
+    std::vector<char*> arguments;
+    for (size_t offset = 0; offset < command_line->size(); offset += std::strlen(arguments.back()) + 1) {
+      arguments.push_back(command_line->data() + offset);
+    }
+    arguments.push_back(nullptr);
+    execv("/proc/self/exe", arguments.data());
+    ExitProcess(GetMessage(MakeFileError(errno, "execute", "/proc/self/exe")));
+  }
+
+  void RunFiber(Task body) override {
+    HEXAD_CHECK(EventLoop::GetCurrent() == nullptr, "RunFiber would block an event loop");
+    // The exception is moved to the caller, so that the fiber's thread never releases the last reference to it.
+    std::promise<std::exception_ptr> outcome;
+    std::future<std::exception_ptr> future_outcome = outcome.get_future();
+    const auto run_body = [&body]() -> std::exception_ptr {
+      try {
+        body();
+        return nullptr;
+      } catch (...) {
+        return std::current_exception();
+      }
+    };
+    Spawn(*main_loop_, [&, outcome = std::move(outcome)]() mutable { outcome.set_value(run_body()); }, kMainStackBytes);
+    if (const std::exception_ptr exception = future_outcome.get()) {
+      std::rethrow_exception(exception);
+    }
+  }
+
+  void RunUntilSignal(Task start, Task shutdown, Duration shutdown_timeout) override {
+    // A handler, not a blocked signal, because child processes would inherit the signal mask.
+    sem_init(&termination_semaphore, 0, 0);
+    for (const int signal_number : {SIGTERM, SIGINT}) {
+      std::signal(signal_number, [](int) { sem_post(&termination_semaphore); });
+    }
+    Spawn(*main_loop_, std::move(start), kMainStackBytes);
+    while (sem_wait(&termination_semaphore) != 0) {
+    }
+
+    spdlog::info("received a termination signal; shutting down");
+    Spawn(*main_loop_, [shutdown = std::move(shutdown)]() mutable {
+      shutdown();
+      sem_post(&termination_semaphore);
+    });
+    const timespec deadline = ConvertToTimespec(std::chrono::steady_clock::now().time_since_epoch() + shutdown_timeout);
+    while (sem_clockwait(&termination_semaphore, CLOCK_MONOTONIC, &deadline) != 0 && errno == EINTR) {
+    }
+  }
+
+ private:
+  [[noreturn]] void WatchCertificateFiles() {
+    absl::Status previous_status;
+    while (true) {
+      Sleep(options_.certificate_poll_period);
+      const absl::Status status = disk_pool_.RunFunction([this] { return tls_context_.LoadFiles(); });
+      if (!status.ok() && status != previous_status) {
+        spdlog::warn("keeping the current TLS certificate: {}", GetMessage(status));
+      }
+      previous_status = status;
+    }
+  }
+
+  const SystemOptions options_;
+  const bool can_spin_ = CountUsableCores() >= kMinCoreCountForSpinning;
+  SystemClock clock_;
+  MetricRegistry metrics_;
+  BlockingPool disk_pool_{"disk", kMaxDiskThreadCount};
+  TlsContext tls_context_{options_};
+  SystemNetwork network_{options_, tls_context_};
+  std::unique_ptr<Disk> disk_;
+  EventLoop* main_loop_ = nullptr;
+
+  std::mutex loops_mutex_;
+  std::list<SystemEventLoop> loops_;
+};
+
+}  // namespace
+
+absl::StatusOr<SystemEnvironment*> CreateSystemEnvironment(const SystemOptions& options) {
+  ConfigureProcess();
+  auto environment = std::make_unique<LinuxEnvironment>(options);
+  HEXAD_RETURN_IF_ERROR(environment->StartEnvironment());
+  return environment.release();
+}
+
+void EndProcess(int exit_code) {
+  FlushOutput();
+  std::_Exit(exit_code);
+}
+
+absl::Status ConfigureLogging(const std::string& level) {
+  const spdlog::level::level_enum parsed_level = spdlog::level::from_str(level);
+  if (parsed_level == spdlog::level::off && level != "off") {
+    return MakeError(absl::StatusCode::kInvalidArgument,
+                     "log level \"{}\" is not trace, debug, info, warning, error, critical or off", level);
+  }
+  auto logger = std::make_shared<spdlog::logger>("hexad", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  logger->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  logger->set_level(parsed_level);
+  spdlog::set_default_logger(std::move(logger));
+  return absl::OkStatus();
+}
+
+}  // namespace hexad
