@@ -23,6 +23,8 @@ struct Chunk {
   SegmentId segment = 0;
   // The segment's chain: the end of its previous chunk, or Lsn() for its first.
   Lsn previous;
+  // The LSN of its first record.
+  Lsn first;
   // The last LSN of the batch, which may belong to another segment's record.
   Lsn end;
   std::string_view encoded;
@@ -50,6 +52,7 @@ class ChunkBuilder {
 
  private:
   std::string records_;
+  Lsn first_lsn_;
   Lsn last_lsn_;
 };
 

@@ -1,0 +1,128 @@
+#include "protocol/chunk.h"
+
+#include <lz4.h>
+
+#include <limits>
+
+#include "protocol/encoding.h"
+#include "runtime/check.h"
+
+// Layout, in varints except where stated:
+//   chunk   segment, end.epoch, end.counter, end - previous, end - first, decompressed size or 0, body size, body
+//   body    records, LZ4-compressed or not
+//   record  (lsn - the preceding record's lsn, or 0) * 2 + ends_transaction, page index, page version (2 bytes),
+//           operations size, operations
+
+namespace hexad {
+namespace {
+
+// Below this size LZ4 finds too few matches to pay for itself.
+constexpr size_t kMinCompressedBytes = 256;
+constexpr size_t kMaxRecordHeaderBytes = 3 * kMaxVarintBytes + sizeof(uint16_t);
+
+absl::Status MakeMalformedError(const Chunk& chunk) {
+  return MakeError(absl::StatusCode::kDataLoss, "the records of segment {}'s chunk at LSN {} are malformed",
+                   chunk.segment, chunk.end);
+}
+
+}  // namespace
+
+absl::StatusOr<Chunk> ConsumeChunk(std::string_view& input) {
+  std::string_view rest = input;
+  uint64_t segment = 0;
+  uint64_t epoch = 0;
+  uint64_t counter = 0;
+  uint64_t previous_distance = 0;
+  uint64_t first_distance = 0;
+  uint64_t body_bytes = 0;
+  Chunk chunk;
+  if (!ConsumeVarint(rest, segment) || !ConsumeVarint(rest, epoch) || !ConsumeVarint(rest, counter) ||
+      !ConsumeVarint(rest, previous_distance) || !ConsumeVarint(rest, first_distance) ||
+      !ConsumeVarint(rest, chunk.decompressed_bytes) || !ConsumeVarint(rest, body_bytes) ||
+      !ConsumeBytes(rest, body_bytes, chunk.body)) {
+    return absl::DataLossError("a chunk is truncated");
+  }
+  chunk.end = Lsn(static_cast<Epoch>(epoch), counter);
+  if (segment > std::numeric_limits<SegmentId>::max() || epoch > Lsn::kMaxEpoch || counter > Lsn::kMaxCounter ||
+      previous_distance > chunk.end.GetValue() || first_distance >= previous_distance || first_distance >= counter ||
+      body_bytes == 0 || body_bytes > kMaxChunkRecordBytes || chunk.decompressed_bytes > kMaxChunkRecordBytes) {
+    return absl::DataLossError("a chunk's header has a field out of range");
+  }
+  chunk.segment = static_cast<SegmentId>(segment);
+  chunk.previous = Lsn::FromValue(chunk.end.GetValue() - previous_distance);
+  chunk.first = Lsn::FromValue(chunk.end.GetValue() - first_distance);
+  chunk.encoded = input.substr(0, input.size() - rest.size());
+  input = rest;
+  return chunk;
+}
+
+absl::Status DecodeRecords(const Chunk& chunk, std::string& buffer, std::vector<RedoRecord>& records) {
+  std::string_view input = chunk.body;
+  if (chunk.decompressed_bytes != 0) {
+    if (buffer.size() < chunk.decompressed_bytes) buffer.resize(chunk.decompressed_bytes);
+    const int expected_bytes = static_cast<int>(chunk.decompressed_bytes);
+    if (LZ4_decompress_safe(input.data(), buffer.data(), static_cast<int>(input.size()), expected_bytes) !=
+        expected_bytes) {
+      return MakeMalformedError(chunk);
+    }
+    input = {buffer.data(), chunk.decompressed_bytes};
+  }
+  RedoRecord record{.lsn = chunk.first, .page = {chunk.segment, 0}};
+  for (bool is_first = true; !input.empty(); is_first = false) {
+    uint64_t distance_and_mark = 0;
+    uint64_t page_index = 0;
+    uint64_t operation_bytes = 0;
+    if (!ConsumeVarint(input, distance_and_mark) || !ConsumeVarint(input, page_index) ||
+        !ConsumeFixed(input, record.page_version) || !ConsumeVarint(input, operation_bytes) ||
+        !ConsumeBytes(input, operation_bytes, record.operations)) {
+      return MakeMalformedError(chunk);
+    }
+    const uint64_t distance = distance_and_mark / 2;
+    if ((distance == 0) != is_first || distance > chunk.end.GetValue() - record.lsn.GetValue() ||
+        page_index > std::numeric_limits<PageIndex>::max() || operation_bytes > kMaxRedoOperationBytes) {
+      return MakeMalformedError(chunk);
+    }
+    record.lsn = record.lsn + distance;
+    record.page.index = static_cast<PageIndex>(page_index);
+    record.ends_transaction = distance_and_mark % 2 != 0;
+    records.push_back(record);
+  }
+  return absl::OkStatus();
+}
+
+void ChunkBuilder::AddRecord(const RedoRecord& record) {
+  if (records_.empty()) first_lsn_ = last_lsn_ = record.lsn;
+  char header[kMaxRecordHeaderBytes];
+  char* end = WriteVarint((record.lsn.GetValue() - last_lsn_.GetValue()) * 2 + (record.ends_transaction ? 1 : 0), header);
+  end = WriteVarint(record.page.index, end);
+  std::memcpy(end, &record.page_version, sizeof record.page_version);
+  end = WriteVarint(record.operations.size(), end + sizeof record.page_version);
+  records_.append(header, static_cast<size_t>(end - header)).append(record.operations);
+  last_lsn_ = record.lsn;
+}
+
+void ChunkBuilder::FinishChunk(SegmentId segment, Lsn previous, Lsn end, bool should_compress, std::string& output) {
+  HEXAD_CHECK(!records_.empty() && records_.size() <= kMaxChunkRecordBytes && previous < first_lsn_ && last_lsn_ <= end);
+  const size_t record_bytes = records_.size();
+  int compressed_bytes = 0;
+  if (should_compress && record_bytes >= kMinCompressedBytes) {
+    // The compressed form goes after the records. LZ4 returns 0 unless it is smaller than they are.
+    records_.resize(2 * record_bytes);
+    compressed_bytes = LZ4_compress_default(records_.data(), records_.data() + record_bytes,
+                                            static_cast<int>(record_bytes), static_cast<int>(record_bytes - 4));
+  }
+  const std::string_view buffer = records_;
+  const std::string_view body = compressed_bytes > 0 ? buffer.substr(record_bytes, static_cast<size_t>(compressed_bytes))
+                                                     : buffer.substr(0, record_bytes);
+  char header[7 * kMaxVarintBytes];
+  char* header_end = header;
+  for (const uint64_t field : {uint64_t{segment}, uint64_t{end.GetEpoch()}, end.GetCounter(),
+                               end.GetValue() - previous.GetValue(), end.GetValue() - first_lsn_.GetValue(),
+                               compressed_bytes > 0 ? record_bytes : 0, body.size()}) {
+    header_end = WriteVarint(field, header_end);
+  }
+  output.append(header, static_cast<size_t>(header_end - header)).append(body);
+  records_.clear();
+}
+
+}  // namespace hexad

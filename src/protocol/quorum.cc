@@ -1,0 +1,69 @@
+#include "protocol/quorum.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "runtime/check.h"
+
+namespace hexad {
+
+QuorumRule::QuorumRule(const pb::Membership& membership) {
+  voters_ = AddMembers(membership.voters());
+  next_voters_ = AddMembers(membership.next_voters());
+  AddMembers(membership.learners());
+  full_copies_ = SelectMembers([this](size_t index) { return !members_[index].log_only(); });
+  for (const pb::Copy& member : members_) {
+    const MemberSet site = SelectMembers([&](size_t index) { return members_[index].site() == member.site(); });
+    if (std::ranges::find(sites_, site) == sites_.end()) sites_.push_back(site);
+  }
+}
+
+MemberSet QuorumRule::AddMembers(const google::protobuf::RepeatedPtrField<pb::Copy>& copies) {
+  MemberSet added = 0;
+  for (const pb::Copy& copy : copies) {
+    const size_t index = FindMember(copy.id()).value_or(members_.size());
+    HEXAD_CHECK(index < kMaxMemberCount);
+    if (index == members_.size()) members_.push_back(copy);
+    added |= GetMemberBit(index);
+  }
+  return added;
+}
+
+std::optional<size_t> QuorumRule::FindMember(uint64_t copy_id) const {
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (members_[index].id() == copy_id) return index;
+  }
+  return std::nullopt;
+}
+
+MemberSet QuorumRule::SelectMembers(absl::FunctionRef<bool(size_t index)> predicate) const {
+  MemberSet selected = 0;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (predicate(index)) selected |= GetMemberBit(index);
+  }
+  return selected;
+}
+
+bool QuorumRule::HasFourVotes(MemberSet voters) const {
+  int vote_count = 0;
+  for (const MemberSet site : sites_) vote_count += std::min(std::popcount(voters & site), kMaxVotesPerSite);
+  return vote_count >= kWriteQuorumSize;
+}
+
+bool QuorumRule::IsWriteQuorum(MemberSet members) const {
+  return HasFourVotes(members & voters_) && (next_voters_ == 0 || IsNextWriteQuorum(members));
+}
+
+Lsn QuorumRule::GetQuorumLsn(std::span<const Lsn> member_lsns) const {
+  HEXAD_CHECK(member_lsns.size() == members_.size());
+  Lsn quorum_lsn;
+  for (const Lsn candidate : member_lsns) {
+    if (candidate > quorum_lsn &&
+        IsWriteQuorum(SelectMembers([&](size_t index) { return member_lsns[index] >= candidate; }))) {
+      quorum_lsn = candidate;
+    }
+  }
+  return quorum_lsn;
+}
+
+}  // namespace hexad
