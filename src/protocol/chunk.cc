@@ -93,7 +93,8 @@ absl::Status DecodeRecords(const Chunk& chunk, std::string& buffer, std::vector<
 void ChunkBuilder::AddRecord(const RedoRecord& record) {
   if (records_.empty()) first_lsn_ = last_lsn_ = record.lsn;
   char header[kMaxRecordHeaderBytes];
-  char* end = WriteVarint((record.lsn.GetValue() - last_lsn_.GetValue()) * 2 + (record.ends_transaction ? 1 : 0), header);
+  char* end =
+      WriteVarint((record.lsn.GetValue() - last_lsn_.GetValue()) * 2 + (record.ends_transaction ? 1 : 0), header);
   end = WriteVarint(record.page.index, end);
   std::memcpy(end, &record.page_version, sizeof record.page_version);
   end = WriteVarint(record.operations.size(), end + sizeof record.page_version);
@@ -102,7 +103,8 @@ void ChunkBuilder::AddRecord(const RedoRecord& record) {
 }
 
 void ChunkBuilder::FinishChunk(SegmentId segment, Lsn previous, Lsn end, bool should_compress, std::string& output) {
-  HEXAD_CHECK(!records_.empty() && records_.size() <= kMaxChunkRecordBytes && previous < first_lsn_ && last_lsn_ <= end);
+  HEXAD_CHECK(!records_.empty() && records_.size() <= kMaxChunkRecordBytes && previous < first_lsn_ &&
+              last_lsn_ <= end);
   const size_t record_bytes = records_.size();
   int compressed_bytes = 0;
   if (should_compress && record_bytes >= kMinCompressedBytes) {
@@ -112,13 +114,14 @@ void ChunkBuilder::FinishChunk(SegmentId segment, Lsn previous, Lsn end, bool sh
                                             static_cast<int>(record_bytes), static_cast<int>(record_bytes - 4));
   }
   const std::string_view buffer = records_;
-  const std::string_view body = compressed_bytes > 0 ? buffer.substr(record_bytes, static_cast<size_t>(compressed_bytes))
-                                                     : buffer.substr(0, record_bytes);
+  const std::string_view body = compressed_bytes > 0
+                                    ? buffer.substr(record_bytes, static_cast<size_t>(compressed_bytes))
+                                    : buffer.substr(0, record_bytes);
   char header[7 * kMaxVarintBytes];
   char* header_end = header;
-  for (const uint64_t field : {uint64_t{segment}, uint64_t{end.GetEpoch()}, end.GetCounter(),
-                               end.GetValue() - previous.GetValue(), end.GetValue() - first_lsn_.GetValue(),
-                               compressed_bytes > 0 ? record_bytes : 0, body.size()}) {
+  for (const uint64_t field :
+       {uint64_t{segment}, uint64_t{end.GetEpoch()}, end.GetCounter(), end.GetValue() - previous.GetValue(),
+        end.GetValue() - first_lsn_.GetValue(), compressed_bytes > 0 ? record_bytes : 0, body.size()}) {
     header_end = WriteVarint(field, header_end);
   }
   output.append(header, static_cast<size_t>(header_end - header)).append(body);
