@@ -12,6 +12,8 @@ struct VolumeOptions {
   std::string name;
   std::string site;
   std::string peer_address;
+  // Where to bind, if not `peer_address`.
+  std::string listen_address;
   // Exactly one server has this set: it becomes the first writer of a new volume, and goes first after a cold start.
   bool is_preferred_writer = false;
 
@@ -35,15 +37,22 @@ struct VolumeOptions {
 
   // Older snapshots no longer hold back collection, and fail if they need a collected page version.
   Duration max_snapshot_age = 60s;
+  // A replica that is detached, or that followed the previous writer, holds back collection for this long.
+  Duration replica_grace_period = 3s;
 
   // Writes wait while this much redo lacks a quorum.
   size_t max_undurable_bytes = size_t{64} << 20;
   // A node whose queue is longer skips the durable chunks, and fetches them from its peers.
-  size_t max_queue_bytes = size_t{8} << 20;
+  size_t max_queue_bytes = size_t{16} << 20;
   // Durable redo kept for replicas. One that falls further behind reattaches with an empty cache.
   size_t replica_backlog_bytes = size_t{64} << 20;
   // A batch is sealed at this size. At most half of kMaxChunkRecordBytes.
   size_t max_batch_bytes = size_t{512} << 10;
+  // While batches are in flight, the next one waits for this fraction of the commit latency, up to a limit.
+  int batches_per_round_trip = 4;
+  Duration max_batch_interval = 1ms;
+  // A batch that went to N nodes also delays the next by N times this, which caps the message rate of a large cluster.
+  Duration message_interval = 8us;
 };
 
 }  // namespace hexad::volume

@@ -1,0 +1,177 @@
+#include "volume/append_stream.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/chunk.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::volume {
+namespace {
+
+// Further chunks wait in the queue and share a frame, so a slower node gets fewer and larger frames.
+constexpr size_t kMaxUnansweredFrameCount = 8;
+constexpr size_t kTargetFrameBytes = size_t{1} << 20;
+
+// The longest prefix of whole chunks that ends at or just after kTargetFrameBytes.
+std::string_view GetFramePrefix(std::string_view chunks) {
+  if (chunks.size() <= kTargetFrameBytes) return chunks;
+  std::string_view rest = chunks;
+  while (chunks.size() - rest.size() < kTargetFrameBytes) HEXAD_CHECK(ConsumeChunk(rest).ok());
+  return chunks.substr(0, chunks.size() - rest.size());
+}
+
+}  // namespace
+
+AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch,
+                           const VolumeOptions& options, bool is_presumed_reachable, Owner& owner)
+    : network_(network),
+      node_(node),
+      volume_epoch_(volume_epoch),
+      options_(options),
+      owner_(owner),
+      silent_since_(is_presumed_reachable ? kNoDeadline : TimePoint::min()) {
+  Spawn(node.loop, [this] { Run(); });
+}
+
+void AppendStream::QueueChunk(std::string_view chunk) {
+  if (needs_resend_) return;
+  if (queue_.size() - queue_offset_ > options_.max_queue_bytes) {
+    RecordProbe("volume.queue_overflow");
+    DiscardQueue();
+    return;
+  }
+  queue_.append(chunk);
+  if (std::exchange(is_sender_idle_, false)) sender_wakeup_.NotifyOne();
+}
+
+void AppendStream::ResendIfIdle() {
+  if (!queue_.empty() || !send_times_.empty()) return;
+  needs_resend_ = true;
+  sender_wakeup_.NotifyOne();
+}
+
+void AppendStream::DiscardQueue() {
+  std::string().swap(queue_);
+  queue_offset_ = 0;
+  needs_resend_ = true;
+}
+
+void AppendStream::SetSilentSince(TimePoint time) {
+  if (silent_since_.exchange(time) != time) owner_.HandleHealthChange();
+}
+
+void AppendStream::Run() {
+  for (bool is_first = true;; is_first = false) {
+    last_answer_time_ = GetTime();
+    const absl::Status status = RunConnection();
+    if (is_first || silent_since_.load() == kNoDeadline) {
+      spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(status));
+    }
+    SetSilentSince(absl::IsDeadlineExceeded(status) ? std::min(silent_since_.load(), last_answer_time_)
+                                                    : TimePoint::min());
+    held_percent_ = 0;
+    // After a timeout the node has had its pause already.
+    if (!absl::IsDeadlineExceeded(status)) Sleep(options_.heartbeat_period / 2);
+  }
+}
+
+absl::Status AppendStream::RunConnection() {
+  pb::OpenAppendStream request;
+  *request.mutable_volume_epoch() = volume_epoch_;
+  const TimePoint deadline = GetTime() + options_.silence_timeout;
+  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel,
+                         OpenStream(network_, node_.GetClient()->GetAddress(), request, deadline));
+  send_times_.clear();
+  answered_frame_count_ = 0;
+  HEXAD_RETURN_IF_ERROR(ReceiveReply(*channel, deadline));
+  if (incarnation_.exchange(reply_.incarnation()) != 0) spdlog::info("storage node {} is reachable", node_.name);
+  silent_since_ = kNoDeadline;
+  owner_.HandleHealthChange();
+
+  is_connected_ = true;
+  Event sender_finished;
+  Spawn([&] {
+    SendFrames(*channel);
+    sender_finished.Notify();
+  });
+  const absl::Status status = ReceiveReplies(*channel);
+  is_connected_ = false;
+  channel->Close();
+  sender_wakeup_.NotifyOne();
+  sender_finished.Wait();
+  DiscardQueue();
+  return status;
+}
+
+absl::Status AppendStream::ReceiveReplies(Channel& channel) {
+  while (true) {
+    // The node is silent once it has answered no frame for a whole timeout while one was outstanding.
+    if (!send_times_.empty()) last_answer_time_ = std::max(last_answer_time_, send_times_.front());
+    const bool is_answer_due = !send_times_.empty();
+    const absl::Status status =
+        ReceiveReply(channel, (is_answer_due ? last_answer_time_ : GetTime()) + options_.silence_timeout);
+    if (!status.ok() && (is_answer_due || !absl::IsDeadlineExceeded(status))) return status;
+  }
+}
+
+absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
+  HEXAD_RETURN_IF_ERROR(channel.ReceiveMessage(reply_, deadline));
+  if (reply_.epoch() != volume_epoch_.epoch()) {
+    if (reply_.epoch() > volume_epoch_.epoch()) owner_.HandleFence(node_);
+    return MakeError(absl::StatusCode::kFailedPrecondition, "it is in epoch {}", reply_.epoch());
+  }
+  if (reply_.frame_count() - answered_frame_count_ > send_times_.size()) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "it reported frame_count {}, which was not sent",
+                     reply_.frame_count());
+  }
+  if (reply_.frame_count() > answered_frame_count_) {
+    if (send_times_.size() == kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
+    for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
+    last_answer_time_ = GetTime();
+  }
+  held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
+  owner_.HandleReply(reply_);
+  return absl::OkStatus();
+}
+
+void AppendStream::SendFrames(Channel& channel) {
+  TimePoint heartbeat_time = GetTime();
+  while (is_connected_) {
+    if (send_times_.size() == kMaxUnansweredFrameCount) {
+      sender_wakeup_.Wait();
+      continue;
+    }
+    if (std::exchange(needs_resend_, false)) owner_.CollectMissingChunks(node_, queue_);
+    if (queue_.empty() && GetTime() < heartbeat_time) {
+      is_sender_idle_ = true;
+      sender_wakeup_.Wait(heartbeat_time);
+      is_sender_idle_ = false;
+      continue;
+    }
+    QueueFrame(channel);
+    heartbeat_time = send_times_.back() + options_.heartbeat_period;
+    if (!channel.Flush(kNoDeadline).ok()) {
+      channel.Close();
+      return;
+    }
+  }
+}
+
+void AppendStream::QueueFrame(Channel& channel) {
+  const std::string_view chunks = GetFramePrefix(std::string_view(queue_).substr(queue_offset_));
+  const AppendFrame header = owner_.GetFrameHeader();
+  std::string& output = channel.BeginFrame();
+  AppendFrameHeader(header.durable_lsn, header.min_read_point, output);
+  output.append(chunks);
+  channel.EndFrame();
+  queue_offset_ += chunks.size();
+  if (queue_offset_ >= queue_.size() / 2) queue_.erase(0, std::exchange(queue_offset_, 0));
+  send_times_.push_back(GetTime());
+  sent_bytes_.fetch_add(channel.GetQueuedBytes(), std::memory_order_relaxed);
+  sent_frame_count_.fetch_add(1, std::memory_order_relaxed);
+}
+
+}  // namespace hexad::volume

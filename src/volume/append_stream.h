@@ -1,0 +1,95 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <string>
+
+#include "protocol/append_frame.h"
+#include "protocol/storage.pb.h"
+#include "runtime/synchronization.h"
+#include "volume/topology.h"
+#include "volume/volume_options.h"
+
+namespace hexad::volume {
+
+// What the writer knows of a node's liveness.
+struct NodeHealth {
+  // kNoDeadline while the node answers in time; otherwise since when it has not. TimePoint::min() once its connection
+  // is refused or reset, which no timeout excuses.
+  TimePoint silent_since = kNoDeadline;
+  // 0 until the node has answered.
+  uint64_t incarnation = 0;
+  uint32_t held_percent = 0;
+};
+
+// Carries all of one node's chunks, and its acknowledgements. It reconnects for as long as the process lives.
+//
+// Its queue is bounded. When the node is unreachable or too slow, the queue is discarded; the chunks that still lack
+// a quorum are sent again later, and the node fetches the others from its peers.
+class AppendStream {
+ public:
+  // Called on the node's loop.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // The durable points for a frame that is about to be sent.
+    virtual AppendFrame GetFrameHeader() = 0;
+    virtual void CollectMissingChunks(const Node& node, std::string& output) = 0;
+    virtual void HandleReply(const pb::AppendReply& reply) = 0;
+    virtual void HandleHealthChange() = 0;
+    // The node has entered a newer epoch.
+    virtual void HandleFence(const Node& node) = 0;
+  };
+
+  // Starts on the node's loop. `is_presumed_reachable` holds until the first connection attempt ends.
+  AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch, const VolumeOptions& options,
+               bool is_presumed_reachable, Owner& owner);
+
+  // These two only on the node's loop.
+  void QueueChunk(std::string_view chunk);
+  // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
+  void ResendIfIdle();
+
+  // These are thread-safe.
+  [[nodiscard]] NodeHealth GetHealth() const { return {silent_since_, incarnation_, held_percent_}; }
+  [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
+  [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
+
+ private:
+  [[noreturn]] void Run();
+  absl::Status RunConnection();
+  absl::Status ReceiveReply(Channel& channel, TimePoint deadline);
+  absl::Status ReceiveReplies(Channel& channel);
+  void SendFrames(Channel& channel);
+  void QueueFrame(Channel& channel);
+  void DiscardQueue();
+  void SetSilentSince(TimePoint time);
+
+  Network& network_;
+  const Node& node_;
+  const pb::VolumeEpoch& volume_epoch_;
+  const VolumeOptions& options_;
+  Owner& owner_;
+
+  bool is_connected_ = false;
+  // While set, nothing is queued: the owner will supply every chunk that matters.
+  bool needs_resend_ = true;
+  // The unsent chunks are queue_[queue_offset_...].
+  std::string queue_;
+  size_t queue_offset_ = 0;
+  ConditionVariable sender_wakeup_;
+  bool is_sender_idle_ = false;
+  // When each unanswered frame was sent.
+  std::deque<TimePoint> send_times_;
+  uint64_t answered_frame_count_ = 0;
+  TimePoint last_answer_time_;
+  pb::AppendReply reply_;
+
+  std::atomic<TimePoint> silent_since_;
+  std::atomic<uint64_t> incarnation_ = 0;
+  std::atomic<uint32_t> held_percent_ = 0;
+  std::atomic<uint64_t> sent_bytes_ = 0;
+  std::atomic<uint64_t> sent_frame_count_ = 0;
+};
+
+}  // namespace hexad::volume

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/page.h"
+#include "runtime/clock.h"
+
+namespace hexad::volume {
+
+// A sealed range of the log: one chunk for each segment that it touches. Immutable once shared.
+struct Batch {
+  struct ChunkLocation {
+    SegmentId segment;
+    uint32_t offset;
+    uint32_t size;
+  };
+
+  [[nodiscard]] std::string_view GetChunk(const ChunkLocation& location) const {
+    return std::string_view(encoded_chunks).substr(location.offset, location.size);
+  }
+
+  Lsn end;
+  // False only within a transaction that is larger than a batch.
+  bool ends_transaction = false;
+  // When its first record was appended.
+  TimePoint append_time;
+  // What it counts for in RedoBuffer's limit.
+  size_t record_bytes = 0;
+  std::string encoded_chunks;
+  std::vector<ChunkLocation> chunks;
+};
+
+using BatchPointer = std::shared_ptr<const Batch>;
+
+}  // namespace hexad::volume

@@ -1,0 +1,167 @@
+#include "volume/cluster_volume.h"
+
+#include <atomic>
+#include <optional>
+
+#include "protocol/rpc_server.h"
+#include "runtime/fiber.h"
+#include "volume/election.h"
+#include "volume/page_reader.h"
+#include "volume/redo_follower.h"
+#include "volume/volume_metrics.h"
+#include "volume/writer_term.h"
+
+namespace hexad::volume {
+namespace {
+
+constexpr Duration kStatusRefreshTimeout = 1s;
+
+std::vector<EventLoop*> CreateNetworkLoops(Environment& environment, size_t count) {
+  std::vector<EventLoop*> loops(count);
+  for (size_t index = 0; index < count; ++index)
+    loops[index] = &environment.CreateEventLoop(fmt::format("volume-{}", index));
+  return loops;
+}
+
+absl::Status MakeNotWriterError() { return absl::UnavailableError("this server is not the writer"); }
+
+// Connects the roles: a follower from the start, and a writer term once this server wins an election.
+class ClusterVolume final : public Volume {
+ public:
+  ClusterVolume(Environment& environment, metadata::ClusterStore& store, const VolumeOptions& options)
+      : state_{environment, store, options,
+               Topology(environment.GetNetwork(), CreateNetworkLoops(environment, options.network_thread_count)),
+               MetadataPoller(store, options.metadata_poll_period,
+                              [this](const metadata::VolumeView& view) { HandleView(view); })} {
+    HEXAD_CHECK(options.network_thread_count > 0 && options.lease_duration < options.lease_wait);
+  }
+
+  void Start(VolumeListener& listener) override {
+    follower_.emplace(state_, listener);
+    state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) { ExportMetrics(GetStatus(), sink); });
+    // Lease renewal has a loop to itself, where no load can delay it.
+    EventLoop& control_loop = state_.environment.CreateEventLoop("volume-control");
+    Spawn(control_loop, [this] { state_.metadata.Run(); });
+    Spawn(control_loop, [this, &listener] { RunRoles(listener); });
+    EventLoop& peer_loop = state_.environment.CreateEventLoop("volume-peers");
+    Spawn(peer_loop, [this] {
+      ServePeers();
+      follower_->Run();
+    });
+  }
+
+  [[nodiscard]] VolumeGeometry GetGeometry() const override {
+    const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
+    return {view->volume->pages_per_segment(), view->volume->stripe_width()};
+  }
+
+  [[nodiscard]] Lsn GetDurableLsn() const override { return state_.durable_lsn.GetLsn(); }
+
+  absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override {
+    return state_.durable_lsn.WaitFor(lsn, deadline);
+  }
+
+  absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override {
+    HEXAD_RETURN_IF_ERROR(WaitUntilDurable(snapshot, deadline));
+    return page_reader_.ReadPage(page_id, snapshot, page, deadline, [this](const Route& route, Lsn lsn) {
+      const LogWriter* log_writer = FindLogWriter();
+      return log_writer == nullptr ? ~MemberSet{0} : log_writer->GetMembersAt(route, lsn);
+    });
+  }
+
+  absl::Status AdmitWrite(TimePoint deadline) override {
+    LogWriter* log_writer = FindLogWriter();
+    return log_writer == nullptr ? MakeNotWriterError() : log_writer->AdmitWrite(deadline);
+  }
+
+  Lsn Append(const RedoTransaction& transaction) override { return FindLogWriter()->Append(transaction); }
+
+  [[nodiscard]] bool HasLease() const override {
+    return FindLogWriter() != nullptr && FindTerm()->GetLease().IsValid();
+  }
+
+  absl::Status ConfirmLeadership(TimePoint deadline) override {
+    return FindLogWriter() == nullptr ? MakeNotWriterError() : FindTerm()->ConfirmLeadership(deadline);
+  }
+
+  [[nodiscard]] uint32_t GetSegmentCount() const override { return FindLogWriter()->GetSegmentCount(); }
+
+  void RequestSegments(uint32_t segment_count) override { FindTerm()->GetLease().RequestSegments(segment_count); }
+
+ private:
+  [[nodiscard]] WriterTerm* FindTerm() const { return published_term_.load(std::memory_order_acquire); }
+
+  [[nodiscard]] LogWriter* FindLogWriter() const {
+    const WriterTerm* term = FindTerm();
+    return term == nullptr ? nullptr : term->GetLogWriter();
+  }
+
+  void HandleView(const metadata::VolumeView& view) {
+    if (term_.has_value()) {
+      term_->HandleView(view);
+    } else {
+      state_.topology.ApplyView(view);
+    }
+  }
+
+  [[noreturn]] void RunRoles(VolumeListener& listener) {
+    // Nothing suspends between the view that shows the claim and the start of the term, so the term sees every later
+    // view, and the topology never holds a membership from after a deposition.
+    published_term_ = &term_.emplace(state_, listener, WinElection(state_, *follower_));
+    follower_->Stop();
+    term_->Run();
+  }
+
+  void ServePeers() {
+    rpc_server_.HandleCalls<pb::ServerStatusRequest, pb::ServerStatus>(
+        [this](const pb::ServerStatusRequest& request, pb::ServerStatus& status) {
+          state_.metadata.WaitForRevision(request.min_revision(), GetTime() + kStatusRefreshTimeout);
+          status = GetStatus();
+          return absl::OkStatus();
+        });
+    rpc_server_.HandleCalls<pb::VerifyRequest, pb::VerifyReply>(
+        [this](const pb::VerifyRequest&, pb::VerifyReply& reply) {
+          return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->Verify(reply);
+        });
+    rpc_server_.HandleStreams<pb::OpenRedoStream>([this](const pb::OpenRedoStream& request, Channel& channel) {
+      return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->ServeReplica(request, channel);
+    });
+    const VolumeOptions& options = state_.options;
+    const std::string& address = options.listen_address.empty() ? options.peer_address : options.listen_address;
+    if (const absl::Status status = rpc_server_.Listen(state_.environment.GetNetwork(), address); !status.ok()) {
+      state_.environment.ExitProcess(fmt::format("cannot listen on {}: {}", address, GetMessage(status)));
+    }
+  }
+
+  pb::ServerStatus GetStatus() {
+    const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
+    pb::ServerStatus status;
+    status.set_name(state_.options.name);
+    status.set_site(state_.options.site);
+    status.set_role(follower_->GetLastCommitTime() == TimePoint() ? "starting" : "replica");
+    if (view->volume.has_value()) status.set_epoch(view->volume->volume_epoch().epoch());
+    status.set_revision(view->revision);
+    status.set_durable_lsn(GetDurableLsn().GetValue());
+    status.set_page_reads(page_reader_.GetReadCount());
+    status.set_page_read_requests(page_reader_.GetRequestCount());
+    if (WriterTerm* term = FindTerm()) term->FillStatus(status);
+    return status;
+  }
+
+  VolumeState state_;
+  PageReader page_reader_{state_};
+  RpcServer rpc_server_;
+  std::optional<RedoFollower> follower_;
+  // Set on the control loop; other loops use the pointer.
+  std::optional<WriterTerm> term_;
+  std::atomic<WriterTerm*> published_term_ = nullptr;
+};
+
+}  // namespace
+
+std::unique_ptr<Volume> CreateClusterVolume(Environment& environment, metadata::ClusterStore& store,
+                                            const VolumeOptions& options) {
+  return std::make_unique<ClusterVolume>(environment, store, options);
+}
+
+}  // namespace hexad::volume

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "protocol/storage.pb.h"
+#include "volume/batch.h"
+#include "volume/topology.h"
+
+namespace hexad::volume {
+
+// True if a copy in `state` is complete up to the SCL that it reports.
+inline bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY || state == pb::COPY_UNMERGED; }
+
+// Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and is not thread-safe.
+//
+// A batch counts its chunks that lack a write quorum, and an acknowledgement looks only at its own segment's oldest
+// chunks, so the cost of advancing VCL does not depend on the number of segments.
+class DurabilityTracker {
+ public:
+  // Adopts a new segment or a newer membership.
+  void SetRoute(RoutePointer route);
+
+  // Batches come in LSN order, and touch only adopted segments.
+  void AddBatch(BatchPointer batch);
+
+  // The caller has checked the volume epoch. Returns false if the status is for a membership that has not been
+  // adopted; it then counts once that is (I10).
+  bool RecordStatus(const pb::CopyStatus& status);
+
+  // Removes and returns the oldest batch if all of its chunks have a write quorum; otherwise returns null.
+  BatchPointer TakeCompleteBatch();
+  // The oldest batch that has not been taken, or null.
+  [[nodiscard]] const Batch* GetOldestBatch() const {
+    return batches_.empty() ? nullptr : batches_.front().batch.get();
+  }
+
+  // The members of `route` that are known to have reached `lsn`. All of them, if `route` is not the adopted one.
+  [[nodiscard]] MemberSet GetMembersAt(const Route& route, Lsn lsn) const;
+  // The members that have reported an unknown SCL.
+  [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
+
+  // Appends, in LSN order, the chunks of untaken batches that `node` should hold and has not acknowledged.
+  void CollectMissingChunks(const Node& node, std::string& output) const;
+
+ private:
+  struct Acknowledgement {
+    uint64_t copy_id = 0;
+    uint32_t membership_epoch = 0;
+    Lsn scl;
+    bool is_usable = true;
+  };
+  struct PendingBatch {
+    BatchPointer batch;
+    size_t pending_chunk_count;
+  };
+  struct Segment {
+    RoutePointer route;
+    // One for each member of the route.
+    std::vector<Acknowledgement> counted;
+    // The latest of each copy that is ahead of the route.
+    std::vector<Acknowledgement> deferred;
+    // The batches whose chunk of this segment lacks a write quorum: those above PGCL.
+    std::deque<PendingBatch*> pending;
+  };
+
+  static bool TryCount(Segment& segment, const Acknowledgement& acknowledgement);
+  static MemberSet GetMembersAt(const Segment& segment, Lsn lsn);
+  static void AdvanceSegment(Segment& segment);
+
+  std::deque<Segment> segments_;
+  std::deque<PendingBatch> batches_;
+};
+
+}  // namespace hexad::volume

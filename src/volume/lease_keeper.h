@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+
+#include "volume/volume_state.h"
+
+namespace hexad::volume {
+
+// Renews the writer's lease (I9), and with it publishes what the writer asks of others. Thread-safe.
+class LeaseKeeper {
+ public:
+  // Renews, on the current loop, for as long as the volume record carries `writer_token`.
+  LeaseKeeper(VolumeState& state, uint64_t writer_token);
+
+  [[nodiscard]] bool IsValid() const { return !is_revoked_ && clock_.GetTime() < expiry_time_.load(); }
+
+  void SetWriteBlocked(bool is_write_blocked) { is_write_blocked_ = is_write_blocked; }
+  void RequestSegments(uint32_t segment_count);
+  // Renews without waiting for the period to end.
+  void RequestRenewal() { renewal_requested_.Notify(); }
+
+  // Stops trusting and renewing the lease, for good.
+  void Revoke() { is_revoked_ = true; }
+  // Revokes, then tells `successor` that it need not wait. Suspends. If etcd fails, the lease just lapses.
+  void Release(const std::string& successor);
+
+ private:
+  void RunRenewals();
+  absl::Status WriteLease(const pb::Lease& lease);
+
+  VolumeState& state_;
+  const Clock& clock_;
+  const uint64_t writer_token_;
+  std::atomic<TimePoint> expiry_time_ = TimePoint::min();
+  std::atomic<bool> is_revoked_ = false;
+  std::atomic<bool> is_write_blocked_ = false;
+  std::atomic<uint32_t> requested_segment_count_ = 0;
+  Event renewal_requested_;
+  // Orders a release after the renewal in flight, which would otherwise overwrite it.
+  FiberMutex write_mutex_;
+};
+
+}  // namespace hexad::volume

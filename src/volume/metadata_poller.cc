@@ -1,0 +1,72 @@
+#include "volume/metadata_poller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+
+namespace hexad::volume {
+namespace {
+
+// Long enough to read every membership of a large volume.
+constexpr Duration kReadTimeout = 5s;
+// Bounds the load on etcd when refreshes are requested continuously.
+constexpr Duration kMinReadInterval = 2ms;
+
+}  // namespace
+
+void MetadataPoller::Run() {
+  bool has_failed = false;
+  while (true) {
+    const metadata::Revision known_revision = GetView()->revision;
+    absl::StatusOr<metadata::VolumeView> view = store_.ReadVolume(known_revision, GetTime() + kReadTimeout);
+    if (!view.ok()) {
+      if (!std::exchange(has_failed, true)) spdlog::warn("cannot read etcd: {}", GetMessage(view.status()));
+      Sleep(period_);
+      continue;
+    }
+    if (view->revision >= known_revision) {
+      handle_view_(*view);
+      PublishView(*std::move(view), std::exchange(has_failed, false));
+    }
+    Sleep(kMinReadInterval);
+    refresh_requested_.Wait(GetTime() + period_);
+  }
+}
+
+void MetadataPoller::PublishView(metadata::VolumeView view, bool follows_failure) {
+  view.memberships = {};
+  view.nodes = {};
+  const TimePoint now = GetTime();
+  const std::scoped_lock lock(mutex_);
+  const bool is_first = view_->revision == 0;
+  const bool is_lease_new = is_first || view.lease_revision != view_->lease_revision;
+  // A read that took many periods also means that etcd was unavailable, to the writer too.
+  const bool was_disconnected = is_first || follows_failure || now - view_->read_time > 10 * period_;
+  view_ = std::make_shared<ObservedView>(ObservedView{std::move(view), now, is_lease_new ? now : view_->lease_seen_time,
+                                                      was_disconnected ? now : view_->connected_time});
+  view_published_.NotifyAll();
+}
+
+std::shared_ptr<const ObservedView> MetadataPoller::GetView() const {
+  const std::scoped_lock lock(mutex_);
+  return view_;
+}
+
+std::shared_ptr<const ObservedView> MetadataPoller::WaitForView(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  view_published_.Wait(lock, deadline);
+  return view_;
+}
+
+std::shared_ptr<const ObservedView> MetadataPoller::WaitForRevision(metadata::Revision min_revision,
+                                                                    TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  while (view_->revision < min_revision) {
+    RequestRefresh();
+    if (!view_published_.Wait(lock, deadline)) break;
+  }
+  return view_;
+}
+
+}  // namespace hexad::volume

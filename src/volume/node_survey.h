@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "protocol/storage.pb.h"
+#include "runtime/fiber.h"
+#include "runtime/synchronization.h"
+#include "volume/topology.h"
+
+namespace hexad::volume {
+
+// One request to each of many nodes, in parallel, and the copy statuses in their replies. `Reply` is a message with
+// a `copies` field. Use it from one fiber; late replies are dropped.
+template <typename Reply>
+class NodeSurvey {
+ public:
+  explicit NodeSurvey(TimePoint deadline) : deadline_(deadline) {}
+
+  void StartCall(const Node& node, const google::protobuf::MessageLite& request) {
+    ++pending_count_;
+    node.GetClient()->StartCall(request, deadline_, [inbox = inbox_](const absl::StatusOr<std::string_view>& body) {
+      Reply reply;
+      const bool is_valid = body.ok() && ParseMessage(*body, reply).ok();
+      const std::scoped_lock lock(inbox->mutex);
+      inbox->replies.push_back(is_valid ? std::optional(std::move(reply)) : std::nullopt);
+      inbox->reply_added.Notify();
+    });
+  }
+
+  // Suspends until more calls have ended, and keeps the replies that `accept` returns true for. Returns false at
+  // once if no call is pending.
+  bool CollectReplies(const std::function<bool(const Reply&)>& accept) {
+    if (pending_count_ == 0) return false;
+    inbox_->reply_added.Wait();
+    std::unique_lock lock(inbox_->mutex);
+    const std::vector<std::optional<Reply>> replies = std::exchange(inbox_->replies, {});
+    lock.unlock();
+    pending_count_ -= replies.size();
+    for (const std::optional<Reply>& reply : replies) {
+      if (!reply.has_value() || !accept(*reply)) continue;
+      for (const pb::CopyStatus& status : reply->copies()) statuses_[status.copy_id()] = status;
+    }
+    return true;
+  }
+
+  // The members of `route` that have replied with a status that satisfies `predicate`.
+  [[nodiscard]] MemberSet SelectMembers(const Route& route,
+                                        absl::FunctionRef<bool(const pb::CopyStatus&)> predicate) const {
+    return route.rule.SelectMembers([&](size_t index) {
+      const pb::CopyStatus* status = FindStatus(route.rule.GetMembers()[index]);
+      return status != nullptr && predicate(*status);
+    });
+  }
+
+  [[nodiscard]] const pb::CopyStatus* FindStatus(const pb::Copy& copy) const {
+    const auto entry = statuses_.find(copy.id());
+    return entry == statuses_.end() ? nullptr : &entry->second;
+  }
+
+ private:
+  struct Inbox {
+    std::mutex mutex;
+    std::vector<std::optional<Reply>> replies;
+    Event reply_added;
+  };
+
+  const TimePoint deadline_;
+  const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  size_t pending_count_ = 0;
+  absl::flat_hash_map<uint64_t, pb::CopyStatus> statuses_;
+};
+
+}  // namespace hexad::volume

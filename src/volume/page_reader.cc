@@ -1,0 +1,192 @@
+#include "volume/page_reader.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <tuple>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::volume {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kMinHedgeDelay = 500us;
+constexpr Duration kMaxHedgeDelay = 200ms;
+// Until a node has been measured.
+constexpr Duration kLocalLatency = 200us;
+constexpr Duration kRemoteLatency = 1ms;
+// A failure keeps requests away for this long, doubled for each consecutive one.
+constexpr Duration kMinAvoidance = 2ms;
+constexpr int kMaxAvoidanceDoublings = 10;
+
+}  // namespace
+
+// Shared with the callbacks, which may run after the read has returned.
+struct PageReader::Round {
+  // Null once the read no longer needs a reply.
+  Page* page = nullptr;
+  bool has_page = false;
+  MemberSet outstanding = 0;
+  MemberSet overdue = 0;
+  absl::Status failure;
+  Event request_ended;
+};
+
+absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline,
+                                  absl::FunctionRef<MemberSet(const Route&, Lsn)> get_members_at) {
+  read_count_.fetch_add(1, std::memory_order_relaxed);
+  pb::ReadPageRequest request;
+  request.set_page_index(page_id.index);
+  request.mutable_version()->set_segment(page_id.segment);
+  request.mutable_version()->set_snapshot_lsn(snapshot.GetValue());
+  for (Duration retry_delay = kMinRetryDelay;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
+    absl::Status status = absl::UnavailableError("its membership is not known yet");
+    if (const RoutePointer route = state_.topology.FindRoute(page_id.segment)) {
+      const Lsn required_scl = state_.segment_positions.GetPosition(page_id.segment);
+      request.mutable_version()->set_required_scl(required_scl.GetValue());
+      status = RunRound(*route, request, get_members_at(*route, required_scl), page, deadline);
+      if (status.ok() || absl::IsOutOfRange(status)) return status;
+    }
+    if (GetTime() + retry_delay >= deadline) {
+      return MakeError(absl::StatusCode::kDeadlineExceeded, "no copy of segment {} served page {}: {}", page_id.segment,
+                       page_id.index, GetMessage(status));
+    }
+    RecordProbe("volume.read_retry");
+    Sleep(retry_delay);
+  }
+}
+
+absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest& request, MemberSet preferred,
+                                  Page& page, TimePoint deadline) {
+  const auto round = std::make_shared<Round>();
+  round->page = &page;
+  MemberSet candidates = route.rule.GetVoters() & route.rule.GetFullCopies();
+  TimePoint hedge_time = TimePoint::min();
+  std::unique_lock lock(mutex_);
+  while (!round->has_page) {
+    const TimePoint now = GetTime();
+    const bool is_overdue = now >= hedge_time;
+    if (is_overdue) {
+      for (MemberSet late = round->outstanding & ~round->overdue; late != 0; late &= late - 1) {
+        RecordProbe("volume.hedged_read");
+        ++GetLoad(*route.nodes[std::countr_zero(late)]).overdue_count;
+      }
+      round->overdue |= round->outstanding;
+    }
+    if ((round->outstanding & ~round->overdue) == 0) {
+      // A round does not wait long for a stalled copy: one that refused for being behind has probably caught up.
+      const bool has_refusal = !round->failure.ok();
+      if (now >= deadline ||
+          (candidates == 0 && (round->outstanding == 0 || (has_refusal && now >= hedge_time + kMaxRetryDelay)))) {
+        round->page = nullptr;
+        return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
+      }
+      if (candidates != 0) {
+        const size_t member = ChooseMember(route, candidates, preferred, now);
+        candidates &= ~GetMemberBit(member);
+        // Each further hedge waits longer, so that a general slowdown does not multiply the requests.
+        hedge_time = now + hedge_delay_ * (1 << std::min(2 * std::popcount(round->outstanding), 4));
+        round->outstanding |= GetMemberBit(member);
+        ++GetLoad(*route.nodes[member]).outstanding_count;
+        lock.unlock();
+        StartRequest(round, route, member, request, now + kRequestTimeout);
+        lock.lock();
+        continue;
+      }
+    }
+    lock.unlock();
+    round->request_ended.Wait(std::min(deadline, is_overdue ? now + kMaxRetryDelay : hedge_time));
+    lock.lock();
+    if (GetTime() >= deadline) hedge_time = TimePoint();
+  }
+  return absl::OkStatus();
+}
+
+void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& route, size_t member,
+                              pb::ReadPageRequest request, TimePoint deadline) {
+  request_count_.fetch_add(1, std::memory_order_relaxed);
+  request.mutable_version()->set_copy_id(route.rule.GetMembers()[member].id());
+  const Node& node = *route.nodes[member];
+  const Lsn snapshot = Lsn::FromValue(request.version().snapshot_lsn());
+  node.GetClient()->StartCall(
+      request, deadline,
+      [this, round, &node, member, snapshot, start_time = GetTime()](const absl::StatusOr<std::string_view>& body) {
+        pb::ReadPageReply reply;
+        absl::Status status = body.ok() ? ParseMessage(*body, reply) : body.status();
+        Lsn page_lsn = Lsn::GetMax();
+        if (reply.page().size() == kPageBytes) std::memcpy(&page_lsn, reply.page().data(), sizeof page_lsn);
+        if (status.ok() && page_lsn > snapshot) status = absl::DataLossError("the reply is not a page of the snapshot");
+        if (absl::IsFailedPrecondition(status)) SendVolumeEpoch(node);
+
+        const TimePoint now = GetTime();
+        std::unique_lock lock(mutex_);
+        NodeLoad& load = GetLoad(node);
+        if ((round->overdue & GetMemberBit(member)) != 0) --load.overdue_count;
+        RecordOutcome(load, status, now - start_time, now);
+        round->outstanding &= ~GetMemberBit(member);
+        if (!status.ok()) {
+          // A collected version stays collected, so that outcome ends the read unless another copy still has it.
+          if (!absl::IsOutOfRange(round->failure)) round->failure = status;
+        } else if (round->page != nullptr) {
+          std::memcpy(std::exchange(round->page, nullptr), reply.page().data(), kPageBytes);
+          round->has_page = true;
+        }
+        lock.unlock();
+        round->request_ended.Notify();
+      });
+}
+
+void PageReader::SendVolumeEpoch(const Node& node) {
+  RecordProbe("volume.reader_sends_epoch");
+  pb::EnterEpochRequest request;
+  *request.mutable_volume_epoch() = state_.metadata.GetView()->volume->volume_epoch();
+  node.GetClient()->StartCall(request, GetTime() + kRequestTimeout, [](const absl::StatusOr<std::string_view>&) {});
+}
+
+PageReader::NodeLoad& PageReader::GetLoad(const Node& node) {
+  if (node.index >= loads_.size()) loads_.resize(node.index + 1);
+  NodeLoad& load = loads_[node.index];
+  if (load.smoothed_latency == Duration::zero()) {
+    load.smoothed_latency = node.site == state_.options.site ? kLocalLatency : kRemoteLatency;
+  }
+  return load;
+}
+
+size_t PageReader::ChooseMember(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now) {
+  size_t best_member = 0;
+  std::tuple<bool, bool, Duration> best_cost{true, true, Duration::max()};
+  for (; candidates != 0; candidates &= candidates - 1) {
+    const auto member = static_cast<size_t>(std::countr_zero(candidates));
+    const NodeLoad& load = GetLoad(*route.nodes[member]);
+    const std::tuple cost{load.overdue_count > 0 || now < load.avoid_until, (preferred & GetMemberBit(member)) == 0,
+                          load.smoothed_latency * (1 + load.outstanding_count)};
+    if (cost < best_cost) {
+      best_cost = cost;
+      best_member = member;
+    }
+  }
+  return best_member;
+}
+
+void PageReader::RecordOutcome(NodeLoad& load, const absl::Status& status, Duration latency, TimePoint now) {
+  --load.outstanding_count;
+  if (absl::IsOutOfRange(status)) return;
+  if (!status.ok()) {
+    load.avoid_until = now + kMinAvoidance * (1 << load.consecutive_failure_count);
+    load.consecutive_failure_count = std::min(load.consecutive_failure_count + 1, kMaxAvoidanceDoublings);
+    return;
+  }
+  load.consecutive_failure_count = 0;
+  // One stall must not rule a node out for good, since only requests update its estimate.
+  load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
+  // A step up that is 49 times the step down settles where 2% of the latencies are above the estimate.
+  const Duration step = hedge_delay_ / 1024;
+  hedge_delay_ =
+      std::clamp(hedge_delay_ + (latency > hedge_delay_ ? 49 * step : -step), kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+}  // namespace hexad::volume

@@ -1,0 +1,22 @@
+// Writer recovery, after the epoch has been raised in etcd: fence, find the cut, make it durable, and publish it.
+#pragma once
+
+#include <vector>
+
+#include "volume/volume_state.h"
+
+namespace hexad::volume {
+
+struct RecoveredLog {
+  // The open epoch, whose last cut is this recovery's.
+  pb::VolumeEpoch volume_epoch;
+  // The end of each segment's last chunk.
+  std::vector<Lsn> segment_lsns;
+};
+
+// `claim` is the record that this server wrote, and `state.topology` is from a view that shows it. Suspends until the
+// volume is open, however long a quorum takes to appear. If this server is deposed meanwhile, the caller's metadata
+// handler ends the process.
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim);
+
+}  // namespace hexad::volume

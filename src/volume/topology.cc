@@ -1,0 +1,62 @@
+#include "volume/topology.h"
+
+namespace hexad::volume {
+
+std::shared_ptr<RpcClient> Node::GetClient() const {
+  const std::scoped_lock lock(mutex_);
+  return client_;
+}
+
+void Node::SetAddress(Network& network, const std::string& address) {
+  const std::scoped_lock lock(mutex_);
+  if (client_ == nullptr || client_->GetAddress() != address) {
+    client_ = std::make_shared<RpcClient>(network, loop, address);
+  }
+}
+
+Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
+  const size_t loop_index = nodes_.size() % network_loops_.size();
+  const auto [entry, is_new] =
+      nodes_by_name_.try_emplace(name, nodes_.size(), name, site, loop_index, *network_loops_[loop_index]);
+  if (is_new) {
+    // A membership may name a node whose record was removed. Connections to the empty address fail.
+    entry->second.SetAddress(network_, "");
+    nodes_.push_back(&entry->second);
+  }
+  return entry->second;
+}
+
+std::vector<RoutePointer> Topology::ApplyView(const metadata::VolumeView& view) {
+  const std::scoped_lock lock(mutex_);
+  for (const pb::NodeRecord& record : view.nodes) {
+    GetOrAddNode(record.name(), record.site()).SetAddress(network_, record.address());
+  }
+  std::vector<RoutePointer> changed_routes;
+  for (const pb::Membership& membership : view.memberships) {
+    const SegmentId segment = membership.segment();
+    HEXAD_CHECK(segment <= routes_.size(), "segment {} follows only {} segments", segment, routes_.size());
+    if (segment < routes_.size() && routes_[segment]->membership_epoch >= membership.epoch()) continue;
+    Route route{segment, membership.epoch(), QuorumRule(membership), {}};
+    for (const pb::Copy& copy : route.rule.GetMembers()) route.nodes.push_back(&GetOrAddNode(copy.node(), copy.site()));
+    if (segment == routes_.size()) routes_.emplace_back();
+    routes_[segment] = changed_routes.emplace_back(std::make_shared<const Route>(std::move(route)));
+  }
+  return changed_routes;
+}
+
+std::vector<Node*> Topology::ListNodes() const {
+  const std::scoped_lock lock(mutex_);
+  return nodes_;
+}
+
+std::vector<RoutePointer> Topology::ListRoutes() const {
+  const std::scoped_lock lock(mutex_);
+  return routes_;
+}
+
+RoutePointer Topology::FindRoute(SegmentId segment) const {
+  const std::scoped_lock lock(mutex_);
+  return segment < routes_.size() ? routes_[segment] : nullptr;
+}
+
+}  // namespace hexad::volume

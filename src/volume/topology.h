@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "metadata/cluster_store.h"
+#include "protocol/page.h"
+#include "protocol/quorum.h"
+#include "protocol/rpc_client.h"
+
+namespace hexad::volume {
+
+// A storage node, as a server reaches it. Never destroyed. Thread-safe.
+class Node {
+ public:
+  Node(size_t index, std::string name, std::string site, size_t loop_index, EventLoop& loop)
+      : index(index), name(std::move(name)), site(std::move(site)), loop_index(loop_index), loop(loop) {}
+
+  // Its address may change when it restarts, so get the client for each call.
+  [[nodiscard]] std::shared_ptr<RpcClient> GetClient() const;
+  void SetAddress(Network& network, const std::string& address);
+
+  // Nodes are numbered consecutively, in the order in which this process learned of them.
+  const size_t index;
+  const std::string name;
+  const std::string site;
+  // The network loop that carries the node's traffic.
+  const size_t loop_index;
+  EventLoop& loop;
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<RpcClient> client_;
+};
+
+// One membership of one segment. Immutable.
+struct Route {
+  SegmentId segment = 0;
+  uint32_t membership_epoch = 0;
+  QuorumRule rule;
+  // One for each of rule.GetMembers().
+  std::vector<Node*> nodes;
+};
+
+using RoutePointer = std::shared_ptr<const Route>;
+
+// The nodes and memberships that this server has adopted. Thread-safe.
+class Topology {
+ public:
+  Topology(Network& network, std::vector<EventLoop*> network_loops)
+      : network_(network), network_loops_(std::move(network_loops)) {}
+
+  // Adopts the view's nodes and memberships. Returns the routes that changed.
+  std::vector<RoutePointer> ApplyView(const metadata::VolumeView& view);
+
+  [[nodiscard]] const std::vector<EventLoop*>& GetNetworkLoops() const { return network_loops_; }
+  [[nodiscard]] std::vector<Node*> ListNodes() const;
+  // In segment order.
+  [[nodiscard]] std::vector<RoutePointer> ListRoutes() const;
+  // Null for a segment that has not been adopted.
+  [[nodiscard]] RoutePointer FindRoute(SegmentId segment) const;
+
+ private:
+  Node& GetOrAddNode(const std::string& name, const std::string& site);
+
+  Network& network_;
+  const std::vector<EventLoop*> network_loops_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Node> nodes_by_name_;
+  std::vector<Node*> nodes_;
+  std::vector<RoutePointer> routes_;
+};
+
+}  // namespace hexad::volume

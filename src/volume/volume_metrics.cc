@@ -1,0 +1,34 @@
+#include "volume/volume_metrics.h"
+
+namespace hexad::volume {
+
+void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink) {
+  const auto add_counter = [&sink](std::string_view name, std::string_view help, uint64_t value) {
+    sink.AddCounter(name, help, static_cast<double>(value));
+  };
+  const bool is_writer = status.role() == "writer";
+  sink.AddGauge("hexad_server_is_writer", "1 on the writer, 0 on other servers.", is_writer ? 1 : 0);
+  sink.AddGauge("hexad_volume_epoch", "The newest volume epoch that this server has seen.", status.epoch());
+  add_counter("hexad_page_reads_total", "Pages read from storage.", status.page_reads());
+  add_counter("hexad_page_read_requests_total", "Page read requests, hedges and retries included.",
+              status.page_read_requests());
+  if (!is_writer) return;
+  add_counter("hexad_commits_total", "Transactions appended to the log.", status.transaction_count());
+  add_counter("hexad_redo_records_total", "Redo records appended to the log.", status.record_count());
+  add_counter("hexad_redo_sent_bytes_total", "Redo sent to all copies, framing included.", status.redo_bytes_sent());
+  add_counter("hexad_append_messages_total", "Append frames sent to storage nodes.", status.append_messages_sent());
+  sink.AddGauge("hexad_undurable_bytes", "Redo that lacks a write quorum.",
+                static_cast<double>(status.undurable_bytes()));
+  sink.AddGauge("hexad_writer_has_lease", "1 while the writer's lease is valid.", status.has_lease() ? 1 : 0);
+  sink.AddGauge("hexad_blocked_segments",
+                "Segments with fewer than four reachable copies; writes are refused unless 0.",
+                status.blocked_segments_size());
+  sink.AddGauge("hexad_commit_p99_seconds", "99th percentile from append to durability, over the last second.",
+                status.commit_p99_ms() / 1000);
+  for (const pb::ServerStatus::Replica& replica : status.replicas()) {
+    sink.AddGauge("hexad_replica_lag_seconds", "99th percentile of a replica's lag, over the last second.",
+                  replica.lag_p99_ms() / 1000, {{"replica", replica.name()}});
+  }
+}
+
+}  // namespace hexad::volume

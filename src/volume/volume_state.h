@@ -1,0 +1,24 @@
+#pragma once
+
+#include "volume/lsn_watermark.h"
+#include "volume/metadata_poller.h"
+#include "volume/segment_positions.h"
+#include "volume/topology.h"
+#include "volume/volume_options.h"
+
+namespace hexad::volume {
+
+// What the parts of a cluster volume share, in either role. Each member is thread-safe, and lives as long as the
+// process.
+struct VolumeState {
+  Environment& environment;
+  metadata::ClusterStore& store;
+  const VolumeOptions options;
+  Topology topology;
+  MetadataPoller metadata;
+  // VDL on the writer, and the applied position on a replica.
+  LsnWatermark durable_lsn;
+  SegmentPositions segment_positions;
+};
+
+}  // namespace hexad::volume
