@@ -1,0 +1,1 @@
+hexad_add_test(protocol_test SOURCES chunk_test.cc quorum_test.cc rpc_test.cc LIBRARIES hexad_protocol hexad_simulation)

@@ -1,0 +1,103 @@
+#include "protocol/quorum.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <random>
+
+namespace hexad {
+namespace {
+
+using Copies = google::protobuf::RepeatedPtrField<pb::Copy>;
+
+pb::Copy MakeCopy(uint64_t id, char site) {
+  pb::Copy copy;
+  copy.set_id(id);
+  copy.set_site(std::string(1, site));
+  return copy;
+}
+
+bool Contains(const QuorumRule& rule, MemberSet members, const pb::Copy& copy) {
+  return (members & GetMemberBit(*rule.FindMember(copy.id()))) != 0;
+}
+
+// The definition, by search: some four of the voters are in `members`, with no three in one site.
+bool HasNaiveWriteQuorum(const QuorumRule& rule, const Copies& voters, MemberSet members) {
+  for (uint32_t subset = 0; subset < (1U << voters.size()); ++subset) {
+    if (std::popcount(subset) != 4) continue;
+    std::map<std::string, int> site_counts;
+    bool is_valid = true;
+    for (int index = 0; index < voters.size(); ++index) {
+      if ((subset >> index & 1) == 0) continue;
+      is_valid &= Contains(rule, members, voters[index]) && ++site_counts[voters[index].site()] <= 2;
+    }
+    if (is_valid) return true;
+  }
+  return false;
+}
+
+pb::Membership DrawMembership(std::mt19937_64& random) {
+  pb::Membership membership;
+  const bool is_joint = random() % 2 == 0;
+  for (uint64_t id = 1, count = 4 + random() % 7; id <= count; ++id) {
+    const pb::Copy copy = MakeCopy(id, static_cast<char>('a' + random() % 3));
+    const uint64_t role = random() % 10;
+    if (role == 0) *membership.add_learners() = copy;
+    if (role > 1) *membership.add_voters() = copy;
+    if (is_joint && role != 0 && role != 2) *membership.add_next_voters() = copy;
+  }
+  return membership;
+}
+
+TEST(QuorumTest, SixCopiesWriteOnAnyFourAndReadOnAnyThree) {
+  pb::Membership membership;
+  for (int index = 0; index < 6; ++index)
+    *membership.add_voters() = MakeCopy(index + 1, static_cast<char>('a' + index / 2));
+  const QuorumRule rule(membership);
+  for (MemberSet members = 0; members < 64; ++members) {
+    EXPECT_EQ(rule.IsWriteQuorum(members), std::popcount(members) >= 4);
+    EXPECT_EQ(rule.IsReadQuorum(members), std::popcount(members) >= 3);
+  }
+}
+
+TEST(QuorumTest, AgreesWithTheNaiveDefinition) {
+  std::mt19937_64 random(1);
+  int write_quorum_count = 0;
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    const pb::Membership membership = DrawMembership(random);
+    const QuorumRule rule(membership);
+    const auto is_naive_quorum = [&](MemberSet members) {
+      return HasNaiveWriteQuorum(rule, membership.voters(), members) &&
+             (membership.next_voters().empty() || HasNaiveWriteQuorum(rule, membership.next_voters(), members));
+    };
+    const auto members = static_cast<MemberSet>(random() | random());
+    ASSERT_EQ(rule.IsWriteQuorum(members), is_naive_quorum(members)) << membership.DebugString();
+    ASSERT_EQ(rule.IsReadQuorum(~members), !HasNaiveWriteQuorum(rule, membership.voters(), members));
+    write_quorum_count += rule.IsWriteQuorum(members) ? 1 : 0;
+
+    std::vector<Lsn> lsns(rule.GetMembers().size());
+    std::ranges::generate(lsns, [&] { return Lsn(1, random() % 4); });
+    Lsn expected;
+    for (uint64_t counter = 0; counter < 4; ++counter) {
+      const Lsn lsn(1, counter);
+      if (is_naive_quorum(rule.SelectMembers([&](size_t index) { return lsns[index] >= lsn; }))) expected = lsn;
+    }
+    ASSERT_EQ(rule.GetQuorumLsn(lsns), expected);
+  }
+  EXPECT_GT(write_quorum_count, 500);
+}
+
+TEST(QuorumTest, EveryReadQuorumMeetsEveryWriteQuorum) {
+  std::mt19937_64 random(2);
+  for (int iteration = 0; iteration < 300; ++iteration) {
+    const QuorumRule rule(DrawMembership(random));
+    for (MemberSet members = 0; members < GetMemberBit(rule.GetMembers().size()); ++members) {
+      ASSERT_FALSE(rule.IsWriteQuorum(members) && rule.IsReadQuorum(~members));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hexad
