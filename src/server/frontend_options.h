@@ -22,16 +22,21 @@ struct FrontendOptions {
   Duration authentication_timeout = 10s;
   // How long a closing connection waits for its client to read the last messages.
   Duration close_timeout = 2s;
+  // A failed accept, as when no file descriptor is free, is retried after this.
+  Duration accept_retry_period = 100ms;
   // How long a deposed writer lets its sessions send 08007 before the process restarts.
   Duration deposition_grace_period = 100ms;
-  // Users are reloaded with this period, and after a failed login, but at most once per minimum interval.
+
+  // Users are reloaded with this period, and by a login that finds them older than `max_user_cache_age`. That login
+  // waits at most `user_refresh_timeout`, and not at all if the previous reload failed or was that slow.
   Duration user_refresh_period = 2s;
-  Duration min_user_refresh_interval = 100ms;
+  Duration max_user_cache_age = 20ms;
+  Duration user_refresh_timeout = 250ms;
 
   // Bounds one message from an authenticated client.
   size_t max_message_bytes = size_t{64} << 20;
-  // A session stops executing while this much of its output is unsent.
-  size_t max_buffered_output_bytes = size_t{256} << 10;
+  // A session starts no transaction while a quarter of this much output is unsent, and stops executing at all of it.
+  size_t max_buffered_output_bytes = size_t{512} << 10;
   // Bounds the named portals of one session.
   size_t max_portal_count = 1000;
 };

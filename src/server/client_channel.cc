@@ -1,0 +1,169 @@
+#include "server/client_channel.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/sql_state.h"
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+
+namespace hexad::server {
+
+Message ClientChannel::ReceiveMessage() {
+  ApplyBackpressure();
+  return ReadMessage(/*is_between_statements=*/true);
+}
+
+Message ClientChannel::ReadMessage(bool is_between_statements) {
+  try {
+    while (true) {
+      if (const std::optional<Message> message = reader_.TakeMessage(Framing::kTyped, options_.max_message_bytes)) {
+        return *message;
+      }
+      is_idle_ = is_between_statements;
+      FillInput();
+      is_idle_ = false;
+      ThrowIfClosed();
+    }
+  } catch (const engine::Error& error) {
+    Close(error);
+    throw;
+  }
+}
+
+void ClientChannel::FillInput() {
+  const bool has_timeout = is_idle_ && session_->GetTransactionStatus() != sql::TransactionStatus::kIdle;
+  const Duration timeout = has_timeout ? session_->GetIdleInTransactionTimeout() : Duration::zero();
+  TimePoint deadline = timeout == Duration::zero() ? kNoDeadline : GetTime() + timeout;
+  absl::Status status;
+  while (absl::IsDeadlineExceeded(status = reader_.Fill(deadline)) && deadline != kNoDeadline) {
+    // A client that waits for held output is not idle.
+    deadline = output_.GetLastReleaseTime().value_or(GetTime()) + timeout;
+    if (deadline <= GetTime()) {
+      throw engine::Error(sql_state::kIdleInTransactionSessionTimeout,
+                          "terminating connection due to idle-in-transaction timeout");
+    }
+  }
+  if (!status.ok()) Close(std::nullopt);
+}
+
+void ClientChannel::AppendCommandComplete(const sql::PreparedStatement& statement, const sql::ExecutionResult& result) {
+  std::string& output = result.is_bare_write ? GetStatementOutput(statement) : GetHeldOutput();
+  pending_statement_ = nullptr;
+  if (result.is_suspended) {
+    AppendMessage(BackendMessage::kPortalSuspended, output);
+  } else if (result.command_tag.empty()) {
+    AppendMessage(BackendMessage::kEmptyQueryResponse, output);
+  } else {
+    MessageWriter(BackendMessage::kCommandComplete, output).AddString(result.command_tag);
+  }
+}
+
+void ClientChannel::SendReadyForQuery() {
+  session_->ReportParameters();
+  const sql::TransactionStatus status = session_->GetTransactionStatus();
+  // Outside a block, this message acknowledges the commit of an implicit transaction.
+  std::string& output = status == sql::TransactionStatus::kInBlock ? output_.GetBuffer() : GetHeldOutput();
+  MessageWriter(BackendMessage::kReadyForQuery, output).AddInteger(static_cast<char>(status));
+  Flush();
+  if (status == sql::TransactionStatus::kIdle) output_.WaitForSpace(options_.max_buffered_output_bytes / 4);
+}
+
+void ClientChannel::Flush() {
+  if (output_.GetUnsealedBytes() == 0) return;
+  output_.Seal(needs_barrier_ || pending_statement_ != nullptr ? session_->TakeOutputBarrier()
+                                                               : engine::OutputBarrier());
+  needs_barrier_ = false;
+  pending_statement_ = nullptr;
+}
+
+void ClientChannel::Close(std::optional<engine::Error> error) {
+  Flush();
+  output_.Close(std::move(error));
+}
+
+void ClientChannel::ApplyBackpressure() {
+  if (output_.GetUnsealedBytes() >= options_.max_buffered_output_bytes / 16) [[unlikely]] {
+    Flush();
+  }
+  if (output_.GetUnsentBytes() > options_.max_buffered_output_bytes) [[unlikely]] {
+    Flush();
+    output_.WaitForSpace(options_.max_buffered_output_bytes / 2);
+  }
+  ThrowIfClosed();
+}
+
+void ClientChannel::ThrowIfClosed() const {
+  if (output_.IsClosed()) [[unlikely]] {
+    throw engine::Error(sql_state::kConnectionFailure, "the connection is closed");
+  }
+}
+
+void ClientChannel::SendRow(std::span<const sql::Value> row) {
+  {
+    const std::span<const sql::ResultColumn> columns = row_statement_->GetResultColumns();
+    HEXAD_CHECK(row.size() == columns.size(), "{} values for {} columns", row.size(), columns.size());
+    const sql::TimeZone& time_zone = session_->GetTimeZone();
+    MessageWriter writer(BackendMessage::kDataRow, GetHeldOutput());
+    writer.AddInteger<uint16_t>(row.size());
+    for (size_t i = 0; i < row.size(); ++i) {
+      writer.AddValue(columns[i].type.id, SelectFormat(row_formats_, i), row[i], time_zone);
+    }
+  }
+  ApplyBackpressure();
+}
+
+void ClientChannel::SendNotice(std::string_view severity, const char* sql_state, std::string_view message) {
+  AppendDiagnostic(BackendMessage::kNoticeResponse, severity, engine::Error(sql_state, "{}", message), GetHeldOutput());
+}
+
+void ClientChannel::SendParameterStatus(std::string_view name, std::string_view value) {
+  MessageWriter(BackendMessage::kParameterStatus, GetHeldOutput()).AddString(name).AddString(value);
+}
+
+void ClientChannel::AppendCopyResponse(BackendMessage type, size_t column_count) {
+  MessageWriter writer(type, GetHeldOutput());
+  writer.AddInteger(static_cast<int8_t>(sql::Format::kText)).AddInteger<uint16_t>(column_count);
+  for (size_t i = 0; i < column_count; ++i) writer.AddInteger(static_cast<int16_t>(sql::Format::kText));
+}
+
+void ClientChannel::BeginCopyIn(size_t column_count) {
+  AppendCopyResponse(BackendMessage::kCopyInResponse, column_count);
+  Flush();
+}
+
+std::optional<std::string_view> ClientChannel::ReceiveCopyData() {
+  while (true) {
+    ThrowIfClosed();
+    const Message message = ReadMessage(/*is_between_statements=*/false);
+    switch (message.type) {
+      case FrontendMessage::kCopyData:
+        return message.payload;
+      case FrontendMessage::kCopyDone:
+        return std::nullopt;
+      case FrontendMessage::kCopyFail:
+        throw engine::Error(sql_state::kQueryCanceled, "COPY from stdin failed: {}",
+                            FieldReader(message.payload).ReadString());
+      case FrontendMessage::kFlush:
+      case FrontendMessage::kSync:
+        // A client may send these before it knows that its statement is a COPY.
+        break;
+      default:
+        Close(engine::Error(sql_state::kProtocolViolation, "unexpected message type {:#04x} during COPY from stdin",
+                            static_cast<uint8_t>(message.type)));
+    }
+  }
+}
+
+void ClientChannel::BeginCopyOut(size_t column_count) {
+  AppendCopyResponse(BackendMessage::kCopyOutResponse, column_count);
+}
+
+void ClientChannel::SendCopyData(std::string_view row) {
+  MessageWriter(BackendMessage::kCopyData, GetHeldOutput()).AddBytes(row);
+  ApplyBackpressure();
+}
+
+void ClientChannel::EndCopyOut() { AppendMessage(BackendMessage::kCopyDone, GetHeldOutput()); }
+
+}  // namespace hexad::server

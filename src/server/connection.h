@@ -1,0 +1,84 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "engine/engine.h"
+#include "runtime/event_loop.h"
+#include "server/client_channel.h"
+#include "server/handshake.h"
+#include "server/output_queue.h"
+#include "server/user_cache.h"
+#include "sql/session.h"
+
+namespace hexad::server {
+
+class Connection;
+
+// The connections that have a session. Thread-safe.
+class ConnectionRegistry {
+ public:
+  explicit ConnectionRegistry(size_t max_connections) : max_connections_(max_connections) {}
+
+  // Throws 53300 if `max_connections` are registered.
+  void Add(CancelKey key, const std::shared_ptr<Connection>& connection);
+  void Remove(engine::SessionId session_id);
+  // Returns null unless both parts of `key` match.
+  std::shared_ptr<Connection> Find(CancelKey key);
+  size_t GetCount();
+
+ private:
+  struct Entry {
+    uint32_t secret;
+    std::shared_ptr<Connection> connection;
+  };
+
+  const size_t max_connections_;
+  std::mutex mutex_;
+  std::map<engine::SessionId, Entry> entries_;
+};
+
+// What all connections of a front end share.
+struct ConnectionContext {
+  const FrontendOptions& options;
+  engine::Engine& engine;
+  sql::Database& database;
+  UserCache& users;
+  ConnectionRegistry registry{options.max_connections};
+  std::atomic<uint64_t> refused_login_count = 0;
+  std::atomic<uint64_t> unknown_outcome_count = 0;
+};
+
+// One client connection, from the first byte to the last. All of its fibers run on the loop that created it.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(ConnectionContext& context, std::unique_ptr<Stream> stream);
+
+  // Runs the handshake. Returns std::nullopt after serving a cancel request or sending a refusal. Suspends.
+  std::optional<Login> Authenticate();
+  // Serves a session until the connection ends. Needs a stack of sql::kSessionStackBytes. Suspends.
+  void ServeSession(const Login& login);
+
+ private:
+  void RunSession(const Login& login);
+  void SendOutput();
+  void CancelStatement();
+  void Terminate();
+  void CloseStreamAfterSending();
+
+  ConnectionContext& context_;
+  EventLoop& loop_ = *EventLoop::GetCurrent();
+  const std::unique_ptr<Stream> stream_;
+  MessageReader reader_;
+  OutputQueue output_;
+  ClientChannel channel_;
+  // Null before and after RunSession.
+  std::unique_ptr<sql::Session> session_;
+  bool is_sender_finished_ = false;
+  ConditionVariable sender_finished_;
+};
+
+}  // namespace hexad::server

@@ -1,0 +1,169 @@
+#include "server/handshake.h"
+
+#include "engine/error.h"
+#include "engine/sql_state.h"
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+#include "server/message_writer.h"
+
+namespace hexad::server {
+namespace {
+
+constexpr uint32_t kProtocolVersion = 3 << 16;
+constexpr uint32_t kCancelRequestCode = 1234 << 16 | 5678;
+constexpr uint32_t kSslRequestCode = 1234 << 16 | 5679;
+constexpr uint32_t kGssEncryptionRequestCode = 1234 << 16 | 5680;
+// Bounds every message from a client that has not authenticated.
+constexpr size_t kMaxHandshakeMessageBytes = 10'000;
+
+constexpr int32_t kAuthenticationOk = 0;
+constexpr int32_t kAuthenticationSasl = 10;
+constexpr int32_t kAuthenticationSaslContinue = 11;
+constexpr int32_t kAuthenticationSaslFinal = 12;
+
+void ThrowIfFailed(const absl::Status& status) {
+  if (!status.ok()) throw engine::Error(sql_state::kConnectionFailure, "{}", GetMessage(status));
+}
+
+}  // namespace
+
+Handshake::Handshake(Stream& stream, MessageReader& reader, const engine::Engine& engine, UserCache& users,
+                     const FrontendOptions& options)
+    : stream_(stream),
+      reader_(reader),
+      engine_(engine),
+      users_(users),
+      options_(options),
+      deadline_(GetTime() + options.authentication_timeout) {}
+
+std::variant<Login, CancelKey> Handshake::Run() {
+  bool has_refused_gss = false;
+  while (true) {
+    FieldReader fields(ReadMessage(Framing::kStartup));
+    const auto code = fields.ReadInteger<uint32_t>();
+    if (code == kCancelRequestCode) {
+      // libpq before version 17 sends this without TLS, so TLS is never required for it.
+      return CancelKey{fields.ReadInteger<uint32_t>(), fields.ReadInteger<uint32_t>()};
+    }
+    if (code == kSslRequestCode && !is_encrypted_) {
+      StartTls();
+    } else if (code == kGssEncryptionRequestCode && !std::exchange(has_refused_gss, true)) {
+      output_ = "N";
+      SendOutput();
+    } else {
+      Login login = ParseStartupPacket(code, fields);
+      Authenticate(login);
+      return login;
+    }
+  }
+}
+
+std::string_view Handshake::ReadMessage(Framing framing) {
+  while (true) {
+    if (const std::optional<Message> message = reader_.TakeMessage(framing, kMaxHandshakeMessageBytes)) {
+      if (framing == Framing::kTyped && message->type != FrontendMessage::kSaslResponse) {
+        throw engine::Error(sql_state::kProtocolViolation, "expected a SASL response, got message type {:#04x}",
+                            static_cast<uint8_t>(message->type));
+      }
+      return message->payload;
+    }
+    const absl::Status status = reader_.Fill(deadline_);
+    if (absl::IsDeadlineExceeded(status)) {
+      throw engine::Error(sql_state::kQueryCanceled, "authentication did not finish within {} ms",
+                          options_.authentication_timeout / 1ms);
+    }
+    ThrowIfFailed(status);
+  }
+}
+
+void Handshake::SendOutput() { ThrowIfFailed(stream_.Write(std::exchange(output_, {}), deadline_)); }
+
+void Handshake::StartTls() {
+  // Bytes that arrived before the handshake would otherwise be read as if TLS had protected them.
+  if (reader_.HasBufferedBytes()) {
+    throw engine::Error(sql_state::kProtocolViolation, "received unencrypted data after the SSL request");
+  }
+  output_ = "S";
+  SendOutput();
+  absl::StatusOr<std::string> channel_binding = stream_.AcceptTls(deadline_);
+  ThrowIfFailed(channel_binding.status());
+  channel_binding_ = *std::move(channel_binding);
+  is_encrypted_ = true;
+}
+
+Login Handshake::ParseStartupPacket(uint32_t version, FieldReader& fields) {
+  if (version >> 16 != kProtocolVersion >> 16) {
+    throw engine::Error(sql_state::kFeatureNotSupported, "unsupported frontend protocol {}.{}: server supports 3.0",
+                        version >> 16, version & 0xffff);
+  }
+  Login login;
+  std::vector<std::string_view> unknown_extensions;
+  for (std::string_view name = fields.ReadString(); !name.empty(); name = fields.ReadString()) {
+    const std::string_view value = fields.ReadString();
+    sql::ValidateText(name);
+    sql::ValidateText(value);
+    if (name == "user") {
+      login.user = value;
+    } else if (name == "database") {
+      login.database = value;
+    } else if (name == "replication") {
+      throw engine::Error(sql_state::kFeatureNotSupported, "replication connections are not supported");
+    } else if (name.starts_with("_pq_.")) {
+      unknown_extensions.push_back(name);
+    } else {
+      login.parameters.emplace_back(name, value);
+    }
+  }
+  fields.ExpectEnd();
+  if (login.user.empty()) {
+    throw engine::Error(sql_state::kInvalidAuthorizationSpecification, "the startup packet has no user name");
+  }
+  if (login.database.empty()) login.database = login.user;
+
+  if (version != kProtocolVersion || !unknown_extensions.empty()) {
+    MessageWriter writer(BackendMessage::kNegotiateProtocolVersion, output_);
+    writer.AddInteger(kProtocolVersion).AddInteger<uint32_t>(unknown_extensions.size());
+    for (const std::string_view name : unknown_extensions) writer.AddString(name);
+  }
+  return login;
+}
+
+void Handshake::Authenticate(Login& login) {
+  if (options_.require_tls && !is_encrypted_) {
+    throw engine::Error(sql_state::kInvalidAuthorizationSpecification,
+                        "this server requires TLS; connect with sslmode=require or stricter");
+  }
+  // libpq tries the next host of a multi-host connection string only after this SQLSTATE.
+  if (const engine::Role role = engine_.GetRole(); role == engine::Role::kStarting || role == engine::Role::kDeposed) {
+    throw engine::Error(sql_state::kCannotConnectNow, "the database system is {}",
+                        role == engine::Role::kStarting ? "starting up" : "restarting");
+  }
+  UserCredentials credentials = users_.FindUser(login.user);
+  login.is_read_only = credentials.is_read_only;
+  ScramExchange exchange(std::move(credentials.verifier), channel_binding_, ScramExchange::GenerateNonce());
+  const auto append_request = [this](int32_t code, std::string_view data) {
+    MessageWriter(BackendMessage::kAuthentication, output_).AddInteger(code).AddBytes(data);
+  };
+
+  std::string mechanisms;
+  for (const std::string_view mechanism : exchange.GetMechanisms()) mechanisms.append(mechanism).push_back('\0');
+  append_request(kAuthenticationSasl, mechanisms + '\0');
+  SendOutput();
+
+  FieldReader fields(ReadMessage(Framing::kTyped));
+  const std::string_view mechanism = fields.ReadString();
+  const std::string_view first_message = fields.ReadBytes(fields.ReadInteger<uint32_t>());
+  fields.ExpectEnd();
+  append_request(kAuthenticationSaslContinue, exchange.HandleFirstMessage(mechanism, first_message));
+  SendOutput();
+
+  const std::optional<std::string> final_message = exchange.HandleFinalMessage(ReadMessage(Framing::kTyped));
+  if (!final_message) {
+    throw engine::Error(sql_state::kInvalidPassword, "password authentication failed for user \"{}\"", login.user);
+  }
+  append_request(kAuthenticationSaslFinal, *final_message);
+  append_request(kAuthenticationOk, "");
+  SendOutput();
+}
+
+}  // namespace hexad::server

@@ -1,0 +1,59 @@
+// Everything that happens on a connection before it has a session: TLS, the startup packet and authentication.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "engine/engine.h"
+#include "server/frontend_options.h"
+#include "server/message_reader.h"
+#include "server/user_cache.h"
+
+namespace hexad::server {
+
+// Sent to a client in BackendKeyData, and presented on another connection to cancel its statement.
+struct CancelKey {
+  engine::SessionId session_id = 0;
+  uint32_t secret = 0;
+};
+
+struct Login {
+  std::string user;
+  std::string database;
+  bool is_read_only = false;
+  // The other parameters of the startup packet, in order.
+  std::vector<std::pair<std::string, std::string>> parameters;
+};
+
+class Handshake {
+ public:
+  Handshake(Stream& stream, MessageReader& reader, const engine::Engine& engine, UserCache& users,
+            const FrontendOptions& options);
+
+  // Returns an authenticated login, for which AuthenticationOk has been sent, or a request to cancel. Throws
+  // engine::Error, which the caller sends; 08006 means that the stream has failed. Suspends.
+  std::variant<Login, CancelKey> Run();
+
+ private:
+  std::string_view ReadMessage(Framing framing);
+  void SendOutput();
+  void StartTls();
+  Login ParseStartupPacket(uint32_t version, FieldReader& fields);
+  void Authenticate(Login& login);
+
+  Stream& stream_;
+  MessageReader& reader_;
+  const engine::Engine& engine_;
+  UserCache& users_;
+  const FrontendOptions& options_;
+  const TimePoint deadline_;
+
+  std::string output_;
+  bool is_encrypted_ = false;
+  std::string channel_binding_;
+};
+
+}  // namespace hexad::server

@@ -1,0 +1,123 @@
+// Framing and field decoding of the messages that a client sends. Malformed input throws engine::Error 08P01.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "runtime/network.h"
+#include "sql/types/conversion.h"
+
+namespace hexad::server {
+
+// Consumes the fields of one message's payload, in place.
+class FieldReader {
+ public:
+  explicit FieldReader(std::string_view payload) : rest_(payload) {}
+
+  std::string_view ReadBytes(size_t size) {
+    if (size > rest_.size()) [[unlikely]] {
+      ThrowTruncated();
+    }
+    const std::string_view bytes(rest_.data(), size);
+    rest_.remove_prefix(size);
+    return bytes;
+  }
+
+  template <typename Integer>
+  Integer ReadInteger() {
+    return sql::LoadBigEndian<Integer>(ReadBytes(sizeof(Integer)).data());
+  }
+
+  // Reads a string that ends with a zero byte.
+  std::string_view ReadString() {
+    const std::string_view text = ReadBytes(rest_.starts_with('\0') ? 0 : rest_.find('\0'));
+    rest_.remove_prefix(1);
+    return text;
+  }
+
+  void ExpectEnd() const {
+    if (!rest_.empty()) [[unlikely]] {
+      ThrowTrailingBytes();
+    }
+  }
+
+ private:
+  [[noreturn]] static void ThrowTruncated();
+  [[noreturn]] void ThrowTrailingBytes() const;
+
+  std::string_view rest_;
+};
+
+enum class FrontendMessage : char {
+  kStartupPacket = 0,
+  kBind = 'B',
+  kClose = 'C',
+  kCopyData = 'd',
+  kCopyDone = 'c',
+  kCopyFail = 'f',
+  kDescribe = 'D',
+  kExecute = 'E',
+  kFlush = 'H',
+  kFunctionCall = 'F',
+  kParse = 'P',
+  kQuery = 'Q',
+  kSaslResponse = 'p',
+  kSync = 'S',
+  kTerminate = 'X',
+};
+
+struct Message {
+  // Any byte, not only an enumerator.
+  FrontendMessage type;
+  // Valid until the reader's next Fill.
+  std::string_view payload;
+};
+
+enum class Framing {
+  kStartup,  // A length, then the payload.
+  kTyped,    // A type byte first.
+};
+
+// Buffers a stream and splits it into messages. The buffer grows with the bytes that arrive, never with the length
+// that a header claims, and shrinks again after a large message.
+class MessageReader {
+ public:
+  explicit MessageReader(Stream& stream) : stream_(stream) {}
+
+  // Returns the next message if all of it is buffered. Throws if its length is invalid or above `max_bytes`.
+  std::optional<Message> TakeMessage(Framing framing, size_t max_bytes) {
+    const size_t type_bytes = framing == Framing::kTyped ? 1 : 0;
+    const size_t buffered_bytes = end_ - start_;
+    if (buffered_bytes < type_bytes + kLengthBytes) return std::nullopt;
+    const char* header = buffer_.get() + start_;
+    const size_t length = sql::LoadBigEndian<uint32_t>(header + type_bytes);
+    if (length < kLengthBytes || length > max_bytes) [[unlikely]] {
+      ThrowInvalidLength(length, max_bytes);
+    }
+    if (buffered_bytes < type_bytes + length) return std::nullopt;
+    start_ += type_bytes + length;
+    return Message{type_bytes == 0 ? FrontendMessage::kStartupPacket : FrontendMessage{*header},
+                   {header + type_bytes + kLengthBytes, length - kLengthBytes}};
+  }
+
+  // Reads from the stream once. Suspends.
+  absl::Status Fill(TimePoint deadline);
+
+  [[nodiscard]] bool HasBufferedBytes() const { return start_ != end_; }
+
+ private:
+  static constexpr size_t kLengthBytes = 4;
+
+  [[noreturn]] static void ThrowInvalidLength(size_t length, size_t max_bytes);
+
+  Stream& stream_;
+  std::unique_ptr<char[]> buffer_;
+  size_t capacity_ = 0;
+  size_t start_ = 0;
+  size_t end_ = 0;
+};
+
+}  // namespace hexad::server

@@ -1,0 +1,120 @@
+#include "server/output_queue.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "engine/sql_state.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "server/message_writer.h"
+
+namespace hexad::server {
+namespace {
+
+// An idle connection keeps buffers up to this size.
+constexpr size_t kMaxIdleCapacity = size_t{16} << 10;
+
+template <typename Container>
+void ReleaseIfLarge(Container& container) {
+  if (container.capacity() * sizeof(container[0]) > kMaxIdleCapacity) container.shrink_to_fit();
+}
+
+}  // namespace
+
+void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
+  if (is_closed_) return;
+  ranges_.push_back({buffer_.size(), barrier});
+  sender_event_.Notify();
+}
+
+void OutputQueue::WaitForSpace(size_t max_bytes) {
+  while (GetUnsentBytes() > max_bytes && !is_closed_) {
+    RecordProbe("server.output_backpressure");
+    space_available_.Wait();
+  }
+}
+
+void OutputQueue::Close(std::optional<engine::Error> error) {
+  if (std::exchange(is_closed_, true)) return;
+  fatal_error_ = std::move(error);
+  sender_event_.Notify();
+  space_available_.NotifyAll();
+}
+
+std::optional<TimePoint> OutputQueue::GetLastReleaseTime() const {
+  return is_waiting_for_barrier_ ? std::nullopt : std::optional(last_release_time_);
+}
+
+bool OutputQueue::SendUntilClosed() {
+  bool is_outcome_known = true;
+  try {
+    while (!ranges_.empty() || !is_closed_) {
+      if (ranges_.empty()) {
+        sender_event_.Wait();
+        continue;
+      }
+      WaitForFirstBarrier();
+      if (!SendReleasedRanges()) {
+        Close(std::nullopt);
+        return true;
+      }
+    }
+  } catch (engine::Error& error) {
+    RecordProbe("server.outcome_unknown");
+    is_outcome_known = false;
+    Close(std::nullopt);
+    // Any other code could be taken to mean that a held commit was rolled back.
+    error.sql_state = sql_state::kTransactionResolutionUnknown;
+    fatal_error_ = std::move(error);
+  }
+  if (fatal_error_) {
+    std::string message;
+    AppendDiagnostic(BackendMessage::kErrorResponse, "FATAL", *fatal_error_, message);
+    stream_.Write(message, kNoDeadline).IgnoreError();
+  }
+  return is_outcome_known;
+}
+
+void OutputQueue::WaitForFirstBarrier() {
+  const engine::OutputBarrier barrier = ranges_.front().barrier;
+  if (!engine_.IsSatisfied(barrier)) {
+    const size_t range_count = ranges_.size();
+    is_waiting_for_barrier_ = true;
+    engine_.WaitForBarrier(barrier, GetTime() + commit_timeout_);
+    is_waiting_for_barrier_ = false;
+    last_release_time_ = GetTime();
+    // One confirmation of leadership covers every snapshot that was taken before it began.
+    if (barrier.needs_leadership) {
+      for (SealedRange& range : std::span(ranges_).first(range_count)) range.barrier.needs_leadership = false;
+    }
+  }
+}
+
+// Writes the first range, whose barrier is satisfied, and the satisfied ranges that follow it.
+bool OutputQueue::SendReleasedRanges() {
+  const auto first_held = std::find_if(ranges_.begin() + 1, ranges_.end(), [this](const SealedRange& range) {
+    return !engine_.IsSatisfied(range.barrier);
+  });
+  const size_t released_bytes = std::prev(first_held)->end;
+  ranges_.erase(ranges_.begin(), first_held);
+  if (released_bytes == buffer_.size()) {
+    bytes_in_flight_.swap(buffer_);
+  } else {
+    bytes_in_flight_.assign(buffer_, 0, released_bytes);
+    buffer_.erase(0, released_bytes);
+  }
+  for (SealedRange& range : ranges_) range.end -= released_bytes;
+
+  const bool is_written = bytes_in_flight_.empty() || stream_.Write(bytes_in_flight_, kNoDeadline).ok();
+  bytes_in_flight_.clear();
+  if (buffer_.empty()) {
+    ReleaseIfLarge(buffer_);
+    ReleaseIfLarge(bytes_in_flight_);
+    ReleaseIfLarge(ranges_);
+  }
+  space_available_.NotifyAll();
+  return is_written;
+}
+
+}  // namespace hexad::server

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/engine.h"
+#include "engine/error.h"
+#include "runtime/network.h"
+#include "runtime/synchronization.h"
+
+namespace hexad::server {
+
+// Holds a session's output until what it reveals is durable (I11), while the session goes on executing.
+//
+// The session's fiber appends messages and seals them with a barrier. A second fiber on the same loop runs
+// SendUntilClosed, which writes sealed bytes in order, each only once its barrier is satisfied. Nothing else writes
+// to the stream, and no request, cancellation or error can release bytes early. Because the sender runs only while
+// the session is suspended, all output that is ready by then takes one write.
+class OutputQueue {
+ public:
+  OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout)
+      : stream_(stream), engine_(engine), commit_timeout_(commit_timeout) {}
+
+  // Whole messages are appended to this. The sender may replace its contents whenever the session suspends.
+  std::string& GetBuffer() { return buffer_; }
+  [[nodiscard]] size_t GetUnsealedBytes() const { return buffer_.size() - GetSealedBytes(); }
+  [[nodiscard]] size_t GetUnsentBytes() const { return buffer_.size() + bytes_in_flight_.size(); }
+
+  // Lets all bytes appended so far be sent once `barrier` and every earlier barrier are satisfied.
+  void Seal(const engine::OutputBarrier& barrier);
+
+  // Suspends until at most `max_bytes` are unsent, or the queue is closed. Everything must be sealed.
+  void WaitForSpace(size_t max_bytes);
+
+  // Seals nothing more. The sender finishes the sealed bytes, then sends `error`, if any, as FATAL. Only the first
+  // call has an effect.
+  void Close(std::optional<engine::Error> error);
+  // Also true once a write or a barrier has failed.
+  [[nodiscard]] bool IsClosed() const { return is_closed_; }
+
+  // Returns false if a barrier failed. The held bytes were then discarded, and the client was sent FATAL 08007.
+  bool SendUntilClosed();
+
+  // Empty while output is held for a barrier; otherwise since when the client has been the one to act.
+  [[nodiscard]] std::optional<TimePoint> GetLastReleaseTime() const;
+
+ private:
+  struct SealedRange {
+    // An offset in `buffer_`.
+    size_t end;
+    engine::OutputBarrier barrier;
+  };
+
+  [[nodiscard]] size_t GetSealedBytes() const { return ranges_.empty() ? 0 : ranges_.back().end; }
+  void WaitForFirstBarrier();
+  bool SendReleasedRanges();
+
+  Stream& stream_;
+  engine::Engine& engine_;
+  const Duration commit_timeout_;
+
+  std::string buffer_;
+  std::vector<SealedRange> ranges_;
+  std::string bytes_in_flight_;
+  bool is_waiting_for_barrier_ = false;
+  TimePoint last_release_time_;
+  bool is_closed_ = false;
+  std::optional<engine::Error> fatal_error_;
+
+  Event sender_event_;
+  ConditionVariable space_available_;
+};
+
+}  // namespace hexad::server

@@ -1,0 +1,31 @@
+// The parameters of Parse and Bind messages.
+//
+// The SQL layer has no floating-point type, but drivers declare float4 or float8 for their language's floats. Such a
+// parameter is a numeric, converted as by PostgreSQL's cast: to 6 or 15 significant digits.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "server/message_reader.h"
+#include "sql/types.h"
+
+namespace hexad::server {
+
+bool IsFloatOid(uint32_t oid);
+
+// Returns kUnknown for OID 0. Throws 0A000 for an unsupported type.
+sql::TypeId ResolveParameterType(uint32_t oid);
+
+// Reads a count and that many format codes.
+void ReadFormats(FieldReader& fields, std::vector<sql::Format>& formats);
+
+// Throws 08P01 unless `formats` has no entry, one, or `item_count`.
+void CheckFormatCount(std::span<const sql::Format> formats, size_t item_count, std::string_view item_name);
+
+// Reads one length-prefixed value or NULL. `declared_oid` matters only if it is a float type.
+void ReadParameter(FieldReader& fields, sql::TypeId type, uint32_t declared_oid, sql::Format format,
+                   const sql::TimeZone& time_zone, sql::Value& value);
+
+}  // namespace hexad::server

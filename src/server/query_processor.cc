@@ -1,0 +1,315 @@
+#include "server/query_processor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "engine/sql_state.h"
+#include "runtime/fiber.h"
+#include "server/parameters.h"
+
+namespace hexad::server {
+namespace {
+
+// A session whose client never pauses yields to its loop's other sessions after this many messages. Inside a
+// transaction it runs for longer, so that it rarely yields while holding row locks.
+constexpr size_t kMessagesPerYield = 256;
+constexpr size_t kMessagesPerYieldInTransaction = 2048;
+
+constexpr char kStatementTarget = 'S';
+constexpr char kPortalTarget = 'P';
+
+// The subject of a Describe or Close message.
+struct Target {
+  bool is_statement;
+  std::string_view name;
+};
+
+Target ReadTarget(FieldReader& fields) {
+  const auto kind = fields.ReadInteger<char>();
+  const std::string_view name = fields.ReadString();
+  fields.ExpectEnd();
+  if (kind != kStatementTarget && kind != kPortalTarget) {
+    throw engine::Error(sql_state::kProtocolViolation, "invalid message subtype {:#04x}: expected 'S' or 'P'",
+                        static_cast<uint8_t>(kind));
+  }
+  return {kind == kStatementTarget, name};
+}
+
+// True for the messages that are answered with ReadyForQuery.
+bool EndsQueryCycle(FrontendMessage type) {
+  return type == FrontendMessage::kSync || type == FrontendMessage::kQuery || type == FrontendMessage::kFunctionCall;
+}
+
+uint32_t GetOidOrZero(std::span<const uint32_t> oids, size_t index) { return index < oids.size() ? oids[index] : 0; }
+
+}  // namespace
+
+void QueryProcessor::ProcessMessages() {
+  while (!channel_.IsClosed()) {
+    FrontendMessage type = FrontendMessage::kTerminate;
+    try {
+      const Message message = channel_.ReceiveMessage();
+      type = message.type;
+      if (type == FrontendMessage::kSync) is_skipping_to_sync_ = false;
+      if (is_skipping_to_sync_ && type != FrontendMessage::kTerminate) {
+        type = FrontendMessage::kFlush;
+      } else {
+        DispatchMessage(message);
+      }
+    } catch (const engine::Error& error) {
+      ReportError(error, type);
+    } catch (const std::exception& exception) {
+      // The session's state is unknown after an exception that no layer throws on purpose.
+      spdlog::error("session {} failed: {}", session_.GetId(), exception.what());
+      channel_.Close(engine::Error(sql_state::kInternalError, "internal error: {}", exception.what()));
+    }
+    if (EndsQueryCycle(type) && !channel_.IsClosed()) FinishQueryCycle();
+    YieldIfDue(type);
+  }
+}
+
+void QueryProcessor::DispatchMessage(const Message& message) {
+  FieldReader fields(message.payload);
+  switch (message.type) {
+    case FrontendMessage::kBind:
+      return HandleBind(fields);
+    case FrontendMessage::kDescribe:
+      return HandleDescribe(fields);
+    case FrontendMessage::kExecute:
+      return HandleExecute(fields);
+    case FrontendMessage::kSync:
+      fields.ExpectEnd();
+      return session_.CommitImplicitTransaction();
+    case FrontendMessage::kParse:
+      return HandleParse(fields);
+    case FrontendMessage::kQuery:
+      return HandleQuery(fields);
+    case FrontendMessage::kClose:
+      return HandleClose(fields);
+    case FrontendMessage::kFlush:
+      return channel_.Flush();
+    case FrontendMessage::kTerminate:
+      return channel_.Close(std::nullopt);
+    case FrontendMessage::kFunctionCall:
+      throw engine::Error(sql_state::kFeatureNotSupported, "the fast-path function call protocol is not supported");
+    case FrontendMessage::kCopyData:
+    case FrontendMessage::kCopyDone:
+    case FrontendMessage::kCopyFail:
+      // The rest of a COPY that has failed.
+      return;
+    default:
+      channel_.Close(engine::Error(sql_state::kProtocolViolation, "invalid frontend message type {:#04x}",
+                                   static_cast<uint8_t>(message.type)));
+  }
+}
+
+void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage type) {
+  if (channel_.IsClosed()) return;
+  session_.AbortStatement();
+  AppendDiagnostic(BackendMessage::kErrorResponse, "ERROR", error, channel_.GetHeldOutput());
+  is_skipping_to_sync_ = !EndsQueryCycle(type);
+  if (is_skipping_to_sync_) channel_.Flush();
+}
+
+void QueryProcessor::FinishQueryCycle() {
+  if (session_.GetTransactionStatus() == sql::TransactionStatus::kIdle) {
+    named_portals_.clear();
+    unnamed_portal_.statement.reset();
+  }
+  channel_.SendReadyForQuery();
+}
+
+void QueryProcessor::YieldIfDue(FrontendMessage type) {
+  if (++messages_since_yield_ < kMessagesPerYield) return;
+  if (messages_since_yield_ >= kMessagesPerYieldInTransaction ||
+      (EndsQueryCycle(type) && session_.GetTransactionStatus() == sql::TransactionStatus::kIdle)) {
+    messages_since_yield_ = 0;
+    Yield();
+  }
+}
+
+void QueryProcessor::HandleQuery(FieldReader& fields) {
+  const std::string_view text = fields.ReadString();
+  fields.ExpectEnd();
+  sql::ValidateText(text);
+  unnamed_statement_.reset();
+  unnamed_portal_.statement.reset();
+
+  auto parsed_statements = session_.Parse(text);
+  if (parsed_statements.empty()) parsed_statements.push_back(nullptr);
+  for (auto& parsed_statement : parsed_statements) {
+    const StatementPointer statement = session_.Prepare("", std::move(parsed_statement), {});
+    if (!statement->GetParameterTypes().empty()) {
+      throw engine::Error(sql_state::kUndefinedParameter, "there is no parameter $1");
+    }
+    sql::Portal& portal = *BindPortal("", statement).portal;
+    if (statement->ReturnsRows()) DescribeResult(*statement, {});
+    channel_.SetRowLayout(*statement, {});
+    sql::ExecutionResult result = session_.Execute(portal, 0);
+
+    // The last tag follows the commit, so that a client never sees both the tag and the commit's error.
+    const std::string command_tag(result.command_tag);
+    result.command_tag = command_tag;
+    if (&parsed_statement == &parsed_statements.back()) session_.CommitImplicitTransaction();
+    channel_.AppendCommandComplete(*statement, result);
+    channel_.ApplyBackpressure();
+    YieldIfDue(FrontendMessage::kExecute);
+  }
+}
+
+void QueryProcessor::HandleParse(FieldReader& fields) {
+  const std::string_view name = fields.ReadString();
+  const std::string_view text = fields.ReadString();
+  std::vector<uint32_t> oids(fields.ReadInteger<uint16_t>());
+  for (uint32_t& oid : oids) oid = fields.ReadInteger<uint32_t>();
+  fields.ExpectEnd();
+  if (name.empty()) unnamed_statement_.reset();
+  sql::ValidateText(name);
+  sql::ValidateText(text);
+  std::vector<sql::TypeId> types(oids.size());
+  std::ranges::transform(oids, types.begin(), ResolveParameterType);
+
+  const auto parsed_statements = session_.Parse(text);
+  if (parsed_statements.size() > 1) {
+    throw engine::Error(sql_state::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+  }
+  const StatementPointer statement =
+      session_.Prepare(name, parsed_statements.empty() ? nullptr : parsed_statements.front(), types);
+  if (name.empty()) unnamed_statement_ = statement;
+
+  // DEALLOCATE drops statements without a Close message.
+  std::erase_if(declared_types_,
+                [name](const auto& entry) { return entry.first == name || entry.second.statement.expired(); });
+  if (std::ranges::any_of(oids, IsFloatOid)) declared_types_.emplace(name, DeclaredTypes{statement, std::move(oids)});
+  AppendMessage(BackendMessage::kParseComplete, channel_.GetStatementOutput(*statement));
+}
+
+void QueryProcessor::HandleBind(FieldReader& fields) {
+  const std::string_view portal_name = fields.ReadString();
+  const std::string_view statement_name = fields.ReadString();
+  const StatementPointer& statement = FindStatement(statement_name);
+  ReadFormats(fields, parameter_formats_);
+  const size_t parameter_count = fields.ReadInteger<uint16_t>();
+  CheckFormatCount(parameter_formats_, parameter_count, "parameters");
+
+  BoundPortal& bound = BindPortal(portal_name, statement);
+  const std::span<const sql::TypeId> types = statement->GetParameterTypes();
+  if (parameter_count != types.size()) {
+    throw engine::Error(sql_state::kProtocolViolation,
+                        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                        parameter_count, statement_name, types.size());
+  }
+  const std::span<sql::Value> values = bound.portal->GetParameters();
+  const std::span<const uint32_t> declared_oids = FindDeclaredOids(statement_name);
+  const sql::TimeZone& time_zone = session_.GetTimeZone();
+  for (size_t i = 0; i < parameter_count; ++i) {
+    ReadParameter(fields, types[i], GetOidOrZero(declared_oids, i), SelectFormat(parameter_formats_, i), time_zone,
+                  values[i]);
+  }
+  ReadFormats(fields, bound.result_formats);
+  fields.ExpectEnd();
+  if (bound.result_formats.size() > 1 && statement->ReturnsRows()) {
+    CheckFormatCount(bound.result_formats, statement->GetResultColumns().size(), "result columns");
+  }
+  bound.statement = statement;
+  AppendMessage(BackendMessage::kBindComplete, channel_.GetStatementOutput(*statement));
+}
+
+void QueryProcessor::HandleDescribe(FieldReader& fields) {
+  const Target target = ReadTarget(fields);
+  if (!target.is_statement) {
+    const BoundPortal& bound = FindPortal(target.name);
+    DescribeResult(*bound.statement, bound.result_formats);
+    return;
+  }
+  const sql::PreparedStatement& statement = *FindStatement(target.name);
+  {
+    const std::span<const sql::TypeId> types = statement.GetParameterTypes();
+    const std::span<const uint32_t> declared_oids = FindDeclaredOids(target.name);
+    MessageWriter writer(BackendMessage::kParameterDescription, channel_.GetStatementOutput(statement));
+    writer.AddInteger<uint16_t>(types.size());
+    for (size_t i = 0; i < types.size(); ++i) {
+      const uint32_t declared_oid = GetOidOrZero(declared_oids, i);
+      writer.AddInteger(IsFloatOid(declared_oid) ? declared_oid : static_cast<uint32_t>(types[i]));
+    }
+  }
+  DescribeResult(statement, {});
+}
+
+void QueryProcessor::DescribeResult(const sql::PreparedStatement& statement, std::span<const sql::Format> formats) {
+  if (statement.ReturnsRows()) {
+    AppendRowDescription(statement.GetResultColumns(), formats, channel_.GetHeldOutput());
+  } else {
+    AppendMessage(BackendMessage::kNoData, channel_.GetStatementOutput(statement));
+  }
+}
+
+void QueryProcessor::HandleExecute(FieldReader& fields) {
+  const std::string_view name = fields.ReadString();
+  const auto row_limit = fields.ReadInteger<int32_t>();
+  fields.ExpectEnd();
+  const BoundPortal& bound = FindPortal(name);
+  channel_.SetRowLayout(*bound.statement, bound.result_formats);
+  channel_.AppendCommandComplete(*bound.statement, session_.Execute(*bound.portal, std::max(row_limit, 0)));
+}
+
+void QueryProcessor::HandleClose(FieldReader& fields) {
+  const auto [is_statement, name] = ReadTarget(fields);
+  if (is_statement && name.empty()) {
+    unnamed_statement_.reset();
+  } else if (is_statement) {
+    session_.CloseStatement(name);
+  } else if (name.empty()) {
+    unnamed_portal_ = {};
+  } else {
+    named_portals_.erase(std::string(name));
+  }
+  AppendMessage(BackendMessage::kCloseComplete, channel_.GetHeldOutput());
+}
+
+const QueryProcessor::StatementPointer& QueryProcessor::FindStatement(std::string_view name) {
+  if (!name.empty()) return session_.FindStatement(name);
+  if (unnamed_statement_ == nullptr) {
+    throw engine::Error(sql_state::kInvalidSqlStatementName, "unnamed prepared statement does not exist");
+  }
+  return unnamed_statement_;
+}
+
+std::span<const uint32_t> QueryProcessor::FindDeclaredOids(std::string_view statement_name) const {
+  const auto found = declared_types_.find(statement_name);
+  return found == declared_types_.end() ? std::span<const uint32_t>() : found->second.oids;
+}
+
+QueryProcessor::BoundPortal& QueryProcessor::FindPortal(std::string_view name) {
+  BoundPortal* bound = &unnamed_portal_;
+  if (!name.empty()) {
+    const auto found = named_portals_.find(name);
+    bound = found == named_portals_.end() ? nullptr : &found->second;
+  }
+  if (bound == nullptr || !bound->IsOpen()) {
+    throw engine::Error(sql_state::kInvalidCursorName, "portal \"{}\" does not exist", name);
+  }
+  return *bound;
+}
+
+QueryProcessor::BoundPortal& QueryProcessor::BindPortal(std::string_view name, const StatementPointer& statement) {
+  BoundPortal* bound = &unnamed_portal_;
+  if (!name.empty()) {
+    if (named_portals_.size() >= options_.max_portal_count) {
+      std::erase_if(named_portals_, [](const auto& entry) { return !entry.second.IsOpen(); });
+    }
+    if (named_portals_.size() >= options_.max_portal_count) {
+      throw engine::Error(sql_state::kProgramLimitExceeded, "a session may have at most {} open portals",
+                          options_.max_portal_count);
+    }
+    bound = &named_portals_[std::string(name)];
+    if (bound->IsOpen()) throw engine::Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
+  }
+  bound->statement.reset();
+  if (bound->portal == nullptr) bound->portal = session_.CreatePortal();
+  session_.Bind(*bound->portal, statement);
+  return *bound;
+}
+
+}  // namespace hexad::server

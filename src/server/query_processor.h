@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/client_channel.h"
+#include "server/frontend_options.h"
+#include "sql/session.h"
+
+namespace hexad::server {
+
+// The simple and extended query protocols on one session. In the steady state, Bind, Describe, Execute and Sync on
+// the unnamed portal allocate nothing.
+class QueryProcessor {
+ public:
+  QueryProcessor(sql::Session& session, ClientChannel& channel, const FrontendOptions& options)
+      : session_(session), channel_(channel), options_(options) {}
+
+  // Handles messages until the channel is closed. Suspends.
+  void ProcessMessages();
+
+ private:
+  using StatementPointer = std::shared_ptr<sql::PreparedStatement>;
+
+  struct BoundPortal {
+    std::unique_ptr<sql::Portal> portal;
+    // Null unless the last Bind succeeded.
+    StatementPointer statement;
+    std::vector<sql::Format> result_formats;
+
+    [[nodiscard]] bool IsOpen() const { return statement != nullptr && portal->IsOpen(); }
+  };
+
+  // The OIDs in the Parse message of a statement that has a float parameter.
+  struct DeclaredTypes {
+    std::weak_ptr<sql::PreparedStatement> statement;
+    std::vector<uint32_t> oids;
+  };
+
+  void DispatchMessage(const Message& message);
+  void ReportError(const engine::Error& error, FrontendMessage type);
+  void YieldIfDue(FrontendMessage type);
+
+  void HandleQuery(FieldReader& fields);
+  void HandleParse(FieldReader& fields);
+  void HandleBind(FieldReader& fields);
+  void HandleDescribe(FieldReader& fields);
+  void HandleExecute(FieldReader& fields);
+  void HandleClose(FieldReader& fields);
+  void FinishQueryCycle();
+
+  const StatementPointer& FindStatement(std::string_view name);
+  [[nodiscard]] std::span<const uint32_t> FindDeclaredOids(std::string_view statement_name) const;
+  BoundPortal& FindPortal(std::string_view name);
+  // Returns the portal called `name`, bound to `statement`, and not yet marked as open.
+  BoundPortal& BindPortal(std::string_view name, const StatementPointer& statement);
+  void DescribeResult(const sql::PreparedStatement& statement, std::span<const sql::Format> formats);
+
+  sql::Session& session_;
+  ClientChannel& channel_;
+  const FrontendOptions& options_;
+
+  StatementPointer unnamed_statement_;
+  std::map<std::string, DeclaredTypes, std::less<>> declared_types_;
+  BoundPortal unnamed_portal_;
+  std::map<std::string, BoundPortal, std::less<>> named_portals_;
+  std::vector<sql::Format> parameter_formats_;
+  bool is_skipping_to_sync_ = false;
+  size_t messages_since_yield_ = 0;
+};
+
+}  // namespace hexad::server
