@@ -18,8 +18,6 @@ struct ServerEndpoint {
 
 // When copies are replaced, added and moved. See journal/membership_and_repair.md.
 struct RepairOptions {
-  // A node that has not replied for this long is down. One that refuses connections is down at once.
-  Duration silence_timeout = 2s;
   // A segment with five live full copies waits this long for the sixth to return. One with fewer does not wait.
   Duration replacement_delay = 10s;
   // Replaces `replacement_delay` for a silent node, which is usually stalled rather than dead. It also applies while
@@ -36,11 +34,15 @@ struct RepairOptions {
   // The extra voters stay until every site has been up for this long, and the segment's copies have caught up.
   Duration site_return_delay = 10s;
 
+  // A copy has caught up if it is at most this far behind. Must be well above `node_poll_period`.
+  Duration max_catch_up_lag = 2s;
+  // A joint membership that has not finished after this long is reverted, so that another change can be planned.
+  Duration joint_timeout = 30s;
+
   // A node receives at most this many copies at once for drains and rebalancing. Repairs are not limited.
   uint32_t max_moves_per_node = 2;
-  // Copies move while two nodes of a site differ by more than this share of the site's mean copy count, and by more
-  // than two copies.
-  double rebalance_tolerance = 0.2;
+  // Copies move while two nodes of a site differ by more than this share of the site's mean load.
+  double rebalance_tolerance = 0.1;
   // A node takes part in rebalancing once it has been up for this long.
   Duration rebalance_delay = 10s;
   // A node with less than this share of its disk available receives a full copy only if no other node can.
@@ -53,9 +55,9 @@ struct ControllerOptions {
   // Serves the requests of controller.proto, over mutual TLS.
   std::string address;
 
-  // Serves the status page over HTTP. Empty: no page.
+  // Serves the status page. Empty: no page.
   std::string http_address;
-  // Required unless `http_address` is a loopback address.
+  // Unless `http_address` is a loopback address, the page uses HTTPS and requires this password, with any user name.
   std::string http_password;
 
   // The volume is created once all of these have registered or, after `creation_timeout`, two nodes in each of three
@@ -66,7 +68,10 @@ struct ControllerOptions {
   // These two apply only when the volume is created. The initial segment count is also the volume's stripe width.
   uint32_t pages_per_segment = 1'310'720;  // 10 GiB
   uint32_t initial_segment_count = 16;
+  // Counted from the arrival of the latest node.
   Duration creation_timeout = 30s;
+  // Lease.requested_segment_count is honoured up to this.
+  uint32_t max_segment_count = 65'536;
 
   // The active controller rewrites its key, with the nodes' WAL positions, this often.
   Duration renewal_period = 500ms;
@@ -79,8 +84,9 @@ struct ControllerOptions {
   size_t max_batch_size = 256;
 
   Duration node_poll_period = 500ms;
-  // For a node that a membership change is waiting for.
-  Duration fast_poll_period = 25ms;
+  // For a node that a membership change is waiting for. The period grows with the wait, up to `node_poll_period`.
+  Duration fast_poll_period = 10ms;
+  // A node that does not reply within this time is silent. One that refuses connections is down at once.
   Duration node_timeout = 2s;
   Duration server_poll_period = 1s;
   // How long nodes are left to a membership's previous epoch while the writer reads the new one.

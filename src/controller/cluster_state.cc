@@ -1,0 +1,186 @@
+#include "controller/cluster_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/check.h"
+
+namespace hexad::controller {
+namespace {
+
+MemberSet SelectCopies(const QuorumRule& rule, const google::protobuf::RepeatedPtrField<pb::Copy>& copies) {
+  MemberSet members = 0;
+  for (const pb::Copy& copy : copies) {
+    members |= GetMemberBit(*rule.FindMember(copy.id()));
+  }
+  return members;
+}
+
+}  // namespace
+
+const pb::CopyStatus* Node::FindCopy(SegmentId segment, uint64_t copy_id) const {
+  const auto& copies = status.copies();
+  auto copy = std::partition_point(copies.begin(), copies.end(),
+                                   [&](const pb::CopyStatus& other) { return other.segment() < segment; });
+  for (; copy != copies.end() && copy->segment() == segment; ++copy) {
+    if (copy->copy_id() == copy_id) {
+      return &*copy;
+    }
+  }
+  return nullptr;
+}
+
+Segment::Segment(pb::Membership new_membership, TimePoint now)
+    : membership(std::move(new_membership)),
+      rule(membership),
+      voters(SelectCopies(rule, membership.voters())),
+      next_voters(SelectCopies(rule, membership.next_voters())),
+      learners(SelectCopies(rule, membership.learners())),
+      membership_since(now) {}
+
+absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint now) {
+  for (const pb::NodeRecord& record : view.nodes) {
+    Node& node = nodes_.try_emplace(record.name(), Node{.record = record, .liveness_since = now}).first->second;
+    const std::string previous_site = std::exchange(node.record, record).site();
+    sites_.try_emplace(record.site(), Site{.liveness_since = now, .last_arrival_time = now});
+    if (record.is_removed()) {
+      SetLiveness(node, Liveness::kRefusing, now);
+    }
+    if (previous_site != record.site()) {
+      UpdateSiteLiveness(previous_site, now);
+      UpdateSiteLiveness(record.site(), now);
+    }
+  }
+  for (const pb::Membership& membership : view.memberships) {
+    HEXAD_RETURN_IF_ERROR(ValidateMembership(membership));
+    ApplyMembership(membership, view.revision, now);
+  }
+  if (view.volume) {
+    ApplyVolume(*view.volume, view.volume_revision);
+  }
+  requested_segment_count_ = view.lease.requested_segment_count();
+  revision_ = view.revision;
+  return absl::OkStatus();
+}
+
+void ClusterState::ApplyUpdate(const metadata::ControllerUpdate& update, metadata::Revision revision, TimePoint now) {
+  for (const metadata::ControllerUpdate::MembershipUpdate& membership : update.memberships) {
+    ApplyMembership(membership.next, revision, now);
+  }
+  if (update.new_volume) {
+    ApplyVolume(*update.new_volume, revision);
+    // A node can serve its copies only once it has seen the volume.
+    for (auto& [name, node] : nodes_) {
+      node.membership_revision = membership_revision_ = revision;
+    }
+  }
+}
+
+absl::Status ClusterState::ValidateMembership(const pb::Membership& membership) const {
+  if (membership.segment() > segments_.size()) {
+    return MakeError(absl::StatusCode::kDataLoss, "etcd has segment {} but not segment {}", membership.segment(),
+                     segments_.size());
+  }
+  for (const std::string& node : metadata::ListMemberNodes(membership)) {
+    if (!nodes_.contains(node)) {
+      return MakeError(absl::StatusCode::kDataLoss, "segment {} names node {}, which etcd does not have",
+                       membership.segment(), node);
+    }
+  }
+  return absl::OkStatus();
+}
+
+void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::Revision revision, TimePoint now) {
+  const auto require_revision = [&](const Segment& segment) {
+    for (const pb::Copy& copy : segment.rule.GetMembers()) {
+      nodes_.at(copy.node()).membership_revision = membership_revision_ = revision;
+    }
+  };
+  const SegmentId id = membership.segment();
+  if (id == segments_.size()) {
+    require_revision(segments_.emplace_back(membership, now));
+  } else if (membership.epoch() > segments_[id].membership.epoch()) {
+    require_revision(segments_[id]);
+    segments_[id] = Segment(membership, now);
+    require_revision(segments_[id]);
+  }
+  if (volume_sites_.empty()) {
+    std::set<std::string> sites;
+    for (const pb::Copy& voter : membership.voters()) {
+      sites.insert(voter.site());
+      sites_.try_emplace(voter.site(), Site{.liveness_since = now, .last_arrival_time = now});
+    }
+    volume_sites_.assign(sites.begin(), sites.end());
+  }
+}
+
+void ClusterState::ApplyVolume(const pb::VolumeRecord& volume, metadata::Revision revision) {
+  if (revision <= volume_revision_) {
+    return;
+  }
+  volume_ = volume;
+  volume_revision_ = revision;
+  // A recovery may have cut the LSNs that were sampled.
+  for (Segment& segment : segments_) {
+    segment.progress = {};
+  }
+}
+
+void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, TimePoint request_time, TimePoint now) {
+  Node& node = nodes_.at(name);
+  if (request_time < node.status_request_time || node.record.is_removed()) {
+    return;
+  }
+  node.status_request_time = request_time;
+  node.status = std::move(status);
+  std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),
+            [](const pb::CopyStatus* left, const pb::CopyStatus* right) { return left->segment() < right->segment(); });
+
+  std::map<SegmentId, Node::TransferStart> starts;
+  for (const pb::NodeStatus::Transfer& transfer : node.status.transfers()) {
+    const auto known = node.transfer_starts.find(transfer.segment());
+    const bool is_known = known != node.transfer_starts.end() && known->second.copied_bytes <= transfer.copied_bytes();
+    starts[transfer.segment()] = is_known ? known->second : Node::TransferStart{now, transfer.copied_bytes()};
+  }
+  node.transfer_starts = std::move(starts);
+
+  if (std::exchange(node.is_awaited_with_site, false)) {
+    sites_.at(node.record.site()).last_arrival_time = now;
+  }
+  SetLiveness(node, Liveness::kUp, now);
+}
+
+void ClusterState::RecordFailure(const std::string& node, Liveness liveness, TimePoint now) {
+  SetLiveness(nodes_.at(node), liveness, now);
+}
+
+void ClusterState::SetLiveness(Node& node, Liveness liveness, TimePoint now) {
+  const bool was_up = node.IsUp();
+  const Liveness previous = std::exchange(node.liveness, liveness);
+  if (node.IsUp() == was_up) {
+    return;
+  }
+  if (previous != Liveness::kUnknown) {
+    spdlog::info("storage node {} is {}", node.record.name(), node.IsUp() ? "up" : "down");
+  }
+  node.liveness_since = now;
+  UpdateSiteLiveness(node.record.site(), now);
+}
+
+void ClusterState::UpdateSiteLiveness(const std::string& name, TimePoint now) {
+  Site& site = sites_.at(name);
+  const bool is_up = std::ranges::any_of(
+      nodes_, [&](const auto& entry) { return entry.second.IsUp() && entry.second.record.site() == name; });
+  if (std::exchange(site.is_up, is_up) == is_up) {
+    return;
+  }
+  spdlog::info("site {} is {}", name, is_up ? "up" : "down");
+  site.liveness_since = now;
+  for (auto& [node_name, node] : nodes_) {
+    node.is_awaited_with_site |= !is_up && node.record.site() == name;
+  }
+}
+
+}  // namespace hexad::controller

@@ -1,0 +1,133 @@
+// What one controller knows: etcd's records, and its own observations of the storage nodes. No I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "metadata/cluster_store.h"
+#include "protocol/page.h"
+#include "protocol/quorum.h"
+#include "protocol/storage.pb.h"
+
+namespace hexad::controller {
+
+inline constexpr size_t kSiteCount = 3;
+inline constexpr int kCopiesPerSite = 2;
+inline constexpr int kCopiesPerSegment = kSiteCount * kCopiesPerSite;
+
+enum class Liveness { kUnknown, kUp, kSilent, kRefusing };
+
+struct Node {
+  // The first report of a transfer that is still running.
+  struct TransferStart {
+    TimePoint time;
+    uint64_t copied_bytes = 0;
+  };
+
+  [[nodiscard]] bool IsUp() const { return liveness == Liveness::kUp; }
+  // Up, and on the disk that etcd has registered.
+  [[nodiscard]] bool IsServing() const { return IsUp() && status.incarnation() == record.incarnation(); }
+  [[nodiscard]] const pb::CopyStatus* FindCopy(SegmentId segment, uint64_t copy_id) const;
+
+  pb::NodeRecord record;
+  // At least the revision of the last membership change that concerns the node.
+  metadata::Revision membership_revision = 0;
+
+  Liveness liveness = Liveness::kUnknown;
+  // When it last went up or down. A change between silent and refusing does not count.
+  TimePoint liveness_since;
+  // It has not replied since its whole site was down, or since this controller started.
+  bool is_awaited_with_site = true;
+  // Its latest reply, with the copies in segment order.
+  pb::NodeStatus status;
+  TimePoint status_request_time = TimePoint::min();
+  std::map<SegmentId, TransferStart> transfer_starts;
+};
+
+struct Site {
+  // At least one of its nodes is up.
+  bool is_up = false;
+  TimePoint liveness_since;
+  // When a node with `is_awaited_with_site` last replied.
+  TimePoint last_arrival_time;
+};
+
+// What the controller has learned about a membership's change. It holds for one membership epoch and one volume
+// epoch, and a successor can learn it again, so none of it is stored.
+struct ChangeProgress {
+  // What a copy must reach to have caught up, and when that was sampled.
+  std::optional<Lsn> catch_up_lsn;
+  TimePoint catch_up_sample_time;
+  // Step 3's result.
+  std::optional<Lsn> target_lsn;
+  // At or above the start point of every joining log-only copy.
+  std::optional<Lsn> join_lsn;
+};
+
+struct Segment {
+  Segment(pb::Membership new_membership, TimePoint now);
+
+  [[nodiscard]] bool IsJoint() const { return !membership.next_voters().empty(); }
+  [[nodiscard]] bool IsChanging() const {
+    return IsJoint() || !membership.learners().empty() || !membership.retiring_copy_ids().empty();
+  }
+
+  pb::Membership membership;
+  QuorumRule rule;
+  MemberSet voters = 0;
+  MemberSet next_voters = 0;
+  MemberSet learners = 0;
+  // When this controller first saw the membership.
+  TimePoint membership_since;
+  ChangeProgress progress;
+};
+
+// Used on the controller's loop only. References to nodes stay valid; those to segments, until a segment is added.
+class ClusterState {
+ public:
+  // `view` is the result of ReadVolume(GetRevision()).
+  absl::Status ApplyView(const metadata::VolumeView& view, TimePoint now);
+  // Applies this controller's own update, which etcd committed at `revision`.
+  void ApplyUpdate(const metadata::ControllerUpdate& update, metadata::Revision revision, TimePoint now);
+
+  // Ignores `status` if the reply to a later request has arrived already.
+  void RecordReply(const std::string& node, pb::NodeStatus status, TimePoint request_time, TimePoint now);
+  void RecordFailure(const std::string& node, Liveness liveness, TimePoint now);
+
+  [[nodiscard]] metadata::Revision GetRevision() const { return revision_; }
+  // The highest Node::membership_revision.
+  [[nodiscard]] metadata::Revision GetMembershipRevision() const { return membership_revision_; }
+  [[nodiscard]] const std::optional<pb::VolumeRecord>& GetVolume() const { return volume_; }
+  [[nodiscard]] metadata::Revision GetVolumeRevision() const { return volume_revision_; }
+  [[nodiscard]] Epoch GetVolumeEpoch() const { return volume_ ? volume_->volume_epoch().epoch() : 0; }
+  [[nodiscard]] uint32_t GetRequestedSegmentCount() const { return requested_segment_count_; }
+
+  [[nodiscard]] const std::vector<Segment>& GetSegments() const { return segments_; }
+  Segment& GetSegment(SegmentId segment) { return segments_[segment]; }
+  // Every node that a membership names is here, and every node's site.
+  [[nodiscard]] const std::map<std::string, Node>& GetNodes() const { return nodes_; }
+  [[nodiscard]] const std::map<std::string, Site>& GetSites() const { return sites_; }
+  // The sites of the first segment, in name order; empty before it exists.
+  [[nodiscard]] const std::vector<std::string>& GetVolumeSites() const { return volume_sites_; }
+
+ private:
+  [[nodiscard]] absl::Status ValidateMembership(const pb::Membership& membership) const;
+  void ApplyMembership(const pb::Membership& membership, metadata::Revision revision, TimePoint now);
+  void ApplyVolume(const pb::VolumeRecord& volume, metadata::Revision revision);
+  void SetLiveness(Node& node, Liveness liveness, TimePoint now);
+  void UpdateSiteLiveness(const std::string& name, TimePoint now);
+
+  metadata::Revision revision_ = 0;
+  metadata::Revision membership_revision_ = 0;
+  std::optional<pb::VolumeRecord> volume_;
+  metadata::Revision volume_revision_ = 0;
+  uint32_t requested_segment_count_ = 0;
+  std::vector<Segment> segments_;
+  std::map<std::string, Node> nodes_;
+  std::map<std::string, Site> sites_;
+  std::vector<std::string> volume_sites_;
+};
+
+}  // namespace hexad::controller

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+
+#include "controller/cluster_state.h"
+#include "controller/controller_options.h"
+#include "metadata/cluster_store.h"
+
+namespace hexad::controller {
+
+// Keeps ClusterState in step with etcd, and decides whether this controller is the one that updates it. Timing only
+// avoids contention; safety comes from the comparison in every ControllerUpdate. For one fiber at a time.
+class Leadership {
+ public:
+  Leadership(metadata::ClusterStore& store, ClusterState& state, const ControllerOptions& options)
+      : store_(store), state_(state), options_(options) {}
+
+  // Reads etcd into the state. Suspends.
+  absl::Status ReadState();
+  // True if this controller is active or may try to take over, and sees enough sites to be of use.
+  [[nodiscard]] bool MayUpdate() const;
+  // Fills in the controller's fields of `update`, and applies it to etcd and to the state. Suspends. Success makes
+  // this controller active. After a failure it is not, and ReadState must succeed before the next update.
+  absl::Status CommitUpdate(metadata::ControllerUpdate update);
+
+  [[nodiscard]] bool IsActive() const { return is_active_; }
+  [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
+  [[nodiscard]] const std::string& GetActiveName() const { return view_.controller.name(); }
+  // The result of the last ReadState.
+  [[nodiscard]] const absl::Status& GetReadStatus() const { return read_status_; }
+
+ private:
+  absl::Status ReadRecords();
+  [[nodiscard]] bool SeesMajorityOfSites() const;
+
+  metadata::ClusterStore& store_;
+  ClusterState& state_;
+  const ControllerOptions& options_;
+
+  metadata::ControllerView view_;
+  TimePoint view_unchanged_since_;
+  // The state includes every update up to the one in `view_`, whose author is this controller or has stopped renewing.
+  bool may_update_ = false;
+  bool is_active_ = false;
+  TimePoint last_commit_time_;
+  absl::Status read_status_ = absl::UnavailableError("etcd has not been read yet");
+};
+
+}  // namespace hexad::controller

@@ -1,0 +1,166 @@
+#include "controller/membership_change.h"
+
+#include <algorithm>
+
+#include "runtime/probe.h"
+
+namespace hexad::controller {
+namespace {
+
+using Member = SegmentHealth::Member;
+
+// Returns the successor of the segment's membership, with the given members in each role.
+pb::Membership BuildMembership(const Segment& segment, MemberSet voters, MemberSet next_voters, MemberSet learners) {
+  pb::Membership membership;
+  membership.set_segment(segment.membership.segment());
+  membership.set_epoch(segment.membership.epoch() + 1);
+  const auto& retiring_ids = segment.membership.retiring_copy_ids();
+  const std::span<const pb::Copy> members = segment.rule.GetMembers();
+  for (size_t index = 0; index < members.size(); ++index) {
+    const MemberSet bit = GetMemberBit(index);
+    if ((voters & bit) != 0) {
+      *membership.add_voters() = members[index];
+      if (std::ranges::find(retiring_ids, members[index].id()) != retiring_ids.end()) {
+        membership.add_retiring_copy_ids(members[index].id());
+      }
+    }
+    if ((next_voters & bit) != 0) {
+      *membership.add_next_voters() = members[index];
+    }
+    if ((learners & bit) != 0) {
+      *membership.add_learners() = members[index];
+    }
+  }
+  return membership;
+}
+
+// The copies that step 4 counts. A log-only copy discards what a write quorum of full copies has, so whenever the
+// full copies change, or a log-only copy joins, a write quorum of full copies must hold everything.
+//
+// Removing log-only voters does neither, so the log-only voters that stay may count then. That is needed when three
+// full copies are left and log-only voters occupy every node on which the fourth could be built.
+MemberSet SelectCountedCopies(const Segment& segment, const SegmentHealth& health) {
+  const MemberSet full_copies = segment.rule.GetFullCopies();
+  const bool only_removes_log_only_voters =
+      (segment.next_voters & ~segment.voters) == 0 && (segment.voters & ~segment.next_voters & full_copies) == 0;
+  if (only_removes_log_only_voters && !segment.rule.IsNextWriteQuorum(health.GetLiveMembers() & full_copies)) {
+    return segment.next_voters;
+  }
+  return segment.next_voters & full_copies;
+}
+
+bool CanReachNextQuorum(const Segment& segment, const SegmentHealth& health) {
+  const MemberSet live = health.GetLiveMembers();
+  const MemberSet joining = segment.next_voters & ~segment.voters;
+  return (joining & ~live) == 0 && segment.rule.IsNextWriteQuorum(live & SelectCountedCopies(segment, health));
+}
+
+void AwaitReplies(const SegmentHealth& health, MemberSet members, AwaitedNodes& awaited) {
+  for (size_t index = 0; index < health.GetMembers().size(); ++index) {
+    if ((members & GetMemberBit(index)) != 0) {
+      awaited.try_emplace(health.GetMembers()[index].copy->node());
+    }
+  }
+}
+
+// Step 3. Returns what a write quorum of the new set must reach, once that is known.
+std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, AwaitedNodes& awaited) {
+  ChangeProgress& progress = segment.progress;
+  // From now on these acknowledge only under the joint membership, so no later record is committed by the old set
+  // alone.
+  const MemberSet installed = health.SelectMembers(health.GetCurrentMembers(), [&](const Member& member) {
+    return member.status->membership_epoch() >= segment.membership.epoch();
+  });
+  const MemberSet witnesses = installed & health.GetReadyMembers() & segment.voters;
+  // Every read quorum gives a valid target. Keeping the lowest means that a target whose only holder has died is
+  // replaced, and that the target does not recede under load.
+  if (const std::optional<Lsn> lsn = health.FindReadQuorumLsn(witnesses)) {
+    progress.target_lsn = std::min(*lsn, progress.target_lsn.value_or(*lsn));
+  }
+
+  // A log-only copy acknowledges its SCL without holding the records below its start point, so full copies must.
+  const MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.rule.GetFullCopies();
+  if (!progress.join_lsn && (joining_log_only & ~health.GetCurrentMembers()) == 0) {
+    progress.join_lsn = Lsn();
+    for (size_t index = 0; index < health.GetMembers().size(); ++index) {
+      if ((joining_log_only & GetMemberBit(index)) != 0) {
+        progress.join_lsn = std::max(*progress.join_lsn, Lsn::FromValue(health.GetMembers()[index].status->scl()));
+      }
+    }
+  }
+
+  if (!progress.target_lsn || !progress.join_lsn) {
+    AwaitReplies(health, (segment.voters & ~witnesses) | (joining_log_only & ~health.GetCurrentMembers()), awaited);
+    return std::nullopt;
+  }
+  return std::max(*progress.target_lsn, *progress.join_lsn);
+}
+
+}  // namespace
+
+pb::Membership ApplyEdit(const Segment& segment, const MembershipEdit& edit) {
+  const MemberSet next_voters =
+      edit.ChangesVoters() ? (segment.voters & ~edit.removed_voters) | edit.promoted_learners : 0;
+  pb::Membership membership = BuildMembership(segment, segment.voters, next_voters,
+                                              segment.learners & ~edit.dropped_learners & ~edit.promoted_learners);
+  for (const pb::Copy& learner : edit.new_learners) {
+    *membership.add_learners() = learner;
+  }
+  for (size_t index = 0; index < segment.rule.GetMembers().size(); ++index) {
+    if ((edit.retiring_voters & GetMemberBit(index)) != 0) {
+      membership.add_retiring_copy_ids(segment.rule.GetMembers()[index].id());
+    }
+  }
+  return membership;
+}
+
+bool CanFinishJoint(const ClusterState& state, const pb::Membership& joint) {
+  const Segment segment(joint, TimePoint());
+  const SegmentHealth health(state, segment);
+  return segment.rule.IsReadQuorum(health.GetReadyMembers()) && CanReachNextQuorum(segment, health);
+}
+
+MemberSet SelectCaughtUp(Segment& segment, const SegmentHealth& health, const RepairOptions& options, TimePoint now) {
+  ChangeProgress& progress = segment.progress;
+  // Replies are not simultaneous, so under load a copy can be compared only with an earlier sample of its peers.
+  if (!progress.catch_up_lsn || now - progress.catch_up_sample_time > options.max_catch_up_lag) {
+    progress.catch_up_lsn = health.FindReadQuorumLsn(health.GetCurrentMembers() & segment.voters);
+    progress.catch_up_sample_time = now;
+  }
+  return progress.catch_up_lsn ? health.SelectReached(*progress.catch_up_lsn) : 0;
+}
+
+std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth& health, const RepairOptions& options,
+                                           TimePoint now, AwaitedNodes& awaited) {
+  if (!CanReachNextQuorum(segment, health) || now - segment.membership_since > options.joint_timeout) {
+    // Always safe: every commit under the joint membership had a write quorum of the old set. The joining copies
+    // become learners again, so that a brief stall does not discard them.
+    RecordProbe("controller.revert_joint");
+    return BuildMembership(segment, segment.voters, 0, health.GetAllMembers() & ~segment.voters);
+  }
+  const std::optional<Lsn> target_lsn = FindTargetLsn(segment, health, awaited);
+  if (!target_lsn) {
+    return std::nullopt;
+  }
+  const MemberSet counted = SelectCountedCopies(segment, health);
+  const MemberSet reached = counted & health.SelectReached(*target_lsn);
+  if (!segment.rule.IsNextWriteQuorum(reached)) {
+    AwaitCatchUp(segment, health, counted & ~reached, awaited);
+    return std::nullopt;
+  }
+  if ((counted & ~segment.rule.GetFullCopies()) != 0) {
+    RecordProbe("controller.log_only_completes_removal");
+  }
+  return BuildMembership(segment, segment.next_voters, 0, segment.learners);
+}
+
+void AwaitCatchUp(const Segment& segment, const SegmentHealth& health, MemberSet members, AwaitedNodes& awaited) {
+  AwaitReplies(health, members, awaited);
+  for (size_t index = 0; index < health.GetMembers().size(); ++index) {
+    if ((members & health.GetLiveMembers() & GetMemberBit(index)) != 0) {
+      awaited[health.GetMembers()[index].copy->node()].insert(segment.membership.segment());
+    }
+  }
+}
+
+}  // namespace hexad::controller

@@ -1,0 +1,103 @@
+#include "controller/node_monitor.h"
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+
+namespace hexad::controller {
+namespace {
+
+// A node that a change has awaited for some time is polled again after this fraction of that time, so fast polling
+// lengthens a change by at most that fraction and costs O(log time) requests.
+constexpr int kBackoffDivisor = 4;
+
+}  // namespace
+
+void NodeMonitor::MonitorNewNodes() {
+  if (links_.size() == state_.GetNodes().size()) {
+    return;
+  }
+  for (const auto& [name, node] : state_.GetNodes()) {
+    if (const auto [entry, is_new] = links_.try_emplace(name, node); is_new) {
+      Spawn([this, &link = entry->second] { RunPeriodicPolls(link); });
+      Spawn([this, &link = entry->second] { RunRequestedPolls(link); });
+    }
+  }
+}
+
+void NodeMonitor::AnnounceMemberships() {
+  for (auto& [name, link] : links_) {
+    if (link.node.membership_revision > link.announced_revision) {
+      link.announced_revision = link.node.membership_revision;
+      link.announcement_time = link.next_request_time = GetTime();
+      link.wakeup.Notify();
+    }
+  }
+}
+
+void NodeMonitor::PollAwaitedNodes(AwaitedNodes awaited) {
+  for (auto& [name, gossip_segments] : awaited) {
+    Link& link = links_.at(name);
+    link.is_awaited = true;
+    link.gossip_segments.merge(gossip_segments);
+    link.wakeup.Notify();
+  }
+}
+
+void NodeMonitor::RunPeriodicPolls(Link& link) {
+  while (true) {
+    const TimePoint start_time = GetTime();
+    if (!link.node.record.is_removed()) {
+      absl::Status status = PollNode(link, {});
+      if (!status.ok() && !absl::IsDeadlineExceeded(status)) {
+        status = PollNode(link, {});  // A reset connection does not mean that the process is gone.
+      }
+      if (status.ok()) {
+        link.wakeup.Notify();
+      } else {
+        state_.RecordFailure(link.node.record.name(),
+                             absl::IsDeadlineExceeded(status) ? Liveness::kSilent : Liveness::kRefusing, GetTime());
+      }
+    }
+    SleepUntil(start_time + options_.node_poll_period);
+  }
+}
+
+void NodeMonitor::RunRequestedPolls(Link& link) {
+  while (true) {
+    if (!link.node.IsUp() || (!link.is_awaited && link.node.status.revision() >= link.announced_revision)) {
+      link.wakeup.Wait();
+      continue;
+    }
+    if (GetTime() < link.next_request_time) {
+      link.wakeup.Wait(link.next_request_time);
+      continue;
+    }
+    pb::NodeStatusRequest request;
+    request.set_min_revision(std::max(link.announced_revision, state_.GetVolumeRevision()));
+    request.mutable_gossip_segments()->Add(link.gossip_segments.begin(), link.gossip_segments.end());
+    link.gossip_segments.clear();
+    link.is_awaited = false;
+    const Duration backoff = (GetTime() - link.announcement_time) / kBackoffDivisor;
+    link.next_request_time =
+        GetTime() + std::min(std::max(backoff, options_.fast_poll_period), options_.node_poll_period);
+    // After a failure, the request is repeated for as long as it is needed.
+    PollNode(link, request).IgnoreError();
+  }
+}
+
+absl::Status NodeMonitor::PollNode(Link& link, const pb::NodeStatusRequest& request) {
+  const pb::NodeRecord& record = link.node.record;
+  if (link.client == nullptr || link.client->GetAddress() != record.address()) {
+    link.client = std::make_shared<RpcClient>(environment_.GetNetwork(), *EventLoop::GetCurrent(), record.address());
+  }
+  const std::shared_ptr<RpcClient> client = link.client;
+  const TimePoint request_time = GetTime();
+  HEXAD_ASSIGN_OR_RETURN(pb::NodeStatus status,
+                         client->Call<pb::NodeStatus>(request, request_time + options_.node_timeout));
+  state_.RecordReply(record.name(), std::move(status), request_time, GetTime());
+  reply_observer_(link.node);
+  return absl::OkStatus();
+}
+
+}  // namespace hexad::controller

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "controller/cluster_state.h"
+#include "controller/controller_options.h"
+#include "controller/membership_change.h"
+#include "protocol/rpc_client.h"
+#include "runtime/synchronization.h"
+
+namespace hexad::controller {
+
+// Polls the storage nodes, and records their replies and failures in ClusterState. Used on the controller's loop only.
+//
+// Each node has two fibers. Only the periodic poll can declare it down: the other one asks it to read etcd, so its
+// failure or delay may be etcd's.
+class NodeMonitor {
+ public:
+  // `reply_observer` runs after each reply has been recorded, and must not suspend.
+  NodeMonitor(Environment& environment, ClusterState& state, const ControllerOptions& options,
+              std::function<void(const Node&)> reply_observer)
+      : environment_(environment), state_(state), options_(options), reply_observer_(std::move(reply_observer)) {}
+
+  // Starts polling the nodes that have appeared in the state.
+  void MonitorNewNodes();
+  // Has every node install the memberships that the state holds for it now.
+  void AnnounceMemberships();
+  // Polls each of the nodes once more, soon.
+  void PollAwaitedNodes(AwaitedNodes awaited);
+
+ private:
+  struct Link {
+    explicit Link(const Node& linked_node) : node(linked_node) {}
+
+    const Node& node;
+    std::shared_ptr<RpcClient> client;
+    metadata::Revision announced_revision = 0;
+    TimePoint announcement_time;
+    bool is_awaited = false;
+    std::set<SegmentId> gossip_segments;
+    TimePoint next_request_time;
+    Event wakeup;
+  };
+
+  [[noreturn]] void RunPeriodicPolls(Link& link);
+  [[noreturn]] void RunRequestedPolls(Link& link);
+  absl::Status PollNode(Link& link, const pb::NodeStatusRequest& request);
+
+  Environment& environment_;
+  ClusterState& state_;
+  const ControllerOptions& options_;
+  const std::function<void(const Node&)> reply_observer_;
+  std::map<std::string, Link> links_;
+};
+
+}  // namespace hexad::controller

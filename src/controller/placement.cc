@@ -1,0 +1,174 @@
+#include "controller/placement.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+#include "controller/segment_health.h"
+
+namespace hexad::controller {
+
+Placement::Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now)
+    : options_(options), random_(seed) {
+  for (const auto& [name, node] : state.GetNodes()) {
+    if (node.record.is_removed()) {
+      continue;
+    }
+    Tier tier = Tier::kUsable;
+    if (node.record.is_draining()) {
+      tier = Tier::kDraining;
+    } else if (!node.IsServing()) {
+      tier = Tier::kDown;
+    } else if (node.status.available_bytes() < options.min_available_share * node.status.capacity_bytes()) {
+      tier = Tier::kLowOnSpace;
+    }
+    const bool is_stable = tier <= Tier::kLowOnSpace && now - node.liveness_since >= options.rebalance_delay;
+    SiteCandidates& site = sites_[node.record.site()];
+    site.candidates.push_back({.node = &node, .tier = tier, .is_stable = is_stable});
+    site.usable_count += tier <= Tier::kLowOnSpace ? 1 : 0;
+  }
+  for (auto& [name, site] : sites_) {
+    uint64_t max_capacity_bytes = 0;
+    for (Candidate& candidate : site.candidates) {
+      candidates_[candidate.node] = &candidate;
+      max_capacity_bytes = std::max(max_capacity_bytes, candidate.node->status.capacity_bytes());
+    }
+    for (Candidate& candidate : site.candidates) {
+      if (const uint64_t capacity_bytes = candidate.node->status.capacity_bytes(); capacity_bytes > 0) {
+        candidate.relative_capacity = static_cast<double>(capacity_bytes) / max_capacity_bytes;
+      }
+    }
+  }
+  for (const Segment& segment : state.GetSegments()) {
+    CountCopies(state, segment);
+  }
+  for (auto& [name, site] : sites_) {
+    SummarizeSite(site);
+  }
+}
+
+void Placement::CountCopies(const ClusterState& state, const Segment& segment) {
+  const auto& retiring_ids = segment.membership.retiring_copy_ids();
+  const std::span<const pb::Copy> copies = segment.rule.GetMembers();
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const pb::Copy& copy = copies[index];
+    const Node& node = state.GetNodes().at(copy.node());
+    if (!IsOnNode(copy, node) || std::ranges::find(retiring_ids, copy.id()) != retiring_ids.end()) {
+      continue;
+    }
+    Candidate& candidate = *candidates_.at(&node);
+    if (copy.log_only()) {
+      ++candidate.log_only_count;
+    } else {
+      ++candidate.full_count;
+      candidate.incoming_count += (segment.voters & GetMemberBit(index)) == 0 ? 1 : 0;
+    }
+  }
+}
+
+void Placement::SummarizeSite(SiteCandidates& site) const {
+  double copy_count = 0;
+  double capacity = 0;
+  site.min_target_load = std::numeric_limits<double>::infinity();
+  for (const Candidate& candidate : site.candidates) {
+    if (candidate.is_stable) {
+      copy_count += candidate.full_count;
+      capacity += candidate.relative_capacity;
+      if (CanReceiveMove(candidate)) {
+        site.min_target_load = std::min(site.min_target_load, candidate.GetLoad());
+      }
+    }
+  }
+  site.mean_load = capacity > 0 ? copy_count / capacity : 0;
+}
+
+bool Placement::CanReceiveMove(const Candidate& candidate) const {
+  return candidate.tier == Tier::kUsable && std::cmp_less(candidate.incoming_count, options_.max_moves_per_node);
+}
+
+bool Placement::IsEligible(const Candidate& candidate, Purpose purpose) const {
+  if (purpose == Purpose::kMove) {
+    return CanReceiveMove(candidate);
+  }
+  return purpose == Purpose::kNewSegment || candidate.tier <= Tier::kLowOnSpace;
+}
+
+Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
+                                                 bool needs_stable_node) {
+  const auto get_rank = [&](const Candidate& candidate) {
+    const bool is_repair = purpose == Purpose::kRepair;
+    return std::tuple(candidate.tier, is_repair ? candidate.incoming_count : 0,
+                      purpose == Purpose::kLogOnly ? candidate.log_only_count : candidate.GetLoad(1));
+  };
+  Candidate* best = nullptr;
+  uint64_t tie_count = 0;
+  for (Candidate& candidate : site.candidates) {
+    if (!IsEligible(candidate, purpose) || (needs_stable_node && !candidate.is_stable) ||
+        (best != nullptr && get_rank(*best) < get_rank(candidate)) ||
+        std::ranges::find(occupied, candidate.node) != occupied.end()) {
+      continue;
+    }
+    tie_count = best != nullptr && get_rank(*best) == get_rank(candidate) ? tie_count + 1 : 1;
+    if (random_() % tie_count == 0) {
+      best = &candidate;
+    }
+  }
+  return best;
+}
+
+pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose) {
+  const pb::NodeRecord& record = candidate.node->record;
+  pb::Copy copy;
+  copy.set_id(random_());
+  copy.set_node(record.name());
+  copy.set_site(record.site());
+  copy.set_incarnation(record.incarnation());
+  copy.set_log_only(purpose == Purpose::kLogOnly);
+  ++(copy.log_only() ? candidate.log_only_count : candidate.full_count);
+  candidate.incoming_count += purpose == Purpose::kRepair || purpose == Purpose::kMove ? 1 : 0;
+  return copy;
+}
+
+std::optional<pb::Copy> Placement::PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied) {
+  Candidate* candidate = ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false);
+  return candidate == nullptr ? std::nullopt : std::optional(CreateCopy(*candidate, purpose));
+}
+
+std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, NodeList occupied) {
+  const auto entry = candidates_.find(&source_node);
+  if (entry == candidates_.end() || !entry->second->is_stable) {
+    return std::nullopt;
+  }
+  Candidate& source = *entry->second;
+  SiteCandidates& site = sites_[source_node.record.site()];
+  const auto is_improvement = [&](double target_load, double load_after_move) {
+    // The second condition keeps a copy from moving back and forth.
+    return source.GetLoad() - target_load > options_.rebalance_tolerance * site.mean_load &&
+           load_after_move < source.GetLoad() - 0.5;
+  };
+  if (source.GetLoad() < site.mean_load || !is_improvement(site.min_target_load, site.min_target_load + 1)) {
+    return std::nullopt;
+  }
+  Candidate* target = ChooseCandidate(site, Purpose::kMove, occupied, /*needs_stable_node=*/true);
+  if (target == nullptr || !is_improvement(target->GetLoad(), target->GetLoad(1))) {
+    return std::nullopt;
+  }
+  --source.full_count;
+  pb::Copy copy = CreateCopy(*target, Purpose::kMove);
+  SummarizeSite(site);
+  return copy;
+}
+
+int Placement::CountFreeNodes(const std::string& site, NodeList occupied) const {
+  const auto entry = sites_.find(site);
+  if (entry == sites_.end()) {
+    return 0;
+  }
+  return entry->second.usable_count - std::ranges::count_if(occupied, [&](const Node* node) {
+           const auto candidate = candidates_.find(node);
+           return node->record.site() == site && candidate != candidates_.end() &&
+                  candidate->second->tier <= Tier::kLowOnSpace;
+         });
+}
+
+}  // namespace hexad::controller

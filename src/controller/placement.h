@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "controller/cluster_state.h"
+#include "controller/controller_options.h"
+
+namespace hexad::controller {
+
+// Chooses nodes for new copies: the least loaded of the site, and randomly among equals, so that a node's peers differ
+// from segment to segment. A node's load is its full copy count, scaled by its capacity.
+//
+// It counts a snapshot of the state, plus its own choices. `occupied` lists the nodes that hold a copy of the segment.
+class Placement {
+ public:
+  using NodeList = std::span<const Node* const>;
+
+  enum class Purpose {
+    kNewSegment,  // Falls back on nodes that are down or draining, so that the volume grows during an outage.
+    kRepair,      // Spreads over as many nodes as possible.
+    kMove,        // Like kRepair, within `max_moves_per_node` and only where there is space.
+    kLogOnly,
+  };
+
+  Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now);
+
+  // Returns a copy with a new id, or nothing if no node of `site` is eligible.
+  std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied);
+  // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.
+  std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied);
+  // The nodes of `site` that could take a copy now.
+  [[nodiscard]] int CountFreeNodes(const std::string& site, NodeList occupied) const;
+
+ private:
+  // From the most preferred to the least.
+  enum class Tier { kUsable, kLowOnSpace, kDown, kDraining };
+
+  struct Candidate {
+    [[nodiscard]] double GetLoad(int added_count = 0) const { return (full_count + added_count) / relative_capacity; }
+
+    const Node* node;
+    Tier tier;
+    // Usable, and up for `rebalance_delay`.
+    bool is_stable;
+    double relative_capacity = 1;
+    // Learners included, and retiring copies not.
+    int full_count = 0;
+    int log_only_count = 0;
+    int incoming_count = 0;
+  };
+  struct SiteCandidates {
+    // In name order.
+    std::vector<Candidate> candidates;
+    int usable_count = 0;
+    // Over the stable candidates.
+    double mean_load = 0;
+    // A lower bound on the load of the candidates that can receive a move.
+    double min_target_load = 0;
+  };
+
+  void CountCopies(const ClusterState& state, const Segment& segment);
+  void SummarizeSite(SiteCandidates& site) const;
+  [[nodiscard]] bool CanReceiveMove(const Candidate& candidate) const;
+  [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose) const;
+  Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node);
+  pb::Copy CreateCopy(Candidate& candidate, Purpose purpose);
+
+  const RepairOptions& options_;
+  std::mt19937_64 random_;
+  std::map<std::string, SiteCandidates> sites_;
+  // For lookups only.
+  absl::flat_hash_map<const Node*, Candidate*> candidates_;
+};
+
+}  // namespace hexad::controller

@@ -1,0 +1,224 @@
+#include "controller/reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "controller/volume_planner.h"
+#include "runtime/fiber.h"
+
+namespace hexad::controller {
+namespace {
+
+// Larger rounds are logged as a count, and their memberships only at the debug level.
+constexpr size_t kMaxLoggedMembershipCount = 64;
+
+std::string DescribeCopies(const google::protobuf::RepeatedPtrField<pb::Copy>& copies) {
+  std::string text;
+  for (const pb::Copy& copy : copies) {
+    text += fmt::format("{}{}{}", text.empty() ? "" : " ", copy.node(), copy.log_only() ? "(log)" : "");
+  }
+  return text;
+}
+
+void LogMembership(spdlog::level::level_enum level, const pb::Membership& membership) {
+  if (spdlog::should_log(level)) {
+    spdlog::log(level, "segment {} epoch {}: voters [{}], next voters [{}], learners [{}]", membership.segment(),
+                membership.epoch(), DescribeCopies(membership.voters()), DescribeCopies(membership.next_voters()),
+                DescribeCopies(membership.learners()));
+  }
+}
+
+// A node with a log-only copy counts, because that copy would make way.
+bool HasNodeForFullCopy(const ClusterState& state, const pb::Membership& membership, const std::string& site) {
+  return std::ranges::any_of(state.GetNodes(), [&](const auto& entry) {
+    const Node& node = entry.second;
+    return node.record.site() == site && node.IsServing() && !node.record.is_draining() &&
+           std::ranges::none_of(membership.voters(), [&](const pb::Copy& voter) {
+             return voter.node() == entry.first && !voter.log_only() && IsOnNode(voter, node);
+           });
+  });
+}
+
+}  // namespace
+
+void Reconciler::Run() {
+  while (true) {
+    absl::Status status;
+    {
+      const std::scoped_lock lock(round_mutex_);
+      status = RunRound();
+    }
+    if (!status.ok() || !leadership_.IsActive()) {
+      // Leadership has logged any error, and the next round starts from etcd's state.
+      pending_segments_.clear();
+      saved_wal_positions_.clear();
+      next_planning_time_ = TimePoint();
+      SleepUntil(next_read_time_);
+    } else if (pending_segments_.empty()) {
+      wakeup_.Wait(std::min(next_read_time_, next_planning_time_));
+    }
+  }
+}
+
+void Reconciler::HandleNodeReply(const Node& node) {
+  if (!leadership_.IsActive()) {
+    return;
+  }
+  const std::vector<Segment>& segments = state_.GetSegments();
+  for (const pb::CopyStatus& copy : node.status.copies()) {
+    if (copy.segment() < segments.size() && segments[copy.segment()].IsChanging()) {
+      pending_segments_.insert(copy.segment());
+    }
+  }
+  if (!pending_segments_.empty()) {
+    wakeup_.Notify();
+  }
+}
+
+absl::Status Reconciler::RunRound() {
+  if (GetTime() >= next_read_time_ || !leadership_.IsActive()) {
+    next_read_time_ = GetTime() + options_.etcd_poll_period;
+    const absl::Status status = leadership_.ReadState();
+    node_monitor_.MonitorNewNodes();
+    HEXAD_RETURN_IF_ERROR(status);
+    if (state_.GetRequestedSegmentCount() > state_.GetSegments().size()) {
+      next_planning_time_ = TimePoint();
+    }
+  }
+  if (!leadership_.MayUpdate()) {
+    return absl::FailedPreconditionError("this controller may not update etcd");
+  }
+  HEXAD_RETURN_IF_ERROR(RenewLeadership());
+  HEXAD_RETURN_IF_ERROR(CommitMemberships(PlanMemberships()));
+  if (std::optional<pb::VolumeRecord> volume = PlanNewVolume(state_, options_)) {
+    HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate({.volume_revision = 0, .new_volume = std::move(volume)}));
+    spdlog::info("created the volume with {} segments", state_.GetSegments().size());
+  }
+  AnnounceMemberships();
+  return absl::OkStatus();
+}
+
+absl::Status Reconciler::RenewLeadership() {
+  metadata::ControllerUpdate update;
+  if (GetTime() >= next_wal_position_time_) {
+    next_wal_position_time_ = GetTime() + options_.wal_position_period;
+    for (const auto& [name, node] : state_.GetNodes()) {
+      pb::WalPosition& saved = saved_wal_positions_[name];
+      if (node.IsServing() &&
+          (saved.incarnation() != node.status.incarnation() || saved.position() < node.status.wal_position())) {
+        saved.set_incarnation(node.status.incarnation());
+        saved.set_position(node.status.wal_position());
+        update.wal_positions[name] = saved;
+      }
+    }
+  }
+  if (update.wal_positions.empty() && leadership_.IsActive() &&
+      GetTime() - leadership_.GetLastCommitTime() < options_.renewal_period) {
+    return absl::OkStatus();
+  }
+  return leadership_.CommitUpdate(std::move(update));
+}
+
+std::vector<pb::Membership> Reconciler::PlanMemberships() {
+  const TimePoint now = GetTime();
+  const bool plans_everything = now >= next_planning_time_;
+  std::vector<SegmentId> segments(pending_segments_.begin(), pending_segments_.end());
+  pending_segments_.clear();
+  if (plans_everything) {
+    next_planning_time_ = now + options_.planning_period;
+    placement_.emplace(state_, options_.repair, environment_.DrawRandom(), now);
+    segments.resize(state_.GetSegments().size());
+    std::iota(segments.begin(), segments.end(), 0);
+  }
+  AwaitedNodes awaited;
+  const PlanningContext context{state_, options_, *placement_, awaited, now};
+
+  std::multimap<int, pb::Membership> by_live_copy_count;
+  if (state_.GetVolume()) {
+    for (const SegmentId segment : segments) {
+      SegmentPlanner planner(context, state_.GetSegment(segment));
+      if (std::optional<pb::Membership> membership = planner.PlanNextMembership()) {
+        by_live_copy_count.emplace(planner.CountLiveCopies(), *std::move(membership));
+      }
+    }
+  }
+  node_monitor_.PollAwaitedNodes(std::move(awaited));
+
+  // The writer may be waiting for new segments.
+  std::vector<pb::Membership> memberships = plans_everything ? PlanNewSegments(context) : std::vector<pb::Membership>();
+  for (auto& [live_copy_count, membership] : by_live_copy_count) {
+    memberships.push_back(std::move(membership));
+  }
+  return memberships;
+}
+
+absl::Status Reconciler::CommitMemberships(std::vector<pb::Membership> memberships) {
+  const bool is_large_round = memberships.size() > kMaxLoggedMembershipCount;
+  if (is_large_round) {
+    spdlog::info("updating the memberships of {} segments", memberships.size());
+  }
+  for (size_t first = 0; first < memberships.size(); first += options_.max_batch_size) {
+    const auto batch =
+        std::span(memberships).subspan(first, std::min(options_.max_batch_size, memberships.size() - first));
+    // Step 5 and the creation of a segment are valid only in the volume epoch that they were planned in (I8).
+    metadata::ControllerUpdate update{.volume_revision = state_.GetVolumeRevision()};
+    for (const pb::Membership& membership : batch) {
+      const bool is_new = membership.segment() >= state_.GetSegments().size();
+      update.memberships.push_back(
+          {is_new ? pb::Membership() : state_.GetSegment(membership.segment()).membership, membership});
+    }
+    HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate(std::move(update)));
+    membership_update_count_ += batch.size();
+    for (const pb::Membership& membership : batch) {
+      LogMembership(is_large_round ? spdlog::level::debug : spdlog::level::info, membership);
+      pending_segments_.insert(membership.segment());
+    }
+  }
+  return absl::OkStatus();
+}
+
+void Reconciler::AnnounceMemberships() {
+  const metadata::Revision revision = state_.GetMembershipRevision();
+  if (std::exchange(announced_revision_, revision) == revision) {
+    return;
+  }
+  // The writer cannot count an acknowledgement under a membership that it has not read (I10), so it goes first.
+  server_monitor_.RefreshWriter(revision);
+  node_monitor_.AnnounceMemberships();
+}
+
+absl::StatusOr<uint64_t> Reconciler::RetireCopy(SegmentId segment_id, const std::string& node) {
+  const std::scoped_lock lock(round_mutex_);
+  if (!leadership_.IsActive() || !leadership_.MayUpdate()) {
+    return MakeError(absl::StatusCode::kUnavailable, "{} is not the active controller", options_.name);
+  }
+  if (segment_id >= state_.GetSegments().size()) {
+    return MakeError(absl::StatusCode::kNotFound, "segment {} does not exist; the volume has {} segments", segment_id,
+                     state_.GetSegments().size());
+  }
+  pb::Membership membership = state_.GetSegment(segment_id).membership;
+  const auto voter = std::ranges::find_if(
+      membership.voters(), [&](const pb::Copy& copy) { return copy.node() == node && !copy.log_only(); });
+  if (voter == membership.voters().end()) {
+    return MakeError(absl::StatusCode::kNotFound, "segment {} has no full voter on node {}", segment_id, node);
+  }
+  const uint64_t copy_id = voter->id();
+  if (std::ranges::find(membership.retiring_copy_ids(), copy_id) != membership.retiring_copy_ids().end()) {
+    return copy_id;
+  }
+  if (!HasNodeForFullCopy(state_, membership, voter->site())) {
+    return MakeError(absl::StatusCode::kFailedPrecondition, "no other node of site {} can take a copy of segment {}",
+                     voter->site(), segment_id);
+  }
+  membership.set_epoch(membership.epoch() + 1);
+  membership.add_retiring_copy_ids(copy_id);
+  if (const absl::Status status = CommitMemberships({membership}); !status.ok()) {
+    return MakeError(absl::StatusCode::kUnavailable, "cannot save the request: {}", GetMessage(status));
+  }
+  wakeup_.Notify();
+  return copy_id;
+}
+
+}  // namespace hexad::controller

@@ -1,0 +1,66 @@
+#include "controller/segment_health.h"
+
+namespace hexad::controller {
+namespace {
+
+SegmentHealth::Member AssessCopy(SegmentId segment, const pb::Copy& copy, const Node& node) {
+  if (!IsOnNode(copy, node)) {
+    return {&copy, &node, nullptr, CopyHealth::kLost};
+  }
+  if (!node.IsUp()) {
+    return {&copy, &node, nullptr, CopyHealth::kUnreachable};
+  }
+  const pb::CopyStatus* status = node.IsServing() ? node.FindCopy(segment, copy.id()) : nullptr;
+  switch (status == nullptr ? pb::COPY_FILLING : status->state()) {
+    case pb::COPY_READY:
+      return {&copy, &node, status, CopyHealth::kReady};
+    case pb::COPY_UNMERGED:
+      return {&copy, &node, status, CopyHealth::kUnmerged};
+    case pb::COPY_FAILED:
+      return {&copy, &node, status, CopyHealth::kFailed};
+    default:
+      return {&copy, &node, status, CopyHealth::kFilling};
+  }
+}
+
+}  // namespace
+
+bool IsOnNode(const pb::Copy& copy, const Node& node) {
+  return copy.incarnation() == node.record.incarnation() && !node.record.is_removed();
+}
+
+SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment) : segment_(segment) {
+  for (const pb::Copy& copy : segment.rule.GetMembers()) {
+    members_.push_back(AssessCopy(segment.membership.segment(), copy, state.GetNodes().at(copy.node())));
+  }
+  live_ = SelectMembers(GetAllMembers(), [](const Member& member) { return member.health >= CopyHealth::kUnmerged; });
+  ready_ = SelectMembers(live_, [](const Member& member) { return member.health == CopyHealth::kReady; });
+  current_ =
+      SelectMembers(live_, [&](const Member& member) { return member.node->status.epoch() == state.GetVolumeEpoch(); });
+}
+
+MemberSet SegmentHealth::SelectReached(Lsn lsn) const {
+  return SelectMembers(current_, [&](const Member& member) { return member.status->scl() >= lsn.GetValue(); });
+}
+
+int SegmentHealth::CountLiveCopies() const {
+  return CountMembers(live_ & segment_.voters & segment_.rule.GetFullCopies());
+}
+
+std::optional<Lsn> SegmentHealth::FindReadQuorumLsn(MemberSet members) const {
+  std::optional<Lsn> lowest;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if ((members & GetMemberBit(index)) == 0) {
+      continue;
+    }
+    const uint64_t scl = members_[index].status->scl();
+    if ((!lowest || scl < lowest->GetValue()) &&
+        segment_.rule.IsReadQuorum(
+            SelectMembers(members, [&](const Member& member) { return member.status->scl() <= scl; }))) {
+      lowest = Lsn::FromValue(scl);
+    }
+  }
+  return lowest;
+}
+
+}  // namespace hexad::controller

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <bit>
+#include <optional>
+
+#include "absl/container/inlined_vector.h"
+#include "controller/cluster_state.h"
+
+namespace hexad::controller {
+
+// From the worst to the best.
+enum class CopyHealth {
+  kLost,  // Its node has another disk, or was removed.
+  kFailed,
+  kUnreachable,
+  kFilling,  // Or not reported yet.
+  kUnmerged,
+  kReady,
+};
+
+constexpr int CountMembers(MemberSet members) { return std::popcount(members); }
+
+// A segment's copies, matched with their nodes' latest replies. Valid until the state next changes.
+class SegmentHealth {
+ public:
+  struct Member {
+    const pb::Copy* copy;
+    const Node* node;
+    // Null unless the node is up and has reported the copy.
+    const pb::CopyStatus* status;
+    CopyHealth health;
+  };
+
+  SegmentHealth(const ClusterState& state, const Segment& segment);
+
+  // In the order of QuorumRule::GetMembers.
+  [[nodiscard]] std::span<const Member> GetMembers() const { return {members_.data(), members_.size()}; }
+
+  // Returns those of `candidates` for which predicate(const Member&) is true.
+  template <typename Predicate>
+  [[nodiscard]] MemberSet SelectMembers(MemberSet candidates, const Predicate& predicate) const {
+    MemberSet selected = 0;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if ((candidates & GetMemberBit(index)) != 0 && predicate(members_[index])) {
+        selected |= GetMemberBit(index);
+      }
+    }
+    return selected;
+  }
+
+  [[nodiscard]] MemberSet GetAllMembers() const { return segment_.rule.GetVoters() | segment_.learners; }
+  // Reachable and complete, so they acknowledge writes.
+  [[nodiscard]] MemberSet GetLiveMembers() const { return live_; }
+  // Live, and known not to be rolled back, so they count in a read quorum (I6).
+  [[nodiscard]] MemberSet GetReadyMembers() const { return ready_; }
+  // Live, and in the current volume epoch, so no published cut voids their SCL.
+  [[nodiscard]] MemberSet GetCurrentMembers() const { return current_; }
+  // The current members whose SCL is at least `lsn`.
+  [[nodiscard]] MemberSet SelectReached(Lsn lsn) const;
+  // The live full voters; under a joint membership, of the old set.
+  [[nodiscard]] int CountLiveCopies() const;
+
+  // The lowest LSN that is the highest SCL of some read quorum within `members`, which must be live. Every record
+  // that had a write quorum before they replied is at or below it.
+  [[nodiscard]] std::optional<Lsn> FindReadQuorumLsn(MemberSet members) const;
+
+ private:
+  const Segment& segment_;
+  absl::InlinedVector<Member, 12> members_;
+  MemberSet live_ = 0;
+  MemberSet ready_ = 0;
+  MemberSet current_ = 0;
+};
+
+// False once the copy's node has another disk or has been removed.
+bool IsOnNode(const pb::Copy& copy, const Node& node);
+
+}  // namespace hexad::controller

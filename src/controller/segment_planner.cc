@@ -1,0 +1,259 @@
+#include "controller/segment_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "runtime/probe.h"
+
+namespace hexad::controller {
+
+SegmentPlanner::SegmentPlanner(const PlanningContext& context, Segment& segment)
+    : context_(context), options_(context.options.repair), segment_(segment), health_(context.state, segment) {
+  for (const Member& member : health_.GetMembers()) {
+    if (member.health != CopyHealth::kLost) {
+      occupied_.push_back(member.node);
+    }
+  }
+}
+
+std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
+  if (std::ranges::any_of(occupied_, [](const Node* node) { return node->liveness == Liveness::kUnknown; })) {
+    return std::nullopt;
+  }
+  // No change can finish without a read quorum. This also disarms a controller that is cut off from the nodes.
+  if (!segment_.rule.IsReadQuorum(health_.GetLiveMembers())) {
+    return std::nullopt;
+  }
+  if (segment_.IsJoint()) {
+    return AdvanceJoint(segment_, health_, options_, context_.now, context_.awaited);
+  }
+
+  if (CountMembers(health_.GetAllMembers()) > kCopiesPerSegment || segment_.learners != 0) {
+    caught_up_ = SelectCaughtUp(segment_, health_, options_, context_.now);
+  }
+  extra_voter_policy_ = ChooseExtraVoterPolicy();
+  for (const std::string& site : context_.state.GetVolumeSites()) {
+    if (context_.state.GetSites().at(site).is_up) {
+      PlanLogOnlyCopies(site, PlanFullCopies(site));
+    } else {
+      // Its full copies stay, and catch up when it returns.
+      edit_.dropped_learners |= SelectSite(site) & segment_.learners;
+      edit_.removed_voters |= SelectSite(site) & segment_.voters & ~segment_.rule.GetFullCopies();
+    }
+  }
+  PlanRebalancing();
+
+  if (const MemberSet lagging = segment_.learners & ~edit_.dropped_learners & ~caught_up_; lagging != 0) {
+    const MemberSet outdated = health_.GetLiveMembers() & ~health_.GetCurrentMembers();
+    AwaitCatchUp(segment_, health_, lagging | outdated, context_.awaited);
+    // Log-only learners are ready within moments of each other, so one joint membership can admit them all.
+    const MemberSet log_only = ~segment_.rule.GetFullCopies();
+    if ((lagging & log_only) != 0 && context_.now - segment_.membership_since < context_.options.node_timeout) {
+      edit_.promoted_learners &= ~log_only;
+    }
+  }
+  return BuildFeasibleMembership();
+}
+
+int SegmentPlanner::CountFreeNodes(const std::string& site) const {
+  return context_.placement.CountFreeNodes(site, occupied_);
+}
+
+MemberSet SegmentPlanner::SelectSite(const std::string& site) const {
+  return health_.SelectMembers(health_.GetAllMembers(),
+                               [&](const Member& member) { return member.copy->site() == site; });
+}
+
+bool SegmentPlanner::IsRetiring(const Member& member) const {
+  const auto& ids = segment_.membership.retiring_copy_ids();
+  return member.node->record.is_draining() || std::ranges::find(ids, member.copy->id()) != ids.end();
+}
+
+bool SegmentPlanner::IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const {
+  if (member.health != CopyHealth::kUnreachable) {
+    return member.health < CopyHealth::kUnreachable;
+  }
+  const Node& node = *member.node;
+  // The nodes of a site return one by one, and the first must not be given the copies of all the others.
+  if (node.is_awaited_with_site &&
+      context_.now - context_.state.GetSites().at(node.record.site()).last_arrival_time < options_.site_return_delay) {
+    return false;
+  }
+  // Only after one polling period is it known whether the whole site went down with the node.
+  const Duration timeout = node.liveness == Liveness::kSilent ? silent_timeout : refusing_timeout;
+  return context_.now - node.liveness_since >= std::max(timeout, context_.options.node_poll_period);
+}
+
+MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const {
+  const bool has_spare_copy = CountLiveCopies() > kWriteQuorumSize;
+  // Extra voters give the site its two votes without the silent copy.
+  const bool is_covered = CountMembers(site_members & segment_.voters & health_.GetLiveMembers()) >= kMaxVotesPerSite;
+  const auto select_expired = [&](MemberSet members, bool tolerates_stall) {
+    return health_.SelectMembers(members & site_members & segment_.rule.GetFullCopies(), [&](const Member& member) {
+      return IsExpired(member, tolerates_stall ? options_.stall_timeout : 0s,
+                       has_spare_copy ? options_.replacement_delay : 0s);
+    });
+  };
+  return select_expired(segment_.voters, has_spare_copy || is_covered) |
+         select_expired(segment_.learners, has_spare_copy);
+}
+
+// Among equals it selects the members that joined last.
+MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
+  const auto get_rank = [&](size_t index) {
+    const Member& member = health_.GetMembers()[index];
+    return std::tuple(member.health > CopyHealth::kUnreachable, !IsRetiring(member), member.health);
+  };
+  MemberSet selected = 0;
+  for (; count > 0 && selected != members; --count) {
+    std::optional<size_t> worst;
+    for (size_t index = 0; index < health_.GetMembers().size(); ++index) {
+      if ((members & ~selected & GetMemberBit(index)) != 0 && (!worst || get_rank(index) <= get_rank(*worst))) {
+        worst = index;
+      }
+    }
+    selected |= GetMemberBit(*worst);
+  }
+  return selected;
+}
+
+SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
+  ExtraVoterPolicy policy = ExtraVoterPolicy::kRemove;
+  for (const std::string& name : context_.state.GetVolumeSites()) {
+    const Site& site = context_.state.GetSites().at(name);
+    const Duration elapsed = context_.now - site.liveness_since;
+    if (!site.is_up && elapsed >= options_.site_outage_delay) {
+      return ExtraVoterPolicy::kAdd;
+    }
+    if (!site.is_up || elapsed < options_.site_return_delay ||
+        CountMembers(caught_up_ & segment_.voters & segment_.rule.GetFullCopies() & SelectSite(name)) <
+            kCopiesPerSite) {
+      policy = ExtraVoterPolicy::kKeep;
+    }
+  }
+  return policy;
+}
+
+int SegmentPlanner::GetExtraVoterCount(bool is_log_only, int current_count) const {
+  if (extra_voter_policy_ == ExtraVoterPolicy::kAdd && is_log_only == options_.extra_voters_are_log_only) {
+    return static_cast<int>(options_.extra_voters_per_site);
+  }
+  return extra_voter_policy_ == ExtraVoterPolicy::kRemove ? 0 : std::max(current_count, 0);
+}
+
+int SegmentPlanner::PlanFullCopies(const std::string& site) {
+  const MemberSet site_members = SelectSite(site);
+  const MemberSet copies = site_members & segment_.rule.GetFullCopies();
+  const MemberSet voters = copies & segment_.voters;
+  const MemberSet expired = SelectExpiredFullCopies(site_members);
+  const MemberSet retiring = health_.SelectMembers(copies, [&](const Member& member) { return IsRetiring(member); });
+  const MemberSet down =
+      health_.SelectMembers(copies, [](const Member& member) { return member.health <= CopyHealth::kUnreachable; });
+  const int staying_count = CountMembers(voters & ~expired & ~retiring);
+  const int desired_count = kCopiesPerSite + GetExtraVoterCount(false, staying_count - kCopiesPerSite);
+
+  // Creating a learner takes an expired voter, but keeping one takes only a voter that is still down. A learner whose
+  // voter has returned is dropped.
+  MemberSet learners = copies & segment_.learners & ~expired & ~retiring;
+  const int useful_count = desired_count - CountMembers(voters & ~down & ~retiring);
+  learners &= ~SelectWorst(learners, CountMembers(learners) - useful_count);
+  edit_.dropped_learners |= copies & segment_.learners & ~learners;
+
+  const int missing_count = desired_count - staying_count - CountMembers(learners);
+  const int repair_count = desired_count - CountMembers(voters & ~expired) - CountMembers(learners);
+  const int unplaced_count = AddLearners(site, Placement::Purpose::kRepair, repair_count) +
+                             AddLearners(site, Placement::Purpose::kMove, missing_count - std::max(repair_count, 0));
+
+  const MemberSet promoted = learners & caught_up_;
+  edit_.promoted_learners |= promoted;
+  edit_.removed_voters |= SelectWorst(voters, CountMembers(voters | promoted) - desired_count);
+  if (unplaced_count > 0 && CountFreeNodes(site) == 0) {
+    // Removing a failed copy frees its node for the replacement.
+    edit_.removed_voters |=
+        health_.SelectMembers(voters, [](const Member& member) { return member.health == CopyHealth::kFailed; });
+  }
+  return unplaced_count;
+}
+
+void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_full_count) {
+  const MemberSet copies = SelectSite(site) & ~segment_.rule.GetFullCopies();
+  if (copies == 0 && GetExtraVoterCount(true, 0) == 0) {
+    return;
+  }
+  MemberSet voters = health_.SelectMembers(copies & segment_.voters, [&](const Member& member) {
+    return !IsRetiring(member) && !IsExpired(member, options_.stall_timeout, 0s);
+  });
+  MemberSet learners = health_.SelectMembers(copies & segment_.learners, [&](const Member& member) {
+    return !IsRetiring(member) && member.health > CopyHealth::kUnreachable;
+  });
+
+  // Full copies have priority for nodes. The only spare node stays free: with three full copies left, a log-only
+  // voter can be removed from it only if another one supplies the site's second vote meanwhile.
+  const int spare_node_count = CountMembers(voters | learners) + CountFreeNodes(site) - unplaced_full_count;
+  const int desired_count =
+      spare_node_count < 2 ? 0 : std::min(spare_node_count, GetExtraVoterCount(true, CountMembers(voters)));
+
+  learners &= ~SelectWorst(learners, CountMembers(voters | learners) - desired_count);
+  voters &= ~SelectWorst(voters, CountMembers(voters) - desired_count);
+  edit_.dropped_learners |= copies & segment_.learners & ~learners;
+  edit_.removed_voters |= copies & segment_.voters & ~voters;
+  edit_.promoted_learners |= learners & caught_up_;
+  AddLearners(site, Placement::Purpose::kLogOnly, desired_count - CountMembers(voters | learners));
+}
+
+void SegmentPlanner::PlanRebalancing() {
+  const MemberSet members = health_.GetAllMembers();
+  if (!edit_.IsEmpty() || segment_.IsChanging() || health_.GetReadyMembers() != members ||
+      CountMembers(members) != kCopiesPerSegment) {
+    return;
+  }
+  for (size_t index = 0; index < health_.GetMembers().size(); ++index) {
+    if (std::optional<pb::Copy> copy =
+            context_.placement.PlaceForBalance(*health_.GetMembers()[index].node, occupied_)) {
+      RecordProbe("controller.rebalance");
+      edit_.retiring_voters = GetMemberBit(index);
+      AddLearner(*std::move(copy));
+      return;
+    }
+  }
+}
+
+int SegmentPlanner::AddLearners(const std::string& site, Placement::Purpose purpose, int count) {
+  for (; count > 0 && health_.GetMembers().size() + edit_.new_learners.size() < kMaxMemberCount; --count) {
+    std::optional<pb::Copy> copy = context_.placement.PlaceCopy(site, purpose, occupied_);
+    if (!copy) {
+      break;
+    }
+    AddLearner(*std::move(copy));
+  }
+  return std::max(count, 0);
+}
+
+void SegmentPlanner::AddLearner(pb::Copy copy) {
+  occupied_.push_back(&context_.state.GetNodes().at(copy.node()));
+  edit_.new_learners.push_back(std::move(copy));
+}
+
+// A joint membership that cannot finish would only delay commits and other changes.
+std::optional<pb::Membership> SegmentPlanner::BuildFeasibleMembership() {
+  if (edit_.ChangesVoters()) {
+    if (pb::Membership joint = ApplyEdit(segment_, edit_); CanFinishJoint(context_.state, joint)) {
+      return joint;
+    }
+    // With three full copies left, only the removal of a single log-only voter may be feasible.
+    const MemberSet removable = edit_.removed_voters & ~segment_.rule.GetFullCopies();
+    edit_.promoted_learners = 0;
+    for (size_t index = 0; index < health_.GetMembers().size(); ++index) {
+      edit_.removed_voters = removable & GetMemberBit(index);
+      if (edit_.ChangesVoters()) {
+        if (pb::Membership joint = ApplyEdit(segment_, edit_); CanFinishJoint(context_.state, joint)) {
+          return joint;
+        }
+      }
+    }
+    edit_.removed_voters = 0;
+  }
+  return edit_.IsEmpty() ? std::nullopt : std::optional(ApplyEdit(segment_, edit_));
+}
+
+}  // namespace hexad::controller

@@ -1,0 +1,65 @@
+// Decides which copies a segment should gain and lose. Safety does not depend on it: see membership_change.h. No I/O.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/membership_change.h"
+#include "controller/placement.h"
+
+namespace hexad::controller {
+
+struct PlanningContext {
+  const ClusterState& state;
+  const ControllerOptions& options;
+  Placement& placement;
+  AwaitedNodes& awaited;
+  TimePoint now;
+};
+
+// Plans the next step of one segment. It compares the membership with what it should be, and remembers nothing of
+// why an earlier step was taken, so any controller resumes any change.
+class SegmentPlanner {
+ public:
+  SegmentPlanner(const PlanningContext& context, Segment& segment);
+
+  // Returns the next membership, if there is a step to take now. Call once.
+  std::optional<pb::Membership> PlanNextMembership();
+  [[nodiscard]] int CountLiveCopies() const { return health_.CountLiveCopies(); }
+
+ private:
+  using Member = SegmentHealth::Member;
+
+  enum class ExtraVoterPolicy { kAdd, kKeep, kRemove };
+
+  [[nodiscard]] MemberSet SelectSite(const std::string& site) const;
+  [[nodiscard]] int CountFreeNodes(const std::string& site) const;
+  [[nodiscard]] bool IsRetiring(const Member& member) const;
+  [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
+  [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;
+  [[nodiscard]] MemberSet SelectWorst(MemberSet members, int count) const;
+  ExtraVoterPolicy ChooseExtraVoterPolicy();
+  [[nodiscard]] int GetExtraVoterCount(bool is_log_only, int current_count) const;
+
+  // Returns how many full copies the site needs and has no node for.
+  int PlanFullCopies(const std::string& site);
+  void PlanLogOnlyCopies(const std::string& site, int unplaced_full_count);
+  void PlanRebalancing();
+  // Returns how many of the `count` learners found no node.
+  int AddLearners(const std::string& site, Placement::Purpose purpose, int count);
+  void AddLearner(pb::Copy copy);
+  std::optional<pb::Membership> BuildFeasibleMembership();
+
+  const PlanningContext& context_;
+  const RepairOptions& options_;
+  Segment& segment_;
+  const SegmentHealth health_;
+  // The nodes that hold a copy, or are about to.
+  absl::InlinedVector<const Node*, 16> occupied_;
+  MemberSet caught_up_ = 0;
+  ExtraVoterPolicy extra_voter_policy_ = ExtraVoterPolicy::kKeep;
+  MembershipEdit edit_;
+};
+
+}  // namespace hexad::controller

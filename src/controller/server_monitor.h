@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/cluster_state.h"
+#include "controller/controller_options.h"
+#include "protocol/rpc_client.h"
+#include "protocol/server.pb.h"
+
+namespace hexad::controller {
+
+// Polls the servers, for the cluster's status, and tells the writer of new memberships. Nothing depends on either
+// succeeding. Used on the controller's loop only.
+class ServerMonitor {
+ public:
+  struct Server {
+    ServerEndpoint endpoint;
+    // Absent if the last poll failed.
+    std::optional<pb::ServerStatus> status;
+    TimePoint status_time;
+  };
+  // The writer's activity during one polling period; zero without a writer.
+  struct Sample {
+    TimePoint time;
+    double transactions_per_s = 0;
+    double records_per_s = 0;
+    double commit_p99_ms = 0;
+  };
+
+  ServerMonitor(Environment& environment, const ClusterState& state, const ControllerOptions& options);
+
+  [[noreturn]] void Run();
+  // These suspend, for at most `server_poll_period` and `writer_refresh_timeout`.
+  void PollServers();
+  void RefreshWriter(metadata::Revision revision);
+
+  [[nodiscard]] const std::vector<Server>& GetServers() const { return servers_; }
+  // The server that reports the writer role in the current volume epoch, or null.
+  [[nodiscard]] const Server* FindWriter() const;
+  // Oldest first.
+  [[nodiscard]] const std::deque<Sample>& GetHistory() const { return history_; }
+
+ private:
+  RpcClient& GetClient(const std::string& address);
+  void RecordSample();
+
+  Environment& environment_;
+  const ClusterState& state_;
+  const ControllerOptions& options_;
+  std::vector<Server> servers_;
+  std::map<std::string, RpcClient> clients_;
+  // As of the last sample.
+  std::optional<Server> sampled_writer_;
+  std::deque<Sample> history_;
+};
+
+}  // namespace hexad::controller

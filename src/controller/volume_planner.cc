@@ -1,0 +1,80 @@
+#include "controller/volume_planner.h"
+
+#include <algorithm>
+#include <map>
+
+namespace hexad::controller {
+namespace {
+
+// Returns the sites of a new volume, or none while it is too early to create it.
+std::vector<std::string> ChooseInitialSites(const PlanningContext& context) {
+  const std::map<std::string, Node>& nodes = context.state.GetNodes();
+  const std::vector<std::string>& expected_nodes = context.options.storage_nodes;
+  const bool has_all_nodes = !expected_nodes.empty() && std::ranges::all_of(expected_nodes, [&](const auto& name) {
+    return nodes.contains(name) && nodes.at(name).IsServing();
+  });
+  const bool has_timed_out = std::ranges::all_of(context.state.GetSites(), [&](const auto& site) {
+    return context.now - site.second.last_arrival_time >= context.options.creation_timeout;
+  });
+  if (!has_all_nodes && !has_timed_out) {
+    return {};
+  }
+  std::vector<std::string> sites;
+  for (const auto& [name, site] : context.state.GetSites()) {
+    if (sites.size() < kSiteCount && context.placement.CountFreeNodes(name, {}) >= kCopiesPerSite) {
+      sites.push_back(name);
+    }
+  }
+  return sites.size() == kSiteCount ? sites : std::vector<std::string>();
+}
+
+std::optional<pb::Membership> PlaceSegment(const PlanningContext& context, const std::vector<std::string>& sites,
+                                           SegmentId segment) {
+  pb::Membership membership;
+  membership.set_segment(segment);
+  membership.set_epoch(1);
+  std::vector<const Node*> occupied;
+  for (const std::string& site : sites) {
+    for (int count = 0; count < kCopiesPerSite; ++count) {
+      std::optional<pb::Copy> copy = context.placement.PlaceCopy(site, Placement::Purpose::kNewSegment, occupied);
+      if (!copy) {
+        return std::nullopt;
+      }
+      occupied.push_back(&context.state.GetNodes().at(copy->node()));
+      *membership.add_voters() = *std::move(copy);
+    }
+  }
+  return membership;
+}
+
+}  // namespace
+
+std::vector<pb::Membership> PlanNewSegments(const PlanningContext& context) {
+  const ClusterState& state = context.state;
+  const uint32_t desired_count = state.GetVolume()
+                                     ? std::min(state.GetRequestedSegmentCount(), context.options.max_segment_count)
+                                     : context.options.initial_segment_count;
+  std::vector<pb::Membership> memberships;
+  const std::vector<std::string> sites =
+      state.GetSegments().empty() ? ChooseInitialSites(context) : state.GetVolumeSites();
+  for (SegmentId segment = state.GetSegments().size(); segment < desired_count && !sites.empty(); ++segment) {
+    std::optional<pb::Membership> membership = PlaceSegment(context, sites, segment);
+    if (!membership) {
+      break;
+    }
+    memberships.push_back(*std::move(membership));
+  }
+  return memberships;
+}
+
+std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const ControllerOptions& options) {
+  if (state.GetVolume() || state.GetSegments().size() < options.initial_segment_count) {
+    return std::nullopt;
+  }
+  pb::VolumeRecord volume;
+  volume.set_pages_per_segment(options.pages_per_segment);
+  volume.set_stripe_width(options.initial_segment_count);
+  return volume;
+}
+
+}  // namespace hexad::controller

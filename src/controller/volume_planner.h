@@ -1,0 +1,18 @@
+// Plans the creation and growth of the volume. No I/O.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "controller/segment_planner.h"
+
+namespace hexad::controller {
+
+// Returns the segments that the volume lacks, with consecutive ids: the initial ones once enough nodes are up, and
+// later those that the writer has requested.
+std::vector<pb::Membership> PlanNewSegments(const PlanningContext& context);
+
+// Returns the volume record, if it is missing and the initial segments exist.
+std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const ControllerOptions& options);
+
+}  // namespace hexad::controller
