@@ -4,6 +4,7 @@
 namespace hexad::sql_state {
 
 inline constexpr const char* kSuccessfulCompletion = "00000";
+inline constexpr const char* kWarning = "01000";
 inline constexpr const char* kConnectionFailure = "08006";
 inline constexpr const char* kTransactionResolutionUnknown = "08007";
 inline constexpr const char* kProtocolViolation = "08P01";

@@ -133,8 +133,11 @@ class Database {
 };
 
 struct DatabaseOptions {
-  // Bounds the memory of one sort or DISTINCT.
+  // Bounds the memory of one sort, DISTINCT or RETURNING list.
   size_t work_memory_bytes = size_t{256} << 20;
+  // For each session: the parse trees that it keeps for later queries of the same shape, and its named statements.
+  size_t parse_cache_bytes = size_t{512} << 10;
+  size_t max_prepared_statements = 10'000;
 };
 
 std::unique_ptr<Database> CreateDatabase(Environment& environment, engine::Engine& engine,

@@ -1,0 +1,66 @@
+// How a table's rows and index entries are laid out in its trees.
+//
+//   Row:          primary key columns (or a generated number) -> the columns that the key does not restore
+//   Unique entry: index columns, none of them NULL            -> the row's key
+//   Other entry:  index columns, then the row's key           -> empty
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/table.h"
+
+namespace hexad::sql {
+
+// Replaces `key` by the encoding of the index's columns. Returns false if one is NULL. Throws 54000 if it is too long.
+bool EncodeIndexColumns(const Table& table, const Index& index, std::span<const Value> row, std::string& key);
+void EncodeGeneratedKey(uint64_t unique_id, std::string& key);
+
+struct IndexEntry {
+  std::string key;
+  std::string value;
+
+  void Encode(const Table& table, const Index& index, std::span<const Value> row, std::string_view row_key);
+  // Whether another row can have the same key, which is then a violation.
+  [[nodiscard]] bool CanConflict() const { return !value.empty(); }
+  bool operator==(const IndexEntry&) const = default;
+};
+
+// Decodes the index's columns into `row`, and returns the row's key.
+std::string_view DecodeIndexEntry(const Table& table, const Index& index, std::string_view key, std::string_view value,
+                                  std::span<Value> row);
+
+// Converts between rows and their stored form, for a set of columns that is fixed in advance.
+class RowCodec {
+ public:
+  RowCodec() = default;
+  // For all columns.
+  explicit RowCodec(const Table& table);
+  RowCodec(const Table& table, const ColumnSet& columns);
+
+  // Together these set the chosen columns of `row`. They may overwrite other key columns.
+  void DecodeKey(std::string_view key, std::span<Value> row) const;
+  void DecodeStoredValue(std::string_view stored_value, std::span<Value> row) const;
+  void DecodeRow(std::string_view key, std::string_view stored_value, std::span<Value> row) const {
+    DecodeKey(key, row);
+    DecodeStoredValue(stored_value, row);
+  }
+
+  // Requires a codec for all columns.
+  void EncodeStoredValue(std::span<const Value> row, std::string& stored_value) const;
+
+ private:
+  struct Field {
+    size_t column;
+    TypeId type;
+    bool is_needed;
+  };
+
+  // Each ends with its last needed field.
+  std::vector<Field> key_fields_;
+  std::vector<Field> value_fields_;
+};
+
+}  // namespace hexad::sql

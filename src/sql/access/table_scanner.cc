@@ -1,0 +1,189 @@
+#include "sql/access/table_scanner.h"
+
+#include <algorithm>
+
+#include "runtime/probe.h"
+#include "sql/parser/syntax.h"
+#include "sql/row_codec.h"
+
+namespace hexad::sql {
+namespace {
+
+// Sorts after the encoding of any column.
+constexpr char kAfterAllColumns = '\xff';
+
+bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
+  for (const Index* source : {&index, &table.primary_key}) {
+    for (const size_t column : source->columns) {
+      if (IsKeyEncodingLossless(table.columns[column].type.id)) columns[column] = false;
+    }
+  }
+  return std::ranges::none_of(columns, std::identity());
+}
+
+}  // namespace
+
+ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
+    : table(table), filter(std::move(request.filter)) {
+  FoldConstants(filter, context);
+  path = ChooseAccessPath(table, filter, request.order, request.is_limited);
+  const std::optional<Expression>& evaluated_filter = request.locks_rows ? filter : path.residual_filter;
+  if (evaluated_filter) CollectColumns(*evaluated_filter, request.columns);
+  codec = RowCodec(table, request.columns);
+  is_index_only =
+      path.index != &table.primary_key && !request.locks_rows && IsCovering(table, *path.index, request.columns);
+}
+
+void TableScanner::Open() {
+  next_prefix_ = prefix_count_ = 0;
+  const AccessPath& path = plan_.path;
+  if (plan_.table.generate_rows != nullptr) {
+    view_rows_ = plan_.table.generate_rows(context_);
+    std::ranges::reverse(view_rows_);
+    return;
+  }
+  if (plan_.filter && plan_.filter->kind == ExpressionKind::kConstant && !IsTrue(plan_.filter->value)) return;
+  if (path.has_range &&
+      !(EncodeBound(path.lower_bound, /*is_upper=*/false, start_suffix_) &&
+        EncodeBound(path.upper_bound, /*is_upper=*/true, end_suffix_) && start_suffix_ < end_suffix_)) {
+    return;
+  }
+  ComputePrefixes();
+}
+
+void TableScanner::ComputePrefixes() {
+  const AccessPath& path = plan_.path;
+  size_t combination_count = 1;
+  for (const std::vector<Expression>& values : path.equalities) combination_count *= values.size();
+  prefixes_.resize(combination_count);
+  for (size_t combination = 0; combination < combination_count; ++combination) {
+    std::string& prefix = prefixes_[prefix_count_];
+    prefix.clear();
+    bool has_null = false;
+    for (const std::vector<Expression>& values : path.equalities) {
+      const Expression& expression = values[values.size() == 1 ? 0 : combination];
+      const Value& value = EvaluateExpression(expression, {}, context_);
+      has_null |= IsNull(value);
+      AppendKeyColumn(expression.type.id, value, prefix);
+    }
+    if (!has_null && prefix.size() <= engine::kMaxKeyBytes) ++prefix_count_;
+  }
+  if (prefix_count_ <= 1) return;
+  const std::span prefixes(prefixes_.data(), prefix_count_);
+  std::ranges::sort(prefixes);
+  prefix_count_ -= std::ranges::unique(prefixes).size();
+  if (path.is_reverse) std::ranges::reverse(prefixes.first(prefix_count_));
+}
+
+// Returns false if the bound is NULL, which no value satisfies.
+bool TableScanner::EncodeBound(const std::optional<RangeBound>& bound, bool is_upper, std::string& suffix) {
+  const AccessPath& path = plan_.path;
+  const TypeId type = plan_.table.columns[path.index->columns[path.equalities.size()]].type.id;
+  suffix.clear();
+  if (!bound) {
+    // NULL sorts last, so this excludes it.
+    if (is_upper) AppendKeyColumn(type, Value(), suffix);
+    return true;
+  }
+  const Value& value = EvaluateExpression(bound->value, {}, context_);
+  if (IsNull(value)) return false;
+  AppendKeyColumn(type, value, suffix);
+  if (bound->is_inclusive == is_upper) suffix += kAfterAllColumns;
+  return true;
+}
+
+engine::KeyRange TableScanner::MakeRange(const std::string& prefix) const {
+  if (plan_.path.has_range) return {prefix + start_suffix_, prefix + end_suffix_};
+  if (prefix.empty()) return {};
+  return {prefix, prefix + kAfterAllColumns};
+}
+
+bool TableScanner::ReadEntry(std::string_view& key, std::string_view& value) {
+  const AccessPath& path = plan_.path;
+  while (cursor_ == nullptr || !cursor_->ReadNext(key, value)) {
+    cursor_.reset();
+    if (next_prefix_ == prefix_count_) return false;
+    context_.transaction.CheckForInterrupt();
+    const std::string& prefix = prefixes_[next_prefix_++];
+    if (!path.IsPointLookup()) {
+      cursor_ = context_.transaction.Scan(path.index->tree, MakeRange(prefix), path.is_reverse);
+    } else if (context_.transaction.Get(path.index->tree, prefix, entry_buffer_)) {
+      key = prefix;
+      value = entry_buffer_;
+      break;
+    }
+  }
+  return true;
+}
+
+void TableScanner::ReadIndexedRow(std::string_view index_key, std::string_view index_value) {
+  const Table& table = plan_.table;
+  key_ = DecodeIndexEntry(table, *plan_.path.index, index_key, index_value, row_);
+  if (plan_.is_index_only) return plan_.codec.DecodeKey(key_, row_);
+  if (!context_.transaction.Get(table.primary_key.tree, key_, row_buffer_)) {
+    throw Error(sql_state::kDataCorrupted, R"(index "{}" has an entry for a row that is not in table "{}")",
+                plan_.path.index->name, table.name);
+  }
+  stored_value_ = row_buffer_;
+  plan_.codec.DecodeRow(key_, stored_value_, row_);
+}
+
+bool TableScanner::ReadViewRow() {
+  while (!view_rows_.empty()) {
+    row_ = std::move(view_rows_.back());
+    view_rows_.pop_back();
+    if (IsSatisfied(plan_.filter, row_, context_)) return true;
+  }
+  return false;
+}
+
+bool TableScanner::ReadRow() {
+  if (plan_.table.generate_rows != nullptr) return ReadViewRow();
+  for (std::string_view key, value; ReadEntry(key, value);) {
+    if (IsByPrimaryKey()) {
+      key_ = key;
+      stored_value_ = value;
+      plan_.codec.DecodeRow(key, value, row_);
+    } else {
+      ReadIndexedRow(key, value);
+    }
+    if (IsSatisfied(plan_.path.residual_filter, row_, context_)) return true;
+  }
+  return false;
+}
+
+bool TableScanner::ReadLockedRow() {
+  const engine::TreeId tree = plan_.table.primary_key.tree;
+  // The main job of a ledger: one descent, and no snapshot. REPEATABLE READ must first see the row at its snapshot.
+  if (IsByPrimaryKey() && plan_.path.IsPointLookup() && context_.isolation == engine::Isolation::kReadCommitted) {
+    while (next_prefix_ < prefix_count_) {
+      key_ = prefixes_[next_prefix_++];
+      if (!context_.transaction.LockAndGet(tree, key_, locked_row_buffer_)) continue;
+      plan_.codec.DecodeRow(key_, locked_row_buffer_, row_);
+      if (IsSatisfied(plan_.path.residual_filter, row_, context_)) return true;
+    }
+    return false;
+  }
+
+  while (ReadRow()) {
+    if (!context_.transaction.LockAndGet(tree, key_, locked_row_buffer_)) continue;
+    if (locked_row_buffer_ == stored_value_) return true;
+    RecordProbe("sql.recheck_after_lock");
+    plan_.codec.DecodeStoredValue(locked_row_buffer_, row_);
+    if (IsSatisfied(plan_.filter, row_, context_)) return true;
+  }
+  return false;
+}
+
+bool TableScanner::LockRow(std::string_view key) {
+  key_ = key;
+  if (!context_.transaction.LockAndGet(plan_.table.primary_key.tree, key, locked_row_buffer_)) return false;
+  plan_.codec.DecodeRow(key, locked_row_buffer_, row_);
+  return IsSatisfied(IsByPrimaryKey() ? plan_.path.residual_filter : plan_.filter, row_, context_);
+}
+
+bool TableScanner::IsIsolatedFromLaterStatements() const {
+  return next_prefix_ == prefix_count_ && (cursor_ == nullptr || IsByPrimaryKey() || plan_.is_index_only);
+}
+
+}  // namespace hexad::sql

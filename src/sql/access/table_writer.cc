@@ -1,0 +1,157 @@
+#include "sql/access/table_writer.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace hexad::sql {
+namespace {
+
+constexpr size_t kMaxDisplayedValueBytes = 64;
+
+template <typename Columns>
+std::string FormatValues(const Table& table, const Columns& columns, std::span<const Value> row,
+                         const TimeZone& time_zone) {
+  std::string list;
+  std::string_view separator;
+  for (const size_t column : columns) {
+    std::string text = IsNull(row[column]) ? "null" : "";
+    if (text.empty()) AppendEncodedValue(table.columns[column].type.id, Format::kText, row[column], time_zone, text);
+    list.append(separator).append(TruncateText(text, kMaxDisplayedValueBytes));
+    if (text.size() > kMaxDisplayedValueBytes) list += "...";
+    separator = ", ";
+  }
+  return list;
+}
+
+void DescribeFailingRow(const Table& table, std::span<const Value> row, const TimeZone& time_zone, Error& error) {
+  error.table_name = table.name;
+  error.detail = fmt::format("Failing row contains ({}).",
+                             FormatValues(table, std::views::iota(size_t{0}, table.columns.size()), row, time_zone));
+}
+
+}  // namespace
+
+Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row,
+                          const TimeZone& time_zone) {
+  Error error(sql_state::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")", index.name);
+  error.detail = fmt::format("Key ({})=({}) already exists.", table.FormatColumnNames(index, ", "),
+                             FormatValues(table, index.columns, row, time_zone));
+  error.table_name = table.name;
+  error.constraint_name = index.name;
+  return error;
+}
+
+TableWriter::TableWriter(const Table& table, ExecutionContext& context, std::vector<Assignment> assignments)
+    : table_(table),
+      context_(context),
+      codec_(table),
+      checks_(table.checks),
+      assignments_(std::move(assignments)),
+      assigned_values_(assignments_.size()) {
+  std::ranges::sort(assignments_, {}, &Assignment::column);
+  for (Assignment& assignment : assignments_) FoldConstants(assignment.value, context);
+  can_change_key_ = CanChangeEntries(table.primary_key);
+  for (const Index& index : table.indexes) {
+    if (CanChangeEntries(index)) changed_indexes_.push_back({&index});
+  }
+}
+
+bool TableWriter::CanChangeEntries(const Index& index) const {
+  return can_change_key_ || std::ranges::any_of(assignments_, [&index](const Assignment& assignment) {
+           return std::ranges::find(index.columns, assignment.column) != index.columns.end();
+         });
+}
+
+void TableWriter::ValidateRow(std::span<const Value> row) {
+  const Value* value = row.data();
+  for (const Column& column : table_.columns) {
+    if (column.is_not_null && IsNull(*value)) [[unlikely]] {
+      Error error(sql_state::kNotNullViolation,
+                  R"(null value in column "{}" of relation "{}" violates not-null constraint)", column.name,
+                  table_.name);
+      error.column_name = column.name;
+      DescribeFailingRow(table_, row, context_.GetTimeZone(), error);
+      throw std::move(error);
+    }
+    ++value;
+  }
+  for (const Check& check : checks_) {
+    if (!IsFalse(EvaluateExpression(check.condition, row, context_))) continue;
+    Error error(sql_state::kCheckViolation, R"(new row for relation "{}" violates check constraint "{}")", table_.name,
+                check.name);
+    error.constraint_name = check.name;
+    DescribeFailingRow(table_, row, context_.GetTimeZone(), error);
+    throw std::move(error);
+  }
+}
+
+void TableWriter::InsertRow(std::span<const Value> row) {
+  codec_.EncodeStoredValue(row, stored_value_);
+  if (table_.HasPrimaryKey()) {
+    EncodeIndexColumns(table_, table_.primary_key, row, key_);
+    InsertStoredRow(row);
+  } else {
+    EncodeGeneratedKey(context_.transaction.GenerateUniqueId(), key_);
+    context_.transaction.Put(table_.primary_key.tree, key_, stored_value_);
+  }
+  for (const Index& index : table_.indexes) {
+    entry_.Encode(table_, index, row, key_);
+    InsertEntry(index, row);
+  }
+}
+
+void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
+  for (size_t index = 0; index < assignments_.size(); ++index) {
+    assigned_values_[index] = EvaluateExpression(assignments_[index].value, row, context_);
+  }
+  for (auto& [index, old_entry] : changed_indexes_) old_entry.Encode(table_, *index, row, key);
+  for (size_t index = 0; index < assignments_.size(); ++index)
+    row[assignments_[index].column] = assigned_values_[index];
+  ValidateRow(row);
+
+  codec_.EncodeStoredValue(row, stored_value_);
+  key_ = key;
+  if (can_change_key_) EncodeIndexColumns(table_, table_.primary_key, row, key_);
+  if (key_ == key) {
+    context_.transaction.Put(table_.primary_key.tree, key, stored_value_);
+  } else {
+    context_.transaction.Erase(table_.primary_key.tree, key);
+    InsertStoredRow(row);
+  }
+  for (const auto& [index, old_entry] : changed_indexes_) {
+    entry_.Encode(table_, *index, row, key_);
+    if (entry_ == old_entry) continue;
+    EraseEntry(*index, old_entry);
+    InsertEntry(*index, row);
+  }
+}
+
+void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
+  context_.transaction.Erase(table_.primary_key.tree, key);
+  for (const Index& index : table_.indexes) {
+    entry_.Encode(table_, index, row, key);
+    EraseEntry(index, entry_);
+  }
+}
+
+void TableWriter::InsertStoredRow(std::span<const Value> row) {
+  if (!context_.transaction.Insert(table_.primary_key.tree, key_, stored_value_)) {
+    throw MakeUniqueViolation(table_, table_.primary_key, row, context_.GetTimeZone());
+  }
+}
+
+void TableWriter::InsertEntry(const Index& index, std::span<const Value> row) {
+  if (!entry_.CanConflict()) {
+    context_.transaction.Put(index.tree, entry_.key, entry_.value);
+  } else if (!context_.transaction.Insert(index.tree, entry_.key, entry_.value)) {
+    throw MakeUniqueViolation(table_, index, row, context_.GetTimeZone());
+  }
+}
+
+void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
+  // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
+  if (std::string row_key; entry.CanConflict()) context_.transaction.LockAndGet(index.tree, entry.key, row_key);
+  context_.transaction.Erase(index.tree, entry.key);
+}
+
+}  // namespace hexad::sql

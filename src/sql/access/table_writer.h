@@ -1,0 +1,61 @@
+// Changes a table's rows, enforcing its constraints and maintaining its indexes. Reuses its buffers between rows.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/access/table_codec.h"
+#include "sql/expression/binder.h"
+
+namespace hexad::sql {
+
+class TableWriter {
+ public:
+  // UpdateRow applies `assignments`.
+  TableWriter(const Table& table, ExecutionContext& context, std::vector<Assignment> assignments = {});
+
+  // Checks the NOT NULL and CHECK constraints.
+  void ValidateRow(std::span<const Value> row);
+  // `row` has been validated.
+  void InsertRow(std::span<const Value> row);
+  // For these two, the transaction holds the lock of `key`, and `row` starts with its latest contents. UpdateRow
+  // evaluates the assignments on all of `row`, and leaves the new contents there.
+  void UpdateRow(std::string_view key, std::span<Value> row);
+  void DeleteRow(std::string_view key, std::span<const Value> row);
+
+  // The key of the row that was last inserted or updated.
+  [[nodiscard]] const std::string& GetLastKey() const { return key_; }
+  // Whether UpdateRow can move a row's entry in `index`.
+  [[nodiscard]] bool CanChangeEntries(const Index& index) const;
+
+ private:
+  struct ChangedIndex {
+    const Index* index;
+    IndexEntry old_entry;
+  };
+
+  void InsertStoredRow(std::span<const Value> row);
+  void InsertEntry(const Index& index, std::span<const Value> row);
+  void EraseEntry(const Index& index, const IndexEntry& entry);
+
+  const Table& table_;
+  ExecutionContext& context_;
+  RowCodec codec_;
+  std::vector<Check> checks_;
+  std::vector<Assignment> assignments_;
+  bool can_change_key_ = false;
+  std::vector<ChangedIndex> changed_indexes_;
+
+  Row assigned_values_;
+  std::string key_;
+  std::string stored_value_;
+  IndexEntry entry_;
+};
+
+// The 23505 error for the values that `row` has in the index's columns.
+Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row,
+                          const TimeZone& time_zone);
+
+}  // namespace hexad::sql

@@ -1,0 +1,16 @@
+// Read-only views of the schema and of the sessions.
+#pragma once
+
+#include <string_view>
+
+#include "sql/catalog/table.h"
+
+namespace hexad::sql {
+
+// Returns null if there is no such view. An empty `schema` finds those of pg_catalog.
+const Table* FindSystemView(std::string_view schema, std::string_view name);
+
+// One row of no columns: the source of a SELECT without FROM.
+const Table& GetSingleRowTable();
+
+}  // namespace hexad::sql

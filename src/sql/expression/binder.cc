@@ -1,0 +1,520 @@
+#include "sql/expression/binder.h"
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+
+#include "sql/catalog/system_views.h"
+#include "sql/expression/coercion.h"
+#include "sql/expression/functions.h"
+#include "sql/limits.h"
+
+namespace hexad::sql {
+namespace {
+
+using enum ExpressionKind;
+
+constexpr std::string_view kAnonymousColumnName = "?column?";
+
+std::optional<int64_t> ParseInteger(std::string_view text) {
+  int64_t integer = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
+  return error == std::errc() && end == text.end() ? std::optional(integer) : std::nullopt;
+}
+
+std::optional<Aggregate::Kind> FindAggregate(std::string_view name) {
+  if (name == "count") return Aggregate::Kind::kCount;
+  if (name == "sum") return Aggregate::Kind::kSum;
+  if (name == "min") return Aggregate::Kind::kMin;
+  if (name == "max") return Aggregate::Kind::kMax;
+  return std::nullopt;
+}
+
+std::optional<TypeId> FindAggregateType(Aggregate::Kind kind, TypeId argument) {
+  if (kind == Aggregate::Kind::kCount) return TypeId::kInt8;
+  const TypeCategory category = GetCategory(argument);
+  if (kind == Aggregate::Kind::kSum) {
+    if (category != TypeCategory::kNumber) return std::nullopt;
+    return argument == TypeId::kInt2 || argument == TypeId::kInt4 ? TypeId::kInt8 : TypeId::kNumeric;
+  }
+  if (category != TypeCategory::kNumber && category != TypeCategory::kString && category != TypeCategory::kDateTime) {
+    return std::nullopt;
+  }
+  return argument == TypeId::kVarchar ? TypeId::kText : argument;
+}
+
+// A function that SQL spells as a keyword, expressed by a built-in function and a cast.
+struct KeywordFunction {
+  std::string_view keyword;
+  std::string_view function;
+  TypeId type;
+};
+
+KeywordFunction GetKeywordFunction(const ast::ValueFunction& function) {
+  switch (function.op) {
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE:
+      return {"current_date", "now", TypeId::kDate};
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N:
+      return {"current_timestamp", "now", TypeId::kTimestampTz};
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N:
+      return {"localtimestamp", "now", TypeId::kTimestamp};
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER:
+      return {"current_user", "current_user", TypeId::kText};
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER:
+      return {"session_user", "current_user", TypeId::kText};
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG:
+      return {"current_catalog", "current_database", TypeId::kText};
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA:
+      return {"current_schema", "current_schema", TypeId::kText};
+    default:
+      RejectFeature(FormatEnumerator(pg_query__sqlvalue_function_op__descriptor, function.op, "SVFOP_"));
+  }
+}
+
+struct OutputName {
+  std::string_view text;
+  // A strong name takes precedence over that of an enclosing cast or CASE.
+  bool is_strong = false;
+};
+
+OutputName DeriveOutputName(const ast::Node* node) {
+  if (node == nullptr) return {kAnonymousColumnName};
+  const auto prefer_inner_name = [](const ast::Node* inner, std::string_view fallback) {
+    const OutputName name = DeriveOutputName(inner);
+    return name.is_strong ? name : OutputName{fallback};
+  };
+  switch (node->node_case) {
+    case HEXAD_AST_KIND(COLUMN_REF):
+      return {HEXAD_AST_LIST(*node->column_ref, fields).back()->string->sval, true};
+    case HEXAD_AST_KIND(FUNC_CALL):
+      return {GetBuiltinName(HEXAD_AST_LIST(*node->func_call, funcname)), true};
+    case HEXAD_AST_KIND(SQLVALUE_FUNCTION):
+      return {GetKeywordFunction(*node->sqlvalue_function).keyword, true};
+    case HEXAD_AST_KIND(COALESCE_EXPR):
+      return {"coalesce", true};
+    case HEXAD_AST_KIND(TYPE_CAST):
+      return prefer_inner_name(node->type_cast->arg,
+                               GetBuiltinName(HEXAD_AST_LIST(*node->type_cast->type_name, names)));
+    case HEXAD_AST_KIND(CASE_EXPR):
+      return prefer_inner_name(node->case_expr->defresult, "case");
+    default:
+      return {kAnonymousColumnName};
+  }
+}
+
+bool IsStar(const ast::Node& node) {
+  return node.node_case == HEXAD_AST_KIND(COLUMN_REF) &&
+         HEXAD_AST_LIST(*node.column_ref, fields).back()->node_case == HEXAD_AST_KIND(A_STAR);
+}
+
+// The table name in a reference such as t.a or public.t.a, or an empty string.
+std::string_view GetQualifier(const ast::ColumnReference& reference) {
+  const std::vector<std::string_view> names = GetNames({reference.fields, reference.n_fields - 1});
+  RejectFeatureIf(names.size() > 2 || (names.size() == 2 && names[0] != kUserSchema),
+                  "a column name qualified by a database or by a schema other than public");
+  return names.empty() ? std::string_view() : names.back();
+}
+
+}  // namespace
+
+std::string_view GetUserRelationName(const ast::Relation& relation, const char* sql_state) {
+  RejectFeatureIf(IsPresent(relation.catalogname), "a table name qualified by a database");
+  if (IsPresent(relation.schemaname) && relation.schemaname != kUserSchema) {
+    throw Error(sql_state, R"(relation "{}.{}" does not exist: all tables are in schema "{}")", relation.schemaname,
+                relation.relname, kUserSchema);
+  }
+  return relation.relname;
+}
+
+Expression GetDefaultValue(const Column& column) {
+  return column.default_value ? *column.default_value : Expression{.type = column.type};
+}
+
+const Table& Binder::ResolveRelation(const ast::Relation& relation) {
+  if (const Table* view = FindSystemView(relation.schemaname, relation.relname)) return *view;
+  const std::string_view schema = relation.schemaname;
+  if (schema == "pg_catalog" || schema == "information_schema") {
+    RejectFeature(fmt::format("system catalog {}.{}", schema, relation.relname));
+  }
+  const std::string_view name = GetUserRelationName(relation, sql_state::kUndefinedTable);
+  if (catalog_ == nullptr) catalog_ = context_.catalog.GetCurrent();
+  if (const Table* table = catalog_->FindTable(name)) return *table;
+  if (catalog_->HasRelation(name)) throw Error(sql_state::kWrongObjectType, R"("{}" is an index)", name);
+  if (name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name));
+  Error error(sql_state::kUndefinedTable, R"(relation "{}" does not exist)", name);
+  error.position = statement_.GetPosition(relation.location);
+  throw std::move(error);
+}
+
+const Table& Binder::ResolveTable(const ast::Relation& relation) {
+  const Table& table = ResolveRelation(relation);
+  if (table.generate_rows != nullptr) {
+    throw Error(sql_state::kWrongObjectType, R"("{}" is a read-only system view, not a table)", table.name);
+  }
+  return table;
+}
+
+void Binder::AddToScope(const Table& table, std::string_view name) { scope_.push_back({&table, name}); }
+
+void Binder::AddToScope(const Table& table, const ast::Relation& relation) {
+  RejectFeatureIf(relation.alias != nullptr && relation.alias->n_colnames > 0, "a list of column aliases");
+  AddToScope(table, relation.alias != nullptr ? relation.alias->aliasname : relation.relname);
+}
+
+void Binder::CheckInScope(std::string_view name) const {
+  if (std::ranges::find(scope_, name, &ScopeEntry::name) == scope_.end()) {
+    throw Error(sql_state::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", name);
+  }
+}
+
+void Binder::CountNode() {
+  if (++node_count_ > kMaxExpressionNodes) {
+    throw Error(sql_state::kStatementTooComplex, "statement exceeds the limit of {} expression nodes",
+                kMaxExpressionNodes);
+  }
+}
+
+Expression Binder::CopyExpression(const Expression& expression) {
+  CountNode();
+  Expression copy{
+      .kind = expression.kind, .type = expression.type, .detail = expression.detail, .value = expression.value};
+  for (const Expression& operand : expression.operands) copy.operands.push_back(CopyExpression(operand));
+  return copy;
+}
+
+Expression Binder::BindExpression(const ast::Node& node) {
+  CountNode();
+  switch (node.node_case) {
+    case HEXAD_AST_KIND(A_CONST):
+      return BindConstant(*node.a_const);
+    case HEXAD_AST_KIND(PARAM_REF):
+      return BindParameter(node.param_ref->number);
+    case HEXAD_AST_KIND(COLUMN_REF):
+      return BindColumnReference(*node.column_ref);
+    case HEXAD_AST_KIND(TYPE_CAST):
+      return BindCast(*node.type_cast->arg, *node.type_cast->type_name);
+    case HEXAD_AST_KIND(A_EXPR):
+      return BindOperation(*node.a_expr);
+    case HEXAD_AST_KIND(BOOL_EXPR):
+      return BindBooleanExpression(*node.bool_expr);
+    case HEXAD_AST_KIND(CASE_EXPR):
+      return BindCase(*node.case_expr);
+    case HEXAD_AST_KIND(COALESCE_EXPR):
+      return BindCoalesce(HEXAD_AST_LIST(*node.coalesce_expr, args));
+    case HEXAD_AST_KIND(FUNC_CALL):
+      return BindFunctionCall(*node.func_call);
+    case HEXAD_AST_KIND(SQLVALUE_FUNCTION):
+      return BindValueFunction(*node.sqlvalue_function);
+    case HEXAD_AST_KIND(NULL_TEST): {
+      Expression test = MakeExpression(kIsNull, {TypeId::kBoolean}, 0, BindExpression(*node.null_test->arg));
+      if (node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL) return test;
+      return MakeExpression(kNot, {TypeId::kBoolean}, 0, std::move(test));
+    }
+    case HEXAD_AST_KIND(SET_TO_DEFAULT):
+      throw Error(sql_state::kSyntaxError, "DEFAULT is not allowed in this context");
+    default:
+      RejectNode(node);
+  }
+}
+
+std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::string_view clause) {
+  if (node == nullptr) return std::nullopt;
+  return CoerceArgument(BindExpression(*node), TypeId::kBoolean, clause);
+}
+
+Expression Binder::BindColumnValue(const ast::Node& node, const Column& column) {
+  if (node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return CopyExpression(GetDefaultValue(column));
+  Expression value = BindExpression(node);
+  if (value.type.id != TypeId::kUnknown && !CanCast(value.type.id, column.type.id, CastContext::kAssignment)) {
+    throw Error(sql_state::kDatatypeMismatch, R"(column "{}" is of type {} but expression is of type {})", column.name,
+                FormatTypeName({column.type.id}), FormatTypeName({value.type.id}));
+  }
+  return Coerce(std::move(value), column.type, CastContext::kAssignment);
+}
+
+std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& table) {
+  std::vector<Assignment> assignments;
+  for (const ast::Node* node : targets) {
+    const ast::Target& target = *node->res_target;
+    RejectFeatureIf(target.n_indirection > 0, "assignment to a field or an array element");
+    const size_t column = table.GetColumnIndex(target.name);
+    if (std::ranges::find(assignments, column, &Assignment::column) != assignments.end()) {
+      throw Error(sql_state::kSyntaxError, R"(multiple assignments to same column "{}")", target.name);
+    }
+    assignments.push_back({column, BindColumnValue(*target.val, table.columns[column])});
+  }
+  return assignments;
+}
+
+OutputList Binder::BindOutputs(ast::List targets) {
+  OutputList outputs;
+  for (const ast::Node* node : targets) {
+    const ast::Target& target = *node->res_target;
+    if (IsStar(*target.val)) {
+      ExpandStar(*target.val->column_ref, outputs);
+    } else {
+      const Type type = outputs.expressions.emplace_back(ResolveUnknown(BindExpression(*target.val))).type;
+      outputs.columns.push_back(
+          {std::string(IsPresent(target.name) ? target.name : DeriveOutputName(target.val).text), type});
+    }
+    if (outputs.columns.size() > kMaxResultColumns) {
+      throw Error(sql_state::kTooManyColumns, "target lists can have at most {} entries", kMaxResultColumns);
+    }
+  }
+  return outputs;
+}
+
+void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outputs) {
+  const std::string_view qualifier = GetQualifier(reference);
+  if (!qualifier.empty()) CheckInScope(qualifier);
+  if (scope_.empty()) throw Error(sql_state::kSyntaxError, "SELECT * with no tables specified is not valid");
+  const std::vector<Column>& columns = scope_[0].table->columns;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    outputs.expressions.push_back(MakeExpression(kColumn, columns[index].type, index));
+    outputs.columns.push_back({columns[index].name, columns[index].type});
+  }
+}
+
+Type Binder::BindType(const ast::TypeName& name) {
+  RejectFeatureIf(name.n_array_bounds > 0, "an array type");
+  RejectFeatureIf(name.setof != 0, "SETOF");
+  const std::string_view type_name = GetBuiltinName(HEXAD_AST_LIST(name, names));
+  const std::optional<TypeId> id = FindTypeByName(type_name);
+  if (!id || *id == TypeId::kUnknown) RejectFeature(fmt::format("type {}", type_name));
+  std::vector<int64_t> arguments;
+  for (const ast::Node* node : HEXAD_AST_LIST(name, typmods)) {
+    const bool is_constant = node->node_case == HEXAD_AST_KIND(A_CONST);
+    const auto argument = is_constant ? ParseInteger(statement_.GetLiteral(*node->a_const).text) : std::nullopt;
+    if (!argument) throw Error(sql_state::kSyntaxError, "modifiers of type {} must be integer constants", type_name);
+    arguments.push_back(*argument);
+  }
+  return MakeType(*id, arguments);
+}
+
+Expression Binder::CoerceArgument(Expression expression, TypeId type, std::string_view clause) {
+  if (expression.type.id != TypeId::kUnknown && !CanCast(expression.type.id, type, CastContext::kAssignment)) {
+    throw Error(sql_state::kDatatypeMismatch, "argument of {} must be type {}, not type {}", clause,
+                FormatTypeName({type}), FormatTypeName({expression.type.id}));
+  }
+  return Coerce(std::move(expression), {type}, CastContext::kAssignment);
+}
+
+Expression Binder::ResolveUnknown(Expression expression) {
+  if (expression.type.id != TypeId::kUnknown) return expression;
+  return Coerce(std::move(expression), {TypeId::kText});
+}
+
+Expression Binder::Coerce(Expression expression, Type type, CastContext cast_context) {
+  if (expression.type.id == TypeId::kUnknown) {
+    if (expression.kind == kParameter) {
+      TypeId& inferred_type = (*parameter_types_)[expression.detail];
+      if (inferred_type != TypeId::kUnknown && inferred_type != type.id) {
+        throw Error(sql_state::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
+                    expression.detail + 1);
+      }
+      inferred_type = type.id;
+    } else if (!IsNull(expression.value)) {
+      const std::string text = std::get<std::string>(std::move(expression.value));
+      DecodeValue(type.id, Format::kText, text, context_.GetTimeZone(), expression.value);
+    }
+    expression.type = {type.id};
+  }
+  if (expression.type == type) return expression;
+  // An operator computes in its own type, so only a leaf can take another. A bare column can then use an index.
+  if (type.modifier < 0 && IsRelabeling(expression.type.id, type.id) && expression.operands.empty()) {
+    expression.type = type;
+    return expression;
+  }
+  return MakeExpression(kCast, type, cast_context, std::move(expression));
+}
+
+Type Binder::UnifyTypes(const std::vector<Expression*>& items, std::string_view clause) {
+  Type type;
+  for (const Expression* item : items) {
+    const std::optional<TypeId> common_type = FindCommonType(type.id, item->type.id);
+    if (!common_type) {
+      throw Error(sql_state::kDatatypeMismatch, "{} types {} and {} cannot be matched", clause,
+                  FormatTypeName({type.id}), FormatTypeName({item->type.id}));
+    }
+    type.id = *common_type;
+  }
+  if (type.id == TypeId::kUnknown) type.id = TypeId::kText;
+  const Type first_type = items[0]->type;
+  if (std::ranges::all_of(items, [&](const Expression* item) { return item->type == first_type; })) {
+    type.modifier = first_type.modifier;
+  }
+  for (Expression* item : items) *item = Coerce(std::move(*item), type);
+  return type;
+}
+
+Expression Binder::BindConstant(const ast::Constant& constant) {
+  Literal literal = statement_.GetLiteral(constant);
+  switch (literal.kind) {
+    case Literal::Kind::kNull:
+      return {};
+    case Literal::Kind::kBoolean:
+      return MakeConstant(TypeId::kBoolean, static_cast<int64_t>(literal.text == "true"));
+    case Literal::Kind::kString:
+      return MakeConstant(TypeId::kUnknown, std::move(literal.text));
+    case Literal::Kind::kNumber:
+      break;
+  }
+  if (const std::optional<int64_t> integer = ParseInteger(literal.text)) {
+    return MakeConstant(std::in_range<int32_t>(*integer) ? TypeId::kInt4 : TypeId::kInt8, *integer);
+  }
+  return Coerce(MakeConstant(TypeId::kUnknown, std::move(literal.text)), {TypeId::kNumeric});
+}
+
+Expression Binder::BindParameter(int number) {
+  if (parameter_types_ == nullptr || number < 1 || static_cast<size_t>(number) > kMaxParameters) {
+    throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}", number);
+  }
+  if (parameter_types_->size() < static_cast<size_t>(number)) parameter_types_->resize(number, TypeId::kUnknown);
+  return MakeExpression(kParameter, {(*parameter_types_)[number - 1]}, number - 1);
+}
+
+Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
+  const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
+  const std::string_view qualifier = GetQualifier(reference);
+  std::optional<Expression> result;
+  size_t first_column = 0;
+  for (const auto& [table, table_name] : scope_) {
+    const std::optional<size_t> column = table->FindColumn(name);
+    if (column && (qualifier.empty() || qualifier == table_name)) {
+      if (result) throw Error(sql_state::kAmbiguousColumn, R"(column reference "{}" is ambiguous)", name);
+      result = MakeExpression(kColumn, table->columns[*column].type, first_column + *column);
+    }
+    first_column += table->columns.size();
+  }
+  if (result) return std::move(*result);
+
+  if (!qualifier.empty()) CheckInScope(qualifier);
+  RejectFeatureIf(qualifier.empty() && std::ranges::find(scope_, name, &ScopeEntry::name) != scope_.end(),
+                  "a reference to a whole row");
+  Error error(sql_state::kUndefinedColumn, R"(column "{}" does not exist)", name);
+  error.position = statement_.GetPosition(reference.location);
+  throw std::move(error);
+}
+
+Expression Binder::BindCast(const ast::Node& operand, const ast::TypeName& name) {
+  const Type type = BindType(name);
+  Expression value = BindExpression(operand);
+  if (value.type.id != TypeId::kUnknown && !CanCast(value.type.id, type.id, CastContext::kExplicit)) {
+    throw Error(sql_state::kCannotCoerce, "cannot cast type {} to {}", FormatTypeName({value.type.id}),
+                FormatTypeName({type.id}));
+  }
+  return Coerce(std::move(value), type, CastContext::kExplicit);
+}
+
+Expression Binder::BindBooleanExpression(const ast::BooleanExpression& expression) {
+  const ExpressionKind kind = expression.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR  ? kAnd
+                              : expression.boolop == PG_QUERY__BOOL_EXPR_TYPE__OR_EXPR ? kOr
+                                                                                       : kNot;
+  Expression result = MakeExpression(kind, {TypeId::kBoolean});
+  for (const ast::Node* operand : HEXAD_AST_LIST(expression, args)) {
+    result.operands.push_back(*BindCondition(operand, kind == kAnd ? "AND" : kind == kOr ? "OR" : "NOT"));
+  }
+  return result;
+}
+
+Expression Binder::BindCase(const ast::Case& expression) {
+  Expression result = MakeExpression(kCase, {});
+  std::vector<Expression>& operands = result.operands;
+  for (const ast::Node* node : HEXAD_AST_LIST(expression, args)) {
+    if (expression.arg == nullptr) {
+      operands.push_back(*BindCondition(node->case_when->expr, "CASE/WHEN"));
+    } else {
+      Expression subject = ResolveUnknown(BindExpression(*expression.arg));
+      operands.push_back(MakeBinaryOperation("=", std::move(subject), BindExpression(*node->case_when->expr)));
+    }
+    operands.push_back(BindExpression(*node->case_when->result));
+  }
+  operands.push_back(expression.defresult != nullptr ? BindExpression(*expression.defresult) : Expression());
+  // PostgreSQL considers the ELSE result first.
+  std::vector<Expression*> results = {&operands.back()};
+  for (size_t index = 1; index < operands.size(); index += 2) results.push_back(&operands[index]);
+  result.type = UnifyTypes(results, "CASE");
+  return result;
+}
+
+Expression Binder::BindCoalesce(ast::List arguments) {
+  Expression result = MakeExpression(kCoalesce, {});
+  result.operands.reserve(arguments.size());
+  std::vector<Expression*> items;
+  for (const ast::Node* argument : arguments) items.push_back(&result.operands.emplace_back(BindExpression(*argument)));
+  result.type = UnifyTypes(items, "COALESCE");
+  return result;
+}
+
+Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
+  RejectFeatureIf(call.over != nullptr, "a window function");
+  RejectFeatureIf(call.agg_filter != nullptr, "FILTER");
+  RejectFeatureIf(call.n_agg_order > 0, "ORDER BY in a function call");
+  RejectFeatureIf(call.func_variadic != 0, "VARIADIC");
+  const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(call, funcname));
+  if (const std::optional<Aggregate::Kind> kind = FindAggregate(name)) return BindAggregate(*kind, call);
+
+  const std::optional<int32_t> index = FindFunction(name);
+  if (!index) RejectFeature(fmt::format("function {}", name));
+  if (call.agg_star != 0 || call.agg_distinct != 0) {
+    throw Error(sql_state::kWrongObjectType, "{} is not an aggregate function", name);
+  }
+  const Function& function = GetFunction(*index);
+  const size_t argument_count = function.argument_type ? 1 : 0;
+  if (call.n_args != argument_count) {
+    throw Error(sql_state::kUndefinedFunction, "function {} takes {} arguments, not {}", name, argument_count,
+                call.n_args);
+  }
+  if (!function.argument_type) return MakeExpression(kFunction, {function.result_type}, *index);
+  return MakeExpression(kFunction, {function.result_type}, *index,
+                        CoerceArgument(BindExpression(*call.args[0]), *function.argument_type, name));
+}
+
+Expression Binder::BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& call) {
+  const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(call, funcname));
+  Aggregate aggregate{.kind = kind, .is_distinct = call.agg_distinct != 0};
+  std::vector<Aggregate>* const aggregates = std::exchange(aggregates_, nullptr);
+  if (kind == Aggregate::Kind::kCount && call.agg_star != 0) {
+    aggregate.argument = MakeConstant(TypeId::kBoolean, int64_t{1});
+  } else if (call.n_args == 1) {
+    aggregate.argument = BindExpression(*call.args[0]);
+  } else {
+    throw Error(sql_state::kUndefinedFunction, "function {} takes one argument", name);
+  }
+  aggregates_ = aggregates;
+
+  if (kind == Aggregate::Kind::kSum && aggregate.argument.type.id == TypeId::kUnknown) {
+    throw Error(sql_state::kAmbiguousFunction, "function sum(unknown) is not unique");
+  }
+  aggregate.argument = ResolveUnknown(std::move(aggregate.argument));
+  const std::optional<TypeId> type = FindAggregateType(kind, aggregate.argument.type.id);
+  if (!type) {
+    throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name,
+                FormatTypeName({aggregate.argument.type.id}));
+  }
+  if (aggregates == nullptr) throw Error(sql_state::kGroupingError, "aggregate function {} is not allowed here", name);
+  aggregate.result_type = *type;
+
+  const auto duplicate = std::ranges::find_if(*aggregates, [&aggregate](const Aggregate& other) {
+    return other.kind == aggregate.kind && other.is_distinct == aggregate.is_distinct &&
+           AreExpressionsEqual(other.argument, aggregate.argument);
+  });
+  const size_t index = duplicate - aggregates->begin();
+  if (index == kMaxResultColumns) {
+    throw Error(sql_state::kStatementTooComplex, "statement exceeds the limit of {} aggregates", kMaxResultColumns);
+  }
+  if (index == aggregates->size()) aggregates->push_back(std::move(aggregate));
+  return MakeExpression(kAggregate, {*type}, index);
+}
+
+Expression Binder::BindValueFunction(const ast::ValueFunction& function) {
+  const KeywordFunction keyword = GetKeywordFunction(function);
+  const int32_t index = *FindFunction(keyword.function);
+  Type type{keyword.type};
+  if (function.typmod >= 0) type = MakeType(keyword.type, std::array{int64_t{function.typmod}});
+  return Coerce(MakeExpression(kFunction, {GetFunction(index).result_type}, index), type, CastContext::kExplicit);
+}
+
+}  // namespace hexad::sql

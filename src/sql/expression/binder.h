@@ -1,0 +1,127 @@
+// Turns a statement's syntax into typed expressions: resolves names and operators, and infers parameter types.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/expression/expression.h"
+#include "sql/parser/parser.h"
+
+namespace hexad::sql {
+
+struct Aggregate {
+  enum class Kind { kCount, kSum, kMin, kMax };
+
+  Kind kind = Kind::kCount;
+  // A constant for count(*).
+  Expression argument;
+  bool is_distinct = false;
+  TypeId result_type = TypeId::kInt8;
+};
+
+// The list of a SELECT or a RETURNING clause.
+struct OutputList {
+  std::vector<Expression> expressions;
+  std::vector<ResultColumn> columns;
+};
+
+struct Assignment {
+  size_t column = 0;
+  Expression value;
+};
+
+// The name of a user table. Throws `sql_state` if it is qualified by another schema.
+std::string_view GetUserRelationName(const ast::Relation& relation, const char* sql_state);
+
+class Binder {
+ public:
+  // Extends `parameter_types` as needed, and replaces its kUnknown entries. If it is null, parameters are errors.
+  Binder(const ParsedStatement& statement, ExecutionContext& context, std::vector<TypeId>* parameter_types)
+      : statement_(statement), context_(context), parameter_types_(parameter_types) {}
+
+  [[nodiscard]] const ParsedStatement& GetStatement() const { return statement_; }
+  [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
+  // The catalog that names were resolved in, which owns the tables. Null if no name was.
+  [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+
+  // These throw 42P01. The second refuses system views.
+  const Table& ResolveRelation(const ast::Relation& relation);
+  const Table& ResolveTable(const ast::Relation& relation);
+
+  // Makes the columns of `table` visible. In the row, they follow those of the tables added before.
+  void AddToScope(const Table& table, std::string_view name);
+  void AddToScope(const Table& table, const ast::Relation& relation);
+  void RemoveLastFromScope() { scope_.pop_back(); }
+  // Throws 42P01 unless a table is visible under `name`.
+  void CheckInScope(std::string_view name) const;
+
+  // Aggregate calls are appended to `aggregates`, or are errors while it is null.
+  void SetAggregateList(std::vector<Aggregate>* aggregates) { aggregates_ = aggregates; }
+
+  // The result may have type kUnknown, until it is coerced.
+  Expression BindExpression(const ast::Node& node);
+  // Counts the copy against the statement's limit of expression nodes.
+  Expression CopyExpression(const Expression& expression);
+  // Returns std::nullopt for a null `node`. `clause` names the condition in errors.
+  std::optional<Expression> BindCondition(const ast::Node* node, std::string_view clause);
+  // Converts to the column's type. `node` may be DEFAULT.
+  Expression BindColumnValue(const ast::Node& node, const Column& column);
+  std::vector<Assignment> BindAssignments(ast::List targets, const Table& table);
+  OutputList BindOutputs(ast::List targets);
+  Type BindType(const ast::TypeName& name);
+
+  // Throws 42804, naming `clause`, unless an assignment cast exists.
+  Expression CoerceArgument(Expression expression, TypeId type, std::string_view clause);
+  // Gives an expression of unknown type the type text.
+  Expression ResolveUnknown(Expression expression);
+
+ private:
+  struct ScopeEntry {
+    const Table* table;
+    std::string_view name;
+  };
+
+  void CountNode();
+  // The caller has checked that the cast exists.
+  Expression Coerce(Expression expression, Type type, CastContext cast_context = CastContext::kImplicit);
+  // Converts `items` to their common type, and returns it.
+  Type UnifyTypes(const std::vector<Expression*>& items, std::string_view clause);
+
+  Expression BindConstant(const ast::Constant& constant);
+  Expression BindParameter(int number);
+  Expression BindColumnReference(const ast::ColumnReference& reference);
+  Expression BindCast(const ast::Node& operand, const ast::TypeName& name);
+  Expression BindBooleanExpression(const ast::BooleanExpression& expression);
+  Expression BindCase(const ast::Case& expression);
+  Expression BindCoalesce(ast::List arguments);
+  Expression BindFunctionCall(const ast::FunctionCall& call);
+  Expression BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& call);
+  Expression BindValueFunction(const ast::ValueFunction& function);
+  void ExpandStar(const ast::ColumnReference& reference, OutputList& outputs);
+
+  // In binder_operators.cc.
+  Expression BindOperation(const ast::Operation& operation);
+  Expression BindIn(const ast::Operation& operation);
+  Expression BindBetween(const ast::Operation& operation, bool is_negated);
+  Expression MakeBinaryOperation(std::string_view name, Expression left, Expression right);
+  Expression MakePrefixOperation(std::string_view name, Expression operand);
+  Expression MakeArithmetic(ArithmeticOperator arithmetic, std::string_view name, Expression left, Expression right);
+  Expression MakeConcatenation(Expression left, Expression right);
+
+  const ParsedStatement& statement_;
+  ExecutionContext& context_;
+  std::vector<TypeId>* parameter_types_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::vector<ScopeEntry> scope_;
+  std::vector<Aggregate>* aggregates_ = nullptr;
+  size_t node_count_ = 0;
+};
+
+// The column's DEFAULT, or NULL.
+Expression GetDefaultValue(const Column& column);
+
+}  // namespace hexad::sql

@@ -1,0 +1,258 @@
+#include "sql/expression/expression.h"
+
+#include <algorithm>
+
+#include "runtime/check.h"
+#include "sql/expression/functions.h"
+#include "sql/parser/syntax.h"
+#include "sql/row_codec.h"
+
+namespace hexad::sql {
+namespace {
+
+using enum ExpressionKind;
+
+// Days since 2000-01-01 of 4714-11-24 BC and of 5874897-12-31. The infinities lie outside.
+constexpr int64_t kMinDate = -2'451'545;
+constexpr int64_t kMaxDate = 2'145'031'948;
+
+const Value kNull;
+
+const Value& StoreBoolean(const Expression& expression, bool result) {
+  return expression.value = static_cast<int64_t>(result);
+}
+
+bool MatchesComparison(Comparison comparison, std::strong_ordering order) {
+  switch (comparison) {
+    case Comparison::kEqual:
+      return std::is_eq(order);
+    case Comparison::kNotEqual:
+      return std::is_neq(order);
+    case Comparison::kLess:
+      return std::is_lt(order);
+    case Comparison::kLessOrEqual:
+      return std::is_lteq(order);
+    case Comparison::kGreater:
+      return std::is_gt(order);
+    case Comparison::kGreaterOrEqual:
+      return std::is_gteq(order);
+  }
+  return false;
+}
+
+// A date plus or minus days, or the days between two dates.
+int64_t ApplyDateArithmetic(const Expression& expression, int64_t date, int64_t operand) {
+  const auto is_finite = [](int64_t days) { return days >= kMinDate && days <= kMaxDate; };
+  if (expression.operands[1].type.id == TypeId::kDate) {
+    if (is_finite(date) && is_finite(operand)) return date - operand;
+    throw Error(sql_state::kDatetimeFieldOverflow, "cannot subtract infinite dates");
+  }
+  if (!is_finite(date)) return date;
+  date += static_cast<ArithmeticOperator>(expression.detail) == ArithmeticOperator::kAdd ? operand : -operand;
+  if (!is_finite(date)) throw Error(sql_state::kDatetimeFieldOverflow, "date out of range");
+  return date;
+}
+
+const Value& EvaluateBinaryOperator(const Expression& expression, std::span<const Value> row,
+                                    ExecutionContext& context) {
+  const Value& left = EvaluateExpression(expression.operands[0], row, context);
+  const Value& right = EvaluateExpression(expression.operands[1], row, context);
+  if (IsNull(left) || IsNull(right)) return kNull;
+  if (expression.kind == kComparison) {
+    const std::strong_ordering order = CompareNonNull(expression.operands[0].type.id, left, right);
+    return StoreBoolean(expression, MatchesComparison(static_cast<Comparison>(expression.detail), order));
+  }
+  Value& result = expression.value = left;
+  if (expression.kind == kArithmetic) {
+    ApplyArithmetic(static_cast<ArithmeticOperator>(expression.detail), expression.type.id, result, right);
+  } else if (expression.kind == kDateArithmetic) {
+    result = ApplyDateArithmetic(expression, std::get<int64_t>(left), std::get<int64_t>(right));
+  } else {
+    const size_t size = (std::get<std::string>(result) += std::get<std::string>(right)).size();
+    if (size > kMaxValueBytes) {
+      throw Error(sql_state::kProgramLimitExceeded, "result of || has {} bytes, which exceeds the limit of {} bytes",
+                  size, kMaxValueBytes);
+    }
+  }
+  return result;
+}
+
+const Value& EvaluateUnaryOperator(const Expression& expression, std::span<const Value> row,
+                                   ExecutionContext& context) {
+  const Value& operand = EvaluateExpression(expression.operands[0], row, context);
+  if (expression.kind == kIsNull) return StoreBoolean(expression, IsNull(operand));
+  if (IsNull(operand)) return kNull;
+  if (expression.kind == kNot) return StoreBoolean(expression, IsFalse(operand));
+  expression.value = operand;
+  CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
+            context.GetTimeZone(), expression.value);
+  return expression.value;
+}
+
+const Value& EvaluateFunction(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
+  const bool has_argument = !expression.operands.empty();
+  const Value& argument = has_argument ? EvaluateExpression(expression.operands[0], row, context) : kNull;
+  if (has_argument && IsNull(argument)) return kNull;
+  return expression.value = GetFunction(expression.detail).call(context, argument);
+}
+
+const Value& EvaluateIn(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
+  const Value& left = EvaluateExpression(expression.operands[0], row, context);
+  if (IsNull(left)) return kNull;
+  bool has_null = false;
+  for (const Expression& operand : std::span(expression.operands).subspan(1)) {
+    const Value& right = EvaluateExpression(operand, row, context);
+    if (IsNull(right)) {
+      has_null = true;
+    } else if (std::is_eq(CompareNonNull(operand.type.id, left, right))) {
+      return StoreBoolean(expression, true);
+    }
+  }
+  return has_null ? kNull : StoreBoolean(expression, false);
+}
+
+// Whether `operand` decides the result of an AND, OR or COALESCE, so that later operands are not evaluated.
+bool IsDecisive(ExpressionKind kind, const Value& operand) {
+  return kind == kAnd ? IsFalse(operand) : kind == kOr ? IsTrue(operand) : !IsNull(operand);
+}
+
+const Value& EvaluateShortCircuit(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
+  bool has_null = false;
+  for (const Expression& operand : expression.operands) {
+    const Value& value = EvaluateExpression(operand, row, context);
+    if (IsDecisive(expression.kind, value)) return value;
+    has_null |= IsNull(value);
+  }
+  return has_null ? kNull : StoreBoolean(expression, expression.kind == kAnd);
+}
+
+const Value& EvaluateCase(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
+  const std::vector<Expression>& operands = expression.operands;
+  for (size_t index = 0; index + 1 < operands.size(); index += 2) {
+    if (IsTrue(EvaluateExpression(operands[index], row, context))) {
+      return EvaluateExpression(operands[index + 1], row, context);
+    }
+  }
+  return EvaluateExpression(operands.back(), row, context);
+}
+
+bool IsConstant(const Expression& expression) { return expression.kind == kConstant; }
+bool IsNullConstant(const Expression& expression) { return IsConstant(expression) && IsNull(expression.value); }
+
+void ReplaceByConstant(Expression& expression, Value value) {
+  expression = {.type = expression.type, .value = std::move(value)};
+}
+
+// Drops the branches that cannot be reached, without evaluating them.
+void FoldCase(Expression& expression, ExecutionContext& context) {
+  std::vector<Expression> operands = std::exchange(expression.operands, {});
+  size_t index = 0;
+  for (; index + 1 < operands.size(); index += 2) {
+    FoldConstants(operands[index], context);
+    if (!IsConstant(operands[index])) {
+      FoldConstants(operands[index + 1], context);
+      expression.operands.push_back(std::move(operands[index]));
+      expression.operands.push_back(std::move(operands[index + 1]));
+    } else if (IsTrue(operands[index].value)) {
+      ++index;
+      break;
+    }
+  }
+  FoldConstants(operands[index], context);
+  expression.operands.push_back(std::move(operands[index]));
+}
+
+void FoldShortCircuit(Expression& expression, ExecutionContext& context) {
+  for (size_t index = 0; index < expression.operands.size(); ++index) {
+    Expression& operand = expression.operands[index];
+    FoldConstants(operand, context);
+    if (!IsConstant(operand) || !IsDecisive(expression.kind, operand.value)) continue;
+    expression.operands.resize(index + 1);
+    if (expression.kind != kCoalesce) ReplaceByConstant(expression, operand.value);
+    return;
+  }
+}
+
+bool DependsOnSession(const Expression& expression) {
+  return expression.kind == kFunction ||
+         (expression.kind == kCast &&
+          (expression.type.id == TypeId::kTimestampTz || expression.operands[0].type.id == TypeId::kTimestampTz));
+}
+
+}  // namespace
+
+const Value& EvaluateOperator(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
+  switch (expression.kind) {
+    case kArithmetic:
+    case kDateArithmetic:
+    case kConcatenation:
+    case kComparison:
+      return EvaluateBinaryOperator(expression, row, context);
+    case kCast:
+    case kIsNull:
+    case kNot:
+      return EvaluateUnaryOperator(expression, row, context);
+    case kAnd:
+    case kOr:
+    case kCoalesce:
+      return EvaluateShortCircuit(expression, row, context);
+    case kIn:
+      return EvaluateIn(expression, row, context);
+    case kCase:
+      return EvaluateCase(expression, row, context);
+    case kFunction:
+      return EvaluateFunction(expression, row, context);
+    default:
+      HEXAD_CHECK(expression.kind == kAggregate);
+      return row[expression.detail];
+  }
+}
+
+void FoldConstants(Expression& expression, ExecutionContext& context) {
+  const ExpressionKind kind = expression.kind;
+  if (kind == kCase) {
+    FoldCase(expression, context);
+  } else if (kind == kAnd || kind == kOr || kind == kCoalesce) {
+    FoldShortCircuit(expression, context);
+  } else {
+    for (Expression& operand : expression.operands) FoldConstants(operand, context);
+    const bool is_strict = kind != kIsNull && kind != kIn;
+    if (is_strict && std::ranges::any_of(expression.operands, IsNullConstant)) ReplaceByConstant(expression, kNull);
+  }
+  if (!expression.operands.empty() && std::ranges::all_of(expression.operands, IsConstant) &&
+      !DependsOnSession(expression)) {
+    ReplaceByConstant(expression, EvaluateOperator(expression, {}, context));
+  }
+}
+
+void FoldConstants(std::optional<Expression>& expression, ExecutionContext& context) {
+  if (expression) FoldConstants(*expression, context);
+}
+
+bool ContainsKind(const Expression& expression, ExpressionKind kind) {
+  return expression.kind == kind ||
+         std::ranges::any_of(expression.operands, [kind](const auto& operand) { return ContainsKind(operand, kind); });
+}
+
+bool IsRowIndependent(const Expression& expression) {
+  if (expression.kind == kColumn || expression.kind == kAggregate) return false;
+  if (expression.kind == kFunction && GetFunction(expression.detail).is_volatile) return false;
+  return std::ranges::all_of(expression.operands, IsRowIndependent);
+}
+
+bool AreExpressionsEqual(const Expression& left, const Expression& right) {
+  if (left.kind != right.kind || left.type != right.type || left.detail != right.detail) return false;
+  if (!IsConstant(left)) return std::ranges::equal(left.operands, right.operands, AreExpressionsEqual);
+  std::string left_bytes;
+  std::string right_bytes;
+  AppendRowColumn(left.type.id, left.value, left_bytes);
+  AppendRowColumn(right.type.id, right.value, right_bytes);
+  return left_bytes == right_bytes;
+}
+
+void CollectColumns(const Expression& expression, ColumnSet& columns) {
+  if (expression.kind == kColumn) columns[expression.detail] = true;
+  for (const Expression& operand : expression.operands) CollectColumns(operand, columns);
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,105 @@
+// Typed expressions and their evaluation.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/session/execution_context.h"
+#include "sql/types.h"
+#include "sql/value.h"
+
+namespace hexad::sql {
+
+using Row = std::vector<Value>;
+// One flag for each column of a table.
+using ColumnSet = std::vector<bool>;
+
+// DEFAULT and CHECK expressions are stored in the catalog, so the enumerators of these two types keep their values.
+enum class Comparison { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
+enum class ExpressionKind {
+  kConstant,
+  // `detail` is an index into the row, the parameters, or the aggregates' results, which then serve as the row.
+  kColumn,
+  kParameter,
+  kAggregate,
+  // `detail` is the index of a built-in function.
+  kFunction,
+  // `detail` is a CastContext.
+  kCast,
+  // `detail` is an ArithmeticOperator.
+  kArithmetic,
+  kDateArithmetic,
+  kConcatenation,
+  // `detail` is a Comparison.
+  kComparison,
+  // Compares the first operand with each other one.
+  kIn,
+  kIsNull,
+  kNot,
+  kAnd,
+  kOr,
+  // Pairs of a condition and a result, then the ELSE result.
+  kCase,
+  kCoalesce,
+};
+
+struct Expression {
+  ExpressionKind kind = ExpressionKind::kConstant;
+  Type type;
+  int32_t detail = 0;
+  std::vector<Expression> operands;
+  // A constant's value, or else the last result, so that evaluation allocates nothing. A session therefore evaluates
+  // only its own copy of an expression.
+  mutable Value value;
+};
+
+inline Expression MakeConstant(TypeId type, Value value) { return {.type = {type}, .value = std::move(value)}; }
+
+template <typename Detail = int32_t, typename... Operands>
+Expression MakeExpression(ExpressionKind kind, Type type, Detail detail = {}, Operands... operands) {
+  Expression expression{.kind = kind, .type = type, .detail = static_cast<int32_t>(detail)};
+  expression.operands.reserve(sizeof...(operands));
+  (expression.operands.push_back(std::move(operands)), ...);
+  return expression;
+}
+
+const Value& EvaluateOperator(const Expression& expression, std::span<const Value> row, ExecutionContext& context);
+
+// The result is valid until `expression` is evaluated again or `row` changes.
+inline const Value& EvaluateExpression(const Expression& expression, std::span<const Value> row,
+                                       ExecutionContext& context) {
+  if (expression.kind == ExpressionKind::kColumn) return row[expression.detail];
+  if (expression.kind == ExpressionKind::kConstant) return expression.value;
+  if (expression.kind == ExpressionKind::kParameter) return context.parameters[expression.detail];
+  return EvaluateOperator(expression, row, context);
+}
+
+inline bool IsTrue(const Value& value) { return !IsNull(value) && std::get<int64_t>(value) != 0; }
+inline bool IsFalse(const Value& value) { return !IsNull(value) && std::get<int64_t>(value) == 0; }
+
+// An absent condition is satisfied.
+inline bool IsSatisfied(const std::optional<Expression>& condition, std::span<const Value> row,
+                        ExecutionContext& context) {
+  return !condition || IsTrue(EvaluateExpression(*condition, row, context));
+}
+
+// CompareValues, with the commonest representation inline.
+inline std::strong_ordering CompareNonNull(TypeId type, const Value& left, const Value& right) {
+  if (const auto* integer = std::get_if<int64_t>(&left)) return *integer <=> std::get<int64_t>(right);
+  return CompareValues(type, left, right);
+}
+
+// Evaluates what depends on no row, parameter or setting. As in PostgreSQL, an error there fails the statement even if
+// it reads no row.
+void FoldConstants(Expression& expression, ExecutionContext& context);
+void FoldConstants(std::optional<Expression>& expression, ExecutionContext& context);
+
+bool ContainsKind(const Expression& expression, ExpressionKind kind);
+// Whether the value is the same for all rows of one execution.
+bool IsRowIndependent(const Expression& expression);
+bool AreExpressionsEqual(const Expression& left, const Expression& right);
+void CollectColumns(const Expression& expression, ColumnSet& columns);
+
+}  // namespace hexad::sql

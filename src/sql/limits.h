@@ -1,0 +1,18 @@
+// The limits that docs/sql.md states, except those of the query text (sql/parser/query_shape.h) and of values.
+#pragma once
+
+#include <cstddef>
+
+namespace hexad::sql {
+
+// Of the strings in a primary key or an index key.
+inline constexpr size_t kMaxKeyBytes = 2048;
+inline constexpr size_t kMaxNameBytes = 63;
+inline constexpr size_t kMaxTableColumns = 1600;
+inline constexpr size_t kMaxResultColumns = 1664;
+inline constexpr size_t kMaxIndexColumns = 32;
+inline constexpr size_t kMaxParameters = 65535;
+// BETWEEN, IN and CASE repeat their first operand, so a statement can have more expression nodes than tokens.
+inline constexpr size_t kMaxExpressionNodes = 1'000'000;
+
+}  // namespace hexad::sql

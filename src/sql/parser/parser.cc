@@ -1,0 +1,166 @@
+#include "sql/parser/parser.h"
+
+#include <pg_query.h>
+
+#include <algorithm>
+#include <memory_resource>
+
+#include "absl/cleanup/cleanup.h"
+#include "runtime/check.h"
+
+namespace hexad::sql {
+
+struct ParseTree {
+  std::pmr::monotonic_buffer_resource arena;
+  size_t size_bytes = 0;
+  std::vector<const ast::Node*> statements;
+  // The query that was parsed, to which locations refer. Empty unless the tree is shared.
+  std::string text;
+  std::vector<LiteralRange> literals;
+};
+
+namespace {
+
+// A bulk INSERT repeats its shape, so a tree somewhat larger than the cache is kept as its only entry.
+constexpr size_t kMaxTreeToCacheRatio = 16;
+
+std::shared_ptr<ParseTree> ParseText(const std::string& text) {
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
+  const absl::Cleanup free_result = [&result] { pg_query_free_protobuf_parse_result(result); };
+  if (result.error != nullptr) {
+    const std::string_view message = result.error->message;
+    // The library does not return the SQLSTATE.
+    const char* code = sql_state::kSyntaxError;
+    if (message.starts_with("invalid byte sequence")) code = sql_state::kCharacterNotInRepertoire;
+    if (message.find("not supported") != std::string_view::npos) code = sql_state::kFeatureNotSupported;
+    Error error(code, "{}", message);
+    error.position = result.error->cursorpos;
+    throw std::move(error);
+  }
+
+  auto tree = std::make_shared<ParseTree>();
+  ProtobufCAllocator allocator{
+      .alloc =
+          [](void* data, size_t size) {
+            auto* target = static_cast<ParseTree*>(data);
+            target->size_bytes += size;
+            return target->arena.allocate(size, alignof(void*));
+          },
+      .free = [](void*, void*) {},
+      .allocator_data = tree.get(),
+  };
+  const PgQuery__ParseResult* message = pg_query__parse_result__unpack(
+      &allocator, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
+  HEXAD_CHECK(message != nullptr, "libpg_query cannot unpack its own output");
+  for (size_t index = 0; index < message->n_stmts; ++index) tree->statements.push_back(message->stmts[index]->stmt);
+  return tree;
+}
+
+// In these statements, the grammar turns every literal into a constant node that has its location.
+bool IsShareable(const ast::Node* statement) {
+  switch (statement->node_case) {
+    case HEXAD_AST_KIND(SELECT_STMT):
+    case HEXAD_AST_KIND(INSERT_STMT):
+    case HEXAD_AST_KIND(UPDATE_STMT):
+    case HEXAD_AST_KIND(DELETE_STMT):
+    case HEXAD_AST_KIND(TRANSACTION_STMT):
+      return true;
+    default:
+      return false;
+  }
+}
+
+// The index of the first literal at or after `location`.
+size_t FindLiteral(const ParseTree& tree, int location) {
+  return std::ranges::lower_bound(tree.literals, static_cast<uint32_t>(location), {}, &LiteralRange::offset) -
+         tree.literals.begin();
+}
+
+std::string RemoveQuotes(std::string_view token) {
+  std::string text;
+  token.remove_prefix(1);
+  // Each pass copies up to a quote, which is either doubled or the last character.
+  while (true) {
+    const size_t quote = token.find('\'');
+    text += token.substr(0, quote);
+    if (quote + 1 == token.size()) return text;
+    text += '\'';
+    token.remove_prefix(quote + 2);
+  }
+}
+
+}  // namespace
+
+Literal ParsedStatement::GetLiteral(const ast::Constant& constant) const {
+  if (constant.isnull != 0) return {};
+  if (constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) {
+    return {Literal::Kind::kBoolean, constant.boolval->boolval != 0 ? "true" : "false"};
+  }
+  const ParseTree& tree = *query_->tree;
+  if (const size_t index = FindLiteral(tree, constant.location); index < tree.literals.size()) {
+    const auto [offset, size] = query_->literals[index];
+    const std::string_view token = GetQueryText().substr(offset, size);
+    if (token.front() == '\'') return {Literal::Kind::kString, RemoveQuotes(token)};
+    // The grammar folds minus signs into the constant, and gives it the location of the first.
+    const auto sign_count =
+        std::count(tree.text.begin() + constant.location, tree.text.begin() + tree.literals[index].offset, '-');
+    return {Literal::Kind::kNumber, std::string(sign_count % 2, '-').append(token)};
+  }
+  switch (constant.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return {Literal::Kind::kNumber, std::to_string(constant.ival->ival)};
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      return {Literal::Kind::kNumber, constant.fval->fval};
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      return {Literal::Kind::kString, constant.sval->sval};
+    default:
+      RejectFeature("a bit string");
+  }
+}
+
+int ParsedStatement::GetPosition(int location) const {
+  if (location < 0) return 0;
+  size_t offset = location;
+  if (const size_t index = FindLiteral(*query_->tree, location); index > 0) {
+    const LiteralRange& parsed = query_->tree->literals[index - 1];
+    const LiteralRange& actual = query_->literals[index - 1];
+    offset = offset - (parsed.offset + parsed.size) + actual.offset + actual.size;
+  }
+  const auto is_character_start = [](char byte) { return (byte & 0xc0) != 0x80; };
+  return 1 + static_cast<int>(std::ranges::count_if(GetQueryText().substr(0, offset), is_character_start));
+}
+
+std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::string_view text) {
+  QueryShape shape = ComputeQueryShape(text);
+  auto query = std::make_shared<ParsedQuery>();
+  query->text = text;
+  query->literals = std::move(shape.literals);
+
+  if (const auto cached = trees_by_shape_.find(shape.key); cached != trees_by_shape_.end()) {
+    query->tree = cached->second;
+  } else {
+    std::shared_ptr<ParseTree> tree = ParseText(query->text);
+    const size_t entry_bytes = tree->size_bytes + text.size() + shape.key.size();
+    if (!shape.key.empty() && entry_bytes <= max_cache_bytes_ * kMaxTreeToCacheRatio &&
+        std::ranges::all_of(tree->statements, IsShareable)) {
+      tree->text = text;
+      tree->literals = query->literals;
+      if (cache_bytes_ > max_cache_bytes_) {
+        trees_by_shape_.clear();
+        cache_bytes_ = 0;
+      }
+      cache_bytes_ += entry_bytes;
+      trees_by_shape_.emplace(std::move(shape.key), tree);
+    }
+    query->tree = std::move(tree);
+  }
+
+  std::vector<std::shared_ptr<const ParsedStatement>> statements;
+  statements.reserve(query->tree->statements.size());
+  for (const ast::Node* root : query->tree->statements) {
+    statements.push_back(std::make_shared<ParsedStatement>(query, *root));
+  }
+  return statements;
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,64 @@
+// Parses queries with libpg_query, and reuses the tree of an earlier query that differs only in its literals.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "sql/parser/query_shape.h"
+#include "sql/parser/syntax.h"
+
+namespace hexad::sql {
+
+struct ParseTree;
+
+struct Literal {
+  enum class Kind { kNull, kBoolean, kNumber, kString };
+
+  Kind kind = Kind::kNull;
+  std::string text;
+};
+
+// The text of a query, and the tree of a query with the same shape.
+struct ParsedQuery {
+  std::string text;
+  std::vector<LiteralRange> literals;
+  std::shared_ptr<const ParseTree> tree;
+};
+
+class ParsedStatement {
+ public:
+  ParsedStatement(std::shared_ptr<const ParsedQuery> query, const ast::Node& root)
+      : query_(std::move(query)), root_(&root) {}
+
+  [[nodiscard]] const ast::Node& GetRoot() const { return *root_; }
+  [[nodiscard]] std::string_view GetQueryText() const { return query_->text; }
+
+  // The only correct way to read a constant: the tree may hold another query's value.
+  [[nodiscard]] Literal GetLiteral(const ast::Constant& constant) const;
+  // Converts a node's location to the value for Error::position.
+  [[nodiscard]] int GetPosition(int location) const;
+
+ private:
+  std::shared_ptr<const ParsedQuery> query_;
+  const ast::Node* root_;
+};
+
+// One session's parser.
+class Parser {
+ public:
+  // The cache is emptied when it exceeds `cache_bytes`.
+  explicit Parser(size_t cache_bytes) : max_cache_bytes_(cache_bytes) {}
+
+  // `text` is UTF-8 without zero bytes.
+  std::vector<std::shared_ptr<const ParsedStatement>> ParseQuery(std::string_view text);
+
+ private:
+  size_t max_cache_bytes_;
+  size_t cache_bytes_ = 0;
+  absl::flat_hash_map<std::string, std::shared_ptr<const ParseTree>> trees_by_shape_;
+};
+
+}  // namespace hexad::sql

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "engine/engine.h"
+#include "sql/session.h"
+#include "sql/session/settings.h"
+
+namespace hexad::sql {
+
+class SessionCatalog;
+class SessionRegistry;
+
+// What a statement uses of its session. Lives as long as the session.
+struct ExecutionContext {
+  Environment& environment;
+  engine::Engine& engine;
+  const DatabaseOptions& database_options;
+  SessionRegistry& sessions;
+
+  engine::SessionId session_id;
+  const SessionOptions& session_options;
+  Client& client;
+  engine::Transaction& transaction;
+  Settings& settings;
+  SessionCatalog& catalog;
+  Lsn last_commit_lsn;
+
+  // Of the current transaction.
+  engine::Isolation isolation = engine::Isolation::kReadCommitted;
+  WallTime transaction_start_time;
+
+  // Of the current statement.
+  std::span<const Value> parameters;
+  TimePoint deadline = kNoDeadline;
+
+  [[nodiscard]] const TimeZone& GetTimeZone() const { return settings.GetValues().time_zone; }
+
+  // These honour client_min_messages.
+  void SendNotice(const char* sql_state, std::string_view message) const {
+    if (settings.GetValues().sends_notices) client.SendNotice("NOTICE", sql_state, message);
+  }
+  void SendWarning(const char* sql_state, std::string_view message) const {
+    if (settings.GetValues().sends_warnings) client.SendNotice("WARNING", sql_state, message);
+  }
+};
+
+}  // namespace hexad::sql

@@ -1,0 +1,327 @@
+#include "sql/session.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "absl/cleanup/cleanup.h"
+#include "runtime/probe.h"
+#include "sql/session/session_registry.h"
+#include "sql/statements/planner.h"
+
+namespace hexad::sql {
+namespace {
+
+constexpr size_t kMaxDisplayedQueryBytes = 1024;
+// The engine reads a zero timeout as none.
+constexpr Duration kNoWaitLockTimeout = 1ns;
+
+struct SharedState {
+  Environment& environment;
+  engine::Engine& engine;
+  DatabaseOptions options;
+  CatalogCache catalog_cache;
+  SessionRegistry sessions;
+};
+
+struct SessionStatement final : PreparedStatement {
+  [[nodiscard]] std::span<const TypeId> GetParameterTypes() const override { return parameter_types; }
+  [[nodiscard]] bool ReturnsRows() const override { return returns_rows; }
+  [[nodiscard]] std::span<const ResultColumn> GetResultColumns() const override { return result_columns; }
+
+  // Both are null for the empty query.
+  std::shared_ptr<const ParsedStatement> syntax;
+  std::shared_ptr<Plan> plan;
+  // These stay the same when the statement is planned again.
+  std::vector<TypeId> parameter_types;
+  bool returns_rows = false;
+  std::vector<ResultColumn> result_columns;
+};
+
+// Splits the startup parameter "options" at spaces that no backslash precedes.
+std::vector<std::string> SplitCommandLine(std::string_view text) {
+  std::vector<std::string> words(1);
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == ' ') {
+      words.emplace_back();
+    } else {
+      words.back() += text[index] == '\\' && index + 1 < text.size() ? text[++index] : text[index];
+    }
+  }
+  std::erase_if(words, [](const std::string& word) { return word.empty() || word == "-c"; });
+  return words;
+}
+
+class SqlSession final : public Session {
+ public:
+  SqlSession(SharedState& shared, SessionOptions options, Client& client)
+      : id_(shared.sessions.AllocateId()),
+        options_(std::move(options)),
+        transaction_(shared.engine.CreateTransaction(id_)),
+        settings_(shared.engine, options_),
+        catalog_(shared.catalog_cache, *transaction_),
+        context_{.environment = shared.environment,
+                 .engine = shared.engine,
+                 .database_options = shared.options,
+                 .sessions = shared.sessions,
+                 .session_id = id_,
+                 .session_options = options_,
+                 .client = client,
+                 .transaction = *transaction_,
+                 .settings = settings_,
+                 .catalog = catalog_},
+        parser_(shared.options.parse_cache_bytes),
+        registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {}
+
+  [[nodiscard]] engine::SessionId GetId() const override { return id_; }
+
+  void SetStartupParameter(std::string_view name, std::string_view value) override {
+    if (name != "options") return settings_.SetStartupValue(FindSetting(name), value);
+    for (std::string& word : SplitCommandLine(value)) {
+      if (word.starts_with("-c") || word.starts_with("--")) word.erase(0, 2);
+      const size_t separator = word.find('=');
+      if (separator == std::string::npos) {
+        throw Error(sql_state::kSyntaxError, R"(startup option "{}" is not of the form -c name=value)", word);
+      }
+      std::replace(word.begin(), word.begin() + separator, '-', '_');
+      settings_.SetStartupValue(FindSetting(word.substr(0, separator)), word.substr(separator + 1));
+    }
+  }
+
+  void ReportParameters() override {
+    if (!settings_.ReportChanges(context_.client)) return;
+    std::string application_name = settings_.GetText(FindSetting("application_name"));
+    registry_entry_.UpdateActivity(
+        [&](SessionActivity& activity) { activity.application_name.swap(application_name); });
+  }
+
+  std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) override {
+    return parser_.ParseQuery(text);
+  }
+
+  std::shared_ptr<PreparedStatement> Prepare(std::string_view name, std::shared_ptr<const ParsedStatement> syntax,
+                                             std::span<const TypeId> parameter_types) override {
+    if (!name.empty()) CheckNewStatementName(name);
+    auto statement = std::make_shared<SessionStatement>();
+    statement->syntax = std::move(syntax);
+    statement->parameter_types.assign(parameter_types.begin(), parameter_types.end());
+    if (statement->syntax != nullptr) PlanNewStatement(*statement);
+    if (!name.empty()) named_statements_.emplace(std::string(name), statement);
+    return statement;
+  }
+
+  const std::shared_ptr<PreparedStatement>& FindStatement(std::string_view name) override {
+    const auto entry = named_statements_.find(absl::string_view(name.data(), name.size()));
+    if (entry == named_statements_.end()) {
+      throw Error(sql_state::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name);
+    }
+    return entry->second;
+  }
+
+  void CloseStatement(std::string_view name) override { named_statements_.erase(std::string(name)); }
+
+  std::unique_ptr<Portal> CreatePortal() override { return std::make_unique<SessionPortal>(portals_, context_); }
+
+  void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) override {
+    CheckBlockAccepts(static_cast<SessionStatement&>(*statement).plan.get());
+    static_cast<SessionPortal&>(portal).BindStatement(statement);
+  }
+
+  ExecutionResult Execute(Portal& base_portal, uint64_t row_limit) override {
+    auto& portal = static_cast<SessionPortal&>(base_portal);
+    if (!portal.IsOpen()) throw Error(sql_state::kInvalidCursorName, "portal does not exist");
+    auto& statement = static_cast<SessionStatement&>(portal.GetStatement());
+    if (statement.plan == nullptr) return {};
+    CheckBlockAccepts(statement.plan.get());
+
+    block_.EnsureStarted();
+    StartStatementTimer();
+    PublishActivity(statement.syntax.get());
+    absl::Cleanup close_on_error = [&portal] { portal.SetState(SessionPortal::State::kClosed); };
+    const ExecutionResult result = portal.GetState() == SessionPortal::State::kBound
+                                       ? StartPortal(portal, statement, row_limit)
+                                       : ResumePortal(portal, *statement.plan, row_limit);
+    std::move(close_on_error).Cancel();
+    return result;
+  }
+
+  void CommitImplicitTransaction() override {
+    block_.CommitImplicit();
+    PublishActivity(nullptr);
+  }
+
+  void AbortStatement() override {
+    block_.AbortStatement();
+    PublishActivity(nullptr);
+  }
+
+  [[nodiscard]] TransactionStatus GetTransactionStatus() const override { return block_.GetStatus(); }
+  [[nodiscard]] const TimeZone& GetTimeZone() const override { return context_.GetTimeZone(); }
+  [[nodiscard]] Duration GetIdleInTransactionTimeout() const override {
+    return settings_.GetValues().idle_in_transaction_timeout;
+  }
+  engine::OutputBarrier TakeOutputBarrier() override { return transaction_->TakeOutputBarrier(); }
+  void Cancel() override { transaction_->Interrupt(); }
+
+ private:
+  void CheckNewStatementName(std::string_view name) const {
+    if (named_statements_.contains(std::string(name))) {
+      throw Error(sql_state::kDuplicatePreparedStatement, R"(prepared statement "{}" already exists)", name);
+    }
+    if (named_statements_.size() >= context_.database_options.max_prepared_statements) {
+      throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} prepared statements",
+                  context_.database_options.max_prepared_statements);
+    }
+  }
+
+  [[noreturn]] static void RejectInFailedBlock() {
+    throw Error(sql_state::kInFailedSqlTransaction,
+                "current transaction is aborted, commands ignored until end of transaction block");
+  }
+
+  void CheckBlockAccepts(const Plan* plan) const {
+    if (block_.GetStatus() != TransactionStatus::kFailed) return;
+    if (plan != nullptr && plan->statement_class != StatementClass::kTransactionExit) RejectInFailedBlock();
+  }
+
+  void PlanNewStatement(SessionStatement& statement) {
+    if (block_.GetStatus() == TransactionStatus::kFailed &&
+        statement.syntax->GetRoot().node_case != HEXAD_AST_KIND(TRANSACTION_STMT)) {
+      RejectInFailedBlock();
+    }
+    if (IsDataStatement(*statement.syntax)) {
+      block_.EnsureStarted();
+      StartStatementTimer();
+      portals_.OnStatementBegin(nullptr, StatementClass::kRead);
+      block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
+    }
+    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types);
+    CheckBlockAccepts(statement.plan.get());
+    statement.returns_rows = statement.plan->returns_rows;
+    statement.result_columns = statement.plan->result_columns;
+  }
+
+  void PlanStatementAgain(SessionStatement& statement) {
+    RecordProbe("sql.replan");
+    std::unique_ptr<Plan> plan = PlanStatement(state_, *statement.syntax, statement.parameter_types);
+    const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
+      return left.name == right.name && left.type == right.type;
+    };
+    if (!std::ranges::equal(plan->result_columns, statement.result_columns, is_same)) {
+      throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
+    }
+    statement.plan = std::move(plan);
+  }
+
+  void StartStatementTimer() {
+    const Duration timeout = settings_.GetValues().statement_timeout;
+    context_.deadline = timeout == Duration::zero() ? kNoDeadline : context_.environment.GetClock().GetTime() + timeout;
+  }
+
+  // Locks the statement's table. The catalog is checked after that, because until then the table can change.
+  void BeginDataStatement(SessionStatement& statement) {
+    const Plan& first_plan = *statement.plan;
+    const Duration lock_timeout =
+        first_plan.is_lock_wait_forbidden ? kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
+    block_.BeginEngineStatement(first_plan.statement_class, first_plan.tag, lock_timeout);
+    if (first_plan.table == nullptr) return;
+    while (true) {
+      transaction_->LockTree(statement.plan->table->primary_key.tree, engine::TreeLockMode::kShared);
+      if (statement.plan->catalog == catalog_.GetCurrent()) break;
+      PlanStatementAgain(statement);
+    }
+    if (context_.isolation == engine::Isolation::kRepeatableRead) {
+      catalog_.CheckSnapshotCoversTable(*statement.plan->table);
+    }
+  }
+
+  ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {
+    const StatementClass statement_class = statement.plan->statement_class;
+    if (statement_class != StatementClass::kSession && statement_class != StatementClass::kTransactionExit) {
+      portals_.OnStatementBegin(&portal, statement_class);
+      BeginDataStatement(statement);
+    }
+    context_.parameters = portal.GetParameters();
+    Plan& plan = *statement.plan;
+    Outcome outcome = plan.Execute();
+    if (outcome.rows != nullptr) {
+      portal.SetRows(statement.plan, std::move(outcome.rows));
+      return SendRows(portal, plan, row_limit);
+    }
+    portal.SetState(SessionPortal::State::kFinished);
+    // A count of zero is an empty result, which can reveal another transaction's write.
+    const bool is_bare_write = statement_class == StatementClass::kWrite && outcome.row_count > 0 &&
+                               block_.GetStatus() == TransactionStatus::kInBlock;
+    return {.command_tag = outcome.tag.empty() ? FormatTag(plan, outcome.row_count) : outcome.tag,
+            .is_bare_write = is_bare_write};
+  }
+
+  ExecutionResult ResumePortal(SessionPortal& portal, const Plan& plan, uint64_t row_limit) {
+    if (!plan.returns_rows) throw Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run again");
+    if (portal.GetState() == SessionPortal::State::kFinished) return {.command_tag = FormatTag(plan, 0)};
+    if (plan.statement_class != StatementClass::kSession) transaction_->ResumeStatement(context_.deadline);
+    context_.parameters = portal.GetParameters();
+    return SendRows(portal, plan, row_limit);
+  }
+
+  ExecutionResult SendRows(SessionPortal& portal, const Plan& plan, uint64_t row_limit) {
+    const uint64_t row_count = portal.SendRows(row_limit);
+    return {.command_tag = FormatTag(plan, row_count),
+            .is_suspended = portal.GetState() == SessionPortal::State::kSuspended};
+  }
+
+  std::string_view FormatTag(const Plan& plan, uint64_t row_count) {
+    if (!plan.has_row_count) return plan.tag;
+    char* end = std::ranges::copy(plan.tag, tag_buffer_.begin()).out;
+    *end++ = ' ';
+    return {tag_buffer_.begin(), std::to_chars(end, tag_buffer_.end(), row_count).ptr};
+  }
+
+  // As in PostgreSQL, a session is active from a statement until the next Sync.
+  void PublishActivity(const ParsedStatement* running_statement) {
+    registry_entry_.UpdateActivity([&](SessionActivity& activity) {
+      activity.is_active = running_statement != nullptr;
+      activity.status = block_.GetStatus();
+      activity.transaction_start_time = context_.transaction_start_time;
+      if (activity.is_active) activity.query = TruncateText(running_statement->GetQueryText(), kMaxDisplayedQueryBytes);
+    });
+  }
+
+  const engine::SessionId id_;
+  const SessionOptions options_;
+  const std::unique_ptr<engine::Transaction> transaction_;
+  Settings settings_;
+  SessionCatalog catalog_;
+  ExecutionContext context_;
+  Parser parser_;
+  PortalSet portals_;
+  TransactionBlock block_{context_, portals_};
+  StatementMap named_statements_;
+  const SessionState state_{context_, block_, named_statements_};
+  // Fits "INSERT 0" and any count.
+  std::array<char, 32> tag_buffer_{};
+  // Last, so that no other session reaches this one while it is destroyed.
+  SessionRegistry::Entry registry_entry_;
+};
+
+class SqlDatabase final : public Database {
+ public:
+  SqlDatabase(Environment& environment, engine::Engine& engine, const DatabaseOptions& options)
+      : shared_{environment, engine, options} {}
+
+  std::unique_ptr<Session> CreateSession(SessionOptions options, Client& client) override {
+    return std::make_unique<SqlSession>(shared_, std::move(options), client);
+  }
+
+ private:
+  SharedState shared_;
+};
+
+}  // namespace
+
+std::unique_ptr<Database> CreateDatabase(Environment& environment, engine::Engine& engine,
+                                         const DatabaseOptions& options) {
+  return std::make_unique<SqlDatabase>(environment, engine, options);
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,75 @@
+// The sessions of a server, as other sessions see them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/transaction.h"
+#include "sql/session.h"
+
+namespace hexad::sql {
+
+struct SessionActivity {
+  engine::SessionId id = 0;
+  std::string user;
+  std::string database;
+  std::string client_address;
+  std::string application_name;
+  WallTime start_time;
+  // Meaningful while `is_active` or in a transaction block.
+  WallTime transaction_start_time;
+  bool is_active = false;
+  TransactionStatus status = TransactionStatus::kIdle;
+  // The beginning of the current or last query.
+  std::string query;
+};
+
+// Thread-safe.
+class SessionRegistry {
+ public:
+  enum class Signal { kCancel, kTerminate };
+
+  // Lists a session for as long as it exists.
+  class Entry {
+   public:
+    Entry(SessionRegistry& registry, engine::SessionId id, const SessionOptions& options,
+          engine::Transaction& transaction, WallTime start_time);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+    // Calls `update` on the activity under this entry's own mutex, which only readers of the registry contend for.
+    template <typename Function>
+    void UpdateActivity(Function update) {
+      const std::scoped_lock lock(mutex_);
+      update(activity_);
+    }
+
+   private:
+    friend SessionRegistry;
+
+    SessionRegistry& registry_;
+    const SessionOptions& options_;
+    engine::Transaction& transaction_;
+    std::mutex mutex_;
+    SessionActivity activity_;
+  };
+
+  // Returns a positive 32-bit integer that no listed session has.
+  engine::SessionId AllocateId();
+  // In order of id. Hides other users' queries from a read-only user.
+  std::vector<SessionActivity> ListSessions(const SessionOptions& viewer);
+  // Returns false if there is no such session. Throws 42501 if a read-only user signals another user.
+  bool SendSignal(const SessionOptions& sender, int64_t target_id, Signal signal);
+
+ private:
+  std::mutex mutex_;
+  engine::SessionId last_id_ = 0;
+  std::map<int64_t, Entry*> entries_;
+};
+
+}  // namespace hexad::sql

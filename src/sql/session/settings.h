@@ -1,0 +1,95 @@
+// A session's run-time parameters: what SET, RESET and SHOW act on.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "engine/engine.h"
+#include "sql/session.h"
+
+namespace hexad::sql {
+
+// Drivers parse the leading number to choose their features.
+inline constexpr std::string_view kServerVersion = "15.0 (Hexad)";
+
+struct SettingValues {
+  static constexpr size_t kCount = 32;
+
+  // What SHOW returns, by SettingId. The fields below are parsed from these.
+  std::array<std::string, kCount> texts;
+
+  TimeZone time_zone;
+  Duration statement_timeout{};
+  Duration lock_timeout{};
+  Duration idle_in_transaction_timeout{};
+  engine::Isolation default_isolation = engine::Isolation::kReadCommitted;
+  bool is_default_read_only = false;
+  bool sends_notices = true;
+  bool sends_warnings = true;
+};
+
+// The modes of the current transaction.
+struct TransactionModes {
+  engine::Isolation isolation = engine::Isolation::kReadCommitted;
+  bool is_read_only = false;
+};
+
+using SettingId = size_t;
+
+// Ignores case. Throws 42704.
+SettingId FindSetting(std::string_view name);
+std::string_view GetSettingName(SettingId setting);
+
+// These throw 22023, or 0A000 for SERIALIZABLE.
+bool ParseBooleanSetting(std::string_view name, std::string_view text);
+engine::Isolation ParseIsolation(std::string_view name, std::string_view text);
+
+// Changes are transactional. Values are immutable and shared between states, so a transaction that changes no setting
+// pays nothing.
+class Settings {
+ public:
+  struct State {
+    std::shared_ptr<const SettingValues> current;
+    // `current` without the effects of SET LOCAL.
+    std::shared_ptr<const SettingValues> after_commit;
+  };
+
+  Settings(const engine::Engine& engine, const SessionOptions& session_options);
+
+  [[nodiscard]] const SettingValues& GetValues() const { return *state_.current; }
+  [[nodiscard]] std::string GetText(SettingId setting) const;
+  [[nodiscard]] TransactionModes& GetTransactionModes() { return transaction_modes_; }
+  // Whether the server's role or the user's rights forbid writing.
+  [[nodiscard]] bool IsWritingForbidden() const;
+
+  // Outside any transaction. Also sets the value that RESET returns to.
+  void SetStartupValue(SettingId setting, std::string_view text);
+  // An absent `text` resets the setting.
+  void SetValue(SettingId setting, std::optional<std::string_view> text, bool is_local);
+  void ResetAll();
+
+  [[nodiscard]] const State& GetState() const { return state_; }
+  void RestoreState(State state) { state_ = std::move(state); }
+  void EndTransaction(bool is_committed);
+
+  // Sends the reported settings that changed since the last call, or all of them. Returns false if none can have.
+  bool ReportChanges(Client& client);
+
+ private:
+  const engine::Engine& engine_;
+  const SessionOptions& session_options_;
+  std::shared_ptr<const SettingValues> startup_values_;
+  std::shared_ptr<const SettingValues> committed_values_;
+  State state_;
+  TransactionModes transaction_modes_;
+
+  std::shared_ptr<const SettingValues> reported_values_;
+  engine::Role reported_role_ = engine::Role::kStarting;
+  std::array<std::string, SettingValues::kCount> reported_texts_;
+};
+
+}  // namespace hexad::sql

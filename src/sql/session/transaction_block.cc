@@ -1,0 +1,196 @@
+#include "sql/session/transaction_block.h"
+
+#include <algorithm>
+
+#include "absl/cleanup/cleanup.h"
+
+namespace hexad::sql {
+namespace {
+
+constexpr size_t kMaxSavepoints = 100'000;
+
+}  // namespace
+
+TransactionStatus TransactionBlock::GetStatus() const {
+  if (state_ == State::kInBlock) return TransactionStatus::kInBlock;
+  return state_ == State::kFailed ? TransactionStatus::kFailed : TransactionStatus::kIdle;
+}
+
+void TransactionBlock::StartTransaction() {
+  Settings& settings = context_.settings;
+  state_ = State::kImplicit;
+  settings.GetTransactionModes() = {
+      .isolation = settings.GetValues().default_isolation,
+      .is_read_only = settings.GetValues().is_default_read_only || settings.IsWritingForbidden(),
+  };
+  context_.transaction_start_time = context_.environment.GetClock().GetWallTime();
+}
+
+void TransactionBlock::BeginEngineStatement(StatementClass statement_class, std::string_view tag,
+                                            Duration lock_timeout) {
+  const TransactionModes& modes = context_.settings.GetTransactionModes();
+  if (modes.is_read_only && statement_class != StatementClass::kRead) {
+    const bool is_locking_read = statement_class == StatementClass::kLockingRead;
+    throw Error(sql_state::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction",
+                is_locking_read ? "SELECT FOR UPDATE" : tag.substr(0, tag.find(" 0")));
+  }
+  if (!has_engine_transaction_) {
+    context_.transaction.Begin();
+    has_engine_transaction_ = true;
+    context_.isolation = modes.isolation;
+    for (Savepoint& savepoint : savepoints_) savepoint.engine_savepoint = context_.transaction.CreateSavepoint();
+  }
+  context_.transaction.BeginStatement(context_.isolation, context_.deadline, lock_timeout);
+}
+
+void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {
+  const TransactionModes modes = context_.settings.GetTransactionModes();
+  portals_.OnTransactionEnd();
+  context_.catalog.OnTransactionEnd();
+  savepoints_.clear();
+  state_ = State::kIdle;
+  if (std::exchange(has_engine_transaction_, false)) {
+    absl::Cleanup discard_settings = [this] { context_.settings.EndTransaction(/*is_committed=*/false); };
+    if (should_commit) {
+      context_.last_commit_lsn = std::max(context_.last_commit_lsn, context_.transaction.Commit());
+    } else {
+      context_.transaction.Rollback();
+    }
+    std::move(discard_settings).Cancel();
+  }
+  context_.settings.EndTransaction(should_commit);
+  if (!is_chained) return;
+  StartTransaction();
+  context_.settings.GetTransactionModes() = modes;
+  state_ = State::kInBlock;
+}
+
+void TransactionBlock::CommitImplicit() {
+  if (state_ == State::kImplicit) {
+    EndTransaction(/*should_commit=*/true, /*is_chained=*/false);
+  } else if (state_ == State::kIdle) {
+    portals_.OnTransactionEnd();
+  }
+}
+
+void TransactionBlock::AbortStatement() {
+  if (state_ == State::kFailed) return;
+  const bool is_in_block = state_ == State::kInBlock;
+  // Locks are released now, not when the client gets round to ROLLBACK.
+  if (savepoints_.empty()) {
+    EndTransaction(/*should_commit=*/false, /*is_chained=*/false);
+  } else {
+    RestoreSavepoint(savepoints_.back());
+  }
+  if (is_in_block) state_ = State::kFailed;
+}
+
+void TransactionBlock::Begin() {
+  if (state_ == State::kInBlock) {
+    context_.SendWarning(sql_state::kActiveSqlTransaction, "there is already a transaction in progress");
+  }
+  state_ = State::kInBlock;
+}
+
+bool TransactionBlock::Commit(bool is_chained) {
+  if (is_chained) CheckInBlock("COMMIT AND CHAIN");
+  if (state_ == State::kImplicit) {
+    context_.SendWarning(sql_state::kNoActiveSqlTransaction, "there is no transaction in progress");
+  }
+  const bool should_commit = state_ != State::kFailed;
+  EndTransaction(should_commit, is_chained);
+  return should_commit;
+}
+
+void TransactionBlock::Rollback(bool is_chained) {
+  if (is_chained) CheckInBlock("ROLLBACK AND CHAIN");
+  if (state_ == State::kImplicit) {
+    context_.SendWarning(sql_state::kNoActiveSqlTransaction, "there is no transaction in progress");
+  }
+  EndTransaction(/*should_commit=*/false, is_chained);
+}
+
+void TransactionBlock::CreateSavepoint(std::string_view name) {
+  CheckInBlock("SAVEPOINT");
+  if (savepoints_.size() == kMaxSavepoints) {
+    throw Error(sql_state::kProgramLimitExceeded, "transaction exceeds the limit of {} unreleased savepoints",
+                kMaxSavepoints);
+  }
+  savepoints_.push_back({
+      .name = std::string(name),
+      .engine_savepoint =
+          has_engine_transaction_ ? std::optional(context_.transaction.CreateSavepoint()) : std::nullopt,
+      .portal_mark = portals_.CreateMark(),
+      .settings = context_.settings.GetState(),
+      .is_read_only = context_.settings.GetTransactionModes().is_read_only,
+  });
+}
+
+void TransactionBlock::ReleaseSavepoint(std::string_view name) {
+  const auto savepoint = FindSavepoint("RELEASE SAVEPOINT", name);
+  context_.settings.GetTransactionModes().is_read_only = savepoint->is_read_only;
+  savepoints_.erase(savepoint, savepoints_.end());
+}
+
+void TransactionBlock::RollbackToSavepoint(std::string_view name) {
+  const auto savepoint = FindSavepoint("ROLLBACK TO SAVEPOINT", name);
+  savepoints_.erase(savepoint + 1, savepoints_.end());
+  RestoreSavepoint(savepoints_.back());
+  state_ = State::kInBlock;
+}
+
+void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
+  portals_.CloseSuspendedSince(savepoint.portal_mark);
+  if (savepoint.engine_savepoint) context_.transaction.RollbackToSavepoint(*savepoint.engine_savepoint);
+  context_.catalog.OnSavepointRollback();
+  context_.settings.RestoreState(savepoint.settings);
+  context_.settings.GetTransactionModes().is_read_only = savepoint.is_read_only;
+}
+
+std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::FindSavepoint(std::string_view command,
+                                                                                   std::string_view name) {
+  CheckInBlock(command);
+  const auto newest = std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
+  if (newest == savepoints_.rend()) {
+    throw Error(sql_state::kInvalidSavepointSpecification, R"(savepoint "{}" does not exist)", name);
+  }
+  return std::prev(newest.base());
+}
+
+void TransactionBlock::SetIsolation(engine::Isolation isolation) {
+  TransactionModes& modes = context_.settings.GetTransactionModes();
+  if (isolation != modes.isolation && (has_engine_transaction_ || !savepoints_.empty())) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
+  }
+  modes.isolation = isolation;
+}
+
+void TransactionBlock::SetReadOnly(bool is_read_only) {
+  TransactionModes& modes = context_.settings.GetTransactionModes();
+  if (modes.is_read_only && !is_read_only) {
+    if (context_.session_options.is_read_only_user) {
+      throw Error(sql_state::kInsufficientPrivilege, R"(user "{}" is read-only)", context_.session_options.user);
+    }
+    RejectFeatureIf(context_.settings.IsWritingForbidden(), "transaction mode READ WRITE on a replica");
+    if (has_engine_transaction_ || !savepoints_.empty()) {
+      throw Error(sql_state::kActiveSqlTransaction,
+                  "transaction read-write mode must be set before any query or savepoint");
+    }
+  }
+  modes.is_read_only = is_read_only;
+}
+
+void TransactionBlock::CheckOutsideBlock(std::string_view command) const {
+  if (state_ == State::kInBlock) {
+    throw Error(sql_state::kActiveSqlTransaction, "{} cannot run inside a transaction block", command);
+  }
+}
+
+void TransactionBlock::CheckInBlock(std::string_view command) const {
+  if (GetStatus() == TransactionStatus::kIdle) {
+    throw Error(sql_state::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", command);
+  }
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,70 @@
+// A session's transaction state: implicit transactions, blocks, failed blocks and savepoints.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/session/portal.h"
+
+namespace hexad::sql {
+
+class TransactionBlock {
+ public:
+  TransactionBlock(ExecutionContext& context, PortalSet& portals) : context_(context), portals_(portals) {}
+
+  [[nodiscard]] TransactionStatus GetStatus() const;
+
+  // Starts an implicit transaction, unless a transaction is open.
+  void EnsureStarted() {
+    if (state_ == State::kIdle) StartTransaction();
+  }
+  // Begins a statement in the engine, which fixes the transaction's modes. Throws 25006 if they forbid it.
+  void BeginEngineStatement(StatementClass statement_class, std::string_view tag, Duration lock_timeout);
+
+  void CommitImplicit();
+  void AbortStatement();
+
+  void Begin();
+  // Returns false if the block had failed, and was rolled back. With `is_chained`, a block with the same modes follows.
+  bool Commit(bool is_chained);
+  void Rollback(bool is_chained);
+  void CreateSavepoint(std::string_view name);
+  void ReleaseSavepoint(std::string_view name);
+  void RollbackToSavepoint(std::string_view name);
+
+  // Both throw 25001 if it is too late for the change.
+  void SetIsolation(engine::Isolation isolation);
+  void SetReadOnly(bool is_read_only);
+
+  // Throws 25001 inside a block.
+  void CheckOutsideBlock(std::string_view command) const;
+
+ private:
+  enum class State { kIdle, kImplicit, kInBlock, kFailed };
+
+  struct Savepoint {
+    std::string name;
+    // Absent if the engine's transaction had not begun.
+    std::optional<size_t> engine_savepoint;
+    uint64_t portal_mark;
+    Settings::State settings;
+    bool is_read_only;
+  };
+
+  void StartTransaction();
+  // Ends the transaction and the block.
+  void EndTransaction(bool should_commit, bool is_chained);
+  void RestoreSavepoint(const Savepoint& savepoint);
+  std::vector<Savepoint>::iterator FindSavepoint(std::string_view command, std::string_view name);
+  void CheckInBlock(std::string_view command) const;
+
+  ExecutionContext& context_;
+  PortalSet& portals_;
+  State state_ = State::kIdle;
+  // The engine's transaction begins with the first statement that needs it.
+  bool has_engine_transaction_ = false;
+  std::vector<Savepoint> savepoints_;
+};
+
+}  // namespace hexad::sql

@@ -1,0 +1,232 @@
+#include <map>
+
+#include "sql/access/table_writer.h"
+#include "sql/copy_format.h"
+#include "sql/statements/write_plan.h"
+
+namespace hexad::sql {
+namespace {
+
+struct CopyOptions {
+  CopyFormat format;
+  bool has_header = false;
+};
+
+std::string GetOptionText(const ast::Option& option) {
+  switch (option.arg == nullptr ? PG_QUERY__NODE__NODE__NOT_SET : option.arg->node_case) {
+    case HEXAD_AST_KIND(STRING):
+      return option.arg->string->sval;
+    case HEXAD_AST_KIND(INTEGER):
+      return std::to_string(option.arg->integer->ival);
+    case HEXAD_AST_KIND(BOOLEAN):
+      return option.arg->boolean->boolval != 0 ? "true" : "false";
+    default:
+      throw Error(sql_state::kSyntaxError, "COPY option {} requires a string", option.defname);
+  }
+}
+
+bool GetOptionBoolean(const ast::Option& option) {
+  if (option.arg == nullptr) return true;
+  const std::string text = ConvertToLowerCase(GetOptionText(option));
+  RejectFeatureIf(text == "match", "COPY with HEADER MATCH");
+  return ParseBooleanSetting(option.defname, text);
+}
+
+char GetOptionCharacter(const ast::Option& option) {
+  const std::string text = GetOptionText(option);
+  RejectFeatureIf(text.size() != 1, fmt::format("a COPY {} that is not a single one-byte character", option.defname));
+  return text[0];
+}
+
+void ValidateFormat(const CopyFormat& format) {
+  const auto require = [](bool condition, std::string_view message) {
+    if (!condition) throw Error(sql_state::kInvalidParameterValue, "{}", message);
+  };
+  const auto contains = [](std::string_view text, char character) { return text.find(character) != text.npos; };
+  require(!contains("\r\n", format.delimiter), "COPY delimiter cannot be newline or carriage return");
+  require(!contains(format.null_text, '\r') && !contains(format.null_text, '\n'),
+          "COPY null representation cannot use newline or carriage return");
+  require(format.is_csv || !contains("\\.abcdefghijklmnopqrstuvwxyz0123456789", format.delimiter),
+          "COPY delimiter cannot be a backslash, a period, a lower-case letter or a digit in text format");
+  require(!format.is_csv || format.delimiter != format.quote, "COPY delimiter and quote must be different");
+  RejectFeatureIf(
+      contains(format.null_text, format.delimiter) || (format.is_csv && contains(format.null_text, format.quote)),
+      "a COPY null representation that contains the delimiter or the quote");
+}
+
+// The grammar gives old-style options the same form as new-style ones.
+CopyOptions ParseOptions(ast::List nodes) {
+  std::map<std::string_view, const ast::Option*> options;
+  for (const ast::Node* node : nodes) {
+    if (!options.emplace(node->def_elem->defname, node->def_elem).second) {
+      throw Error(sql_state::kSyntaxError, "COPY option {} is given more than once", node->def_elem->defname);
+    }
+  }
+  CopyOptions result;
+  CopyFormat& format = result.format;
+  if (const auto entry = options.extract("format")) {
+    const std::string name = GetOptionText(*entry.mapped());
+    RejectFeatureIf(name == "binary", "COPY in binary format");
+    if (name != "text" && name != "csv") {
+      throw Error(sql_state::kInvalidParameterValue, R"(COPY format "{}" not recognized)", name);
+    }
+    if (name == "csv") format = {.is_csv = true, .delimiter = ',', .null_text = ""};
+  }
+  for (const auto& [name, option] : options) {
+    RejectFeatureIf((name == "quote" || name == "escape") && !format.is_csv, "COPY QUOTE or ESCAPE outside CSV format");
+    if (name == "delimiter") {
+      format.delimiter = GetOptionCharacter(*option);
+    } else if (name == "quote") {
+      format.quote = GetOptionCharacter(*option);
+    } else if (name == "escape") {
+      format.escape = GetOptionCharacter(*option);
+    } else if (name == "null") {
+      format.null_text = GetOptionText(*option);
+    } else if (name == "header") {
+      result.has_header = GetOptionBoolean(*option);
+    } else if (name == "freeze") {
+      // It only saves PostgreSQL a later vacuum.
+      GetOptionBoolean(*option);
+    } else if (name == "encoding") {
+      const std::string encoding = ConvertToLowerCase(GetOptionText(*option));
+      RejectFeatureIf(encoding != "utf8" && encoding != "utf-8", "a COPY encoding other than UTF8");
+    } else if (name.starts_with("force_")) {
+      RejectFeature(fmt::format("COPY option {}", name));
+    } else {
+      throw Error(sql_state::kSyntaxError, R"(COPY option "{}" not recognized)", name);
+    }
+  }
+  if (!options.contains("escape")) format.escape = format.quote;
+  ValidateFormat(format);
+  return result;
+}
+
+class CopyFromPlan final : public WritePlan {
+ public:
+  CopyFromPlan(ExecutionContext& context, const Table& target, std::vector<size_t> columns, CopyOptions options)
+      : WritePlan("COPY", context, target, {}),
+        columns_(std::move(columns)),
+        defaults_(GetOmittedDefaults(target, columns_, context)),
+        options_(std::move(options)),
+        writer_(target, context),
+        row_(target.columns.size()) {}
+
+ private:
+  void WriteRows() override {
+    Client& client = GetContext().client;
+    client.BeginCopyIn(columns_.size());
+    CopyReader reader(options_.format, [&client] { return client.ReceiveCopyData(); });
+    try {
+      while (const auto fields = reader.ReadRow()) {
+        if (reader.GetLineNumber() == 1 && options_.has_header) continue;
+        DecodeFields(*fields);
+        writer_.ValidateRow(row_);
+        writer_.InsertRow(row_);
+        OnRowWritten(row_);
+      }
+    } catch (Error& error) {
+      error.detail +=
+          fmt::format("{}COPY {}, line {}.", error.detail.empty() ? "" : " ", table->name, reader.GetLineNumber());
+      throw;
+    }
+  }
+
+  void DecodeFields(std::span<const CopyField> fields) {
+    ExecutionContext& context = GetContext();
+    if (fields.size() > columns_.size()) {
+      throw Error(sql_state::kBadCopyFileFormat, "extra data after last expected column");
+    }
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      const Column& column = table->columns[columns_[index]];
+      if (index == fields.size()) {
+        throw Error(sql_state::kBadCopyFileFormat, R"(missing data for column "{}")", column.name);
+      }
+      Value& value = row_[columns_[index]];
+      if (!fields[index]) {
+        value = std::monostate();
+        continue;
+      }
+      DecodeValue(column.type.id, Format::kText, *fields[index], context.GetTimeZone(), value);
+      if (column.type.modifier >= 0) {
+        CastValue(column.type.id, column.type, CastContext::kAssignment, context.GetTimeZone(), value);
+      }
+    }
+    for (const auto& [column, expression] : defaults_) row_[column] = EvaluateExpression(expression, {}, context);
+  }
+
+  std::vector<size_t> columns_;
+  std::vector<Assignment> defaults_;
+  CopyOptions options_;
+  TableWriter writer_;
+  Row row_;
+};
+
+class CopyToPlan final : public Plan {
+ public:
+  CopyToPlan(ExecutionContext& context, std::unique_ptr<Plan> query, CopyOptions options)
+      : Plan(query->statement_class, "COPY", /*has_row_count=*/true),
+        context_(context),
+        query_(std::move(query)),
+        options_(std::move(options)),
+        texts_(query_->result_columns.size()),
+        fields_(texts_.size()) {
+    table = query_->table;
+    is_lock_wait_forbidden = query_->is_lock_wait_forbidden;
+  }
+
+  Outcome Execute() override {
+    const std::vector<ResultColumn>& columns = query_->result_columns;
+    const std::unique_ptr<RowStream> rows = query_->Execute().rows;
+    context_.client.BeginCopyOut(columns.size());
+    if (options_.has_header) {
+      for (size_t index = 0; index < columns.size(); ++index) fields_[index] = columns[index].name;
+      SendFields();
+    }
+    uint64_t row_count = 0;
+    for (; const Row* row = rows->ReadRow(); ++row_count) {
+      for (size_t index = 0; index < columns.size(); ++index) {
+        fields_[index].reset();
+        if (IsNull((*row)[index])) continue;
+        texts_[index].clear();
+        AppendEncodedValue(columns[index].type.id, Format::kText, (*row)[index], context_.GetTimeZone(), texts_[index]);
+        fields_[index] = texts_[index];
+      }
+      SendFields();
+    }
+    context_.client.EndCopyOut();
+    return {.row_count = row_count};
+  }
+
+ private:
+  void SendFields() {
+    line_.clear();
+    AppendCopyRow(options_.format, fields_, line_);
+    context_.client.SendCopyData(line_);
+  }
+
+  ExecutionContext& context_;
+  std::unique_ptr<Plan> query_;
+  CopyOptions options_;
+  std::vector<std::string> texts_;
+  std::vector<CopyField> fields_;
+  std::string line_;
+};
+
+}  // namespace
+
+std::unique_ptr<Plan> PlanCopy(Binder& binder, const ast::Copy& copy) {
+  RejectFeatureIf(IsPresent(copy.filename) || copy.is_program != 0, "COPY with a file or a program on the server");
+  RejectFeatureIf(copy.where_clause != nullptr, "COPY with WHERE");
+  ExecutionContext& context = binder.GetContext();
+  CopyOptions options = ParseOptions(HEXAD_AST_LIST(copy, options));
+  if (copy.query != nullptr) {
+    RejectFeatureIf(copy.query->node_case != HEXAD_AST_KIND(SELECT_STMT), "COPY of a statement other than SELECT");
+    return std::make_unique<CopyToPlan>(context, PlanSelect(binder, *copy.query->select_stmt), std::move(options));
+  }
+  const Table& table = binder.ResolveTable(*copy.relation);
+  std::vector<size_t> columns = ResolveColumnList(table, GetNames(HEXAD_AST_LIST(copy, attlist)));
+  if (copy.is_from != 0) return std::make_unique<CopyFromPlan>(context, table, std::move(columns), std::move(options));
+  return std::make_unique<CopyToPlan>(context, PlanTableRead(context, table, columns), std::move(options));
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,50 @@
+#include "absl/cleanup/cleanup.h"
+#include "sql/access/table_scanner.h"
+#include "sql/access/table_writer.h"
+#include "sql/statements/write_plan.h"
+
+namespace hexad::sql {
+namespace {
+
+class DeletePlan final : public WritePlan {
+ public:
+  DeletePlan(ExecutionContext& context, const Table& target, ScanRequest request, OutputList returning)
+      : WritePlan("DELETE", context, target, std::move(returning)),
+        writer_(target, context),
+        scan_(target, std::move(request), context),
+        scanner_(scan_, context) {}
+
+ private:
+  void WriteRows() override {
+    scanner_.Open();
+    const absl::Cleanup close_scanner = [this] { scanner_.Close(); };
+    while (scanner_.ReadLockedRow()) {
+      writer_.DeleteRow(scanner_.GetKey(), scanner_.GetRow());
+      OnRowWritten(scanner_.GetRow());
+    }
+  }
+
+  TableWriter writer_;
+  ScanPlan scan_;
+  TableScanner scanner_;
+};
+
+}  // namespace
+
+std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion) {
+  RejectFeatureIf(deletion.with_clause != nullptr, "WITH");
+  RejectFeatureIf(deletion.n_using_clause > 0, "DELETE with USING");
+  const Table& table = binder.ResolveTable(*deletion.relation);
+  binder.AddToScope(table, *deletion.relation);
+  ScanRequest request{.filter = binder.BindCondition(deletion.where_clause, "WHERE"),
+                      .columns = ColumnSet(table.columns.size()),
+                      .locks_rows = true};
+  OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(deletion, returning_list));
+  for (const Expression& expression : returning.expressions) CollectColumns(expression, request.columns);
+  for (const Index& index : table.indexes) {
+    for (const size_t column : index.columns) request.columns[column] = true;
+  }
+  return std::make_unique<DeletePlan>(binder.GetContext(), table, std::move(request), std::move(returning));
+}
+
+}  // namespace hexad::sql

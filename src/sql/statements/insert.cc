@@ -1,0 +1,218 @@
+#include <algorithm>
+#include <set>
+
+#include "sql/access/table_writer.h"
+#include "sql/statements/write_plan.h"
+
+namespace hexad::sql {
+namespace {
+
+struct ValuesList {
+  std::vector<size_t> columns;
+  size_t row_count = 0;
+  // Row after row, one value for each of `columns`.
+  std::vector<Expression> values;
+};
+
+struct ConflictClause {
+  // The unique indexes whose conflicts the clause handles.
+  std::vector<const Index*> arbiters;
+  // Empty for DO NOTHING. These and `condition` see the existing row, followed by the excluded one.
+  std::vector<Assignment> assignments;
+  std::optional<Expression> condition;
+};
+
+class InsertPlan final : public WritePlan {
+ public:
+  InsertPlan(ExecutionContext& context, const Table& target, ValuesList values, ConflictClause conflict,
+             OutputList returning)
+      : WritePlan("INSERT 0", context, target, std::move(returning)),
+        values_(std::move(values)),
+        defaults_(GetOmittedDefaults(target, values_.columns, context)),
+        arbiters_(std::move(conflict.arbiters)),
+        updates_on_conflict_(!conflict.assignments.empty()),
+        update_condition_(std::move(conflict.condition)),
+        writer_(target, context, std::move(conflict.assignments)),
+        codec_(updates_on_conflict_ ? RowCodec(target) : RowCodec()),
+        existing_and_new_row_(target.columns.size() * (updates_on_conflict_ ? 2 : 1)),
+        new_row_(std::span(existing_and_new_row_).last(target.columns.size())) {
+    for (Expression& value : values_.values) FoldConstants(value, context);
+    FoldConstants(update_condition_, context);
+  }
+
+ private:
+  void WriteRows() override {
+    ExecutionContext& context = GetContext();
+    std::optional<KeySet> written_keys;
+    if (updates_on_conflict_ && values_.row_count > 1) written_keys.emplace(context, "ON CONFLICT DO UPDATE");
+
+    auto value = values_.values.begin();
+    for (size_t row_index = 0; row_index < values_.row_count; ++row_index) {
+      for (const size_t column : values_.columns) new_row_[column] = EvaluateExpression(*value++, {}, context);
+      for (const auto& [column, expression] : defaults_) new_row_[column] = EvaluateExpression(expression, {}, context);
+      writer_.ValidateRow(new_row_);
+
+      if (arbiters_.empty() || !(updates_on_conflict_ ? LockConflictingRow() : HasConflict())) {
+        writer_.InsertRow(new_row_);
+        OnRowWritten(new_row_);
+      } else if (written_keys && written_keys->HasKey(existing_key_)) {
+        throw Error(sql_state::kCardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      } else if (!updates_on_conflict_ || !UpdateExistingRow()) {
+        continue;
+      }
+      if (written_keys) written_keys->AddKey(writer_.GetLastKey());
+    }
+  }
+
+  // Locks the new row's key in `index`, so that the answer holds. On a conflict, reads the entry into `entry_value_`.
+  bool LockArbiterKey(const Index& index) {
+    return EncodeIndexColumns(*table, index, new_row_, arbiter_key_) &&
+           GetContext().transaction.LockAndGet(index.tree, arbiter_key_, entry_value_);
+  }
+
+  // For DO NOTHING, which keeps no lock on a row that it skips.
+  bool HasConflict() {
+    engine::Transaction& transaction = GetContext().transaction;
+    const size_t savepoint = transaction.CreateSavepoint();
+    if (std::ranges::none_of(arbiters_, [this](const Index* index) { return LockArbiterKey(*index); })) return false;
+    transaction.RollbackToSavepoint(savepoint);
+    return true;
+  }
+
+  // On a conflict, reads the row into `existing_key_` and `entry_value_`.
+  bool LockConflictingRow() {
+    engine::Transaction& transaction = GetContext().transaction;
+    const Index& index = *arbiters_.front();
+    const engine::TreeId row_tree = table->primary_key.tree;
+    if (index.tree == row_tree) {
+      const bool has_conflict = LockArbiterKey(index);
+      existing_key_ = arbiter_key_;
+      return has_conflict;
+    }
+    // UPDATE and DELETE lock a row before its index entries. The same order here avoids deadlocks with them.
+    if (EncodeIndexColumns(*table, index, new_row_, arbiter_key_) &&
+        transaction.Get(index.tree, arbiter_key_, existing_key_)) {
+      transaction.LockAndGet(row_tree, existing_key_, entry_value_);
+    }
+    if (!LockArbiterKey(index)) return false;
+    existing_key_ = entry_value_;
+    if (transaction.LockAndGet(row_tree, existing_key_, entry_value_)) return true;
+    throw Error(sql_state::kDataCorrupted, R"(index "{}" has an entry for a row that is not in table "{}")", index.name,
+                table->name);
+  }
+
+  bool UpdateExistingRow() {
+    codec_.DecodeRow(existing_key_, entry_value_, existing_and_new_row_);
+    if (!IsSatisfied(update_condition_, existing_and_new_row_, GetContext())) return false;
+    writer_.UpdateRow(existing_key_, existing_and_new_row_);
+    OnRowWritten(existing_and_new_row_);
+    return true;
+  }
+
+  ValuesList values_;
+  std::vector<Assignment> defaults_;
+  std::vector<const Index*> arbiters_;
+  bool updates_on_conflict_;
+  std::optional<Expression> update_condition_;
+  TableWriter writer_;
+  RowCodec codec_;
+
+  // Without DO UPDATE, only the new row.
+  Row existing_and_new_row_;
+  std::span<Value> new_row_;
+  std::string arbiter_key_;
+  std::string existing_key_;
+  std::string entry_value_;
+};
+
+ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table) {
+  if (insert.select_stmt == nullptr) return {.row_count = 1};
+  std::vector<std::string_view> names;
+  for (const ast::Node* node : HEXAD_AST_LIST(insert, cols)) {
+    RejectFeatureIf(node->res_target->n_indirection > 0, "assignment to a field or an array element");
+    names.emplace_back(node->res_target->name);
+  }
+  const ast::Select& source = *insert.select_stmt->select_stmt;
+  RejectFeatureIf(source.n_values_lists == 0, "INSERT with SELECT");
+  RejectFeatureIf(source.n_sort_clause > 0 || source.limit_count != nullptr || source.limit_offset != nullptr ||
+                      source.n_locking_clause > 0 || source.with_clause != nullptr,
+                  "VALUES with ORDER BY, LIMIT, OFFSET, FOR UPDATE or WITH");
+
+  ValuesList list{.columns = ResolveColumnList(table, names), .row_count = source.n_values_lists};
+  const size_t value_count = source.values_lists[0]->list->n_items;
+  if (value_count > list.columns.size()) {
+    throw Error(sql_state::kSyntaxError, "INSERT has more expressions than target columns");
+  }
+  if (value_count < names.size()) {
+    throw Error(sql_state::kSyntaxError, "INSERT has more target columns than expressions");
+  }
+  list.columns.resize(value_count);
+  for (const ast::Node* row : HEXAD_AST_LIST(source, values_lists)) {
+    if (row->list->n_items != value_count) {
+      throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
+    }
+    for (size_t index = 0; index < value_count; ++index) {
+      list.values.push_back(binder.BindColumnValue(*row->list->items[index], table.columns[list.columns[index]]));
+    }
+  }
+  return list;
+}
+
+std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferClause* target) {
+  std::vector<const Index*> indexes = table.ListIndexes();
+  std::erase_if(indexes, [](const Index* index) { return !index->is_unique; });
+  if (target == nullptr) return indexes;
+  RejectFeatureIf(target->where_clause != nullptr, "a partial index as a conflict target");
+
+  if (IsPresent(target->conname)) {
+    std::erase_if(indexes, [&](const Index* index) { return !index->is_constraint || index->name != target->conname; });
+    if (!indexes.empty()) return indexes;
+    throw Error(sql_state::kUndefinedObject, R"(unique constraint "{}" for table "{}" does not exist)", target->conname,
+                table.name);
+  }
+  std::set<size_t> columns;
+  for (const ast::Node* node : HEXAD_AST_LIST(*target, index_elems)) {
+    const ast::IndexElement& element = *node->index_elem;
+    RejectFeatureIf(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
+                    "a conflict target other than a list of columns");
+    columns.insert(table.GetColumnIndex(element.name));
+  }
+  std::erase_if(indexes, [&columns](const Index* index) {
+    return std::set<size_t>(index->columns.begin(), index->columns.end()) != columns;
+  });
+  if (!indexes.empty()) return indexes;
+  throw Error(sql_state::kInvalidColumnReference,
+              "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+}
+
+ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause, const Table& table) {
+  if (clause == nullptr) return {};
+  ConflictClause conflict;
+  if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) {
+    if (clause->infer == nullptr) {
+      throw Error(sql_state::kSyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+    }
+    binder.AddToScope(table, "excluded");
+    conflict.assignments = binder.BindAssignments(HEXAD_AST_LIST(*clause, target_list), table);
+    conflict.condition = binder.BindCondition(clause->where_clause, "WHERE");
+    binder.RemoveLastFromScope();
+  }
+  conflict.arbiters = FindArbiters(table, clause->infer);
+  return conflict;
+}
+
+}  // namespace
+
+std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert) {
+  RejectFeatureIf(insert.with_clause != nullptr, "WITH");
+  RejectFeatureIf(insert.override != PG_QUERY__OVERRIDING_KIND__OVERRIDING_NOT_SET, "OVERRIDING");
+  const Table& table = binder.ResolveTable(*insert.relation);
+  ValuesList values = BindValues(binder, insert, table);
+  binder.AddToScope(table, *insert.relation);
+  ConflictClause conflict = BindConflictClause(binder, insert.on_conflict_clause, table);
+  OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(insert, returning_list));
+  return std::make_unique<InsertPlan>(binder.GetContext(), table, std::move(values), std::move(conflict),
+                                      std::move(returning));
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,94 @@
+// A statement that is ready to execute. A plan belongs to one session, so it keeps its scratch buffers.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "sql/expression/binder.h"
+
+namespace hexad::sql {
+
+// The rows of one execution. It refers to its plan, and must be destroyed before its transaction ends.
+class RowStream {
+ public:
+  virtual ~RowStream() = default;
+  // Returns null after the last row. The row is valid until the next call.
+  virtual const Row* ReadRow() = 0;
+  // False if the remaining rows would be wrong once another statement has begun.
+  [[nodiscard]] virtual bool IsIsolatedFromLaterStatements() const = 0;
+};
+
+enum class StatementClass {
+  // COMMIT and ROLLBACK, the only statements that a failed transaction block accepts.
+  kTransactionExit,
+  // Acts on the session alone, and takes no snapshot.
+  kSession,
+  kRead,
+  // SELECT FOR UPDATE.
+  kLockingRead,
+  kWrite,
+  // Reads the latest committed state at either isolation level, and locks its tables itself.
+  kSchema,
+};
+
+struct Outcome {
+  // Unless `rows` is set, the count for the command tag.
+  uint64_t row_count = 0;
+  std::unique_ptr<RowStream> rows;
+  // Replaces the plan's tag.
+  std::string_view tag;
+};
+
+class Plan {
+ public:
+  Plan(StatementClass statement_class, std::string_view tag, bool has_row_count)
+      : statement_class(statement_class), tag(tag), has_row_count(has_row_count) {}
+  Plan(const Plan&) = delete;
+  Plan& operator=(const Plan&) = delete;
+  virtual ~Plan() = default;
+
+  // The session has begun the statement, and holds the shared lock of `table`.
+  virtual Outcome Execute() = 0;
+
+  StatementClass statement_class;
+  // The command tag, without its row count.
+  std::string_view tag;
+  bool has_row_count;
+  bool returns_rows = false;
+  std::vector<ResultColumn> result_columns;
+  // FOR UPDATE NOWAIT.
+  bool is_lock_wait_forbidden = false;
+  // The stored table that the statement uses, if any.
+  const Table* table = nullptr;
+  // Owns `table`. If it is set, the plan is valid only while this is the session's catalog.
+  std::shared_ptr<const Catalog> catalog;
+};
+
+// A statement that needs no planning, and returns neither rows nor a count.
+class CommandPlan final : public Plan {
+ public:
+  CommandPlan(StatementClass statement_class, std::string_view tag, std::function<void()> run)
+      : Plan(statement_class, tag, /*has_row_count=*/false), run_(std::move(run)) {}
+
+  Outcome Execute() override {
+    run_();
+    return {};
+  }
+
+ private:
+  std::function<void()> run_;
+};
+
+// The planners of data statements, each in the file of its statement.
+std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Select& select);
+std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert);
+std::unique_ptr<Plan> PlanUpdate(Binder& binder, const ast::Update& update);
+std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion);
+std::unique_ptr<Plan> PlanCopy(Binder& binder, const ast::Copy& copy);
+// Reads `columns` of every row.
+std::unique_ptr<Plan> PlanTableRead(ExecutionContext& context, const Table& table, std::span<const size_t> columns);
+
+}  // namespace hexad::sql

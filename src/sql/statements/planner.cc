@@ -1,0 +1,123 @@
+#include "sql/statements/planner.h"
+
+#include "sql/statements/schema_change.h"
+
+namespace hexad::sql {
+namespace {
+
+// `execute` takes a Binder that accepts no parameters.
+template <typename Function>
+std::unique_ptr<Plan> PlanSchemaChange(ExecutionContext& context, const ParsedStatement& statement,
+                                       std::string_view tag, Function execute) {
+  return std::make_unique<CommandPlan>(StatementClass::kSchema, tag, [&context, &statement, execute] {
+    BeginLatestSnapshot(context);
+    Binder binder(statement, context, nullptr);
+    execute(binder);
+  });
+}
+
+std::unique_ptr<Plan> PlanDrop(ExecutionContext& context, const ParsedStatement& statement, const ast::Drop& drop) {
+  switch (drop.remove_type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+      return PlanSchemaChange(context, statement, "DROP TABLE", [&](Binder&) { ExecuteDropTable(context, drop); });
+    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
+      return PlanSchemaChange(context, statement, "DROP INDEX", [&](Binder&) { ExecuteDropIndex(context, drop); });
+    default:
+      RejectFeature("DROP " + FormatEnumerator(pg_query__object_type__descriptor, drop.remove_type, "OBJECT_"));
+  }
+}
+
+// There are no dead rows to remove and no statistics to gather, so only the names are checked.
+std::unique_ptr<Plan> PlanVacuum(const SessionState& session, const ParsedStatement& statement,
+                                 const ast::Vacuum& vacuum) {
+  const bool is_vacuum = vacuum.is_vacuumcmd != 0;
+  return std::make_unique<CommandPlan>(
+      StatementClass::kRead, is_vacuum ? "VACUUM" : "ANALYZE", [session, &statement, &vacuum, is_vacuum] {
+        if (is_vacuum) session.block.CheckOutsideBlock("VACUUM");
+        Binder binder(statement, session.context, nullptr);
+        for (const ast::Node* node : HEXAD_AST_LIST(vacuum, rels)) {
+          const Table& table = binder.ResolveRelation(*node->vacuum_relation->relation);
+          for (const std::string_view column : GetNames(HEXAD_AST_LIST(*node->vacuum_relation, va_cols))) {
+            std::ignore = table.GetColumnIndex(column);
+          }
+        }
+      });
+}
+
+std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& binder) {
+  ExecutionContext& context = session.context;
+  const ParsedStatement& statement = binder.GetStatement();
+  const ast::Node& root = statement.GetRoot();
+  switch (root.node_case) {
+    case HEXAD_AST_KIND(SELECT_STMT):
+      return PlanSelect(binder, *root.select_stmt);
+    case HEXAD_AST_KIND(INSERT_STMT):
+      return PlanInsert(binder, *root.insert_stmt);
+    case HEXAD_AST_KIND(UPDATE_STMT):
+      return PlanUpdate(binder, *root.update_stmt);
+    case HEXAD_AST_KIND(DELETE_STMT):
+      return PlanDelete(binder, *root.delete_stmt);
+    case HEXAD_AST_KIND(COPY_STMT):
+      return PlanCopy(binder, *root.copy_stmt);
+
+    case HEXAD_AST_KIND(CREATE_STMT):
+      return PlanSchemaChange(context, statement, "CREATE TABLE",
+                              [&root](Binder& later) { ExecuteCreateTable(later, *root.create_stmt); });
+    case HEXAD_AST_KIND(ALTER_TABLE_STMT):
+      return PlanSchemaChange(context, statement, "ALTER TABLE",
+                              [&root](Binder& later) { ExecuteAlterTable(later, *root.alter_table_stmt); });
+    case HEXAD_AST_KIND(INDEX_STMT):
+      return PlanSchemaChange(context, statement, "CREATE INDEX",
+                              [&root](Binder& later) { ExecuteCreateIndex(later, *root.index_stmt); });
+    case HEXAD_AST_KIND(TRUNCATE_STMT):
+      return PlanSchemaChange(context, statement, "TRUNCATE TABLE",
+                              [&](Binder&) { ExecuteTruncate(context, *root.truncate_stmt); });
+    case HEXAD_AST_KIND(DROP_STMT):
+      return PlanDrop(context, statement, *root.drop_stmt);
+    case HEXAD_AST_KIND(VACUUM_STMT):
+      return PlanVacuum(session, statement, *root.vacuum_stmt);
+
+    case HEXAD_AST_KIND(TRANSACTION_STMT):
+      return PlanTransactionControl(session, *root.transaction_stmt);
+    case HEXAD_AST_KIND(VARIABLE_SET_STMT):
+      return PlanSet(session, statement, *root.variable_set_stmt);
+    case HEXAD_AST_KIND(VARIABLE_SHOW_STMT):
+      return PlanShow(session, root.variable_show_stmt->name);
+    case HEXAD_AST_KIND(DISCARD_STMT):
+      return PlanDiscard(session, root.discard_stmt->target);
+    case HEXAD_AST_KIND(DEALLOCATE_STMT):
+      return PlanDeallocate(session, root.deallocate_stmt->name);
+    default:
+      RejectNode(root);
+  }
+}
+
+}  // namespace
+
+bool IsDataStatement(const ParsedStatement& statement) {
+  switch (statement.GetRoot().node_case) {
+    case HEXAD_AST_KIND(SELECT_STMT):
+    case HEXAD_AST_KIND(INSERT_STMT):
+    case HEXAD_AST_KIND(UPDATE_STMT):
+    case HEXAD_AST_KIND(DELETE_STMT):
+    case HEXAD_AST_KIND(COPY_STMT):
+      return true;
+    default:
+      return false;
+  }
+}
+
+std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
+                                    std::vector<TypeId>& parameter_types) {
+  Binder binder(statement, session.context, &parameter_types);
+  std::unique_ptr<Plan> plan = DispatchStatement(session, binder);
+  plan->catalog = binder.GetCatalog();
+  for (size_t index = 0; index < parameter_types.size(); ++index) {
+    if (parameter_types[index] == TypeId::kUnknown) {
+      throw Error(sql_state::kIndeterminateDatatype, "could not determine data type of parameter ${}", index + 1);
+    }
+  }
+  return plan;
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,37 @@
+// Dispatches a statement to its planner.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "sql/session/transaction_block.h"
+#include "sql/statements/plan.h"
+
+namespace hexad::sql {
+
+using StatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
+
+// What the plans of a session act on.
+struct SessionState {
+  ExecutionContext& context;
+  TransactionBlock& block;
+  StatementMap& named_statements;
+};
+
+// Whether planning reads the catalog, and so needs a statement to have begun in the engine.
+bool IsDataStatement(const ParsedStatement& statement);
+
+// The plan refers to `statement`. The kUnknown entries of `parameter_types` are inferred, and missing ones appended.
+std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
+                                    std::vector<TypeId>& parameter_types);
+
+// In session_commands.cc.
+std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const ast::TransactionControl& statement);
+std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement& statement, const ast::Set& set);
+std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view name);
+std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardMode mode);
+std::unique_ptr<Plan> PlanDeallocate(const SessionState& session, std::string_view name);
+
+}  // namespace hexad::sql

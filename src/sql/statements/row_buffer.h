@@ -1,0 +1,104 @@
+// Holds rows in memory, up to the work memory limit, beyond which 53200 is thrown.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "sql/statements/plan.h"
+
+namespace hexad::sql {
+
+// Accounts for the memory of one operation.
+class MemoryBudget {
+ public:
+  // `operation` is a literal that names it in the error.
+  MemoryBudget(const ExecutionContext& context, std::string_view operation)
+      : limit_bytes_(context.database_options.work_memory_bytes), operation_(operation) {}
+
+  void AddBytes(size_t byte_count);
+  void Reset() { used_bytes_ = 0; }
+
+ private:
+  size_t limit_bytes_;
+  std::string_view operation_;
+  size_t used_bytes_ = 0;
+};
+
+void EncodeResultRow(std::span<const ResultColumn> columns, const Row& row, std::string& bytes);
+// Consumes one row from the front of `bytes`.
+void DecodeResultRow(std::span<const ResultColumn> columns, std::string_view& bytes, Row& row);
+
+// Returns rows in the order in which they were added.
+class RowBuffer final : public RowStream {
+ public:
+  RowBuffer(std::span<const ResultColumn> columns, const ExecutionContext& context, std::string_view operation)
+      : columns_(columns), budget_(context, operation), row_(columns.size()) {}
+
+  void AddRow(const Row& row);
+  const Row* ReadRow() override;
+  [[nodiscard]] bool IsIsolatedFromLaterStatements() const override { return true; }
+
+ private:
+  std::span<const ResultColumn> columns_;
+  MemoryBudget budget_;
+  std::string bytes_;
+  size_t read_offset_ = 0;
+  size_t unread_row_count_ = 0;
+  Row row_;
+};
+
+class KeySet {
+ public:
+  KeySet(const ExecutionContext& context, std::string_view operation) : budget_(context, operation) {}
+
+  // Returns false if `key` was already present.
+  bool AddKey(const std::string& key);
+  [[nodiscard]] bool HasKey(const std::string& key) const { return keys_.contains(key); }
+
+ private:
+  MemoryBudget budget_;
+  absl::flat_hash_set<std::string> keys_;
+};
+
+// Sorts payloads by keys in memcmp order.
+class Sorter {
+ public:
+  // If `limit` is given, only that many of the first entries are needed, and memory is proportional to it.
+  Sorter(ExecutionContext& context, std::optional<uint64_t> limit)
+      : context_(context), budget_(context, "a sort"), limit_(limit) {}
+
+  // False if an entry with `key` is already known to lie beyond the limit.
+  [[nodiscard]] bool IsCandidate(std::string_view key) const { return !cutoff_key_ || key < *cutoff_key_; }
+  void AddEntry(std::string_view key, std::string_view payload);
+  void SortEntries();
+  std::optional<std::string_view> ReadPayload();
+
+ private:
+  struct Entry {
+    // The key's first bytes, big-endian, which decide most comparisons without a cache miss.
+    uint64_t key_prefix;
+    size_t offset;
+    uint32_t key_size;
+    uint32_t payload_size;
+  };
+
+  [[nodiscard]] std::string_view GetKey(const Entry& entry) const { return {&bytes_[entry.offset], entry.key_size}; }
+  bool IsLess(const Entry& left, const Entry& right);
+  void DiscardBeyondLimit();
+
+  ExecutionContext& context_;
+  MemoryBudget budget_;
+  std::optional<uint64_t> limit_;
+  std::optional<std::string> cutoff_key_;
+  std::string bytes_;
+  std::vector<Entry> entries_;
+  size_t next_entry_ = 0;
+  size_t comparison_count_ = 0;
+};
+
+}  // namespace hexad::sql

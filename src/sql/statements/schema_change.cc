@@ -1,0 +1,230 @@
+#include "sql/statements/schema_change.h"
+
+#include <algorithm>
+
+#include "sql/access/table_codec.h"
+#include "sql/access/table_writer.h"
+#include "sql/limits.h"
+
+namespace hexad::sql {
+namespace {
+
+using TableFinder = const Table* (Catalog::*)(std::string_view) const;
+
+std::optional<Table> LockTableByName(ExecutionContext& context, std::string_view name, TableFinder find_table,
+                                     std::string_view relation_kind) {
+  // While the lock is awaited, the table may be dropped or get other trees.
+  for (std::optional<engine::TreeId> locked_tree;;) {
+    const Catalog& catalog = *context.catalog.GetCurrent();
+    const Table* table = (catalog.*find_table)(name);
+    if (table == nullptr) {
+      if (!catalog.HasRelation(name)) return std::nullopt;
+      throw Error(sql_state::kWrongObjectType, R"("{}" is not {})", name, relation_kind);
+    }
+    if (table->primary_key.tree == locked_tree) return *table;
+    locked_tree = table->primary_key.tree;
+    context.transaction.LockTree(*locked_tree, engine::TreeLockMode::kExclusive);
+    BeginLatestSnapshot(context);
+  }
+}
+
+// Joins the parts as PostgreSQL does, shortening the longer one, and numbers the label until `try_name` accepts it.
+template <typename Predicate>
+std::string GenerateName(std::string_view table_name, std::string_view column_names, std::string_view label,
+                         Predicate try_name) {
+  for (size_t attempt = 0;; ++attempt) {
+    const std::string suffix = attempt == 0 ? fmt::format("_{}", label) : fmt::format("_{}{}", label, attempt);
+    const std::string_view separator = column_names.empty() ? "" : "_";
+    size_t table_size = table_name.size();
+    size_t columns_size = column_names.size();
+    while (table_size + separator.size() + columns_size + suffix.size() > kMaxNameBytes) {
+      --(table_size > columns_size ? table_size : columns_size);
+    }
+    std::string name = fmt::format("{}{}{}{}", TruncateText(table_name, table_size), separator,
+                                   TruncateText(column_names, columns_size), suffix);
+    if (try_name(name)) return name;
+  }
+}
+
+bool HasCheck(const Table& table, std::string_view name) {
+  return std::ranges::find(table.checks, name, &Check::name) != table.checks.end();
+}
+
+bool HasConstraint(const Table& table, std::string_view name) {
+  return HasCheck(table, name) || std::ranges::any_of(table.ListIndexes(), [name](const Index* index) {
+           return index->is_constraint && index->name == name;
+         });
+}
+
+Error MakeDuplicateConstraintError(const Table& table, std::string_view name) {
+  return {sql_state::kDuplicateObject, R"(constraint "{}" for relation "{}" already exists)", name, table.name};
+}
+
+}  // namespace
+
+void BeginLatestSnapshot(ExecutionContext& context) {
+  context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline,
+                                     context.settings.GetValues().lock_timeout);
+}
+
+std::optional<Table> LockTable(ExecutionContext& context, std::string_view name) {
+  return LockTableByName(context, name, &Catalog::FindTable, "a table");
+}
+
+std::optional<Table> LockTableOfIndex(ExecutionContext& context, std::string_view index_name) {
+  return LockTableByName(context, index_name, &Catalog::FindTableOfIndex, "an index");
+}
+
+Table LockExistingTable(ExecutionContext& context, const ast::Relation& relation) {
+  std::optional<Table> table = LockTable(context, GetUserRelationName(relation, sql_state::kInvalidSchemaName));
+  if (!table) throw Error(sql_state::kUndefinedTable, R"(relation "{}" does not exist)", relation.relname);
+  return std::move(*table);
+}
+
+bool ReserveRelationName(ExecutionContext& context, std::string_view name, bool if_not_exists) {
+  if (context.catalog.ReserveName(name)) return true;
+  if (!if_not_exists) throw Error(sql_state::kDuplicateTable, R"(relation "{}" already exists)", name);
+  context.SendNotice(sql_state::kDuplicateTable, fmt::format(R"(relation "{}" already exists, skipping)", name));
+  return false;
+}
+
+std::string ReserveIndexName(ExecutionContext& context, const Table& table, const Index& index, std::string_view name,
+                             std::string_view label) {
+  const auto conflicts_with_check = [&](std::string_view candidate) {
+    return index.is_constraint && HasCheck(table, candidate);
+  };
+  if (name.empty()) {
+    return GenerateName(table.name, label == "pkey" ? "" : table.FormatColumnNames(index, "_"), label,
+                        [&](std::string_view candidate) {
+                          return !conflicts_with_check(candidate) && context.catalog.ReserveName(candidate);
+                        });
+  }
+  ReserveRelationName(context, name);
+  if (conflicts_with_check(name)) throw MakeDuplicateConstraintError(table, name);
+  return std::string(name);
+}
+
+void CheckStorageOptions(ast::List options) {
+  for (const ast::Node* node : options) {
+    const std::string_view name = node->def_elem->defname;
+    if (name != "fillfactor") RejectFeature(fmt::format("storage parameter {}", name));
+  }
+}
+
+void CheckIndexColumnCount(size_t column_count) {
+  if (column_count > kMaxIndexColumns) {
+    throw Error(sql_state::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexColumns);
+  }
+}
+
+void CheckConstraintSupported(const ast::Constraint& constraint) {
+  switch (constraint.contype) {
+    case PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY:
+    case PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE:
+    case PG_QUERY__CONSTR_TYPE__CONSTR_CHECK:
+      break;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
+      RejectFeature("FOREIGN KEY");
+    default:
+      RejectFeature("constraint " + FormatEnumerator(pg_query__constr_type__descriptor, constraint.contype, "CONSTR_"));
+  }
+  RejectFeatureIf(constraint.deferrable != 0 || constraint.initdeferred != 0, "a DEFERRABLE constraint");
+  RejectFeatureIf(constraint.skip_validation != 0, "NOT VALID");
+  RejectFeatureIf(constraint.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
+  RejectFeatureIf(constraint.n_including > 0, "INCLUDE");
+  RejectFeatureIf(IsPresent(constraint.indexname), "USING INDEX");
+  RejectFeatureIf(IsPresent(constraint.indexspace), "TABLESPACE");
+  CheckStorageOptions(HEXAD_AST_LIST(constraint, options));
+}
+
+Index DescribeKeyConstraint(const Table& table, const ast::Constraint& constraint, std::optional<size_t> column) {
+  Index index{.name = constraint.conname, .is_unique = true, .is_constraint = true};
+  if (column) index.columns.push_back(*column);
+  CheckIndexColumnCount(constraint.n_keys);
+  for (const std::string_view name : GetNames(HEXAD_AST_LIST(constraint, keys))) {
+    const size_t key_column = table.GetColumnIndex(name);
+    if (std::ranges::find(index.columns, key_column) != index.columns.end()) {
+      throw Error(sql_state::kDuplicateColumn, R"(column "{}" appears twice in a key constraint)", name);
+    }
+    index.columns.push_back(key_column);
+  }
+  return index;
+}
+
+void SetPrimaryKey(Table& table, Index index) {
+  if (table.HasPrimaryKey()) {
+    throw Error(sql_state::kInvalidTableDefinition, R"(multiple primary keys for table "{}" are not allowed)",
+                table.name);
+  }
+  for (const size_t column : index.columns) table.columns[column].is_not_null = true;
+  table.primary_key = std::move(index);
+}
+
+const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, const ast::Constraint& constraint) {
+  Binder binder(statement_binder.GetStatement(), statement_binder.GetContext(), nullptr);
+  binder.AddToScope(table, table.name);
+  Check check{constraint.conname, *binder.BindCondition(constraint.raw_expr, "CHECK")};
+  if (check.name.empty()) {
+    ColumnSet columns(table.columns.size());
+    CollectColumns(check.condition, columns);
+    std::string_view column_name;
+    if (std::ranges::count(columns, true) == 1) {
+      column_name = table.columns[std::ranges::find(columns, true) - columns.begin()].name;
+    }
+    check.name = GenerateName(table.name, column_name, "check",
+                              [&table](std::string_view candidate) { return !HasConstraint(table, candidate); });
+  } else if (HasConstraint(table, check.name)) {
+    throw MakeDuplicateConstraintError(table, check.name);
+  }
+  const auto position = std::ranges::upper_bound(table.checks, check.name, {}, &Check::name);
+  return *table.checks.insert(position, std::move(check));
+}
+
+void BuildIndex(ExecutionContext& context, const Table& table, Index& index) {
+  engine::Transaction& transaction = context.transaction;
+  index.tree = transaction.CreateTree();
+  ColumnSet columns(table.columns.size());
+  for (const size_t column : index.columns) columns[column] = true;
+  const RowCodec codec(table, columns);
+  Row row(table.columns.size());
+  IndexEntry entry;
+  const std::unique_ptr<engine::Cursor> cursor = transaction.Scan(table.primary_key.tree, {}, /*is_reverse=*/false);
+  for (std::string_view key, stored_value; cursor->ReadNext(key, stored_value);) {
+    codec.DecodeRow(key, stored_value, row);
+    entry.Encode(table, index, row, key);
+    if (!entry.CanConflict()) {
+      transaction.Put(index.tree, entry.key, entry.value);
+    } else if (!transaction.Insert(index.tree, entry.key, entry.value)) {
+      throw MakeUniqueViolation(table, index, row, context.GetTimeZone());
+    }
+  }
+}
+
+void CheckSnapshotIsCurrent(ExecutionContext& context, const Table& table) {
+  if (context.isolation != engine::Isolation::kRepeatableRead) return;
+  engine::Transaction& transaction = context.transaction;
+  transaction.BeginStatement(context.isolation, context.deadline, context.settings.GetValues().lock_timeout);
+  context.catalog.CheckSnapshotCoversTable(table);
+  const std::unique_ptr<engine::Cursor> old_rows = transaction.Scan(table.primary_key.tree, {}, /*is_reverse=*/false);
+  BeginLatestSnapshot(context);
+  const std::unique_ptr<engine::Cursor> new_rows = transaction.Scan(table.primary_key.tree, {}, /*is_reverse=*/false);
+  for (bool has_row = true; has_row;) {
+    std::pair<std::string_view, std::string_view> old_row;
+    std::pair<std::string_view, std::string_view> new_row;
+    has_row = old_rows->ReadNext(old_row.first, old_row.second);
+    if (has_row != new_rows->ReadNext(new_row.first, new_row.second) || (has_row && old_row != new_row)) {
+      throw Error(sql_state::kSerializationFailure,
+                  R"(could not serialize access: table "{}" was written after the transaction's snapshot)", table.name);
+    }
+  }
+}
+
+void DropTrees(engine::Transaction& transaction, const Table& table) {
+  transaction.DropTree(table.primary_key.tree);
+  for (const Index& index : table.indexes) {
+    transaction.LockTree(index.tree, engine::TreeLockMode::kExclusive);
+    transaction.DropTree(index.tree);
+  }
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,58 @@
+// The statements that change the schema, and their common steps. They are analyzed only when they execute, under their
+// locks, and with the latest committed catalog.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sql/expression/binder.h"
+
+namespace hexad::sql {
+
+// Each is in the file of its statement.
+void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement);
+void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement);
+void ExecuteCreateIndex(Binder& binder, const ast::CreateIndex& statement);
+void ExecuteDropTable(ExecutionContext& context, const ast::Drop& statement);
+void ExecuteDropIndex(ExecutionContext& context, const ast::Drop& statement);
+void ExecuteTruncate(ExecutionContext& context, const ast::Truncate& statement);
+
+// Starts a new snapshot, which includes every commit to the tables that the transaction has locked exclusively.
+void BeginLatestSnapshot(ExecutionContext& context);
+
+// Locks a table exclusively, and returns its definition as of then. Returns std::nullopt if nothing has that name, and
+// throws 42809 if a relation of the other kind has.
+std::optional<Table> LockTable(ExecutionContext& context, std::string_view name);
+std::optional<Table> LockTableOfIndex(ExecutionContext& context, std::string_view index_name);
+// Throws 42P01 if there is no such table.
+Table LockExistingTable(ExecutionContext& context, const ast::Relation& relation);
+
+// Reserves the name of a new relation. If it is taken, throws 42P07, or with `if_not_exists` returns false.
+bool ReserveRelationName(ExecutionContext& context, std::string_view name, bool if_not_exists = false);
+// Reserves `name`, or if that is empty a name such as "table_a_b_label", and returns it.
+std::string ReserveIndexName(ExecutionContext& context, const Table& table, const Index& index, std::string_view name,
+                             std::string_view label);
+
+// Accepts only fillfactor, a hint that has no effect here.
+void CheckStorageOptions(ast::List options);
+// Throws 54011.
+void CheckIndexColumnCount(size_t column_count);
+
+// Throws 0A000 unless this is a plain PRIMARY KEY, UNIQUE or CHECK constraint.
+void CheckConstraintSupported(const ast::Constraint& constraint);
+// The index of a PRIMARY KEY or UNIQUE constraint, with the given name or none, and no tree. `column` is the one that
+// the constraint was declared on, if any.
+Index DescribeKeyConstraint(const Table& table, const ast::Constraint& constraint, std::optional<size_t> column);
+// Makes `index` the primary key of a keyless table, and its columns NOT NULL.
+void SetPrimaryKey(Table& table, Index index);
+const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, const ast::Constraint& constraint);
+
+// Creates the index's tree and fills it from the table, which is locked exclusively. Throws 23505 for a duplicate.
+void BuildIndex(ExecutionContext& context, const Table& table, Index& index);
+// Call before building trees for a table. A REPEATABLE READ transaction would later read them together with older
+// rows, so this throws 40001 unless its snapshot of the table is still current.
+void CheckSnapshotIsCurrent(ExecutionContext& context, const Table& table);
+void DropTrees(engine::Transaction& transaction, const Table& table);
+
+}  // namespace hexad::sql

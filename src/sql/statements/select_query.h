@@ -1,0 +1,33 @@
+// A planned SELECT, and the stream that executes it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/access/table_scanner.h"
+#include "sql/statements/plan.h"
+
+namespace hexad::sql {
+
+// The stages, in order: scan, aggregate or DISTINCT, sort, lock, OFFSET and LIMIT.
+struct SelectQuery {
+  // One scan, unless every aggregate is a min or a max that an index answers: then one for each, of which only the
+  // first row is read.
+  std::vector<ScanPlan> scans;
+  bool has_scan_per_aggregate = false;
+  // If there are any, the query has one row, on which `outputs` are evaluated.
+  std::vector<Aggregate> aggregates;
+  std::vector<Expression> outputs;
+  bool is_distinct = false;
+  // Empty if the scan provides the order.
+  std::vector<SortKey> sort_keys;
+  bool locks_rows = false;
+  std::optional<Expression> offset;
+  std::optional<Expression> limit;
+};
+
+std::unique_ptr<RowStream> OpenSelectStream(const SelectQuery& query, std::span<const ResultColumn> columns,
+                                            ExecutionContext& context);
+
+}  // namespace hexad::sql

@@ -1,0 +1,216 @@
+#include <algorithm>
+#include <limits>
+
+#include "sql/row_codec.h"
+#include "sql/statements/row_buffer.h"
+#include "sql/statements/select_query.h"
+
+namespace hexad::sql {
+namespace {
+
+class Accumulator {
+ public:
+  Accumulator(const Aggregate& aggregate, ExecutionContext& context) : aggregate_(aggregate), context_(context) {
+    if (aggregate.is_distinct) seen_values_.emplace(context, "an aggregate with DISTINCT");
+  }
+
+  void AddRow(std::span<const Value> row) {
+    const Value& value = EvaluateExpression(aggregate_.argument, row, context_);
+    if (IsNull(value) || (seen_values_ && !IsNewValue(value))) return;
+    const bool is_first = value_count_++ == 0;
+    if (aggregate_.kind == Aggregate::Kind::kCount) return;
+    if (aggregate_.kind == Aggregate::Kind::kSum && std::holds_alternative<int64_t>(value)) {
+      integer_sum_ += std::get<int64_t>(value);
+    } else if (aggregate_.kind == Aggregate::Kind::kSum && !is_first) {
+      ApplyArithmetic(ArithmeticOperator::kAdd, TypeId::kNumeric, result_, value);
+    } else if (is_first || IsNewExtreme(value)) {
+      result_ = value;
+    }
+  }
+
+  Value TakeResult() {
+    if (aggregate_.kind == Aggregate::Kind::kCount) return value_count_;
+    if (value_count_ == 0 || !IsNull(result_)) return std::move(result_);
+    Value sum = Numeric{.coefficient = integer_sum_};
+    CastValue(TypeId::kNumeric, {aggregate_.result_type}, CastContext::kAssignment, TimeZone(), sum);
+    return sum;
+  }
+
+ private:
+  bool IsNewValue(const Value& value) {
+    key_.clear();
+    AppendKeyColumn(aggregate_.argument.type.id, value, key_);
+    return seen_values_->AddKey(key_);
+  }
+
+  [[nodiscard]] bool IsNewExtreme(const Value& value) const {
+    const std::strong_ordering order = CompareNonNull(aggregate_.result_type, value, result_);
+    return aggregate_.kind == Aggregate::Kind::kMin ? std::is_lt(order) : std::is_gt(order);
+  }
+
+  const Aggregate& aggregate_;
+  ExecutionContext& context_;
+  std::optional<KeySet> seen_values_;
+  std::string key_;
+  int64_t value_count_ = 0;
+  // Cannot overflow before 2^64 rows.
+  __int128 integer_sum_ = 0;
+  Value result_;
+};
+
+std::optional<uint64_t> EvaluateRowCount(const std::optional<Expression>& expression, std::string_view clause,
+                                         const char* sql_state, ExecutionContext& context) {
+  if (!expression) return std::nullopt;
+  const Value& value = EvaluateExpression(*expression, {}, context);
+  if (IsNull(value)) return std::nullopt;
+  if (std::get<int64_t>(value) < 0) throw Error(sql_state, "{} must not be negative", clause);
+  return std::get<int64_t>(value);
+}
+
+class SelectStream final : public RowStream {
+ public:
+  SelectStream(const SelectQuery& query, std::span<const ResultColumn> columns, ExecutionContext& context)
+      : query_(query),
+        columns_(columns),
+        context_(context),
+        scanner_(query.scans.front(), context),
+        skip_count_(EvaluateRowCount(query.offset, "OFFSET", sql_state::kInvalidRowCountInOffset, context).value_or(0)),
+        remaining_count_(EvaluateRowCount(query.limit, "LIMIT", sql_state::kInvalidRowCountInLimit, context)),
+        output_(columns.size()) {
+    if (remaining_count_ == 0) return;
+    if (query.is_distinct) distinct_rows_.emplace(context, "DISTINCT");
+    if (!query.has_scan_per_aggregate) scanner_.Open();
+    if (!query.sort_keys.empty()) SortRows();
+  }
+
+  const Row* ReadRow() override {
+    if (remaining_count_ == 0) return nullptr;
+    for (; skip_count_ > 0; --skip_count_) {
+      if (!ComputeOutput()) return nullptr;
+    }
+    if (remaining_count_) --*remaining_count_;
+    return ComputeOutput() ? &output_ : nullptr;
+  }
+
+  [[nodiscard]] bool IsIsolatedFromLaterStatements() const override {
+    return !query_.locks_rows && scanner_.IsIsolatedFromLaterStatements();
+  }
+
+ private:
+  bool ComputeOutput() {
+    if (!query_.aggregates.empty()) return ComputeAggregates();
+    if (sorter_) return ReadSortedRow();
+    while (query_.locks_rows ? scanner_.ReadLockedRow() : scanner_.ReadRow()) {
+      ProjectRow(scanner_.GetRow());
+      if (IsNewOutput()) return true;
+    }
+    return false;
+  }
+
+  void ProjectRow(std::span<const Value> row) {
+    for (size_t index = 0; index < output_.size(); ++index) {
+      output_[index] = EvaluateExpression(query_.outputs[index], row, context_);
+    }
+  }
+
+  // Applies DISTINCT.
+  bool IsNewOutput() {
+    if (!distinct_rows_) return true;
+    bytes_.clear();
+    for (size_t index = 0; index < output_.size(); ++index) {
+      AppendKeyColumn(columns_[index].type.id, output_[index], bytes_);
+    }
+    return distinct_rows_->AddKey(bytes_);
+  }
+
+  bool ComputeAggregates() {
+    if (std::exchange(has_aggregated_, true)) return false;
+    std::vector<Accumulator> accumulators;
+    accumulators.reserve(query_.aggregates.size());
+    for (const Aggregate& aggregate : query_.aggregates) accumulators.emplace_back(aggregate, context_);
+    if (query_.has_scan_per_aggregate) {
+      for (size_t index = 0; index < accumulators.size(); ++index) {
+        TableScanner scanner(query_.scans[index], context_);
+        scanner.Open();
+        if (scanner.ReadRow()) accumulators[index].AddRow(scanner.GetRow());
+      }
+    } else {
+      while (scanner_.ReadRow()) {
+        for (Accumulator& accumulator : accumulators) accumulator.AddRow(scanner_.GetRow());
+      }
+    }
+    Row results;
+    for (Accumulator& accumulator : accumulators) results.push_back(accumulator.TakeResult());
+    ProjectRow(results);
+    return true;
+  }
+
+  // Encodings are prefix-free, so inverting their bytes reverses their order.
+  void EncodeSortKey(std::string& key) {
+    key.clear();
+    for (const SortKey& sort_key : query_.sort_keys) {
+      const Value& value = EvaluateExpression(sort_key.expression, scanner_.GetRow(), context_);
+      if (sort_key.are_nulls_first != sort_key.is_descending) {
+        key += IsNull(value) == sort_key.are_nulls_first ? '\0' : '\1';
+      }
+      const size_t start = key.size();
+      AppendKeyColumn(sort_key.expression.type.id, value, key);
+      if (sort_key.is_descending) std::transform(key.begin() + start, key.end(), key.begin() + start, std::bit_not());
+    }
+  }
+
+  // FOR UPDATE sorts row keys and locks in the sorted order, only as many rows as it returns. It needs them all,
+  // because any of them may fail the filter once it is locked.
+  void SortRows() {
+    const bool has_bound = remaining_count_ && !query_.locks_rows;
+    sorter_.emplace(context_, has_bound ? std::optional(skip_count_ + *remaining_count_) : std::nullopt);
+    for (std::string key; scanner_.ReadRow();) {
+      EncodeSortKey(key);
+      if (query_.locks_rows) {
+        sorter_->AddEntry(key, scanner_.GetKey());
+      } else if (sorter_->IsCandidate(key)) {
+        ProjectRow(scanner_.GetRow());
+        if (!IsNewOutput()) continue;
+        bytes_.clear();
+        EncodeResultRow(columns_, output_, bytes_);
+        sorter_->AddEntry(key, bytes_);
+      }
+    }
+    sorter_->SortEntries();
+  }
+
+  bool ReadSortedRow() {
+    while (std::optional<std::string_view> payload = sorter_->ReadPayload()) {
+      if (!query_.locks_rows) {
+        DecodeResultRow(columns_, *payload, output_);
+        return true;
+      }
+      if (scanner_.LockRow(*payload)) {
+        ProjectRow(scanner_.GetRow());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const SelectQuery& query_;
+  std::span<const ResultColumn> columns_;
+  ExecutionContext& context_;
+  TableScanner scanner_;
+  uint64_t skip_count_;
+  std::optional<uint64_t> remaining_count_;
+  std::optional<KeySet> distinct_rows_;
+  std::optional<Sorter> sorter_;
+  bool has_aggregated_ = false;
+  Row output_;
+  std::string bytes_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowStream> OpenSelectStream(const SelectQuery& query, std::span<const ResultColumn> columns,
+                                            ExecutionContext& context) {
+  return std::make_unique<SelectStream>(query, columns, context);
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,175 @@
+// The statements that act on the session: transaction control, SET, RESET, SHOW, DISCARD and DEALLOCATE.
+#include "sql/statements/planner.h"
+#include "sql/statements/row_buffer.h"
+
+namespace hexad::sql {
+namespace {
+
+std::unique_ptr<Plan> MakeCommand(std::string_view tag, std::function<void()> run) {
+  return std::make_unique<CommandPlan>(StatementClass::kSession, tag, std::move(run));
+}
+
+class CommitPlan final : public Plan {
+ public:
+  CommitPlan(TransactionBlock& block, bool is_chained)
+      : Plan(StatementClass::kTransactionExit, "COMMIT", /*has_row_count=*/false),
+        block_(block),
+        is_chained_(is_chained) {}
+
+  Outcome Execute() override { return {.tag = block_.Commit(is_chained_) ? "COMMIT" : "ROLLBACK"}; }
+
+ private:
+  TransactionBlock& block_;
+  bool is_chained_;
+};
+
+class ShowPlan final : public Plan {
+ public:
+  ShowPlan(ExecutionContext& context, SettingId setting)
+      : Plan(StatementClass::kSession, "SHOW", /*has_row_count=*/false), context_(context), setting_(setting) {
+    returns_rows = true;
+    result_columns = {{std::string(GetSettingName(setting)), {TypeId::kText}}};
+  }
+
+  Outcome Execute() override {
+    auto rows = std::make_unique<RowBuffer>(result_columns, context_, "SHOW");
+    rows->AddRow({context_.settings.GetText(setting_)});
+    return {.rows = std::move(rows)};
+  }
+
+ private:
+  ExecutionContext& context_;
+  SettingId setting_;
+};
+
+// An absent `text` resets the setting.
+void SetSetting(const SessionState& session, std::string_view name, std::optional<std::string_view> text,
+                bool is_local) {
+  Settings& settings = session.context.settings;
+  const std::string key = ConvertToLowerCase(name);
+  if (key == "transaction_isolation") {
+    session.block.SetIsolation(text ? ParseIsolation(key, *text) : settings.GetValues().default_isolation);
+  } else if (key == "transaction_read_only") {
+    session.block.SetReadOnly(text && ParseBooleanSetting(key, *text));
+  } else if (key == "transaction_deferrable") {
+    // It affects only SERIALIZABLE transactions.
+    if (text) ParseBooleanSetting(key, *text);
+  } else {
+    RejectFeatureIf(key == "role" || key == "session_authorization", "changing the session's user");
+    settings.SetValue(FindSetting(name), text, is_local);
+  }
+}
+
+// Applies a list such as ISOLATION LEVEL REPEATABLE READ, READ ONLY, to the settings whose names have `prefix`.
+void SetTransactionModes(const SessionState& session, ast::List modes, std::string_view prefix, bool is_local) {
+  for (const ast::Node* node : modes) {
+    const ast::Constant& value = *node->def_elem->arg->a_const;
+    const bool is_string = value.val_case == PG_QUERY__A__CONST__VAL_SVAL;
+    SetSetting(session, std::string(prefix) + node->def_elem->defname,
+               is_string ? value.sval->sval : std::to_string(value.ival->ival), is_local);
+  }
+}
+
+std::string JoinArguments(const ParsedStatement& statement, ast::List arguments) {
+  std::string text;
+  for (const ast::Node* argument : arguments) {
+    RejectFeatureIf(argument->node_case != HEXAD_AST_KIND(A_CONST), "SET with a value that is not a constant");
+    if (argument != arguments.front()) text += ", ";
+    text += statement.GetLiteral(*argument->a_const).text;
+  }
+  return text;
+}
+
+void WarnIfOutsideBlock(const SessionState& session, std::string_view command) {
+  if (session.block.GetStatus() != TransactionStatus::kIdle) return;
+  session.context.SendWarning(sql_state::kNoActiveSqlTransaction,
+                              fmt::format("{} can only be used in transaction blocks", command));
+}
+
+}  // namespace
+
+std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const ast::TransactionControl& statement) {
+  TransactionBlock& block = session.block;
+  const bool is_chained = statement.chain != 0;
+  const std::string_view name = statement.savepoint_name;
+  const auto begin = [session, &statement] {
+    // First, so that a refused mode leaves no block open.
+    SetTransactionModes(session, HEXAD_AST_LIST(statement, options), "", /*is_local=*/true);
+    session.block.Begin();
+  };
+  switch (statement.kind) {
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
+      return MakeCommand("BEGIN", begin);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
+      return MakeCommand("START TRANSACTION", begin);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+      return std::make_unique<CommitPlan>(block, is_chained);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+      return std::make_unique<CommandPlan>(StatementClass::kTransactionExit, "ROLLBACK",
+                                           [&block, is_chained] { block.Rollback(is_chained); });
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+      return MakeCommand("SAVEPOINT", [&block, name] { block.CreateSavepoint(name); });
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+      return MakeCommand("RELEASE", [&block, name] { block.ReleaseSavepoint(name); });
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
+      return std::make_unique<CommandPlan>(StatementClass::kTransactionExit, "ROLLBACK",
+                                           [&block, name] { block.RollbackToSavepoint(name); });
+    default:
+      RejectFeature("two-phase commit");
+  }
+}
+
+std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement& statement, const ast::Set& set) {
+  const std::string_view name = set.name;
+  const bool is_local = set.is_local != 0;
+  const ast::List arguments = HEXAD_AST_LIST(set, args);
+  switch (set.kind) {
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
+      return MakeCommand("SET", [=, text = JoinArguments(statement, arguments)] {
+        if (is_local) WarnIfOutsideBlock(session, "SET LOCAL");
+        SetSetting(session, name, text, is_local);
+      });
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_DEFAULT:
+      return MakeCommand("SET", [=] { SetSetting(session, name, std::nullopt, is_local); });
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET:
+      return MakeCommand("RESET", [=] { SetSetting(session, name, std::nullopt, /*is_local=*/false); });
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
+      return MakeCommand("RESET", [=] { session.context.settings.ResetAll(); });
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
+      RejectFeatureIf(name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT");
+      return MakeCommand("SET", [=] {
+        if (name == "TRANSACTION") WarnIfOutsideBlock(session, "SET TRANSACTION");
+        SetTransactionModes(session, arguments, name == "TRANSACTION" ? "" : "default_", is_local);
+      });
+    default:
+      RejectFeature("SET FROM CURRENT");
+  }
+}
+
+std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view name) {
+  RejectFeatureIf(name == "all", "SHOW ALL");
+  return std::make_unique<ShowPlan>(session.context, FindSetting(name));
+}
+
+std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardMode mode) {
+  // Plans are never stale, and there are no sequences or temporary tables.
+  if (mode == PG_QUERY__DISCARD_MODE__DISCARD_PLANS) return MakeCommand("DISCARD PLANS", [] {});
+  if (mode == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) return MakeCommand("DISCARD SEQUENCES", [] {});
+  if (mode == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return MakeCommand("DISCARD TEMP", [] {});
+  return MakeCommand("DISCARD ALL", [session] {
+    session.block.CheckOutsideBlock("DISCARD ALL");
+    session.context.settings.ResetAll();
+    session.named_statements.clear();
+  });
+}
+
+std::unique_ptr<Plan> PlanDeallocate(const SessionState& session, std::string_view name) {
+  if (name.empty()) return MakeCommand("DEALLOCATE ALL", [session] { session.named_statements.clear(); });
+  return MakeCommand("DEALLOCATE", [session, name] {
+    if (session.named_statements.erase(std::string(name)) == 0) {
+      throw Error(sql_state::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name);
+    }
+  });
+}
+
+}  // namespace hexad::sql
