@@ -2,6 +2,7 @@
 
 #include <lz4.h>
 
+#include <cstring>
 #include <limits>
 
 #include "protocol/encoding.h"

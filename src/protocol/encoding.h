@@ -4,7 +4,6 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -56,7 +55,7 @@ void AppendFixed(Integer value, std::string& output) {
 template <typename Integer>
 [[nodiscard]] bool ConsumeFixed(std::string_view& input, Integer& value) {
   if (input.size() < sizeof value) return false;
-  std::memcpy(&value, input.data(), sizeof value);
+  input.copy(reinterpret_cast<char*>(&value), sizeof value);
   input.remove_prefix(sizeof value);
   return true;
 }

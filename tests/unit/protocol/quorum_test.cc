@@ -72,7 +72,8 @@ TEST(QuorumTest, AgreesWithTheNaiveDefinition) {
       return HasNaiveWriteQuorum(rule, membership.voters(), members) &&
              (membership.next_voters().empty() || HasNaiveWriteQuorum(rule, membership.next_voters(), members));
     };
-    const auto members = static_cast<MemberSet>(random() | random());
+    const uint64_t bits = random();
+    const auto members = static_cast<MemberSet>(bits | bits >> 32);
     ASSERT_EQ(rule.IsWriteQuorum(members), is_naive_quorum(members)) << membership.DebugString();
     ASSERT_EQ(rule.IsReadQuorum(~members), !HasNaiveWriteQuorum(rule, membership.voters(), members));
     write_quorum_count += rule.IsWriteQuorum(members) ? 1 : 0;
