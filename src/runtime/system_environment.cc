@@ -37,18 +37,6 @@ int CountUsableCores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
-void ConfigureProcess() {
-  std::signal(SIGPIPE, SIG_IGN);
-  // A write beyond RLIMIT_FSIZE then fails like one to a full disk.
-  std::signal(SIGXFSZ, SIG_IGN);
-  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
-  // After RestartProcess the kernel has named the process "exe".
-  prctl(PR_SET_NAME, program_invocation_short_name);
-}
-
 void FlushOutput() {
   spdlog::default_logger()->flush();
   std::cout.flush();
@@ -189,6 +177,18 @@ class LinuxEnvironment final : public SystemEnvironment {
 };
 
 }  // namespace
+
+void ConfigureProcess() {
+  std::signal(SIGPIPE, SIG_IGN);
+  // A write beyond RLIMIT_FSIZE then fails like one to a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  // After RestartProcess the kernel has named the process "exe".
+  prctl(PR_SET_NAME, program_invocation_short_name);
+}
 
 absl::StatusOr<SystemEnvironment*> CreateSystemEnvironment(const SystemOptions& options) {
   ConfigureProcess();

@@ -48,7 +48,10 @@ class SystemEnvironment : public Environment {
   virtual void RunUntilSignal(Task start, Task shutdown, Duration shutdown_timeout = 30s) = 0;
 };
 
-// The result is never destroyed. Also ignores SIGPIPE and raises RLIMIT_NOFILE to its hard limit.
+// Ignores SIGPIPE and SIGXFSZ, and raises RLIMIT_NOFILE to its hard limit.
+void ConfigureProcess();
+
+// Calls ConfigureProcess. The result is never destroyed.
 absl::StatusOr<SystemEnvironment*> CreateSystemEnvironment(const SystemOptions& options);
 
 // Flushes the standard streams and exits without running static destructors, which would race with the loops.

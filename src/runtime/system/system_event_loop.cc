@@ -60,12 +60,18 @@ void SystemEventLoop::Post(Task task) {
 }
 
 void SystemEventLoop::AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler) {
-  epoll_event event{.events = epoll_events, .data = {.ptr = handler}};
-  HEXAD_CHECK(epoll_ctl(epoll_.GetNumber(), EPOLL_CTL_ADD, descriptor, &event) == 0, "{}", std::strerror(errno));
+  ControlEpoll(EPOLL_CTL_ADD, descriptor, epoll_events, handler);
 }
 
-void SystemEventLoop::RemoveDescriptor(int descriptor) {
-  HEXAD_CHECK(epoll_ctl(epoll_.GetNumber(), EPOLL_CTL_DEL, descriptor, nullptr) == 0, "{}", std::strerror(errno));
+void SystemEventLoop::ModifyDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler) {
+  ControlEpoll(EPOLL_CTL_MOD, descriptor, epoll_events, handler);
+}
+
+void SystemEventLoop::RemoveDescriptor(int descriptor) { ControlEpoll(EPOLL_CTL_DEL, descriptor, 0, nullptr); }
+
+void SystemEventLoop::ControlEpoll(int operation, int descriptor, uint32_t epoll_events, PollHandler* handler) {
+  epoll_event event{.events = epoll_events, .data = {.ptr = handler}};
+  HEXAD_CHECK(epoll_ctl(epoll_.GetNumber(), operation, descriptor, &event) == 0, "{}", std::strerror(errno));
 }
 
 void SystemEventLoop::RunForever() {

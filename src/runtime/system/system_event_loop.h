@@ -35,9 +35,11 @@ class SystemEventLoop final : public EventLoop {
 
   // Thread-safe. After removal from another thread, the handler must live until a task posted afterwards has run.
   void AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
+  void ModifyDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
   void RemoveDescriptor(int descriptor);
 
  private:
+  void ControlEpoll(int operation, int descriptor, uint32_t epoll_events, PollHandler* handler);
   [[noreturn]] void RunForever();
   void RunTasks(std::vector<Task>& tasks);
   [[nodiscard]] bool HasTasks() const;

@@ -1,7 +1,7 @@
 #include "unit/runtime/test_support.h"
 
 #include <netinet/in.h>
-#include <openssl/crypto.h>
+#include <sanitizer/lsan_interface.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -9,9 +9,6 @@
 
 namespace hexad {
 namespace {
-
-// Loops outlive main, so OpenSSL must not free its state at exit.
-const int kOpenSslInitialized = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 sockaddr_in MakeLoopbackAddress(uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -57,7 +54,6 @@ FileDescriptor ReservedPort::ConnectSocket() const {
 }
 
 RuntimeTest::RuntimeTest() {
-  HEXAD_CHECK(kOpenSslInitialized == 1);
   std::string path = testing::TempDir() + "hexad_runtime_XXXXXX";
   HEXAD_CHECK(mkdtemp(path.data()) != nullptr);
   directory_ = path;
@@ -81,3 +77,13 @@ SystemEnvironment& RuntimeTest::CreateEnvironment(const SystemOptions& options) 
 }
 
 }  // namespace hexad
+
+// The tests' loops keep running, so static destructors must not.
+int main(int argc, char** argv) {
+  testing::InitGoogleMock(&argc, argv);
+  const int exit_code = RUN_ALL_TESTS();
+#ifdef __SANITIZE_ADDRESS__
+  __lsan_do_leak_check();
+#endif
+  hexad::EndProcess(exit_code);
+}
