@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kStallCheckPeriod = 250ms;
 // Bounds how often threads write a host's shared response time.
 constexpr Duration kResponseTimeResolution = 10ms;
+constexpr int64_t kMaxBacklogStepCount = 10'000;
 
 }  // namespace
 
@@ -57,18 +58,25 @@ void LoadWorker::StartLoad(TimePoint start_time) {
 void LoadWorker::StopLoad() {
   RunOnThread([this] {
     is_loading_ = false;
-    const auto count_unsent = [this](TimePoint scheduled_time) {
+    for (const TimePoint scheduled_time : std::exchange(retry_times_, {})) {
       ++statistics_.unsent_count;
       statistics_.latencies.AddSample(now_ - scheduled_time);
-    };
-    std::ranges::for_each(std::exchange(retry_times_, {}), count_unsent);
-    while (options_.rows_per_second > 0 && next_start_time_ <= now_) {
-      const Operation operation = workload_->CreateOperation();
-      workload_->RecordOutcome(operation, Outcome::kRefused);
-      count_unsent(next_start_time_);
-      AdvanceSchedule(operation.row_count);
+    }
+    if (options_.rows_per_second > 0 && next_start_time_ <= now_) {
+      CountBacklog(now_ - next_start_time_);
     }
   });
+}
+
+void LoadWorker::CountBacklog(Duration backlog) {
+  // Under overload the backlog is too long to draw one operation at a time, so its mean density stands in for it.
+  const double mean_row_count = std::max(scheduled_row_count_ / std::max(scheduled_operation_count_, 1.0), 1.0);
+  const auto count = static_cast<int64_t>(backlog / 1.0s * options_.rows_per_second / mean_row_count) + 1;
+  const int64_t step_count = std::min(count, kMaxBacklogStepCount);
+  for (int64_t step = 0; step < step_count; ++step) {
+    statistics_.latencies.AddSample(backlog * (step + 1) / step_count, (count + step) / step_count);
+  }
+  statistics_.unsent_count += count;
 }
 
 ViolationLog LoadWorker::CloseConnections() {
@@ -227,6 +235,8 @@ void LoadWorker::StartDueOperations() {
 }
 
 void LoadWorker::AdvanceSchedule(uint32_t row_count) {
+  scheduled_row_count_ += row_count;
+  ++scheduled_operation_count_;
   const double scale = options_.has_fixed_intervals ? 1 : std::exponential_distribution()(random_);
   next_start_time_ +=
       std::chrono::ceil<Duration>(std::chrono::duration<double>(scale * row_count / options_.rows_per_second));

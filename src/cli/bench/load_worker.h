@@ -79,6 +79,7 @@ class LoadWorker final : Pipeline::Observer {
   void ReplaceConnection(Slot& slot);
   void StartDueOperations();
   void AdvanceSchedule(uint32_t row_count);
+  void CountBacklog(Duration backlog);
   void AbandonStalledConnections();
 
   const LoadWorkerOptions options_;
@@ -96,6 +97,8 @@ class LoadWorker final : Pipeline::Observer {
   bool is_loading_ = false;
   bool is_closed_ = false;
   TimePoint next_start_time_;
+  double scheduled_row_count_ = 0;
+  double scheduled_operation_count_ = 0;
   // The scheduled times of refused operations. Each is replaced by a new one, whose latency includes the failure.
   std::deque<TimePoint> retry_times_;
   EventLoop::TimerId start_timer_ = 0;

@@ -7,11 +7,11 @@
 
 namespace hexad::cli {
 
-void LatencyHistogram::AddSample(Duration latency) {
+void LatencyHistogram::AddSample(Duration latency, uint64_t weight) {
   const uint64_t nanoseconds = std::max<int64_t>(latency.count(), 0);
   const int shift = std::max(static_cast<int>(std::bit_width(nanoseconds)) - kPrecisionBits - 1, 0);
-  ++counts_[(shift << kPrecisionBits) + (nanoseconds >> shift)];
-  ++sample_count_;
+  counts_[(shift << kPrecisionBits) + (nanoseconds >> shift)] += weight;
+  sample_count_ += weight;
   max_latency_ = std::max(max_latency_, latency);
 }
 

@@ -13,7 +13,7 @@ namespace hexad::cli {
 // A log-linear histogram. A quantile is never too low, and at most 1% too high.
 class LatencyHistogram {
  public:
-  void AddSample(Duration latency);
+  void AddSample(Duration latency, uint64_t weight = 1);
   void MergeHistogram(const LatencyHistogram& other);
   // Zero if there is no sample.
   [[nodiscard]] Duration GetQuantile(double quantile) const;
