@@ -1,0 +1,289 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "unit/controller/fake_cluster.h"
+
+namespace hexad::controller {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+template <typename Predicate>
+int CountSegments(const FakeCluster& cluster, const Predicate& predicate) {
+  return std::ranges::count_if(cluster.GetMemberships(), [&](const auto& entry) { return predicate(entry.second); });
+}
+
+bool HasLearner(const pb::Membership& membership) { return !membership.learners().empty(); }
+bool IsJoint(const pb::Membership& membership) { return !membership.next_voters().empty(); }
+
+int CountFullVoters(const FakeCluster& cluster, const std::string& node) {
+  return CountSegments(cluster, [&](const pb::Membership& membership) {
+    return std::ranges::any_of(membership.voters(),
+                               [&](const pb::Copy& voter) { return voter.node() == node && !voter.log_only(); });
+  });
+}
+
+void RequestSegmentCount(FakeCluster& cluster, uint32_t count) {
+  pb::Lease lease;
+  lease.set_requested_segment_count(count);
+  ASSERT_TRUE(cluster.GetStore().UpdateLease(lease, cluster.ReadVolume().volume_revision, kNoDeadline).ok());
+}
+
+TEST(ControllerTest, CreatesBalancedVolumeAndThenLeavesItAlone) {
+  FakeCluster cluster(5, 600);
+  cluster.Start();
+  EXPECT_TRUE(cluster.IsSettled());
+  EXPECT_EQ(cluster.ReadVolume().volume->stripe_width(), 600);
+  for (const std::string& node : cluster.options.storage_nodes) {
+    EXPECT_EQ(cluster.CountCopies(node), 240);
+  }
+  cluster.RunFor(15s);
+  EXPECT_EQ(cluster.GetUpdateCount(), 600);
+  EXPECT_THAT(cluster.GetStore().ReadNodeRegistration("b2", kNoDeadline)->wal_position.position(),
+              Ge((cluster.simulator.GetTime() - 2s) / 1ms));
+}
+
+TEST(ControllerTest, CreatesVolumeWithoutMissingNodeAfterTimeout) {
+  FakeCluster cluster(3, 4);
+  cluster.options.storage_nodes.emplace_back("c4");
+  cluster.simulator.GetKeyValueStore().BlockHost({.name = "c4"});
+  cluster.Start();
+  EXPECT_GE(cluster.simulator.GetTime(), cluster.options.creation_timeout);
+  EXPECT_TRUE(cluster.IsSettled());
+  EXPECT_EQ(cluster.RequestStatus('a').nodes().rbegin()->state(), "unregistered");
+}
+
+TEST(ControllerTest, GrowsVolumeWithSiteDown) {
+  FakeCluster cluster(2, 4);
+  cluster.Start();
+  cluster.CutSitePower(cluster.GetActiveSite());
+  RequestSegmentCount(cluster, 9);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMemberships().size() == 9; }, 5s));
+  EXPECT_TRUE(cluster.IsSettled());
+}
+
+TEST(ControllerTest, RepairsDeadNodeInParallelOntoDifferentNodes) {
+  FakeCluster cluster(20, 100);
+  cluster.fill_duration = 5s;
+  cluster.Start();
+  cluster.GetNode("a1").machine->Kill();
+  cluster.RunFor(cluster.options.repair.replacement_delay - 1s);
+  EXPECT_EQ(cluster.GetUpdateCount(), 100);
+
+  cluster.RunFor(4s);
+  const pb::ClusterStatus status = cluster.RequestStatus('b');
+  EXPECT_EQ(status.min_live_copies(), 5);
+  std::set<std::string> targets;
+  for (const pb::ClusterStatus::Repair& repair : status.repairs()) {
+    targets.insert(repair.node());
+    EXPECT_THAT(repair.remaining_seconds(), AllOf(Ge(1.5), Le(4.5)));
+  }
+  EXPECT_EQ(targets.size(), 10);
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled() && cluster.CountCopies("a1") == 0; }, 4s));
+}
+
+TEST(ControllerTest, KeepsCopiesOfNodeThatReturnsDuringRepair) {
+  FakeCluster cluster(4, 8);
+  cluster.fill_duration = 5s;
+  cluster.Start();
+  cluster.GetNode("a1").machine->Pause();
+  cluster.RunFor(cluster.options.repair.stall_timeout);
+  EXPECT_EQ(cluster.GetUpdateCount(), 8);
+  ASSERT_TRUE(cluster.RunUntil([&] { return CountSegments(cluster, HasLearner) == 4; }, 4s));
+  cluster.GetNode("a1").machine->Resume();
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 2s));
+  EXPECT_EQ(cluster.CountCopies("a1"), 4);
+}
+
+TEST(ControllerTest, RebuildsWipedNodeAndFailedCopyWithoutSpareNode) {
+  FakeCluster cluster(2, 4);
+  cluster.Start();
+  cluster.WipeNode("a1");
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 3s));
+
+  const pb::Copy failed = cluster.GetMemberships().at(2).voters(0);
+  cluster.GetNode(failed.node()).failed_copies.insert(failed.id());
+  ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.IsSettled(); }, 1s));
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 3s));
+  EXPECT_EQ(std::ranges::count(cluster.GetMemberships().at(2).voters(), failed.id(), &pb::Copy::id), 0);
+}
+
+TEST(ControllerTest, CoversSiteOutageWithLogOnlyVotersUntilItReturns) {
+  FakeCluster cluster(10, 100);
+  cluster.Start();
+  cluster.CutSitePower('c');
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(4); }, 9s));
+  EXPECT_EQ(cluster.GetUpdateCount(), 4 * 100);
+
+  // A stall is waited out.
+  cluster.GetNode("a1").machine->Pause();
+  cluster.RunFor(20s);
+  cluster.GetNode("a1").machine->Resume();
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.GetUpdateCount(), 4 * 100);
+
+  // A dead node's copies of both kinds are replaced.
+  cluster.GetNode("a2").machine->Kill();
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies("a2") == 0 && cluster.IsSettled(4); }, 4s));
+
+  // The site's nodes return one by one, and keep their copies.
+  for (const std::string& node : cluster.ListNodes('c')) {
+    cluster.GetNode(node).machine->Restart();
+    cluster.RunFor(3s);
+  }
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 5s));
+  for (const std::string& node : cluster.ListNodes('c')) {
+    EXPECT_EQ(cluster.CountCopies(node), 20);
+  }
+}
+
+TEST(ControllerTest, ExtraVotersCanBeFullCopies) {
+  FakeCluster cluster(4, 8);
+  cluster.options.repair.extra_voters_per_site = 1;
+  cluster.options.repair.extra_voters_are_log_only = false;
+  cluster.Start();
+  cluster.CutSitePower('c');
+  const auto has_eight_voters = [](const pb::Membership& membership) { return membership.voters_size() == 8; };
+  ASSERT_TRUE(cluster.RunUntil([&] { return CountSegments(cluster, has_eight_voters) == 8; }, 12s));
+  EXPECT_EQ(CountFullVoters(cluster, "a1"), 6);
+  cluster.RestartSite('c');
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 15s));
+}
+
+class SitePlusNodeTest : public testing::TestWithParam<int> {};
+
+TEST_P(SitePlusNodeTest, RestoresFourthCopyWithinSeconds) {
+  FakeCluster cluster(GetParam(), 12);
+  cluster.Start();
+  cluster.CutSitePower('c');
+  cluster.RunFor(15s);
+  cluster.GetNode("b1").machine->Kill();
+  cluster.RunFor(600ms);
+  const pb::ClusterStatus status = cluster.RequestStatus('a');
+  EXPECT_EQ(status.min_live_copies(), 3);
+  EXPECT_THAT(status.blocking_nodes(), testing::Contains("b1"));
+  EXPECT_TRUE(cluster.RunUntil([&] { return CountFullVoters(cluster, "b1") == 0; }, cluster.fill_duration + 1500ms));
+  EXPECT_EQ(cluster.simulator.GetProbeCount("controller.log_only_completes_removal") > 0, GetParam() == 4);
+
+  // The repair leaves a node free for the next one.
+  if (GetParam() > 3) {
+    cluster.RunFor(2s);
+    cluster.GetNode("b2").machine->Kill();
+    EXPECT_TRUE(cluster.RunUntil([&] { return CountFullVoters(cluster, "b2") == 0; }, 4s));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(NodesPerSite, SitePlusNodeTest, testing::Values(3, 4, 5));
+
+TEST(ControllerTest, RebuildsSiteThatReturnsEmpty) {
+  FakeCluster cluster(4, 16);
+  cluster.Start();
+  cluster.CutSitePower('b');
+  cluster.RunFor(60s);
+  EXPECT_TRUE(cluster.IsSettled(4));
+  for (const std::string& node : cluster.ListNodes('b')) {
+    cluster.WipeNode(node);
+  }
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 15s));
+}
+
+TEST(ControllerTest, SuccessorResumesJointMembership) {
+  FakeCluster cluster(4, 8);
+  cluster.simulator.GetKeyValueStore().GetOptions().latency = {5ms, 10ms};
+  cluster.Start();
+  cluster.WipeNode("a1");
+  ASSERT_TRUE(cluster.RunUntil([&] { return CountSegments(cluster, IsJoint) > 0; }, 5s));
+  const char site = cluster.GetActiveSite();
+  cluster.GetController(site).Kill();
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 4s));
+  EXPECT_NE(cluster.GetActiveSite(), site);
+  EXPECT_EQ(cluster.GetUpdateCount(), 8 + 3 * 4);
+}
+
+TEST(ControllerTest, ControllerCutOffFromNodesYieldsAndChangesNothing) {
+  FakeCluster cluster(4, 8);
+  cluster.Start();
+  const char site = cluster.GetActiveSite();
+  for (const std::string& node : cluster.options.storage_nodes) {
+    if (node[0] != site) {
+      cluster.simulator.GetNetwork().BlockLink(cluster.GetController(site), *cluster.GetNode(node).machine);
+    }
+  }
+  cluster.RunFor(60s);
+  EXPECT_NE(cluster.GetActiveSite(), site);
+  EXPECT_EQ(cluster.GetUpdateCount(), 8);
+}
+
+TEST(ControllerTest, DrainsNodeAndRebalancesOntoNewOne) {
+  FakeCluster cluster(4, 40);
+  cluster.Start();
+  ASSERT_TRUE(cluster.GetStore().SetNodeDraining("a1", true, kNoDeadline).ok());
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies("a1") == 0; }, 15s));
+  ASSERT_TRUE(cluster.GetStore().RemoveNode("a1", kNoDeadline).ok());
+
+  cluster.StartNode("b5");
+  cluster.RunFor(30s);
+  EXPECT_TRUE(cluster.IsSettled());
+  for (const char* node : {"b1", "b2", "b3", "b4", "b5"}) {
+    EXPECT_THAT(cluster.CountCopies(node), AllOf(Ge(15), Le(17)));
+  }
+  const uint64_t update_count = cluster.GetUpdateCount();
+  cluster.RunFor(20s);
+  EXPECT_EQ(cluster.GetUpdateCount(), update_count);
+  EXPECT_EQ(cluster.RequestStatus('a').nodes_size(), 12);
+}
+
+TEST(ControllerTest, ReplacesAllSixCopiesOnRequest) {
+  FakeCluster cluster(3, 1);
+  cluster.Start();
+  const char site = cluster.GetActiveSite();
+  const pb::Membership original = cluster.GetMemberships().at(0);
+  EXPECT_TRUE(absl::IsUnavailable(cluster.RequestReplacement(site == 'a' ? 'b' : 'a', 0, original.voters(0).node())));
+  EXPECT_TRUE(absl::IsNotFound(cluster.RequestReplacement(site, 1, "a1")));
+  EXPECT_TRUE(absl::IsNotFound(cluster.RequestReplacement(site, 0, "a9")));
+  for (const pb::Copy& voter : original.voters()) {
+    ASSERT_TRUE(cluster.RequestReplacement(site, 0, voter.node()).ok());
+    ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 2s));
+    EXPECT_EQ(cluster.CountCopies(voter.node()), 0);
+  }
+}
+
+TEST(ControllerTest, RefusesReplacementWithoutSpareNode) {
+  FakeCluster cluster(2, 1);
+  cluster.Start();
+  EXPECT_TRUE(absl::IsFailedPrecondition(cluster.RequestReplacement(cluster.GetActiveSite(), 0, "a1")));
+}
+
+// FakeCluster checks every transition. The takeover timeout is short enough for the controllers to compete.
+TEST(ControllerTest, ConvergesAfterRandomFaultsWithCompetingControllers) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    FakeCluster cluster(4, 6, seed);
+    cluster.options.takeover_timeout = 300ms;
+    cluster.Start();
+    simulation::KeyValueStoreOptions& etcd = cluster.simulator.GetKeyValueStore().GetOptions();
+    etcd.lost_reply_probability = etcd.late_request_probability = 0.03;
+    std::mt19937_64 random(seed);
+    for (int step = 0; step < 8; ++step) {
+      const std::string node = cluster.options.storage_nodes[random() % 12];
+      if (random() % 2 == 0) {
+        cluster.CutSitePower(node[0]);
+        cluster.RunFor(random() % 12'000 * 1ms);
+        cluster.RestartSite(node[0]);
+      } else if (cluster.RunUntil([&] { return cluster.IsSettled() || cluster.IsSettled(4); }, 60s)) {
+        cluster.WipeNode(node);
+      }
+      cluster.RunFor(random() % 3000 * 1ms);
+    }
+    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 120s));
+    EXPECT_GT(cluster.simulator.GetProbeCount("controller.update_conflict"), 0);
+  }
+}
+
+}  // namespace
+}  // namespace hexad::controller

@@ -1,0 +1,239 @@
+// The conditions of each step of a membership change, and placement, on hand-made node replies.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "controller/segment_planner.h"
+
+namespace hexad::controller {
+namespace {
+
+using Names = std::vector<std::string>;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+const Names kOldSet = {"a1", "a2", "b1", "b2", "c1", "c2"};
+const Names kNewSet = {"a1", "a2", "b1", "c1", "c2", "b3"};
+constexpr uint32_t kMembershipEpoch = 5;
+
+Names ListNodes(const google::protobuf::RepeatedPtrField<pb::Copy>& copies) {
+  Names nodes;
+  std::ranges::transform(copies, std::back_inserter(nodes), &pb::Copy::node);
+  return nodes;
+}
+
+struct Reply {
+  uint64_t scl = 0;
+  pb::CopyState state = pb::COPY_READY;
+  uint32_t membership_epoch = kMembershipEpoch;
+  Epoch volume_epoch = 1;
+};
+
+// One segment, on nodes a1 to c4. Every node is down until it replies.
+class PlanningTest : public testing::Test {
+ protected:
+  PlanningTest() {
+    metadata::VolumeView view;
+    for (const char* site : {"a", "b", "c"}) {
+      for (int number = 1; number <= 4; ++number) {
+        pb::NodeRecord& node = view.nodes.emplace_back();
+        node.set_name(fmt::format("{}{}", site, number));
+        node.set_site(site);
+      }
+    }
+    ApplyView(view);
+    for (const pb::NodeRecord& node : view.nodes) {
+      Kill(node.name());
+    }
+    SetVolumeEpoch(1);
+  }
+
+  static uint64_t GetCopyId(const std::string& node) { return node[0] * 256 + node[1]; }
+
+  void ApplyView(const metadata::VolumeView& view) { ASSERT_TRUE(state_.ApplyView(view, now_).ok()); }
+
+  void SetVolumeEpoch(Epoch epoch) {
+    metadata::VolumeView view{.volume = pb::VolumeRecord(), .volume_revision = epoch};
+    view.volume->mutable_volume_epoch()->set_epoch(epoch);
+    ApplyView(view);
+  }
+
+  // A name that ends in "L" is a log-only copy.
+  void SetMembership(const Names& voters, const Names& next_voters, const Names& learners = {}) {
+    pb::Membership membership;
+    membership.set_epoch(kMembershipEpoch);
+    for (const auto& [names, copies] :
+         {std::pair(voters, membership.mutable_voters()), std::pair(next_voters, membership.mutable_next_voters()),
+          std::pair(learners, membership.mutable_learners())}) {
+      for (const std::string& name : names) {
+        pb::Copy& copy = *copies->Add();
+        copy.set_id(GetCopyId(name));
+        copy.set_node(name.substr(0, 2));
+        copy.set_site(name.substr(0, 1));
+        copy.set_log_only(name.ends_with("L"));
+      }
+    }
+    ApplyView({.memberships = {membership}});
+  }
+
+  void Report(const Names& nodes, const Reply& reply) {
+    for (const std::string& node : nodes) {
+      pb::NodeStatus status;
+      status.set_epoch(reply.volume_epoch);
+      pb::CopyStatus& copy = *status.add_copies();
+      copy.set_copy_id(GetCopyId(node));
+      copy.set_scl(reply.scl);
+      copy.set_state(reply.state);
+      copy.set_membership_epoch(reply.membership_epoch);
+      state_.RecordReply(node, status, now_, now_);
+    }
+  }
+
+  void ReportSpace(const std::string& node, uint64_t capacity_bytes, uint64_t available_bytes) {
+    pb::NodeStatus status;
+    status.set_capacity_bytes(capacity_bytes);
+    status.set_available_bytes(available_bytes);
+    state_.RecordReply(node, status, now_, now_);
+  }
+
+  void Kill(const std::string& node) { state_.RecordFailure(node, Liveness::kRefusing, now_); }
+
+  std::optional<pb::Membership> Plan() {
+    awaited_.clear();
+    Placement placement(state_, options_.repair, 1, now_);
+    const PlanningContext context{state_, options_, placement, awaited_, now_};
+    return SegmentPlanner(context, state_.GetSegment(0)).PlanNextMembership();
+  }
+
+  Names PlanVoters() { return ListNodes(Plan().value_or(pb::Membership()).voters()); }
+
+  ControllerOptions options_;
+  ClusterState state_;
+  TimePoint now_;
+  AwaitedNodes awaited_;
+};
+
+TEST_F(PlanningTest, LearnerBecomesJointOnlyOnceCaughtUp) {
+  SetMembership(kOldSet, {}, {"b3"});
+  Report({"a1", "a2", "b1", "c1", "c2"}, {.scl = 100});
+  Report({"b3"}, {.state = pb::COPY_FILLING});
+  EXPECT_FALSE(Plan());
+  Report({"b3"}, {.scl = 99});
+  EXPECT_FALSE(Plan());
+  EXPECT_THAT(awaited_, ElementsAre(Pair("b3", ElementsAre(0))));
+  Report({"b3"}, {.scl = 100});
+  const pb::Membership joint = Plan().value();
+  EXPECT_EQ(ListNodes(joint.voters()), kOldSet);
+  EXPECT_EQ(ListNodes(joint.next_voters()), kNewSet);
+  EXPECT_THAT(joint.learners(), IsEmpty());
+}
+
+TEST_F(PlanningTest, ReadQuorumCountsOnlyReadyCopiesThatInstalledJointEpoch) {
+  SetMembership(kOldSet, kNewSet);
+  Report({"a1", "a2", "b3"}, {.scl = 100});
+  Report({"b1"}, {.scl = 100, .membership_epoch = kMembershipEpoch - 1});
+  Report({"c1"}, {.scl = 100, .state = pb::COPY_UNMERGED});
+  Report({"c2"}, {.scl = 100, .volume_epoch = 0});
+  EXPECT_FALSE(Plan());
+  EXPECT_THAT(awaited_, Contains(Pair("b1", IsEmpty())));
+  Report({"b1"}, {.scl = 100});
+  EXPECT_EQ(PlanVoters(), kNewSet);
+}
+
+TEST_F(PlanningTest, NewSetMustReachHighestSclOfReadQuorum) {
+  SetMembership(kOldSet, kNewSet);
+  Report({"a1", "a2", "b3"}, {.scl = 90});
+  Report({"b1"}, {.scl = 100});
+  EXPECT_FALSE(Plan());
+  Report({"a1", "a2"}, {.scl = 150});
+  EXPECT_FALSE(Plan());
+  EXPECT_THAT(awaited_, Contains(Pair("b3", ElementsAre(0))));
+  Report({"b3"}, {.scl = 100});
+  EXPECT_EQ(PlanVoters(), kNewSet);
+}
+
+TEST_F(PlanningTest, TargetIsReadAgainWhenItsOnlyHolderDies) {
+  SetMembership(kOldSet, kNewSet);
+  Report({"a1", "a2", "b3"}, {.scl = 90});
+  Report({"b1"}, {.scl = 100});
+  EXPECT_FALSE(Plan());
+  Kill("b1");
+  Report({"c1"}, {.scl = 90});
+  EXPECT_EQ(PlanVoters(), kNewSet);
+}
+
+TEST_F(PlanningTest, NewVolumeEpochRestartsStepsThreeAndFour) {
+  SetMembership(kOldSet, kNewSet);
+  Report({"a1", "a2", "b1"}, {.scl = 100});
+  Report({"b3"}, {.scl = 90});
+  EXPECT_FALSE(Plan());
+  SetVolumeEpoch(2);
+  Report({"a1", "a2", "b1"}, {.scl = 200, .volume_epoch = 2});
+  Report({"b3"}, {.scl = 200});
+  EXPECT_FALSE(Plan());
+  Report({"b3"}, {.scl = 100, .volume_epoch = 2});
+  EXPECT_FALSE(Plan());
+  Report({"b3"}, {.scl = 200, .volume_epoch = 2});
+  EXPECT_EQ(PlanVoters(), kNewSet);
+}
+
+TEST_F(PlanningTest, RevertsWhenJoiningCopyDies) {
+  SetMembership(kOldSet, kNewSet);
+  Report(kOldSet, {.scl = 100});
+  const pb::Membership reverted = Plan().value();
+  EXPECT_EQ(ListNodes(reverted.voters()), kOldSet);
+  EXPECT_THAT(reverted.next_voters(), IsEmpty());
+}
+
+TEST_F(PlanningTest, FullCopiesMustReachStartOfJoiningLogOnlyCopies) {
+  SetMembership(kOldSet, {"a1", "a2", "b1", "b2", "c1", "c2", "a3L", "b3L"});
+  Report({"a1", "a2", "b1", "b2"}, {.scl = 100});
+  Report({"a3", "b3"}, {.scl = 120});
+  EXPECT_FALSE(Plan());
+  Report({"a1", "a2", "b1"}, {.scl = 120});
+  EXPECT_FALSE(Plan());
+  Report({"b2"}, {.scl = 120});
+  EXPECT_EQ(PlanVoters().size(), 8);
+}
+
+TEST_F(PlanningTest, LogOnlyVoterDoesNotStandInForNewFullCopy) {
+  SetMembership({"a1", "a2", "b1", "b2", "c1", "c2", "b4L"}, {"a1", "a2", "b1", "c1", "c2", "b4L", "b3"});
+  Report({"a1", "a2", "b1", "b4"}, {.scl = 100});
+  Report({"b3"}, {.scl = 90});
+  EXPECT_FALSE(Plan());
+  Report({"b3"}, {.scl = 100});
+  EXPECT_THAT(PlanVoters(), Contains("b3"));
+}
+
+TEST_F(PlanningTest, ChangesNothingWithoutReadQuorum) {
+  SetMembership(kOldSet, {});
+  Report({"a1", "b1", "a3", "b3", "c3"}, {.scl = 100});
+  now_ += 1h;
+  EXPECT_FALSE(Plan());
+  Report({"c1"}, {.scl = 100});
+  now_ += options_.repair.site_return_delay;
+  EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("a3", "b3", "c3"));
+}
+
+TEST_F(PlanningTest, PlacementFollowsCapacityAndAvoidsFullDisks) {
+  ReportSpace("a1", 2000, 2000);
+  ReportSpace("a2", 1000, 1000);
+  ReportSpace("a3", 1000, 10);
+  Placement placement(state_, options_.repair, 1, now_);
+  std::map<std::string, int> counts;
+  for (int index = 0; index < 30; ++index) {
+    ++counts[placement.PlaceCopy("a", Placement::Purpose::kNewSegment, {}).value().node()];
+  }
+  EXPECT_THAT(counts, ElementsAre(Pair("a1", 20), Pair("a2", 10)));
+
+  std::vector occupied = {&state_.GetNodes().at("a1"), &state_.GetNodes().at("a2")};
+  EXPECT_FALSE(placement.PlaceCopy("a", Placement::Purpose::kMove, occupied));
+  EXPECT_EQ(placement.PlaceCopy("a", Placement::Purpose::kRepair, occupied).value().node(), "a3");
+  occupied.push_back(&state_.GetNodes().at("a3"));
+  EXPECT_FALSE(placement.PlaceCopy("a", Placement::Purpose::kRepair, occupied));
+  EXPECT_EQ(placement.PlaceCopy("a", Placement::Purpose::kNewSegment, occupied).value().node(), "a4");
+}
+
+}  // namespace
+}  // namespace hexad::controller

@@ -1,0 +1,251 @@
+#include "metadata/cluster_store.h"
+
+#include <functional>
+
+#include "metadata/keys.h"
+#include "simulation/simulator.h"
+#include "unit/runtime/test_support.h"
+
+namespace hexad::metadata {
+namespace {
+
+using absl::StatusCode;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Counts the keys that etcd would load, which it does before it filters by revision.
+class ObservedStore : public KeyValueStore {
+ public:
+  explicit ObservedStore(KeyValueStore& store) : store_(store) {}
+
+  absl::StatusOr<KeyValueResult> Execute(const KeyValueTransaction& transaction, TimePoint deadline) override {
+    if (before_transaction) {
+      before_transaction();
+    }
+    ++transaction_count;
+    for (const KeyValueTransaction::Read& read : transaction.reads) {
+      loaded_key_count += GetValue(store_.Execute({.reads = {{read.key, read.is_prefix}}}, deadline)).reads[0].size();
+    }
+    return store_.Execute(transaction, deadline);
+  }
+
+  std::function<void()> before_transaction;
+  size_t transaction_count = 0;
+  size_t loaded_key_count = 0;
+
+ private:
+  KeyValueStore& store_;
+};
+
+std::vector<SegmentId> ListSegments(const std::vector<pb::Membership>& memberships) {
+  std::vector<SegmentId> segments;
+  std::ranges::transform(memberships, std::back_inserter(segments), &pb::Membership::segment);
+  return segments;
+}
+
+class ClusterStoreTest : public testing::Test {
+ protected:
+  static pb::NodeRecord MakeNode(const std::string& name, uint64_t incarnation = 1) {
+    pb::NodeRecord node;
+    node.set_name(name);
+    node.set_site("a");
+    node.set_incarnation(incarnation);
+    return node;
+  }
+
+  static pb::WalPosition MakePosition(uint64_t incarnation, uint64_t position) {
+    pb::WalPosition result;
+    result.set_incarnation(incarnation);
+    result.set_position(position);
+    return result;
+  }
+
+  void Register(const pb::NodeRecord& node) { GetValue(writer_.RegisterNode(node, kNoDeadline)); }
+
+  Revision Commit(ControllerUpdate update) {
+    update.controller_revision = controller_revision_;
+    return controller_revision_ = GetValue(writer_.ApplyControllerUpdate(update, kNoDeadline));
+  }
+
+  Revision SetVoters(SegmentId segment, const std::vector<std::string>& nodes) {
+    pb::Membership& membership = memberships_[segment];
+    const pb::Membership previous = membership;
+    membership.set_segment(segment);
+    membership.set_epoch(previous.epoch() + 1);
+    membership.clear_voters();
+    for (const std::string& node : nodes) {
+      membership.add_voters()->set_node(node);
+    }
+    return Commit({.memberships = {{previous, membership}}});
+  }
+
+  // Segment i is on nodes i % 100 and (i + 1) % 100.
+  void CreateLargeVolume() {
+    for (int index = 0; index < 100; ++index) {
+      Register(MakeNode(fmt::format("n{}", index)));
+    }
+    for (SegmentId segment = 0; segment < 4000; ++segment) {
+      SetVoters(segment, {fmt::format("n{}", segment % 100), fmt::format("n{}", (segment + 1) % 100)});
+    }
+  }
+
+  pb::WalPosition ReadPosition(const std::string& node) {
+    return GetValue(reader_.ReadNodeRegistration(node, kNoDeadline)).wal_position;
+  }
+
+  simulation::Simulator simulator_;
+  KeyValueStore& store_ = simulator_.GetKeyValueStore().GetDirectClient();
+  ObservedStore observed_{store_};
+  ClusterStore reader_{observed_};
+  ClusterStore writer_{store_};
+  Revision controller_revision_ = 0;
+  std::map<SegmentId, pb::Membership> memberships_;
+};
+
+TEST_F(ClusterStoreTest, ReadsOnlyWhatChangedSinceKnownRevision) {
+  CreateLargeVolume();
+  VolumeView view = GetValue(reader_.ReadVolume(0, kNoDeadline));
+  EXPECT_EQ(view.memberships.size(), 4000);
+  EXPECT_EQ(view.nodes.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(ListSegments(view.memberships)));
+
+  observed_.transaction_count = observed_.loaded_key_count = 0;
+  view = GetValue(reader_.ReadVolume(view.revision, kNoDeadline));
+  EXPECT_THAT(view.memberships, IsEmpty());
+  EXPECT_EQ(observed_.transaction_count, 1);
+  EXPECT_LT(observed_.loaded_key_count, 150);
+
+  SetVoters(3999, {"n1"});
+  SetVoters(7, {"n1"});
+  Register(MakeNode("n5", 2));
+  observed_.loaded_key_count = 0;
+  view = GetValue(reader_.ReadVolume(view.revision, kNoDeadline));
+  EXPECT_THAT(ListSegments(view.memberships), ElementsAre(7, 3999));
+  ASSERT_EQ(view.nodes.size(), 1);
+  EXPECT_EQ(view.nodes[0].incarnation(), 2);
+  EXPECT_LT(observed_.loaded_key_count, 500);
+}
+
+TEST_F(ClusterStoreTest, VolumeViewIsAtomicWhileSegmentsKeepChanging) {
+  CreateLargeVolume();
+  const Revision known_revision = controller_revision_;
+  std::vector<SegmentId> changed;
+  observed_.before_transaction = [&] { SetVoters(changed.emplace_back(changed.size() * kSegmentsPerGroup), {"n1"}); };
+  const VolumeView view = GetValue(reader_.ReadVolume(known_revision, kNoDeadline));
+  EXPECT_EQ(view.revision, controller_revision_);
+  EXPECT_EQ(ListSegments(view.memberships), changed);
+}
+
+TEST_F(ClusterStoreTest, NodeViewCostDependsOnlyOnItsCopies) {
+  CreateLargeVolume();
+  NodeView view = GetValue(reader_.ReadNodeView("n1", kNoDeadline));
+  EXPECT_EQ(view.memberships.size(), 80);
+  ASSERT_EQ(view.peers.size(), 2);
+  EXPECT_EQ(view.peers[0].name(), "n0");
+  EXPECT_LT(observed_.loaded_key_count, 300);
+
+  observed_.transaction_count = 0;
+  EXPECT_EQ(GetValue(reader_.ReadNodeView("n1", kNoDeadline)).peers.size(), 2);
+  EXPECT_EQ(observed_.transaction_count, 1);
+
+  Register(MakeNode("n0", 9));
+  EXPECT_EQ(GetValue(reader_.ReadNodeView("n1", kNoDeadline)).peers[0].incarnation(), 9);
+}
+
+TEST_F(ClusterStoreTest, NodeViewIsAtomicWhileItsSegmentsChange) {
+  SetVoters(0, {"x"});
+  int step = 0;
+  observed_.before_transaction = [&] {
+    if (++step == 2) {
+      SetVoters(0, {"y"});
+      SetVoters(1, {"x"});
+    }
+  };
+  EXPECT_THAT(ListSegments(GetValue(reader_.ReadNodeView("x", kNoDeadline)).memberships), ElementsAre(1));
+}
+
+TEST_F(ClusterStoreTest, NodeWithThousandsOfSegmentsSeesOnlyItsOwn) {
+  for (SegmentId segment = 0; segment < 9000; ++segment) {
+    SetVoters(segment, {segment == 5 ? "y" : "x"});
+  }
+  EXPECT_EQ(GetValue(reader_.ReadNodeView("x", kNoDeadline)).memberships.size(), 8999);
+}
+
+TEST_F(ClusterStoreTest, ControllerUpdateNeedsLatestControllerAndVolumeRevisions) {
+  const Revision stale_revision = Commit({});
+  const Revision volume_revision = Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
+  EXPECT_TRUE(
+      absl::IsAborted(writer_.ApplyControllerUpdate({.controller_revision = stale_revision}, kNoDeadline).status()));
+
+  const Revision raised_revision = GetValue(reader_.UpdateVolume({}, {}, volume_revision, 0, kNoDeadline));
+  const ControllerUpdate update{.controller_revision = controller_revision_, .volume_revision = volume_revision};
+  EXPECT_TRUE(absl::IsAborted(writer_.ApplyControllerUpdate(update, kNoDeadline).status()));
+  EXPECT_TRUE(absl::IsAborted(writer_.UpdateLease({}, volume_revision, kNoDeadline)));
+  EXPECT_THAT(writer_.UpdateLease({}, raised_revision, kNoDeadline), IsOk());
+  EXPECT_TRUE(absl::IsAborted(writer_.UpdateVolume({}, {}, raised_revision, raised_revision, kNoDeadline).status()));
+}
+
+TEST_F(ClusterStoreTest, RefusesNewerFormatAndWritesNothing) {
+  Register(MakeNode("x"));
+  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "2"}}}, kNoDeadline)).revision;
+  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 2"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 2"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 2"));
+  EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
+}
+
+TEST_F(ClusterStoreTest, CleanShutdownSurvivesLateReportButNotRestart) {
+  Register(MakeNode("x"));
+  ASSERT_THAT(writer_.SaveCleanShutdown("x", MakePosition(1, 50), kNoDeadline), IsOk());
+  Commit({.wal_positions = {{"x", MakePosition(1, 40)}}});
+  EXPECT_EQ(ReadPosition("x").position(), 50);
+  EXPECT_TRUE(ReadPosition("x").is_clean_shutdown());
+
+  Register(MakeNode("x"));
+  EXPECT_EQ(ReadPosition("x").position(), 50);
+  EXPECT_FALSE(ReadPosition("x").is_clean_shutdown());
+
+  Commit({.wal_positions = {{"x", MakePosition(1, 60)}}});
+  EXPECT_EQ(ReadPosition("x").position(), 60);
+  Register(MakeNode("x", 2));
+  EXPECT_EQ(ReadPosition("x").incarnation(), 2);
+  EXPECT_EQ(ReadPosition("x").position(), 0);
+}
+
+TEST_F(ClusterStoreTest, VouchingLastsUntilNextRegistration) {
+  EXPECT_THAT(writer_.VouchForDisk("x", kNoDeadline), HasError(StatusCode::kNotFound, "node x"));
+  Register(MakeNode("x"));
+  ASSERT_THAT(writer_.VouchForDisk("x", kNoDeadline), IsOk());
+  Commit({.wal_positions = {{"x", MakePosition(1, 40)}}});
+  EXPECT_TRUE(ReadPosition("x").is_vouched());
+  Register(MakeNode("x"));
+  EXPECT_FALSE(ReadPosition("x").is_vouched());
+}
+
+TEST_F(ClusterStoreTest, RemovesOnlyNodeWithoutCopies) {
+  const auto read_node = [&] { return *GetValue(reader_.ReadNodeRegistration("x", kNoDeadline)).node; };
+  Register(MakeNode("x"));
+  SetVoters(0, {"x"});
+  ASSERT_THAT(writer_.SetNodeDraining("x", true, kNoDeadline), IsOk());
+  Register(MakeNode("x"));
+  EXPECT_TRUE(read_node().is_draining());
+  EXPECT_THAT(writer_.RemoveNode("x", kNoDeadline), HasError(StatusCode::kFailedPrecondition, "drain it first"));
+
+  SetVoters(0, {"y"});
+  ASSERT_THAT(writer_.RemoveNode("x", kNoDeadline), IsOk());
+  EXPECT_TRUE(read_node().is_removed());
+  Register(MakeNode("x"));
+  EXPECT_FALSE(read_node().is_removed() || read_node().is_draining());
+}
+
+TEST_F(ClusterStoreTest, RejectsInvalidRegistration) {
+  EXPECT_THAT(writer_.RegisterNode(MakeNode("a/b"), kNoDeadline).status(),
+              HasError(StatusCode::kInvalidArgument, "a/b"));
+  pb::NodeRecord node = MakeNode("x");
+  Register(node);
+  node.set_site("b");
+  EXPECT_THAT(writer_.RegisterNode(node, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "site b"));
+}
+
+}  // namespace
+}  // namespace hexad::metadata
