@@ -13,7 +13,8 @@ namespace hexad::cli {
 namespace {
 
 constexpr int kMaxSeconds = 7 * 24 * 3600;
-constexpr unsigned kCoresPerThread = 4;
+// One thread drives about 350,000 row changes/s. Surplus threads cost CPU time in wake-ups.
+constexpr unsigned kMaxDefaultThreadCount = 6;
 
 void AddLoadOptions(CLI::App& command, BenchOptions& options) {
   command.add_option("--dsn", options.dsn, "libpq connection string. Its accounts and entries tables are replaced")
@@ -116,7 +117,7 @@ void RunBenchCommand(BenchOptions options) {
 
 void AddBenchCommand(CLI::App& app) {
   const auto options = std::make_shared<BenchOptions>();
-  options->thread_count = std::max(std::thread::hardware_concurrency() / kCoresPerThread, 1U);
+  options->thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxDefaultThreadCount);
   options->seed = std::random_device()();
 
   CLI::App& command = *app.add_subcommand("bench", "Run the ledger workload on Hexad or PostgreSQL, and verify it");

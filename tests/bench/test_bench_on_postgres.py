@@ -1,0 +1,211 @@
+"""Runs `hexad bench` on PostgreSQL, whose behaviour under faults is known, to test the generator and its verifier.
+
+HEXAD_BINARY overrides build/release/hexad.
+"""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+HEXAD_BINARY = os.environ.get("HEXAD_BINARY", Path(__file__).parents[2] / "build/release/hexad")
+POSTGRES_BIN = max(Path("/usr/lib/postgresql").glob("*/bin"))
+OWNER = "postgres" if os.geteuid() == 0 else None
+
+
+class Postgres:
+    def __init__(self):
+        self.root = Path(tempfile.mkdtemp(prefix="hexad_bench_"))
+        if OWNER:
+            shutil.chown(self.root, OWNER)
+        self.data_directory = self.root / "data"
+        # The bound socket keeps other processes from choosing the port while the server is down.
+        self.reservation = socket.socket()
+        self.reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.reservation.bind(("127.0.0.1", 0))
+        self.port = self.reservation.getsockname()[1]
+        self.dsn = f"host=127.0.0.1 port={self.port} user=postgres"
+
+    def run_program(self, *command, check=True):
+        subprocess.run(command, user=OWNER, cwd=self.root, check=check, stdout=subprocess.DEVNULL)
+
+    def control_server(self, *arguments, check=True):
+        options = f"-p {self.port} -h 127.0.0.1 -k '' -c fsync=off -c ssl=on"
+        command = [POSTGRES_BIN / "pg_ctl", "-D", self.data_directory, "-l", "log", "-o", options, *arguments]
+        self.run_program(*command, check=check)
+
+    def start_primary(self):
+        self.run_program(POSTGRES_BIN / "initdb", "-N", "-A", "trust", "-U", "postgres", "-D", self.data_directory)
+        self.run_program(
+            *"openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj /CN=test".split(),
+            *"-keyout data/server.key -out data/server.crt".split(),
+        )
+        self.control_server("start")
+
+    def start_standby(self, primary):
+        self.run_program(POSTGRES_BIN / "pg_basebackup", *"-N -R -c fast -D data -d".split(), primary.dsn)
+        self.control_server("start")
+
+    def execute_sql(self, *statements):
+        options = [argument for statement in statements for argument in ("-c", statement)]
+        subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-d", self.dsn, *options], check=True)
+
+    def signal_processes(self, signal_number):
+        pid = int((self.data_directory / "postmaster.pid").read_text().split()[0])
+        os.kill(pid, signal_number)
+        for child_pid in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            os.kill(int(child_pid), signal_number)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.control_server("-m", "immediate", "stop", check=False)
+        self.reservation.close()
+        shutil.rmtree(self.root)
+
+
+class BenchRun:
+    """Runs until finish_run interrupts it, so that no test depends on how long its faults take."""
+
+    def __init__(self, dsn, *arguments):
+        options = "--json --accounts 1000 --connections 8 --threads 2 --rate 3000 --warmup 0 --duration 120".split()
+        command = [HEXAD_BINARY, "bench", "--dsn", dsn, *options, *arguments]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def wait_for_progress(self, required_text=""):
+        for line in self.process.stderr:
+            if required_text in line and "row changes/s" in line and " 0 row changes/s" not in line:
+                return
+        pytest.fail("the run ended without the expected progress line")
+
+    def finish_run(self, expected_exit_code=0):
+        self.process.send_signal(signal.SIGINT)
+        output, errors = self.process.communicate()
+        assert self.process.returncode == expected_exit_code, errors
+        result = json.loads(output)
+        assert result["verified"] == (expected_exit_code == 0)
+        return result
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.process.kill()
+        self.process.wait()
+
+
+@pytest.fixture
+def primary():
+    with Postgres() as server:
+        server.start_primary()
+        yield server
+
+
+@pytest.fixture
+def standby(primary):
+    with Postgres() as server:
+        server.start_standby(primary)
+        yield server
+
+
+def build_failover_dsn(primary, standby):
+    return (
+        f"host=127.0.0.1,127.0.0.1 port={primary.port},{standby.port} user=postgres "
+        "target_session_attrs=read-write connect_timeout=2"
+    )
+
+
+def test_workload_modes_verify(primary):
+    for arguments in (
+        ["--interactive", "--hot-account", "--fixed-memo", "--idempotency-index"],
+        ["--skip-load", "--pipeline-depth", "8", "--live-entries", "100", "--distribution", "uniform"],
+    ):
+        with BenchRun(primary.dsn, *arguments) as run:
+            run.wait_for_progress()
+            result = run.finish_run()
+        assert result["acknowledged"] > 0 and result["refused"] == result["unknown"] == 0
+
+
+def test_batches_and_replica_reads(primary, standby):
+    with BenchRun(primary.dsn, "--batch-rows", "5000", "--read-dsn", standby.dsn, "--read-rate", "500") as run:
+        run.wait_for_progress()
+        result = run.finish_run()
+    assert result["batches"]["acknowledged"] > 0 and result["reads"]["acknowledged"] > 0
+    assert result["verified_entries"] > 5000
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_text"),
+    [
+        ("DELETE FROM entries WHERE transfer_id = (SELECT min(transfer_id) FROM entries)", "was acknowledged"),
+        ("UPDATE entries SET memo = 'x' WHERE transfer_id = (SELECT min(transfer_id) FROM entries)", "differs"),
+        ("UPDATE accounts SET balance = balance + 1 WHERE id = 7", "account 7 has balance"),
+        ("INSERT INTO entries VALUES (1, 999999999, 0, 0, 0, 0, 'x')", "never sent"),
+    ],
+)
+def test_tampering_is_a_violation(primary, statement, expected_text):
+    with BenchRun(primary.dsn) as run:
+        run.wait_for_progress()
+        primary.execute_sql(statement)
+        assert expected_text in run.finish_run(expected_exit_code=1)["violation_examples"][0]
+
+
+@pytest.mark.parametrize("mode", ["--interactive", "--pipeline-depth=4"])
+def test_errors_are_classified(primary, mode):
+    with BenchRun(primary.dsn, mode, "--live-entries", "500") as run:
+        run.wait_for_progress()
+        primary.execute_sql(
+            """CREATE FUNCTION inject_error() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                 IF random() < 0.02 THEN RAISE 'injected' USING ERRCODE = TG_ARGV[0]; END IF; RETURN NULL; END $$""",
+            "CREATE TRIGGER at_statement AFTER UPDATE ON accounts EXECUTE FUNCTION inject_error('40001')",
+            """CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT OR DELETE ON entries INITIALLY DEFERRED
+               FOR EACH ROW EXECUTE FUNCTION inject_error('08007')""",
+        )
+        run.wait_for_progress("08007")
+        run.wait_for_progress("40001")
+        result = run.finish_run()
+    assert result["refused"] >= result["errors"]["40001"] > 0
+    assert result["unknown"] == result["errors"]["08007"] > 0
+    assert result["unknown_committed"] == 0
+
+
+def test_crash_and_restart(primary):
+    with BenchRun(primary.dsn, "--pipeline-depth", "4", "--live-entries", "500") as run:
+        run.wait_for_progress()
+        primary.control_server("-m", "immediate", "restart")
+        primary.execute_sql("SELECT 1")
+        run.wait_for_progress()
+        run.wait_for_progress()
+        assert run.finish_run()["lost_connections"] >= 8
+
+
+def test_failover_from_a_frozen_primary(primary, standby):
+    primary.execute_sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+    with BenchRun(build_failover_dsn(primary, standby), "--stall-timeout", "2") as run:
+        run.wait_for_progress()
+        primary.signal_processes(signal.SIGSTOP)
+        try:
+            standby.control_server("promote")
+            while " 0 row changes/s" not in run.process.stderr.readline():
+                pass
+            run.wait_for_progress()
+            result = run.finish_run()
+        finally:
+            primary.signal_processes(signal.SIGCONT)
+    assert result["unknown"] > 0 and result["longest_pause_ms"] >= 2000
+
+
+def test_commits_lost_in_an_asynchronous_failover_are_violations(primary, standby):
+    with BenchRun(build_failover_dsn(primary, standby), "--read-dsn", standby.dsn, "--read-rate", "1") as run:
+        run.wait_for_progress()
+        standby.control_server("promote")
+        primary.execute_sql("SELECT pg_sleep(1)")
+        primary.control_server("-m", "immediate", "stop")
+        assert "was acknowledged" in run.finish_run(expected_exit_code=1)["violation_examples"][0]
