@@ -27,6 +27,10 @@ class StorageNode {
  private:
   class Components;
 
+  Environment& environment_;
+  metadata::ClusterStore& cluster_store_;
+  const StorageOptions options_;
+  // Null until the disk is recovered.
   std::unique_ptr<Components> components_;
 };
 

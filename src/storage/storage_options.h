@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "absl/status/status.h"
 #include "runtime/clock.h"
 
 namespace hexad::storage {
@@ -16,9 +17,68 @@ struct StorageOptions {
   // Where to listen, if not at `address`.
   std::string listen_address;
 
-  // Bounds the redo that is held in memory until it is materialized. Allocated as needed.
+  // Bounds the redo that is held in memory until it is materialized. Allocated as needed. Materialization starts at
+  // half of this, so more memory means more records for each page write.
   size_t redo_memory_bytes = size_t{1} << 30;
+  // Redo is also materialized once it is this old, or this far back in the WAL. These bound the restart time.
+  Duration max_redo_age = 60s;
+  uint64_t max_replay_bytes = uint64_t{1} << 30;
+  // Acknowledgements are delayed by up to twice this while materialization is behind.
+  Duration max_acknowledgement_delay = 300ms;
+  // How often the backlog is measured, and background work is scheduled.
+  Duration maintenance_period = 100ms;
+
+  // WAL files grow from the minimum size to the maximum with the size of the WAL.
+  size_t min_wal_file_bytes = size_t{2} << 20;
+  size_t max_wal_file_bytes = size_t{64} << 20;
+  size_t max_recycled_wal_files = 8;
+  // One WAL write takes no further entry beyond this size. Appends wait while four times as much is not durable.
+  size_t max_wal_group_bytes = size_t{4} << 20;
+  // The newest part of the WAL is kept for lagging peers, even if it is materialized.
+  uint64_t retained_wal_bytes = uint64_t{256} << 20;
+
+  size_t max_page_file_bytes = size_t{64} << 20;
+  // The size of one background write. A WAL write may queue behind it in the device.
+  size_t background_write_bytes = size_t{256} << 10;
+  // Pages in one background read.
+  size_t batch_page_count = 64;
+  // A copy's page files are cleaned when dead images exceed both this share of the live ones, and the minimum.
+  double max_garbage_ratio = 0.5;
+  size_t min_garbage_bytes = size_t{8} << 20;
+  // Each period, the scrubber verifies `batch_page_count` pages.
+  Duration scrub_period = 500ms;
+
+  // Each period, the node compares its copies with one peer.
+  Duration gossip_period = 1s;
+  // A copy that cannot catch up retries with exponential backoff in this range.
+  Duration min_gossip_retry_delay = 10ms;
+  Duration max_gossip_retry_delay = 400ms;
+  // A peer that does not answer a comparison within this time is unreachable (I6).
+  Duration comparison_timeout = 1s;
+  // For requests that return chunks or pages.
+  Duration fetch_timeout = 3s;
+  // Bound one read of chunks from the WAL.
+  size_t max_fetch_bytes = size_t{2} << 20;
+  size_t max_fetch_chunk_count = 1024;
+
+  // A page transfer keeps this many requests, of this many pages each, outstanding at every source.
+  size_t transfer_requests_per_peer = 3;
+  size_t transfer_page_count = 128;
+  // Caps the pages that the node sends and receives while it is taking commits. Otherwise there is no cap.
+  uint64_t loaded_transfer_bytes_per_second = uint64_t{200} << 20;
+
+  // Pages in one DigestPagesReply.
+  size_t digest_page_count = 2048;
+  // A stream whose writer accepts no reply for this long is closed.
+  Duration reply_timeout = 30s;
+
+  Duration metadata_timeout = 2s;
+  // The shortest interval between etcd reads that the controller did not request.
+  Duration metadata_retry_delay = 100ms;
 };
+
+// Returns InvalidArgument, naming the first option that is out of range.
+absl::Status ValidateOptions(const StorageOptions& options);
 
 // Tiny files, buffers and periods, so that a short test reaches every path.
 StorageOptions CreateSmallStorageOptions();

@@ -1,0 +1,47 @@
+// Direct I/O helpers shared by the WAL and the page store.
+#pragma once
+
+#include <boost/align/aligned_allocator.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace hexad::storage {
+
+// Aligned for direct I/O whenever it holds at least a block.
+using AlignedBuffer =
+    std::basic_string<char, std::char_traits<char>, boost::alignment::aligned_allocator<char, kDiskBlockBytes>>;
+
+constexpr uint64_t RoundDownToBlock(uint64_t bytes) { return bytes / kDiskBlockBytes * kDiskBlockBytes; }
+constexpr uint64_t RoundUpToBlock(uint64_t bytes) { return RoundDownToBlock(bytes + kDiskBlockBytes - 1); }
+
+// Ends the process unless `status` is OK. A failed write or sync is never retried, because the kernel may have
+// dropped the data and still report success for the retry.
+void ExitOnDiskError(Environment& environment, const absl::Status& status, std::string_view file_name);
+
+// Opens or creates a file for direct I/O, or ends the process. Suspends.
+std::shared_ptr<File> OpenDirectFile(Environment& environment, const std::string& name);
+
+// Reads `size` bytes from a block-aligned `offset`. Suspends.
+absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t size);
+
+struct Extent {
+  // Null for an extent that needs no read.
+  std::shared_ptr<File> file;
+  // Equal for extents of the same file.
+  uint64_t file_number = 0;
+  uint64_t offset = 0;
+  size_t size = 0;
+};
+
+// Reads unaligned extents in parallel, merging those that are close. An extent that cannot be read is returned
+// empty, so that callers treat an I/O error like a checksum mismatch. Suspends unless every `file` is null.
+std::vector<std::string> ReadExtents(std::span<const Extent> extents);
+
+}  // namespace hexad::storage

@@ -1,0 +1,261 @@
+#include "storage/gossip.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::storage {
+namespace {
+
+bool IsIncomplete(const SegmentCopy& copy) {
+  return copy.IsUsable() && (copy.GetState() != pb::COPY_READY || copy.chain.GetHoleEnd().has_value());
+}
+
+// The peers that are READY, and with `includes_unmerged` also those that are UNMERGED.
+MemberSet SelectPeers(std::span<const PeerCopy> peers, bool includes_unmerged) {
+  MemberSet members = 0;
+  for (const PeerCopy& peer : peers) {
+    const pb::CopyState state = peer.description.status().state();
+    if (state == pb::COPY_READY || (includes_unmerged && state == pb::COPY_UNMERGED)) {
+      members |= GetMemberBit(peer.member_index);
+    }
+  }
+  return members;
+}
+
+Lsn GetHighestScl(std::span<const PeerCopy> peers) {
+  Lsn highest_scl;
+  for (const PeerCopy& peer : peers) highest_scl = std::max(highest_scl, peer.GetScl());
+  return highest_scl;
+}
+
+// True if a round need not wait for the peers that have not answered yet.
+bool HasEnoughPeers(const SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
+  if (!copy.is_merged) return rule.IsReadQuorum(SelectPeers(peers, false));
+  if (copy.is_log_only) return rule.IsWriteQuorum(SelectPeers(peers, true) & rule.GetFullCopies());
+  return IsIncomplete(copy) && GetHighestScl(peers) > copy.chain.GetTail() &&
+         rule.IsReadQuorum(SelectPeers(peers, true));
+}
+
+bool CanFillHole(const SegmentCopy& copy, std::span<const PeerCopy> peers) {
+  return copy.GetState() == pb::COPY_READY && !copy.is_log_only && copy.chain.GetHoleEnd() &&
+         std::ranges::any_of(peers, [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); });
+}
+
+const pb::Copy* FindCopyOnNode(const QuorumRule& rule, const pb::Copy& other_copy) {
+  const auto member = std::ranges::find_if(rule.GetMembers(), [&](const pb::Copy& candidate) {
+    return candidate.node() == other_copy.node() && candidate.incarnation() == other_copy.incarnation();
+  });
+  return member == rule.GetMembers().end() ? nullptr : &*member;
+}
+
+}  // namespace
+
+Gossip::Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
+               const Materializer& materializer)
+    : store_(store), options_(options), peers_(peers), transfer_(transfer), materializer_(materializer) {}
+
+void Gossip::Start() {
+  RepairIncompleteCopies();
+  Spawn([this] {
+    while (true) {
+      Sleep(options_.gossip_period);
+      for (const auto& [segment, copy] : store_.GetCopies()) {
+        const bool holds_chunks = copy->is_log_only && copy->chain.GetTail() > copy->chain.GetBase();
+        if (holds_chunks || IsIncomplete(*copy)) RequestRound(copy);
+      }
+      Spawn([this] { CompareWithNextPeer(); });
+    }
+  });
+}
+
+// Picks a peer of the copy that was compared least recently, and compares all copies shared with that peer.
+void Gossip::CompareWithNextPeer() {
+  const std::vector<CopyPointer> copies = store_.ListCopies();
+  if (copies.empty()) return;
+  SegmentCopy& oldest = **std::ranges::min_element(copies, {}, &SegmentCopy::comparison_time);
+  oldest.comparison_time = GetTime();
+  std::vector<pb::Copy> candidates;
+  std::ranges::copy_if(oldest.rule.GetMembers(), std::back_inserter(candidates),
+                       [&](const pb::Copy& member) { return peers_.FindPeer(member.node()) != nullptr; });
+  if (candidates.empty()) return;
+  const pb::Copy& partner = candidates[oldest.comparison_count++ % candidates.size()];
+
+  pb::CompareCopiesRequest request;
+  *request.mutable_progress() = store_.GetProgress();
+  for (const CopyPointer& copy : copies) {
+    const pb::Copy* member = FindCopyOnNode(copy->rule, partner);
+    if (member != nullptr) *request.add_copies() = CreateCopyReference(copy->segment, member->id());
+  }
+  const std::shared_ptr<Peer> peer = peers_.FindPeer(partner.node());
+  const auto reply = peer->gossip_client.Call<pb::CompareCopiesReply>(request, GetTime() + options_.comparison_timeout);
+  if (!reply.ok()) return;
+  store_.AdoptProgress(reply->progress());
+  for (const pb::CopyDescription& description : reply->copies()) {
+    const auto entry = store_.GetCopies().find(description.status().segment());
+    if (entry == store_.GetCopies().end()) continue;
+    if (Lsn::FromValue(description.status().scl()) > entry->second->chain.GetTail()) RequestRound(entry->second);
+  }
+}
+
+void Gossip::RepairIncompleteCopies() {
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (IsIncomplete(*copy) && !copy->is_gossip_running) RequestRound(copy);
+  }
+}
+
+void Gossip::RequestRound(const CopyPointer& copy) {
+  copy->is_gossip_requested = true;
+  if (std::exchange(copy->is_gossip_running, true)) return;
+  Spawn([this, copy] {
+    RunRounds(*copy);
+    copy->is_gossip_running = false;
+  });
+}
+
+void Gossip::RunRounds(SegmentCopy& copy) {
+  Duration retry_delay = options_.min_gossip_retry_delay;
+  while (copy.IsUsable()) {
+    copy.is_gossip_requested = false;
+    const Lsn old_tail = copy.chain.GetTail();
+    const bool was_blocked = copy.chain.GetHoleEnd().has_value();
+    const bool is_level = RunRound(copy);
+    if (is_level && !copy.is_gossip_requested && !IsIncomplete(copy)) return;
+    // Without a hole, the tail also advances through the writer's chunks, which says nothing about the round.
+    if (copy.chain.GetTail() > old_tail && (was_blocked || !is_level)) retry_delay = options_.min_gossip_retry_delay;
+    Sleep(retry_delay);
+    retry_delay = std::min(2 * retry_delay, options_.max_gossip_retry_delay);
+  }
+}
+
+bool Gossip::RunRound(SegmentCopy& copy) {
+  const QuorumRule rule = copy.rule;
+  const Epoch epoch = store_.GetEpoch();
+  const std::vector<PeerCopy> peers = CompareWithPeers(copy, rule);
+  // After a change of epoch, the peers' SCLs may be void.
+  const auto is_current = [&] { return copy.IsUsable() && store_.GetEpoch() == epoch; };
+  if (!is_current()) return false;
+
+  if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, peers);
+  CatchUp(copy, rule, peers);
+  if (copy.GetState() == pb::COPY_READY) return copy.chain.GetTail() >= GetHighestScl(peers);
+
+  store_.GetWal().WaitUntilDurable(store_.GetWal().GetAppendPosition());
+  if (!is_current() || copy.chain.GetScl() < GetHighestScl(peers)) return false;
+  // A read quorum of other copies intersects every write quorum that this copy has been part of.
+  if (rule.IsReadQuorum(SelectPeers(peers, true))) {
+    if (!copy.is_merged) RecordProbe("storage.copy_merged");
+    copy.is_merged = true;
+    copy.is_filling = false;
+    store_.NotifyChange();
+  }
+  return true;
+}
+
+std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule) {
+  // Shared with the calls, which may outlive this function.
+  struct Answers {
+    std::vector<PeerCopy> peers;
+    size_t pending_count = 0;
+    Event event;
+  };
+  const auto answers = std::make_shared<Answers>();
+  pb::CompareCopiesRequest request;
+  *request.mutable_progress() = store_.GetProgress();
+  request.add_copies();
+  for (size_t index = 0; index < rule.GetMembers().size(); ++index) {
+    const pb::Copy& member = rule.GetMembers()[index];
+    const std::shared_ptr<Peer> peer = peers_.FindPeer(member.node());
+    if (peer == nullptr) continue;
+    *request.mutable_copies(0) = CreateCopyReference(copy.segment, member.id());
+    ++answers->pending_count;
+    Spawn([this, answers, request, peer, index] {
+      const auto reply =
+          peer->gossip_client.Call<pb::CompareCopiesReply>(request, GetTime() + options_.comparison_timeout);
+      if (reply.ok()) store_.AdoptProgress(reply->progress());
+      if (reply.ok() && reply->copies_size() == 1 && reply->copies(0).status().state() != pb::COPY_FAILED) {
+        answers->peers.push_back({peer, index, reply->copies(0)});
+      }
+      --answers->pending_count;
+      answers->event.Notify();
+    });
+  }
+
+  // Once there are enough, the others get a moment longer, since a transfer is faster with more sources.
+  TimePoint deadline = kNoDeadline;
+  while (answers->pending_count > 0 && !CanFillHole(copy, answers->peers)) {
+    if (deadline == kNoDeadline && HasEnoughPeers(copy, rule, answers->peers)) {
+      deadline = GetTime() + options_.min_gossip_retry_delay;
+    }
+    if (!answers->event.Wait(deadline)) break;
+  }
+  return answers->peers;
+}
+
+void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
+  std::vector<Lsn> durable_scls(rule.GetMembers().size());
+  const MemberSet full_copies = SelectPeers(peers, true) & rule.GetFullCopies();
+  for (const PeerCopy& peer : peers) {
+    if ((full_copies & GetMemberBit(peer.member_index)) == 0) continue;
+    durable_scls[peer.member_index] = Lsn::FromValue(peer.description.durable_scl());
+  }
+  const Lsn base = rule.GetQuorumLsn(durable_scls);
+  if (base <= copy.chain.GetBase()) return;
+  if (base > copy.chain.GetTail()) {
+    RecordProbe("storage.log_only_jump");
+    const PageWriteLock lock(copy);
+    store_.CommitPages(copy, {}, base);
+  } else {
+    store_.DiscardChunks(copy, base);
+  }
+}
+
+void Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
+  const auto fetch_chunks = [&] {
+    for (const PeerCopy& peer : peers) {
+      if (peer.HasChunkAfter(copy.chain.GetTail())) FetchChunks(copy, peer);
+    }
+  };
+  fetch_chunks();
+
+  const Lsn tail = copy.chain.GetTail();
+  std::vector<PeerCopy> sources;
+  for (const PeerCopy& peer : peers) {
+    if (peer.HasChunkAfter(tail)) return;
+    if (peer.GetBase() > tail && !rule.GetMembers()[peer.member_index].log_only()) sources.push_back(peer);
+  }
+  if (sources.empty() || !copy.HasPages()) return;
+  // A source that is itself behind the others' logs would make a second transfer certain.
+  const Lsn highest_base = std::ranges::max(sources, {}, &PeerCopy::GetBase).GetBase();
+  std::erase_if(sources, [&](const PeerCopy& source) { return source.GetScl() < highest_base; });
+  if (transfer_.TransferPages(copy, sources)) fetch_chunks();
+}
+
+void Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
+  pb::ReadTailRequest request;
+  request.set_epoch(store_.GetEpoch());
+  pb::ReadTailRequest::Range& range = *request.add_ranges();
+  range.set_segment(copy.segment);
+  range.set_copy_id(source.description.status().copy_id());
+  while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded()) {
+    const Lsn tail = copy.chain.GetTail();
+    range.set_after_lsn(tail.GetValue());
+    range.set_last_lsn(std::min(source.GetScl(), copy.chain.GetHoleEnd().value_or(Lsn::GetMax())).GetValue());
+    const auto reply = source.peer->gossip_client.Call<pb::ReadTailReply>(request, GetTime() + options_.fetch_timeout);
+    store_.GetWal().WaitForBufferSpace();
+    // The source was in `request.epoch`, and a node takes no log from an older epoch (I8).
+    if (!reply.ok() || store_.GetEpoch() != request.epoch()) return;
+    RecordProbe("storage.chunks_gossiped");
+    fetched_bytes_ += reply->chunks().size();
+    if (const auto result = store_.AppendChunks(reply->chunks()); !result.ok()) {
+      spdlog::warn("segment {}: rejected chunks from {}: {}", copy.segment, source.peer->gossip_client.GetAddress(),
+                   result.status().ToString());
+    }
+    if (copy.chain.GetTail() == tail) return;
+  }
+}
+
+}  // namespace hexad::storage

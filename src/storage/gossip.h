@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "storage/copy_store.h"
+#include "storage/materializer.h"
+#include "storage/page_transfer.h"
+#include "storage/peer_directory.h"
+
+namespace hexad::storage {
+
+// Brings copies level with their peers: fills holes and missing tails, completes learners, merges restarted copies
+// (I6), and advances the base of log-only copies. Use it on the main loop.
+//
+// A copy that needs any of this runs rounds in a fiber of its own. A round compares it with every peer, and pulls
+// what it lacks. Nothing is ever pushed. Otherwise, the node makes one request in each gossip period.
+class Gossip {
+ public:
+  Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
+         const Materializer& materializer);
+
+  void Start();
+  // Starts a round now, or after the one that is running. Does not suspend.
+  void RequestRound(const CopyPointer& copy);
+  // Starts rounds for the copies that have a hole, are filling or are unmerged. Does not suspend.
+  void RepairIncompleteCopies();
+
+  [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
+
+ private:
+  void CompareWithNextPeer();
+  void RunRounds(SegmentCopy& copy);
+  // Returns true if the copy has reached every peer that answered.
+  bool RunRound(SegmentCopy& copy);
+  // The usable copies of the peers that answer, fastest first.
+  std::vector<PeerCopy> CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule);
+  void AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
+  // Extends the chain from the peers' logs and, where those start too late, from their pages.
+  void CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
+  void FetchChunks(SegmentCopy& copy, const PeerCopy& source);
+
+  CopyStore& store_;
+  const StorageOptions& options_;
+  PeerDirectory& peers_;
+  PageTransfer& transfer_;
+  const Materializer& materializer_;
+  uint64_t fetched_bytes_ = 0;
+};
+
+}  // namespace hexad::storage

@@ -1,0 +1,21 @@
+// The manifest file: a checksum, a format version and a pb::Manifest. It is replaced atomically, and page files
+// take effect only through it, so pages and their base LSN change together.
+#pragma once
+
+#include <string_view>
+
+#include "runtime/environment.h"
+#include "storage/manifest.pb.h"
+
+namespace hexad::storage {
+
+inline constexpr std::string_view kManifestFileName = "manifest";
+
+// Suspends. Returns NotFound if there is none, DataLoss if it is damaged, and FailedPrecondition if it has another
+// format version.
+absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk);
+
+// Suspends until the new manifest is durable.
+absl::Status WriteManifest(Disk& disk, const pb::Manifest& manifest);
+
+}  // namespace hexad::storage

@@ -1,0 +1,227 @@
+#include "storage/materializer.h"
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "storage/page_image.h"
+#include "storage/page_reader.h"
+
+namespace hexad::storage {
+namespace {
+
+// Pressure is the materializable backlog, as a fraction of the redo memory.
+constexpr double kStartPressure = 0.5;
+constexpr double kUrgentPressure = 0.6;
+constexpr double kMinDelayPressure = 0.9;
+constexpr double kMaxDelayPressure = 1.5;
+constexpr double kOverloadPressure = 2;
+// When other redo fills most of the memory, materialization starts at a lower pressure.
+constexpr double kFullMemoryRatio = 0.75;
+constexpr double kFullMemoryStartPressure = 0.05;
+// Materializable chunks are indexed up to this ratio of the memory, so that other redo cannot block them for good.
+constexpr double kMaxMemoryRatio = 1.125;
+
+// Enough to overlap reading, computing and writing.
+constexpr size_t kBatchConcurrency = 3;
+constexpr size_t kPrefetchDistance = 8;
+
+bool CanWritePages(const SegmentCopy& copy) {
+  return copy.HasPages() && !copy.is_writing_pages && copy.damaged_pages.empty();
+}
+
+// Replaces `image` with the result of applying the records of grouped.pages[index]. Returns false if that fails.
+bool ApplyRecords(SegmentId segment, const RedoSnapshot& redo, const PageRecords& grouped, size_t index,
+                  std::string& image) {
+  Page page;
+  if (!DecodePageImage(image, page)) return false;
+  for (size_t offset = grouped.offsets[index]; offset < grouped.offsets[index + 1]; ++offset) {
+    if (offset + kPrefetchDistance < grouped.records.size()) {
+      redo.PrefetchRecord(grouped.records[offset + kPrefetchDistance]);
+    }
+    if (!ApplyIfNewer(redo.GetRecord(grouped.records[offset]), page).ok()) return false;
+  }
+  EncodePageImage({segment, grouped.pages[index]}, page, image);
+  return true;
+}
+
+}  // namespace
+
+Materializer::Materializer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop)
+    : store_(store), options_(options), background_loop_(background_loop) {}
+
+void Materializer::Start() {
+  Spawn([this] {
+    while (true) {
+      MeasureBacklog();
+      measurement_event_.Notify();
+      Sleep(options_.maintenance_period);
+    }
+  });
+  Spawn([this] { IndexChunks(); });
+  Spawn([this] { RunJobs(); });
+}
+
+void Materializer::MeasureBacklog() {
+  backlog_ = {};
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (!copy->HasPages()) continue;
+    const ChunkChain& chain = copy->chain;
+    const Lsn materializable_lsn = store_.GetMaterializableLsn(*copy);
+    if (materializable_lsn == chain.GetBase()) copy->materialization_time = GetTime();
+    backlog_.total_bytes += chain.GetRedoBytes(chain.GetBase(), chain.GetTail());
+    backlog_.held_bytes += chain.GetRedoBytes(materializable_lsn, std::min(chain.GetScl(), store_.GetDurableLsn()));
+    // A copy that waits for its peers must not make the node discard the chunks of the others.
+    if (copy->damaged_pages.empty() && !copy->transfer) {
+      backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
+    }
+  }
+  is_urgent_ = GetPressure() > kUrgentPressure || backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
+}
+
+double Materializer::GetPressure() const {
+  return static_cast<double>(backlog_.materializable_bytes) / static_cast<double>(options_.redo_memory_bytes);
+}
+
+uint32_t Materializer::GetHeldPercent() const {
+  return std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
+}
+
+Duration Materializer::GetAcknowledgementDelay() const {
+  const double ratio =
+      std::clamp((GetPressure() - kMinDelayPressure) / (kMaxDelayPressure - kMinDelayPressure), 0., 1.);
+  return std::chrono::duration_cast<Duration>(options_.max_acknowledgement_delay * ratio * ratio);
+}
+
+bool Materializer::IsOverloaded() const { return GetPressure() > kOverloadPressure; }
+
+void Materializer::IndexChunks() {
+  while (true) {
+    bool has_progress = false;
+    bool is_blocked = false;
+    for (const CopyPointer& copy : store_.ListCopies()) {
+      if (!copy->HasPages() || copy->indexed_lsn == copy->chain.GetTail()) continue;
+      (IndexNextChunks(*copy) ? has_progress : is_blocked) = true;
+    }
+    if (has_progress) continue;
+    // While memory is full, every append notifies the event.
+    if (is_blocked) Sleep(options_.maintenance_period / 10);
+    store_.GetUnindexedChunkEvent().Wait(is_blocked ? GetTime() + options_.maintenance_period : kNoDeadline);
+  }
+}
+
+bool Materializer::IndexNextChunks(SegmentCopy& copy) {
+  const uint64_t indexed_bytes = store_.GetIndexedBytes();
+  if (indexed_bytes >= options_.redo_memory_bytes * kMaxMemoryRatio) return false;
+  const Lsn last = indexed_bytes < options_.redo_memory_bytes ? Lsn::GetMax() : store_.GetMaterializableLsn(copy);
+  const std::vector<ChunkLocation> chunks =
+      copy.chain.ListChunks(copy.indexed_lsn, last, options_.max_fetch_bytes, options_.max_fetch_chunk_count);
+  if (chunks.empty()) return false;
+  RecordProbe("storage.indexed_from_wal");
+  const absl::StatusOr<std::vector<std::string>> contents = store_.ReadChunks(copy, chunks);
+  if (!contents.ok()) return false;
+  for (const std::string& chunk : *contents) store_.IndexChunk(copy, chunk);
+  return true;
+}
+
+void Materializer::RunJobs() {
+  while (true) {
+    MeasureBacklog();
+    const CopyPointer selected = SelectCopyToMaterialize();
+    if (selected != nullptr) MaterializeCopy(*selected);
+    // Cleaning alternates with materialization, so that disk use follows the live data even under overload.
+    const std::vector<CopyPointer> copies = store_.ListCopies();
+    const auto dirty = std::ranges::find_if(
+        copies, [](const CopyPointer& copy) { return CanWritePages(*copy) && copy->pages.NeedsCleaning(); });
+    if (dirty != copies.end()) CleanCopy(**dirty);
+    store_.ReleaseFiles();
+    if (selected == nullptr && dirty == copies.end()) measurement_event_.Wait();
+  }
+}
+
+Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
+  return std::min(copy.indexed_lsn, store_.GetMaterializableLsn(copy));
+}
+
+CopyPointer Materializer::SelectCopyToMaterialize() const {
+  const bool is_memory_full = backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
+  const bool needs_memory = GetPressure() > (is_memory_full ? kFullMemoryStartPressure : kStartPressure);
+  const WalFileNumber first_replay_file = store_.GetWal().FindFileWithin(options_.max_replay_bytes);
+  CopyPointer selected;
+  uint64_t selected_bytes = 0;
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (!CanWritePages(*copy)) continue;
+    const ChunkChain& chain = copy->chain;
+    const Lsn target = GetTargetLsn(*copy);
+    const WalFileNumber oldest_file = chain.GetOldestFile(chain.GetBase());
+    if (oldest_file < first_replay_file && chain.GetOldestFile(target) > oldest_file) return copy;
+    const bool is_old = GetTime() - copy->materialization_time > options_.max_redo_age;
+    const uint64_t bytes = chain.GetRedoBytes(chain.GetBase(), target);
+    if ((needs_memory || is_old) && bytes > selected_bytes) {
+      selected = copy;
+      selected_bytes = bytes;
+    }
+  }
+  return selected;
+}
+
+void Materializer::MaterializeCopy(SegmentCopy& copy) {
+  const PageWriteLock lock(copy);
+  const Lsn base = copy.chain.GetBase();
+  const Lsn target = GetTargetLsn(copy);
+  const RedoSnapshot redo = copy.redo.GetSnapshot();
+  const RedoAddress end = copy.redo.FindEnd(target);
+  copy.materialization_time = GetTime();
+
+  PageRecords grouped;
+  RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end); });
+  RewritePages(copy, grouped.pages, target, [&](size_t first_index, StoredImages& batch) {
+    for (size_t index = 0; index < batch.images.size(); ++index) {
+      if (!ApplyRecords(copy.segment, redo, grouped, first_index + index, batch.images[index])) {
+        batch.damaged_pages.push_back(grouped.pages[first_index + index]);
+      }
+    }
+  });
+}
+
+void Materializer::CleanCopy(SegmentCopy& copy) {
+  RecordProbe("storage.pages_cleaned");
+  const PageWriteLock lock(copy);
+  std::vector<PageIndex> pages;
+  RunOnLoop(background_loop_, [&] { pages = copy.pages.ListPagesToClean(); });
+  RewritePages(copy, pages, copy.chain.GetBase(), [](size_t, StoredImages&) {});
+}
+
+void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base,
+                                const TransformImages& transform) {
+  std::vector<PageIndex> damaged_pages;
+  std::vector<PageFile> files;
+  RunOnLoop(background_loop_, [&] {
+    PageFileWriter writer = copy.pages.CreateWriter();
+    const size_t batch_size = options_.batch_page_count;
+    RunConcurrently((pages.size() + batch_size - 1) / batch_size, kBatchConcurrency, [&](size_t batch_index) {
+      const TimePoint start_time = GetTime();
+      const size_t first_index = batch_index * batch_size;
+      StoredImages batch =
+          copy.pages.ReadImages(pages.subspan(first_index, std::min(batch_size, pages.size() - first_index)));
+      if (batch.damaged_pages.empty()) transform(first_index, batch);
+      damaged_pages.insert(damaged_pages.end(), batch.damaged_pages.begin(), batch.damaged_pages.end());
+      if (!damaged_pages.empty()) return;
+      for (const std::string& image : batch.images) writer.AddImage(image);
+      // Unless memory is short, leaves the disk and the core to commits for half of the time.
+      if (!is_urgent_) Sleep(GetTime() - start_time);
+    });
+    if (damaged_pages.empty()) {
+      files = writer.Finish();
+    } else {
+      writer.Discard();
+    }
+  });
+  if (damaged_pages.empty()) {
+    store_.CommitPages(copy, files, base);
+  } else {
+    store_.ReportDamagedPages(copy, damaged_pages);
+  }
+}
+
+}  // namespace hexad::storage

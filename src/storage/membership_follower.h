@@ -1,0 +1,41 @@
+#pragma once
+
+#include "metadata/cluster_store.h"
+#include "storage/copy_store.h"
+#include "storage/gossip.h"
+#include "storage/peer_directory.h"
+
+namespace hexad::storage {
+
+// Creates and deletes the node's copies as etcd says. It reads etcd only when there is a reason to, and no message
+// from another process can change a membership. Use it on the main loop.
+class MembershipFollower {
+ public:
+  MembershipFollower(metadata::ClusterStore& cluster_store, CopyStore& store, const StorageOptions& options,
+                     PeerDirectory& peers, Gossip& gossip);
+
+  // Installs a view that was read after this process registered. `is_disk_trusted` says that the disk has lost
+  // nothing, so its copies need no merge. Suspends.
+  void Start(const metadata::NodeView& view, bool is_disk_trusted);
+
+  // Suspends until the installed view has at least this revision.
+  absl::Status WaitForRevision(metadata::Revision min_revision);
+  // Has etcd read soon, but at a bounded rate. Does not suspend.
+  void RequestRefresh() { refresh_event_.Notify(); }
+  [[nodiscard]] metadata::Revision GetRevision() const { return revision_; }
+
+ private:
+  absl::Status ReadAndInstallView();
+  void InstallView(const metadata::NodeView& view, bool are_new_copies_merged);
+
+  metadata::ClusterStore& cluster_store_;
+  CopyStore& store_;
+  const StorageOptions& options_;
+  PeerDirectory& peers_;
+  Gossip& gossip_;
+  metadata::Revision revision_ = 0;
+  FiberMutex refresh_mutex_;
+  Event refresh_event_;
+};
+
+}  // namespace hexad::storage

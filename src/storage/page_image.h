@@ -1,0 +1,38 @@
+// A page as it is stored and transferred:
+//
+//   0 checksum   4 page index   8 page LSN   16 the Page, LZ4-compressed unless it has kPageBytes bytes
+//
+// The checksum is seeded with the segment, so an image is valid for one PageId only.
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "protocol/page.h"
+
+namespace hexad::storage {
+
+// Bounds the arrays that are indexed by page: 128 GiB in a segment.
+inline constexpr PageIndex kMaxSegmentPageCount = PageIndex{1} << 24;
+
+struct PageImageHeader {
+  uint32_t checksum = 0;
+  PageIndex page_index = 0;
+  Lsn lsn;
+};
+
+inline constexpr size_t kMaxPageImageBytes = sizeof(PageImageHeader) + kPageBytes;
+
+// Replaces `image`.
+void EncodePageImage(PageId id, const Page& page, std::string& image);
+
+// Verifies the checksum. Safe on arbitrary input.
+bool IsValidPageImage(SegmentId segment, std::string_view image);
+
+// These require a valid image.
+PageImageHeader GetPageImageHeader(std::string_view image);
+// An empty `image` stands for a page that was never written. Returns false if decompression fails.
+[[nodiscard]] bool DecodePageImage(std::string_view image, Page& page);
+
+}  // namespace hexad::storage

@@ -1,0 +1,124 @@
+#include "storage/storage_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "storage/append_stream.h"
+#include "storage/peer_service.h"
+#include "storage/scrubber.h"
+#include "storage/startup.h"
+#include "storage/volume_service.h"
+
+namespace hexad::storage {
+
+class StorageNode::Components {
+ public:
+  Components(Environment& environment, metadata::ClusterStore& cluster_store, const StorageOptions& options,
+             std::unique_ptr<CopyStore> store)
+      : environment_(environment),
+        cluster_store_(cluster_store),
+        options_(options),
+        store_(std::move(store)),
+        background_loop_(environment.CreateEventLoop("materializer")),
+        peers_(environment.GetNetwork(), background_loop_),
+        throttle_(options),
+        materializer_(*store_, options, background_loop_),
+        transfer_(*store_, options, background_loop_, throttle_),
+        gossip_(*store_, options, peers_, transfer_, materializer_),
+        scrubber_(*store_, options, peers_),
+        memberships_(cluster_store, *store_, options, peers_, gossip_),
+        volume_service_(environment, *store_, options, materializer_, gossip_, memberships_),
+        peer_service_(*store_, memberships_, throttle_) {}
+
+  absl::Status Start(const metadata::NodeView& view, bool is_disk_trusted) {
+    store_->Start();
+    memberships_.Start(view, is_disk_trusted);
+    materializer_.Start();
+    gossip_.Start();
+    scrubber_.Start();
+    environment_.GetMetrics().AddCollector([this, &main_loop = *EventLoop::GetCurrent()](MetricSink& sink) {
+      RunOnLoop(main_loop, [&] { CollectMetrics(sink); });
+    });
+
+    volume_service_.AddHandlers(server_);
+    peer_service_.AddHandlers(server_);
+    server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
+      return AppendStream(*store_, options_, materializer_, gossip_, memberships_, throttle_, channel).Serve(request);
+    });
+    const std::string& address = options_.listen_address.empty() ? options_.address : options_.listen_address;
+    HEXAD_RETURN_IF_ERROR(server_.Listen(environment_.GetNetwork(), address));
+    spdlog::info("storage node {} listens on {} with {} copies, in epoch {}", options_.name, address,
+                 store_->GetCopies().size(), store_->GetEpoch());
+    return absl::OkStatus();
+  }
+
+  void Shutdown() {
+    // A copy that has yet to merge must not pass for merged at the next start.
+    const bool is_merged = memberships_.GetRevision() > 0 && std::ranges::all_of(store_->GetCopies(), [](auto& entry) {
+                             return entry.second->is_merged || entry.second->is_failed;
+                           });
+    store_->GetWal().Stop();
+    if (!is_merged) return;
+    pb::WalPosition position;
+    position.set_incarnation(store_->GetIncarnation());
+    position.set_position(store_->GetWal().GetDurablePosition());
+    position.set_is_clean_shutdown(true);
+    const absl::Status status =
+        cluster_store_.SaveCleanShutdown(options_.name, position, GetTime() + options_.metadata_timeout);
+    if (!status.ok()) spdlog::warn("the next start will merge with peers, as etcd failed: {}", status.ToString());
+  }
+
+ private:
+  void CollectMetrics(MetricSink& sink) const {
+    const Wal& wal = store_->GetWal();
+    const Backlog& backlog = materializer_.GetBacklog();
+    sink.AddCounter("hexad_storage_records_total", "Redo records logged.", store_->GetRecordCount());
+    sink.AddCounter("hexad_storage_wal_syncs_total", "Durable WAL writes.", wal.GetSyncCount());
+    sink.AddCounter("hexad_storage_page_reads_total", "Page read requests.", volume_service_.GetPageReadCount());
+    sink.AddCounter("hexad_storage_page_writes_total", "Page images written.", store_->GetPageWriteCount());
+    sink.AddCounter("hexad_storage_gossip_bytes_total", "Redo fetched from peers.", gossip_.GetFetchedBytes());
+    sink.AddCounter("hexad_storage_page_repairs_total", "Damaged pages repaired.", scrubber_.GetRepairedPageCount());
+    sink.AddGauge("hexad_storage_copies", "Segment copies on the node.", store_->GetCopies().size());
+    sink.AddGauge("hexad_storage_wal_bytes", "Size of the WAL.", wal.GetFileBytes());
+    sink.AddGauge("hexad_storage_page_file_bytes", "Size of the page files.", store_->GetPageFileBytes());
+    sink.AddGauge("hexad_storage_backlog_bytes", "Redo that is not yet materialized.", backlog.total_bytes);
+    sink.AddGauge("hexad_storage_held_bytes", "Backlog held by the minimum read point.", backlog.held_bytes);
+    sink.AddGauge("hexad_storage_acknowledgement_delay_seconds", "Backpressure applied to the writer.",
+                  std::chrono::duration<double>(materializer_.GetAcknowledgementDelay()).count());
+  }
+
+  Environment& environment_;
+  metadata::ClusterStore& cluster_store_;
+  const StorageOptions& options_;
+  std::unique_ptr<CopyStore> store_;
+  EventLoop& background_loop_;
+  PeerDirectory peers_;
+  TransferThrottle throttle_;
+  Materializer materializer_;
+  PageTransfer transfer_;
+  Gossip gossip_;
+  Scrubber scrubber_;
+  MembershipFollower memberships_;
+  VolumeService volume_service_;
+  PeerService peer_service_;
+  RpcServer server_;
+};
+
+StorageNode::StorageNode(Environment& environment, metadata::ClusterStore& cluster_store, StorageOptions options)
+    : environment_(environment), cluster_store_(cluster_store), options_(std::move(options)) {}
+
+StorageNode::~StorageNode() = default;
+
+absl::Status StorageNode::Start() {
+  HEXAD_RETURN_IF_ERROR(ValidateOptions(options_));
+  HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered, RecoverAndRegister(environment_, cluster_store_, options_));
+  components_ = std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store));
+  return components_->Start(registered.view, registered.is_disk_trusted);
+}
+
+void StorageNode::Shutdown() {
+  if (components_ != nullptr) components_->Shutdown();
+}
+
+}  // namespace hexad::storage

@@ -1,0 +1,85 @@
+// The WAL's bytes. A file is a sequence of groups, each written once by one durable write and padded to a block:
+//
+//   0 checksum   4 format version   8 position   16 end of the previous group   24 entry bytes   32 entries
+//
+// An entry is a WalEntryType byte, a varint size and a payload. The checksum is seeded with the node's incarnation
+// and covers the group's own position, so neither a recycled file's contents nor user data can pass for a group.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/disk_io.h"
+
+namespace hexad::storage {
+
+using WalFileNumber = uint32_t;
+// A file number in the upper half, and an offset in the lower.
+using WalPosition = uint64_t;
+
+inline constexpr WalFileNumber kFirstWalFile = 1;
+inline constexpr size_t kWalGroupHeaderBytes = 32;
+
+constexpr WalPosition MakeWalPosition(WalFileNumber file, uint64_t offset) { return (uint64_t{file} << 32) + offset; }
+constexpr WalFileNumber GetWalFile(WalPosition position) { return static_cast<WalFileNumber>(position >> 32); }
+constexpr uint64_t GetWalOffset(WalPosition position) { return position & UINT32_MAX; }
+
+std::string GetWalFileName(WalFileNumber file);
+std::optional<WalFileNumber> ParseWalFileName(std::string_view name);
+
+// These values are stored on disk.
+enum class WalEntryType : uint8_t {
+  kChunk = 1,        // An encoded chunk.
+  kVolumeEpoch = 2,  // pb::VolumeEpoch.
+  kReadPoints = 3,   // VDL and the minimum read point.
+  kNewCopy = 4,      // pb::CopyRecord.
+};
+
+struct WalEntry {
+  WalEntryType type;
+  // Of the payload.
+  WalPosition position;
+  std::string_view payload;
+};
+
+class WalGroupBuilder {
+ public:
+  // Reuses the capacity of `buffer`.
+  WalGroupBuilder(WalPosition position, WalPosition previous_end, AlignedBuffer buffer);
+
+  // Returns the position of the payload.
+  WalPosition AddEntry(WalEntryType type, std::string_view payload);
+  // Completes the header and pads the group. No entry may follow.
+  void Seal(uint64_t incarnation);
+
+  [[nodiscard]] bool IsSealed() const { return is_sealed_; }
+  [[nodiscard]] WalPosition GetPosition() const { return position_; }
+  [[nodiscard]] std::string_view GetBytes() const { return {buffer_.data(), buffer_.size()}; }
+  [[nodiscard]] WalPosition GetPaddedEnd() const { return position_ + RoundUpToBlock(buffer_.size()); }
+  AlignedBuffer ReleaseBuffer() { return std::move(buffer_); }
+
+ private:
+  WalPosition position_;
+  WalPosition previous_end_;
+  AlignedBuffer buffer_;
+  bool is_sealed_ = false;
+};
+
+struct WalGroup {
+  WalPosition previous_end;
+  size_t padded_bytes;
+  // The entries not yet consumed, and their position.
+  std::string_view entries;
+  WalPosition entries_position;
+};
+
+// Returns the group at the front of `bytes`, if an intact one was written at `position`.
+std::optional<WalGroup> ParseWalGroup(std::string_view bytes, WalPosition position, uint64_t incarnation);
+
+// Removes the first entry of `group`. Returns DataLoss if it is malformed.
+absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group);
+
+}  // namespace hexad::storage
