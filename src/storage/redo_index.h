@@ -15,12 +15,8 @@ using RedoAddress = uint32_t;
 
 // Records ordered by page, and within a page by LSN.
 struct PageRecords {
-  [[nodiscard]] std::span<const RedoAddress> GetRecords(size_t index) const {
-    return std::span(records).subspan(offsets[index], offsets[index + 1] - offsets[index]);
-  }
-
   std::vector<PageIndex> pages;
-  // One for each page, and then the size of `records`.
+  // Where each page's records start in `records`, and then the size of that.
   std::vector<uint32_t> offsets;
   std::vector<RedoAddress> records;
 };

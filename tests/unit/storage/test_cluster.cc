@@ -1,0 +1,234 @@
+#include "unit/storage/test_cluster.h"
+
+#include <cstring>
+
+#include "protocol/append_frame.h"
+
+namespace hexad::storage {
+namespace {
+
+using simulation::WaitUntil;
+
+std::string GetNodeName(size_t node) { return fmt::format("node{}", node); }
+std::string GetSite(size_t node) { return fmt::format("site{}", node / 2 % 3); }
+std::string GetAddress(size_t node) { return GetNodeName(node) + ":1"; }
+uint64_t GetCopyId(size_t node) { return 100 + node; }
+
+}  // namespace
+
+TestCluster::TestCluster(uint64_t seed)
+    : simulator_(seed), cluster_store_(simulator_.GetKeyValueStore().GetDirectClient()), nodes_(kSpareNode + 1) {
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    nodes_[node].machine = &simulator_.AddMachine(GetNodeName(node), GetSite(node));
+  }
+}
+
+void TestCluster::RunTest(const std::function<void()>& body) {
+  simulator_.RunFiber([&](Environment& environment) {
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      GetMachine(node).Start([this, node](Environment& node_environment) { RunNode(node, node_environment); });
+      nodes_[node].client =
+          std::make_unique<RpcClient>(environment.GetNetwork(), *EventLoop::GetCurrent(), GetAddress(node));
+      ASSERT_TRUE(WaitUntil([&] { return nodes_[node].start_status == absl::OkStatus(); }, 5s));
+    }
+    pb::Membership membership;
+    for (const size_t node : kVoters) *membership.add_voters() = CreateCopy(node);
+    SaveMembership(membership);
+    SetVolumeId(1);
+    RaiseEpoch();
+    PublishCut(model_);
+    for (const size_t node : kVoters) ASSERT_TRUE(WaitUntilLevel(node));
+    body();
+    for (Node& node : nodes_) node.client.reset();
+  });
+}
+
+void TestCluster::RunNode(size_t node, Environment& environment) {
+  StorageOptions options = options_;
+  options.name = GetNodeName(node);
+  options.site = GetSite(node);
+  options.address = GetAddress(node);
+  metadata::ClusterStore cluster_store(simulator_.GetKeyValueStore().GetClient(GetMachine(node)));
+  StorageNode process(environment, cluster_store, options);
+  nodes_[node].process = &process;
+  nodes_[node].start_status = process.Start();
+  simulation::SleepForever();
+}
+
+absl::Status TestCluster::RestartNode(size_t node) {
+  nodes_[node].start_status.reset();
+  nodes_[node].stream = nullptr;
+  GetMachine(node).Restart();
+  WaitUntil([&] { return nodes_[node].start_status.has_value(); }, 10s, 1ms);
+  return nodes_[node].start_status.value_or(absl::DeadlineExceededError("StorageNode::Start did not return"));
+}
+
+void TestCluster::ShutDownNode(size_t node) {
+  RunOnLoop(GetMachine(node).GetMainLoop(), [&] { nodes_[node].process->Shutdown(); });
+  GetMachine(node).CutPower();
+}
+
+pb::Copy TestCluster::CreateCopy(size_t node) {
+  pb::Copy copy;
+  copy.set_id(GetCopyId(node));
+  copy.set_node(GetNodeName(node));
+  copy.set_site(GetSite(node));
+  copy.set_incarnation(GetNodeStatus(node).incarnation());
+  return copy;
+}
+
+void TestCluster::ApplyUpdate(metadata::ControllerUpdate update) {
+  update.controller_revision = controller_revision_;
+  controller_revision_ = cluster_store_.ApplyControllerUpdate(update, kNoDeadline).value();
+}
+
+void TestCluster::SaveMembership(pb::Membership membership) {
+  membership.set_epoch(membership_.epoch() + 1);
+  ApplyUpdate({.memberships = {{membership_, membership}}});
+  membership_ = std::move(membership);
+}
+
+void TestCluster::AddLearner(size_t node, bool is_log_only) {
+  pb::Membership membership = membership_;
+  (*membership.add_learners() = CreateCopy(node)).set_log_only(is_log_only);
+  SaveMembership(membership);
+}
+
+void TestCluster::RemoveLearners() {
+  pb::Membership membership = membership_;
+  membership.clear_learners();
+  SaveMembership(membership);
+}
+
+void TestCluster::SaveWalPosition(size_t node) {
+  const pb::NodeStatus status = GetNodeStatus(node);
+  pb::WalPosition position;
+  position.set_incarnation(status.incarnation());
+  position.set_position(status.wal_position());
+  ApplyUpdate({.wal_positions = {{GetNodeName(node), position}}});
+}
+
+void TestCluster::SaveVolume() {
+  volume_revision_ = cluster_store_.UpdateVolume(volume_, {}, volume_revision_, std::nullopt, kNoDeadline).value();
+}
+
+void TestCluster::SetVolumeId(uint64_t volume_id) {
+  volume_.set_volume_id(volume_id);
+  SaveVolume();
+}
+
+void TestCluster::RaiseEpoch() {
+  volume_.mutable_volume_epoch()->set_epoch(GetVolumeEpoch().epoch() + 1);
+  SaveVolume();
+}
+
+void TestCluster::PublishCut(const LogModel& model) {
+  pb::Cut& cut = *volume_.mutable_volume_epoch()->add_cuts();
+  cut.set_opened_epoch(GetVolumeEpoch().epoch() + 1);
+  cut.set_last_lsn(model.GetTail().GetValue());
+  RaiseEpoch();
+  model_ = model;
+  model_.OpenEpoch(GetVolumeEpoch().epoch());
+}
+
+void TestCluster::OpenWriterStream(size_t node) {
+  pb::OpenAppendStream request;
+  *request.mutable_volume_epoch() = GetVolumeEpoch();
+  auto channel =
+      OpenStream(simulator_.GetTestMachine().GetEnvironment().GetNetwork(), GetAddress(node), request, GetTime() + 1s);
+  nodes_[node].stream = nullptr;
+  if (!channel.ok()) return;
+  nodes_[node].stream = std::make_shared<WriterStream>(WriterStream{*std::move(channel), GetVolumeEpoch().epoch()});
+  Spawn([stream = nodes_[node].stream] {
+    for (pb::AppendReply reply; stream->channel->ReceiveMessage(reply, kNoDeadline).ok();) stream->last_reply = reply;
+    stream->is_closed = true;
+  });
+}
+
+void TestCluster::SendChunks(const NodeList& nodes, std::string_view chunks) {
+  for (const size_t node : nodes) {
+    const std::shared_ptr<WriterStream>& stream = nodes_[node].stream;
+    if (stream == nullptr || stream->is_closed || stream->epoch != GetVolumeEpoch().epoch()) OpenWriterStream(node);
+    if (stream == nullptr) continue;
+    std::string& frame = stream->channel->BeginFrame();
+    AppendFrameHeader(durable_lsn_, min_read_point_, frame);
+    frame += chunks;
+    stream->channel->EndFrame();
+    stream->channel->Flush(GetTime() + 1s).IgnoreError();
+  }
+}
+
+void TestCluster::CommitChunks(const NodeList& nodes, size_t chunk_count, size_t record_count) {
+  for (size_t count = 0; count < chunk_count; ++count) {
+    const std::string chunk = model_.CreateChunk(record_count, kPageCount);
+    SendChunks(nodes, chunk);
+    for (const size_t node : nodes) {
+      for (int attempt = 0; !WaitUntilLevel(node, 200ms); ++attempt) {
+        ASSERT_LT(attempt, 50) << "node " << node << ": " << GetCopyStatus(node).ShortDebugString();
+        SendChunks({node}, chunk);
+      }
+    }
+    durable_lsn_ = model_.GetTail();
+    if (!is_read_point_held_) min_read_point_ = durable_lsn_;
+  }
+  SendChunks(nodes, "");
+}
+
+pb::NodeStatus TestCluster::GetNodeStatus(size_t node) {
+  pb::NodeStatusRequest request;
+  request.set_min_revision(controller_revision_);
+  return Call<pb::NodeStatus>(node, request).value_or(pb::NodeStatus());
+}
+
+pb::CopyStatus TestCluster::GetCopyStatus(size_t node) {
+  const pb::NodeStatus status = GetNodeStatus(node);
+  return status.copies().empty() ? pb::CopyStatus() : status.copies(0);
+}
+
+bool TestCluster::WaitUntilLevel(size_t node, Duration timeout) {
+  const auto is_level = [&] {
+    const pb::CopyStatus status = GetCopyStatus(node);
+    return status.state() == pb::COPY_READY && status.scl() == model_.GetTail().GetValue();
+  };
+  return WaitUntil(is_level, timeout, 1ms);
+}
+
+pb::SegmentVersion TestCluster::GetVersion(size_t node, Lsn lsn) {
+  pb::SegmentVersion version;
+  version.set_copy_id(GetCopyId(node));
+  version.set_snapshot_lsn(lsn.GetValue());
+  version.set_required_scl(lsn.GetValue());
+  return version;
+}
+
+testing::AssertionResult TestCluster::HasPages(size_t node, const LogModel& model) {
+  pb::ReadPageRequest request;
+  *request.mutable_version() = GetVersion(node, model.GetTail());
+  for (const auto& [index, expected] : model.GetPages()) {
+    request.set_page_index(index);
+    const absl::StatusOr<pb::ReadPageReply> reply = Call<pb::ReadPageReply>(node, request);
+    if (!reply.ok()) return testing::AssertionFailure() << "node " << node << ": " << reply.status();
+    if (reply->page().size() != kPageBytes || std::memcmp(reply->page().data(), &expected, kPageBytes) != 0) {
+      return testing::AssertionFailure() << "node " << node << " returned wrong contents for page " << index;
+    }
+  }
+  return testing::AssertionSuccess();
+}
+
+std::vector<std::string> TestCluster::ListFiles(size_t node, std::string_view prefix) {
+  std::vector<std::string> names;
+  for (const auto& [name, size] : GetMachine(node).GetDisk().GetFileSizes()) {
+    if (name.starts_with(prefix)) names.push_back(name);
+  }
+  return names;
+}
+
+uint64_t TestCluster::GetFileBytes(size_t node, std::string_view prefix) {
+  uint64_t total_bytes = 0;
+  for (const auto& [name, size] : GetMachine(node).GetDisk().GetFileSizes()) {
+    if (name.starts_with(prefix)) total_bytes += size;
+  }
+  return total_bytes;
+}
+
+}  // namespace hexad::storage
