@@ -295,7 +295,7 @@ bool CrashAtDiskOperation(uint64_t operation_count, bool cuts_power) {
     });
     Sleep(2 * cluster.GetOptions().max_redo_age);
     machine.GetDisk().SetOperationObserver({});
-    if (!has_crashed) EXPECT_GT(cluster.GetSimulator().GetProbeCount("storage.pages_cleaned"), 0);
+    EXPECT_TRUE(has_crashed || cluster.GetSimulator().GetProbeCount("storage.pages_cleaned") > 0);
 
     ASSERT_EQ(cluster.RestartNode(0), absl::OkStatus());
     EXPECT_EQ(cluster.GetNodeStatus(0).incarnation(), incarnation);

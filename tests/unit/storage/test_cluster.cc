@@ -24,11 +24,10 @@ TestCluster::TestCluster(uint64_t seed)
 }
 
 void TestCluster::RunTest(const std::function<void()>& body) {
-  simulator_.RunFiber([&](Environment& environment) {
+  simulator_.RunFiber([&](Environment&) {
     for (size_t node = 0; node < nodes_.size(); ++node) {
       GetMachine(node).Start([this, node](Environment& node_environment) { RunNode(node, node_environment); });
-      nodes_[node].client =
-          std::make_unique<RpcClient>(environment.GetNetwork(), *EventLoop::GetCurrent(), GetAddress(node));
+      ResetConnections(node);
       ASSERT_TRUE(WaitUntil([&] { return nodes_[node].start_status == absl::OkStatus(); }, 5s));
     }
     pb::Membership membership;
@@ -55,9 +54,14 @@ void TestCluster::RunNode(size_t node, Environment& environment) {
   simulation::SleepForever();
 }
 
+void TestCluster::ResetConnections(size_t node) {
+  nodes_[node].stream = nullptr;
+  nodes_[node].client = std::make_unique<RpcClient>(GetNetwork(), *EventLoop::GetCurrent(), GetAddress(node));
+}
+
 absl::Status TestCluster::RestartNode(size_t node) {
   nodes_[node].start_status.reset();
-  nodes_[node].stream = nullptr;
+  ResetConnections(node);
   GetMachine(node).Restart();
   WaitUntil([&] { return nodes_[node].start_status.has_value(); }, 10s, 1ms);
   return nodes_[node].start_status.value_or(absl::DeadlineExceededError("StorageNode::Start did not return"));
@@ -134,8 +138,7 @@ void TestCluster::PublishCut(const LogModel& model) {
 void TestCluster::OpenWriterStream(size_t node) {
   pb::OpenAppendStream request;
   *request.mutable_volume_epoch() = GetVolumeEpoch();
-  auto channel =
-      OpenStream(simulator_.GetTestMachine().GetEnvironment().GetNetwork(), GetAddress(node), request, GetTime() + 1s);
+  auto channel = OpenStream(GetNetwork(), GetAddress(node), request, GetTime() + 1s);
   nodes_[node].stream = nullptr;
   if (!channel.ok()) return;
   nodes_[node].stream = std::make_shared<WriterStream>(WriterStream{*std::move(channel), GetVolumeEpoch().epoch()});

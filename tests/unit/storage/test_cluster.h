@@ -91,6 +91,8 @@ class TestCluster {
   };
 
   void RunNode(size_t node, Environment& environment);
+  Network& GetNetwork() { return simulator_.GetTestMachine().GetEnvironment().GetNetwork(); }
+  void ResetConnections(size_t node);
   pb::Copy CreateCopy(size_t node);
   void ApplyUpdate(metadata::ControllerUpdate update);
   void SaveMembership(pb::Membership membership);
