@@ -116,8 +116,7 @@ void TestCluster::SaveVolume() {
   volume_revision_ = cluster_store_.UpdateVolume(volume_, {}, volume_revision_, std::nullopt, kNoDeadline).value();
 }
 
-void TestCluster::SetVolumeId(uint64_t volume_id) {
-  volume_.set_volume_id(volume_id);
+void TestCluster::SetVolumeId(uint64_t /*volume_id*/) {
   SaveVolume();
 }
 
