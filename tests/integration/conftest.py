@@ -1,0 +1,74 @@
+"""Fixtures for tests with real processes. Each cluster has ports of its own, so tests run in parallel."""
+
+import contextlib
+import functools
+import subprocess
+
+import pytest
+
+from harness import Cluster, Load, Postgres
+
+
+@functools.cache
+def can_create_namespaces():
+    command = ["unshare", "--net", "--mount", "ip", "link", "add", "type", "veth"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+@contextlib.contextmanager
+def open_cluster_factory(tmp_path_factory):
+    with contextlib.ExitStack() as cleanup:
+        def create_cluster(**options):
+            if options.get("netns") and not can_create_namespaces():
+                pytest.skip("network namespaces are not permitted")
+            new_cluster = Cluster(tmp_path_factory.mktemp("hexad") / "cluster", **options)
+            cleanup.callback(new_cluster.destroy_cluster)
+            new_cluster.bring_up()
+            return new_cluster
+
+        yield create_cluster
+
+
+@pytest.fixture
+def create_cluster(tmp_path_factory):
+    """A function that takes the options of Cluster, and returns a running cluster for this test."""
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """A running cluster that the module's tests share: nine storage nodes, a writer and two replicas."""
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory()
+
+
+@pytest.fixture
+def start_load():
+    """A function that takes the arguments of Load, and returns once its commits are being acknowledged."""
+    with contextlib.ExitStack() as cleanup:
+        def start(dsn, **flags):
+            load = Load(dsn, **flags)
+            cleanup.callback(load.kill_process)
+            load.wait_for_commits()
+            return load
+
+        yield start
+
+
+@pytest.fixture(scope="session")
+def postgres():
+    server = Postgres()
+    try:
+        server.start_server()
+        yield server
+    finally:
+        server.destroy_server()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """With --dist loadgroup, keeps the tests that share a module's cluster on one worker, and spreads the others."""
+    for item in items:
+        if "cluster" in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group(item.module.__name__))

@@ -1,0 +1,222 @@
+import json
+import os
+import re
+import shutil
+import subprocess
+import tomllib
+import urllib.request
+from pathlib import Path
+
+import psycopg
+
+from .waiting import wait_until
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
+PROCESS_KINDS = ("etcd", "storage", "controller", "server")
+FAILURE_PATTERN = re.compile(r"check failed|\bcritical\b|Sanitizer|runtime error:|terminate called|^panic:")
+# Small enough that many clusters run side by side.
+DEFAULT_FLAGS = {"nodes_per_site": 3, "replicas": 2, "segment_size": "64MiB", "cache_size": "256MiB"}
+DEFAULT_SETTINGS = {
+    "server.session_thread_count": 4,
+    "server.network_thread_count": 2,
+    "server.max_spin_duration": "0us",
+    "storage.max_spin_duration": "0us",
+    "storage.redo_memory": "128MiB",
+}
+
+
+def run_hexad(*arguments, check=True, input_text="", timeout_s=600):
+    """Runs the binary and returns its CompletedProcess. With `check`, a failure fails the test with its output."""
+    command = [str(BINARY), *map(str, arguments)]
+    result = subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=timeout_s)
+    assert not check or result.returncode == 0, f"{' '.join(command)} failed:\n{result.stdout}{result.stderr}"
+    return result
+
+
+class Cluster:
+    """A cluster of real processes, managed with `hexad local`.
+
+    `flags` are those of `hexad local up` (nodes_per_site=4, netns=True), and `settings` those of its --set
+    ({"server.max_snapshot_age": "2s"}).
+    """
+
+    def __init__(self, directory, settings=None, **flags):
+        self.directory = Path(directory)
+        self.flags = DEFAULT_FLAGS | flags
+        self.settings = DEFAULT_SETTINGS | (settings or {})
+        self.allowed_log_patterns = []
+        self.expected_names = set()
+
+    def run_command(self, *arguments, **options):
+        """Runs `hexad ARGUMENTS --dir DIR`, with the options of run_hexad."""
+        return run_hexad(*arguments, "--dir", self.directory, **options)
+
+    def bring_up(self):
+        arguments = []
+        if not (self.directory / "cluster.toml").exists():
+            for name, value in self.flags.items():
+                flag = "--" + name.replace("_", "-")
+                arguments += [] if value is False else [flag] if value is True else [flag, value]
+            for key, value in self.settings.items():
+                arguments += ["--set", f"{key}={json.dumps(value)}"]
+        self.change_processes("local", "up", *arguments)
+
+    def bring_down(self):
+        self.change_processes("local", "down")
+
+    def change_processes(self, *arguments):
+        """Runs a command that may start or end processes. A process that ends at any other time has crashed."""
+        self.check_processes()
+        result = self.run_command(*arguments)
+        self.expected_names = {name for name in self.list_names() if self.get_pid(name)}
+        return result
+
+    def start_processes(self, *targets):
+        self.change_processes("local", "start", *targets)
+
+    def stop_processes(self, *targets):
+        self.change_processes("local", "stop", *targets)
+
+    def kill_processes(self, *targets):
+        self.change_processes("local", "kill", *targets)
+
+    def wipe_processes(self, *targets):
+        self.change_processes("local", "wipe", *targets)
+
+    def pause_processes(self, *targets):
+        self.run_command("local", "pause", *targets)
+
+    def resume_processes(self, *targets):
+        self.run_command("local", "resume", *targets)
+
+    def partition_site(self, site):
+        self.run_command("local", "partition", site)
+
+    def heal_partitions(self):
+        self.run_command("local", "heal")
+
+    @property
+    def dsn(self):
+        """Finds the writer among all servers."""
+        return self.run_command("local", "dsn").stdout.strip()
+
+    def get_server_dsn(self, name):
+        return self.run_command("local", "dsn", "--server", name).stdout.strip()
+
+    def open_connection(self, server=None, **options):
+        """Returns an autocommit psycopg connection to the writer, or to `server`."""
+        return psycopg.connect(self.get_server_dsn(server) if server else self.dsn, **{"autocommit": True} | options)
+
+    def read_config(self):
+        return tomllib.loads((self.directory / "cluster.toml").read_text())
+
+    def list_names(self, kind=None, site=None):
+        config = self.read_config()
+        tables = [table for table_kind in ([kind] if kind else PROCESS_KINDS) for table in config[table_kind]]
+        return [table["name"] for table in tables if site in (None, table["site"])]
+
+    def get_process_config(self, name):
+        """Returns the process's table: host, port, metrics_port, and client_port, status_port or peer_port."""
+        config = self.read_config()
+        table = next(table for kind in PROCESS_KINDS for table in config[kind] if table["name"] == name)
+        return {"host": "127.0.0.1"} | table
+
+    def get_pid(self, name):
+        """Returns None unless the process is running."""
+        try:
+            pid, start_time, _ = (self.directory / name / "pid").read_text().split()
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        except (OSError, ValueError):
+            return None
+        has_exited = fields[0] == "Z" and fields[17] == "1"
+        return int(pid) if fields[19] == start_time and not has_exited else None
+
+    def get_data_directory(self, name):
+        return self.directory / name / "data"
+
+    def read_log(self, name):
+        return (self.directory / name / "log").read_text(errors="replace")
+
+    def fetch_metrics(self, name):
+        """Returns the process's metrics in the Prometheus text format."""
+        process = self.get_process_config(name)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{process['host']}:{process['metrics_port']}/metrics", timeout=60) as response:
+            return response.read().decode()
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json").stdout)
+
+    def wait_for_status(self, predicate, description):
+        """Returns the first status that satisfies `predicate`."""
+        def get_matching_status():
+            self.check_processes()
+            status = self.get_status()
+            return status if predicate(status) else None
+
+        try:
+            return wait_until(get_matching_status, description)
+        except AssertionError as error:
+            raise AssertionError(f"{error}\n{self.run_command('status', '--nodes').stdout}") from None
+
+    def wait_for_writer(self, excluded_name=None):
+        """Returns the name of a writer that accepts commits."""
+        return self.wait_for_status(
+            lambda status: status["is_writable"] and status["writer"] != excluded_name, "a writer accepts commits"
+        )["writer"]
+
+    def wait_until_healthy(self):
+        """Waits for a writer, six ready copies of every segment, and every running process to take part."""
+        def is_healthy(status):
+            running_servers = [server for server in status["servers"] if self.get_pid(server["name"])]
+            return (
+                status["is_writable"]
+                and status["min_live_copies"] == 6
+                and status["changing_segment_count"] == 0
+                and all(server["role"] in ("writer", "replica") for server in running_servers)
+                and all((node["state"] == "up") == bool(self.get_pid(node["name"])) for node in status["nodes"])
+                and all(copy["state"] == "ready" for segment in status["segments"] for copy in segment["copies"])
+                and not any(self.get_pid(name) for name in status["unhealthy_etcd_members"])
+            )
+
+        return self.wait_for_status(is_healthy, "the cluster is healthy")
+
+    def verify_copies(self):
+        """Waits until the cluster is healthy, and runs `hexad verify`."""
+        self.wait_until_healthy()
+        return self.run_command("verify").stdout
+
+    def allow_log_pattern(self, pattern):
+        """Accepts log lines that would otherwise fail the test."""
+        self.allowed_log_patterns.append(pattern)
+
+    def allow_exit(self, name):
+        """Accepts that the process ends by itself."""
+        self.expected_names.discard(name)
+
+    def check_processes(self):
+        for name in sorted(self.expected_names):
+            assert self.get_pid(name), f"{name} has crashed:\n{self.read_log(name)[-3000:]}"
+
+    def check_logs(self):
+        for log_file in sorted(self.directory.glob("*/log")):
+            for line in log_file.read_text(errors="replace").splitlines():
+                is_allowed = any(re.search(pattern, line) for pattern in self.allowed_log_patterns)
+                assert is_allowed or not FAILURE_PATTERN.search(line), f"{log_file.parent.name} logged: {line}"
+
+    def destroy_cluster(self):
+        """Stops everything and deletes the data. Keeps the logs, in DIRECTORY-logs, and fails if they show a crash."""
+        if not self.directory.exists():
+            return
+        try:
+            self.check_processes()
+            self.check_logs()
+        finally:
+            self.run_command("local", "kill", "all", check=False)
+            self.run_command("local", "down", check=False)
+            log_directory = self.directory.with_name(self.directory.name + "-logs")
+            log_directory.mkdir(exist_ok=True)
+            for log_file in self.directory.glob("*/log"):
+                shutil.copy(log_file, log_directory / f"{log_file.parent.name}.log")
+            shutil.rmtree(self.directory)
