@@ -92,7 +92,7 @@ absl::Status Reconciler::RunRound() {
   }
   HEXAD_RETURN_IF_ERROR(RenewLeadership());
   HEXAD_RETURN_IF_ERROR(CommitMemberships(PlanMemberships()));
-  if (std::optional<pb::VolumeRecord> volume = PlanNewVolume(state_, options_)) {
+  if (std::optional<pb::VolumeRecord> volume = PlanNewVolume(state_, options_, environment_)) {
     HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate({.volume_revision = 0, .new_volume = std::move(volume)}));
     spdlog::info("created the volume with {} segments", state_.GetSegments().size());
   }

@@ -67,11 +67,13 @@ std::vector<pb::Membership> PlanNewSegments(const PlanningContext& context) {
   return memberships;
 }
 
-std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const ControllerOptions& options) {
+std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const ControllerOptions& options,
+                                              Environment& environment) {
   if (state.GetVolume() || state.GetSegments().size() < options.initial_segment_count) {
     return std::nullopt;
   }
   pb::VolumeRecord volume;
+  volume.set_volume_id(environment.DrawRandom() | 1);
   volume.set_pages_per_segment(options.pages_per_segment);
   volume.set_stripe_width(options.initial_segment_count);
   return volume;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/segment_planner.h"
+#include "runtime/environment.h"
 
 namespace hexad::controller {
 
@@ -13,6 +14,7 @@ namespace hexad::controller {
 std::vector<pb::Membership> PlanNewSegments(const PlanningContext& context);
 
 // Returns the volume record, if it is missing and the initial segments exist.
-std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const ControllerOptions& options);
+std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const ControllerOptions& options,
+                                              Environment& environment);
 
 }  // namespace hexad::controller

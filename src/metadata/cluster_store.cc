@@ -196,6 +196,14 @@ absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline
   return users;
 }
 
+absl::Status ClusterStore::CreateUser(const pb::User& user, TimePoint deadline) {
+  const std::string key = kUserPrefix + user.name();
+  const absl::Status status =
+      Execute({.comparisons = {{key, 0}}, .writes = {{key, user.SerializeAsString()}}}, deadline).status();
+  return absl::IsAborted(status) ? MakeError(absl::StatusCode::kAlreadyExists, "user {} already exists", user.name())
+                                 : status;
+}
+
 absl::Status ClusterStore::SaveUser(const pb::User& user, TimePoint deadline) {
   return Execute({.writes = {{kUserPrefix + user.name(), user.SerializeAsString()}}}, deadline).status();
 }

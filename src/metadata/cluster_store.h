@@ -111,6 +111,8 @@ class ClusterStore {
   absl::StatusOr<Revision> ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline);
 
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
+  // AlreadyExists if there is a user of that name.
+  absl::Status CreateUser(const pb::User& user, TimePoint deadline);
   // Creates the user or replaces it.
   absl::Status SaveUser(const pb::User& user, TimePoint deadline);
 

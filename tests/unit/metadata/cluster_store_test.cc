@@ -238,6 +238,18 @@ TEST_F(ClusterStoreTest, RemovesOnlyNodeWithoutCopies) {
   EXPECT_FALSE(read_node().is_removed() || read_node().is_draining());
 }
 
+TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
+  Commit({});
+  pb::User user;
+  user.set_name("ada");
+  ASSERT_THAT(reader_.CreateUser(user, kNoDeadline), IsOk());
+  user.set_is_read_only(true);
+  EXPECT_THAT(writer_.CreateUser(user, kNoDeadline), HasError(StatusCode::kAlreadyExists, "ada"));
+  EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
+  ASSERT_THAT(writer_.SaveUser(user, kNoDeadline), IsOk());
+  EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
+}
+
 TEST_F(ClusterStoreTest, RejectsInvalidRegistration) {
   EXPECT_THAT(writer_.RegisterNode(MakeNode("a/b"), kNoDeadline).status(),
               HasError(StatusCode::kInvalidArgument, "a/b"));
