@@ -6,6 +6,8 @@
 #include <string>
 #include <utility>
 
+#include "engine/sql_state.h"
+
 namespace hexad::engine {
 
 // A failure that is reported to the client. The engine and the layers above it throw nothing else on purpose.
@@ -25,5 +27,17 @@ class Error : public std::runtime_error {
   // One-based character position in the statement, or 0.
   int position = 0;
 };
+
+[[noreturn]] inline void ThrowStatementTimeout() {
+  throw Error(sql_state::kQueryCanceled, "canceling statement due to statement timeout");
+}
+
+[[noreturn]] inline void ThrowInterruption() {
+  throw Error(sql_state::kQueryCanceled, "canceling statement due to user request");
+}
+
+[[noreturn]] inline void ThrowCacheExhausted() {
+  throw Error(sql_state::kOutOfMemory, "out of cache memory: every cached page is in use or not yet durable");
+}
 
 }  // namespace hexad::engine

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "engine/row_locks.h"
+#include "engine/tree_directory.h"
+#include "engine/tree_locks.h"
+
+namespace hexad::engine {
+
+// The parts of one engine, each after those that it uses.
+struct Components {
+  Components(Environment& process_environment, volume::Volume& engine_volume, const EngineOptions& engine_options,
+             std::function<void()> start_maintenance)
+      : environment(process_environment),
+        volume(engine_volume),
+        options(engine_options),
+        maintenance(std::move(start_maintenance)) {}
+
+  Environment& environment;
+  volume::Volume& volume;
+  const EngineOptions options;
+  std::atomic<Role> role = Role::kStarting;
+
+  LoopRegistry loops;
+  SnapshotManager snapshots{volume, loops};
+  BufferPool pool{environment, volume, options, snapshots, loops};
+  PageAllocator allocator{volume, options, pool};
+  Committer committer{environment, volume, options, snapshots, pool, allocator};
+  MaintenanceQueue maintenance;
+  TreeWriter writer{loops, pool, committer, maintenance};
+  TreeDirectory directory{snapshots, writer};
+
+  WaitGraph wait_graph{options.deadlock_timeout};
+  RowLocks row_locks{environment, wait_graph, options.cache_bytes};
+  TreeLocks tree_locks{wait_graph};
+};
+
+}  // namespace hexad::engine

@@ -1,0 +1,190 @@
+#include "engine/engine.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "engine/error.h"
+#include "engine/maintenance_worker.h"
+#include "engine/session_transaction.h"
+#include "engine/verifier.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::engine {
+namespace {
+
+// Follows the volume's role changes and redo stream, and hands out transactions.
+class BTreeEngine final : public Engine {
+ public:
+  BTreeEngine(Environment& environment, volume::Volume& volume, const EngineOptions& options)
+      : background_loop_(environment.CreateEventLoop("engine")), engine_(environment, volume, options, [this] {
+          Spawn(background_loop_, [this] { RunMaintenance(engine_); });
+        }) {
+    environment.GetMetrics().AddCollector([this](MetricSink& sink) { CollectMetrics(sink); });
+  }
+
+  [[nodiscard]] Role GetRole() const override { return engine_.role; }
+
+  std::unique_ptr<Transaction> CreateTransaction(SessionId session) override {
+    return std::make_unique<SessionTransaction>(engine_, session);
+  }
+
+  [[nodiscard]] bool IsSatisfied(const OutputBarrier& barrier) const override {
+    return barrier.lsn <= GetVisibleLsn() && (!barrier.needs_leadership || engine_.volume.HasLease());
+  }
+
+  void WaitForBarrier(const OutputBarrier& barrier, TimePoint deadline) override {
+    absl::Status status;
+    if (barrier.lsn > GetVisibleLsn()) status = engine_.volume.WaitUntilDurable(barrier.lsn, deadline);
+    if (status.ok() && barrier.needs_leadership) status = engine_.volume.ConfirmLeadership(deadline);
+    if (!status.ok()) {
+      throw Error(sql_state::kTransactionResolutionUnknown, "the outcome of the transaction is unknown: {}",
+                  GetMessage(status));
+    }
+  }
+
+  [[nodiscard]] Lsn GetVisibleLsn() const override { return engine_.snapshots.GetVisibleLsn(); }
+
+  bool WaitUntilVisible(Lsn lsn, TimePoint deadline) override {
+    if (GetVisibleLsn() >= lsn) return true;
+    std::unique_lock lock(position_mutex_);
+    while (!engine_.snapshots.IsWriter()) {
+      if (GetVisibleLsn() >= lsn) return true;
+      if (!position_changed_.Wait(lock, deadline)) return false;
+    }
+    lock.unlock();
+    return GetVisibleLsn() >= lsn || engine_.volume.WaitUntilDurable(lsn, deadline).ok();
+  }
+
+  std::vector<LockWait> ListLockWaits() override { return engine_.wait_graph.ListWaits(); }
+
+  void HandleAttachment(Lsn position, bool is_contiguous) override {
+    const bool is_first = !has_position_;
+    MoveToPosition(position, is_contiguous);
+    PublishPosition(position, false);
+    if (is_first) Spawn(background_loop_, [this] { RetryWhile(Role::kStarting, &BTreeEngine::TryOpenAsReplica); });
+  }
+
+  void HandleRedo(std::span<const RedoRecord> records, Lsn position) override {
+    engine_.snapshots.SetLoadLsn(position);
+    engine_.pool.ApplyReplicaRedo(records, position, engine_.loops.GetCurrentIndex());
+    for (const RedoRecord& record : records) {
+      if (record.page == kFormatPage) engine_.snapshots.SetSchemaLsn(record.lsn);
+    }
+    PublishPosition(position, false);
+  }
+
+  void HandlePromotion(Lsn position, bool is_contiguous) override {
+    MoveToPosition(position, is_contiguous);
+    PublishPosition(position, true);
+    Spawn(background_loop_, [this] {
+      engine_.allocator.Open();
+      RetryWhile(Role::kReplica, &BTreeEngine::TryOpenAsWriter);
+    });
+  }
+
+  void HandleDeposition() override { engine_.role = Role::kDeposed; }
+
+  Lsn GetOldestSnapshot() override { return engine_.snapshots.GetOldestLsn(); }
+
+  absl::StatusOr<std::string> CheckContents() override {
+    if (GetRole() != Role::kWriter) return absl::UnavailableError("this server is not open as the writer");
+    return VerifyContents(engine_);
+  }
+
+ private:
+  // Snapshots from before a gap stay correct: a page loaded after it is either unchanged since, or too new for them,
+  // and then they read their version from the volume.
+  void MoveToPosition(Lsn position, bool is_contiguous) {
+    engine_.snapshots.SetLoadLsn(position);
+    if (std::exchange(has_position_, true) && is_contiguous) return;
+    RecordProbe("engine.cache_discarded");
+    engine_.pool.DiscardAllPages();
+    engine_.snapshots.SetSchemaLsn(position);
+  }
+
+  void PublishPosition(Lsn position, bool is_writer) {
+    const std::scoped_lock lock(position_mutex_);
+    engine_.snapshots.SetReplicaLsn(position);
+    if (is_writer) engine_.snapshots.BecomeWriter();
+    position_changed_.NotifyAll();
+  }
+
+  // Repeats `attempt` until it succeeds or the role is past `last_role`.
+  void RetryWhile(Role last_role, bool (BTreeEngine::*attempt)(SnapshotReader&, Lsn)) {
+    const CallContext context{.loop = engine_.loops.GetCurrentIndex()};
+    SnapshotReader reader(engine_.pool, context);
+    for (; GetRole() <= last_role; Sleep(engine_.options.retry_period)) {
+      try {
+        Snapshot snapshot(engine_.snapshots);
+        snapshot.Acquire(context.loop);
+        if ((this->*attempt)(reader, snapshot.GetLsn())) return;
+      } catch (const Error& error) {
+        spdlog::warn("the engine cannot open the volume yet: {}", error.what());
+      }
+    }
+  }
+
+  bool TryOpenAsReplica(SnapshotReader& reader, Lsn snapshot) {
+    if (!IsFormatted(reader, snapshot)) return false;
+    AdvanceRole(Role::kReplica);
+    return true;
+  }
+
+  bool TryOpenAsWriter(SnapshotReader& reader, Lsn snapshot) {
+    const bool is_formatted = IsFormatted(reader, snapshot);
+    engine_.directory.OpenForWriting(reader, snapshot);
+    const std::vector<TreeLocation> dropped_trees = TreeDirectory::ListTrees(reader, TreeState::kDropped, snapshot);
+    if (!is_formatted) {
+      const auto load_pages = [](PageLoader& loader) { loader.LoadPage(kFormatPage); };
+      const auto describe_changes = [](AtomicWrite& write) { write.MarkSchemaChange(); };
+      engine_.committer.Commit(reader.GetLoop(), {load_pages, describe_changes});
+    }
+    AdvanceRole(Role::kWriter);
+    for (const TreeLocation& location : dropped_trees) engine_.maintenance.AddDroppedTree(location.tree);
+    engine_.maintenance.StartWorker();
+    return true;
+  }
+
+  bool IsFormatted(SnapshotReader& reader, Lsn snapshot) {
+    Page page;
+    reader.CopyPage(kFormatPage, snapshot, Access::kNormal, page);
+    if (page.lsn == Lsn()) return false;
+    if (!GetRawData(page).starts_with(kFormatMarker) || GetRawData(page)[kFormatMarker.size()] != 0) {
+      engine_.environment.ExitProcess(fmt::format("the volume's contents are not in the format \"{}\"", kFormatMarker));
+    }
+    return true;
+  }
+
+  // Roles only advance, in the order of their declaration.
+  void AdvanceRole(Role role) {
+    Role current_role = engine_.role;
+    while (current_role < role && !engine_.role.compare_exchange_weak(current_role, role)) {
+    }
+  }
+
+  void CollectMetrics(MetricSink& sink) {
+    engine_.pool.CollectMetrics(sink);
+    engine_.writer.CollectMetrics(sink);
+    sink.AddCounter("hexad_engine_lock_waits_total", "Lock requests that had to suspend.",
+                    static_cast<double>(engine_.wait_graph.GetWaitCount()));
+    sink.AddCounter("hexad_engine_deadlocks_total", "Statements cancelled to end a deadlock.",
+                    static_cast<double>(engine_.wait_graph.GetDeadlockCount()));
+  }
+
+  EventLoop& background_loop_;
+  Components engine_;
+  // Used only by the listener's calls, which do not overlap.
+  bool has_position_ = false;
+  std::mutex position_mutex_;
+  ConditionVariable position_changed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Engine> CreateEngine(Environment& environment, volume::Volume& volume, const EngineOptions& options) {
+  return std::make_unique<BTreeEngine>(environment, volume, options);
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,98 @@
+// What waits for row locks and for tree locks have in common: timeouts, interruption and deadlock detection.
+#pragma once
+
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <mutex>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "engine/engine.h"
+#include "engine/per_loop.h"
+#include "runtime/synchronization.h"
+
+namespace hexad::engine {
+
+// A session, as the locks see it.
+struct LockOwner : boost::intrusive::list_base_hook<> {
+  explicit LockOwner(SessionId session_id) : session(session_id) {}
+
+  const SessionId session;
+  // May be notified spuriously.
+  Event wakeup;
+  std::atomic<bool> is_interrupted = false;
+
+  // For row locks. Until `running_until`, the owner is presumed to be running on `loop` and about to commit.
+  std::atomic<LoopIndex> loop = 0;
+  std::atomic<TimePoint> running_until;
+
+  // For tree locks. Only the owner changes `shared_trees`, and it does so under `shared_trees_lock`.
+  SpinLock shared_trees_lock;
+  std::vector<TreeId> shared_trees;
+};
+
+struct LockWaitLimits {
+  TimePoint statement_deadline = kNoDeadline;
+  // Zero means none.
+  Duration lock_timeout{};
+};
+
+// `owner` only identifies the session, which may have ended.
+struct Blocker {
+  const LockOwner* owner;
+  SessionId session;
+};
+
+// Appends the owners that a wait is currently waiting for.
+using BlockerLister = absl::FunctionRef<void(std::vector<Blocker>&)>;
+
+// The waits that have lasted `deadlock_timeout`. Thread-safe.
+//
+// A session in the graph releases no lock, so the edges among its members cannot disappear during a search. A cycle
+// forms only when a session starts to wait, so each wait is checked once, when it joins.
+class WaitGraph {
+ public:
+  explicit WaitGraph(Duration deadlock_timeout) : deadlock_timeout_(deadlock_timeout) {}
+
+  std::vector<LockWait> ListWaits();
+  [[nodiscard]] uint64_t GetWaitCount() const { return wait_count_; }
+  [[nodiscard]] uint64_t GetDeadlockCount() const { return deadlock_count_; }
+
+ private:
+  friend class LockWaiter;
+
+  // Throws 40P01 instead if that would close a cycle.
+  void AddWait(const LockOwner& owner, BlockerLister list_blockers);
+  void RemoveWait(const LockOwner& owner);
+
+  const Duration deadlock_timeout_;
+  std::atomic<uint64_t> wait_count_ = 0;
+  std::atomic<uint64_t> deadlock_count_ = 0;
+  std::mutex mutex_;
+  absl::flat_hash_map<const LockOwner*, BlockerLister> waits_;
+};
+
+// One wait for one lock. Use it with none of the locks held that `list_blockers` takes.
+class LockWaiter {
+ public:
+  LockWaiter(WaitGraph& graph, LockOwner& owner, const LockWaitLimits& limits, BlockerLister list_blockers);
+  LockWaiter(const LockWaiter&) = delete;
+  LockWaiter& operator=(const LockWaiter&) = delete;
+  ~LockWaiter();
+
+  // Suspends until the caller should look at the lock again. Throws 57014, 55P03 or 40P01 instead of suspending.
+  void Suspend();
+
+ private:
+  WaitGraph& graph_;
+  LockOwner& owner_;
+  const BlockerLister list_blockers_;
+  const TimePoint start_time_;
+  const TimePoint statement_deadline_;
+  const TimePoint lock_deadline_;
+  bool has_suspended_ = false;
+  bool is_in_graph_ = false;
+};
+
+}  // namespace hexad::engine

@@ -1,0 +1,97 @@
+#include "engine/node.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "engine/spin_lock.h"
+
+namespace hexad::engine {
+namespace {
+
+std::string_view BuildCell(Arena& arena, std::string_view key, bool is_overflow, std::string_view first_field,
+                           std::string_view second_field) {
+  const size_t header = key.size() << 1 | static_cast<size_t>(is_overflow);
+  const size_t size = (header < 0x80 ? 1 : 2) + key.size() + first_field.size() + second_field.size();
+  char* const cell = arena.Allocate(size);
+  char* end = cell;
+  if (header < 0x80) {
+    *end++ = static_cast<char>(header);
+  } else {
+    *end++ = static_cast<char>(header | 0x80);
+    *end++ = static_cast<char>(header >> 7);
+  }
+  end = std::copy(key.begin(), key.end(), end);
+  end = std::copy(first_field.begin(), first_field.end(), end);
+  std::copy(second_field.begin(), second_field.end(), end);
+  return {cell, size};
+}
+
+uint64_t LoadWord(const char* bytes) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return word;
+}
+
+// memcmp order. Keys are short, so a call to memcmp costs more than the comparison.
+int CompareKeys(std::string_view left, std::string_view right) {
+  const size_t common_size = std::min(left.size(), right.size());
+  size_t offset = 0;
+  for (; offset + sizeof(uint64_t) <= common_size; offset += sizeof(uint64_t)) {
+    const uint64_t left_word = LoadWord(left.data() + offset);
+    const uint64_t right_word = LoadWord(right.data() + offset);
+    if (left_word != right_word) return __builtin_bswap64(left_word) < __builtin_bswap64(right_word) ? -1 : 1;
+  }
+  for (; offset < common_size; ++offset) {
+    if (left[offset] != right[offset]) return static_cast<uint8_t>(left[offset]) - static_cast<uint8_t>(right[offset]);
+  }
+  return static_cast<int>(left.size()) - static_cast<int>(right.size());
+}
+
+}  // namespace
+
+Stamp GetStamp(std::string_view leaf_cell) {
+  Stamp stamp = 0;
+  std::memcpy(&stamp, ParseLeafCell(leaf_cell).value.data() - sizeof(stamp), sizeof(stamp));
+  return stamp;
+}
+
+std::string_view BuildLeafCell(Arena& arena, const LeafEntry& entry, Stamp stamp) {
+  return BuildCell(arena, entry.key, entry.is_overflow, {reinterpret_cast<const char*>(&stamp), sizeof(stamp)},
+                   entry.value);
+}
+
+std::string_view BuildInnerCell(Arena& arena, std::string_view key, PageId child) {
+  return BuildCell(arena, key, false, EncodePageId(child), {});
+}
+
+// A binary search of a page that is not in the processor's cache is a chain of dependent misses. This one divides
+// the range into kWayCount parts at a time and prefetches all their boundaries, which overlaps three misses in one.
+CellPosition SearchCells(const Page& node, std::string_view key) {
+  constexpr size_t kWayCount = 8;
+  size_t begin = 0;
+  size_t end = GetCellCount(node);
+  for (size_t offset = kCacheLineBytes; offset < kSlotArrayOffset + end * kSlotBytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(node.payload.data() + offset);
+  }
+  while (begin < end) {
+    const size_t base = begin;
+    const size_t count = end - begin;
+    const auto get_pivot = [&](size_t way) { return base + count * way / kWayCount; };
+    for (size_t way = 1; way < kWayCount; ++way) __builtin_prefetch(GetCell(node, get_pivot(way)).data());
+    size_t way = 0;
+    for (size_t step = kWayCount / 2; step > 0 && begin < end; step /= 2) {
+      const size_t pivot = std::clamp(get_pivot(way + step), begin, end - 1);
+      const int order = CompareKeys(GetKey(node, pivot), key);
+      if (order == 0) return {static_cast<uint16_t>(pivot), true};
+      if (order < 0) {
+        begin = pivot + 1;
+        way += step;
+      } else {
+        end = pivot;
+      }
+    }
+  }
+  return {static_cast<uint16_t>(begin), false};
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,408 @@
+#include "engine/session_transaction.h"
+
+#include <algorithm>
+
+#include "engine/error.h"
+#include "engine/transaction_cursor.h"
+#include "runtime/fiber.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
+// After its loop has had a cache miss, a session acts on this many prefetch hints.
+constexpr uint32_t kPrefetchCountPerMiss = 256;
+constexpr size_t kLockPrefetchDistance = 8;
+
+// CheckForInterrupt reads the clock less often while calls come quickly.
+constexpr uint32_t kInitialCallsPerClockCheck = 4;
+constexpr uint32_t kMaxCallsPerClockCheck = 64;
+constexpr Duration kMaxRunDuration = 250us;
+
+bool Contains(const std::vector<TreeId>& trees, TreeId tree) { return std::ranges::find(trees, tree) != trees.end(); }
+
+bool ReadOwnWrite(const WriteSet::Write& write, std::string& value) {
+  if (!write.is_erase) value = write.value;
+  return !write.is_erase;
+}
+
+}  // namespace
+
+SessionTransaction::SessionTransaction(Components& engine, SessionId session)
+    : engine_(engine),
+      owner_(session),
+      reader_(engine.pool, context_),
+      transaction_snapshot_(engine.snapshots),
+      write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2)),
+      statement_snapshot_(engine.snapshots) {
+  engine_.tree_locks.AddOwner(owner_);
+}
+
+SessionTransaction::~SessionTransaction() {
+  Rollback();
+  engine_.tree_locks.RemoveOwner(owner_);
+}
+
+void SessionTransaction::Begin() {
+  const Role role = engine_.role;
+  if (role != Role::kWriter && role != Role::kReplica) {
+    throw Error(sql_state::kCannotConnectNow, "{}",
+                role == Role::kStarting ? "the database system is starting up" : "this server is no longer the writer");
+  }
+  is_writer_ = role == Role::kWriter;
+  if (std::exchange(event_loop_, EventLoop::GetCurrent()) != EventLoop::GetCurrent()) {
+    context_.loop = engine_.loops.GetCurrentIndex();
+  }
+  last_yield_time_ = GetTime();
+  RowLocks::MarkRunning(owner_, context_.loop, last_yield_time_);
+  BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
+}
+
+void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) {
+  isolation_ = isolation;
+  lock_timeout_ = lock_timeout;
+  statement_snapshot_.Release();
+  if (isolation == Isolation::kRepeatableRead) GetStatementSnapshot();
+  ResumeStatement(deadline);
+}
+
+void SessionTransaction::ResumeStatement(TimePoint deadline) {
+  context_.deadline = deadline;
+  owner_.is_interrupted.store(false, std::memory_order_relaxed);
+  calls_per_clock_check_ = kInitialCallsPerClockCheck;
+  calls_until_clock_check_ = kInitialCallsPerClockCheck;
+}
+
+void SessionTransaction::Prefetch(TreeId tree, std::string_view key) {
+  // The session's loop is known from its first transaction on.
+  if (event_loop_ != EventLoop::GetCurrent()) return;
+  const uint64_t load_count = engine_.pool.GetLoadCount(context_.loop);
+  if (std::exchange(seen_load_count_, load_count) != load_count) remaining_prefetch_count_ = kPrefetchCountPerMiss;
+  if (remaining_prefetch_count_ == 0) return;
+  --remaining_prefetch_count_;
+  if (const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree)) {
+    PrefetchPath(engine_.pool, context_.loop, *root, key);
+  }
+}
+
+bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
+  return FindCreatedTree(tree) != nullptr || FindSnapshotRoot(tree, GetStatementSnapshot()).has_value();
+}
+
+bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
+  const Snapshot& snapshot = GetStatementSnapshot();
+  if (write_set_.GetWriteCount() > 0) {
+    if (const WriteSet::Row* const row = write_set_.FindRow(tree, key, HashKey(tree, key))) {
+      if (const WriteSet::Write* const write = write_set_.FindWrite(*row)) return ReadOwnWrite(*write, value);
+    }
+  }
+  const std::optional<PageId> root = FindSnapshotRoot(tree, snapshot);
+  return root && reader_.ReadEntry(*root, key, snapshot.GetLsn(), value);
+}
+
+std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bool is_reverse) {
+  return OpenCursor(GetStatementSnapshot(), tree, std::move(range), is_reverse);
+}
+
+bool SessionTransaction::LockAndGet(TreeId tree, std::string_view key, std::string& value) {
+  WriteSet::Row& row = LockRow(tree, key);
+  if (const WriteSet::Write* const write = write_set_.FindWrite(row)) return ReadOwnWrite(*write, value);
+  if (FindCreatedTree(tree) != nullptr) return false;
+
+  SharedLatch leaf = LatchLatestLeaf(row);
+  const bool is_present = row.hint.position.is_match;
+  const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
+  const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
+  if (is_present) value = entry.value;
+  if (isolation_ == Isolation::kRepeatableRead && row.hint.page_lsn > transaction_snapshot_.GetLsn()) {
+    const std::string latest_cell(cell);
+    leaf.Release();
+    CheckUnchangedSinceSnapshot(row, latest_cell);
+  }
+  leaf.Release();
+  // The row's lock keeps its overflow pages from being freed.
+  if (entry.is_overflow) reader_.ExpandReference(kCurrentVersion, value);
+  return is_present;
+}
+
+bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_view value) {
+  WriteSet::Row& row = LockRow(tree, key);
+  if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
+    if (!write->is_erase) return false;
+  } else if (FindCreatedTree(tree) == nullptr) {
+    LatchLatestLeaf(row);
+    if (row.hint.position.is_match) return false;
+  }
+  AddWrite(row, value, false);
+  return true;
+}
+
+void SessionTransaction::Put(TreeId tree, std::string_view key, std::string_view value) {
+  AddWrite(AddRow(tree, key), value, false);
+}
+
+void SessionTransaction::Erase(TreeId tree, std::string_view key) { AddWrite(AddRow(tree, key), {}, true); }
+
+void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
+  if (!is_writer_ || Contains(exclusive_trees_, tree)) return;
+  const LockWaitLimits limits{context_.deadline, lock_timeout_};
+  if (mode == TreeLockMode::kShared) {
+    if (!Contains(owner_.shared_trees, tree)) engine_.tree_locks.AcquireShared(owner_, tree, limits);
+    return;
+  }
+  engine_.tree_locks.AcquireExclusive(owner_, tree, limits);
+  exclusive_trees_.push_back(tree);
+  RecordObservation(engine_.snapshots.GetLastCommitLsn());
+  statement_snapshot_.Release();
+}
+
+TreeId SessionTransaction::CreateTree() {
+  CheckWritable();
+  const TreeLocation location = created_trees_.emplace_back(engine_.directory.CreateTree(context_.loop));
+  Erase(kDirectoryTree, EncodeDirectoryKey(TreeState::kDropped, location.tree));
+  Put(kDirectoryTree, EncodeDirectoryKey(TreeState::kLive, location.tree), EncodePageId(location.root));
+  return location.tree;
+}
+
+void SessionTransaction::DropTree(TreeId tree) {
+  CheckWritable();
+  HEXAD_CHECK(tree > kCatalogTree, "tree {} cannot be dropped", tree);
+  if (FindCreatedTree(tree) == nullptr) LockTree(tree, TreeLockMode::kExclusive);
+  const PageId root = GetLatestRoot(tree);
+  Erase(kDirectoryTree, EncodeDirectoryKey(TreeState::kLive, tree));
+  Put(kDirectoryTree, EncodeDirectoryKey(TreeState::kDropped, tree), EncodePageId(root));
+  dropped_trees_.push_back(tree);
+}
+
+// A version is a log position, and stands for the catalog as of that position.
+uint64_t SessionTransaction::GetCatalogVersion() {
+  if (!is_writer_) {
+    const Lsn snapshot_lsn = GetStatementSnapshot().GetLsn();
+    return std::min(snapshot_lsn, engine_.snapshots.GetSchemaLsn()).GetValue();
+  }
+  const Lsn schema_lsn = engine_.snapshots.GetSchemaLsn();
+  RecordObservation(schema_lsn);
+  return schema_lsn.GetValue();
+}
+
+std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {
+  if (!is_writer_) return Scan(kCatalogTree, {}, false);
+  Snapshot snapshot(engine_.snapshots);
+  AcquireSnapshot(snapshot);
+  return OpenCursor(snapshot, kCatalogTree, {}, false);
+}
+
+uint64_t SessionTransaction::GenerateUniqueId() {
+  CheckWritable();
+  return engine_.directory.GenerateUniqueId(context_.loop);
+}
+
+size_t SessionTransaction::CreateSavepoint() {
+  savepoints_.push_back({write_set_.GetPosition(), locked_rows_.size(), owner_.shared_trees.size(),
+                         exclusive_trees_.size(), created_trees_.size(), dropped_trees_.size()});
+  return savepoints_.size() - 1;
+}
+
+void SessionTransaction::RollbackToSavepoint(size_t savepoint) {
+  HEXAD_CHECK(savepoint < savepoints_.size());
+  savepoints_.resize(savepoint + 1);
+  ReleaseAfter(savepoints_.back());
+  write_set_.Truncate(savepoints_.back().writes);
+}
+
+Lsn SessionTransaction::Commit() {
+  Lsn commit_lsn;
+  if (write_set_.GetWriteCount() > 0) {
+    try {
+      commit_lsn = CommitWrites();
+    } catch (const Error&) {
+      Rollback();
+      throw;
+    }
+    created_trees_.clear();
+    for (const TreeId tree : dropped_trees_) engine_.maintenance.AddDroppedTree(tree);
+  }
+  if (commit_lsn != Lsn()) {
+    RecordObservation(commit_lsn);
+    // A write quorum for this commit proves that the earlier reads were made by the writer.
+    needs_leadership_ = false;
+  }
+  Rollback();
+  return commit_lsn;
+}
+
+void SessionTransaction::Rollback() {
+  ReleaseAfter({});
+  statement_snapshot_.Release();
+  transaction_snapshot_.Release();
+  reader_.DiscardOldVersions();
+  write_set_.Clear();
+  ClearAndShrink(locked_rows_, kMaxRetainedBytes);
+  ClearAndShrink(savepoints_, kMaxRetainedBytes);
+  ClearAndShrink(tree_writes_, kMaxRetainedBytes);
+}
+
+// A lease that is valid now was valid at every earlier read, so one check covers them all.
+OutputBarrier SessionTransaction::TakeOutputBarrier() {
+  if (needs_leadership_ && engine_.volume.HasLease()) needs_leadership_ = false;
+  return {observed_lsn_, needs_leadership_};
+}
+
+void SessionTransaction::CheckForInterrupt() {
+  if (owner_.is_interrupted.load(std::memory_order_relaxed)) ThrowInterruption();
+  if (calls_until_clock_check_-- <= 1) CheckClock();
+}
+
+void SessionTransaction::Interrupt() {
+  owner_.is_interrupted = true;
+  owner_.wakeup.Notify();
+}
+
+void SessionTransaction::RecordObservation(Lsn lsn) {
+  observed_lsn_ = std::max(observed_lsn_, lsn);
+  needs_leadership_ |= is_writer_;
+}
+
+void SessionTransaction::AcquireSnapshot(Snapshot& snapshot) {
+  snapshot.Acquire(context_.loop, is_writer_ ? std::max(observed_lsn_, engine_.snapshots.GetSchemaLsn()) : Lsn());
+  RecordObservation(snapshot.GetLsn());
+}
+
+const Snapshot& SessionTransaction::GetStatementSnapshot() {
+  Snapshot& snapshot = isolation_ == Isolation::kRepeatableRead ? transaction_snapshot_ : statement_snapshot_;
+  if (!snapshot.IsHeld()) AcquireSnapshot(snapshot);
+  return snapshot;
+}
+
+std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range,
+                                                       bool is_reverse) {
+  const TransactionCursor::Source source{*this, write_set_, reader_, engine_.snapshots,
+                                         is_writer_ ? &engine_.maintenance : nullptr};
+  return std::make_unique<TransactionCursor>(source, snapshot, tree, FindSnapshotRoot(tree, snapshot), std::move(range),
+                                             is_reverse);
+}
+
+const TreeLocation* SessionTransaction::FindCreatedTree(TreeId tree) const {
+  const auto location = std::ranges::find(created_trees_, tree, &TreeLocation::tree);
+  return location == created_trees_.end() ? nullptr : &*location;
+}
+
+std::optional<PageId> SessionTransaction::FindSnapshotRoot(TreeId tree, const Snapshot& snapshot) {
+  if (FindCreatedTree(tree) != nullptr) return std::nullopt;
+  return engine_.directory.FindRoot(reader_, tree, snapshot.GetLsn());
+}
+
+PageId SessionTransaction::GetLatestRoot(TreeId tree) {
+  if (const TreeLocation* const location = FindCreatedTree(tree)) return location->root;
+  if (const std::optional<PageId> root = engine_.directory.FindLatestRoot(reader_, tree)) return *root;
+  RecordObservation(engine_.snapshots.GetSchemaLsn());
+  throw Error(sql_state::kUndefinedTable, "tree {} does not exist", tree);
+}
+
+void SessionTransaction::CheckWritable() const {
+  if (!is_writer_) throw Error(sql_state::kReadOnlySqlTransaction, "cannot write or lock rows on a read replica");
+}
+
+WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key) {
+  CheckWritable();
+  if (key.size() > kMaxKeyBytes) {
+    throw Error(sql_state::kProgramLimitExceeded, "key size {} exceeds the maximum of {} bytes", key.size(),
+                kMaxKeyBytes);
+  }
+  return write_set_.FindOrAddRow(tree, key, HashKey(tree, key));
+}
+
+WriteSet::Row& SessionTransaction::LockRow(TreeId tree, std::string_view key) {
+  WriteSet::Row& row = AddRow(tree, key);
+  if (row.is_locked || Contains(exclusive_trees_, tree) || FindCreatedTree(tree) != nullptr) return row;
+  if (engine_.row_locks.AcquireLock(owner_, row.hash, {context_.deadline, lock_timeout_})) {
+    row.is_locked = true;
+    locked_rows_.push_back(&row - write_set_.GetRows().data());
+  }
+  return row;
+}
+
+void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase) {
+  if (value.size() > kMaxValueBytes) {
+    throw Error(sql_state::kProgramLimitExceeded, "row size {} exceeds the maximum of {} bytes", value.size(),
+                kMaxValueBytes);
+  }
+  write_set_.AddWrite(row, value, is_erase);
+}
+
+SharedLatch SessionTransaction::LatchLatestLeaf(WriteSet::Row& row) {
+  SharedLatch leaf = LatchNodeShared(engine_.pool, context_, GetLatestRoot(row.tree), row.key);
+  row.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), row.key));
+  // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
+  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
+  return leaf;
+}
+
+void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell) {
+  bool is_unchanged = latest_cell.empty();
+  if (const std::optional<PageId> root = FindSnapshotRoot(row.tree, transaction_snapshot_)) {
+    const PageView leaf = reader_.ReadLeaf(*root, row.key, transaction_snapshot_.GetLsn());
+    const CellPosition position = SearchCells(leaf.page, row.key);
+    if (position.is_match) is_unchanged = GetCell(leaf.page, position.index) == latest_cell;
+  }
+  if (!is_unchanged) {
+    throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent {}",
+                latest_cell.empty() ? "delete" : "update");
+  }
+}
+
+Lsn SessionTransaction::CommitWrites() {
+  // The last statement's deadline does not apply to the commit.
+  context_.deadline = kNoDeadline;
+  bool is_schema_change = false;
+  tree_writes_.reserve(write_set_.GetRows().size());
+  for (const WriteSet::Row& row : write_set_.GetRows()) {
+    const WriteSet::Write* const write = write_set_.FindWrite(row);
+    if (write == nullptr || Contains(dropped_trees_, row.tree)) continue;
+    is_schema_change |= row.tree <= kCatalogTree;
+    tree_writes_.push_back({row.tree, GetLatestRoot(row.tree), row.key, write->value, write->is_erase, row.hint});
+  }
+  return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
+    if (is_schema_change) write.MarkSchemaChange();
+  });
+}
+
+void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
+  // Oldest first, since those have had the longest time to collect waiters.
+  const std::span<WriteSet::Row> rows = write_set_.GetRows();
+  for (size_t index = savepoint.locked_row_count; index < locked_rows_.size(); ++index) {
+    if (index + kLockPrefetchDistance < locked_rows_.size()) {
+      engine_.row_locks.PrefetchLock(rows[locked_rows_[index + kLockPrefetchDistance]].hash);
+    }
+    WriteSet::Row& row = rows[locked_rows_[index]];
+    engine_.row_locks.ReleaseLock(owner_, row.hash);
+    row.is_locked = false;
+  }
+  locked_rows_.resize(savepoint.locked_row_count);
+  for (; exclusive_trees_.size() > savepoint.exclusive_tree_count; exclusive_trees_.pop_back()) {
+    engine_.tree_locks.ReleaseExclusive(owner_, exclusive_trees_.back());
+  }
+  while (owner_.shared_trees.size() > savepoint.shared_tree_count) engine_.tree_locks.ReleaseLastShared(owner_);
+  for (; created_trees_.size() > savepoint.created_tree_count; created_trees_.pop_back()) {
+    engine_.maintenance.AddDroppedTree(created_trees_.back().tree);
+  }
+  dropped_trees_.resize(savepoint.dropped_tree_count);
+}
+
+void SessionTransaction::CheckClock() {
+  const TimePoint now = GetTime();
+  if (now >= context_.deadline) ThrowStatementTimeout();
+  const bool is_first_check = calls_per_clock_check_ == kInitialCallsPerClockCheck;
+  const bool is_slow = !is_first_check && now - last_clock_check_time_ > kMaxRunDuration;
+  calls_per_clock_check_ = is_slow ? 1 : std::min(2 * calls_per_clock_check_, kMaxCallsPerClockCheck);
+  calls_until_clock_check_ = calls_per_clock_check_;
+  last_clock_check_time_ = now;
+  // A short statement never yields, as it may hold the lock of a hot row.
+  if (!is_first_check && now - last_yield_time_ > kMaxRunDuration) {
+    Yield();
+    last_yield_time_ = GetTime();
+    last_clock_check_time_ = last_yield_time_;
+  }
+}
+
+}  // namespace hexad::engine

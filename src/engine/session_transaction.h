@@ -1,0 +1,119 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/components.h"
+#include "engine/write_set.h"
+
+namespace hexad::engine {
+
+// The implementation of Transaction.
+class SessionTransaction final : public Transaction {
+ public:
+  SessionTransaction(Components& engine, SessionId session);
+  ~SessionTransaction() override;
+
+  void Begin() override;
+  void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) override;
+  void ResumeStatement(TimePoint deadline) override;
+
+  void Prefetch(TreeId tree, std::string_view key) override;
+  bool ExistsAtSnapshot(TreeId tree) override;
+  bool Get(TreeId tree, std::string_view key, std::string& value) override;
+  std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) override;
+
+  bool LockAndGet(TreeId tree, std::string_view key, std::string& value) override;
+  bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
+  void Put(TreeId tree, std::string_view key, std::string_view value) override;
+  void Erase(TreeId tree, std::string_view key) override;
+
+  void LockTree(TreeId tree, TreeLockMode mode) override;
+  TreeId CreateTree() override;
+  void DropTree(TreeId tree) override;
+  uint64_t GetCatalogVersion() override;
+  std::unique_ptr<Cursor> ScanCatalog() override;
+  uint64_t GenerateUniqueId() override;
+
+  size_t CreateSavepoint() override;
+  void RollbackToSavepoint(size_t savepoint) override;
+  Lsn Commit() override;
+  void Rollback() override;
+
+  OutputBarrier TakeOutputBarrier() override;
+  void CheckForInterrupt() override;
+  void Interrupt() override;
+
+ private:
+  struct Savepoint {
+    WriteSet::Position writes;
+    size_t locked_row_count = 0;
+    size_t shared_tree_count = 0;
+    size_t exclusive_tree_count = 0;
+    size_t created_tree_count = 0;
+    size_t dropped_tree_count = 0;
+  };
+
+  // Raises the output barrier, and the session's later snapshots, to `lsn`.
+  void RecordObservation(Lsn lsn);
+  void AcquireSnapshot(Snapshot& snapshot);
+  const Snapshot& GetStatementSnapshot();
+  std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range, bool is_reverse);
+
+  [[nodiscard]] const TreeLocation* FindCreatedTree(TreeId tree) const;
+  // Absent if the tree has no committed entries at `snapshot`.
+  std::optional<PageId> FindSnapshotRoot(TreeId tree, const Snapshot& snapshot);
+  // Throws 42P01 if the tree does not exist.
+  PageId GetLatestRoot(TreeId tree);
+
+  void CheckWritable() const;
+  WriteSet::Row& AddRow(TreeId tree, std::string_view key);
+  WriteSet::Row& LockRow(TreeId tree, std::string_view key);
+  void AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase);
+  // Latches the row's leaf in the latest committed state, and sets the row's hint.
+  SharedLatch LatchLatestLeaf(WriteSet::Row& row);
+  // Throws 40001 unless the row's cell at the snapshot is `latest_cell`, which is empty for an absent row.
+  void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
+
+  Lsn CommitWrites();
+  // Releases the locks, and discards the trees, that are newer than `savepoint`.
+  void ReleaseAfter(const Savepoint& savepoint);
+  void CheckClock();
+
+  Components& engine_;
+  LockOwner owner_;
+  CallContext context_;
+  const EventLoop* event_loop_ = nullptr;
+  SnapshotReader reader_;
+
+  // For the whole session.
+  Lsn observed_lsn_;
+  // The session has read as the writer since it last saw a valid lease or committed.
+  bool needs_leadership_ = false;
+  uint64_t seen_load_count_ = 0;
+  uint32_t remaining_prefetch_count_ = 0;
+
+  // For the transaction.
+  bool is_writer_ = false;
+  Snapshot transaction_snapshot_;
+  WriteSet write_set_;
+  // Indexes of rows in `write_set_`.
+  std::vector<uint32_t> locked_rows_;
+  std::vector<TreeId> exclusive_trees_;
+  std::vector<TreeLocation> created_trees_;
+  std::vector<TreeId> dropped_trees_;
+  std::vector<Savepoint> savepoints_;
+  std::vector<TreeWrite> tree_writes_;
+
+  // For the statement.
+  Isolation isolation_ = Isolation::kReadCommitted;
+  Duration lock_timeout_{};
+  Snapshot statement_snapshot_;
+  uint32_t calls_per_clock_check_ = 0;
+  uint32_t calls_until_clock_check_ = 0;
+  TimePoint last_clock_check_time_;
+  TimePoint last_yield_time_;
+};
+
+}  // namespace hexad::engine

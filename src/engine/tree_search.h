@@ -1,0 +1,68 @@
+// Descents in the latest committed state of a tree, on the writer.
+//
+// A descent holds one latch at a time. A child is the right one if its parent has not been latched exclusively
+// between reading the pointer and latching the child; otherwise the descent starts again.
+#pragma once
+
+#include <string_view>
+
+#include "engine/atomic_write.h"
+#include "engine/node.h"
+
+namespace hexad::engine {
+
+struct NodeSearch {
+  enum class Outcome { kFound, kContended, kMissing };
+
+  // Call with `frame` latched.
+  [[nodiscard]] bool IsStillValid(size_t level) const {
+    return parent != nullptr ? parent->GetLatchVersion() == parent_version : GetLevel(*frame->page) == level;
+  }
+
+  Outcome outcome = Outcome::kContended;
+  // The node that was found, or the page that has to be loaded first.
+  PageId page_id;
+  Frame* frame = nullptr;
+  // Null for the root.
+  Frame* parent = nullptr;
+  PageId parent_page_id;
+  uint64_t parent_version = 0;
+};
+
+// Finds the node of `level` that covers `key`, without latching it. The root's level must be at least `level`.
+// `held_frame` is a node of that level whose latch the caller holds, or null. Never suspends.
+NodeSearch SearchNode(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key, size_t level,
+                      const Frame* held_frame = nullptr);
+
+// Latches the node that covers `key`, loading pages as needed.
+SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
+                            size_t level = 0);
+
+// Latches that node for `write`, unless it is `held_frame`.
+Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std::string_view key, size_t level,
+                          Frame* held_frame = nullptr);
+
+// Starts loading the first page that is missing on the path to `key`. Only a hint, so it tolerates pages of different
+// log positions and also serves replicas. Never suspends.
+void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key);
+
+// Remembers where a key was found, so that the commit need not search again.
+struct LeafHint {
+  LeafHint() = default;
+  LeafHint(const SharedLatch& leaf, CellPosition cell_position)
+      : frame(&leaf.GetFrame()),
+        structure_version(frame->structure_version.load(std::memory_order_relaxed)),
+        page_lsn(leaf.GetPage().lsn),
+        position(cell_position) {}
+
+  // True if `frame` is still the key's leaf. Stays true while the caller holds its latch.
+  [[nodiscard]] bool IsValid() const { return frame != nullptr && frame->structure_version == structure_version; }
+
+  Frame* frame = nullptr;
+  uint64_t structure_version = 0;
+  // `position` holds as long as the page has this LSN.
+  Lsn page_lsn;
+  CellPosition position;
+};
+
+}  // namespace hexad::engine

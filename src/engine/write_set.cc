@@ -1,0 +1,123 @@
+#include "engine/write_set.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "engine/error.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kInitialSlotCount = 64;
+constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
+
+}  // namespace
+
+uint64_t HashKey(TreeId tree, std::string_view key) {
+  uint64_t hash = MixBits(MixBits(tree) + key.size());
+  uint64_t word = 0;
+  for (; key.size() >= sizeof(word); key.remove_prefix(sizeof(word))) {
+    std::memcpy(&word, key.data(), sizeof(word));
+    hash = MixBits(MixBits(hash ^ word));
+  }
+  word = 0;
+  for (const char byte : key) word = word << 8 | static_cast<uint8_t>(byte);
+  return MixBits(MixBits(hash ^ word));
+}
+
+WriteSet::Row* WriteSet::FindRow(TreeId tree, std::string_view key, uint64_t hash) {
+  if (rows_.empty()) return nullptr;
+  const uint32_t index = FindSlot(tree, key, hash);
+  return index == kNone ? nullptr : &rows_[index];
+}
+
+WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash) {
+  if (2 * rows_.size() >= slots_.size()) GrowSlots();
+  uint32_t& slot = FindSlot(tree, key, hash);
+  if (slot == kNone) {
+    AddBytes(sizeof(Row) + key.size());
+    slot = rows_.size();
+    rows_.push_back({tree, arena_.CopyBytes(key), hash});
+  }
+  return rows_[slot];
+}
+
+void WriteSet::AddWrite(Row& row, std::string_view value, bool is_erase) {
+  AddBytes(sizeof(Write) + value.size());
+  writes_.push_back({arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write, is_erase});
+  row.last_write = writes_.size() - 1;
+}
+
+const WriteSet::Write* WriteSet::FindWrite(const Row& row, size_t write_count) const {
+  uint32_t index = row.last_write;
+  while (index != kNone && index >= write_count) index = writes_[index].previous_write;
+  return index == kNone ? nullptr : &writes_[index];
+}
+
+const WriteSet::Row* WriteSet::FindNextRow(TreeId tree, std::string_view key, bool is_inclusive) {
+  OrderRows();
+  const TreeKey bound(tree, key);
+  const auto entry = is_inclusive ? ordered_rows_.lower_bound(bound) : ordered_rows_.upper_bound(bound);
+  return entry == ordered_rows_.end() || entry->first.first != tree ? nullptr : &rows_[entry->second];
+}
+
+const WriteSet::Row* WriteSet::FindPreviousRow(TreeId tree, std::optional<std::string_view> key) {
+  OrderRows();
+  auto entry = ordered_rows_.lower_bound(key ? TreeKey(tree, *key) : TreeKey(tree + 1, ""));
+  return entry == ordered_rows_.begin() || (--entry)->first.first != tree ? nullptr : &rows_[entry->second];
+}
+
+void WriteSet::Truncate(const Position& position) {
+  for (; writes_.size() > position.write_count; writes_.pop_back()) {
+    rows_[writes_.back().row].last_write = writes_.back().previous_write;
+  }
+  for (; rows_.size() > position.row_count; rows_.pop_back()) {
+    const Row& row = rows_.back();
+    FindSlot(row.tree, row.key, row.hash) = kNone;
+    if (ordered_rows_.size() == rows_.size()) ordered_rows_.erase({row.tree, row.key});
+  }
+  total_bytes_ = position.total_bytes;
+  arena_.Truncate(position.arena);
+}
+
+void WriteSet::Clear() {
+  if (rows_.empty()) return;
+  ClearAndShrink(rows_, kMaxRetainedBytes);
+  ClearAndShrink(writes_, kMaxRetainedBytes);
+  ClearAndShrink(slots_, kMaxRetainedBytes);
+  ordered_rows_.clear();
+  total_bytes_ = 0;
+  arena_.Clear();
+}
+
+uint32_t& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t hash) {
+  for (size_t probe = hash;; ++probe) {
+    uint32_t& slot = slots_[probe & (slots_.size() - 1)];
+    if (slot == kNone) return slot;
+    const Row& row = rows_[slot];
+    if (row.hash == hash && row.tree == tree && row.key == key) return slot;
+  }
+}
+
+void WriteSet::GrowSlots() {
+  slots_.assign(std::max(kInitialSlotCount, 4 * slots_.size()), kNone);
+  for (size_t index = 0; index < rows_.size(); ++index) {
+    FindSlot(rows_[index].tree, rows_[index].key, rows_[index].hash) = index;
+  }
+}
+
+void WriteSet::AddBytes(size_t byte_count) {
+  if (total_bytes_ + byte_count > max_bytes_) {
+    throw Error(sql_state::kProgramLimitExceeded, "transaction is too large: its writes and locks exceed {} bytes",
+                max_bytes_);
+  }
+  total_bytes_ += byte_count;
+}
+
+void WriteSet::OrderRows() {
+  for (size_t index = ordered_rows_.size(); index < rows_.size(); ++index) {
+    ordered_rows_.emplace(TreeKey(rows_[index].tree, rows_[index].key), index);
+  }
+}
+
+}  // namespace hexad::engine
