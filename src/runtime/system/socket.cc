@@ -4,7 +4,6 @@
 
 #include <cerrno>
 #include <cstring>
-#include <deque>
 #include <utility>
 
 #include "runtime/check.h"
@@ -17,37 +16,7 @@ namespace {
 
 constexpr int kMaxConsecutiveFullReads = 8;
 
-struct SendCompletion final : CompletionHandler {
-  void HandleCompletion(const io_uring_cqe& completion) override {
-    result = completion.res;
-    finished.Notify();
-  }
-
-  int result = 0;
-  Event finished;
-};
-
 }  // namespace
-
-// A multishot receive into the loop's provided buffers. It cannot move to another loop, and is never freed.
-struct Socket::Receiver final : CompletionHandler {
-  void HandleCompletion(const io_uring_cqe& completion) override {
-    is_armed = (completion.flags & IORING_CQE_F_MORE) != 0;
-    if (completion.res > 0) {
-      const unsigned index = completion.flags >> IORING_CQE_BUFFER_SHIFT;
-      chunks.emplace_back(index, std::string_view(loop.GetReceiveBuffer(index), completion.res));
-    } else {
-      has_ended = completion.res != -ENOBUFS;
-    }
-    readable.NotifyAll();
-  }
-
-  SystemEventLoop& loop = SystemEventLoop::GetCurrentSystemLoop();
-  std::deque<std::pair<unsigned, std::string_view>> chunks;
-  ConditionVariable readable;
-  bool is_armed = false;
-  bool has_ended = false;
-};
 
 struct Socket::Registration final : PollHandler {
   explicit Registration(SystemEventLoop& owning_loop) : loop(owning_loop) {}
@@ -83,10 +52,7 @@ struct Socket::Registration final : PollHandler {
 Socket::Socket(FileDescriptor descriptor, std::string peer_address)
     : descriptor_(std::move(descriptor)), peer_address_(std::move(peer_address)) {}
 
-Socket::~Socket() {
-  RemoveRegistration();
-  shutdown(GetDescriptor(), SHUT_RDWR);
-}
+Socket::~Socket() { RemoveRegistration(); }
 
 Socket::Registration& Socket::GetRegistration() {
   if (registration_ == nullptr || &registration_->loop != EventLoop::GetCurrent()) [[unlikely]] {
@@ -120,48 +86,32 @@ absl::Status Socket::Connect(const sockaddr* address, socklen_t address_size, Ti
   return error_number == 0 ? absl::OkStatus() : FailConnection(std::strerror(error_number));
 }
 
-Socket::Receiver& Socket::GetReceiver() {
-  if (receiver_ == nullptr) {
-    RemoveRegistration();
-    receiver_ = new Receiver();
-  }
-  if (!receiver_->is_armed && receiver_->chunks.empty() && !receiver_->has_ended) {
-    io_uring_sqe& entry = receiver_->loop.GetRingEntry();
-    io_uring_prep_recv_multishot(&entry, GetDescriptor(), nullptr, 0, 0);
-    entry.flags |= IOSQE_BUFFER_SELECT;
-    entry.buf_group = 0;
-    io_uring_sqe_set_data(&entry, receiver_);
-    receiver_->is_armed = true;
-  }
-  return *receiver_;
-}
-
-bool Socket::MayHaveInput() { return status_.ok() && (!GetReceiver().chunks.empty() || receiver_->has_ended); }
+bool Socket::MayHaveInput() { return status_.ok() && !GetRegistration().drained; }
 
 size_t Socket::TryReceive(std::span<char> buffer) {
   if (!MayHaveInput()) {
     return 0;
   }
-  size_t total_size = 0;
-  while (total_size < buffer.size() && !receiver_->chunks.empty()) {
-    auto& [index, data] = receiver_->chunks.front();
-    const size_t size = data.copy(buffer.data() + total_size, buffer.size() - total_size);
-    total_size += size;
-    data.remove_prefix(size);
-    if (data.empty()) {
-      receiver_->loop.ReleaseReceiveBuffer(index);
-      receiver_->chunks.pop_front();
-    }
+  const ssize_t size = recv(GetDescriptor(), buffer.data(), buffer.size(), 0);
+  if (std::cmp_equal(size, buffer.size())) {
+    ++consecutive_full_read_count_;
+    return size;
   }
-  if (total_size == 0) {
-    FailConnection("closed by the peer").IgnoreError();
+  consecutive_full_read_count_ = 0;
+  if (size > 0) {
+    registration_->drained = !registration_->hung_up;
+    return size;
   }
-  return total_size;
+  if (size < 0 && errno == EAGAIN) {
+    registration_->drained = true;
+  } else {
+    FailConnection(size == 0 ? "closed by the peer" : std::strerror(errno)).IgnoreError();
+  }
+  return 0;
 }
 
 absl::Status Socket::WaitForInput(TimePoint deadline) {
-  // A listener has no receiver.
-  if (status_.ok() && !(receiver_ != nullptr ? GetReceiver().readable : GetRegistration().readable).Wait(deadline)) {
+  if (status_.ok() && !GetRegistration().readable.Wait(deadline)) {
     return absl::DeadlineExceededError("read timed out");
   }
   return status_;
@@ -176,19 +126,14 @@ void Socket::YieldIfBusy() {
 
 absl::Status Socket::SendAll(std::string_view data, TimePoint deadline) {
   while (status_.ok() && !data.empty()) {
-    SendCompletion completion;
-    io_uring_sqe& entry = SystemEventLoop::GetCurrentSystemLoop().GetRingEntry();
-    io_uring_prep_send(&entry, GetDescriptor(), data.data(), data.size(), MSG_NOSIGNAL);
-    io_uring_sqe_set_data(&entry, &completion);
-    if (!completion.finished.Wait(deadline)) {
-      absl::Status status = FailConnection("write timed out", absl::StatusCode::kDeadlineExceeded);
-      completion.finished.Wait();
-      return status;
+    const ssize_t size = send(GetDescriptor(), data.data(), data.size(), MSG_NOSIGNAL);
+    if (size >= 0) {
+      data.remove_prefix(size);
+    } else if (errno != EAGAIN) {
+      return FailConnection(std::strerror(errno));
+    } else if (!GetRegistration().WaitUntilWritable(deadline)) {
+      return FailConnection("write timed out", absl::StatusCode::kDeadlineExceeded);
     }
-    if (completion.result < 0) {
-      return FailConnection(std::strerror(-completion.result));
-    }
-    data.remove_prefix(completion.result);
   }
   return status_;
 }

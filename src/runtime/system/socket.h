@@ -45,9 +45,6 @@ class Socket {
 
  private:
   struct Registration;
-  struct Receiver;
-
-  Receiver& GetReceiver();
 
   Registration& GetRegistration();
   void RemoveRegistration();
@@ -55,7 +52,6 @@ class Socket {
   FileDescriptor descriptor_;
   std::string peer_address_;
   std::unique_ptr<Registration> registration_;
-  Receiver* receiver_ = nullptr;
   absl::Status status_;
   int consecutive_full_read_count_ = 0;
 };

@@ -1,6 +1,5 @@
 #include "runtime/system/system_event_loop.h"
 
-#include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -77,7 +76,6 @@ void SystemEventLoop::ControlEpoll(int operation, int descriptor, uint32_t epoll
 
 void SystemEventLoop::RunForever() {
   SetCurrent(this);
-  CreateRing();
   TimePoint last_poll_time;
   while (true) {
     const TimePoint now = clock_.GetTime();
@@ -118,74 +116,16 @@ bool SystemEventLoop::HasTasks() const {
   return !local_tasks_.empty() || has_remote_tasks_.load(std::memory_order_relaxed);
 }
 
-void SystemEventLoop::CreateRing() {
-  HEXAD_CHECK(io_uring_queue_init(1024, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) == 0);
-  io_uring_register_ring_fd(&ring_);
-  buffer_ring_ = static_cast<io_uring_buf_ring*>(std::aligned_alloc(4096, kReceiveBufferCount * sizeof(io_uring_buf)));
-  io_uring_buf_ring_init(buffer_ring_);
-  io_uring_buf_reg registration{.ring_addr = reinterpret_cast<uint64_t>(buffer_ring_),
-                                .ring_entries = kReceiveBufferCount};
-  HEXAD_CHECK(io_uring_register_buf_ring(&ring_, &registration, 0) == 0);
-  receive_buffers_.resize(kReceiveBufferCount * kReceiveBufferBytes);
-  for (unsigned index = 0; index < kReceiveBufferCount; ++index) {
-    ReleaseReceiveBuffer(index);
-  }
-  WatchEpoll();
-}
-
-void SystemEventLoop::ReleaseReceiveBuffer(unsigned index) {
-  // The header's flexible array member has a different offset in C++, so this does not use io_uring_buf_ring_add.
-  io_uring_buf& entry = reinterpret_cast<io_uring_buf*>(buffer_ring_)[buffer_ring_->tail % kReceiveBufferCount];
-  entry.addr = reinterpret_cast<uint64_t>(GetReceiveBuffer(index));
-  entry.len = kReceiveBufferBytes;
-  entry.bid = index;
-  io_uring_buf_ring_advance(buffer_ring_, 1);
-}
-
-io_uring_sqe& SystemEventLoop::GetRingEntry() {
-  if (io_uring_sq_space_left(&ring_) == 0) {
-    io_uring_submit(&ring_);
-  }
-  return *io_uring_get_sqe(&ring_);
-}
-
-void SystemEventLoop::WatchEpoll() {
-  io_uring_sqe& entry = GetRingEntry();
-  io_uring_prep_poll_add(&entry, epoll_.GetNumber(), POLLIN);
-  io_uring_sqe_set_data(&entry, nullptr);
-}
-
 bool SystemEventLoop::PollDescriptors(int timeout_ms) {
-  if (timeout_ms == 0) {
-    io_uring_submit_and_get_events(&ring_);
-  } else {
-    io_uring_submit_and_wait(&ring_, 1);
-  }
-  unsigned head = 0;
-  unsigned count = 0;
-  io_uring_cqe* completion = nullptr;
-  io_uring_for_each_cqe(&ring_, head, completion) {
-    ++count;
-    if (auto* handler = static_cast<CompletionHandler*>(io_uring_cqe_get_data(completion))) {
-      handler->HandleCompletion(*completion);
-    } else {
-      DispatchEpollEvents();
-      WatchEpoll();
-    }
-  }
-  io_uring_cq_advance(&ring_, count);
-  return count > 0;
-}
-
-void SystemEventLoop::DispatchEpollEvents() {
   std::array<epoll_event, 256> events;
-  const int event_count = epoll_wait(epoll_.GetNumber(), events.data(), events.size(), 0);
+  const int event_count = epoll_wait(epoll_.GetNumber(), events.data(), events.size(), timeout_ms);
   HEXAD_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait: {}", std::strerror(errno));
   for (const epoll_event& event : std::span(events.data(), std::max(event_count, 0))) {
     if (event.data.ptr != nullptr) {
       static_cast<PollHandler*>(event.data.ptr)->HandleEvents(event.events);
     }
   }
+  return event_count > 0;
 }
 
 void SystemEventLoop::WaitForWork(TimePoint idle_start) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <liburing.h>
-
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -22,12 +20,6 @@ class PollHandler {
   virtual void HandleEvents(uint32_t epoll_events) = 0;
 };
 
-class CompletionHandler {
- public:
-  virtual ~CompletionHandler() = default;
-  virtual void HandleCompletion(const io_uring_cqe& completion) = 0;
-};
-
 // An epoll loop on a thread of its own. Never destroyed.
 class SystemEventLoop final : public EventLoop {
  public:
@@ -46,23 +38,7 @@ class SystemEventLoop final : public EventLoop {
   void ModifyDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
   void RemoveDescriptor(int descriptor);
 
-  // The entry is submitted with all others of this iteration.
-  io_uring_sqe& GetRingEntry();
-  char* GetReceiveBuffer(unsigned index) { return receive_buffers_.data() + index * kReceiveBufferBytes; }
-  void ReleaseReceiveBuffer(unsigned index);
-
  private:
-  static constexpr unsigned kReceiveBufferCount = 256;
-  static constexpr size_t kReceiveBufferBytes = size_t{64} << 10;
-
-  void CreateRing();
-  void WatchEpoll();
-  void DispatchEpollEvents();
-
-  io_uring ring_{};
-  io_uring_buf_ring* buffer_ring_ = nullptr;
-  std::vector<char> receive_buffers_;
-
   void ControlEpoll(int operation, int descriptor, uint32_t epoll_events, PollHandler* handler);
   [[noreturn]] void RunForever();
   void RunTasks(std::vector<Task>& tasks);
