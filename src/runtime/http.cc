@@ -79,6 +79,9 @@ absl::Status WriteResponse(Stream& stream, HttpResponse response, bool keep_aliv
   message.result(response.status_code);
   message.set(http::field::content_type, response.content_type);
   message.set("X-Content-Type-Options", "nosniff");
+  for (const auto& [name, value] : response.headers) {
+    message.set(name, value);
+  }
   message.keep_alive(keep_alive);
   message.content_length(message.body().size());
   if (omit_body) {
@@ -88,6 +91,9 @@ absl::Status WriteResponse(Stream& stream, HttpResponse response, bool keep_aliv
 }
 
 void ServeConnection(Stream& stream, const HttpHandler& handler, const HttpServerOptions& options) {
+  if (options.use_tls && !stream.AcceptTls(GetTime() + options.request_timeout).ok()) {
+    return;
+  }
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {
     Parser<true> parser;
@@ -101,7 +107,8 @@ void ServeConnection(Stream& stream, const HttpHandler& handler, const HttpServe
       response = handler({.method = is_head ? "GET" : std::string(request.method_string()),
                           .target = std::string(request.target()),
                           .content_type = std::string(request[http::field::content_type]),
-                          .body = std::move(request.body())});
+                          .body = std::move(request.body()),
+                          .authorization = std::string(request[http::field::authorization])});
     } else if (absl::IsInvalidArgument(status) || absl::IsOutOfRange(status)) {
       response = {.status_code = absl::IsOutOfRange(status) ? 413U : 400U, .body = std::string(GetMessage(status))};
     } else {
@@ -206,6 +213,9 @@ absl::StatusOr<HttpResponse> HttpClient::SendRequest(const HttpRequest& request,
   message.set(http::field::host, address_);
   if (!request.content_type.empty()) {
     message.set(http::field::content_type, request.content_type);
+  }
+  if (!request.authorization.empty()) {
+    message.set(http::field::authorization, request.authorization);
   }
   message.prepare_payload();
 

@@ -5,6 +5,8 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "runtime/network.h"
@@ -16,12 +18,14 @@ struct HttpRequest {
   std::string target = "/";  // The path and the query, not percent-decoded.
   std::string content_type;
   std::string body;
+  std::string authorization;  // The header's value, or empty.
 };
 
 struct HttpResponse {
   unsigned status_code = 200;
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
+  std::vector<std::pair<std::string, std::string>> headers;  // Further headers to send. A client leaves it empty.
 };
 
 struct HttpClientOptions {
@@ -52,6 +56,8 @@ class HttpClient {
 };
 
 struct HttpServerOptions {
+  // Serves HTTPS, without client certificates, on a Security::kNone listener.
+  bool use_tls = false;
   size_t max_header_bytes = size_t{8} << 10;
   size_t max_body_bytes = size_t{64} << 10;
   // Further connections are closed at once.

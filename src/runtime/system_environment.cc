@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
@@ -31,6 +32,7 @@ constexpr int kMinCoreCountForSpinning = 4;
 
 // Posted by each termination signal, and by the end of the shutdown callback.
 sem_t termination_semaphore;
+std::atomic<bool> is_terminating;
 
 int CountUsableCores() {
   cpu_set_t cores;
@@ -95,6 +97,10 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
   [[noreturn]] void RestartProcess(std::string_view reason) override {
+    if (is_terminating) {
+      spdlog::info("exiting during shutdown: {}", reason);
+      EndProcess(EXIT_SUCCESS);
+    }
     spdlog::warn("restarting: {}", reason);
     FlushOutput();
     absl::StatusOr<std::string> command_line = ReadWholeFile("/proc/self/cmdline");
@@ -133,7 +139,10 @@ class LinuxEnvironment final : public SystemEnvironment {
     // A handler, not a blocked signal, because child processes would inherit the signal mask.
     sem_init(&termination_semaphore, 0, 0);
     for (const int signal_number : {SIGTERM, SIGINT}) {
-      std::signal(signal_number, [](int) { sem_post(&termination_semaphore); });
+      std::signal(signal_number, [](int) {
+        is_terminating = true;
+        sem_post(&termination_semaphore);
+      });
     }
     Spawn(*main_loop_, std::move(start), kMainStackBytes);
     while (sem_wait(&termination_semaphore) != 0) {

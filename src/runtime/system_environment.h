@@ -45,6 +45,7 @@ class SystemEnvironment : public Environment {
 
   // Runs `start` in a fiber, blocks until SIGTERM or SIGINT, and then runs `shutdown` in a fiber. `start` need not
   // return. Returns when `shutdown` does, or after `shutdown_timeout` or a second signal. Follow with EndProcess.
+  // After the signal, RestartProcess ends the process with a success status instead.
   virtual void RunUntilSignal(Task start, Task shutdown, Duration shutdown_timeout = 30s) = 0;
 };
 

@@ -19,7 +19,11 @@ namespace {
 
 // A chain of short tasks pays for one epoll_wait per interval, not per task.
 constexpr Duration kMinPollInterval = 10us;
+
 constexpr int kMaxSpinCredit = 8;
+constexpr int kMinCreditForSpinning = 4;
+// An idle period that was slept through includes this loop's wake-up and often its peer's, which spinning would avoid.
+constexpr int kSleepAllowanceFactor = 3;
 
 }  // namespace
 
@@ -129,18 +133,26 @@ bool SystemEventLoop::PollDescriptors(int timeout_ms) {
 }
 
 void SystemEventLoop::WaitForWork(TimePoint idle_start) {
-  bool has_work = false;
-  if (spin_credit_ > kMaxSpinCredit / 2) {
-    const TimePoint spin_end = idle_start + max_spin_duration_;
-    for (TimePoint now = idle_start; !has_work && now < spin_end; now = clock_.GetTime()) {
-      has_work = PollDescriptors(0) || HasTasks() || timers_.GetEarliestDeadline() <= now;
+  if (spin_credit_ >= kMinCreditForSpinning && TrySpinUntil(idle_start + max_spin_duration_)) {
+    spin_credit_ = std::min(spin_credit_ + 1, kMaxSpinCredit);
+    return;
+  }
+  SleepUntilWoken();
+  const bool was_brief = clock_.GetTime() - idle_start < kSleepAllowanceFactor * max_spin_duration_;
+  if (spin_credit_ >= kMinCreditForSpinning) {
+    spin_credit_ -= kMinCreditForSpinning;
+  } else {
+    spin_credit_ = was_brief ? spin_credit_ + 1 : std::max(spin_credit_ - 1, 0);
+  }
+}
+
+bool SystemEventLoop::TrySpinUntil(TimePoint end_time) {
+  for (TimePoint now = clock_.GetTime(); now < end_time; now = clock_.GetTime()) {
+    if (PollDescriptors(0) || HasTasks() || timers_.GetEarliestDeadline() <= now) {
+      return true;
     }
   }
-  if (!has_work) {
-    SleepUntilWoken();
-  }
-  const bool was_brief = clock_.GetTime() - idle_start < max_spin_duration_;
-  spin_credit_ = std::clamp(spin_credit_ + (was_brief ? 1 : -1), 0, kMaxSpinCredit);
+  return false;
 }
 
 void SystemEventLoop::SleepUntilWoken() {

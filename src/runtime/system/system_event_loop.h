@@ -46,6 +46,8 @@ class SystemEventLoop final : public EventLoop {
   // Returns whether any descriptor was ready.
   bool PollDescriptors(int timeout_ms);
   void WaitForWork(TimePoint idle_start);
+  // Returns whether work arrived.
+  bool TrySpinUntil(TimePoint end_time);
   void SleepUntilWoken();
 
   const Duration max_spin_duration_;
@@ -58,7 +60,7 @@ class SystemEventLoop final : public EventLoop {
   std::vector<Task> local_tasks_;
   std::vector<Task> running_tasks_;
   TimePoint armed_deadline_ = kNoDeadline;
-  // Raised by each idle period that spinning covered or would have covered, and lowered by each other one.
+  // Raised by each idle period that spinning covered or might have covered, and lowered most by a spin that failed.
   int spin_credit_ = 0;
 
   // Other threads write the members below, so they start a cache line.

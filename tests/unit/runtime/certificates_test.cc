@@ -34,6 +34,14 @@ TEST_F(CertificatesTest, KeyFileIsPrivateAndReadsBack) {
   EXPECT_EQ(GetValue(ReadCredentials(directory_ / "ca.pem", directory_ / "ca.key")).key_pem, authority_.key_pem);
 }
 
+TEST_F(CertificatesTest, CertificateAndKeyMayShareAFile) {
+  SystemOptions options = WriteTlsFiles("node", authority_);
+  const Credentials credentials = GetValue(ReadCredentials(options.certificate_file, options.key_file));
+  ASSERT_THAT(ReplaceFileDurably(options.key_file, credentials.certificate_pem + credentials.key_pem, 0600), IsOk());
+  options.certificate_file = options.key_file;
+  EXPECT_THAT(CreateSystemEnvironment(options).status(), IsOk());
+}
+
 TEST_F(CertificatesTest, EnvironmentRefusesUnusableFiles) {
   EXPECT_THAT(CreateSystemEnvironment(WriteTlsFiles("expired", authority_, -1h)).status(),
               HasError(kInvalidArgument, "expired"));

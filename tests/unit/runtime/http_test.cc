@@ -17,7 +17,9 @@ class HttpTest : public RuntimeTest {
  protected:
   void StartEchoServer(Security security, const HttpServerOptions& options = {}) {
     const auto echo_request = [](const HttpRequest& request) {
-      return HttpResponse{.body = fmt::format("{} {} {}", request.method, request.target, request.body)};
+      return HttpResponse{
+          .body = fmt::format("{} {} {}", request.method, request.target, request.body + request.authorization),
+          .headers = {{"X-Test", "value"}}};
     };
     environment_.RunFiber(
         [&] { StartHttpServer(GetValue(network_.Listen(port_.GetAddress(), security)), echo_request, options); });
@@ -72,6 +74,14 @@ TEST_F(HttpTest, ClientReadsChunksAndReplacesAConnectionThatTheServerClosed) {
   });
 }
 
+TEST_F(HttpTest, PublicTlsServerReceivesTheAuthorization) {
+  StartEchoServer(Security::kNone, {.use_tls = true});
+  environment_.RunFiber([&] {
+    HttpClient client(network_, port_.GetAddress());
+    EXPECT_EQ(GetValue(client.SendRequest({.authorization = "Basic x"}, GetTestDeadline())).body, "GET / Basic x");
+  });
+}
+
 TEST_F(HttpTest, ClientEnforcesItsBodyLimit) {
   StartEchoServer(Security::kMutualTls);
   environment_.RunFiber([&] {
@@ -84,6 +94,7 @@ TEST_F(HttpTest, ServerAnswersPipelinedAndHeadRequests) {
   StartEchoServer(Security::kNone);
   const std::string output = ExchangeRawBytes("GET /1 HTTP/1.1\r\n\r\nHEAD /22 HTTP/1.1\r\nConnection: close\r\n\r\n");
   EXPECT_THAT(output, HasSubstr("\r\n\r\nGET /1 HTTP/1.1 200"));
+  EXPECT_THAT(output, HasSubstr("X-Test: value"));
   EXPECT_THAT(output, EndsWith("Content-Length: 8\r\n\r\n"));
 }
 

@@ -36,6 +36,14 @@ TEST_F(ProcessDeathTest, ShutdownCallbackThatHangsTimesOut) {
   EXPECT_EXIT(run_process(), ExitedWithCode(7), "");
 }
 
+TEST_F(ProcessDeathTest, RestartDuringShutdownExits) {
+  const auto run_process = [] {
+    SystemEnvironment& environment = StartProcess();
+    environment.RunUntilSignal([] { kill(getpid(), SIGTERM); }, [&] { environment.RestartProcess("test reason"); });
+  };
+  EXPECT_EXIT(run_process(), ExitedWithCode(0), "exiting during shutdown");
+}
+
 TEST_F(ProcessDeathTest, ExitProcessLogsItsReason) {
   EXPECT_EXIT(StartProcess().ExitProcess("test reason"), ExitedWithCode(EXIT_FAILURE), "exiting: test reason");
 }
