@@ -1,0 +1,9 @@
+add_library(hexad_server_test_support STATIC memory_database.cc test_client.cc)
+target_link_libraries(hexad_server_test_support PUBLIC hexad_server hexad_memory_volume)
+
+add_executable(memory_server memory_server.cc)
+target_link_libraries(memory_server PRIVATE hexad_server_test_support)
+
+hexad_add_test(server_test
+  SOURCES held_output_test.cc login_test.cc protocol_test.cc scram_test.cc
+  LIBRARIES hexad_server_test_support hexad_simulation)

@@ -1,0 +1,169 @@
+// The decoders of values and of COPY data. Whatever they accept must survive being encoded and decoded again.
+
+#include <gtest/gtest.h>
+
+#include "engine/error.h"
+#include "fuzz/fuzzer.h"
+#include "sql/copy_format.h"
+#include "sql/row_codec.h"
+#include "sql/types.h"
+
+namespace hexad::sql {
+namespace {
+
+constexpr size_t kIterationCount = 5000;
+
+struct TypeSamples {
+  TypeId type;
+  std::vector<std::string> texts;
+};
+
+std::vector<TypeSamples> ListTypeSamples() {
+  const std::vector<std::string> datetimes = {
+      "2024-02-29 23:59:59.123456+05:30", "4714-12-24 BC", "1/8/1999 4:05 PM", "294276-12-30T00:00Z",
+      "19000101 Europe/Amsterdam",        "-infinity"};
+  return {
+      {TypeId::kBoolean, {"true", "off"}},
+      {TypeId::kInt2, {"-32768", " +1 "}},
+      {TypeId::kInt4, {"2147483647"}},
+      {TypeId::kInt8, {"-9223372036854775808"}},
+      {TypeId::kNumeric, {"-123.4500", "1e-30", "9.9e36", std::string(38, '9')}},
+      {TypeId::kText, {"plain text, \u00e9\u20ac\U0001f600"}},
+      {TypeId::kChar, {"padded  "}},
+      {TypeId::kBytea, {"\\x0001 ff", "a\\\\\\377"}},
+      {TypeId::kUuid, {"{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}"}},
+      {TypeId::kDate, datetimes},
+      {TypeId::kTimestamp, datetimes},
+      {TypeId::kTimestampTz, datetimes},
+  };
+}
+
+template <typename Function>
+bool Succeeds(Function function) {
+  try {
+    function();
+    return true;
+  } catch (const engine::Error&) {
+    return false;
+  }
+}
+
+class ValueFuzzTest : public testing::TestWithParam<TypeSamples> {
+ protected:
+  [[nodiscard]] Value Decode(Format format, std::string_view bytes) const {
+    Value value;
+    DecodeValue(type_, format, bytes, time_zone_, value);
+    return value;
+  }
+
+  [[nodiscard]] std::string Encode(Format format, const Value& value) const {
+    std::string bytes;
+    AppendEncodedValue(type_, format, value, time_zone_, bytes);
+    return bytes;
+  }
+
+  void CheckValue(const Value& value) const {
+    const std::string binary = Encode(Format::kBinary, value);
+    for (const Format format : {Format::kText, Format::kBinary}) {
+      EXPECT_EQ(Encode(Format::kBinary, Decode(format, Encode(format, value))), binary);
+    }
+    std::string stored;
+    AppendKeyColumn(type_, value, stored);
+    AppendRowColumn(type_, value, stored);
+    std::string_view rest = stored;
+    Value decoded;
+    ReadKeyColumn(type_, rest, decoded);
+    EXPECT_TRUE(CompareValues(type_, decoded, value) == 0);
+    ReadRowColumn(type_, rest, decoded);
+    EXPECT_EQ(Encode(Format::kBinary, decoded), binary);
+
+    // These may fail, but must have no undefined behavior.
+    for (const TypeId target : {TypeId::kInt4, TypeId::kDate, TypeId::kTimestampTz}) {
+      if (!CanCast(type_, target, CastContext::kAssignment)) continue;
+      Succeeds([&] { CastValue(type_, {target, 0}, CastContext::kAssignment, time_zone_, decoded = value); });
+    }
+    if (type_ != TypeId::kNumeric) return;
+    for (const auto operation :
+         {ArithmeticOperator::kAdd, ArithmeticOperator::kMultiply, ArithmeticOperator::kDivide}) {
+      Succeeds([&] { ApplyArithmetic(operation, type_, decoded = value, value); });
+    }
+  }
+
+  const TypeId type_ = GetParam().type;
+  const TimeZone time_zone_ = TimeZone::Load("Europe/Amsterdam");
+};
+
+TEST_P(ValueFuzzTest, DecodesTextAndBinary) {
+  // The first byte of an input selects the format.
+  std::vector<std::string> samples;
+  for (const std::string& text : GetParam().texts) {
+    samples.push_back('t' + text);
+    samples.push_back('b' + Encode(Format::kBinary, Decode(Format::kText, text)));
+  }
+  fuzz::RunFuzzer(samples, kIterationCount, [this](std::string_view input) {
+    const Format format = input.starts_with('b') ? Format::kBinary : Format::kText;
+    Value value;
+    if (input.empty() || !Succeeds([&] { value = Decode(format, input.substr(1)); })) return false;
+    EXPECT_NO_THROW(CheckValue(value));
+    return true;
+  });
+}
+
+TEST_P(ValueFuzzTest, ReadsStoredColumns) {
+  std::vector<std::string> samples;
+  for (const std::string& text : GetParam().texts) {
+    AppendKeyColumn(type_, Decode(Format::kText, text), samples.emplace_back());
+    AppendRowColumn(type_, Decode(Format::kText, text), samples.back());
+  }
+  fuzz::RunFuzzer(samples, kIterationCount, [this](std::string_view input) {
+    Value value;
+    if (!Succeeds([&] { ReadKeyColumn(type_, input, value); })) return false;
+    std::string_view skipped = input;
+    if (!Succeeds([&] { ReadRowColumn(type_, input, value); })) return false;
+    SkipRowColumn(type_, skipped);
+    EXPECT_EQ(skipped, input);
+    return true;
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Types, ValueFuzzTest, testing::ValuesIn(ListTypeSamples()),
+                         [](const auto& info) { return fmt::format("Oid{}", static_cast<int>(info.param.type)); });
+
+// Reads `input` in pieces, and returns its rows as AppendCopyRow writes them.
+std::optional<std::string> RewriteCopyData(const CopyFormat& format, std::string_view input, size_t piece_bytes) {
+  CopyReader reader(format, [&]() -> std::optional<std::string_view> {
+    const std::string_view piece = input.substr(0, piece_bytes);
+    input.remove_prefix(piece.size());
+    return piece.empty() ? std::nullopt : std::optional(piece);
+  });
+  std::string output;
+  const bool is_valid = Succeeds([&] {
+    while (const auto row = reader.ReadRow()) AppendCopyRow(format, *row, output);
+  });
+  return is_valid ? std::optional(output) : std::nullopt;
+}
+
+void FuzzCopyReader(const CopyFormat& format, const std::vector<std::string>& samples) {
+  fuzz::RunFuzzer(samples, kIterationCount, [&](std::string_view input) {
+    const std::optional<std::string> output = RewriteCopyData(format, input, SIZE_MAX);
+    EXPECT_EQ(RewriteCopyData(format, input, 1), output);
+    if (!output) return false;
+    // The empty first row keeps a field that starts with a byte order mark away from the start.
+    EXPECT_EQ(RewriteCopyData(format, '\n' + *output, 7), '\n' + *output);
+    return true;
+  });
+}
+
+TEST(CopyFuzzTest, ReadsText) {
+  FuzzCopyReader({}, {"1\t\\N\ta\\tb\\\\\\x41\\101\n2\t\t\\\n\n\\.\n", "\xef\xbb\xbf-\r\n-\r\n"});
+}
+
+TEST(CopyFuzzTest, ReadsCsv) {
+  for (const char escape : {'"', '\\'}) {
+    FuzzCopyReader({.is_csv = true, .delimiter = ',', .escape = escape, .null_text = ""},
+                   {"1,,\"\",\"a\"\"b,\n\\\\\"\r\n2,x\r\n\\.\r\n", "a\rb\r"});
+  }
+}
+
+}  // namespace
+}  // namespace hexad::sql

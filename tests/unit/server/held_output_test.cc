@@ -1,0 +1,154 @@
+// I11: no output reveals an undurable commit, except the bare tag of a write inside a transaction block.
+
+#include <gmock/gmock.h>
+
+#include "simulation/simulator.h"
+#include "unit/server/test_client.h"
+
+namespace hexad::server {
+namespace {
+
+using testing::EndsWith;
+
+struct Scenario {
+  Environment& environment;
+  volume::MemoryStorage& storage;
+  // Has committed the insertion of key 2 and the deletion of key 3, neither of which is durable.
+  TestClient& writer;
+  TestClient& client;
+};
+
+constexpr const char* kWriterReply = "C:INSERT 0 1 C:DELETE 1 Z:I";
+
+void RunWithUndurableCommit(const std::function<void(Scenario&)>& body) {
+  simulation::RunSimulated([&](Environment& environment) {
+    volume::MemoryStorage& storage = StartTestDatabase(environment).GetStorage();
+    TestClient writer(environment);
+    TestClient client(environment);
+    writer.LogIn();
+    client.LogIn();
+    ASSERT_EQ(writer.RunQuery("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (3, 0)"),
+              "C:CREATE TABLE C:INSERT 0 2 Z:I");
+    storage.SetDurabilityPaused(true);
+    ASSERT_EQ(writer.RunQuery("INSERT INTO t VALUES (2, 7); DELETE FROM t WHERE k = 3"), "");
+    Scenario scenario{environment, storage, writer, client};
+    body(scenario);
+  });
+}
+
+TEST(HeldOutput, APlainReadNeitherWaitsNorSeesTheCommit) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    EXPECT_EQ(scenario.client.RunQuery("SELECT k FROM t"), "T D:1 D:3 C:SELECT 2 Z:I");
+    scenario.storage.MakeDurable();
+    EXPECT_EQ(scenario.writer.ReadReply(), kWriterReply);
+    EXPECT_EQ(scenario.client.RunQuery("SELECT k FROM t"), "T D:1 D:2 C:SELECT 2 Z:I");
+  });
+}
+
+TEST(HeldOutput, WhateverObservedTheCommitWaitsForIt) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"INSERT INTO t VALUES (2, 0)", "E:23505 Z:I"},
+      {"BEGIN; INSERT INTO t VALUES (2, 0)", "E:23505 Z:E"},
+      {"INSERT INTO t VALUES (2, 0) ON CONFLICT DO NOTHING", "C:INSERT 0 0 Z:I"},
+      {"SELECT v FROM t WHERE k = 3 FOR UPDATE", "T C:SELECT 0 Z:I"},
+      {"DELETE FROM t WHERE k = 3", "C:DELETE 0 Z:I"},
+      {"BEGIN; UPDATE t SET v = v + 1 WHERE k = 2 RETURNING v", "D:8 C:UPDATE 1 Z:T"},
+  };
+  for (const auto& [query, expected_reply] : cases) {
+    SCOPED_TRACE(query);
+    RunWithUndurableCommit([&](Scenario& scenario) {
+      EXPECT_EQ(scenario.client.RunQuery(query), "");
+      SendCancelRequest(scenario.environment, scenario.client.GetCancelKey());
+      EXPECT_EQ(scenario.client.ReadReply(), "");
+      scenario.storage.MakeDurable();
+      EXPECT_THAT(scenario.client.ReadReply(), EndsWith(expected_reply));
+    });
+  }
+}
+
+TEST(HeldOutput, OnlyBareWriteTagsInABlockGoEarly) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    TestClient& client = scenario.client;
+    EXPECT_EQ(client.RunQuery("BEGIN"), "C:BEGIN Z:T");
+    EXPECT_EQ(client.RunQuery("UPDATE t SET v = v + 1 WHERE k = 2"), "C:UPDATE 1 Z:T");
+    EXPECT_EQ(client.Exchange(EncodeStatement("UPDATE t SET v = v + 1 WHERE k = 2") + EncodeSync()),
+              "1 2 C:UPDATE 1 Z:T");
+    EXPECT_EQ(client.RunQuery("SELECT v FROM t WHERE k = 2"), "");
+    scenario.storage.MakeDurable();
+    EXPECT_EQ(client.ReadReply(), "T D:9 C:SELECT 1 Z:T");
+  });
+}
+
+TEST(HeldOutput, PreparingRevealsNoUndurableTable) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    TestClient& client = scenario.client;
+    EXPECT_EQ(client.RunQuery("BEGIN"), "C:BEGIN Z:T");
+    EXPECT_EQ(scenario.writer.RunQuery("CREATE TABLE u (k int)"), "");
+    EXPECT_EQ(client.Exchange(EncodeParse("s", "INSERT INTO u VALUES (1)") +
+                              EncodeStatement("INSERT INTO t VALUES (4)") + EncodeSync()),
+              "");
+    scenario.storage.MakeDurable();
+    EXPECT_EQ(client.ReadReply(), "1 1 2 C:INSERT 0 1 Z:T");
+  });
+}
+
+TEST(HeldOutput, PipelinedTransactionsRunOnAndAreReleasedInOrder) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    const std::string transaction = EncodeStatement("UPDATE t SET v = v + 1 WHERE k = 1 RETURNING v") + EncodeSync();
+    EXPECT_EQ(scenario.client.Exchange(transaction + transaction), "");
+    EXPECT_EQ(scenario.writer.Exchange(transaction), "");
+    scenario.storage.MakeDurable();
+    scenario.client.Send(transaction);
+    EXPECT_EQ(scenario.client.ReadReply(), "1 2 D:1 C:UPDATE 1 Z:I");
+    EXPECT_EQ(scenario.client.ReadReply(), "1 2 D:2 C:UPDATE 1 Z:I");
+    EXPECT_EQ(scenario.client.ReadReply(), "");
+    EXPECT_EQ(scenario.writer.ReadReply(), kWriterReply);
+    EXPECT_EQ(scenario.writer.ReadReply(), "1 2 D:3 C:UPDATE 1 Z:I");
+  });
+}
+
+TEST(HeldOutput, ACommitTimeoutIsAnUnknownOutcome) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    SendCancelRequest(scenario.environment, scenario.writer.GetCancelKey());
+    EXPECT_EQ(scenario.writer.ReadReply(FrontendOptions().commit_timeout), "FATAL:08007 EOF");
+  });
+}
+
+TEST(HeldOutput, ADepositionDiscardsHeldOutput) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    EXPECT_EQ(scenario.client.RunQuery("INSERT INTO t VALUES (2, 0)"), "");
+    scenario.storage.CrashWriter();
+    EXPECT_EQ(scenario.writer.ReadReply(), "FATAL:08007 EOF");
+    EXPECT_EQ(scenario.client.ReadReply(), "FATAL:08007 EOF");
+  });
+}
+
+TEST(HeldOutput, TerminationReleasesNothing) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    scenario.client.RunQuery(fmt::format("SELECT pg_terminate_backend({})", scenario.writer.GetCancelKey().session_id));
+    EXPECT_EQ(scenario.writer.ReadReply(10s), "EOF");
+  });
+}
+
+TEST(HeldOutput, AReadWithoutALeaseWaitsForLeadership) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    scenario.storage.SetDurabilityPaused(false);
+    scenario.storage.SetLease(false);
+    EXPECT_EQ(scenario.client.RunQuery("SELECT v FROM t WHERE k = 1"), "");
+    scenario.storage.SetLease(true);
+    EXPECT_EQ(scenario.client.ReadReply(), "T D:0 C:SELECT 1 Z:I");
+  });
+}
+
+TEST(HeldOutput, WaitingForHeldOutputIsNotIdleness) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    scenario.client.RunQuery("SET idle_in_transaction_session_timeout = 100; BEGIN");
+    EXPECT_EQ(scenario.client.RunQuery("SELECT v FROM t WHERE k = 2 FOR UPDATE"), "");
+    scenario.storage.MakeDurable();
+    EXPECT_EQ(scenario.client.ReadReply(), "T D:7 C:SELECT 1 Z:T");
+    EXPECT_EQ(scenario.client.RunQuery("ROLLBACK"), "C:ROLLBACK Z:I");
+  });
+}
+
+}  // namespace
+}  // namespace hexad::server

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/frontend.h"
+#include "unit/engine/memory_volume.h"
+
+namespace hexad::server {
+
+inline constexpr const char* kTestUser = "hexad";
+inline constexpr const char* kTestPassword = "password";
+
+// The front end, the SQL layer and the engine on an in-memory volume. Never destroyed after StartFrontend.
+class MemoryDatabase {
+ public:
+  MemoryDatabase(Environment& environment, const FrontendOptions& options);
+
+  // Both are called from a fiber. StartVolume returns once the engine is the writer.
+  void StartFrontend();
+  void StartVolume();
+
+  volume::MemoryStorage& GetStorage() { return storage_; }
+  // These two are called on the loop that called StartFrontend.
+  void SetPassword(const std::string& password);
+  // While unavailable, reading the users times out.
+  void SetUsersAvailable(bool are_available) { are_users_available_ = are_available; }
+
+ private:
+  absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline) const;
+
+  pb::User user_;
+  bool are_users_available_ = true;
+  volume::MemoryStorage storage_;
+  volume::MemoryVolume& volume_;
+  const std::unique_ptr<engine::Engine> engine_;
+  const std::unique_ptr<sql::Database> database_;
+  Frontend frontend_;
+};
+
+}  // namespace hexad::server

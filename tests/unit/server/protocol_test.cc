@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "simulation/simulator.h"
+#include "unit/server/test_client.h"
+
+namespace hexad::server {
+namespace {
+
+using testing::EndsWith;
+
+// Runs `body` with a client of a database that has the table t with the keys 1, 2 and 3.
+void RunWithClient(const std::function<void(Environment&, TestClient&)>& body, const FrontendOptions& options = {}) {
+  simulation::RunSimulated([&](Environment& environment) {
+    StartTestDatabase(environment, options);
+    TestClient client(environment);
+    ASSERT_EQ(client.LogIn(), "K Z:I");
+    ASSERT_EQ(client.RunQuery("CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (1), (2), (3)"),
+              "C:CREATE TABLE C:INSERT 0 3 Z:I");
+    body(environment, client);
+  });
+}
+
+TEST(SimpleQuery, RunsAllStatementsInOneTransaction) {
+  RunWithClient([](Environment&, TestClient& client) {
+    EXPECT_EQ(client.RunQuery(" ; "), "I Z:I");
+    EXPECT_EQ(client.RunQuery("INSERT INTO t VALUES (4); INSERT INTO t VALUES (1); SELECT 1"),
+              "C:INSERT 0 1 E:23505 Z:I");
+    EXPECT_EQ(client.RunQuery("SELECT k, v FROM t WHERE k >= 3"), "T D:3:NULL C:SELECT 1 Z:I");
+    EXPECT_EQ(client.RunQuery("SELECT $1::int"), "E:42P02 Z:I");
+    EXPECT_EQ(client.RunQuery("BEGIN; SELECT '\xff'"), "E:22021 Z:I");
+    EXPECT_EQ(client.RunQuery("BEGIN; INSERT INTO t VALUES (1)"), "C:BEGIN E:23505 Z:E");
+    EXPECT_EQ(client.RunQuery("COMMIT"), "C:ROLLBACK Z:I");
+  });
+}
+
+TEST(ExtendedQuery, DescribesAndExecutes) {
+  RunWithClient([](Environment&, TestClient& client) {
+    EXPECT_EQ(client.Exchange(EncodeParse("s", "SELECT k, $2 FROM t WHERE k = $1", {0, 701}) +
+                              EncodeTargetMessage('D', 'S', "s") + EncodeSync()),
+              "1 t:23:701 T Z:I");
+    EXPECT_EQ(client.Exchange(EncodeBind("", "s", {"2", "1.5"}) + EncodeTargetMessage('D', 'P', "") + EncodeExecute() +
+                              EncodeMessage('H')),
+              "2 T D:2:1.5 C:SELECT 1");
+    EXPECT_EQ(client.Exchange(EncodeTargetMessage('C', 'S', "s") + EncodeBind("", "s") + EncodeSync()),
+              "3 E:26000 Z:I");
+    EXPECT_EQ(client.Exchange(EncodeStatement("") + EncodeSync()), "1 2 I Z:I");
+    EXPECT_EQ(client.Exchange(EncodeParse("", "SELECT 1; SELECT 2") + EncodeSync()), "E:42601 Z:I");
+    EXPECT_EQ(client.Exchange(EncodeParse("", "SELECT $1", {114}) + EncodeSync()), "E:0A000 Z:I");
+  });
+}
+
+TEST(ExtendedQuery, AnErrorSkipsToSyncAndRollsBack) {
+  RunWithClient([](Environment&, TestClient& client) {
+    const auto insert = [](std::string_view key) { return EncodeBind("", "", {key}) + EncodeExecute(); };
+    client.Send(EncodeParse("", "INSERT INTO t VALUES ($1)") + insert("4") + insert("x") + insert("5") +
+                EncodeQuery("SELECT 1") + EncodeSync() + insert("6") + EncodeSync());
+    EXPECT_EQ(client.ReadReply(), "1 2 C:INSERT 0 1 E:22P02 Z:I");
+    EXPECT_EQ(client.ReadReply(), "2 C:INSERT 0 1 Z:I");
+    EXPECT_EQ(client.Exchange(EncodeBind("", "") + EncodeSync()), "E:08P01 Z:I");
+    EXPECT_EQ(client.Exchange(EncodeExecute() + EncodeSync()), "E:34000 Z:I");
+    EXPECT_EQ(client.RunQuery("SELECT k FROM t WHERE k > 3"), "T D:6 C:SELECT 1 Z:I");
+  });
+}
+
+TEST(ExtendedQuery, NamedPortalsLastUntilTheTransactionEnds) {
+  RunWithClient(
+      [](Environment&, TestClient& client) {
+        client.RunQuery("BEGIN");
+        EXPECT_EQ(client.Exchange(EncodeParse("s", "SELECT k FROM t ORDER BY k") + EncodeBind("p", "s") +
+                                  EncodeExecute("p", 2) + EncodeSync()),
+                  "1 2 D:1 D:2 s Z:T");
+        EXPECT_EQ(client.Exchange(EncodeExecute("p", 2) + EncodeSync()), "D:3 C:SELECT 1 Z:T");
+        EXPECT_EQ(client.Exchange(EncodeBind("p", "s") + EncodeSync()), "E:42P03 Z:E");
+        client.RunQuery("ROLLBACK");
+        EXPECT_EQ(client.Exchange(EncodeExecute("p") + EncodeSync()), "E:34000 Z:I");
+        EXPECT_EQ(client.Exchange(EncodeBind("a", "s") + EncodeBind("b", "s") + EncodeBind("c", "s") + EncodeSync()),
+                  "2 2 E:54000 Z:I");
+      },
+      {.max_portal_count = 2});
+}
+
+TEST(Copy, StreamsInAndOut) {
+  RunWithClient([](Environment&, TestClient& client) {
+    const std::string copy_in = EncodeQuery("COPY t FROM STDIN");
+    EXPECT_EQ(client.Exchange(copy_in + EncodeMessage('d', "4\ta") + EncodeSync() + EncodeMessage('d', "b\n") +
+                              EncodeMessage('c')),
+              "G C:COPY 1 Z:I");
+    EXPECT_EQ(client.Exchange(copy_in + EncodeMessage('d', "5\ta\n") + EncodeMessage('f', std::string(1, '\0'))),
+              "G E:57014 Z:I");
+    EXPECT_EQ(
+        client.Exchange(copy_in + EncodeMessage('d', "x\ta\n") + EncodeMessage('d', "6\ta\n") + EncodeMessage('c')),
+        "G E:22P02 Z:I");
+    EXPECT_EQ(client.RunQuery("COPY t (k) TO STDOUT"), "H d:1\n d:2\n d:3\n d:4\n c C:COPY 4 Z:I");
+  });
+}
+
+TEST(Copy, ADisconnectionRollsBack) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    {
+      TestClient loader(environment);
+      loader.LogIn();
+      EXPECT_EQ(loader.Exchange(EncodeQuery("COPY t FROM STDIN") + EncodeMessage('d', "4\ta\n")), "G");
+    }
+    EXPECT_EQ(client.RunQuery("INSERT INTO t VALUES (4)"), "C:INSERT 0 1 Z:I");
+  });
+}
+
+TEST(Framing, AnInvalidMessageEndsTheConnection) {
+  for (const std::string& bytes : {EncodeMessage('?'), 'Q' + EncodeInteger32(3), 'Q' + EncodeInteger32(1001)}) {
+    RunWithClient([&](Environment&, TestClient& client) { EXPECT_EQ(client.Exchange(bytes), "FATAL:08P01 EOF"); },
+                  {.max_message_bytes = 1000});
+  }
+}
+
+TEST(Cancel, NeedsTheSecretAndAffectsOnlyARunningStatement) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    TestClient holder(environment);
+    holder.LogIn();
+    holder.RunQuery("BEGIN; DELETE FROM t WHERE k = 1");
+    const CancelKey key = client.GetCancelKey();
+    SendCancelRequest(environment, key);
+    EXPECT_EQ(client.RunQuery("DELETE FROM t WHERE k = 1"), "");
+    SendCancelRequest(environment, {key.session_id, key.secret + 1});
+    EXPECT_EQ(client.ReadReply(), "");
+    SendCancelRequest(environment, key);
+    EXPECT_EQ(client.ReadReply(), "E:57014 Z:I");
+  });
+}
+
+TEST(Termination, AnIdleTransactionTimesOutAndReleasesItsLocks) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    TestClient holder(environment);
+    holder.LogIn();
+    holder.RunQuery("SET idle_in_transaction_session_timeout = 500");
+    Sleep(1min);
+    EXPECT_EQ(holder.RunQuery("BEGIN; DELETE FROM t WHERE k = 1"), "C:BEGIN C:DELETE 1 Z:T");
+    EXPECT_EQ(client.RunQuery("DELETE FROM t WHERE k = 1"), "C:DELETE 1 Z:I");
+    EXPECT_EQ(holder.ReadReply(), "FATAL:25P03 EOF");
+  });
+}
+
+TEST(Termination, EndsAnIdleSession) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    TestClient target(environment);
+    target.LogIn();
+    EXPECT_EQ(client.RunQuery(fmt::format("SELECT pg_terminate_backend({})", target.GetCancelKey().session_id)),
+              "T D:t C:SELECT 1 Z:I");
+    EXPECT_EQ(target.ReadReply(), "FATAL:57P01 EOF");
+  });
+}
+
+// Sends queries with 16 MB of results, far more than all buffers hold, and then an insert.
+constexpr int kLargeQueryCount = 160;
+void SendLargeQueriesAndInsert(TestClient& client) {
+  client.RunQuery(fmt::format("UPDATE t SET v = '{}' WHERE k = 1", std::string(100'000, 'x')));
+  client.RunQuery("BEGIN; DELETE FROM t WHERE k = 2");
+  for (int i = 0; i < kLargeQueryCount; ++i) client.Send(EncodeQuery("SELECT v FROM t WHERE k = 1"));
+  client.Send(EncodeQuery("INSERT INTO t VALUES (4); COMMIT"));
+  Sleep(1min);
+}
+
+TEST(Backpressure, SuspendsASessionUntilItsClientReads) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    TestClient slow_reader(environment);
+    slow_reader.LogIn();
+    SendLargeQueriesAndInsert(slow_reader);
+    EXPECT_EQ(client.RunQuery("SELECT max(k) FROM t"), "T D:3 C:SELECT 1 Z:I");
+    for (int i = 0; i < kLargeQueryCount; ++i) ASSERT_THAT(slow_reader.ReadReply(), EndsWith("xx C:SELECT 1 Z:T"));
+    EXPECT_EQ(slow_reader.ReadReply(), "C:INSERT 0 1 C:COMMIT Z:I");
+  });
+}
+
+TEST(Backpressure, DoesNotDelayTermination) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    TestClient slow_reader(environment);
+    slow_reader.LogIn();
+    SendLargeQueriesAndInsert(slow_reader);
+    client.RunQuery(fmt::format("SELECT pg_terminate_backend({})", slow_reader.GetCancelKey().session_id));
+    EXPECT_EQ(client.RunQuery("DELETE FROM t"), "C:DELETE 3 Z:I");
+  });
+}
+
+}  // namespace
+}  // namespace hexad::server
