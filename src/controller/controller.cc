@@ -1,7 +1,10 @@
 #include "controller/controller.h"
 
+#include <functional>
+
 #include "controller/cluster_status.h"
 #include "controller/reconciler.h"
+#include "controller/status_page.h"
 #include "protocol/rpc_server.h"
 #include "runtime/fiber.h"
 
@@ -64,6 +67,10 @@ class Controller::Components {
           reply.set_copy_id(copy_id);
           return absl::OkStatus();
         });
+    if (!options_.http_address.empty()) {
+      HEXAD_RETURN_IF_ERROR(StartStatusPage(environment_.GetNetwork(), options_.http_address, options_.http_password,
+                                            std::bind_front(&Components::GetStatus, this)));
+    }
     return rpc_server_.Listen(environment_.GetNetwork(), options_.address);
   }
 
