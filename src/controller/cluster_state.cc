@@ -42,16 +42,7 @@ Segment::Segment(pb::Membership new_membership, TimePoint now)
 
 absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint now) {
   for (const pb::NodeRecord& record : view.nodes) {
-    Node& node = nodes_.try_emplace(record.name(), Node{.record = record, .liveness_since = now}).first->second;
-    const std::string previous_site = std::exchange(node.record, record).site();
-    sites_.try_emplace(record.site(), Site{.liveness_since = now, .last_arrival_time = now});
-    if (record.is_removed()) {
-      SetLiveness(node, Liveness::kRefusing, now);
-    }
-    if (previous_site != record.site()) {
-      UpdateSiteLiveness(previous_site, now);
-      UpdateSiteLiveness(record.site(), now);
-    }
+    ApplyNodeRecord(record, view.revision, now);
   }
   for (const pb::Membership& membership : view.memberships) {
     HEXAD_RETURN_IF_ERROR(ValidateMembership(membership));
@@ -72,9 +63,29 @@ void ClusterState::ApplyUpdate(const metadata::ControllerUpdate& update, metadat
   if (update.new_volume) {
     ApplyVolume(*update.new_volume, revision);
     // A node can serve its copies only once it has seen the volume.
-    for (auto& [name, node] : nodes_) {
-      node.membership_revision = membership_revision_ = revision;
-    }
+    RequireRevisionEverywhere(revision);
+  }
+}
+
+void ClusterState::ApplyNodeRecord(const pb::NodeRecord& record, metadata::Revision revision, TimePoint now) {
+  Node& node = nodes_.try_emplace(record.name(), Node{.record = record, .liveness_since = now}).first->second;
+  const pb::NodeRecord previous = std::exchange(node.record, record);
+  sites_.try_emplace(record.site(), Site{.liveness_since = now, .last_arrival_time = now});
+  if (record.is_removed()) {
+    SetLiveness(node, Liveness::kRefusing, now);
+  }
+  if (previous.site() != record.site()) {
+    UpdateSiteLiveness(previous.site(), now);
+    UpdateSiteLiveness(record.site(), now);
+  }
+  if (previous.address() != record.address()) {
+    RequireRevisionEverywhere(revision);
+  }
+}
+
+void ClusterState::RequireRevisionEverywhere(metadata::Revision revision) {
+  for (auto& [name, node] : nodes_) {
+    node.membership_revision = membership_revision_ = revision;
   }
 }
 

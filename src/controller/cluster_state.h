@@ -32,7 +32,7 @@ struct Node {
   [[nodiscard]] const pb::CopyStatus* FindCopy(SegmentId segment, uint64_t copy_id) const;
 
   pb::NodeRecord record;
-  // At least the revision of the last membership change that concerns the node.
+  // At least the revision of the last change to the node's memberships or to its peers' addresses.
   metadata::Revision membership_revision = 0;
 
   Liveness liveness = Liveness::kUnknown;
@@ -115,6 +115,8 @@ class ClusterState {
  private:
   [[nodiscard]] absl::Status ValidateMembership(const pb::Membership& membership) const;
   void ApplyMembership(const pb::Membership& membership, metadata::Revision revision, TimePoint now);
+  void ApplyNodeRecord(const pb::NodeRecord& record, metadata::Revision revision, TimePoint now);
+  void RequireRevisionEverywhere(metadata::Revision revision);
   void ApplyVolume(const pb::VolumeRecord& volume, metadata::Revision revision);
   void SetLiveness(Node& node, Liveness liveness, TimePoint now);
   void UpdateSiteLiveness(const std::string& name, TimePoint now);

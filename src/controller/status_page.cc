@@ -79,7 +79,8 @@ absl::Status StartStatusPage(Network& network, const std::string& address, const
                      "the status page needs a password, because {} is not a loopback address", address);
   }
   HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, network.Listen(address, Security::kNone));
-  const auto handle_request = [needs_password, password, get_status = std::move(get_status)](const HttpRequest& request) {
+  const auto handle_request = [needs_password, password,
+                               get_status = std::move(get_status)](const HttpRequest& request) {
     if (needs_password && !HasPassword(request, password)) {
       return HttpResponse{.status_code = 401,
                           .body = "The status page's password is required, with any user name.\n",

@@ -1,0 +1,178 @@
+"""The controllers' status page, in headless Chromium."""
+
+import base64
+import http.client
+import http.server
+import json
+import os
+import shutil
+import ssl
+import threading
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from harness import wait_until
+
+BROWSER_FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--no-proxy-server",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--disable-dev-shm-usage",
+    "--window-size=1360,1100",
+]
+MARKUP = '<img src=x onerror="document.title=1">'
+
+
+@pytest.fixture
+def browser(tmp_path):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    # Chromium's sandbox does not start as root.
+    for flag in [*BROWSER_FLAGS, f"--user-data-dir={tmp_path}", *(["--no-sandbox"] if os.geteuid() == 0 else [])]:
+        options.add_argument(flag)
+    options.accept_insecure_certs = True
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver
+
+
+def get_status_port(cluster, site):
+    return cluster.get_process_config(f"controller-{site}")["status_port"]
+
+
+def send_request(port, path, method="GET", headers=None, tls_context=None):
+    """Returns the status code and the body."""
+    if tls_context:
+        connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=60, context=tls_context)
+    else:
+        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+    try:
+        connection.request(method, path, headers=headers or {})
+        response = connection.getresponse()
+        return response.status, response.read()
+    finally:
+        connection.close()
+
+
+def read_texts(browser, selector):
+    """Reads in one script, because the page replaces its elements every second."""
+    return browser.execute_script("return [...document.querySelectorAll(arguments[0])].map(e => e.innerText)", selector)
+
+
+def wait_for_text(browser, selector, expected_text):
+    wait_until(lambda: expected_text in "\n".join(read_texts(browser, selector)), f"the page shows {expected_text}")
+
+
+def test_page_follows_load_and_failures(create_cluster, start_load, browser):
+    cluster = create_cluster(settings={"controller.replacement_delay": "1h"})
+    segment_count = len(cluster.wait_until_healthy()["segments"])
+    load = start_load(cluster.dsn)
+    for site in "cba":
+        browser.get(f"http://127.0.0.1:{get_status_port(cluster, site)}/")
+        wait_for_text(browser, "#source", f"As seen by controller-{site}")
+        wait_for_text(browser, "#summary", "every segment has six copies")
+    assert read_texts(browser, "#sites h2") == ["Site a", "Site b", "Site c"]
+    assert len(read_texts(browser, ".node.good")) == 9
+    assert len(read_texts(browser, "#segments .good")) >= segment_count
+    wait_for_text(browser, "#servers", "server-a1\ta\twriter")
+    wait_until(lambda: read_texts(browser, ".figure")[0] != "0", "the page shows throughput")
+    for chart in ("throughput", "latency"):
+        assert browser.execute_script(f"return document.querySelector('#{chart} polyline').getBBox().height") > 0
+    load.finish_without_failures()
+
+    cluster.kill_processes("storage-b1")
+    wait_for_text(browser, ".node.bad", "storage-b1")
+    wait_for_text(browser, "#summary", "reduced redundancy")
+    assert read_texts(browser, "#segments .degraded")
+
+    cluster.kill_processes(*cluster.list_names("storage", "b"), *cluster.list_names("storage", "c"))
+    wait_for_text(browser, "#summary", "Writes are not possible")
+    wait_for_text(browser, "#summary", "Their missing copies are on storage-b1")
+    assert not [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"]
+
+    cluster.kill_processes("controller-a")
+    wait_for_text(browser, "#summary", "This controller does not reply")
+
+
+def test_page_is_read_only(cluster):
+    port = get_status_port(cluster, "a")
+    assert send_request(port, "/status.json", "POST")[0] == 405
+    assert send_request(port, "/../cluster.toml")[0] == 404
+
+
+def test_page_needs_password_unless_on_loopback(create_cluster, browser):
+    cluster = create_cluster(settings={"controller.status_host": "0.0.0.0"})
+    port = get_status_port(cluster, "a")
+    password = (cluster.directory / "controller-a/status_password").read_text().strip()
+    tls_context = ssl.create_default_context(cafile=cluster.directory / "controller-a/ca.crt")
+
+    def get_status_code(path, credentials):
+        headers = {"Authorization": "Basic " + base64.b64encode(credentials.encode()).decode()} if credentials else {}
+        return send_request(port, path, headers=headers, tls_context=tls_context)[0]
+
+    for path in ("/", "/status.json"):
+        for credentials in (None, "admin:", password, "admin:" + password[:-1], "admin:" + "x" * len(password)):
+            assert get_status_code(path, credentials) == 401
+        assert get_status_code(path, "admin:" + password) == 200
+    with pytest.raises((ConnectionError, http.client.HTTPException)):
+        send_request(port, "/status.json")
+
+    browser.get(f"https://admin:{password}@127.0.0.1:{port}/")
+    wait_for_text(browser, "#summary", "Writes are possible")
+
+
+def enlarge_status(status):
+    """Turns a real status into that of 600 nodes and 4,000 segments under repair, with markup in its strings."""
+    status["nodes"] = [
+        status["nodes"][0] | {"name": f"storage-{site}{number}", "site": site, "state": "up"}
+        for site in "abc"
+        for number in range(1, 201)
+    ]
+    status["nodes"][0] |= {"name": MARKUP, "state": "silent", "down_seconds": 12}
+    status["live_copies_by_segment"] = [5 if segment % 100 == 7 else 6 for segment in range(4000)]
+    status["repairs"] = [
+        {"segment": segment, "node": MARKUP, "copied_bytes": "1024", "total_bytes": "4096", "remaining_seconds": 9}
+        for segment in range(7, 4000, 100)
+    ]
+    status["servers"][-1]["name"] = MARKUP
+    return status | {"write_refusal": MARKUP, "active_controller": MARKUP}
+
+
+@pytest.fixture
+def large_cluster_url(cluster):
+    """Serves a real controller's page with an enlarged status, and without the Content-Security-Policy header."""
+    port = get_status_port(cluster, "a")
+    status = enlarge_status(json.loads(send_request(port, "/status.json")[1]))
+    bodies = {"/": send_request(port, "/")[1], "/status.json": json.dumps(status).encode()}
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(bodies[self.path])
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}/"
+        server.shutdown()
+
+
+def test_page_fits_600_nodes_and_escapes_names(large_cluster_url, browser):
+    browser.get(large_cluster_url)
+    for selector in ("#summary", "#source", ".node.bad", "#repairs", "#servers"):
+        wait_for_text(browser, selector, MARKUP)
+    assert not read_texts(browser, "img")
+    assert browser.title == "Hexad"
+
+    assert len(read_texts(browser, ".cells .node")) == 600
+    assert len(read_texts(browser, "#segments .degraded")) == 40
+    wait_for_text(browser, "#repairs", "9 s")
+    wait_for_text(browser, "#repairs", "slowest of 40")
+    assert browser.execute_script("return document.documentElement.scrollWidth <= window.innerWidth")
+    assert browser.execute_script("return document.documentElement.scrollHeight") < 1600
