@@ -1,0 +1,44 @@
+#include "cli/commands.h"
+
+#include <memory>
+
+#include "cli/common/units.h"
+
+namespace hexad::cli {
+
+CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                            ClusterAction action) {
+  const auto location = std::make_shared<std::string>();
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.add_option("--dir", *location, "The cluster file, or the directory that holds cluster.toml")
+      ->type_name("PATH")
+      ->envname("HEXAD_DIR")
+      ->required();
+  command.callback([location, action = std::move(action)] { action(ClusterDirectory::Load(*location)); });
+  return command;
+}
+
+CLI::App& AddClientCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                           ClientAction action) {
+  return AddClusterCommand(parent, name, description, [action = std::move(action)](const ClusterDirectory& cluster) {
+    RunClientAction(cluster, action);
+  });
+}
+
+void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action) {
+  SystemEnvironment& environment = cluster.GetAdminDirectory().CreateEnvironment({.max_spin_duration = 0s});
+  environment.RunFiber([&] { action(cluster, *new ClusterClient(environment, cluster.GetConfig(), "")); });
+}
+
+CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description) {
+  return *parent.add_subcommand(name, description)->require_subcommand(1);
+}
+
+CLI::Validator CreateSizeValidator() {
+  const auto describe_error = [](const std::string& text) {
+    return ParseSize(text) ? "" : fmt::format("expected a size such as 512MiB or 10GiB, got {:?}", text);
+  };
+  return {describe_error, "SIZE"};
+}
+
+}  // namespace hexad::cli

@@ -1,0 +1,42 @@
+// The subcommands of `hexad`. Their callbacks throw CommandError.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+#include <string>
+
+#include "cli/admin/cluster_client.h"
+#include "cli/config/cluster_directory.h"
+
+namespace hexad::cli {
+
+// etcd, storage, controller, server
+void AddDaemonCommands(CLI::App& app);
+// init, dsn, status, verify, switchover, certificates
+void AddClusterCommands(CLI::App& app);
+// node, copy, member
+void AddMembershipCommands(CLI::App& app);
+void AddUserCommands(CLI::App& app);
+void AddLocalCommands(CLI::App& app);
+void AddDsnCommand(CLI::App& parent);
+
+using ClusterAction = std::function<void(const ClusterDirectory&)>;
+using ClientAction = std::function<void(const ClusterDirectory&, ClusterClient&)>;
+
+// Adds a subcommand that loads the cluster named by --dir, and runs `action`.
+CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                            ClusterAction action);
+// The same, for an action that runs in a fiber and connects to the cluster as its operator.
+CLI::App& AddClientCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                           ClientAction action);
+void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action);
+
+// Adds a subcommand that only groups others.
+CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description);
+
+// Accepts what ParseSize accepts.
+CLI::Validator CreateSizeValidator();
+
+}  // namespace hexad::cli

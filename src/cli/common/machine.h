@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace hexad::cli {
+
+struct MachineResources {
+  size_t core_count = 0;
+  uint64_t memory_bytes = 0;
+};
+
+// What this process may use, given its CPU affinity and the limits of its control group (cgroup v2).
+MachineResources DetectMachineResources();
+
+}  // namespace hexad::cli
