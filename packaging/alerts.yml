@@ -1,0 +1,56 @@
+# Prometheus alert rules for one Hexad cluster, scraped as the job "hexad". operations.md says how to respond to each.
+groups:
+  - name: hexad
+    rules:
+      - alert: HexadWritesRefused
+        expr: max(hexad_controller_writes_possible) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No writer accepts commits. `hexad status` names the cause."}
+
+      - alert: HexadRedundancyCritical
+        expr: max(hexad_controller_min_live_copies) <= 4
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "A segment has only {{ $value }} live copies. Writes need 4."}
+
+      - alert: HexadRedundancyReduced
+        expr: max(hexad_controller_min_live_copies) == 5
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A segment has had only 5 live copies for 10 minutes."}
+
+      - alert: HexadNoActiveController
+        expr: absent(hexad_controller_active == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No controller is active, so nothing is repaired. Check the controllers and etcd."}
+
+      - alert: HexadProcessDown
+        expr: up{job="hexad"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not reply."}
+
+      - alert: HexadStorageBacklog
+        expr: hexad_storage_acknowledgement_delay_seconds > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} delays commits because its redo backlog is near its limit."}
+
+      - alert: HexadReplicaLag
+        expr: hexad_replica_lag_seconds > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The replica {{ $labels.replica }} lags by {{ $value | humanizeDuration }}."}
+
+      - alert: HexadDiskSpaceLow
+        expr: hexad_storage_disk_available_bytes / hexad_storage_disk_capacity_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk available."}
+
+      - alert: HexadCertificateExpiring
+        expr: hexad_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
