@@ -1,0 +1,132 @@
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "unit/engine/test_database.h"
+
+namespace hexad::engine {
+namespace {
+
+using LockTest = SimulatedEngineTest;
+
+TEST_F(LockTest, WaitersFollowALongHolderInOrderAndSeeItsWrites) {
+  RunTest([&] {
+    const auto holder = writer->Begin();
+    holder->Insert(tree, "key", "");
+    std::list<BackgroundCall> calls;
+    for (const char* suffix : {"a", "b", "c", "d", "e", "f"}) {
+      calls.emplace_back([&, suffix] {
+        writer->Run([&](Transaction& transaction) {
+          transaction.Put(tree, "key", *LockValue(transaction, tree, "key") + suffix);
+          Sleep(1ms);
+        });
+      });
+    }
+    // Locks are released before the commit is durable.
+    storage->SetDurabilityPaused(true);
+    holder->Commit();
+    for (BackgroundCall& call : calls) EXPECT_EQ(call.WaitForSqlState(), "00000");
+    EXPECT_EQ(LockValue(*writer->Begin(), tree, "key"), "abcdef");
+  });
+}
+
+TEST_F(LockTest, AWaiterIsNotStarvedByShortHolders) {
+  RunTest([&] {
+    const auto holder = writer->Begin();
+    LockValue(*holder, tree, "key");
+    BackgroundCall waiter([&] { LockValue(*writer->Begin(), tree, "key"); });
+    // Each round releases the lock and takes it again before the waiter can run.
+    for (int round = 0; round < 20 && !waiter.IsFinished(); ++round) {
+      holder->Begin();
+      holder->Rollback();
+      holder->Begin();
+      LockValue(*holder, tree, "key");
+      Sleep(50us);
+    }
+    EXPECT_TRUE(waiter.IsFinished());
+    holder->Rollback();
+    waiter.WaitForSqlState();
+  });
+}
+
+TEST_F(LockTest, WaitEndsOnLockTimeoutDeadlineOrInterruption) {
+  RunTest([&] {
+    const auto holder = writer->Begin();
+    LockValue(*holder, tree, "key");
+    const auto waiter = writer->Begin();
+    const auto lock_row = [&] { LockValue(*waiter, tree, "key"); };
+    waiter->BeginStatement(Isolation::kReadCommitted, kNoDeadline, 50ms);
+    EXPECT_EQ(GetSqlState(lock_row), "55P03");
+    waiter->BeginStatement(Isolation::kReadCommitted, GetTime() + 50ms, {});
+    EXPECT_EQ(GetSqlState(lock_row), "57014");
+
+    waiter->BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
+    BackgroundCall call(lock_row);
+    Sleep(1s);
+    EXPECT_THAT(writer->engine->ListLockWaits(),
+                testing::ElementsAre(testing::FieldsAre(writer->last_session, writer->last_session - 1)));
+    waiter->Interrupt();
+    EXPECT_EQ(call.WaitForSqlState(), "57014");
+    EXPECT_THAT(writer->engine->ListLockWaits(), testing::IsEmpty());
+  });
+}
+
+TEST_F(LockTest, DeadlockOfRowAndTreeLocksHasOneVictim) {
+  RunTest([&] {
+    const auto first = writer->Begin();
+    const auto second = writer->Begin();
+    const auto third = writer->Begin();
+    LockValue(*first, tree, "first");
+    LockValue(*second, tree, "second");
+    third->LockTree(tree, TreeLockMode::kShared);
+    BackgroundCall first_call([&] { LockValue(*first, tree, "second"); });
+    BackgroundCall second_call([&] { second->LockTree(tree, TreeLockMode::kExclusive); });
+    Sleep(1s);
+    EXPECT_EQ(GetSqlState([&] { LockValue(*third, tree, "first"); }), "40P01");
+    third->Rollback();
+    EXPECT_EQ(second_call.WaitForSqlState(), "00000");
+    second->Rollback();
+    EXPECT_EQ(first_call.WaitForSqlState(), "00000");
+  });
+}
+
+TEST_F(LockTest, TreeLocksAreGrantedInOrderExceptForUpgrades) {
+  RunTest([&] {
+    const auto first = writer->Begin();
+    const auto exclusive = writer->Begin();
+    const auto late = writer->Begin();
+    first->LockTree(tree, TreeLockMode::kShared);
+    BackgroundCall exclusive_call([&] { exclusive->LockTree(tree, TreeLockMode::kExclusive); });
+    BackgroundCall late_call([&] { late->LockTree(tree, TreeLockMode::kShared); });
+    writer->Begin()->LockTree(kCatalogTree, TreeLockMode::kShared);
+    first->LockTree(tree, TreeLockMode::kExclusive);
+    Sleep(1s);
+    EXPECT_FALSE(exclusive_call.IsFinished());
+
+    first->Rollback();
+    EXPECT_EQ(exclusive_call.WaitForSqlState(), "00000");
+    EXPECT_FALSE(late_call.IsFinished());
+    exclusive->Rollback();
+    EXPECT_EQ(late_call.WaitForSqlState(), "00000");
+  });
+}
+
+TEST_F(LockTest, RollbackToSavepointReleasesOnlyLaterLocks) {
+  RunTest([&] {
+    const auto holder = writer->Begin();
+    // More locks than the shards hold inline.
+    for (uint64_t number = 0; number < 1000; ++number) LockValue(*holder, tree, MakeKey(number));
+    const size_t savepoint = holder->CreateSavepoint();
+    for (uint64_t number = 0; number < 2000; ++number) LockValue(*holder, tree, MakeKey(number));
+    holder->RollbackToSavepoint(savepoint);
+
+    const auto other = writer->Begin();
+    other->BeginStatement(Isolation::kReadCommitted, kNoDeadline, 1ms);
+    for (uint64_t number = 0; number < 2000; ++number) {
+      ASSERT_EQ(GetSqlState([&] { LockValue(*other, tree, MakeKey(number)); }), number < 1000 ? "55P03" : "00000");
+    }
+  });
+}
+
+}  // namespace
+}  // namespace hexad::engine

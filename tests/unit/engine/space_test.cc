@@ -1,0 +1,195 @@
+// What the engine costs in pages, redo and page reads.
+#include <gmock/gmock.h>
+
+#include "engine/layout.h"
+#include "protocol/redo_operations.h"
+#include "unit/engine/test_database.h"
+
+namespace hexad::engine {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kRow(100, 'r');
+
+class SpaceTest : public SimulatedEngineTest {
+ protected:
+  void LoadRows(TreeId target_tree, uint64_t count) {
+    for (uint64_t begin = 0; begin < count; begin += 1000) {
+      writer->Run([&](Transaction& transaction) { PutRange(transaction, target_tree, begin, begin + 1000, kRow); });
+    }
+  }
+
+  size_t MeasureRedoBytes(const std::function<void()>& body) {
+    const size_t start_bytes = storage->GetStatistics().operation_bytes;
+    body();
+    return storage->GetStatistics().operation_bytes - start_bytes;
+  }
+
+  size_t CountPageReads(const std::function<void()>& body) {
+    const size_t start_count = storage->GetStatistics().page_read_count;
+    body();
+    return storage->GetStatistics().page_read_count - start_count;
+  }
+};
+
+TEST_F(SpaceTest, UpdateLogsOnlyTheChangedBytes) {
+  RunTest([&] {
+    LoadRows(tree, 1000);
+    for (const std::string& value :
+         {kRow.substr(0, 90) + "xx" + kRow.substr(92), kRow.substr(0, 90) + "yyy" + kRow.substr(92)}) {
+      const auto update = [&](Transaction& transaction) { transaction.Put(tree, MakeKey(500), value); };
+      EXPECT_LE(MeasureRedoBytes([&] { writer->Run(update); }), 14);
+    }
+  });
+}
+
+TEST_F(SpaceTest, AscendingRunsMoveAlmostNoCells) {
+  RunTest([&] {
+    // The run is in the middle of the tree, like the entries of one account.
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 100000, 100030, kRow); });
+    const size_t redo_bytes = MeasureRedoBytes([&] {
+      for (uint64_t number = 0; number < 3000; ++number) {
+        writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(number), kRow); });
+      }
+    });
+    EXPECT_LE(redo_bytes / 3000, MakeKey(0).size() + kRow.size() + 10);
+  });
+}
+
+TEST_F(SpaceTest, DeletedRowsFreeTheirPagesForReuseAfterARestart) {
+  RunTest([&] {
+    LoadRows(tree, 40000);
+    const size_t page_count = storage->GetStatistics().page_count;
+    for (uint64_t begin = 0; begin < 40000; begin += 1000) {
+      writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, begin, begin + 1000); });
+    }
+    Sleep(1s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 0 entries, 1 pages"));
+    writer = &database->RestartWriter();
+    Sleep(1s);
+    LoadRows(tree, 40000);
+    EXPECT_LE(storage->GetStatistics().page_count, page_count * 21 / 20);
+  });
+}
+
+TEST_F(SpaceTest, FreeingADroppedTreeResumesAfterACrash) {
+  RunTest([&] {
+    const TreeId dropped_tree = writer->CreateTree();
+    LoadRows(dropped_tree, 60000);
+    writer->Run([&](Transaction& transaction) { transaction.Put(dropped_tree, "large", std::string(100000, 'v')); });
+    const auto uncommitted = writer->Begin();
+    uncommitted->CreateTree();
+    storage->SetReadHook([](PageId) {
+      Sleep(10ms);
+      return absl::OkStatus();
+    });
+    writer->Run([&](Transaction& transaction) { transaction.DropTree(dropped_tree); });
+    Sleep(50ms);
+    EXPECT_EQ(simulator.GetProbeCount("engine.dropped_tree_freed"), 0);
+    writer = &database->RestartWriter();
+    Sleep(10s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("1 trees, 0 entries, 1 pages, 0 dropped trees"));
+  });
+}
+
+TEST_F(SpaceTest, LargestValuesRoundTripAndFreeTheirPages) {
+  options.cache_bytes = size_t{16} << 20;
+  RunTest([&] {
+    simulation::Random random(1);
+    // Around the limits of a leaf, of one page, and of a page list that fits in the leaf.
+    for (const size_t size : {4068, 4069, 4070, 8160, 8161, 160 * 8160, 160 * 8160 + 1, 5 << 20}) {
+      std::string value(size, '\0');
+      for (char& byte : value) byte = static_cast<char>(random.DrawBits());
+      writer->Run([&](Transaction& transaction) { transaction.Put(tree, "key", value); });
+      writer = &database->RestartWriter();
+      EXPECT_TRUE(GetValue(*writer->Begin(), tree, "key") == value) << size;
+      EXPECT_TRUE(LockValue(*writer->Begin(), tree, "key") == value) << size;
+    }
+    writer = &database->RestartWriter();
+    writer->Run([&](Transaction& transaction) { transaction.Erase(tree, "key"); });
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 1 pages"));
+  });
+}
+
+TEST_F(SpaceTest, FullVolumeRefusesGrowthButNotUpdates) {
+  RunTest([&] {
+    storage->SetMaxSegmentCount(0);
+    EXPECT_EQ(GetSqlState([&] { LoadRows(tree, 1000000); }), "53100");
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(0), "updated"); });
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree) % 1000, 0);
+    storage->SetMaxSegmentCount(UINT32_MAX);
+    LoadRows(writer->CreateTree(), 10000);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("2 trees"));
+  });
+}
+
+TEST_F(SpaceTest, ScanKeepsTheWorkingSetAndReadsEachPageOnce) {
+  RunTest([&] {
+    const TreeId large_tree = writer->CreateTree();
+    LoadRows(large_tree, 100000);
+    LoadRows(tree, 10000);
+    const auto read_working_set = [&] {
+      const auto reader = writer->Begin();
+      for (uint64_t number = 0; number < 10000; number += 20) GetValue(*reader, tree, MakeKey(number));
+    };
+    writer = &database->RestartWriter();
+    read_working_set();
+    const size_t page_count = storage->GetStatistics().page_count;
+    EXPECT_LE(CountPageReads([&] { CountEntries(*writer->Begin(), large_tree); }), page_count);
+    EXPECT_EQ(CountPageReads(read_working_set), 0);
+  });
+}
+
+TEST_F(SpaceTest, UndurablePagesStayCached) {
+  RunTest([&] {
+    LoadRows(tree, 100000);
+    storage->SetDurabilityPaused(true);
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(0), "undurable"); });
+    const auto reader = writer->Begin();
+    for (uint64_t number = 100; number < 100000; number += 20) GetValue(*reader, tree, MakeKey(number));
+    EXPECT_EQ(LockValue(*reader, tree, MakeKey(0)), "undurable");
+  });
+}
+
+TEST_F(SpaceTest, CommitOfMorePagesThanTheCacheHoldsIsRefused) {
+  RunTest([&] {
+    LoadRows(tree, 100000);
+    const auto update_scattered_rows = [&](uint64_t step) {
+      writer->Run([&](Transaction& transaction) {
+        for (uint64_t number = 0; number < 100000; number += step) transaction.Put(tree, MakeKey(number), "new");
+      });
+    };
+    EXPECT_EQ(GetSqlState([&] { update_scattered_rows(100); }), "54000");
+    EXPECT_EQ(GetValue(*writer->Begin(), tree, MakeKey(0)), kRow);
+    EXPECT_EQ(GetSqlState([&] { update_scattered_rows(400); }), "00000");
+  });
+}
+
+TEST_F(SpaceTest, VerificationFindsALeakedPageAndMisorderedKeys) {
+  RunTest([&] {
+    // Appends a record behind the engine's back, and restarts it so that it reads the page.
+    const auto corrupt_page = [&](PageId page_id, const std::string& operations) {
+      Page page;
+      ASSERT_TRUE(writer->volume.ReadPage(page_id, writer->volume.GetDurableLsn(), page, kNoDeadline).ok());
+      RedoTransaction redo;
+      redo.AddRecord(page_id, page.version, operations);
+      writer->volume.Append(redo);
+      writer = &database->RestartWriter();
+    };
+    std::string operations;
+    AppendWriteBytes(operations, kRawDataOffset + GetBitmapByteIndex(200), "\x01");
+    corrupt_page(PageGroup().GetBitmapPage(), operations);
+    EXPECT_THAT(writer->engine->CheckContents().status().ToString(),
+                HasSubstr("page 200 of segment 0 is marked allocated, but unreachable"));
+
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, kCatalogTree, 0, 2, ""); });
+    operations.clear();
+    AppendSpliceCell(operations, 0, 1, 1, "9");
+    corrupt_page(kCatalogRootPage, operations);
+    EXPECT_THAT(writer->engine->CheckContents().status().ToString(), HasSubstr("has keys out of order"));
+  });
+}
+
+}  // namespace
+}  // namespace hexad::engine

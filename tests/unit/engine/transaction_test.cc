@@ -1,0 +1,207 @@
+// Isolation, output barriers, limits and failed commits.
+#include "unit/engine/test_database.h"
+
+namespace hexad::engine {
+namespace {
+
+using TransactionTest = SimulatedEngineTest;
+
+const std::string kRow(100, 'r');
+
+TEST_F(TransactionTest, PlainReadsSeeOnlyDurableAndOwnCommits) {
+  RunTest([&] {
+    storage->SetDurabilityPaused(true);
+    const auto session = writer->Begin();
+    session->Put(tree, "key", "value");
+    const Lsn lsn = session->Commit();
+
+    const auto other = writer->Begin();
+    EXPECT_EQ(GetValue(*other, tree, "key"), std::nullopt);
+    EXPECT_TRUE(writer->engine->IsSatisfied(other->TakeOutputBarrier()));
+
+    session->Begin();
+    EXPECT_EQ(GetValue(*session, tree, "key"), "value");
+    const OutputBarrier barrier = session->TakeOutputBarrier();
+    EXPECT_EQ(barrier.lsn, lsn);
+    EXPECT_EQ(GetSqlState([&] { writer->engine->WaitForBarrier(barrier, GetTime() + 1s); }), "08007");
+    storage->MakeDurable();
+    EXPECT_TRUE(writer->engine->IsSatisfied(barrier));
+  });
+}
+
+TEST_F(TransactionTest, LockedReadsAndDuplicatesRaiseTheBarrier) {
+  RunTest([&] {
+    storage->SetDurabilityPaused(true);
+    const Lsn lsn = writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 0, 1000, kRow); });
+    const auto reader = writer->Begin();
+    EXPECT_EQ(LockValue(*reader, tree, MakeKey(0)), kRow);
+    EXPECT_EQ(reader->TakeOutputBarrier().lsn, lsn);
+    // Having seen part of a commit, the session sees all of it.
+    EXPECT_EQ(CountEntries(*reader, tree), 1000);
+
+    const auto inserter = writer->Begin();
+    EXPECT_FALSE(inserter->Insert(tree, MakeKey(500), "other"));
+    EXPECT_EQ(inserter->TakeOutputBarrier().lsn, lsn);
+  });
+}
+
+TEST_F(TransactionTest, AbsenceRaisesTheBarrierAfterItsLeafIsFreed) {
+  RunTest([&] {
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 0, 1000, kRow); });
+    storage->SetDurabilityPaused(true);
+    const Lsn lsn = writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, 0, 660); });
+    Sleep(100ms);
+    EXPECT_GT(simulator.GetProbeCount("engine.nodes_merged"), 0);
+    const auto reader = writer->Begin();
+    EXPECT_EQ(LockValue(*reader, tree, MakeKey(100)), std::nullopt);
+    EXPECT_GE(reader->TakeOutputBarrier().lsn, lsn);
+  });
+}
+
+TEST_F(TransactionTest, ReadsWithoutLeaseNeedLeadership) {
+  RunTest([&] {
+    storage->SetLease(false);
+    const auto snapshot_reader = writer->Begin();
+    GetValue(*snapshot_reader, tree, "key");
+    const auto locking_reader = writer->Begin();
+    LockValue(*locking_reader, tree, "key");
+    EXPECT_TRUE(locking_reader->TakeOutputBarrier().needs_leadership);
+    const OutputBarrier barrier = snapshot_reader->TakeOutputBarrier();
+    EXPECT_FALSE(writer->engine->IsSatisfied(barrier));
+
+    BackgroundCall wait([&] { writer->engine->WaitForBarrier(barrier, kNoDeadline); });
+    storage->CrashWriter();
+    EXPECT_EQ(wait.WaitForSqlState(), "08007");
+    EXPECT_EQ(GetSqlState([&] { writer->Begin(); }), "57P03");
+  });
+}
+
+TEST_F(TransactionTest, RepeatableReadConflictsAreExactlyPerRow) {
+  RunTest([&] {
+    const auto put = [&](std::string_view key, std::string_view value) {
+      writer->Run([&](Transaction& transaction) { transaction.Put(tree, key, value); });
+    };
+    const auto erase = [&](std::string_view key) {
+      writer->Run([&](Transaction& transaction) { transaction.Erase(tree, key); });
+    };
+    for (const char* key : {"unchanged", "locked", "updated", "reverted", "rewritten", "erased", "reinserted"}) {
+      put(key, "old");
+    }
+    const auto session = writer->Begin(Isolation::kRepeatableRead);
+    writer->Run([&](Transaction& transaction) { LockValue(transaction, tree, "locked"); });
+    put("updated", "new");
+    put("reverted", "new");
+    put("reverted", "old");
+    put("rewritten", "old");
+    erase("erased");
+    erase("reinserted");
+    put("reinserted", "old");
+    put("inserted", "new");
+    put("transient", "new");
+    erase("transient");
+    // Splits move every row to another page.
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 0, 1000, kRow); });
+
+    for (const char* key : {"unchanged", "locked", "absent", "transient"}) {
+      EXPECT_EQ(GetSqlState([&] { LockValue(*session, tree, key); }), "00000") << key;
+    }
+    for (const char* key : {"updated", "reverted", "rewritten", "erased", "reinserted", "inserted"}) {
+      EXPECT_EQ(GetSqlState([&] { LockValue(*session, tree, key); }), "40001") << key;
+    }
+  });
+}
+
+TEST_F(TransactionTest, SnapshotsFollowUndurableSchemaChangesAndExclusiveLocks) {
+  RunTest([&] {
+    const auto old_reader = writer->Begin(Isolation::kRepeatableRead);
+    const uint64_t old_version = old_reader->GetCatalogVersion();
+    storage->SetDurabilityPaused(true);
+    TreeId index = 0;
+    writer->Run([&](Transaction& transaction) {
+      index = transaction.CreateTree();
+      transaction.Put(index, "key", "");
+      transaction.Put(kCatalogTree, "index", "");
+    });
+    EXPECT_EQ(CountEntries(*writer->Begin(), index), 1);
+    EXPECT_NE(old_reader->GetCatalogVersion(), old_version);
+    EXPECT_EQ(ReadRemainingEntries(*old_reader->ScanCatalog()).size(), 1);
+    EXPECT_FALSE(old_reader->ExistsAtSnapshot(index));
+    EXPECT_EQ(CountEntries(*old_reader, index), 0);
+
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, "key", ""); });
+    const auto builder = writer->Begin();
+    EXPECT_EQ(CountEntries(*builder, tree), 0);
+    builder->LockTree(tree, TreeLockMode::kExclusive);
+    EXPECT_EQ(CountEntries(*builder, tree), 1);
+  });
+}
+
+TEST_F(TransactionTest, RefusedCommitChangesNothingAndReleasesLocks) {
+  RunTest([&] {
+    const auto session = writer->Begin();
+    session->Insert(tree, "key", "value");
+    const size_t record_count = storage->GetStatistics().record_count;
+    storage->SetWritesRefused(true);
+    EXPECT_EQ(GetSqlState([&] { session->Commit(); }), "57P03");
+    EXPECT_EQ(storage->GetStatistics().record_count, record_count);
+    EXPECT_EQ(LockValue(*writer->Begin(), tree, "key"), std::nullopt);
+  });
+}
+
+TEST_F(TransactionTest, ReadErrorDuringCommitChangesNothing) {
+  RunTest([&] {
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 0, 2000, kRow); });
+    writer = &database->RestartWriter();
+    const auto session = writer->Begin();
+    LockValue(*session, tree, MakeKey(0));
+    EraseRange(*session, tree, 0, 2000);
+    storage->SetReadHook([](PageId) { return absl::UnavailableError("no copy answers"); });
+    EXPECT_EQ(GetSqlState([&] { session->Commit(); }), "58030");
+    storage->SetReadHook(nullptr);
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree), 2000);
+  });
+}
+
+TEST_F(TransactionTest, RefusesOversizedKeysAndTransactions) {
+  RunTest([&] {
+    const auto session = writer->Begin();
+    EXPECT_EQ(GetSqlState([&] { session->Put(tree, std::string(kMaxKeyBytes + 1, 'k'), ""); }), "54000");
+    session->Put(tree, std::string(kMaxKeyBytes, 'k'), "");
+    const size_t savepoint = session->CreateSavepoint();
+    EXPECT_EQ(GetSqlState([&] { PutRange(*session, tree, 0, options.cache_bytes / 2 / kRow.size(), kRow); }), "54000");
+    session->RollbackToSavepoint(savepoint);
+    PutRange(*session, tree, 0, 5000, kRow);
+    session->Commit();
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree), 5001);
+  });
+}
+
+TEST_F(TransactionTest, InterruptionAndDeadlineStopAScan) {
+  RunTest([&] {
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 0, 1000, kRow); });
+    const auto session = writer->Begin();
+    session->Interrupt();
+    EXPECT_EQ(GetSqlState([&] { CountEntries(*session, tree); }), "57014");
+    session->ResumeStatement(GetTime());
+    EXPECT_EQ(GetSqlState([&] { CountEntries(*session, tree); }), "57014");
+    session->ResumeStatement(kNoDeadline);
+    EXPECT_EQ(CountEntries(*session, tree), 1000);
+  });
+}
+
+TEST_F(TransactionTest, UniqueIdsIncreaseAcrossReservationsAndRestarts) {
+  RunTest([&] {
+    uint64_t last_id = tree;
+    for (int restart = 0; restart < 2; ++restart, writer = &database->RestartWriter()) {
+      const auto session = writer->Begin();
+      for (int count = 0; count < 70000; ++count) {
+        const uint64_t id = session->GenerateUniqueId();
+        ASSERT_GT(id, last_id);
+        last_id = id;
+      }
+    }
+  });
+}
+
+}  // namespace
+}  // namespace hexad::engine
