@@ -20,12 +20,12 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
   if (std::ranges::any_of(occupied_, [](const Node* node) { return node->liveness == Liveness::kUnknown; })) {
     return std::nullopt;
   }
+  if (segment_.IsJoint()) {
+    return AdvanceJoint(segment_, health_, options_, context_.now, context_.awaited);
+  }
   // No change can finish without a read quorum. This also disarms a controller that is cut off from the nodes.
   if (!segment_.rule.IsReadQuorum(health_.GetLiveMembers())) {
     return std::nullopt;
-  }
-  if (segment_.IsJoint()) {
-    return AdvanceJoint(segment_, health_, options_, context_.now, context_.awaited);
   }
 
   if (CountMembers(health_.GetAllMembers()) > kCopiesPerSegment || segment_.learners != 0) {

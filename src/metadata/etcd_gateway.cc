@@ -166,7 +166,7 @@ std::vector<size_t> EtcdGateway::RankMembers() {
       now - preferred_since_ > options_.remote_preference_duration) {
     preferred_since_ = now;  // Only this request pays for testing whether the own site is back.
   } else {
-    std::ranges::stable_partition(members, [&](size_t member) { return member == preferred_member_; });
+    std::rotate(members.begin(), members.begin() + preferred_member_, members.begin() + preferred_member_ + 1);
   }
   return members;
 }

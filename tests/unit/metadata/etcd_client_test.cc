@@ -56,9 +56,9 @@ class EtcdClientTest : public RuntimeTest {
   // Member i is in site "i".
   void StartMembers(size_t count) {
     members_.resize(count);
-    std::vector<std::string> peers;
+    std::vector<std::string> peers(count);
     for (size_t index = 0; index < count; ++index) {
-      peers.push_back(fmt::format("m{}={}", index, GetPeerUrl(index)));
+      peers[index] = fmt::format("m{}={}", index, GetPeerUrl(index));
     }
     for (size_t index = 0; index < count; ++index) {
       const std::string path = directory_ / fmt::format("m{}", index);
