@@ -1,5 +1,7 @@
 #include "sql/session/portal.h"
 
+#include <algorithm>
+
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
 #include "sql/statements/row_buffer.h"
@@ -11,15 +13,20 @@ void PortalSet::OnTransactionEnd() {
   ++transaction_number_;
 }
 
+bool PortalSet::IsSnapshotInUse() const {
+  return std::ranges::any_of(
+      suspended_portals_, [](const SessionPortal* portal) { return !portal->rows_->IsIsolatedFromLaterStatements(); });
+}
+
 void PortalSet::CloseSuspendedSince(uint64_t mark) {
   while (!suspended_portals_.empty() && suspended_portals_.back()->mark_ >= mark) {
     suspended_portals_.back()->SetState(SessionPortal::State::kClosed);
   }
 }
 
-void PortalSet::BufferSuspendedPortals(const SessionPortal* running_portal, StatementClass statement_class) {
+void PortalSet::BufferSuspendedPortals(StatementClass statement_class) {
   for (SessionPortal* portal : suspended_portals_) {
-    if (portal == running_portal || portal->is_buffered_) continue;
+    if (portal->is_buffered_) continue;
     // A schema change may drop the tree under a cursor.
     if (statement_class == StatementClass::kSchema || !portal->rows_->IsIsolatedFromLaterStatements()) {
       portal->BufferRows();

@@ -17,12 +17,15 @@ class PortalSet {
  public:
   // The next two must precede whatever they announce, because suspended portals hold cursors.
 
-  // Another statement is about to begin. Each other suspended portal that it could affect reads its remaining rows into
+  // Another statement is about to begin. Each suspended portal that it could affect reads its remaining rows into
   // memory now. An error there closes that portal, and fails the new statement.
-  void OnStatementBegin(const SessionPortal* running_portal, StatementClass statement_class) {
-    if (!suspended_portals_.empty()) BufferSuspendedPortals(running_portal, statement_class);
+  void OnStatementBegin(StatementClass statement_class) {
+    if (!suspended_portals_.empty()) BufferSuspendedPortals(statement_class);
   }
   void OnTransactionEnd();
+
+  // Whether a suspended portal may still read at the current statement's snapshot.
+  [[nodiscard]] bool IsSnapshotInUse() const;
 
   // Returns a mark for CloseSuspendedSince.
   uint64_t CreateMark() { return ++mark_; }
@@ -31,7 +34,7 @@ class PortalSet {
  private:
   friend SessionPortal;
 
-  void BufferSuspendedPortals(const SessionPortal* running_portal, StatementClass statement_class);
+  void BufferSuspendedPortals(StatementClass statement_class);
 
   uint64_t transaction_number_ = 0;
   uint64_t mark_ = 0;

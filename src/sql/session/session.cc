@@ -192,8 +192,12 @@ class SqlSession final : public Session {
     if (IsDataStatement(*statement.syntax)) {
       block_.EnsureStarted();
       StartStatementTimer();
-      portals_.OnStatementBegin(nullptr, StatementClass::kRead);
-      block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
+      // Planning reads only the catalog, so it need not take a suspended portal's snapshot away.
+      if (portals_.IsSnapshotInUse()) {
+        transaction_->ResumeStatement(context_.deadline);
+      } else {
+        block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
+      }
     }
     statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types);
     CheckBlockAccepts(statement.plan.get());
@@ -238,7 +242,7 @@ class SqlSession final : public Session {
   ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {
     const StatementClass statement_class = statement.plan->statement_class;
     if (statement_class != StatementClass::kSession && statement_class != StatementClass::kTransactionExit) {
-      portals_.OnStatementBegin(&portal, statement_class);
+      portals_.OnStatementBegin(statement_class);
       BeginDataStatement(statement);
     }
     context_.parameters = portal.GetParameters();

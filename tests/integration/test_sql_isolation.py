@@ -1,0 +1,159 @@
+"""Interleaves transactions step by step, and requires the same waits, responses and final rows as on PostgreSQL."""
+
+import contextlib
+import time
+
+import pytest
+
+from sql_client import SqlClient, create_reference_database
+
+TIMEOUT_S = 30
+SETUP = """
+DROP TABLE IF EXISTS items;
+CREATE TABLE items (id int PRIMARY KEY, value int, tag text UNIQUE);
+CREATE INDEX ON items (value);
+INSERT INTO items VALUES (1, 10, 'a'), (2, 20, 'b')
+"""
+READ_ALL = "SELECT * FROM items ORDER BY id"
+
+
+def read_row(row_id):
+    return f"SELECT value FROM items WHERE id = {row_id}"
+
+
+def write_row(row_id, value):
+    return f"UPDATE items SET value = {value} WHERE id = {row_id}"
+
+
+def upsert_row(row_id, target):
+    return f"INSERT INTO items VALUES ({row_id}, 1, 'c') ON CONFLICT ({target}) DO UPDATE SET value = items.value + 1"
+
+
+def build_conflict_cases(name, first, second):
+    """Session 1 runs `second` while session 0 has run `first`, and then commits or rolls back."""
+    return {
+        f"{name}_{ending.lower()}": [(0, first), (1, second), (0, ending), (1, READ_ALL), (1, "COMMIT")]
+        for ending in ("COMMIT", "ROLLBACK")
+    }
+
+
+# Each step is (session, query). Every session has begun a transaction at the level under test.
+CASES = {
+    "dirty_write": [
+        (0, write_row(1, 11)), (1, write_row(1, 12)), (0, write_row(2, 21)), (0, "COMMIT"),
+        (1, write_row(2, 22)), (1, "COMMIT"),
+    ],
+    "aborted_read": [(0, write_row(1, 101)), (1, READ_ALL), (0, "ROLLBACK"), (1, READ_ALL)],
+    "intermediate_read": [(0, write_row(1, 101)), (1, READ_ALL), (0, write_row(1, 11)), (0, "COMMIT"), (1, READ_ALL)],
+    "circular_information_flow": [
+        (0, write_row(1, 11)), (1, write_row(2, 22)), (0, read_row(2)), (1, read_row(1)), (0, "COMMIT"), (1, "COMMIT"),
+    ],
+    "observed_transaction_vanishes": [
+        (0, write_row(1, 11)), (0, write_row(2, 19)), (1, write_row(1, 12)), (0, "COMMIT"), (2, read_row(1)),
+        (1, write_row(2, 18)), (2, read_row(2)), (1, "COMMIT"), (2, READ_ALL),
+    ],
+    "phantom": [
+        (0, "SELECT id FROM items WHERE value = 30"), (1, "INSERT INTO items VALUES (3, 30)"), (1, "COMMIT"),
+        (0, "SELECT id FROM items WHERE value >= 30"), (0, write_row(3, 31)), (0, "INSERT INTO items VALUES (3, 0)"),
+    ],
+    "lost_update": [
+        (0, read_row(1)), (1, read_row(1)), (0, write_row(1, 11)), (1, write_row(1, "value + 1")),
+        (0, "COMMIT"), (1, "COMMIT"),
+    ],
+    "read_skew": [
+        (0, read_row(1)), (1, write_row(1, 12)), (1, write_row(2, 18)), (1, "COMMIT"), (0, read_row(2)),
+        (0, "SELECT sum(value), max(value) FROM items"), (0, "DELETE FROM items WHERE value = 20"), (0, "COMMIT"),
+    ],
+    "write_skew": [
+        (0, READ_ALL), (1, READ_ALL), (0, write_row(1, 11)), (1, write_row(2, 21)), (0, "COMMIT"), (1, "COMMIT"),
+    ],
+    "insert_after_concurrent_delete": [
+        (0, read_row(2)), (1, "DELETE FROM items WHERE id = 1"), (1, "COMMIT"),
+        (0, "INSERT INTO items VALUES (3, 30, 'a')"), (0, "COMMIT"),
+    ],
+    "savepoint_releases_locks": [
+        (0, "SAVEPOINT s"), (0, write_row(1, 11)), (1, write_row(1, 12)), (0, "ROLLBACK TO s"), (1, "COMMIT"),
+    ],
+    "error_releases_locks": [(0, write_row(1, 11)), (1, write_row(1, 12)), (0, "SELECT 1 / 0"), (1, "COMMIT")],
+    "no_wait": [(0, write_row(1, 11)), (1, read_row(1) + " FOR UPDATE NOWAIT")],
+    "skipped_row_stays_unlocked": [
+        (0, "INSERT INTO items VALUES (1, 0) ON CONFLICT DO NOTHING"), (1, write_row(1, 12)), (1, "COMMIT"),
+    ],
+    **build_conflict_cases("recheck_by_key", write_row(1, 0), write_row(1, "value - 10") + " AND value >= 10"),
+    **build_conflict_cases("recheck_by_index", "UPDATE items SET value = value + 10", "DELETE FROM items WHERE value = 20"),
+    **build_conflict_cases("recheck_by_scan", write_row(1, 11), "UPDATE items SET tag = NULL WHERE value % 2 = 0"),
+    **build_conflict_cases("update_deleted_row", "DELETE FROM items WHERE id = 1", write_row(1, 12)),
+    **build_conflict_cases("lock_then_update", read_row(1) + " FOR UPDATE", write_row(1, 12)),
+    **build_conflict_cases(
+        "lock_with_limit", write_row(1, 0), "SELECT * FROM items WHERE value > 5 ORDER BY -id DESC LIMIT 1 FOR UPDATE"
+    ),
+    **build_conflict_cases("duplicate_key", "INSERT INTO items VALUES (3, 30)", "INSERT INTO items VALUES (3, 31)"),
+    **build_conflict_cases("reuse_unique_key", "DELETE FROM items WHERE id = 1", "INSERT INTO items VALUES (3, 0, 'a')"),
+    **build_conflict_cases("upsert_by_key", upsert_row(3, "id"), upsert_row(3, "id")),
+    **build_conflict_cases("upsert_by_index", upsert_row(3, "tag"), upsert_row(4, "tag")),
+    **build_conflict_cases("idempotent_insert", *["INSERT INTO items VALUES (3, 30) ON CONFLICT DO NOTHING"] * 2),
+    **build_conflict_cases("index_build", "INSERT INTO items VALUES (3, 10)", "CREATE UNIQUE INDEX ON items (value)"),
+    **build_conflict_cases("drop_table", "DROP TABLE items; CREATE TABLE items (id int, value int)", read_row(1)),
+}  # fmt: skip
+# Here Hexad's REPEATABLE READ answers 40001, as docs/sql.md says, where PostgreSQL's leaves its snapshot.
+SERIALIZATION_FAILURES = {"index_build_commit", "drop_table_commit"}
+
+
+def wait_until_finished_or_blocked(client, observer):
+    """Returns the response, or None if the query waits for a lock."""
+    deadline = time.monotonic() + TIMEOUT_S
+    blocked_count = 0
+    while not client.wait_for_response(0.02):
+        assert time.monotonic() < deadline, "the query neither finished nor waited for a lock"
+        query = f"SELECT wait_event_type FROM pg_stat_activity WHERE pid = {client.libpq.backend_pid}"
+        blocked_count += observer.execute_checked(query) == [("Lock",)]
+        # PostgreSQL may still show the wait for a moment after it has ended.
+        if blocked_count == 5:
+            return None
+    return client.receive_response()
+
+
+def run_steps(dsn, isolation, steps):
+    """Returns the events in order: (session, query, response or None for a wait)."""
+    events, pending_queries = [], {}
+    with contextlib.ExitStack() as stack:
+        observer, *clients = (stack.enter_context(SqlClient(dsn)) for _ in range(4))
+        observer.execute_checked(SETUP)
+        for client in clients:
+            client.execute_checked(f"BEGIN ISOLATION LEVEL {isolation}")
+        for session, query in steps:
+            assert session not in pending_queries, f"session {session} still waits: {events}"
+            clients[session].send_query(query)
+            for running_session, running_query in [(session, query), *pending_queries.items()]:
+                response = wait_until_finished_or_blocked(clients[running_session], observer)
+                events.append((running_session, running_query, response))
+                pending_queries.pop(running_session, None)
+                if response is None:
+                    pending_queries[running_session] = running_query
+        for client in clients:
+            client.execute_checked("ROLLBACK")
+        events.append((None, READ_ALL, observer.execute_query(READ_ALL)))
+    return events
+
+
+@pytest.mark.parametrize("isolation", ["READ COMMITTED", "REPEATABLE READ"])
+@pytest.mark.parametrize("name", CASES)
+def test_interleaving_matches_postgres(cluster, postgres, name, isolation):
+    actual = run_steps(cluster.dsn, isolation, CASES[name])
+    if isolation == "REPEATABLE READ" and name in SERIALIZATION_FAILURES:
+        assert [response and response.sql_state for _, _, response in actual[:4]] == [None, None, None, "40001"]
+    else:
+        assert actual == run_steps(create_reference_database(postgres.dsn), isolation, CASES[name])
+
+
+def test_deadlock_aborts_exactly_one_transaction(cluster):
+    with SqlClient(cluster.dsn) as first, SqlClient(cluster.dsn) as second:
+        first.execute_checked(SETUP)
+        first.execute_checked(f"BEGIN; {write_row(1, 11)}")
+        second.execute_checked(f"BEGIN; {write_row(2, 22)}")
+        first.send_query(f"{write_row(2, 11)}; COMMIT")
+        second.send_query(f"{write_row(1, 22)}; COMMIT")
+        states = [client.receive_response().sql_state for client in (first, second)]
+        assert states in ([None, "40P01"], ["40P01", None])
+        first.execute_checked("ROLLBACK")
+        assert first.execute_checked("SELECT value FROM items") == [("11" if states[0] is None else "22",)] * 2

@@ -1,0 +1,158 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sql/parser/query_shape.h"
+#include "unit/sql/sql_fixture.h"
+
+namespace hexad::sql {
+namespace {
+
+std::string RepeatText(std::string_view text, size_t count) {
+  std::string result;
+  for (size_t index = 0; index < count; ++index) result += text;
+  return result;
+}
+
+struct NestingPattern {
+  std::string_view head;
+  std::string_view opening;
+  std::string_view middle;
+  std::string_view closing;
+
+  [[nodiscard]] std::string BuildQuery(size_t depth) const {
+    return fmt::format("{}{}{}{}", head, RepeatText(opening, depth), middle, RepeatText(closing, depth));
+  }
+};
+
+constexpr auto kNestingPatterns = std::to_array<NestingPattern>({
+    {"SELECT ", "1+", "1", ""},
+    {"SELECT ", "(1+", "1", ")"},
+    {"SELECT ", "(", "1", "+1+1+1)"},
+    {"SELECT ", "NOT ", "true", ""},
+    {"SELECT ", "+ ", "1", ""},
+    {"SELECT ", "", "1", "::int"},
+    {"SELECT ", "", "1", " ISNULL"},
+    {"SELECT ", "coalesce(1, ", "1", ")"},
+    {"SELECT ", "(true AND ", "true", " OR false)"},
+    {"SELECT ", "CASE WHEN true AND true THEN ", "1", " END"},
+    {"SELECT ", "", "true", " BETWEEN false AND true IS NULL"},
+    {"SELECT ", "(SELECT ", "1", ")"},
+    {"SELECT ", "ARRAY[1, ", "1", "]"},
+    {"SELECT ", "", "1", "+t.and"},
+    {"SELECT ", "", "1, 2", " UNION SELECT 1, 2"},
+    {"SELECT ", "", "1 case", " UNION SELECT 1 end, 2 case"},
+    {"SELECT 1 FROM t", "", "", " JOIN t ON true AND true"},
+    {"SELECT E'a'\n'\\'' ", "", "", "|| 'b' "},
+    {"SELECT $a$ ' $a$ /* /* ' */ ' */ ", "", "", "|| 'b' "},
+});
+
+TEST(ParserTest, EveryKindOfNestingIsRefusedBeforeTheStackOverflows) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    for (const NestingPattern& pattern : kNestingPatterns) {
+      SCOPED_TRACE(pattern.BuildQuery(2));
+      EXPECT_THAT(client.Query(pattern.BuildQuery(2)), testing::Not(testing::AnyOf("54001", "42601")));
+      EXPECT_EQ(client.Query(pattern.BuildQuery(20'000)), "54001");
+      // Bisection runs the deepest query that is accepted.
+      for (size_t accepted = 2, refused = kMaxQueryDepth + 1; accepted + 1 < refused;) {
+        const size_t depth = (accepted + refused) / 2;
+        (client.Query(pattern.BuildQuery(depth)) == "54001" ? refused : accepted) = depth;
+      }
+    }
+  });
+}
+
+TEST(ParserTest, LongFlatListsAreAccepted) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(client.Query("SELECT 1 = 2" + RepeatText(" OR 1 = 2 AND true", 2000)), "f");
+    EXPECT_EQ(client.Query("SELECT 1 IN (" + RepeatText("2, ", 5000) + "1)"), "t");
+    EXPECT_EQ(client.Query("SELECT CASE 1" + RepeatText(" WHEN 2 THEN 3", 1000) + " ELSE 4 END"), "4");
+    EXPECT_EQ(client.Query(RepeatText("SELECT 1;", 1000)), "1");
+  });
+}
+
+TEST(ParserTest, RefusesQueriesThatWouldTakeTooLong) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(client.Query("SELECT " + RepeatText("1,", kMaxQueryTokens) + "1"), "54000");
+    EXPECT_EQ(client.Query("SELECT " + RepeatText("NOT ", 300) + "1 IN (" + RepeatText("1,", 100'000) + "1)"), "54001");
+    // Each level evaluates its first operand twice.
+    EXPECT_EQ(client.Query("SELECT " + RepeatText("(", 40) + "true" + RepeatText(" BETWEEN false AND true)", 40)),
+              "54001");
+  });
+}
+
+TEST(ParserTest, QueriesOfOneShapeKeepTheirOwnLiterals) {
+  EXPECT_EQ(ComputeQueryShape("SELECT a1, 5, 'x''y', $1").key, ComputeQueryShape("SELECT a1, 1.5e-3, '', $1").key);
+  EXPECT_NE(ComputeQueryShape("SELECT a1").key, ComputeQueryShape("SELECT a2").key);
+  EXPECT_NE(ComputeQueryShape("SELECT 1").key, ComputeQueryShape("SELECT '1'").key);
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(client.Query("SELECT 1, -0, -(- 3), 'a', 'abc'::char(2), 'abc'::char"), "1,0,3,a,ab,a");
+    EXPECT_EQ(client.Query("SELECT 2.50, -7, -(- 3000000000), '''b''', 'xyz'::char(1), 'x'::char"),
+              "2.50,-7,3000000000,'b',x,x");
+    EXPECT_EQ(client.Query("SELECT -/*-*/1"), "-1");
+    EXPECT_EQ(client.Query("SELECT -/*-*/2"), "-2");
+    EXPECT_EQ(client.Query("SELECT 'a'\n'b'"), "ab");
+    EXPECT_EQ(client.Query("SELECT 'c'\n'd'"), "cd");
+    EXPECT_EQ(client.Query("SELECT 'a'"), "a");
+    EXPECT_EQ(client.Query("SELECT 'a"), "42601");
+    EXPECT_EQ(client.Query("SELECT \x02"), "42601");
+
+    EXPECT_EQ(client.Query("SELECT 'a', missing"), "42703");
+    EXPECT_EQ(client.Query("SELECT 'ééé', missing"), "42703");
+    EXPECT_EQ(client.last_error_position, 15);
+  });
+}
+
+TEST(ParserTest, UnsupportedFeaturesAreNamed) {
+  const std::vector<std::pair<std::string_view, std::string_view>> cases = {
+      {"SELECT * FROM t JOIN t u ON true", "JOIN"},
+      {"SELECT * FROM t, t u", "join"},
+      {"SELECT (SELECT 1)", "subquery"},
+      {"SELECT k FROM t GROUP BY k", "GROUP BY"},
+      {"SELECT 1 UNION SELECT 2", "UNION"},
+      {"WITH w AS (SELECT 1) SELECT 1", "WITH"},
+      {"SELECT DISTINCT ON (k) k FROM t", "DISTINCT ON"},
+      {"SELECT count(*) OVER () FROM t", "window"},
+      {"SELECT count(*) FILTER (WHERE k > 0) FROM t", "FILTER"},
+      {"SELECT avg(k) FROM t", "function avg"},
+      {"SELECT 'a' LIKE 'b'", "LIKE"},
+      {"SELECT 1::float8", "type float8"},
+      {"SELECT * FROM t FOR SHARE", "FOR SHARE"},
+      {"SELECT * FROM t FOR UPDATE SKIP LOCKED", "SKIP LOCKED"},
+      {"SELECT * FROM pg_class", "pg_class"},
+      {"INSERT INTO t SELECT * FROM t", "INSERT with SELECT"},
+      {"UPDATE t SET k = 1 FROM t u", "FROM"},
+      {"COPY t FROM STDIN (FORMAT binary)", "binary"},
+      {"COPY t TO 'file'", "file"},
+      {"CREATE TABLE u (a int REFERENCES t)", "FOREIGN KEY"},
+      {"CREATE TABLE u (a int UNIQUE DEFERRABLE)", "DEFERRABLE"},
+      {"CREATE TABLE u (a int, UNIQUE (a) INITIALLY DEFERRED)", "DEFERRABLE"},
+      {"CREATE TABLE u (a int GENERATED ALWAYS AS IDENTITY)", "IDENTITY"},
+      {"CREATE TABLE u (a serial)", "serial"},
+      {"CREATE TABLE u (a text COLLATE \"en_US\")", "COLLATE"},
+      {"CREATE TABLE u (a numeric(39))", "precision"},
+      {"CREATE TEMPORARY TABLE u (a int)", "TEMPORARY"},
+      {"CREATE UNIQUE INDEX ON t (k) WHERE k > 0", "partial index"},
+      {"ALTER TABLE t ADD COLUMN a int", "ALTER TABLE ADD COLUMN"},
+      {"CREATE VIEW v AS SELECT 1", "CREATE VIEW"},
+      {"DECLARE c CURSOR FOR SELECT 1", "DECLARE CURSOR"},
+      {"BEGIN ISOLATION LEVEL SERIALIZABLE", "SERIALIZABLE"},
+      {"SET default_transaction_isolation = 'serializable'", "SERIALIZABLE"},
+      {"SET standard_conforming_strings = off", "standard_conforming_strings"},
+      {"SET client_encoding = 'LATIN1'", "LATIN1"},
+  };
+  RunWithServer([&cases](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 0);
+    for (const auto& [query, feature] : cases) {
+      EXPECT_EQ(client.Query(query), "0A000") << query;
+      EXPECT_THAT(client.last_error_message, testing::HasSubstr(std::string(feature))) << query;
+    }
+  });
+}
+
+}  // namespace
+}  // namespace hexad::sql

@@ -1,0 +1,184 @@
+#include <gtest/gtest.h>
+
+#include "runtime/fiber.h"
+#include "sql/catalog.pb.h"
+#include "sql/limits.h"
+#include "unit/sql/sql_fixture.h"
+
+namespace hexad::sql {
+namespace {
+
+TEST(SchemaTest, ChangesAreTransactional) {
+  RunWithServer([](TestServer& server) {
+    TestClient owner(server);
+    TestClient other(server);
+    EXPECT_EQ(owner.Query("BEGIN; CREATE TABLE a (x int); INSERT INTO a VALUES (1)"), "INSERT 0 1");
+    EXPECT_EQ(other.Query("SELECT * FROM a"), "42P01");
+    EXPECT_EQ(owner.Query("SAVEPOINT s; DROP TABLE a; CREATE TABLE b (y int); SELECT * FROM a"), "42P01");
+    EXPECT_EQ(owner.Query("ROLLBACK TO s; COMMIT"), "COMMIT");
+    EXPECT_EQ(other.Query("SELECT * FROM a"), "1");
+    EXPECT_EQ(other.Query("SELECT * FROM b"), "42P01");
+    EXPECT_EQ(owner.Query("BEGIN; TRUNCATE a; ROLLBACK; SELECT * FROM a"), "1");
+  });
+}
+
+TEST(SchemaTest, ConcurrentCreatorsOfOneNameWaitForEachOther) {
+  RunWithServer([](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    EXPECT_EQ(first.Query("BEGIN; CREATE TABLE a (x int)"), "CREATE TABLE");
+    std::string response;
+    second.StartQuery("CREATE TABLE a (y int)", response);
+    EXPECT_EQ(response, "");
+    EXPECT_EQ(first.Query("COMMIT"), "COMMIT");
+    Sleep(100ms);
+    EXPECT_EQ(response, "42P07");
+  });
+}
+
+TEST(SchemaTest, WriterThatWaitedForAnIndexBuildMaintainsTheIndex) {
+  RunWithServer([](TestServer& server) {
+    TestClient builder(server);
+    TestClient writer(server);
+    EXPECT_EQ(builder.Query("CREATE TABLE a (x int, y int); COMMIT; BEGIN; CREATE INDEX ON a (y)"), "CREATE INDEX");
+    std::string response;
+    writer.StartQuery("INSERT INTO a VALUES (1, 2)", response);
+    EXPECT_EQ(response, "");
+    EXPECT_EQ(builder.Query("COMMIT"), "COMMIT");
+    Sleep(100ms);
+    EXPECT_EQ(builder.Query("SELECT x FROM a WHERE y = 2"), "1");
+  });
+}
+
+TEST(SchemaTest, IndexIncludesCommitsThatAreNotYetDurable) {
+  RunWithServer([](TestServer& server) {
+    TestClient writer(server);
+    TestClient builder(server);
+    TestClient reader(server);
+    EXPECT_EQ(writer.Query("CREATE TABLE a (x int, y int); INSERT INTO a VALUES (1, 2)"), "INSERT 0 1");
+    server.storage.SetDurabilityPaused(true);
+    EXPECT_EQ(writer.Query("INSERT INTO a VALUES (3, 2)"), "INSERT 0 1");
+    EXPECT_EQ(builder.Query("CREATE INDEX ON a (y)"), "CREATE INDEX");
+    EXPECT_EQ(reader.Query("SELECT count(*) FROM a WHERE y = 2"), "2");
+    EXPECT_FALSE(server.engine->IsSatisfied(reader.GetSession().TakeOutputBarrier()));
+  });
+}
+
+TEST(SchemaTest, CachedSchemaRevealsNoUndurableTable) {
+  RunWithServer([](TestServer& server) {
+    TestClient creator(server);
+    TestClient first_reader(server);
+    TestClient second_reader(server);
+    server.storage.SetDurabilityPaused(true);
+    EXPECT_EQ(creator.Query("CREATE TABLE a (x int)"), "CREATE TABLE");
+    for (TestClient* reader : {&first_reader, &second_reader}) {
+      EXPECT_EQ(reader->Query("SELECT missing FROM a"), "42703");
+      EXPECT_FALSE(server.engine->IsSatisfied(reader->GetSession().TakeOutputBarrier()));
+    }
+  });
+}
+
+TEST(SchemaTest, RepeatableReadNeverReadsATreeNewerThanItsSnapshot) {
+  for (const char* change : {"CREATE INDEX ON a (x)", "ALTER TABLE a ADD PRIMARY KEY (x)", "TRUNCATE a"}) {
+    RunWithServer([change](TestServer& server) {
+      TestClient reader(server);
+      TestClient owner(server);
+      EXPECT_EQ(owner.Query("CREATE TABLE a (x int); CREATE TABLE b (x int); INSERT INTO a VALUES (1)"), "INSERT 0 1");
+      EXPECT_EQ(reader.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM b"), "0");
+      owner.Query(change);
+      EXPECT_EQ(reader.Query("SELECT x FROM a WHERE x = 1"), "40001") << change;
+    });
+  }
+}
+
+TEST(SchemaTest, PreparedStatementFollowsSchemaChanges) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(client.Query("CREATE TABLE a (x int, y text); INSERT INTO a VALUES (1, 'old')"), "INSERT 0 1");
+    const auto select = client.Prepare("SELECT y FROM a WHERE x = $1");
+    const auto execute = [&] { return client.Execute(*client.Bind(select, {int64_t{1}})); };
+    EXPECT_EQ(client.Query("ALTER TABLE a ADD PRIMARY KEY (x)"), "ALTER TABLE");
+    EXPECT_EQ(execute(), "old");
+    EXPECT_EQ(client.Query("DROP TABLE a"), "DROP TABLE");
+    EXPECT_EQ(execute(), "42P01");
+    EXPECT_EQ(client.Query("CREATE TABLE a (y text, x bigint); INSERT INTO a VALUES ('new', 1)"), "INSERT 0 1");
+    EXPECT_EQ(execute(), "new");
+    EXPECT_EQ(client.Query("DROP TABLE a; CREATE TABLE a (x int, y int)"), "CREATE TABLE");
+    EXPECT_EQ(execute(), "0A000");
+  });
+}
+
+TEST(SchemaTest, ConstraintsReachAReplicaAndSurviveFailover) {
+  RunWithServer([](TestServer& server) {
+    TestServer& replica = server.AddReplica();
+    TestClient reader(replica);
+    EXPECT_EQ(TestClient(server).Query("CREATE TABLE a (x int UNIQUE CHECK (x BETWEEN 1 AND 9), "
+                                       "y text NOT NULL DEFAULT 'a' || 1, z timestamp DEFAULT now()); "
+                                       "INSERT INTO a VALUES (1)"),
+              "INSERT 0 1");
+    Sleep(100ms);
+    EXPECT_EQ(reader.Query("SELECT y FROM a WHERE x = 1"), "a1");
+    replica.volume.Promote();
+    Sleep(1s);
+    EXPECT_EQ(reader.Query("INSERT INTO a VALUES (1)"), "23505");
+    EXPECT_EQ(reader.Query("INSERT INTO a VALUES (10)"), "23514");
+    EXPECT_EQ(reader.Query("INSERT INTO a VALUES (2, NULL)"), "23502");
+    EXPECT_EQ(reader.Query("INSERT INTO a VALUES (2) RETURNING y, z = now()"), "a1,t");
+    EXPECT_EQ(reader.Query("SELECT count(*) FROM a"), "2");
+  });
+}
+
+TEST(SchemaTest, RefusesAnotherFormatVersion) {
+  RunWithServer([](TestServer& server) {
+    stored::Relation relation;
+    relation.set_format_version(2);
+    const auto transaction = server.engine->CreateTransaction(1000);
+    transaction->Begin();
+    transaction->BeginStatement(engine::Isolation::kReadCommitted, kNoDeadline, {});
+    ASSERT_TRUE(transaction->Insert(engine::kCatalogTree, "a", relation.SerializeAsString()));
+    transaction->Commit();
+    TestClient client(server);
+    EXPECT_EQ(client.Query("SELECT * FROM a"), "0A000");
+    EXPECT_EQ(client.last_error_message, R"(relation "a" has format version 2, but this server reads 1)");
+  });
+}
+
+TEST(SchemaTest, EnforcesKeyAndValueLimits) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(client.Query("CREATE TABLE a (x text PRIMARY KEY, y text)"), "CREATE TABLE");
+    const auto insert = [&client](size_t key_bytes, size_t value_bytes) {
+      return client.Query(
+          fmt::format("INSERT INTO a VALUES ('{}', '{}')", std::string(key_bytes, 'k'), std::string(value_bytes, 'v')));
+    };
+    EXPECT_EQ(insert(kMaxKeyBytes + 1, 1), "54000");
+    EXPECT_EQ(insert(1, kMaxValueBytes + 1), "54000");
+    EXPECT_EQ(insert(kMaxKeyBytes, kMaxValueBytes), "INSERT 0 1");
+    EXPECT_EQ(client.Query("UPDATE a SET y = y || 'v'"), "54000");
+    EXPECT_EQ(client.Query("CREATE INDEX ON a (y)"), "54000");
+    EXPECT_EQ(client.Query("SELECT y FROM a"), std::string(kMaxValueBytes, 'v'));
+    const std::string long_key(10 * kMaxKeyBytes, 'k');
+    EXPECT_EQ(client.Query(fmt::format("DELETE FROM a WHERE x = '{}'", long_key)), "DELETE 0");
+    EXPECT_EQ(client.Query(fmt::format("SELECT count(*) FROM a WHERE x < '{}'", long_key)), "1");
+  });
+}
+
+TEST(SchemaTest, SystemViewsListTablesColumnsAndIndexes) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(
+        client.Query("CREATE TABLE a (x int PRIMARY KEY, y varchar(5), z numeric(8, 2)); CREATE INDEX ON a (z, y)"),
+        "CREATE INDEX");
+    EXPECT_EQ(client.Query("SELECT * FROM information_schema.tables"), "test,public,a,BASE TABLE");
+    EXPECT_EQ(client.Query("SELECT column_name, is_nullable, data_type, character_maximum_length, numeric_scale "
+                           "FROM information_schema.columns WHERE table_name = 'a' ORDER BY ordinal_position DESC"),
+              "z,YES,numeric,NULL,2;y,YES,character varying,5,NULL;x,NO,integer,NULL,0");
+    EXPECT_EQ(client.Query("SELECT indexdef FROM pg_indexes"),
+              "CREATE UNIQUE INDEX a_pkey ON public.a USING btree (x);"
+              "CREATE INDEX a_z_y_idx ON public.a USING btree (z, y)");
+    EXPECT_EQ(client.Query("DELETE FROM pg_tables"), "42809");
+  });
+}
+
+}  // namespace
+}  // namespace hexad::sql
