@@ -99,7 +99,8 @@ std::optional<bool> FindScanDirection(const Table& table, const Index& index, st
     if (key.expression.kind != kColumn) return std::nullopt;
     const size_t column = key.expression.detail;
     if (is_fixed(column)) continue;
-    if (next_column == columns.end() || *next_column++ != column) return std::nullopt;
+    if (next_column == columns.end() || *next_column != column) return std::nullopt;
+    ++next_column;
     if (is_reverse.value_or(key.is_descending) != key.is_descending) return std::nullopt;
     if (key.are_nulls_first != key.is_descending && !table.columns[column].is_not_null) return std::nullopt;
     is_reverse = key.is_descending;
