@@ -67,15 +67,16 @@ CASES = {
     "write_skew": [
         (0, READ_ALL), (1, READ_ALL), (0, write_row(1, 11)), (1, write_row(2, 21)), (0, "COMMIT"), (1, "COMMIT"),
     ],
-    "insert_after_concurrent_delete": [
-        (0, read_row(2)), (1, "DELETE FROM items WHERE id = 1"), (1, "COMMIT"),
-        (0, "INSERT INTO items VALUES (3, 30, 'a')"), (0, "COMMIT"),
-    ],
+    **build_conflict_cases("reuse_primary_key", "DELETE FROM items WHERE id = 1", "INSERT INTO items VALUES (1, 0)"),
     "savepoint_releases_locks": [
         (0, "SAVEPOINT s"), (0, write_row(1, 11)), (1, write_row(1, 12)), (0, "ROLLBACK TO s"), (1, "COMMIT"),
     ],
     "error_releases_locks": [(0, write_row(1, 11)), (1, write_row(1, 12)), (0, "SELECT 1 / 0"), (1, "COMMIT")],
     "no_wait": [(0, write_row(1, 11)), (1, read_row(1) + " FOR UPDATE NOWAIT")],
+    "unmatched_key_stays_unlocked": [
+        (0, write_row(3, 0)), (0, write_row(1, 0) + " AND value > 10"), (1, "INSERT INTO items VALUES (3, 30)"),
+        (1, write_row(1, 12)), (1, "COMMIT"),
+    ],
     "skipped_row_stays_unlocked": [
         (0, "INSERT INTO items VALUES (1, 0) ON CONFLICT DO NOTHING"), (1, write_row(1, 12)), (1, "COMMIT"),
     ],
@@ -96,7 +97,7 @@ CASES = {
     **build_conflict_cases("drop_table", "DROP TABLE items; CREATE TABLE items (id int, value int)", read_row(1)),
 }  # fmt: skip
 # Here Hexad's REPEATABLE READ answers 40001, as docs/sql.md says, where PostgreSQL's leaves its snapshot.
-SERIALIZATION_FAILURES = {"index_build_commit", "drop_table_commit"}
+SERIALIZATION_FAILURES = {"index_build_commit", "drop_table_commit", "reuse_primary_key_commit", "reuse_unique_key_commit"}
 
 
 def wait_until_finished_or_blocked(client, observer):

@@ -153,20 +153,20 @@ bool TableScanner::ReadRow() {
 }
 
 bool TableScanner::ReadLockedRow() {
-  const engine::TreeId tree = plan_.table.primary_key.tree;
+  engine::Transaction& transaction = context_.transaction;
   // The main job of a ledger: one descent, and no snapshot. REPEATABLE READ must first see the row at its snapshot.
   if (IsByPrimaryKey() && plan_.path.IsPointLookup() && context_.isolation == engine::Isolation::kReadCommitted) {
     while (next_prefix_ < prefix_count_) {
-      key_ = prefixes_[next_prefix_++];
-      if (!context_.transaction.LockAndGet(tree, key_, locked_row_buffer_)) continue;
-      plan_.codec.DecodeRow(key_, locked_row_buffer_, row_);
-      if (IsSatisfied(plan_.path.residual_filter, row_, context_)) return true;
+      const size_t savepoint = transaction.CreateSavepoint();
+      if (LockRow(prefixes_[next_prefix_++])) return true;
+      // As in PostgreSQL, a key without a matching row does not stay locked.
+      transaction.RollbackToSavepoint(savepoint);
     }
     return false;
   }
 
   while (ReadRow()) {
-    if (!context_.transaction.LockAndGet(tree, key_, locked_row_buffer_)) continue;
+    if (!transaction.LockAndGet(plan_.table.primary_key.tree, key_, locked_row_buffer_)) continue;
     if (locked_row_buffer_ == stored_value_) return true;
     RecordProbe("sql.recheck_after_lock");
     plan_.codec.DecodeStoredValue(locked_row_buffer_, row_);

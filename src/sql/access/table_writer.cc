@@ -89,7 +89,7 @@ void TableWriter::InsertRow(std::span<const Value> row) {
   codec_.EncodeStoredValue(row, stored_value_);
   if (table_.HasPrimaryKey()) {
     EncodeIndexColumns(table_, table_.primary_key, row, key_);
-    InsertStoredRow(row);
+    InsertUniqueKey(table_.primary_key, key_, stored_value_, row);
   } else {
     EncodeGeneratedKey(context_.transaction.GenerateUniqueId(), key_);
     context_.transaction.Put(table_.primary_key.tree, key_, stored_value_);
@@ -116,7 +116,7 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
     context_.transaction.Put(table_.primary_key.tree, key, stored_value_);
   } else {
     context_.transaction.Erase(table_.primary_key.tree, key);
-    InsertStoredRow(row);
+    InsertUniqueKey(table_.primary_key, key_, stored_value_, row);
   }
   for (const auto& [index, old_entry] : changed_indexes_) {
     entry_.Encode(table_, *index, row, key_);
@@ -134,23 +134,31 @@ void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
   }
 }
 
-void TableWriter::InsertStoredRow(std::span<const Value> row) {
-  if (!context_.transaction.Insert(table_.primary_key.tree, key_, stored_value_)) {
-    throw MakeUniqueViolation(table_, table_.primary_key, row, context_.GetTimeZone());
+void TableWriter::InsertUniqueKey(const Index& index, std::string_view key, std::string_view value,
+                                  std::span<const Value> row) {
+  engine::Transaction& transaction = context_.transaction;
+  // If the key was erased after the snapshot, the new entry would hide the old row in this tree but not in the table's
+  // other trees, and later reads would mix the two rows.
+  const bool is_in_snapshot = context_.isolation == engine::Isolation::kRepeatableRead && !table_.indexes.empty() &&
+                              transaction.Get(index.tree, key, discarded_value_);
+  if (!transaction.Insert(index.tree, key, value))
+    throw MakeUniqueViolation(table_, index, row, context_.GetTimeZone());
+  if (is_in_snapshot) {
+    throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent delete");
   }
 }
 
 void TableWriter::InsertEntry(const Index& index, std::span<const Value> row) {
-  if (!entry_.CanConflict()) {
+  if (entry_.CanConflict()) {
+    InsertUniqueKey(index, entry_.key, entry_.value, row);
+  } else {
     context_.transaction.Put(index.tree, entry_.key, entry_.value);
-  } else if (!context_.transaction.Insert(index.tree, entry_.key, entry_.value)) {
-    throw MakeUniqueViolation(table_, index, row, context_.GetTimeZone());
   }
 }
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
   // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
-  if (std::string row_key; entry.CanConflict()) context_.transaction.LockAndGet(index.tree, entry.key, row_key);
+  if (entry.CanConflict()) context_.transaction.LockAndGet(index.tree, entry.key, discarded_value_);
   context_.transaction.Erase(index.tree, entry.key);
 }
 

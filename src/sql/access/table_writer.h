@@ -36,7 +36,7 @@ class TableWriter {
     IndexEntry old_entry;
   };
 
-  void InsertStoredRow(std::span<const Value> row);
+  void InsertUniqueKey(const Index& index, std::string_view key, std::string_view value, std::span<const Value> row);
   void InsertEntry(const Index& index, std::span<const Value> row);
   void EraseEntry(const Index& index, const IndexEntry& entry);
 
@@ -51,6 +51,7 @@ class TableWriter {
   Row assigned_values_;
   std::string key_;
   std::string stored_value_;
+  std::string discarded_value_;
   IndexEntry entry_;
 };
 
