@@ -79,18 +79,21 @@ class SqlClient:
         return response.rows
 
     def execute_prepared(self, text, parameters):
-        """Prepares `text` once, with untyped parameters. Their inferred types are appended to the columns."""
-        if text not in self.statement_names:
+        """Prepares `text` once, with untyped parameters. On success, their types are appended to the columns."""
+        # A literal is read in the time zone of the last planning, and the servers plan again at different moments.
+        key = text, self.libpq.parameter_status(b"TimeZone")
+        if key not in self.statement_names:
             name = f"statement_{len(self.statement_names)}".encode()
             result = self.libpq.prepare(name, text.encode())
             if result.status != pq.ExecStatus.COMMAND_OK:
                 return self.convert_result(result)
             description = self.libpq.describe_prepared(name)
-            self.statement_names[text] = name, [description.param_type(index) for index in range(description.nparams)]
-        name, types = self.statement_names[text]
+            self.statement_names[key] = name, [description.param_type(index) for index in range(description.nparams)]
+        name, types = self.statement_names[key]
         values = [None if value is None else value.encode() for value in parameters]
         response = self.convert_result(self.libpq.exec_prepared(name, values))
-        response.columns += [("$", oid, -1) for oid in types]
+        if response.sql_state is None:
+            response.columns += [("$", oid, -1) for oid in types]
         return response
 
     def convert_result(self, result):

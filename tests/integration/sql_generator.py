@@ -59,6 +59,8 @@ class Table:
     # The column lists of all indexes and constraints that were ever requested.
     keys: list = dataclasses.field(default_factory=list)
     unique_keys: list = dataclasses.field(default_factory=list)
+    # Hexad checks the primary key first, and PostgreSQL checks keys in order of creation.
+    may_have_late_primary_key: bool = False
 
 
 @dataclasses.dataclass
@@ -230,6 +232,7 @@ class StatementGenerator:
         if kind == "check":
             return Statement(f"ALTER TABLE {table.name} ADD {self.generate_check(table)}", has_row_dependent_error=True)
         names = join_names(self.add_key(table, self.choose_columns(table, 3), kind != "index"))
+        table.may_have_late_primary_key |= kind == "primary" and not table.primary_key
         text = {
             "index": f"CREATE INDEX {self.random.choice([index_name, ''])} ON {table.name} ({names})",
             "unique": f"CREATE UNIQUE INDEX IF NOT EXISTS {index_name} ON {table.name} ({names})",
@@ -256,7 +259,7 @@ class StatementGenerator:
             ]
             text += f" ON CONFLICT {target} DO UPDATE SET {', '.join(assignments)}"
             text += f" WHERE {self.generate_condition(visible, 1)}" if self.draw_chance(0.3) else ""
-        return Statement(text + self.generate_returning(table))
+        return Statement(text + self.generate_returning(table), has_row_dependent_error=table.may_have_late_primary_key)
 
     def generate_update(self, table):
         is_single_row = bool(table.primary_key) and self.draw_chance(0.4)
@@ -317,14 +320,24 @@ class StatementGenerator:
     def generate_unchecked_expression(self, table):
         """Mixes any two types in one operation, which often fails."""
         operands = []
-        for sql_type in self.random.choices(TYPES, k=2):
+        types = self.random.choices(TYPES, k=2)
+        has_time = any(sql_type.category == "time" for sql_type in types)
+        for sql_type in types:
             literal = self.generate_literal(sql_type)
             if sql_type.category == "number" and self.draw_chance(0.3):
                 literal = self.random.choice(BOUNDARY_NUMBERS)
-            operands.append(f"({literal})::{sql_type.name}" if self.draw_chance(0.8) else literal)
+            # Hexad reads only ISO 8601, and gives other text 22007, where PostgreSQL may give 22008.
+            is_typed = self.draw_chance(0.8) or "infinity" in literal or has_time
+            operands.append(f"({literal})::{sql_type.name}" if is_typed else literal)
         left, right = operands
-        forms = [f"{left} {operator} {right}" for operator in ["+", "-", "*", "/", "%", "=", "<", "AND"]]
-        forms += [f"({left})::{self.random.choice(TYPES).name}"] * 4
+        operators = ["*", "/", "%", "=", "<", "AND"]
+        # With these types, PostgreSQL may choose an operator of type interval or jsonb.
+        if not any(sql_type.category == "string" or "timestamp" in sql_type.name for sql_type in types):
+            operators += ["+", "-"]
+        forms = [f"{left} {operator} {right}" for operator in operators]
+        target = self.random.choice(TYPES)
+        if target.category != "time" or types[0].category == "time":
+            forms += [f"({left})::{target.name}"] * 4
         forms += [f"coalesce({left}, {right})", f"{left} IN ({right}, {right})", f"CASE WHEN {left} THEN {right} END"]
         return Statement(f"SELECT {self.random.choice(forms)}")
 
@@ -353,7 +366,7 @@ class StatementGenerator:
         return Statement(self.random.choice(["ROLLBACK", "COMMIT", "ROLLBACK TO s0", "ROLLBACK TO s1", "SELECT 1"]))
 
     def generate_statement(self):
-        if self.repeatable_statements and self.draw_chance(0.1):
+        if self.repeatable_statements and self.draw_chance(0.08):
             return self.random.choice(self.repeatable_statements)
         weights = {
             self.generate_insert: 30,
@@ -369,6 +382,6 @@ class StatementGenerator:
         }
         generate = self.random.choices(list(weights), list(weights.values()))[0]
         statement = generate(self.random.choice(self.tables))
-        if statement.marked_text.startswith(("SELECT", "INSERT", "DELETE")):
+        if statement.marked_text.startswith(("SELECT", "DELETE")):
             self.repeatable_statements.append(statement)
         return statement

@@ -28,6 +28,9 @@ def normalize_response(response, statement):
     if statement.has_ties:
         types = [type_oid for _, type_oid, _ in response.columns]
         response.rows = [tuple(map(normalize_tie, row, types)) for row in response.rows]
+    if "CASE" in statement.marked_text or "coalesce" in statement.marked_text:
+        # PostgreSQL reports the type modifier of the branch that is left after constant folding.
+        response.columns = [(name, type_oid, None) for name, type_oid, _ in response.columns]
     if not statement.is_ordered:
         response.rows.sort(key=repr)
     if statement.has_row_dependent_error and (response.sql_state or "").startswith(("22", "23")):

@@ -335,8 +335,11 @@ Type Binder::UnifyTypes(const std::vector<Expression*>& items, std::string_view 
   for (const Expression* item : items) {
     const std::optional<TypeId> common_type = FindCommonType(type.id, item->type.id);
     if (!common_type) {
-      throw Error(sql_state::kDatatypeMismatch, "{} types {} and {} cannot be matched", clause,
-                  FormatTypeName({type.id}), FormatTypeName({item->type.id}));
+      // PostgreSQL puts these two in one category, and so fails only when it converts them.
+      const bool is_one_category = std::minmax(type.id, item->type.id) == std::minmax(TypeId::kBytea, TypeId::kUuid);
+      throw Error(is_one_category ? sql_state::kCannotCoerce : sql_state::kDatatypeMismatch,
+                  "{} types {} and {} cannot be matched", clause, FormatTypeName({type.id}),
+                  FormatTypeName({item->type.id}));
     }
     type.id = *common_type;
   }
@@ -390,6 +393,8 @@ Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
   }
   if (result) return std::move(*result);
 
+  const bool is_schema_statement = parameter_types_ == nullptr;
+  RejectFeatureIf(is_schema_statement && scope_.empty(), "a column reference in a DEFAULT expression");
   if (!qualifier.empty()) CheckInScope(qualifier);
   RejectFeatureIf(qualifier.empty() && std::ranges::find(scope_, name, &ScopeEntry::name) != scope_.end(),
                   "a reference to a whole row");

@@ -15,12 +15,40 @@ struct ValuesList {
 };
 
 struct ConflictClause {
-  // The unique indexes whose conflicts the clause handles.
-  std::vector<const Index*> arbiters;
+  // Null if the statement has no such clause.
+  const ast::OnConflict* syntax = nullptr;
   // Empty for DO NOTHING. These and `condition` see the existing row, followed by the excluded one.
   std::vector<Assignment> assignments;
   std::optional<Expression> condition;
 };
+
+// Returns the unique indexes whose conflicts an ON CONFLICT clause handles.
+std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferClause* target) {
+  std::vector<const Index*> indexes = table.ListIndexes();
+  std::erase_if(indexes, [](const Index* index) { return !index->is_unique; });
+  if (target == nullptr) return indexes;
+  RejectFeatureIf(target->where_clause != nullptr, "a partial index as a conflict target");
+
+  if (IsPresent(target->conname)) {
+    std::erase_if(indexes, [&](const Index* index) { return !index->is_constraint || index->name != target->conname; });
+    if (!indexes.empty()) return indexes;
+    throw Error(sql_state::kUndefinedObject, R"(unique constraint "{}" for table "{}" does not exist)", target->conname,
+                table.name);
+  }
+  std::set<size_t> columns;
+  for (const ast::Node* node : HEXAD_AST_LIST(*target, index_elems)) {
+    const ast::IndexElement& element = *node->index_elem;
+    RejectFeatureIf(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
+                    "a conflict target other than a list of columns");
+    columns.insert(table.GetColumnIndex(element.name));
+  }
+  std::erase_if(indexes, [&columns](const Index* index) {
+    return std::set<size_t>(index->columns.begin(), index->columns.end()) != columns;
+  });
+  if (!indexes.empty()) return indexes;
+  throw Error(sql_state::kInvalidColumnReference,
+              "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+}
 
 class InsertPlan final : public WritePlan {
  public:
@@ -29,7 +57,6 @@ class InsertPlan final : public WritePlan {
       : WritePlan("INSERT 0", context, target, std::move(returning)),
         values_(std::move(values)),
         defaults_(GetOmittedDefaults(target, values_.columns, context)),
-        arbiters_(std::move(conflict.arbiters)),
         updates_on_conflict_(!conflict.assignments.empty()),
         update_condition_(std::move(conflict.condition)),
         writer_(target, context, std::move(conflict.assignments)),
@@ -38,6 +65,7 @@ class InsertPlan final : public WritePlan {
         new_row_(std::span(existing_and_new_row_).last(target.columns.size())) {
     for (Expression& value : values_.values) FoldConstants(value, context);
     FoldConstants(update_condition_, context);
+    if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict.syntax->infer);
   }
 
  private:
@@ -158,36 +186,9 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
   return list;
 }
 
-std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferClause* target) {
-  std::vector<const Index*> indexes = table.ListIndexes();
-  std::erase_if(indexes, [](const Index* index) { return !index->is_unique; });
-  if (target == nullptr) return indexes;
-  RejectFeatureIf(target->where_clause != nullptr, "a partial index as a conflict target");
-
-  if (IsPresent(target->conname)) {
-    std::erase_if(indexes, [&](const Index* index) { return !index->is_constraint || index->name != target->conname; });
-    if (!indexes.empty()) return indexes;
-    throw Error(sql_state::kUndefinedObject, R"(unique constraint "{}" for table "{}" does not exist)", target->conname,
-                table.name);
-  }
-  std::set<size_t> columns;
-  for (const ast::Node* node : HEXAD_AST_LIST(*target, index_elems)) {
-    const ast::IndexElement& element = *node->index_elem;
-    RejectFeatureIf(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
-                    "a conflict target other than a list of columns");
-    columns.insert(table.GetColumnIndex(element.name));
-  }
-  std::erase_if(indexes, [&columns](const Index* index) {
-    return std::set<size_t>(index->columns.begin(), index->columns.end()) != columns;
-  });
-  if (!indexes.empty()) return indexes;
-  throw Error(sql_state::kInvalidColumnReference,
-              "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-}
-
 ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause, const Table& table) {
   if (clause == nullptr) return {};
-  ConflictClause conflict;
+  ConflictClause conflict{.syntax = clause};
   if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) {
     if (clause->infer == nullptr) {
       throw Error(sql_state::kSyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
@@ -197,7 +198,6 @@ ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause,
     conflict.condition = binder.BindCondition(clause->where_clause, "WHERE");
     binder.RemoveLastFromScope();
   }
-  conflict.arbiters = FindArbiters(table, clause->infer);
   return conflict;
 }
 
