@@ -1,0 +1,45 @@
+// CPU time for each record on a storage node. The argument is the number of pages that the records are spread over.
+#include <benchmark/benchmark.h>
+
+#include <random>
+
+#include "storage/redo_index.h"
+
+namespace hexad::storage {
+namespace {
+
+constexpr size_t kChunkRecordCount = 50;
+constexpr size_t kChunkCount = 40'000;
+constexpr std::string_view kOperations = "fifty bytes of operations, which nothing applies..";
+
+RedoIndex BuildIndex(PageIndex page_count) {
+  std::minstd_rand random(1);
+  RedoIndex index;
+  Lsn lsn;
+  std::vector<RedoRecord> records(kChunkRecordCount, {.operations = kOperations});
+  for (size_t count = 0; count < kChunkCount; ++count) {
+    for (RedoRecord& record : records) {
+      record.lsn = lsn = lsn + 1;
+      record.page.index = random() % page_count;
+    }
+    index.AddRecords(records);
+  }
+  return index;
+}
+
+void MeasureAddRecords(benchmark::State& state) {
+  while (state.KeepRunningBatch(kChunkCount * kChunkRecordCount)) benchmark::DoNotOptimize(BuildIndex(state.range(0)));
+}
+
+void MeasureGroupByPage(benchmark::State& state) {
+  const RedoIndex index = BuildIndex(state.range(0));
+  while (state.KeepRunningBatch(kChunkCount * kChunkRecordCount)) {
+    benchmark::DoNotOptimize(index.GetSnapshot().GroupByPage(Lsn(), index.FindEnd(Lsn::GetMax())));
+  }
+}
+
+BENCHMARK(MeasureAddRecords)->Arg(30'000)->Arg(1'300'000);
+BENCHMARK(MeasureGroupByPage)->Arg(30'000)->Arg(1'300'000);
+
+}  // namespace
+}  // namespace hexad::storage
