@@ -280,6 +280,7 @@ absl::StatusOr<CopyStore::AppendResult> CopyStore::AppendChunks(std::string_view
     location.position = wal_.Append(WalEntryType::kChunk, chunk.encoded);
     LinkChunk(*copy, chunk.previous, location, has_memory);
     record_count_ += records_.size();
+    if (!copy->is_log_only) received_redo_bytes_ += location.redo_bytes;
     result.has_hole |= copy->chain.GetHoleEnd().has_value();
   }
   return result;
@@ -322,7 +323,7 @@ void CopyStore::LinkChunk(SegmentCopy& copy, Lsn previous, const ChunkLocation& 
 }
 
 void CopyStore::IndexRecords(SegmentCopy& copy, const ChunkLocation& location) {
-  copy.redo.AddRecords(records_);
+  copy.redo.AddRecords(records_, block_pool_);
   copy.indexed_lsn = location.end;
   copy.indexed_bytes += location.redo_bytes;
 }

@@ -71,6 +71,7 @@ class CopyStore {
   // Indexes a chunk from ReadChunks, unless it no longer follows the copy's `indexed_lsn`.
   void IndexChunk(SegmentCopy& copy, std::string_view encoded_chunk);
   [[nodiscard]] uint64_t GetIndexedBytes() const;
+  [[nodiscard]] RedoBlockPool& GetBlockPool() { return block_pool_; }
   // Notified when a chain gains a chunk that is not indexed.
   [[nodiscard]] Event& GetUnindexedChunkEvent() { return unindexed_chunk_event_; }
 
@@ -85,6 +86,8 @@ class CopyStore {
 
   [[nodiscard]] uint64_t GetPageFileBytes() const;
   [[nodiscard]] uint64_t GetRecordCount() const { return record_count_; }
+  // Counted like ChunkLocation::redo_bytes, for full copies.
+  [[nodiscard]] uint64_t GetReceivedRedoBytes() const { return received_redo_bytes_; }
   [[nodiscard]] uint64_t GetPageWriteCount() const { return page_write_count_; }
 
  private:
@@ -120,6 +123,7 @@ class CopyStore {
   Lsn durable_lsn_;
   Lsn min_read_point_;
   Lsn logged_durable_lsn_;
+  RedoBlockPool block_pool_;
   std::map<SegmentId, CopyPointer> copies_;
   ConditionVariable change_condition_;
   Event unindexed_chunk_event_;
@@ -127,6 +131,7 @@ class CopyStore {
   std::string decompression_buffer_;
   std::vector<RedoRecord> records_;
   uint64_t record_count_ = 0;
+  uint64_t received_redo_bytes_ = 0;
   uint64_t page_write_count_ = 0;
 };
 

@@ -12,7 +12,8 @@ namespace {
 
 // Pressure is the materializable backlog, as a fraction of the redo memory.
 constexpr double kStartPressure = 0.5;
-constexpr double kUrgentPressure = 0.6;
+// Pacing ends here.
+constexpr double kUrgentPressure = 0.85;
 constexpr double kMinDelayPressure = 0.9;
 constexpr double kMaxDelayPressure = 1.5;
 constexpr double kOverloadPressure = 2;
@@ -21,6 +22,10 @@ constexpr double kFullMemoryRatio = 0.75;
 constexpr double kFullMemoryStartPressure = 0.05;
 // Materializable chunks are indexed up to this ratio of the memory, so that other redo cannot block them for good.
 constexpr double kMaxMemoryRatio = 1.125;
+
+// Redo is materialized at least this much faster than it arrives.
+constexpr double kMinSpeedRatio = 1.2;
+constexpr double kRateSmoothing = 0.1;
 
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
@@ -53,7 +58,9 @@ Materializer::Materializer(CopyStore& store, const StorageOptions& options, Even
 void Materializer::Start() {
   Spawn([this] {
     while (true) {
+      MeasureRedoRate();
       MeasureBacklog();
+      store_.GetBlockPool().FreeOneBlock();
       measurement_event_.Notify();
       Sleep(options_.maintenance_period);
     }
@@ -76,7 +83,23 @@ void Materializer::MeasureBacklog() {
       backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
     }
   }
-  is_urgent_ = GetPressure() > kUrgentPressure || backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
+  UpdatePageInterval();
+}
+
+void Materializer::MeasureRedoRate() {
+  const uint64_t total_bytes = store_.GetReceivedRedoBytes();
+  const double rate =
+      (total_bytes - std::exchange(received_redo_bytes_, total_bytes)) / (options_.maintenance_period / 1.0s);
+  redo_bytes_per_second_ += kRateSmoothing * (rate - redo_bytes_per_second_);
+  is_idle_ = rate == 0;
+}
+
+void Materializer::UpdatePageInterval() {
+  const double fill_ratio = static_cast<double>(backlog_.total_bytes) / static_cast<double>(options_.redo_memory_bytes);
+  const double slack = std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
+  const double pages_per_second = std::max(static_cast<double>(options_.min_pages_per_second),
+                                           kMinSpeedRatio * redo_bytes_per_second_ / redo_bytes_per_page_);
+  page_interval_ = is_idle_ ? 0ns : std::chrono::duration_cast<Duration>(1s * slack / pages_per_second);
 }
 
 double Materializer::GetPressure() const {
@@ -171,10 +194,13 @@ void Materializer::MaterializeCopy(SegmentCopy& copy) {
   const Lsn target = GetTargetLsn(copy);
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   const RedoAddress end = copy.redo.FindEnd(target);
+  const auto redo_bytes = static_cast<double>(copy.chain.GetRedoBytes(base, target));
   copy.materialization_time = GetTime();
 
   PageRecords grouped;
   RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end); });
+  redo_bytes_per_page_ = redo_bytes / static_cast<double>(grouped.pages.size());
+  UpdatePageInterval();
   RewritePages(copy, grouped.pages, target, [&](size_t first_index, StoredImages& batch) {
     for (size_t index = 0; index < batch.images.size(); ++index) {
       if (!ApplyRecords(copy.segment, redo, grouped, first_index + index, batch.images[index])) {
@@ -199,8 +225,11 @@ void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
   RunOnLoop(background_loop_, [&] {
     PageFileWriter writer = copy.pages.CreateWriter();
     const size_t batch_size = options_.batch_page_count;
+    TimePoint next_start_time;
     RunConcurrently((pages.size() + batch_size - 1) / batch_size, kBatchConcurrency, [&](size_t batch_index) {
-      const TimePoint start_time = GetTime();
+      const TimePoint start_time = std::max(next_start_time, GetTime());
+      next_start_time = start_time + page_interval_.load() * batch_size;
+      SleepUntil(start_time);
       const size_t first_index = batch_index * batch_size;
       StoredImages batch =
           copy.pages.ReadImages(pages.subspan(first_index, std::min(batch_size, pages.size() - first_index)));
@@ -208,8 +237,6 @@ void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
       damaged_pages.insert(damaged_pages.end(), batch.damaged_pages.begin(), batch.damaged_pages.end());
       if (!damaged_pages.empty()) return;
       for (const std::string& image : batch.images) writer.AddImage(image);
-      // Unless memory is short, leaves the disk and the core to commits for half of the time.
-      if (!is_urgent_) Sleep(GetTime() - start_time);
     });
     if (damaged_pages.empty()) {
       files = writer.Finish();

@@ -23,6 +23,7 @@ struct Backlog {
 //
 // It materializes one whole copy at a time, the one with the largest backlog, and as late as memory allows. The
 // copies therefore fall out of phase, and each accumulates about twice its share of the memory between writes.
+// Pages are written only a little faster than redo arrives, because a burst of writes delays the WAL's.
 class Materializer {
  public:
   Materializer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop);
@@ -41,7 +42,9 @@ class Materializer {
   using TransformImages = std::function<void(size_t first_index, StoredImages& batch)>;
 
   void MeasureBacklog();
+  void MeasureRedoRate();
   [[nodiscard]] double GetPressure() const;
+  void UpdatePageInterval();
   // Indexes the chunks that are only in the WAL, as memory allows.
   void IndexChunks();
   bool IndexNextChunks(SegmentCopy& copy);
@@ -58,8 +61,15 @@ class Materializer {
   const StorageOptions& options_;
   EventLoop& background_loop_;
   Backlog backlog_;
+  uint64_t received_redo_bytes_ = 0;
+  // No redo arrived in the last maintenance period, so there are no commits to yield to.
+  bool is_idle_ = true;
+  // A moving average.
+  double redo_bytes_per_second_ = 0;
+  // In the latest materialization.
+  double redo_bytes_per_page_ = kPageBytes;
   // Read by the background loop.
-  std::atomic<bool> is_urgent_ = false;
+  std::atomic<Duration> page_interval_{};
   Event measurement_event_;
 };
 

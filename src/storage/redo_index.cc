@@ -33,6 +33,18 @@ constexpr RedoAddress GetBlockAddress(size_t block_index) { return block_index *
 
 }  // namespace
 
+std::shared_ptr<char[]> RedoBlockPool::AllocateBlock() {
+  if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique_for_overwrite<char[]>(kBlockBytes));
+  std::shared_ptr<char[]> block(free_blocks_.back().release(),
+                                [this](char* freed) { free_blocks_.emplace_back(freed); });
+  free_blocks_.pop_back();
+  return block;
+}
+
+void RedoBlockPool::FreeOneBlock() {
+  if (!free_blocks_.empty()) free_blocks_.pop_back();
+}
+
 char* RedoSnapshot::GetPointer(RedoAddress address) const {
   return (*blocks_)[GetBlockIndex(address)].get() + (address - 1) % kBlockUnits * kUnitBytes;
 }
@@ -92,14 +104,14 @@ PageRecords RedoSnapshot::GroupByPage(Lsn after, RedoAddress end) const {
 
 size_t RedoIndex::GetRecordBytes(const RedoRecord& record) { return CountUnits(record.operations.size()) * kUnitBytes; }
 
-void RedoIndex::AddRecords(std::span<const RedoRecord> records) {
+void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& pool) {
   for (const RedoRecord& record : records) {
     if (record.page.index >= last_records_.size()) last_records_.resize(record.page.index + size_t{1});
     __builtin_prefetch(&last_records_[record.page.index]);
   }
   for (const RedoRecord& record : records) {
     const RedoAddress unit_count = CountUnits(record.operations.size());
-    if (end_ + unit_count + CountUnits(0) > GetBlockAddress(snapshot_.blocks_->size())) AddBlock();
+    if (end_ + unit_count + CountUnits(0) > GetBlockAddress(snapshot_.blocks_->size())) AddBlock(pool);
     const RedoAddress previous = std::exchange(last_records_[record.page.index], end_);
     const RedoSnapshot::Header header{record.lsn, record.page.index, previous == 0 ? 0 : end_ - previous,
                                       static_cast<uint32_t>(record.operations.size()), record.page_version};
@@ -110,11 +122,11 @@ void RedoIndex::AddRecords(std::span<const RedoRecord> records) {
   }
 }
 
-void RedoIndex::AddBlock() {
+void RedoIndex::AddBlock(RedoBlockPool& pool) {
   auto blocks = std::make_shared<RedoSnapshot::Blocks>(*snapshot_.blocks_);
   if (!blocks->empty()) std::memset(snapshot_.GetPointer(end_), 0, kHeaderBytes);
   end_ = GetBlockAddress(blocks->size());
-  blocks->push_back(std::make_unique_for_overwrite<char[]>(kBlockBytes));
+  blocks->push_back(pool.AllocateBlock());
   snapshot_.blocks_ = std::move(blocks);
 }
 

@@ -21,6 +21,18 @@ struct PageRecords {
   std::vector<RedoAddress> records;
 };
 
+// Reuses the blocks of a node's indexes, because faulting in fresh memory costs several times as much as indexing the
+// records that fill it. Use it on one loop, on which every RedoSnapshot must also be destroyed.
+class RedoBlockPool {
+ public:
+  std::shared_ptr<char[]> AllocateBlock();
+  // Call periodically, so that an idle node returns its memory.
+  void FreeOneBlock();
+
+ private:
+  std::vector<std::unique_ptr<char[]>> free_blocks_;
+};
+
 // Keeps a RedoIndex's records readable, from any loop, while the index changes. Cheap to copy. Only records that
 // will never be cut may be read through it.
 class RedoSnapshot {
@@ -53,8 +65,8 @@ class RedoIndex {
   // The memory that `record` takes.
   static size_t GetRecordBytes(const RedoRecord& record);
 
-  // `records` are in LSN order, and follow those already added.
-  void AddRecords(std::span<const RedoRecord> records);
+  // `records` are in LSN order, and follow those already added. `pool` must outlive the index and its snapshots.
+  void AddRecords(std::span<const RedoRecord> records, RedoBlockPool& pool);
   void RemoveRecordsAbove(Lsn lsn);
   // Frees whole blocks, so some records at or below `lsn` may remain.
   void ReleaseRecordsUpTo(Lsn lsn);
@@ -69,7 +81,7 @@ class RedoIndex {
   [[nodiscard]] PageIndex GetPageLimit() const { return last_records_.size(); }
 
  private:
-  void AddBlock();
+  void AddBlock(RedoBlockPool& pool);
 
   RedoSnapshot snapshot_;
   RedoAddress end_ = 1;

@@ -79,6 +79,10 @@ class StorageNode::Components {
     sink.AddCounter("hexad_storage_page_writes_total", "Page images written.", store_->GetPageWriteCount());
     sink.AddCounter("hexad_storage_gossip_bytes_total", "Redo fetched from peers.", gossip_.GetFetchedBytes());
     sink.AddCounter("hexad_storage_page_repairs_total", "Damaged pages repaired.", scrubber_.GetRepairedPageCount());
+    if (const absl::StatusOr<DiskSpace> space = environment_.GetDisk().GetSpace(); space.ok()) {
+      sink.AddGauge("hexad_storage_disk_capacity_bytes", "Size of the file system.", space->capacity_bytes);
+      sink.AddGauge("hexad_storage_disk_available_bytes", "Free space in the file system.", space->available_bytes);
+    }
     sink.AddGauge("hexad_storage_copies", "Segment copies on the node.", store_->GetCopies().size());
     sink.AddGauge("hexad_storage_wal_bytes", "Size of the WAL.", wal.GetFileBytes());
     sink.AddGauge("hexad_storage_page_file_bytes", "Size of the page files.", store_->GetPageFileBytes());

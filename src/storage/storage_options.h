@@ -40,6 +40,8 @@ struct StorageOptions {
   size_t max_page_file_bytes = size_t{64} << 20;
   // The size of one background write. A WAL write may queue behind it in the device.
   size_t background_write_bytes = size_t{256} << 10;
+  // Materialization and cleaning are paced by the arriving redo, but never run slower than this.
+  size_t min_pages_per_second = 2000;
   // Pages in one background read.
   size_t batch_page_count = 64;
   // A copy's page files are cleaned when dead images exceed both this share of the live ones, and the minimum.

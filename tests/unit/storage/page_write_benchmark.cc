@@ -43,10 +43,13 @@ class Node {
 
   void WritePages(bool is_in_place, size_t pages_per_second, TimePoint end_time) {
     const std::shared_ptr<File> log = CreateFile("log", 0);
-    for (const TimePoint start_time = GetTime(); GetTime() < end_time;) {
-      is_in_place ? WriteInPlace() : AppendToLog(*log);
-      page_count_ += kBatchesPerSync * kBatchPageCount;
-      SleepUntil(start_time + Duration(1s) * page_count_ / pages_per_second);
+    const Duration batch_period = Duration(1s) * kBatchPageCount / pages_per_second;
+    // The nodes are out of phase, for batches and for syncs.
+    TimePoint next_time = GetTime() + batch_period * kBatchesPerSync * index_ / kNodeCount;
+    for (size_t count = 0; GetTime() < end_time; ++count, next_time += batch_period) {
+      SleepUntil(next_time);
+      is_in_place ? WriteInPlace(count) : WriteBatch(*log, count * batch_.size());
+      page_count_ += kBatchPageCount;
     }
     CheckStatus(log->Sync());
   }
@@ -67,22 +70,16 @@ class Node {
 
   void WriteBatch(File& file, uint64_t offset) { CheckStatus(file.Write({{WriteRequest{offset, batch_}}})); }
 
-  void AppendToLog(File& log) {
-    for (size_t count = 0; count < kBatchesPerSync; ++count) {
-      WriteBatch(log, page_count_ * kPageBytes + count * batch_.size());
-    }
-  }
-
-  void WriteInPlace() {
-    for (size_t count = 0; count < kBatchesPerSync; ++count) WriteBatch(*double_write_buffer_, count * batch_.size());
-    CheckStatus(double_write_buffer_->Sync());
+  // Writes one batch to the double-write buffer, and one that is already there to its offset in the page file.
+  void WriteInPlace(size_t batch_index) {
+    WriteBatch(*double_write_buffer_, batch_index % kBatchesPerSync * batch_.size());
     std::vector<WriteRequest> requests(kBatchPageCount);
-    for (size_t count = 0; count < kBatchesPerSync; ++count) {
-      for (WriteRequest& request : requests) {
-        request = {random_() % (kPageFileBytes / kPageBytes) * kPageBytes, std::span(batch_).first(kPageBytes)};
-      }
-      CheckStatus(pages_->Write(requests));
+    for (WriteRequest& request : requests) {
+      request = {random_() % (kPageFileBytes / kPageBytes) * kPageBytes, std::span(batch_).first(kPageBytes)};
     }
+    CheckStatus(pages_->Write(requests));
+    if ((batch_index + 1) % kBatchesPerSync != 0) return;
+    CheckStatus(double_write_buffer_->Sync());
     CheckStatus(pages_->Sync());
   }
 

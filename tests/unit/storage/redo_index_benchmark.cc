@@ -12,7 +12,7 @@ constexpr size_t kChunkRecordCount = 50;
 constexpr size_t kChunkCount = 40'000;
 constexpr std::string_view kOperations = "fifty bytes of operations, which nothing applies..";
 
-RedoIndex BuildIndex(PageIndex page_count) {
+RedoIndex BuildIndex(PageIndex page_count, RedoBlockPool& pool) {
   std::minstd_rand random(1);
   RedoIndex index;
   Lsn lsn;
@@ -22,17 +22,23 @@ RedoIndex BuildIndex(PageIndex page_count) {
       record.lsn = lsn = lsn + 1;
       record.page.index = random() % page_count;
     }
-    index.AddRecords(records);
+    index.AddRecords(records, pool);
   }
   return index;
 }
 
 void MeasureAddRecords(benchmark::State& state) {
-  while (state.KeepRunningBatch(kChunkCount * kChunkRecordCount)) benchmark::DoNotOptimize(BuildIndex(state.range(0)));
+  RedoBlockPool pool;
+  // Fills the pool.
+  BuildIndex(state.range(0), pool);
+  while (state.KeepRunningBatch(kChunkCount * kChunkRecordCount)) {
+    benchmark::DoNotOptimize(BuildIndex(state.range(0), pool));
+  }
 }
 
 void MeasureGroupByPage(benchmark::State& state) {
-  const RedoIndex index = BuildIndex(state.range(0));
+  RedoBlockPool pool;
+  const RedoIndex index = BuildIndex(state.range(0), pool);
   while (state.KeepRunningBatch(kChunkCount * kChunkRecordCount)) {
     benchmark::DoNotOptimize(index.GetSnapshot().GroupByPage(Lsn(), index.FindEnd(Lsn::GetMax())));
   }

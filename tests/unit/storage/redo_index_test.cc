@@ -54,6 +54,7 @@ History GroupByPage(const RedoIndex& index, Lsn after, Lsn last) {
 // Large records make the operations cross block boundaries often.
 TEST(RedoIndexTest, AgreesWithAListOfRecords) {
   std::mt19937_64 random(1);
+  RedoBlockPool pool;
   RedoIndex index;
   std::deque<ModelRecord> records;
   Lsn base;
@@ -73,7 +74,8 @@ TEST(RedoIndexTest, AgreesWithAListOfRecords) {
       const size_t size = random() % (choice % 4 == 0 ? 50 : kMaxRedoOperationBytes + 1);
       const ModelRecord& record = records.emplace_back(
           ModelRecord{last_lsn, static_cast<PageIndex>(random() % 10), std::string(size, static_cast<char>(step))});
-      index.AddRecords({{RedoRecord{.lsn = record.lsn, .page = {0, record.page}, .operations = record.operations}}});
+      index.AddRecords({{RedoRecord{.lsn = record.lsn, .page = {0, record.page}, .operations = record.operations}}},
+                       pool);
     }
     const Lsn last = draw_lsn();
     ASSERT_TRUE(FollowLinks(index, base, last) == GetModelHistory(records, last)) << "step " << step;
