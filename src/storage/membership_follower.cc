@@ -50,7 +50,7 @@ absl::Status MembershipFollower::ReadAndInstallView() {
 
 void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_new_copies_merged) {
   if (view.volume) {
-    if (!store_.BindToVolume(0)) {
+    if (!store_.BindToVolume(view.volume->volume_id())) {
       spdlog::error("ignoring etcd revision {}: it describes another volume than the data directory", view.revision);
       return;
     }

@@ -41,7 +41,7 @@ absl::Status RefuseDirectory(std::string_view reason) {
 
 // Fails if the directory holds data that may be the only remains of a volume that this etcd does not describe.
 absl::Status CheckOwnership(const absl::StatusOr<pb::Manifest>& manifest, bool has_page_files, bool is_registered,
-                            const metadata::NodeView& /*view*/, const StorageOptions& options) {
+                            const metadata::NodeView& view, const StorageOptions& options) {
   if (manifest.ok() && manifest->node() != options.name) {
     return RefuseDirectory(
         fmt::format("the data directory belongs to node {}, not {}", manifest->node(), options.name));
@@ -52,7 +52,7 @@ absl::Status CheckOwnership(const absl::StatusOr<pb::Manifest>& manifest, bool h
     return RefuseDirectory(
         fmt::format("the data directory is in use, but etcd has no record of node {}", options.name));
   }
-  const uint64_t volume_id = 0;
+  const uint64_t volume_id = view.volume ? view.volume->volume_id() : 0;
   if (manifest.ok() && manifest->volume_id() != 0 && manifest->volume_id() != volume_id) {
     return RefuseDirectory(fmt::format("the data directory belongs to volume {:016x}, but etcd describes {:016x}",
                                        manifest->volume_id(), volume_id));

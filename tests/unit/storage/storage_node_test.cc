@@ -253,6 +253,7 @@ TEST_F(StorageNodeTest, RefusesToStartOnAnotherVolumesOrNodesDisk) {
     GetMachine(kSpareNode).GetDisk().RestoreSnapshot(GetMachine(0).GetDisk().TakeSnapshot());
     EXPECT_THAT(RestartNode(kSpareNode).ToString(), HasSubstr("belongs to node node0"));
     SetVolumeId(2);
+    EXPECT_THAT(RestartNode(0).ToString(), HasSubstr("belongs to volume"));
     SetVolumeId(1);
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     EXPECT_TRUE(HasPages(0));

@@ -116,7 +116,10 @@ void TestCluster::SaveVolume() {
   volume_revision_ = cluster_store_.UpdateVolume(volume_, {}, volume_revision_, std::nullopt, kNoDeadline).value();
 }
 
-void TestCluster::SetVolumeId(uint64_t /*volume_id*/) { SaveVolume(); }
+void TestCluster::SetVolumeId(uint64_t volume_id) {
+  volume_.set_volume_id(volume_id);
+  SaveVolume();
+}
 
 void TestCluster::RaiseEpoch() {
   volume_.mutable_volume_epoch()->set_epoch(GetVolumeEpoch().epoch() + 1);
