@@ -113,6 +113,7 @@ class DatetimeParser {
     ConsumeWhile(rest_, IsSpace);
     if (ConsumeCharacter(rest_, 'T') || ConsumeCharacter(rest_, 't') || (!rest_.empty() && IsDigit(rest_.front()))) {
       ParseTime();
+      if (minute_ > 59 || second_ > 60 || GetTimeOfDay() > kMicrosecondsPerDay) ThrowFieldOverflow();
     }
     while (ConsumeWhile(rest_, IsSpace), !rest_.empty()) ParseSuffix();
     return ComputeValue();
@@ -199,18 +200,19 @@ class DatetimeParser {
     }
   }
 
+  [[nodiscard]] int64_t GetSecondOfDay() const { return hour_ * 3600 + minute_ * 60 + second_; }
+  [[nodiscard]] __int128 GetTimeOfDay() const {
+    return __int128{GetSecondOfDay()} * kMicrosecondsPerSecond + microsecond_;
+  }
+
   [[nodiscard]] int64_t ComputeValue() const {
     const absl::CivilDay day(is_before_christ_ ? 1 - year_ : year_, month_, day_);
-    const int64_t seconds = hour_ * 3600 + minute_ * 60 + second_;
-    const __int128 time_of_day = __int128{seconds} * kMicrosecondsPerSecond + microsecond_;
-    if (year_ == 0 || day.month() != month_ || day.day() != day_ || minute_ > 59 || second_ > 60 ||
-        time_of_day > kMicrosecondsPerDay) {
-      ThrowFieldOverflow();
-    }
+    if (year_ == 0 || day.month() != month_ || day.day() != day_) ThrowFieldOverflow();
     if (type_ == TypeId::kDate) return CheckFiniteDatetime(type_, day - kEpochDay);
-    __int128 value = __int128{day - kEpochDay} * kMicrosecondsPerDay + time_of_day;
+    __int128 value = __int128{day - kEpochDay} * kMicrosecondsPerDay + GetTimeOfDay();
     if (type_ == TypeId::kTimestampTz) {
-      value -= (offset_seconds_ ? *offset_seconds_ : FindLocalOffset(time_zone_, absl::CivilSecond(day) + seconds)) *
+      value -= (offset_seconds_ ? *offset_seconds_
+                                : FindLocalOffset(time_zone_, absl::CivilSecond(day) + GetSecondOfDay())) *
                kMicrosecondsPerSecond;
     }
     return CheckFiniteDatetime(type_, value);

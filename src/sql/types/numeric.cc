@@ -118,8 +118,7 @@ void AppendDigit(int digit, __int128& coefficient) {
 
 NumericModifier NumericModifier::Decode(int32_t modifier) {
   const int32_t bits = modifier - kModifierOffset;
-  // The scale is an 11-bit two's complement field.
-  return {bits >> 16, ((bits & 0x7ff) ^ 0x400) - 0x400};
+  return {bits >> 16, bits & 0xffff};
 }
 
 Numeric ParseNumeric(std::string_view text) {
@@ -241,7 +240,7 @@ Numeric RoundNumeric(const Numeric& value, int32_t scale) {
   const __int128 rounded = dropped_digit_count > kMaxNumericDigits
                                ? 0
                                : DivideRounding(value.coefficient, kPowersOfTen[dropped_digit_count]);
-  return scale < 0 ? Numeric{ShiftLeft(rounded, -scale), 0} : Numeric{rounded, scale};
+  return {rounded, scale};
 }
 
 Numeric ApplyNumericModifier(const Numeric& value, NumericModifier modifier) {

@@ -14,7 +14,6 @@ struct NumericModifier {
   static NumericModifier Decode(int32_t modifier);
 
   int32_t precision;
-  // May be negative.
   int32_t scale;
 };
 
@@ -28,7 +27,7 @@ std::string FormatCoefficient(const Numeric& value);
 
 std::strong_ordering CompareNumerics(const Numeric& left, const Numeric& right);
 Numeric ComputeNumeric(ArithmeticOperator arithmetic_operator, const Numeric& left, const Numeric& right);
-// Rounds half away from zero. A negative `scale` rounds to the left of the decimal point.
+// Rounds half away from zero.
 Numeric RoundNumeric(const Numeric& value, int32_t scale);
 Numeric ApplyNumericModifier(const Numeric& value, NumericModifier modifier);
 
