@@ -19,11 +19,8 @@ constexpr size_t kMaxFieldCount = 4096;
 constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
 constexpr std::string_view kControlLetters = "bfnrtv";
 
-template <typename... Arguments>
-[[noreturn]] void ThrowFormatError(uint64_t line_number, fmt::format_string<Arguments...> format,
-                                   Arguments&&... arguments) {
-  throw engine::Error(sql_state::kBadCopyFileFormat, "{} (COPY line {})",
-                      fmt::format(format, std::forward<Arguments>(arguments)...), line_number);
+[[noreturn]] void ThrowFormatError(std::string_view message) {
+  throw engine::Error(sql_state::kBadCopyFileFormat, "{}", message);
 }
 
 // Consumes at most `max_digit_count` digits of `base`.
@@ -98,7 +95,7 @@ std::optional<std::span<const CopyField>> CopyReader::ReadRow() {
   if (has_line_ending) ReadLineEnding();
   fields_.clear();
   format_.is_csv ? SplitCsvLine() : SplitTextLine();
-  if (fields_.size() > kMaxFieldCount) ThrowFormatError(line_number_, "row has more than {} fields", kMaxFieldCount);
+  if (fields_.size() > kMaxFieldCount) ThrowFormatError(fmt::format("row has more than {} fields", kMaxFieldCount));
   return fields_;
 }
 
@@ -114,8 +111,7 @@ bool CopyReader::FillInput() {
 
 void CopyReader::MoveToLine(size_t byte_count) {
   if (line_.size() + byte_count > max_row_bytes_) {
-    throw engine::Error(sql_state::kProgramLimitExceeded, "row exceeds the limit of {} bytes (COPY line {})",
-                        max_row_bytes_, line_number_);
+    throw engine::Error(sql_state::kProgramLimitExceeded, "row exceeds the limit of {} bytes", max_row_bytes_);
   }
   line_.append(input_.data(), byte_count);
   input_.remove_prefix(byte_count);
@@ -149,14 +145,14 @@ void CopyReader::ReadLineEnding() {
   }
   if (line_ending_ == LineEnding::kUnknown) line_ending_ = ending;
   if (ending != line_ending_) {
-    ThrowFormatError(line_number_, "line ending differs from that of line 1; a newline or carriage return in data {}",
-                     format_.is_csv ? "must be quoted" : R"(must be written as \n or \r)");
+    ThrowFormatError(fmt::format("line ending differs from that of line 1; a newline or carriage return in data {}",
+                                 format_.is_csv ? "must be quoted" : R"(must be written as \n or \r)"));
   }
 }
 
 void CopyReader::SkipInputAfterMarker() {
   for (; FillInput(); input_ = {}) {
-    if (!TrimSpaces(input_).empty()) ThrowFormatError(line_number_, R"(data follows the end-of-data marker "\.")");
+    if (!TrimSpaces(input_).empty()) ThrowFormatError(R"(data follows the end-of-data marker "\.")");
   }
 }
 
@@ -177,7 +173,7 @@ void CopyReader::SplitTextLine() {
         *end++ = rest.front();
         rest.remove_prefix(1);
       } else if (rest.starts_with('.')) {
-        ThrowFormatError(line_number_, R"(end-of-data marker "\." is not alone on its line)");
+        ThrowFormatError(R"(end-of-data marker "\." is not alone on its line)");
       } else if (!rest.empty()) {
         *end++ = ConsumeEscape(rest);
       }
@@ -205,7 +201,7 @@ void CopyReader::SplitCsvLine() {
         *end++ = rest.front();
       }
     }
-    if (is_quoted) ThrowFormatError(line_number_, "unterminated CSV quoted field");
+    if (is_quoted) ThrowFormatError("unterminated CSV quoted field");
     const std::string_view field(start, end);
     fields_.push_back(!has_quotes && field == format_.null_text ? std::nullopt : CopyField(field));
   } while (fields_.size() <= kMaxFieldCount && ConsumeCharacter(rest, format_.delimiter));

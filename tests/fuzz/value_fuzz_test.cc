@@ -21,7 +21,7 @@ struct TypeSamples {
 std::vector<TypeSamples> ListTypeSamples() {
   const std::vector<std::string> datetimes = {
       "2024-02-29 23:59:59.123456+05:30", "4714-12-24 BC", "1/8/1999 4:05 PM", "294276-12-30T00:00Z",
-      "19000101 Europe/Amsterdam",        "-infinity"};
+      "19000101 Europe/Amsterdam",        "-infinity",     "Jan 8, 1999"};
   return {
       {TypeId::kBoolean, {"true", "off"}},
       {TypeId::kInt2, {"-32768", " +1 "}},

@@ -18,7 +18,8 @@ int64_t GetInfinity(TypeId type, bool is_negative);
 // Returns `value`, or throws 22008 if it is outside PostgreSQL's range of finite values.
 int64_t CheckFiniteDatetime(TypeId type, __int128 value);
 
-// Accepts a date as Y-M-D, YYYYMMDD or M/D/YYYY (DateStyle is "ISO, MDY"), then optionally a time, a zone and BC.
+// Accepts a date as Y-M-D, YYYYMMDD, M/D/YYYY (DateStyle is "ISO, MDY") or with an English month name, then
+// optionally a time, a zone and BC.
 int64_t ParseDatetime(TypeId type, std::string_view text, const TimeZone& time_zone);
 void AppendDatetimeText(TypeId type, int64_t value, const TimeZone& time_zone, std::string& output);
 int64_t DecodeBinaryDatetime(TypeId type, std::string_view bytes);

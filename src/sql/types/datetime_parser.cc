@@ -1,6 +1,7 @@
 // The text input of dates, timestamps and time zones.
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
 #include <optional>
@@ -16,6 +17,9 @@ namespace hexad::sql {
 namespace {
 
 constexpr int64_t kMaxOffsetHours = 15;
+constexpr std::array<std::string_view, 12> kMonthNames = {"january",   "february", "march",    "april",
+                                                          "may",       "june",     "july",     "august",
+                                                          "september", "october",  "november", "december"};
 
 template <typename Predicate>
 std::string_view ConsumeWhile(std::string_view& text, Predicate predicate) {
@@ -128,7 +132,9 @@ class DatetimeParser {
   }
 
   [[noreturn]] void ThrowFieldOverflow() const {
-    throw engine::Error(sql_state::kDatetimeFieldOverflow, "date/time field value out of range: {}", QuoteInput(text_));
+    engine::Error error(sql_state::kDatetimeFieldOverflow, "date/time field value out of range: {}", QuoteInput(text_));
+    if (month_ > 12) error.detail = "The order of the fields is year-month-day, or month/day/year.";
+    throw std::move(error);
   }
 
   std::string_view ConsumeDigits() {
@@ -137,8 +143,34 @@ class DatetimeParser {
     return digits;
   }
 
+  void SkipDateSeparators() {
+    ConsumeWhile(rest_, [](char character) { return IsSpace(character) || character == '-' || character == ','; });
+  }
+
+  // Parses the rest of "8 Jan 1999", "08-Jan-1999", "January 8, 1999" or "1999-Jan-08", from the month on.
+  void ParseDateWithMonthName(std::string_view first) {
+    const std::string_view word = ConsumeWhile(rest_, absl::ascii_isalpha);
+    const auto* month = std::ranges::find_if(kMonthNames, [word](std::string_view name) {
+      return EqualsIgnoringCase(word, name) || EqualsIgnoringCase(word, name.substr(0, 3));
+    });
+    if (month == kMonthNames.end()) ThrowSyntaxError();
+    month_ = month - kMonthNames.begin() + 1;
+    SkipDateSeparators();
+    if (first.empty()) first = ConsumeDigits();
+    SkipDateSeparators();
+    SetDayAndYear(first, ConsumeDigits());
+  }
+
+  // The year is the field with more than two digits. Without one, the order of the fields would be a guess.
+  void SetDayAndYear(std::string_view first, std::string_view second) {
+    if (first.size() <= 2) std::swap(first, second);
+    if (first.size() <= 2) ThrowSyntaxError();
+    year_ = ConvertDigits(first);
+    day_ = ConvertDigits(second);
+  }
+
   void ParseDate() {
-    const std::string_view first = ConsumeDigits();
+    const std::string_view first = ConsumeWhile(rest_, IsDigit);
     if (first.size() == 8) {
       year_ = ConvertDigits(first.substr(0, 4));
       month_ = ConvertDigits(first.substr(4, 2));
@@ -146,16 +178,16 @@ class DatetimeParser {
       return;
     }
     const char separator = rest_.starts_with('/') ? '/' : '-';
-    if (!ConsumeCharacter(rest_, separator)) ThrowSyntaxError();
+    const bool has_separator = !first.empty() && ConsumeCharacter(rest_, separator);
+    ConsumeWhile(rest_, IsSpace);
+    if (!rest_.empty() && absl::ascii_isalpha(rest_.front())) return ParseDateWithMonthName(first);
+    if (!has_separator) ThrowSyntaxError();
     const std::string_view second = ConsumeDigits();
     if (!ConsumeCharacter(rest_, separator)) ThrowSyntaxError();
     const std::string_view third = ConsumeDigits();
     const bool is_year_first = first.size() > 2;
-    // With a two-digit year, the order of the fields would be a guess.
-    if (!is_year_first && third.size() <= 2) ThrowSyntaxError();
-    year_ = ConvertDigits(is_year_first ? first : third);
     month_ = ConvertDigits(is_year_first ? second : first);
-    day_ = ConvertDigits(is_year_first ? third : second);
+    SetDayAndYear(is_year_first ? first : second, third);
   }
 
   void ParseTime() {

@@ -158,7 +158,11 @@ TEST(Text, ParsesByteaAndUuid) {
 TEST(Datetime, ParsesAndFormats) {
   EXPECT_EQ(Normalize(kDate, "2024-02-29 +01"), "2024-02-29");
   EXPECT_EQ(Normalize(kDate, "2023-02-29"), "!22008");
-  EXPECT_EQ(Normalize(kDate, "1/8/1999"), "1999-01-08");
+  for (const char* text : {"1/8/1999", "19990108", "8 Jan 1999", "08-JAN-1999", "January 8, 1999", "1999-Jan-08"}) {
+    EXPECT_EQ(Normalize(kDate, text), "1999-01-08") << text;
+  }
+  EXPECT_EQ(Normalize(kDate, "25/03/2024"), "!22008");
+  EXPECT_EQ(Normalize(kDate, "01/02/03"), "!22007");
   EXPECT_EQ(Normalize(kDate, "0044-03-15 BC"), "0044-03-15 BC");
   EXPECT_EQ(Normalize(kDate, "-infinity"), "-infinity");
   EXPECT_EQ(Normalize(kDate, "soon"), "!22007");
