@@ -48,7 +48,7 @@ void AppendStream::QueueChunk(std::string_view chunk) {
 }
 
 void AppendStream::ResendIfIdle() {
-  if (!queue_.empty() || !send_times_.empty()) return;
+  if (!queue_.empty() || answered_frame_count_ < last_chunk_frame_number_) return;
   needs_resend_ = true;
   sender_wakeup_.NotifyOne();
 }
@@ -85,7 +85,7 @@ absl::Status AppendStream::RunConnection() {
   HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel,
                          OpenStream(network_, node_.GetClient()->GetAddress(), request, deadline));
   send_times_.clear();
-  answered_frame_count_ = 0;
+  answered_frame_count_ = last_chunk_frame_number_ = 0;
   HEXAD_RETURN_IF_ERROR(ReceiveReply(*channel, deadline));
   if (incarnation_.exchange(reply_.incarnation()) != 0) spdlog::info("storage node {} is reachable", node_.name);
   silent_since_ = kNoDeadline;
@@ -170,6 +170,7 @@ void AppendStream::QueueFrame(Channel& channel) {
   queue_offset_ += chunks.size();
   if (queue_offset_ >= queue_.size() / 2) queue_.erase(0, std::exchange(queue_offset_, 0));
   send_times_.push_back(GetTime());
+  if (!chunks.empty()) last_chunk_frame_number_ = answered_frame_count_ + send_times_.size();
   sent_bytes_.fetch_add(channel.GetQueuedBytes(), std::memory_order_relaxed);
   sent_frame_count_.fetch_add(1, std::memory_order_relaxed);
 }

@@ -82,6 +82,8 @@ class AppendStream {
   // When each unanswered frame was sent.
   std::deque<TimePoint> send_times_;
   uint64_t answered_frame_count_ = 0;
+  // Heartbeats do not count: one may be in flight at every ResendIfIdle, because both have the same period.
+  uint64_t last_chunk_frame_number_ = 0;
   TimePoint last_answer_time_;
   pb::AppendReply reply_;
 
