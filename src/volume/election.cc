@@ -42,7 +42,10 @@ bool CanReachWriteQuorums(VolumeState& state) {
   return std::ranges::all_of(routes, [&](const RoutePointer& route) {
     const MemberSet usable =
         survey.SelectMembers(*route, [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); });
-    return route->rule.IsWriteQuorum(usable & route->rule.GetFullCopies());
+    // Without a read quorum this server could not recover either, and the two would hand over back and forth.
+    const MemberSet ready =
+        survey.SelectMembers(*route, [](const pb::CopyStatus& status) { return status.state() == pb::COPY_READY; });
+    return route->rule.IsWriteQuorum(usable & route->rule.GetFullCopies()) && route->rule.IsReadQuorum(ready);
   });
 }
 
