@@ -71,9 +71,10 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
       copy = store_.CreateCopy(membership.segment(), member->id(), member->log_only());
       copy->is_merged = are_new_copies_merged;
     }
-    if (copy->membership_epoch == 0) {
-      copy->is_filling = (rule.GetVoters() & GetMemberBit(member - rule.GetMembers().begin())) == 0;
-    }
+    // A learner that restarts may be promoted on its earlier report. It must then count as an unmerged voter: peers
+    // ignore a filling copy, so two of them could wait for each other.
+    const bool is_learner = (rule.GetVoters() & GetMemberBit(member - rule.GetMembers().begin())) == 0;
+    copy->is_filling = is_learner && (copy->is_filling || copy->membership_epoch == 0);
     copy->membership_epoch = membership.epoch();
     copy->rule = std::move(rule);
   }
