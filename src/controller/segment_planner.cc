@@ -64,6 +64,12 @@ MemberSet SegmentPlanner::SelectSite(const std::string& site) const {
                                [&](const Member& member) { return member.copy->site() == site; });
 }
 
+MemberSet SegmentPlanner::SelectMembersOnSameNodes(MemberSet members) const {
+  return health_.SelectMembers(health_.GetAllMembers(), [&](const Member& member) {
+    return health_.SelectMembers(members, [&](const Member& other) { return other.node == member.node; }) != 0;
+  });
+}
+
 bool SegmentPlanner::IsRetiring(const Member& member) const {
   const auto& ids = segment_.membership.retiring_copy_ids();
   return member.node->record.is_draining() || std::ranges::find(ids, member.copy->id()) != ids.end();
@@ -166,10 +172,13 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
 
   const MemberSet promoted = learners & caught_up_;
   edit_.promoted_learners |= promoted;
-  edit_.removed_voters |= SelectWorst(voters, CountMembers(voters | promoted) - desired_count);
+  // No set of voters names a node twice, or the failure of that one node would cost its site both votes.
+  const MemberSet superseded = voters & SelectMembersOnSameNodes(promoted);
+  const MemberSet others = voters & ~superseded;
+  edit_.removed_voters |= superseded | SelectWorst(others, CountMembers(others | promoted) - desired_count);
   if (unplaced_count > 0 && CountFreeNodes(site) == 0) {
-    // Removing a failed copy frees its node for the replacement.
-    edit_.removed_voters |=
+    // Frees the node for the replacement. Removing the voter would not do: with a site down, the rest are no quorum.
+    edit_.discarded_voters |=
         health_.SelectMembers(voters, [](const Member& member) { return member.health == CopyHealth::kFailed; });
   }
   return unplaced_count;
@@ -197,7 +206,8 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
   voters &= ~SelectWorst(voters, CountMembers(voters) - desired_count);
   edit_.dropped_learners |= copies & segment_.learners & ~learners;
   edit_.removed_voters |= copies & segment_.voters & ~voters;
-  edit_.promoted_learners |= learners & caught_up_;
+  // A learner on the node of a lost full voter waits until that one has been replaced.
+  edit_.promoted_learners |= learners & caught_up_ & ~SelectMembersOnSameNodes(segment_.voters & ~edit_.removed_voters);
   AddLearners(site, Placement::Purpose::kLogOnly, desired_count - CountMembers(voters | learners));
 }
 

@@ -35,6 +35,7 @@ class SegmentPlanner {
 
   [[nodiscard]] MemberSet SelectSite(const std::string& site) const;
   [[nodiscard]] int CountFreeNodes(const std::string& site) const;
+  [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
   [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
   [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;
