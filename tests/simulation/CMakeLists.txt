@@ -6,3 +6,5 @@ target_include_directories(hexad_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(hexad_simulation PUBLIC hexad_runtime)
 
 hexad_add_test(simulator_test SOURCES simulator_test.cc LIBRARIES hexad_simulation)
+
+add_subdirectory(cluster)

@@ -1,0 +1,18 @@
+# The production cluster on the simulated Environment.
+add_library(hexad_simulated_cluster STATIC
+  cluster_operator.cc configuration.cc durability_checker.cc fault_injector.cc history.cc random_scenario.cc
+  simulated_cluster.cc workload.cc)
+target_link_libraries(hexad_simulated_cluster PUBLIC
+  hexad_simulation hexad_controller hexad_engine hexad_storage hexad_volume)
+
+add_executable(hexad_simulate simulate_main.cc)
+target_link_libraries(hexad_simulate PRIVATE hexad_simulated_cluster)
+add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2)
+add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
+
+add_executable(hexad_site_outage site_outage_main.cc)
+target_link_libraries(hexad_site_outage PRIVATE hexad_simulated_cluster)
+
+hexad_add_test(simulated_cluster_test
+  SOURCES durability_hazards_test.cc history_test.cc read_hazards_test.cc scripted_scenario.cc
+  LIBRARIES hexad_simulated_cluster)

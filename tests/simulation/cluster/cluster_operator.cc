@@ -1,0 +1,281 @@
+#include "simulation/cluster/cluster_operator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/controller.pb.h"
+#include "protocol/quorum.h"
+#include "runtime/probe.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr absl::StatusCode kNotYet = absl::StatusCode::kUnavailable;
+constexpr Duration kStatusTimeout = 300ms;
+constexpr Duration kVerifyTimeout = 10s;
+constexpr Duration kPollPeriod = 100ms;
+// The operator intervenes only after the cluster has had this long to recover by itself.
+constexpr Duration kInterventionDelay = 1500ms;
+// Limits on queued redo are checked before a transaction or chunk is added, so each may be exceeded by this much.
+constexpr size_t kMaxTransactionRedoBytes = size_t{256} << 10;
+
+using NodeStatuses = std::map<std::string, pb::NodeStatus>;
+
+// Null if the node is down or has lost the copy.
+const pb::CopyStatus* FindCopyStatus(const NodeStatuses& statuses, const pb::Copy& copy) {
+  if (const auto node = statuses.find(copy.node()); node != statuses.end()) {
+    for (const pb::CopyStatus& status : node->second.copies()) {
+      if (status.copy_id() == copy.id()) {
+        return &status;
+      }
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+template <typename Reply>
+absl::StatusOr<Reply> ClusterOperator::Call(const Machine& machine, const google::protobuf::MessageLite& request,
+                                            Duration timeout) {
+  if (!machine.IsRunning()) {
+    return MakeError(kNotYet, "{} is not running", machine.name);
+  }
+  std::unique_ptr<RpcClient>& client = clients_[machine.name];
+  if (client == nullptr) {
+    Machine& test_machine = cluster_.GetSimulator().GetTestMachine();
+    client = std::make_unique<RpcClient>(test_machine.GetEnvironment().GetNetwork(), test_machine.GetMainLoop(),
+                                         SimulatedCluster::GetAddress(machine));
+  }
+  return client->Call<Reply>(request, GetTime() + timeout);
+}
+
+absl::StatusOr<pb::NodeStatus> ClusterOperator::FetchNodeStatus(const Machine& node) {
+  return Call<pb::NodeStatus>(node, pb::NodeStatusRequest(), kStatusTimeout);
+}
+
+absl::StatusOr<pb::ServerStatus> ClusterOperator::FetchServerStatus(const Machine& server) {
+  return Call<pb::ServerStatus>(server, pb::ServerStatusRequest(), kStatusTimeout);
+}
+
+NodeStatuses ClusterOperator::FetchNodeStatuses() {
+  NodeStatuses statuses;
+  const Machines& nodes = cluster_.GetNodes();
+  RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
+    if (absl::StatusOr<pb::NodeStatus> status = FetchNodeStatus(*nodes[index]); status.ok()) {
+      statuses[nodes[index]->name] = *std::move(status);
+    }
+  });
+  return statuses;
+}
+
+void ClusterOperator::RequestSwitchover(const Machine& successor) {
+  if (const metadata::VolumeView view = cluster_.ReadVolume(); view.volume) {
+    pb::SwitchoverRequest request;
+    request.set_epoch(view.volume->volume_epoch().epoch());
+    request.set_successor(successor.name);
+    HEXAD_CHECK(cluster_.GetStore().RequestSwitchover(request, kNoDeadline).ok());
+  }
+}
+
+absl::Status ClusterOperator::ReplaceCopy(SegmentId segment, const std::string& node) {
+  pb::ReplaceCopyRequest request;
+  request.set_segment(segment);
+  request.set_node(node);
+  absl::Status status;
+  for (const Machine* controller : cluster_.GetControllers()) {
+    status = Call<pb::ReplaceCopyReply>(*controller, request, kStatusTimeout).status();
+    if (!absl::IsUnavailable(status)) {
+      break;
+    }
+  }
+  return status;
+}
+
+void ClusterOperator::SetDiskSuspect(const Machine& node, bool is_suspect) {
+  if (is_suspect) {
+    suspect_nodes_.insert(node.name);
+  } else {
+    suspect_nodes_.erase(node.name);
+  }
+}
+
+absl::Status ClusterOperator::CheckRedundancy() {
+  const metadata::VolumeView view = cluster_.ReadVolume();
+  if (!view.volume) {
+    return MakeError(kNotYet, "the volume does not exist");
+  }
+  for (const pb::Membership& membership : view.memberships) {
+    std::map<std::string, int> site_counts;
+    const bool has_six_full_voters =
+        membership.voters_size() == 6 && std::ranges::all_of(membership.voters(), [&](const pb::Copy& copy) {
+          return !copy.log_only() && ++site_counts[copy.site()] <= 2;
+        });
+    if (!has_six_full_voters || !membership.next_voters().empty() || !membership.learners().empty()) {
+      return MakeError(kNotYet, "segment {} does not have exactly six full voters", membership.segment());
+    }
+  }
+  const NodeStatuses statuses = FetchNodeStatuses();
+  std::map<std::string, int> copy_counts;
+  for (const pb::Membership& membership : view.memberships) {
+    for (const pb::Copy& copy : membership.voters()) {
+      const pb::CopyStatus* status = FindCopyStatus(statuses, copy);
+      if (status == nullptr || status->state() != pb::COPY_READY) {
+        return MakeError(kNotYet, "the copy of segment {} on {} is not ready", membership.segment(), copy.node());
+      }
+      ++copy_counts[copy.node()];
+    }
+  }
+  for (const Machine* node : cluster_.GetNodes()) {
+    const auto status = statuses.find(node->name);
+    if (node->is_powered && (status == statuses.end() || status->second.copies_size() != copy_counts[node->name])) {
+      return MakeError(kNotYet, "{} does not answer, or has an abandoned copy", node->name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+void ClusterOperator::CheckMemoryBounds() {
+  const ClusterConfiguration& configuration = cluster_.GetConfiguration();
+  if (const Machine* writer = cluster_.FindWriter()) {
+    const uint64_t bytes = FetchServerStatus(*writer).value_or(pb::ServerStatus()).undurable_bytes();
+    HEXAD_CHECK(bytes <= configuration.volume.max_undurable_bytes +
+                             configuration.workload.clients_per_server * kMaxTransactionRedoBytes,
+                "{} holds {} bytes of redo without a quorum", writer->name, bytes);
+  }
+  for (Machine* node : cluster_.GetNodes()) {
+    if (node->IsRunning() && !node->IsPaused()) {
+      // Not awaited, because the process may end first.
+      Spawn(node->GetMainLoop(),
+            [node, limit = 2 * configuration.storage.redo_memory_bytes + kMaxTransactionRedoBytes] {
+              constexpr std::string_view kPrefix = "\nhexad_storage_redo_memory_bytes ";
+              const std::string metrics = node->GetEnvironment().GetMetrics().RenderMetrics();
+              // A node that is still starting has no metrics.
+              const double bytes =
+                  metrics.empty() ? 0 : std::stod(metrics.substr(metrics.find(kPrefix)).substr(kPrefix.size()));
+              HEXAD_CHECK(bytes <= limit, "{} holds {} bytes of redo in memory", node->name, bytes);
+            });
+    }
+  }
+}
+
+// I6: a restarted copy cannot rule out a rollback without a read quorum of other copies, and waits for an operator.
+void ClusterOperator::VouchForBlockedCopies() {
+  const NodeStatuses statuses = FetchNodeStatuses();
+  std::set<std::string> blocked_nodes;
+  for (const pb::Membership& membership : cluster_.ReadVolume().memberships) {
+    const QuorumRule rule(membership);
+    const auto select_members = [&](pb::CopyState state) {
+      return rule.SelectMembers([&](size_t index) {
+        const pb::CopyStatus* status = FindCopyStatus(statuses, rule.GetMembers()[index]);
+        return status != nullptr && status->state() == state;
+      });
+    };
+    const MemberSet ready = select_members(pb::COPY_READY);
+    const MemberSet unmerged = select_members(pb::COPY_UNMERGED);
+    for (size_t index = 0; index < rule.GetMembers().size() && !rule.IsReadQuorum(ready); ++index) {
+      const std::string& node = rule.GetMembers()[index].node();
+      if ((unmerged & GetMemberBit(index)) != 0 && !suspect_nodes_.contains(node) &&
+          !rule.IsReadQuorum((ready | unmerged) & ~GetMemberBit(index)) && rule.IsReadQuorum(ready | unmerged)) {
+        blocked_nodes.insert(node);
+      }
+    }
+  }
+  for (const std::string& node : blocked_nodes) {
+    spdlog::warn("operator: vouching for {}", node);
+    RecordProbe("operator.vouch");
+    cluster_.GetMachine(node).Kill();
+    HEXAD_CHECK(cluster_.GetStore().VouchForDisk(node, kNoDeadline).ok());
+    cluster_.GetMachine(node).Restart();
+  }
+}
+
+std::string ClusterOperator::DescribeCluster() {
+  const NodeStatuses statuses = FetchNodeStatuses();
+  const metadata::VolumeView view = cluster_.ReadVolume();
+  std::string text = "\nvolume: " + (view.volume ? view.volume->ShortDebugString() : "none");
+  for (const pb::Membership& membership : view.memberships) {
+    text += fmt::format("\nsegment {} epoch {}:", membership.segment(), membership.epoch());
+    for (const auto& [role, copies] : {std::pair{"voters", &membership.voters()},
+                                       {"next", &membership.next_voters()},
+                                       {"learners", &membership.learners()}}) {
+      text += copies->empty() ? "" : fmt::format("\n  {}:", role);
+      for (const pb::Copy& copy : *copies) {
+        const pb::CopyStatus* status = FindCopyStatus(statuses, copy);
+        text += fmt::format(" {}{}=", copy.node(), copy.log_only() ? "(log)" : "");
+        text += status != nullptr
+                    ? fmt::format("{}@{}", pb::CopyState_Name(status->state()), Lsn::FromValue(status->scl()))
+                : statuses.contains(copy.node()) ? "lost"
+                                                 : "down";
+      }
+    }
+  }
+  for (const Machine* server : cluster_.GetServers()) {
+    const pb::ServerStatus status = FetchServerStatus(*server).value_or(pb::ServerStatus());
+    text += fmt::format("\n{}: role '{}' epoch {} durable {} last {} refusal '{}'", server->name, status.role(),
+                        status.epoch(), Lsn::FromValue(status.durable_lsn()), Lsn::FromValue(status.last_lsn()),
+                        status.write_refusal());
+  }
+  return text;
+}
+
+void ClusterOperator::RequireCondition(const std::function<absl::Status()>& check, Duration timeout) {
+  const TimePoint deadline = GetTime() + timeout;
+  TimePoint intervention_time = GetTime() + kInterventionDelay;
+  for (absl::Status status; !(status = check()).ok(); Sleep(kPollPeriod)) {
+    HEXAD_CHECK(GetTime() < deadline, "no progress in {} ms: {}{}", timeout / 1ms, GetMessage(status),
+                DescribeCluster());
+    if (GetTime() >= intervention_time) {
+      VouchForBlockedCopies();
+      intervention_time = GetTime() + kInterventionDelay;
+    }
+  }
+}
+
+void ClusterOperator::RequireCommit(Duration timeout) {
+  const Duration start_time = cluster_.GetSimulator().GetTime();
+  RequireCondition(
+      [&] {
+        return cluster_.GetWorkload().GetCounters().last_commit_start_time >= start_time
+                   ? absl::OkStatus()
+                   : MakeError(kNotYet, "no commit is acknowledged");
+      },
+      timeout);
+}
+
+void ClusterOperator::RequireRedundancy() {
+  RequireCondition([&] { return CheckRedundancy(); });
+}
+
+absl::Status ClusterOperator::VerifyVolume() {
+  HEXAD_RETURN_IF_ERROR(CheckRedundancy());
+  const Machine* writer = cluster_.FindWriter();
+  if (writer == nullptr) {
+    return MakeError(kNotYet, "there is no writer");
+  }
+  absl::Status status = Call<pb::VerifyReply>(*writer, pb::VerifyRequest(), kVerifyTimeout).status();
+  HEXAD_CHECK(!absl::IsDataLoss(status), "verification failed: {}", GetMessage(status));
+  return status;
+}
+
+void ClusterOperator::RequireConvergence() {
+  RequireCommit();
+  RequireCondition([&] { return VerifyVolume(); });
+
+  Workload& workload = cluster_.GetWorkload();
+  workload.SetWritesEnabled(false);
+  const Duration start_time = cluster_.GetSimulator().GetTime();
+  RequireCondition([&] {
+    for (size_t index = 0; index < cluster_.GetServers().size(); ++index) {
+      if (cluster_.GetServers()[index]->IsRunning() &&
+          workload.GetCounters().last_current_read_start_times[index] < start_time) {
+        return MakeError(kNotYet, "server {} does not show every commit", index);
+      }
+    }
+    return absl::OkStatus();
+  });
+  workload.SetWritesEnabled(true);
+}
+
+}  // namespace hexad::simulation

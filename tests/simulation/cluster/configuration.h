@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "controller/controller_options.h"
+#include "engine/engine.h"
+#include "simulation/simulator.h"
+#include "storage/storage_options.h"
+#include "volume/volume_options.h"
+
+namespace hexad::simulation {
+
+inline constexpr size_t kSiteCount = 3;
+
+struct WorkloadOptions {
+  size_t group_count = 6;
+  size_t rows_per_group = 16;
+  // Long keys make deep trees from few rows.
+  size_t key_padding_bytes = 100;
+  size_t max_value_bytes = 400;
+  // Of one value in 16.
+  size_t max_large_value_bytes = 10'000;
+  size_t clients_per_server = 4;
+  size_t loops_per_server = 2;
+  // The pause between a client's transactions is up to this, except during a burst.
+  Duration max_think_time = 100ms;
+  Duration statement_timeout = 1s;
+  Duration commit_timeout = 10s;
+};
+
+// Names, sites and addresses in the options are filled in by SimulatedCluster.
+struct ClusterConfiguration {
+  std::array<size_t, kSiteCount> node_counts{2, 2, 2};
+  size_t server_count = 2;
+  SimulatorOptions simulator;
+  storage::StorageOptions storage;
+  controller::ControllerOptions controller;
+  volume::VolumeOptions volume;
+  engine::EngineOptions engine;
+  WorkloadOptions workload;
+};
+
+// Small sizes, and timeouts of about a quarter of the defaults, so that a few virtual seconds cover many failovers
+// and repairs.
+ClusterConfiguration CreateSmallConfiguration();
+
+// A random variation of the small configuration.
+ClusterConfiguration DrawConfiguration(Random& random);
+
+}  // namespace hexad::simulation

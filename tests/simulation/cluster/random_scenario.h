@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace hexad::simulation {
+
+struct ScenarioResult {
+  uint64_t trace_hash = 0;
+  // The probes that ran, and totals such as "total.commits".
+  std::map<std::string, uint64_t, std::less<>> counts;
+};
+
+// Runs the cluster, workload and faults that `seed` selects, and then requires convergence. Aborts if a check fails.
+ScenarioResult RunRandomScenario(uint64_t seed, bool is_verbose);
+
+}  // namespace hexad::simulation

@@ -1,0 +1,125 @@
+#include "simulation/cluster/scripted_scenario.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace hexad::simulation {
+
+Machines Scenario::GetMachines(std::initializer_list<std::string> names) const {
+  Machines machines;
+  for (const std::string& name : names) {
+    machines.push_back(&GetMachine(name));
+  }
+  return machines;
+}
+
+pb::Copy Scenario::GetFirstVoter(const std::string& site) {
+  const pb::Membership membership = ReadVolume().memberships.at(0);
+  return *std::ranges::find(membership.voters(), site, &pb::Copy::site);
+}
+
+Machine& Scenario::WaitForWriter(const Machine* previous) {
+  Machine* writer = nullptr;
+  operator_.RequireCondition([&] {
+    writer = FindWriter();
+    return writer != nullptr && writer != previous ? absl::OkStatus() : absl::UnavailableError("no new writer");
+  });
+  operator_.RequireCommit();
+  return *writer;
+}
+
+void Scenario::StartBurst() {
+  GetWorkload().StartBurst(40ms);
+  Sleep(GetSimulator().GetRandom().DrawDuration(5ms, 20ms));
+}
+
+void Scenario::RunLoad(Duration duration) {
+  GetWorkload().StartBurst(duration);
+  Sleep(duration);
+}
+
+void Scenario::ExpectNoCommit(Duration duration) {
+  const Duration start_time = GetSimulator().GetTime();
+  Sleep(duration);
+  EXPECT_LT(GetCounters().last_commit_start_time, start_time);
+}
+
+void Scenario::SetWriterCutOff(Machine& writer, bool is_cut_off) {
+  SimulatedKeyValueStore& store = GetSimulator().GetKeyValueStore();
+  is_cut_off ? store.BlockHost(writer) : store.UnblockHost(writer);
+  SetLinksBlocked({&writer}, GetServers(), is_cut_off);
+}
+
+void Scenario::CutTailHeldBy(const Machines& holders) {
+  Machine& writer = WaitForWriter();
+  Machines side = holders;
+  side.push_back(&writer);
+  StartBurst();
+  SetIsolated(side, true);
+  ExpectNoCommit(100ms);
+  writer.CutPower();
+  SetIsolated(holders, true);
+  SetIsolated(side, false);
+  WaitForWriter(&writer);
+  writer.Restart();
+}
+
+void Scenario::CommitOnFirstFourNodesAndStop() {
+  SetIsolated(GetMachines({"c0", "c1"}), true);
+  const uint64_t acknowledged_count = GetCounters().acknowledged_count;
+  RunLoad(50ms);
+  EXPECT_GT(GetCounters().acknowledged_count, acknowledged_count);
+  CutPower(GetServers());
+  CutPower(GetMachines({"a0", "a1", "b0", "b1"}));
+  SetIsolated(GetMachines({"c0", "c1"}), false);
+}
+
+void Scenario::InjectAtDiskOperation(Machine& node, int step, const std::function<void()>& fault) {
+  node.GetDisk().SetOperationObserver([&] {
+    if (--step == 0) {
+      fault();
+    }
+  });
+  EXPECT_TRUE(WaitUntil([&] { return step <= 0; }, ClusterOperator::kProgressTimeout, 1ms));
+  node.GetDisk().SetOperationObserver(nullptr);
+}
+
+void Scenario::ReplaceCopy(const pb::Copy& copy) {
+  operator_.RequireCondition([&] { return operator_.ReplaceCopy(0, copy.node()); });
+  operator_.RequireCondition([&] {
+    return std::ranges::count(ReadVolume().memberships.at(0).voters(), copy.id(), &pb::Copy::id) == 0
+               ? absl::OkStatus()
+               : absl::UnavailableError("the copy is still a voter");
+  });
+}
+
+void Scenario::CutPower(const Machines& machines) { std::ranges::for_each(machines, &Machine::CutPower); }
+
+void Scenario::StartStoppedMachines(const Machines& machines) {
+  for (Machine* machine : machines) {
+    machine->Resume();
+    if (!machine->IsRunning()) {
+      machine->Restart();
+    }
+  }
+}
+
+void RunScenario(const ClusterConfiguration& configuration, const std::function<void(Scenario&)>& script,
+                 uint64_t seed_count) {
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Scenario scenario(seed, configuration);
+    scenario.GetSimulator().RunFiber([&](Environment&) {
+      scenario.WaitForWriter();
+      scenario.RunLoad(50ms);
+      scenario.GetOperator().RequireRedundancy();
+      script(scenario);
+      scenario.GetSimulator().GetNetwork().UnblockAllLinks();
+      Scenario::StartStoppedMachines(scenario.GetMachines());
+      scenario.GetOperator().RequireConvergence();
+    });
+  }
+}
+
+}  // namespace hexad::simulation

@@ -1,0 +1,154 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "controller/controller.h"
+#include "runtime/check.h"
+#include "volume/cluster_volume.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr Duration kRestartDelay = 300ms;
+constexpr Duration kShutdownTimeout = 1s;
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterConfiguration& configuration)
+    : configuration_(configuration),
+      simulator_(seed, configuration.simulator),
+      store_(simulator_.GetKeyValueStore().GetDirectClient()),
+      workload_(simulator_.GetScheduler(), configuration.workload, configuration.server_count) {
+  for (size_t site_index = 0; site_index < kSiteCount; ++site_index) {
+    const std::string site = GetSiteName(site_index);
+    for (size_t index = 0; index < configuration.node_counts[site_index]; ++index) {
+      Machine& node = AddMachine(site + std::to_string(index), site_index, nodes_);
+      configuration_.controller.storage_nodes.push_back(node.name);
+      workload_.GetDurabilityChecker().WatchDisk(node);
+      node.Start([this, &node](Environment& environment) { RunNode(environment, node); });
+    }
+    Machine& controller = AddMachine("controller-" + site, site_index, controllers_);
+    controller.Start([this, &controller](Environment& environment) { RunController(environment, controller); });
+  }
+  for (size_t index = 0; index < configuration.server_count; ++index) {
+    Machine& server = AddMachine(fmt::format("server-{}", index), index % kSiteCount, servers_);
+    configuration_.controller.servers.push_back({server.name, server.site, GetAddress(server)});
+    server.Start([this, &server, index](Environment& environment) { RunServer(environment, server, index); });
+  }
+}
+
+Machine& SimulatedCluster::AddMachine(const std::string& name, size_t site_index, Machines& role_machines) {
+  Machine& machine = simulator_.AddMachine(name, GetSiteName(site_index));
+  machine.SetExitObserver(
+      [this, &machine](std::string_view reason, bool is_restart) { HandleExit(machine, reason, is_restart); });
+  machines_by_name_[name] = &machine;
+  role_machines.push_back(&machine);
+  machines_.push_back(&machine);
+  return machine;
+}
+
+void SimulatedCluster::HandleExit(const Machine& machine, std::string_view reason, bool is_restart) {
+  // A deposed writer restarts by design.
+  HEXAD_CHECK(restarts_.contains(machine.name) || (is_restart && std::ranges::count(servers_, &machine) > 0),
+              "{} exited unexpectedly: {}", machine.name, reason);
+  if (!is_restart) {
+    simulator_.GetScheduler().ScheduleAfter(kRestartDelay, restarts_[machine.name]);
+  }
+}
+
+void SimulatedCluster::RunNode(Environment& environment, const Machine& machine) {
+  storage::StorageOptions options = configuration_.storage;
+  options.name = machine.name;
+  options.site = machine.site;
+  options.address = GetAddress(machine);
+  metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
+  storage::StorageNode node(environment, store, options);
+  storage_nodes_[machine.name] = &node;
+  if (const absl::Status status = node.Start(); !status.ok()) {
+    environment.ExitProcess(GetMessage(status));
+  }
+  SleepForever();
+}
+
+void SimulatedCluster::RunController(Environment& environment, const Machine& machine) {
+  controller::ControllerOptions options = configuration_.controller;
+  options.name = machine.name;
+  options.site = machine.site;
+  options.address = GetAddress(machine);
+  metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
+  controller::Controller controller(environment, store, options);
+  if (const absl::Status status = controller.Start(); !status.ok()) {
+    environment.ExitProcess(GetMessage(status));
+  }
+  SleepForever();
+}
+
+void SimulatedCluster::RunServer(Environment& environment, const Machine& machine, size_t server_index) {
+  volume::VolumeOptions options = configuration_.volume;
+  options.name = machine.name;
+  options.site = machine.site;
+  options.peer_address = GetAddress(machine);
+  options.is_preferred_writer = server_index == 0;
+  metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
+  const auto volume = volume::CreateClusterVolume(environment, store, options);
+  const auto engine = engine::CreateEngine(environment, *volume, configuration_.engine);
+  volume->Start(*engine);
+  engines_[&environment] = engine.get();
+  workload_.StartClients(environment, *engine, server_index);
+  SleepForever();
+}
+
+Machines SimulatedCluster::ListMachinesInSite(const std::string& site) const {
+  Machines machines;
+  std::ranges::copy_if(machines_, std::back_inserter(machines),
+                       [&](Machine* machine) { return machine->site == site; });
+  return machines;
+}
+
+Machine* SimulatedCluster::FindWriter() {
+  const metadata::VolumeView view = ReadVolume();
+  if (!view.volume || view.volume->writer().empty()) {
+    return nullptr;
+  }
+  Machine& server = GetMachine(view.volume->writer());
+  const engine::Engine* engine = engines_[&server.GetEnvironment()];
+  return server.IsRunning() && engine != nullptr && engine->GetRole() == engine::Role::kWriter ? &server : nullptr;
+}
+
+void SimulatedCluster::SetLinksBlocked(const Machines& sources, const Machines& destinations, bool is_blocked) {
+  SimulatedNetwork& network = simulator_.GetNetwork();
+  for (const Machine* source : sources) {
+    for (const Machine* destination : destinations) {
+      if (source != destination) {
+        is_blocked ? network.BlockLink(*source, *destination) : network.UnblockLink(*source, *destination);
+      }
+    }
+  }
+}
+
+void SimulatedCluster::SetIsolated(const Machines& side, bool is_isolated) {
+  Machines others = machines_;
+  others.push_back(&simulator_.GetTestMachine());
+  for (Machine* machine : side) {
+    std::erase(others, machine);
+    SimulatedKeyValueStore& store = simulator_.GetKeyValueStore();
+    is_isolated ? store.BlockHost(*machine) : store.UnblockHost(*machine);
+  }
+  SetLinksBlocked(side, others, is_isolated);
+  SetLinksBlocked(others, side, is_isolated);
+}
+
+void SimulatedCluster::ShutDownNode(Machine& node) {
+  const Environment& process = node.GetEnvironment();
+  const auto has_ended = [&] { return !node.IsRunning() || &node.GetEnvironment() != &process; };
+  Spawn(node.GetMainLoop(), [this, &node] {
+    storage_nodes_.at(node.name)->Shutdown();
+    node.Kill();
+  });
+  if (!WaitUntil(has_ended, kShutdownTimeout)) {
+    node.Kill();
+  }
+}
+
+}  // namespace hexad::simulation

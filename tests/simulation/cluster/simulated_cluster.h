@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "metadata/cluster_store.h"
+#include "simulation/cluster/configuration.h"
+#include "simulation/cluster/workload.h"
+#include "simulation/simulator.h"
+#include "storage/storage_node.h"
+
+namespace hexad::simulation {
+
+using Machines = std::vector<Machine*>;
+
+// The production storage nodes, controllers and servers on simulated machines, with the workload in the servers.
+// Nodes are named "a0", "a1", "b0" and so on, by site. A process that exits aborts the simulation, unless AllowExit
+// has been called for it.
+class SimulatedCluster {
+ public:
+  // Starts every process.
+  SimulatedCluster(uint64_t seed, const ClusterConfiguration& configuration);
+
+  static std::string GetSiteName(size_t site_index) { return {static_cast<char>('a' + site_index)}; }
+  static std::string GetAddress(const Machine& machine) { return machine.name + ":1"; }
+
+  Simulator& GetSimulator() { return simulator_; }
+  Workload& GetWorkload() { return workload_; }
+  [[nodiscard]] const ClusterConfiguration& GetConfiguration() const { return configuration_; }
+  // Never suspends or fails.
+  metadata::ClusterStore& GetStore() { return store_; }
+  metadata::VolumeView ReadVolume() { return store_.ReadVolume(0, kNoDeadline).value(); }
+
+  [[nodiscard]] const Machines& GetNodes() const { return nodes_; }
+  [[nodiscard]] const Machines& GetServers() const { return servers_; }
+  [[nodiscard]] const Machines& GetControllers() const { return controllers_; }
+  [[nodiscard]] const Machines& GetMachines() const { return machines_; }
+  [[nodiscard]] Machines ListMachinesInSite(const std::string& site) const;
+  [[nodiscard]] Machine& GetMachine(const std::string& name) const { return *machines_by_name_.at(name); }
+  // The running server that etcd names as the writer, if it has that role.
+  Machine* FindWriter();
+
+  // Blocks the links from each of `sources` to each of `destinations`, or undoes one such call.
+  void SetLinksBlocked(const Machines& sources, const Machines& destinations, bool is_blocked);
+  // Cuts `side` off from the other machines, the operator and etcd, or undoes one such call.
+  void SetIsolated(const Machines& side, bool is_isolated);
+
+  // SIGTERM: the node saves its position and then stops. Suspends.
+  void ShutDownNode(Machine& node);
+  // From now on the node's process may exit. `restart` is then called after a delay, as by a service manager.
+  void AllowExit(const Machine& node, std::function<void()> restart) { restarts_[node.name] = std::move(restart); }
+
+ private:
+  Machine& AddMachine(const std::string& name, size_t site_index, Machines& role_machines);
+  void HandleExit(const Machine& machine, std::string_view reason, bool is_restart);
+  void RunNode(Environment& environment, const Machine& machine);
+  void RunController(Environment& environment, const Machine& machine);
+  void RunServer(Environment& environment, const Machine& machine, size_t server_index);
+
+  ClusterConfiguration configuration_;
+  Simulator simulator_;
+  metadata::ClusterStore store_;
+  Workload workload_;
+  Machines nodes_;
+  Machines servers_;
+  Machines controllers_;
+  Machines machines_;
+  std::map<std::string, Machine*> machines_by_name_;
+  // By process. Never iterated.
+  std::map<const Environment*, engine::Engine*> engines_;
+  std::map<std::string, storage::StorageNode*> storage_nodes_;
+  std::map<std::string, std::function<void()>> restarts_;
+};
+
+}  // namespace hexad::simulation

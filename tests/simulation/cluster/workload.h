@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "engine/engine.h"
+#include "runtime/synchronization.h"
+#include "simulation/cluster/configuration.h"
+#include "simulation/cluster/durability_checker.h"
+#include "simulation/cluster/history.h"
+
+namespace hexad::simulation {
+
+struct WorkloadCounters {
+  uint64_t acknowledged_count = 0;
+  // With SQLSTATE 57P03.
+  uint64_t refused_count = 0;
+  uint64_t unknown_count = 0;
+  uint64_t expired_snapshot_count = 0;
+  // The start of the latest-started commit that has been acknowledged.
+  Duration last_commit_start_time{};
+  Duration max_commit_latency{};
+  // By server: completed reads, and the start of the latest-started one that showed every group up to date.
+  std::vector<uint64_t> read_counts;
+  std::vector<Duration> last_current_read_start_times;
+};
+
+// Clients inside the server processes. They read on every server and write on any that claims the writer role, wait
+// for the output barrier as a session must, and abort the simulation if what they see breaks a promise.
+class Workload {
+ public:
+  Workload(Scheduler& scheduler, const WorkloadOptions& options, size_t server_count);
+
+  // Call from each new server process.
+  void StartClients(Environment& environment, engine::Engine& engine, size_t server_index);
+
+  // Clients skip their think time for `duration`, so that a fault finds commits at every stage.
+  void StartBurst(Duration duration);
+  void SetWritesEnabled(bool is_enabled) { are_writes_enabled_ = is_enabled; }
+
+  WorkloadOptions& GetOptions() { return options_; }
+  WorkloadCounters& GetCounters() { return counters_; }
+  DurabilityChecker& GetDurabilityChecker() { return durability_checker_; }
+
+ private:
+  class Client;
+
+  Scheduler& scheduler_;
+  WorkloadOptions options_;
+  History history_;
+  DurabilityChecker durability_checker_;
+  WorkloadCounters counters_;
+  bool are_writes_enabled_ = true;
+  Duration burst_end_time_{};
+  ConditionVariable burst_started_;
+};
+
+}  // namespace hexad::simulation
