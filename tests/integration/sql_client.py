@@ -97,13 +97,13 @@ class SqlClient:
         return response
 
     def convert_result(self, result):
-        fields = range(result.nfields)
+        rows, fields = range(result.ntuples), range(result.nfields)
         return Response(
             sql_state=decode_text(result.error_field(pq.DiagnosticField.SQLSTATE)),
             constraint_name=decode_text(result.error_field(pq.DiagnosticField.CONSTRAINT_NAME)),
             command_tag=decode_text(result.command_status),
             columns=[(decode_text(result.fname(field)), result.ftype(field), result.fmod(field)) for field in fields],
-            rows=[tuple(decode_text(result.get_value(row, field)) for field in fields) for row in range(result.ntuples)],
+            rows=[tuple(decode_text(result.get_value(row, field)) for field in fields) for row in rows],
             transaction_status=self.libpq.transaction_status,
             message=decode_text(result.error_message),
         )

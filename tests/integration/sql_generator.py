@@ -193,8 +193,8 @@ class StatementGenerator:
         return " RETURNING " + ", ".join(self.generate_outputs(table)) if self.draw_chance(0.4) else ""
 
     def generate_create_table(self):
-        count = self.random.randint(2, 6)
-        columns = [Column(f"c{index}", self.random.choice(TYPES[: 6 if index == 0 else None])) for index in range(count)]
+        types = [self.choose_type("number"), *self.random.choices(TYPES, k=self.random.randint(1, 5))]
+        columns = [Column(f"c{index}", sql_type) for index, sql_type in enumerate(types)]
         table = Table(f"{self.prefix}_{len(self.tables)}", columns, [])
         elements = []
         for column in columns:
@@ -244,7 +244,7 @@ class StatementGenerator:
     def generate_insert(self, table):
         columns = table.columns if self.draw_chance(0.7) else self.choose_columns(table, 6)
         rows = [
-            ", ".join("DEFAULT" if self.draw_chance(0.03) else self.generate_parameter(column.type) for column in columns)
+            ", ".join("DEFAULT" if self.draw_chance(0.03) else self.generate_parameter(item.type) for item in columns)
             for _ in range(self.random.choice([1, 1, 2, 5]))
         ]
         text = f"INSERT INTO {table.name} AS t ({join_names(columns)}) VALUES ({'), ('.join(rows)})"
@@ -291,7 +291,8 @@ class StatementGenerator:
     def generate_ordered_select(self, table):
         """Selects only the sort keys, so that ties do not matter."""
         key = self.choose_key(table)
-        items = [column.name for column in key[self.random.randrange(len(key)) * self.draw_chance(0.3) :]]
+        first_column = self.random.randrange(len(key)) if self.draw_chance(0.3) else 0
+        items = [column.name for column in key[first_column:]]
         items += [column.name for column in table.primary_key if self.draw_chance(0.5)]
         if self.draw_chance(0.2):
             items.append(self.generate_expression(table.columns, self.random.choice(key).type.category, 1))
@@ -312,7 +313,7 @@ class StatementGenerator:
         calls = []
         for column in self.random.choices([*key, self.random.choice(table.columns)], k=self.random.randint(1, 2)):
             argument = self.generate_expression([column], column.type.category, 1)
-            name = self.random.choice(["min", "max", "min", "max", "count"] + ["sum"] * (column.type.category == "number"))
+            name = self.random.choice(["min", "max", "count", "sum" if column.type.category == "number" else "max"])
             forms = [f"{name}({column.name})"] * 4 + [f"{name}({argument})", f"{name}(DISTINCT {argument})"]
             calls.append(self.random.choice([*forms, "count(*)", "count(*) + 1"]))
         return Statement(f"SELECT {', '.join(calls)} FROM {table.name}{self.generate_where(table, key)}", has_ties=True)

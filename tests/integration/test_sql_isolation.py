@@ -67,7 +67,7 @@ CASES = {
     "write_skew": [
         (0, READ_ALL), (1, READ_ALL), (0, write_row(1, 11)), (1, write_row(2, 21)), (0, "COMMIT"), (1, "COMMIT"),
     ],
-    **build_conflict_cases("reuse_primary_key", "DELETE FROM items WHERE id = 1", "INSERT INTO items VALUES (1, 0)"),
+    **build_conflict_cases("reuse_id", "DELETE FROM items WHERE id = 1", "INSERT INTO items VALUES (1, 0)"),
     "savepoint_releases_locks": [
         (0, "SAVEPOINT s"), (0, write_row(1, 11)), (1, write_row(1, 12)), (0, "ROLLBACK TO s"), (1, "COMMIT"),
     ],
@@ -81,7 +81,9 @@ CASES = {
         (0, "INSERT INTO items VALUES (1, 0) ON CONFLICT DO NOTHING"), (1, write_row(1, 12)), (1, "COMMIT"),
     ],
     **build_conflict_cases("recheck_by_key", write_row(1, 0), write_row(1, "value - 10") + " AND value >= 10"),
-    **build_conflict_cases("recheck_by_index", "UPDATE items SET value = value + 10", "DELETE FROM items WHERE value = 20"),
+    **build_conflict_cases(
+        "recheck_by_index", "UPDATE items SET value = value + 10", "DELETE FROM items WHERE value = 20"
+    ),
     **build_conflict_cases("recheck_by_scan", write_row(1, 11), "UPDATE items SET tag = NULL WHERE value % 2 = 0"),
     **build_conflict_cases("update_deleted_row", "DELETE FROM items WHERE id = 1", write_row(1, 12)),
     **build_conflict_cases("lock_then_update", read_row(1) + " FOR UPDATE", write_row(1, 12)),
@@ -89,15 +91,15 @@ CASES = {
         "lock_with_limit", write_row(1, 0), "SELECT * FROM items WHERE value > 5 ORDER BY -id DESC LIMIT 1 FOR UPDATE"
     ),
     **build_conflict_cases("duplicate_key", "INSERT INTO items VALUES (3, 30)", "INSERT INTO items VALUES (3, 31)"),
-    **build_conflict_cases("reuse_unique_key", "DELETE FROM items WHERE id = 1", "INSERT INTO items VALUES (3, 0, 'a')"),
+    **build_conflict_cases("reuse_tag", "DELETE FROM items WHERE id = 1", "INSERT INTO items VALUES (3, 0, 'a')"),
     **build_conflict_cases("upsert_by_key", upsert_row(3, "id"), upsert_row(3, "id")),
     **build_conflict_cases("upsert_by_index", upsert_row(3, "tag"), upsert_row(4, "tag")),
     **build_conflict_cases("idempotent_insert", *["INSERT INTO items VALUES (3, 30) ON CONFLICT DO NOTHING"] * 2),
     **build_conflict_cases("index_build", "INSERT INTO items VALUES (3, 10)", "CREATE UNIQUE INDEX ON items (value)"),
     **build_conflict_cases("drop_table", "DROP TABLE items; CREATE TABLE items (id int, value int)", read_row(1)),
-}  # fmt: skip
+}
 # Here Hexad's REPEATABLE READ answers 40001, as docs/sql.md says, where PostgreSQL's leaves its snapshot.
-SERIALIZATION_FAILURES = {"index_build_commit", "drop_table_commit", "reuse_primary_key_commit", "reuse_unique_key_commit"}
+SERIALIZATION_FAILURES = {"index_build_commit", "drop_table_commit", "reuse_id_commit", "reuse_tag_commit"}
 
 
 def wait_until_finished_or_blocked(client, observer):
