@@ -32,7 +32,7 @@ std::string EncodePem(const Writer& write) {
   const OpenSslPointer<BIO> output(BIO_new(BIO_s_mem()));
   HEXAD_CHECK(write(output.get()) == 1, "{}", TakeOpenSslError());
   char* data = nullptr;
-  const size_t size = BIO_get_mem_data(output.get(), static_cast<void*>(&data));
+  const size_t size = BIO_get_mem_data(output.get(), &data);
   return {data, size};
 }
 

@@ -1,8 +1,12 @@
 #include "runtime/fiber_context.h"
 
 #include <cxxabi.h>
+#ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/common_interface_defs.h>
+#endif
+#ifdef __SANITIZE_THREAD__
 #include <sanitizer/tsan_interface.h>
+#endif
 
 #include <new>
 #include <utility>

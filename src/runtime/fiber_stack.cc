@@ -1,7 +1,9 @@
 #include "runtime/fiber_stack.h"
 
+#ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/lsan_interface.h>
+#endif
 #include <sys/mman.h>
 
 #include <cerrno>
@@ -72,7 +74,9 @@ std::span<char> AllocateStack(size_t size) {
 }
 
 void ReleaseStack(std::span<char> stack) {
-  ASAN_UNPOISON_MEMORY_REGION(stack.data(), stack.size());
+#ifdef __SANITIZE_ADDRESS__
+  __asan_unpoison_memory_region(stack.data(), stack.size());
+#endif
   std::vector<char*>& stacks = pool.stacks_by_size[stack.size()];
   if (stacks.size() * stack.size() < kPoolCapacityBytes) {
     stacks.push_back(stack.data());

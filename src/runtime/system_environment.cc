@@ -208,7 +208,7 @@ absl::StatusOr<SystemEnvironment*> CreateSystemEnvironment(const SystemOptions& 
 
 void EndProcess(int exit_code) {
   FlushOutput();
-  std::_Exit(exit_code);
+  _exit(exit_code);
 }
 
 absl::Status ConfigureLogging(const std::string& level) {

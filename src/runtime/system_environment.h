@@ -30,7 +30,7 @@ struct SystemOptions {
   // so an idle process does not. See journal/io_model.md.
   Duration max_spin_duration = 50us;
 
-  // If false, or if the kernel forbids io_uring, a thread pool does the disk I/O.
+  // If false, or if the kernel forbids io_uring, a thread pool does the disk I/O, at about twice the CPU time.
   bool use_io_uring = true;
 };
 

@@ -2,7 +2,6 @@
 
 #include <netdb.h>
 
-#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
@@ -44,14 +43,14 @@ absl::StatusOr<std::vector<SocketAddress>> LookUpHost(const HostAndPort& parts, 
     return MakeError(absl::StatusCode::kUnavailable, "cannot resolve {}: {}", parts.host, gai_strerror(error));
   }
   std::vector<SocketAddress> addresses;
+  size_t ipv4_count = 0;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
-    SocketAddress& address = addresses.emplace_back();
+    SocketAddress& address =
+        *addresses.emplace(entry->ai_family == AF_INET ? addresses.begin() + ipv4_count++ : addresses.end());
     std::memcpy(&address.storage, entry->ai_addr, entry->ai_addrlen);
     address.size = entry->ai_addrlen;
   }
   freeaddrinfo(entries);
-  std::ranges::stable_partition(addresses,
-                                [](const SocketAddress& address) { return address.storage.ss_family == AF_INET; });
   return addresses;
 }
 

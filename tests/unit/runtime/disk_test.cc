@@ -1,5 +1,9 @@
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -116,6 +120,25 @@ TEST_F(DiskTest, CreatesRenamesListsAndRemovesFiles) {
     const DiskSpace space = GetValue(disk.GetSpace());
     EXPECT_GT(space.available_bytes, 0);
     EXPECT_LE(space.available_bytes, space.capacity_bytes);
+  });
+}
+
+TEST_F(DiskTest, FallsBackToThreadsWhereIoUringIsForbidden) {
+  SystemEnvironment& environment = CreateEnvironment({.data_directory = directory_});
+  environment.RunFiber([&] {
+    // Like a container's default seccomp profile, but only for this loop's thread.
+    sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                            BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
+                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    const sock_fprog program{std::size(filter), filter};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+
+    const auto file = GetValue(environment.GetDisk().OpenFile("file", FileMode::kDirect));
+    const Block block = MakeBlock('x');
+    EXPECT_THAT(file->WriteDurably({0, block}), IsOk());
+    EXPECT_EQ(ReadBlock(*file, 0), block);
   });
 }
 

@@ -1,4 +1,5 @@
 #include <openssl/sha.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -199,7 +200,8 @@ TEST_F(NetworkTest, AcceptSurvivesDescriptorExhaustion) {
     bool is_restored = false;
     EventLoop::GetCurrent()->StartTimer(GetTime() + 10ms,
                                         [&] { is_restored = setrlimit(RLIMIT_NOFILE, &original_limit) == 0; });
-    // UBSan needs a descriptor to check a dynamic type that it has not seen, so the first Accept has some.
+    // UBSan needs a descriptor to check a dynamic type that it has not seen, so the same types are used once before.
+    spdlog::warn("lowering RLIMIT_NOFILE to {}", 0);
     EXPECT_THAT(listener->Accept().status(), IsOk());
     const rlimit exhausted_limit{0, original_limit.rlim_max};
     setrlimit(RLIMIT_NOFILE, &exhausted_limit);

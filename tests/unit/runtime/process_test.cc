@@ -13,10 +13,7 @@ class ProcessDeathTest : public testing::Test {
  protected:
   ProcessDeathTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
 
-  static SystemEnvironment& StartProcess() {
-    HEXAD_CHECK(ConfigureLogging("info").ok());
-    return *GetValue(CreateSystemEnvironment({}));
-  }
+  static SystemEnvironment& StartProcess() { return *GetValue(CreateSystemEnvironment({})); }
 };
 
 TEST_F(ProcessDeathTest, SignalRunsTheShutdownCallback) {

@@ -1,7 +1,9 @@
 #include "unit/runtime/test_support.h"
 
 #include <netinet/in.h>
+#ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/lsan_interface.h>
+#endif
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -81,6 +83,7 @@ SystemEnvironment& RuntimeTest::CreateEnvironment(const SystemOptions& options) 
 // The tests' loops keep running, so static destructors must not.
 int main(int argc, char** argv) {
   testing::InitGoogleMock(&argc, argv);
+  HEXAD_CHECK(hexad::ConfigureLogging("info").ok());
   const int exit_code = RUN_ALL_TESTS();
 #ifdef __SANITIZE_ADDRESS__
   __lsan_do_leak_check();
