@@ -11,12 +11,12 @@ namespace hexad::storage {
 namespace {
 
 // Pressure is the materializable backlog, as a fraction of the redo memory.
-constexpr double kStartPressure = 0.5;
+constexpr double kStartPressure = 0.45;
 // Pacing ends here.
-constexpr double kUrgentPressure = 0.85;
-constexpr double kMinDelayPressure = 0.9;
-constexpr double kMaxDelayPressure = 1.5;
-constexpr double kOverloadPressure = 2;
+constexpr double kUrgentPressure = 0.7;
+constexpr double kMinDelayPressure = 0.75;
+// No higher, because a read must scan the WAL for chunks that do not fit in memory.
+constexpr double kOverloadPressure = 1;
 // When other redo fills most of the memory, materialization starts at a lower pressure.
 constexpr double kFullMemoryRatio = 0.75;
 constexpr double kFullMemoryStartPressure = 0.05;
@@ -112,7 +112,7 @@ uint32_t Materializer::GetHeldPercent() const {
 
 Duration Materializer::GetAcknowledgementDelay() const {
   const double ratio =
-      std::clamp((GetPressure() - kMinDelayPressure) / (kMaxDelayPressure - kMinDelayPressure), 0., 1.);
+      std::clamp((GetPressure() - kMinDelayPressure) / (kOverloadPressure - kMinDelayPressure), 0., 1.);
   return std::chrono::duration_cast<Duration>(options_.max_acknowledgement_delay * ratio * ratio);
 }
 

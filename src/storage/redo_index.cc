@@ -1,5 +1,7 @@
 #include "storage/redo_index.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -22,6 +24,7 @@ constexpr size_t kUnitBytes = 8;
 constexpr size_t kHeaderBytes = 24;
 constexpr size_t kBlockBytes = size_t{512} << 10;
 constexpr RedoAddress kBlockUnits = kBlockBytes / kUnitBytes;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kCacheLineBytes = 64;
 static_assert(kBlockBytes > kMaxRedoOperationBytes + 2 * kHeaderBytes);
 
@@ -33,12 +36,25 @@ constexpr RedoAddress GetBlockAddress(size_t block_index) { return block_index *
 
 }  // namespace
 
-std::shared_ptr<char[]> RedoBlockPool::AllocateBlock() {
+std::shared_ptr<char[]> RedoBlockPool::AllocateBlock(bool prefers_huge_page) {
+  if (free_blocks_.empty() && prefers_huge_page) AddHugePage();
   if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique_for_overwrite<char[]>(kBlockBytes));
-  std::shared_ptr<char[]> block(free_blocks_.back().release(),
-                                [this](char* freed) { free_blocks_.emplace_back(freed); });
+  const std::shared_ptr<char[]> block = std::move(free_blocks_.back());
   free_blocks_.pop_back();
-  return block;
+  return {block.get(), [this, block](char*) { free_blocks_.push_back(block); }};
+}
+
+// The page is freed with the last of its blocks.
+void RedoBlockPool::AddHugePage() {
+  struct alignas(kHugePageBytes) HugePage {
+    char bytes[kHugePageBytes];
+  };
+  const std::shared_ptr<HugePage> page = std::make_unique_for_overwrite<HugePage>();
+  // Only a hint, so its result does not matter.
+  madvise(page.get(), kHugePageBytes, MADV_HUGEPAGE);
+  for (size_t offset = 0; offset < kHugePageBytes; offset += kBlockBytes) {
+    free_blocks_.emplace_back(page, page->bytes + offset);
+  }
 }
 
 void RedoBlockPool::FreeOneBlock() {
@@ -126,7 +142,7 @@ void RedoIndex::AddBlock(RedoBlockPool& pool) {
   auto blocks = std::make_shared<RedoSnapshot::Blocks>(*snapshot_.blocks_);
   if (!blocks->empty()) std::memset(snapshot_.GetPointer(end_), 0, kHeaderBytes);
   end_ = GetBlockAddress(blocks->size());
-  blocks->push_back(pool.AllocateBlock());
+  blocks->push_back(pool.AllocateBlock(/*prefers_huge_page=*/!blocks->empty()));
   snapshot_.blocks_ = std::move(blocks);
 }
 

@@ -25,12 +25,16 @@ struct PageRecords {
 // records that fill it. Use it on one loop, on which every RedoSnapshot must also be destroyed.
 class RedoBlockPool {
  public:
-  std::shared_ptr<char[]> AllocateBlock();
+  // With `prefers_huge_page`, new memory is taken a huge page at a time: materialization reads records in random
+  // order, and would otherwise miss the TLB for each.
+  std::shared_ptr<char[]> AllocateBlock(bool prefers_huge_page);
   // Call periodically, so that an idle node returns its memory.
   void FreeOneBlock();
 
  private:
-  std::vector<std::unique_ptr<char[]>> free_blocks_;
+  void AddHugePage();
+
+  std::vector<std::shared_ptr<char[]>> free_blocks_;
 };
 
 // Keeps a RedoIndex's records readable, from any loop, while the index changes. Cheap to copy. Only records that

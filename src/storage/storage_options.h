@@ -18,7 +18,7 @@ struct StorageOptions {
   std::string listen_address;
 
   // Bounds the redo that is held in memory until it is materialized. Allocated as needed. Materialization starts at
-  // half of this, so more memory means more records for each page write.
+  // about half of this, so more memory means more records for each page write.
   size_t redo_memory_bytes = size_t{1} << 30;
   // Redo is also materialized once it is this old, or this far back in the WAL. These bound the restart time.
   Duration max_redo_age = 60s;

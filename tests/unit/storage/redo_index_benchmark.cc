@@ -44,6 +44,22 @@ void MeasureGroupByPage(benchmark::State& state) {
   }
 }
 
+// The reads of materialization.
+void MeasureReadInPageOrder(benchmark::State& state) {
+  constexpr size_t kPrefetchDistance = 8;
+  RedoBlockPool pool;
+  const RedoIndex index = BuildIndex(state.range(0), pool);
+  const RedoSnapshot& redo = index.GetSnapshot();
+  const std::vector<RedoAddress> records = redo.GroupByPage(Lsn(), index.FindEnd(Lsn::GetMax())).records;
+  while (state.KeepRunningBatch(records.size())) {
+    for (size_t offset = 0; offset + kPrefetchDistance < records.size(); ++offset) {
+      redo.PrefetchRecord(records[offset + kPrefetchDistance]);
+      benchmark::DoNotOptimize(redo.GetRecord(records[offset]).operations.back());
+    }
+  }
+}
+
+BENCHMARK(MeasureReadInPageOrder)->Arg(30'000);
 BENCHMARK(MeasureAddRecords)->Arg(30'000)->Arg(1'300'000);
 BENCHMARK(MeasureGroupByPage)->Arg(30'000)->Arg(1'300'000);
 
