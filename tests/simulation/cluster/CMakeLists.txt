@@ -6,12 +6,13 @@ target_link_libraries(hexad_simulated_cluster PUBLIC
   hexad_simulation hexad_controller hexad_engine hexad_storage hexad_volume)
 
 add_executable(hexad_simulate simulate_main.cc)
-target_link_libraries(hexad_simulate PRIVATE hexad_simulated_cluster)
+# HEXAD_MIMALLOC is empty in a sanitizer build.
+target_link_libraries(hexad_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2)
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
 
 add_executable(hexad_site_outage site_outage_main.cc)
-target_link_libraries(hexad_site_outage PRIVATE hexad_simulated_cluster)
+target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 
 hexad_add_test(simulated_cluster_test
   SOURCES durability_hazards_test.cc history_test.cc read_hazards_test.cc scripted_scenario.cc

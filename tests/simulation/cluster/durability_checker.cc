@@ -20,29 +20,52 @@ bool ContainsMarker(std::string_view data, std::string_view marker) {
 void DurabilityChecker::WatchDisk(Machine& machine) {
   machine.GetDisk().SetSyncObserver([this, &machine](std::string_view data) {
     for (auto& [client_index, commit] : commits_) {
-      if (std::ranges::count(commit.machines, &machine) == 0 && ContainsMarker(data, commit.marker)) {
-        commit.machines.push_back(&machine);
+      if (!commit.nodes.contains(machine.name) && ContainsMarker(data, commit.marker)) {
+        commit.nodes.insert(machine.name);
       }
     }
   });
 }
 
+void DurabilityChecker::RecordAppend(const RedoTransaction& transaction) {
+  std::string_view operations = transaction.GetOperations();
+  for (const RedoTransaction::Entry& entry : transaction.GetEntries()) {
+    for (auto& [client_index, commit] : commits_) {
+      // Only the first append with a marker is its commit. A later one has moved the row.
+      if (!commit.is_appended && ContainsMarker(operations.substr(0, entry.operation_bytes), commit.marker)) {
+        commit.segments.insert(entry.page.segment);
+      }
+    }
+    operations.remove_prefix(entry.operation_bytes);
+  }
+  for (auto& [client_index, commit] : commits_) {
+    commit.is_appended = !commit.segments.empty();
+  }
+}
+
 void DurabilityChecker::TrackMarker(size_t client_index, std::string_view marker) {
-  commits_[client_index] = {std::string(marker), {}};
+  commits_[client_index] = {.marker = std::string(marker)};
 }
 
 absl::Status DurabilityChecker::CheckMarker(size_t client_index) {
-  // The arithmetic of protocol/quorum.h is repeated here, so that a defect in it is detected.
-  const auto commit = commits_.extract(client_index);
-  std::map<std::string, int> site_counts;
-  int vote_count = 0;
-  std::string names;
-  for (const Machine* machine : commit.mapped().machines) {
-    vote_count += ++site_counts[machine->site] <= 2 ? 1 : 0;
-    names += " " + machine->name;
+  const TrackedCommit commit = std::move(commits_.extract(client_index).mapped());
+  HEXAD_CHECK(commit.is_appended, "a commit's redo does not contain its marker");
+  const metadata::VolumeView view = store_.ReadVolume(0, kNoDeadline).value();
+  for (const SegmentId segment : commit.segments) {
+    // The arithmetic of protocol/quorum.h is repeated here, so that a defect in it is detected.
+    std::map<std::string, int> site_counts;
+    int vote_count = 0;
+    std::set<std::string> uncounted_nodes = commit.nodes;
+    for (const pb::Copy& voter : view.memberships.at(segment).voters()) {
+      vote_count += uncounted_nodes.erase(voter.node()) > 0 && ++site_counts[voter.site()] <= 2 ? 1 : 0;
+    }
+    if (vote_count < 4) {
+      return MakeError(absl::StatusCode::kDataLoss,
+                       "an acknowledged commit has no write quorum in segment {}: it is synced on [{}]", segment,
+                       fmt::join(commit.nodes, " "));
+    }
   }
-  return vote_count >= 4 ? absl::OkStatus()
-                         : MakeError(absl::StatusCode::kDataLoss, "an acknowledged commit is synced only on:{}", names);
+  return absl::OkStatus();
 }
 
 }  // namespace hexad::simulation

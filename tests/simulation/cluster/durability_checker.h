@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "absl/status/status.h"
+#include "metadata/cluster_store.h"
+#include "protocol/redo_record.h"
 #include "simulation/machine.h"
 
 namespace hexad::simulation {
@@ -16,19 +18,28 @@ class DurabilityChecker {
  public:
   static constexpr size_t kMarkerBytes = 32;
 
+  // `store` must not suspend.
+  explicit DurabilityChecker(metadata::ClusterStore& store) : store_(store) {}
+
   void WatchDisk(Machine& machine);
+  // Notes the segments to which the tracked markers are written.
+  void RecordAppend(const RedoTransaction& transaction);
 
   // Replaces the client's previous marker. Call before the commit.
   void TrackMarker(size_t client_index, std::string_view marker);
-  // Stops tracking the marker. DataLoss unless four disks have synced it, counting at most two in any site.
+  // Stops tracking the marker. DataLoss unless, in each of its segments, the disks of four current voters have synced
+  // it, counting at most two in any site. That also holds for a writer with an outdated membership (I10).
   absl::Status CheckMarker(size_t client_index);
 
  private:
   struct TrackedCommit {
     std::string marker;
-    std::vector<const Machine*> machines;
+    bool is_appended = false;
+    std::set<SegmentId> segments;
+    std::set<std::string> nodes;
   };
 
+  metadata::ClusterStore& store_;
   std::map<size_t, TrackedCommit> commits_;
 };
 

@@ -274,6 +274,26 @@ TEST(MembershipHazardTest, SecondChangeStartsDuringFirst) {
   });
 }
 
+TEST(MembershipHazardTest, WriterWithOutdatedMembershipCannotCommit) {
+  ClusterConfiguration configuration = CreateConfiguration(3);
+  configuration.controller.initial_segment_count = 1;
+  configuration.server_count = 1;
+  RunScenario(configuration, [](Scenario& scenario) {
+    // Neither the writer nor the replaced copy learns of the change.
+    const pb::Copy copy = scenario.GetFirstVoter("c");
+    const Machines outdated = scenario.GetMachines({"server-0", copy.node()});
+    SimulatedKeyValueStore& store = scenario.GetSimulator().GetKeyValueStore();
+    std::ranges::for_each(outdated, [&](Machine* machine) { store.BlockHost(*machine); });
+    scenario.ReplaceCopy(copy);
+    // The writer still reaches a write quorum of the old set, with only three members of the new one.
+    scenario.SetLinksBlocked(
+        outdated, scenario.GetMachines({scenario.GetFirstVoter("b").node(), scenario.GetFirstVoter("c").node()}), true);
+    scenario.GetWorkload().StartBurst(200ms);
+    scenario.ExpectNoCommit(1s);
+    std::ranges::for_each(outdated, [&](Machine* machine) { store.UnblockHost(*machine); });
+  });
+}
+
 TEST(MembershipHazardTest, AllSixCopiesAreReplacedAndDestroyed) {
   ClusterConfiguration configuration = CreateConfiguration(4);
   configuration.controller.initial_segment_count = 1;

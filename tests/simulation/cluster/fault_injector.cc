@@ -30,11 +30,26 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterOperator& cluster
       max_fault_duration_(random_.DrawChoice<Duration>({500ms, 1500ms, 3s})) {
   // Each seed omits some faults and stresses others, which reaches states that a uniform mix does not.
   using Self = FaultInjector;
-  for (const Fault fault : {&Self::CrashMachines, &Self::CrashMachines, &Self::CrashAllMachines, &Self::PauseMachines,
-                            &Self::IsolateMachines, &Self::BlockLinks, &Self::CutOffWriter, &Self::ResetConnections,
-                            &Self::TakeVictimSiteDown, &Self::StallDisk, &Self::FillDisk, &Self::FailSync,
-                            &Self::WipeDisks, &Self::RollBackDisk, &Self::CorruptDisk, &Self::DisturbKeyValueStore,
-                            &Self::SwitchWriter, &Self::DrainNode, &Self::ReplaceCopy}) {
+  for (const Fault fault : {&Self::CrashMachines,
+                            &Self::CrashMachines,
+                            &Self::CrashAllMachines,
+                            &Self::PauseMachines,
+                            &Self::IsolateMachines,
+                            &Self::BlockLinks,
+                            &Self::CutOffWriter,
+                            &Self::CutOffNode,
+                            &Self::ResetConnections,
+                            &Self::TakeVictimSiteDown,
+                            &Self::StallDisk,
+                            &Self::FillDisk,
+                            &Self::FailSync,
+                            &Self::WipeDisks,
+                            &Self::RollBackDisk,
+                            &Self::CorruptDisk,
+                            &Self::DisturbKeyValueStore,
+                            &Self::SwitchWriter,
+                            &Self::DrainNode,
+                            &Self::ReplaceCopy}) {
     faults_.insert(faults_.end(), random_.DrawChoice({0, 0, 1, 4}), fault);
   }
   faults_.push_back(&Self::CrashMachines);
@@ -255,19 +270,34 @@ void FaultInjector::BlockLinks() {
   LogFault("fault.unblock", sources);
 }
 
-// The writer loses etcd and the other servers, and keeps the storage nodes: it goes on committing while deposed.
+// The writer loses etcd and keeps the storage nodes, so it goes on committing with an outdated membership. If it also
+// loses the other servers, it is deposed without being told.
 void FaultInjector::CutOffWriter() {
   Machine* writer = cluster_.FindWriter();
   if (writer == nullptr) {
     return;
   }
-  LogFault("fault.cut_off_writer", {writer});
+  const Machines servers = random_.DrawBoolean() ? cluster_.GetServers() : Machines();
+  LogFault(servers.empty() ? "fault.writer_loses_etcd" : "fault.writer_loses_etcd_and_servers", {writer});
   simulator_.GetKeyValueStore().BlockHost(*writer);
-  cluster_.SetLinksBlocked({writer}, cluster_.GetServers(), true);
+  cluster_.SetLinksBlocked({writer}, servers, true);
   HoldFault();
   LogFault("fault.reconnect", {writer});
-  cluster_.SetLinksBlocked({writer}, cluster_.GetServers(), false);
+  cluster_.SetLinksBlocked({writer}, servers, false);
   simulator_.GetKeyValueStore().UnblockHost(*writer);
+}
+
+// The node keeps its outdated memberships and epoch, and still acknowledges to the writer.
+void FaultInjector::CutOffNode() {
+  Machine& node = *random_.DrawElement(cluster_.GetNodes());
+  LogFault("fault.node_loses_etcd_and_controllers", {&node});
+  simulator_.GetKeyValueStore().BlockHost(node);
+  cluster_.SetLinksBlocked({&node}, cluster_.GetControllers(), true);
+  HoldFault();
+  HoldFault();
+  LogFault("fault.reconnect", {&node});
+  cluster_.SetLinksBlocked({&node}, cluster_.GetControllers(), false);
+  simulator_.GetKeyValueStore().UnblockHost(node);
 }
 
 void FaultInjector::ResetConnections() {

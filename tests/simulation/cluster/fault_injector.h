@@ -60,6 +60,7 @@ class FaultInjector {
   void IsolateMachines();
   void BlockLinks();
   void CutOffWriter();
+  void CutOffNode();
   void ResetConnections();
   void TakeVictimSiteDown();
   void StallDisk();

@@ -5,6 +5,7 @@
 
 #include "controller/controller.h"
 #include "runtime/check.h"
+#include "simulation/cluster/observed_volume.h"
 #include "volume/cluster_volume.h"
 
 namespace hexad::simulation {
@@ -19,7 +20,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterConfiguration& co
     : configuration_(configuration),
       simulator_(seed, configuration.simulator),
       store_(simulator_.GetKeyValueStore().GetDirectClient()),
-      workload_(simulator_.GetScheduler(), configuration.workload, configuration.server_count) {
+      workload_(simulator_.GetScheduler(), store_, configuration.workload, configuration.server_count) {
   for (size_t site_index = 0; site_index < kSiteCount; ++site_index) {
     const std::string site = GetSiteName(site_index);
     for (size_t index = 0; index < configuration.node_counts[site_index]; ++index) {
@@ -92,7 +93,9 @@ void SimulatedCluster::RunServer(Environment& environment, const Machine& machin
   options.is_preferred_writer = server_index == 0;
   metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
   const auto volume = volume::CreateClusterVolume(environment, store, options);
-  const auto engine = engine::CreateEngine(environment, *volume, configuration_.engine);
+  ObservedVolume observed_volume(*volume,
+                                 std::bind_front(&DurabilityChecker::RecordAppend, &workload_.GetDurabilityChecker()));
+  const auto engine = engine::CreateEngine(environment, observed_volume, configuration_.engine);
   volume->Start(*engine);
   engines_[&environment] = engine.get();
   workload_.StartClients(environment, *engine, server_index);

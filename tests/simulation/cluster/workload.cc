@@ -282,8 +282,12 @@ class Workload::Client {
   std::unique_ptr<engine::Transaction> transaction_;
 };
 
-Workload::Workload(Scheduler& scheduler, const WorkloadOptions& options, size_t server_count)
-    : scheduler_(scheduler), options_(options), history_(options.group_count, options.rows_per_group, server_count) {
+Workload::Workload(Scheduler& scheduler, metadata::ClusterStore& store, const WorkloadOptions& options,
+                   size_t server_count)
+    : scheduler_(scheduler),
+      options_(options),
+      history_(options.group_count, options.rows_per_group, server_count),
+      durability_checker_(store) {
   counters_.read_counts.resize(server_count);
   counters_.last_current_read_start_times.resize(server_count);
 }

@@ -29,7 +29,7 @@ struct WorkloadCounters {
 // for the output barrier as a session must, and abort the simulation if what they see breaks a promise.
 class Workload {
  public:
-  Workload(Scheduler& scheduler, const WorkloadOptions& options, size_t server_count);
+  Workload(Scheduler& scheduler, metadata::ClusterStore& store, const WorkloadOptions& options, size_t server_count);
 
   // Call from each new server process.
   void StartClients(Environment& environment, engine::Engine& engine, size_t server_index);

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "volume/volume.h"
+
+namespace hexad::simulation {
+
+// Forwards to another volume, and shows each appended transaction to an observer.
+class ObservedVolume : public volume::Volume {
+ public:
+  using AppendObserver = std::function<void(const RedoTransaction&)>;
+
+  ObservedVolume(Volume& target, AppendObserver observer) : target_(target), observer_(std::move(observer)) {}
+
+  Lsn Append(const RedoTransaction& transaction) override {
+    observer_(transaction);
+    return target_.Append(transaction);
+  }
+
+  void Start(volume::VolumeListener& listener) override { target_.Start(listener); }
+  [[nodiscard]] volume::VolumeGeometry GetGeometry() const override { return target_.GetGeometry(); }
+  [[nodiscard]] Lsn GetDurableLsn() const override { return target_.GetDurableLsn(); }
+  absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override {
+    return target_.WaitUntilDurable(lsn, deadline);
+  }
+  absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override {
+    return target_.ReadPage(page_id, snapshot, page, deadline);
+  }
+  absl::Status AdmitWrite(TimePoint deadline) override { return target_.AdmitWrite(deadline); }
+  [[nodiscard]] bool HasLease() const override { return target_.HasLease(); }
+  absl::Status ConfirmLeadership(TimePoint deadline) override { return target_.ConfirmLeadership(deadline); }
+  [[nodiscard]] uint32_t GetSegmentCount() const override { return target_.GetSegmentCount(); }
+  void RequestSegments(uint32_t segment_count) override { target_.RequestSegments(segment_count); }
+
+ private:
+  Volume& target_;
+  AppendObserver observer_;
+};
+
+}  // namespace hexad::simulation
