@@ -191,6 +191,19 @@ void ClusterOperator::VouchForBlockedCopies() {
   }
 }
 
+// A node cannot tell a disk that was corrupted before its first registration from one that belongs to another etcd.
+// It refuses to start, and asks the operator to empty the directory.
+void ClusterOperator::EmptyRefusedDisks() {
+  for (const std::string& name : suspect_nodes_) {
+    Machine& node = cluster_.GetMachine(name);
+    if (!node.IsRunning() && node.GetExitReason().find("etcd has no record of node") != std::string::npos &&
+        !cluster_.GetStore().ReadNodeRegistration(name, kNoDeadline)->node) {
+      RecordProbe("operator.empty_disk");
+      node.GetDisk().Wipe();
+    }
+  }
+}
+
 std::string ClusterOperator::DescribeCluster() {
   const NodeStatuses statuses = FetchNodeStatuses();
   const metadata::VolumeView view = cluster_.ReadVolume();
@@ -228,6 +241,7 @@ void ClusterOperator::RequireCondition(const std::function<absl::Status()>& chec
                 DescribeCluster());
     if (GetTime() >= intervention_time) {
       VouchForBlockedCopies();
+      EmptyRefusedDisks();
       intervention_time = GetTime() + kInterventionDelay;
     }
   }

@@ -48,6 +48,7 @@ class ClusterOperator {
   std::map<std::string, pb::NodeStatus> FetchNodeStatuses();
   absl::Status VerifyVolume();
   void VouchForBlockedCopies();
+  void EmptyRefusedDisks();
   std::string DescribeCluster();
 
   SimulatedCluster& cluster_;
