@@ -135,7 +135,9 @@ void Materializer::IndexChunks() {
 
 bool Materializer::IndexNextChunks(SegmentCopy& copy) {
   const uint64_t indexed_bytes = store_.GetIndexedBytes();
-  if (indexed_bytes >= options_.redo_memory_bytes * kMaxMemoryRatio) return false;
+  // A copy with no indexed redo always gets one batch. Other redo can overshoot the limit, and may stay until a
+  // recovery that this node, once overloaded, would block.
+  if (indexed_bytes >= options_.redo_memory_bytes * kMaxMemoryRatio && copy.indexed_bytes > 0) return false;
   const Lsn last = indexed_bytes < options_.redo_memory_bytes ? Lsn::GetMax() : store_.GetMaterializableLsn(copy);
   const std::vector<ChunkLocation> chunks =
       copy.chain.ListChunks(copy.indexed_lsn, last, options_.max_fetch_bytes, options_.max_fetch_chunk_count);
