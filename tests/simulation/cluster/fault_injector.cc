@@ -30,26 +30,13 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterOperator& cluster
       max_fault_duration_(random_.DrawChoice<Duration>({500ms, 1500ms, 3s})) {
   // Each seed omits some faults and stresses others, which reaches states that a uniform mix does not.
   using Self = FaultInjector;
-  for (const Fault fault : {&Self::CrashMachines,
-                            &Self::CrashMachines,
-                            &Self::CrashAllMachines,
-                            &Self::PauseMachines,
-                            &Self::IsolateMachines,
-                            &Self::BlockLinks,
-                            &Self::CutOffWriter,
-                            &Self::CutOffNode,
-                            &Self::ResetConnections,
-                            &Self::TakeVictimSiteDown,
-                            &Self::StallDisk,
-                            &Self::FillDisk,
-                            &Self::FailSync,
-                            &Self::WipeDisks,
-                            &Self::RollBackDisk,
-                            &Self::CorruptDisk,
-                            &Self::DisturbKeyValueStore,
-                            &Self::SwitchWriter,
-                            &Self::DrainNode,
-                            &Self::ReplaceCopy}) {
+  for (const Fault fault : {&Self::CrashMachines, &Self::CrashMachines,   &Self::CrashAllMachines,
+                            &Self::PauseMachines, &Self::IsolateMachines, &Self::BlockLinks,
+                            &Self::CutOffWriter,  &Self::CutOffNode,      &Self::ResetConnections,
+                            &Self::TakeSiteDown,  &Self::TakeSiteDown,    &Self::StallDisk,
+                            &Self::FillDisk,      &Self::FailSync,        &Self::WipeDisks,
+                            &Self::RollBackDisk,  &Self::CorruptDisk,     &Self::DisturbKeyValueStore,
+                            &Self::SwitchWriter,  &Self::DrainNode,       &Self::ReplaceCopy}) {
     faults_.insert(faults_.end(), random_.DrawChoice({0, 0, 1, 4}), fault);
   }
   faults_.push_back(&Self::CrashMachines);
@@ -128,7 +115,7 @@ void FaultInjector::EndFaults() {
 void FaultInjector::StartSiteOutage() {
   EndFaults();
   holds_faults_until_end_ = true;
-  StartFault(&FaultInjector::TakeVictimSiteDown);
+  StartFault(&FaultInjector::TakeSiteDown);
   Yield();
 }
 
@@ -307,8 +294,10 @@ void FaultInjector::ResetConnections() {
 }
 
 // Lasts long enough for the controller to add extra voters.
-void FaultInjector::TakeVictimSiteDown() {
-  const Machines machines = cluster_.ListMachinesInSite(victim_site_);
+void FaultInjector::TakeSiteDown() {
+  // Writes are promised only while no data is missing outside the site that is down.
+  const bool is_victim = holds_faults_until_end_ || random_.DrawBoolean();
+  const Machines machines = cluster_.ListMachinesInSite(is_victim ? victim_site_ : DrawMachine().site);
   const bool is_partition = random_.DrawBoolean(0.4);
   LogFault(is_partition ? "fault.site_partition" : "fault.site_crash", machines);
   is_partition ? cluster_.SetIsolated(machines, true)

@@ -62,7 +62,7 @@ class FaultInjector {
   void CutOffWriter();
   void CutOffNode();
   void ResetConnections();
-  void TakeVictimSiteDown();
+  void TakeSiteDown();
   void StallDisk();
   void FillDisk();
   void FailSync();

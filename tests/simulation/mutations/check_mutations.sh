@@ -15,6 +15,8 @@ readonly kSeedsPerBatch=200
 scratch_directory=$(mktemp -d)
 trap 'rm -rf "$scratch_directory"' EXIT
 git -C "$repository" ls-files -z | tar -C "$repository" --null -T - -c | tar -C "$scratch_directory" -x
+# Lets ccache reuse the objects of other checkouts.
+export CCACHE_BASEDIR=$scratch_directory CCACHE_NOHASHDIR=1
 cmake -S "$scratch_directory" --preset release >/dev/null
 
 # Prints the first failure that matches the pattern $1.
