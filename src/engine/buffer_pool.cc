@@ -60,7 +60,7 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       read_timeout_(options.page_read_timeout),
       snapshots_(snapshots),
       loops_(loops),
-      frames_(CountFrames(options.cache_bytes), snapshots, loops),
+      frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
       undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor) {}
 

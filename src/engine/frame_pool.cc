@@ -1,5 +1,6 @@
 #include "engine/frame_pool.h"
 
+#include <algorithm>
 #include <new>
 
 namespace hexad::engine {
@@ -8,15 +9,23 @@ namespace {
 // Scanned pages may keep this fraction of the frames, which covers the read-ahead of concurrent scans.
 constexpr size_t kScanShareDivisor = 16;
 
+// The first touch of a huge page can take milliseconds in a virtual machine. So while the cache grows, a background
+// loop keeps as many touched frames free as are in use, within these bounds.
+constexpr size_t kMinPrefaultedFrameCount = 2048;
+constexpr size_t kMaxPrefaultedFrameCount = 32768;
+constexpr size_t kFramesPerPrefault = 256;
+
 }  // namespace
 
-FramePool::FramePool(size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops)
+FramePool::FramePool(Environment& environment, size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops)
     : frame_count_(frame_count),
       snapshots_(snapshots),
       frames_(frame_count),
       pages_(frame_count),
       table_(frames_, pages_, frame_count),
-      reader_slots_(loops) {}
+      reader_slots_(loops),
+      prefault_loop_(frame_count >= kMinPrefaultedFrameCount ? &environment.CreateEventLoop("engine-prefault")
+                                                             : nullptr) {}
 
 Frame* FramePool::TryAllocateFrame() {
   if (Frame* const frame = PopFreeFrame()) {
@@ -51,17 +60,48 @@ void FramePool::AddScannedFrame(Frame& frame) {
 }
 
 Frame* FramePool::PopFreeFrame() {
-  const std::scoped_lock lock(lock_);
+  std::unique_lock lock(lock_);
+  Frame* frame = nullptr;
   if (!free_frames_.empty()) {
-    Frame* const frame = free_frames_.back();
+    frame = free_frames_.back();
     free_frames_.pop_back();
-    return frame;
+  } else if (initialized_frame_count_ < frame_count_) {
+    frame = &InitializeFrame();
   }
+  if (prefault_loop_ != nullptr && ShouldPrefault() && !std::exchange(is_prefaulting_, true)) {
+    lock.unlock();
+    prefault_loop_->Post([this] { PrefaultFrames(); });
+  }
+  return frame;
+}
+
+Frame& FramePool::InitializeFrame() {
   const size_t index = initialized_frame_count_;
-  if (index == frame_count_) return nullptr;
   auto* const frame = new (&frames_[index]) Frame{.page = &pages_[index]};
   ++initialized_frame_count_;
-  return frame;
+  return *frame;
+}
+
+bool FramePool::ShouldPrefault() const {
+  const size_t used_count = initialized_frame_count_ - free_frames_.size();
+  return initialized_frame_count_ < frame_count_ &&
+         free_frames_.size() < std::clamp(used_count, kMinPrefaultedFrameCount, kMaxPrefaultedFrameCount);
+}
+
+void FramePool::PrefaultFrames() {
+  std::vector<Frame*> frames;
+  std::unique_lock lock(lock_);
+  while (ShouldPrefault()) {
+    frames.clear();
+    while (frames.size() < kFramesPerPrefault && initialized_frame_count_ < frame_count_) {
+      frames.push_back(&InitializeFrame());
+    }
+    lock.unlock();
+    for (Frame* const frame : frames) *frame->page = {};
+    lock.lock();
+    free_frames_.insert(free_frames_.end(), frames.begin(), frames.end());
+  }
+  is_prefaulting_ = false;
 }
 
 Frame* FramePool::PopScannedFrame() {

@@ -7,6 +7,7 @@
 
 #include "engine/page_table.h"
 #include "engine/snapshot_manager.h"
+#include "runtime/environment.h"
 
 namespace hexad::engine {
 
@@ -14,7 +15,7 @@ namespace hexad::engine {
 // leave first, so a scan of any size displaces a bounded share of the cache. Thread-safe. Nothing here suspends.
 class FramePool {
  public:
-  FramePool(size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops);
+  FramePool(Environment& environment, size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops);
 
   [[nodiscard]] size_t GetFrameCount() const { return frame_count_; }
   // Frames from this index on have never been used.
@@ -37,6 +38,10 @@ class FramePool {
 
  private:
   Frame* PopFreeFrame();
+  // Both need `lock_`.
+  Frame& InitializeFrame();
+  [[nodiscard]] bool ShouldPrefault() const;
+  void PrefaultFrames();
   Frame* PopScannedFrame();
   bool TryEvictPage(Frame& frame);
   void RemovePage(Frame& frame);
@@ -47,10 +52,13 @@ class FramePool {
   MappedArray<Page> pages_;
   PageTable table_;
   ReaderSlots reader_slots_;
+  // Null for a small cache.
+  EventLoop* const prefault_loop_;
 
   alignas(kCacheLineBytes) std::atomic<size_t> clock_hand_ = 0;
   std::atomic<size_t> initialized_frame_count_ = 0;
   SpinLock lock_;
+  bool is_prefaulting_ = false;
   std::vector<Frame*> free_frames_;
   std::deque<Frame*> scanned_frames_;
 };

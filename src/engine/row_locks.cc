@@ -1,9 +1,9 @@
 #include "engine/row_locks.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 
+#include "engine/lock_holder_table.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
@@ -23,99 +23,44 @@ constexpr uint32_t kMaxLostWakeCount = 8;
 }  // namespace
 
 struct RowLocks::QueueEntry : boost::intrusive::list_base_hook<> {
-  QueueEntry(LockOwner& waiting_owner, uint64_t lock_hash) : owner(waiting_owner), hash(lock_hash) {}
+  QueueEntry(LockOwner& waiting_owner, uint64_t lock_hash, TimePoint now)
+      : owner(waiting_owner), hash(lock_hash), arrival_time(now) {}
 
   LockOwner& owner;
   const uint64_t hash;
-  // Its position in the order of arrival, which it keeps when it rejoins the queue. Zero before it first joins.
-  uint64_t ticket = 0;
+  // A waiter that was woken in vain rejoins the queue in this order.
+  const TimePoint arrival_time;
   uint32_t wake_count = 0;
 };
 
 // An uncontended lock touches only this cache line.
 struct alignas(kCacheLineBytes) RowLocks::Shard {
-  struct Slot {
-    uint64_t hash = 0;
-    LockOwner* holder = nullptr;
-  };
-  struct Extension {
-    // The locks for which `slots` had no room.
-    absl::flat_hash_map<uint64_t, LockOwner*> holders;
-    boost::intrusive::list<QueueEntry> queue;
-    uint64_t last_ticket = 0;
-  };
-
-  Extension& GetExtension() {
-    if (extension == nullptr) extension = std::make_unique<Extension>();
-    return *extension;
-  }
-
-  // Where the lock's holder is stored, or null if it is free.
-  LockOwner** FindHolder(uint64_t hash) {
-    for (Slot& slot : slots) {
-      if (slot.hash == hash && slot.holder != nullptr) return &slot.holder;
-    }
-    if (!has_extra_holders) return nullptr;
-    const auto entry = extension->holders.find(hash);
-    return entry == extension->holders.end() ? nullptr : &entry->second;
-  }
-
-  // Returns the lock's holder, or else gives it to `owner` and returns null.
-  LockOwner* TryAddHolder(uint64_t hash, LockOwner& owner) {
-    if (LockOwner** const holder = FindHolder(hash)) return *holder;
-    if (const auto slot = std::ranges::find(slots, nullptr, &Slot::holder); slot != slots.end()) {
-      *slot = {hash, &owner};
-    } else {
-      GetExtension().holders.emplace(hash, &owner);
-      has_extra_holders = true;
-    }
-    return nullptr;
-  }
-
-  void RemoveHolder(uint64_t hash) {
-    for (Slot& slot : slots) {
-      if (slot.hash == hash && slot.holder != nullptr) {
-        slot.holder = nullptr;
-        return;
-      }
-    }
-    auto& holders = extension->holders;
-    holders.erase(hash);
-    has_extra_holders = !holders.empty();
-    // Returns the memory of a bulk transaction.
-    if (holders.empty() && holders.capacity() > kMaxRetainedCapacity) holders.rehash(0);
-  }
-
   void Enqueue(QueueEntry& entry) {
-    auto& queue = GetExtension().queue;
-    auto position = queue.end();
-    if (entry.ticket == 0) {
-      entry.ticket = ++extension->last_ticket;
-    } else {
-      position = std::ranges::find_if(queue, [&](const QueueEntry& other) { return other.ticket > entry.ticket; });
+    if (queue == nullptr) queue = std::make_unique<boost::intrusive::list<QueueEntry>>();
+    auto position = queue->end();
+    if (entry.wake_count > 0) {
+      position = std::ranges::find_if(*queue,
+                                      [&](const QueueEntry& other) { return other.arrival_time > entry.arrival_time; });
     }
-    queue.insert(position, entry);
+    queue->insert(position, entry);
     has_waiters = true;
   }
 
   void Dequeue(QueueEntry& entry) {
-    extension->queue.erase(extension->queue.iterator_to(entry));
-    has_waiters = !extension->queue.empty();
+    queue->erase(queue->iterator_to(entry));
+    has_waiters = !queue->empty();
   }
 
-  QueueEntry* FindFirstWaiter(uint64_t hash) const {
+  [[nodiscard]] QueueEntry* FindFirstWaiter(uint64_t hash) const {
     if (!has_waiters) return nullptr;
-    const auto entry = std::ranges::find(extension->queue, hash, &QueueEntry::hash);
-    return entry == extension->queue.end() ? nullptr : &*entry;
+    const auto entry = std::ranges::find(*queue, hash, &QueueEntry::hash);
+    return entry == queue->end() ? nullptr : &*entry;
   }
-
-  static constexpr size_t kMaxRetainedCapacity = 31;
 
   SpinLock lock;
-  bool has_extra_holders = false;
   bool has_waiters = false;
-  std::array<Slot, 3> slots;
-  std::unique_ptr<Extension> extension;
+  LockHolderTable holders;
+  std::unique_ptr<boost::intrusive::list<QueueEntry>> queue;
 };
 
 RowLocks::RowLocks(Environment& environment, WaitGraph& graph, size_t cache_bytes)
@@ -139,7 +84,7 @@ void RowLocks::PrefetchLock(uint64_t hash) const { __builtin_prefetch(&GetShard(
 bool RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits) {
   Shard& shard = GetShard(hash);
   std::unique_lock lock(shard.lock);
-  const LockOwner* const holder = shard.TryAddHolder(hash, owner);
+  const LockOwner* const holder = shard.holders.TryAddHolder(hash, owner);
   lock.unlock();
   if (holder == &owner) return false;
   if (holder != nullptr) WaitForLock(owner, hash, limits);
@@ -152,25 +97,26 @@ void RowLocks::ReleaseLock(LockOwner& owner, uint64_t hash) {
   PassOnLock(shard, owner, hash);
 }
 
-// The write set's hash table uses the low bits.
+// The shard's own table uses the low bits.
 RowLocks::Shard& RowLocks::GetShard(uint64_t hash) const { return shards_[(hash >> 40) & shard_mask_]; }
 
 void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits) {
   Shard& shard = GetShard(hash);
   const auto list_blockers = [&](std::vector<Blocker>& blockers) {
     const std::scoped_lock lock(shard.lock);
-    LockOwner** const holder = shard.FindHolder(hash);
+    LockOwner** const holder = shard.holders.FindHolder(hash);
     if (holder != nullptr && *holder != &owner) blockers.push_back({*holder, (*holder)->session});
   };
   LockWaiter waiter(graph_, owner, limits, list_blockers);
-  QueueEntry entry(owner, hash);
+  TimePoint now = clock_.GetTime();
+  QueueEntry entry(owner, hash, now);
+  ++owner.contended_lock_count;
   // With the shard's lock. Returns the other owner that holds the row lock, or null once this one does.
   const auto try_acquire = [&]() -> const LockOwner* {
-    const LockOwner* const holder = shard.TryAddHolder(hash, owner);
+    const LockOwner* const holder = shard.holders.TryAddHolder(hash, owner);
     return holder == &owner ? nullptr : holder;
   };
 
-  TimePoint now = clock_.GetTime();
   for (TimePoint spin_deadline = now + kMaxSpinDuration;; now = clock_.GetTime()) {
     std::unique_lock lock(shard.lock);
     const LockOwner* const holder = try_acquire();
@@ -211,11 +157,11 @@ void RowLocks::PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash) {
   if (entry != nullptr && (entry->wake_count >= kMaxLostWakeCount ||
                            clock_.GetTime() > owner.running_until.load(std::memory_order_relaxed))) {
     RecordProbe("engine.lock_handed_over");
-    *shard.FindHolder(hash) = &entry->owner;
+    *shard.holders.FindHolder(hash) = &entry->owner;
     wake_waiter();
     return;
   }
-  shard.RemoveHolder(hash);
+  shard.holders.RemoveHolder(hash);
   for (size_t count = 0; entry != nullptr && count < kMaxWakeCount; ++count, entry = shard.FindFirstWaiter(hash)) {
     wake_waiter();
   }

@@ -10,8 +10,8 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
-// After its loop has had a cache miss, a session acts on this many prefetch hints.
-constexpr uint32_t kPrefetchCountPerMiss = 256;
+// After its loop has had a cache miss, or it has found a row locked, a session acts on this many prefetch hints.
+constexpr uint32_t kPrefetchCount = 256;
 constexpr size_t kLockPrefetchDistance = 8;
 
 // CheckForInterrupt reads the clock less often while calls come quickly.
@@ -77,12 +77,28 @@ void SessionTransaction::Prefetch(TreeId tree, std::string_view key) {
   // The session's loop is known from its first transaction on.
   if (event_loop_ != EventLoop::GetCurrent()) return;
   const uint64_t load_count = engine_.pool.GetLoadCount(context_.loop);
-  if (std::exchange(seen_load_count_, load_count) != load_count) remaining_prefetch_count_ = kPrefetchCountPerMiss;
-  if (remaining_prefetch_count_ == 0) return;
-  --remaining_prefetch_count_;
-  if (const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree)) {
-    PrefetchPath(engine_.pool, context_.loop, *root, key);
+  if (std::exchange(seen_load_count_, load_count) != load_count) remaining_prefetch_count_ = kPrefetchCount;
+  // Under contention, processor cache misses are worth taking before the transaction holds any lock.
+  if (std::exchange(seen_contended_lock_count_, owner_.contended_lock_count) != owner_.contended_lock_count) {
+    remaining_cell_prefetch_count_ = kPrefetchCount;
   }
+  const bool prefetches_cell = remaining_cell_prefetch_count_ > 0;
+  if (remaining_prefetch_count_ == 0 && !prefetches_cell) return;
+  if (prefetches_cell) {
+    --remaining_cell_prefetch_count_;
+    engine_.row_locks.PrefetchLock(HashKey(tree, key));
+  } else {
+    --remaining_prefetch_count_;
+  }
+  if (const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree)) {
+    PrefetchPath(engine_.pool, context_.loop, *root, key, prefetches_cell);
+  }
+}
+
+double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
+  const Snapshot& snapshot = GetStatementSnapshot();
+  const std::optional<PageId> root = FindSnapshotRoot(tree, snapshot);
+  return root ? reader_.EstimateRangeFraction(*root, range, snapshot.GetLsn()) : 0;
 }
 
 bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
@@ -105,11 +121,14 @@ std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bo
 }
 
 bool SessionTransaction::LockAndGet(TreeId tree, std::string_view key, std::string& value) {
-  WriteSet::Row& row = LockRow(tree, key);
-  if (const WriteSet::Write* const write = write_set_.FindWrite(row)) return ReadOwnWrite(*write, value);
+  WriteSet::Row& row = AddRowToLock(tree, key);
+  if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
+    LockRow(row);
+    return ReadOwnWrite(*write, value);
+  }
   if (FindCreatedTree(tree) != nullptr) return false;
 
-  SharedLatch leaf = LatchLatestLeaf(row);
+  SharedLatch leaf = LockRowAndLatchLeaf(row);
   const bool is_present = row.hint.position.is_match;
   const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
   const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
@@ -126,11 +145,12 @@ bool SessionTransaction::LockAndGet(TreeId tree, std::string_view key, std::stri
 }
 
 bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_view value) {
-  WriteSet::Row& row = LockRow(tree, key);
+  WriteSet::Row& row = AddRowToLock(tree, key);
   if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
+    LockRow(row);
     if (!write->is_erase) return false;
   } else if (FindCreatedTree(tree) == nullptr) {
-    LatchLatestLeaf(row);
+    LockRowAndLatchLeaf(row);
     if (row.hint.position.is_match) return false;
   }
   AddWrite(row, value, false);
@@ -138,10 +158,12 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
 }
 
 void SessionTransaction::Put(TreeId tree, std::string_view key, std::string_view value) {
-  AddWrite(AddRow(tree, key), value, false);
+  AddWrite(AddRow(tree, key, HashKey(tree, key)), value, false);
 }
 
-void SessionTransaction::Erase(TreeId tree, std::string_view key) { AddWrite(AddRow(tree, key), {}, true); }
+void SessionTransaction::Erase(TreeId tree, std::string_view key) {
+  AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, true);
+}
 
 void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
   if (!is_writer_ || Contains(exclusive_trees_, tree)) return;
@@ -303,23 +325,27 @@ void SessionTransaction::CheckWritable() const {
   if (!is_writer_) throw Error(sql_state::kReadOnlySqlTransaction, "cannot write or lock rows on a read replica");
 }
 
-WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key) {
+WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uint64_t hash) {
   CheckWritable();
   if (key.size() > kMaxKeyBytes) {
     throw Error(sql_state::kProgramLimitExceeded, "key size {} exceeds the maximum of {} bytes", key.size(),
                 kMaxKeyBytes);
   }
-  return write_set_.FindOrAddRow(tree, key, HashKey(tree, key));
+  return write_set_.FindOrAddRow(tree, key, hash);
 }
 
-WriteSet::Row& SessionTransaction::LockRow(TreeId tree, std::string_view key) {
-  WriteSet::Row& row = AddRow(tree, key);
-  if (row.is_locked || Contains(exclusive_trees_, tree) || FindCreatedTree(tree) != nullptr) return row;
+WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view key) {
+  const uint64_t hash = HashKey(tree, key);
+  engine_.row_locks.PrefetchLock(hash);
+  return AddRow(tree, key, hash);
+}
+
+void SessionTransaction::LockRow(WriteSet::Row& row) {
+  if (row.is_locked || Contains(exclusive_trees_, row.tree) || FindCreatedTree(row.tree) != nullptr) return;
   if (engine_.row_locks.AcquireLock(owner_, row.hash, {context_.deadline, lock_timeout_})) {
     row.is_locked = true;
     locked_rows_.push_back(&row - write_set_.GetRows().data());
   }
-  return row;
 }
 
 void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase) {
@@ -330,8 +356,13 @@ void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bo
   write_set_.AddWrite(row, value, is_erase);
 }
 
-SharedLatch SessionTransaction::LatchLatestLeaf(WriteSet::Row& row) {
-  SharedLatch leaf = LatchNodeShared(engine_.pool, context_, GetLatestRoot(row.tree), row.key);
+SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
+  // Descending first overlaps the cache misses of the lock and the leaf, and keeps the descent out of the lock's hold.
+  const PageId root = GetLatestRoot(row.tree);
+  const NodeSearch search = SearchNode(engine_.pool, context_.loop, root, row.key, 0);
+  if (search.outcome == NodeSearch::Outcome::kMissing) engine_.pool.LoadPage(search.page_id, context_);
+  LockRow(row);
+  SharedLatch leaf = LatchNodeShared(engine_.pool, context_, root, row.key, 0, search);
   row.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), row.key));
   // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
   RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
@@ -360,7 +391,9 @@ Lsn SessionTransaction::CommitWrites() {
     const WriteSet::Write* const write = write_set_.FindWrite(row);
     if (write == nullptr || Contains(dropped_trees_, row.tree)) continue;
     is_schema_change |= row.tree <= kCatalogTree;
-    tree_writes_.push_back({row.tree, GetLatestRoot(row.tree), row.key, write->value, write->is_erase, row.hint});
+    const bool is_same_tree = !tree_writes_.empty() && tree_writes_.back().tree == row.tree;
+    const PageId root = is_same_tree ? tree_writes_.back().root : GetLatestRoot(row.tree);
+    tree_writes_.push_back({row.tree, root, row.key, write->value, write->is_erase, row.hint});
   }
   return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
     if (is_schema_change) write.MarkSchemaChange();

@@ -21,6 +21,7 @@ class SessionTransaction final : public Transaction {
 
   void Prefetch(TreeId tree, std::string_view key) override;
   bool ExistsAtSnapshot(TreeId tree) override;
+  double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
   bool Get(TreeId tree, std::string_view key, std::string& value) override;
   std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) override;
 
@@ -68,11 +69,13 @@ class SessionTransaction final : public Transaction {
   PageId GetLatestRoot(TreeId tree);
 
   void CheckWritable() const;
-  WriteSet::Row& AddRow(TreeId tree, std::string_view key);
-  WriteSet::Row& LockRow(TreeId tree, std::string_view key);
+  WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
+  // Adds the row of a key that is about to be locked.
+  WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
+  void LockRow(WriteSet::Row& row);
+  // Locks the row, latches its leaf in the latest committed state, and sets its hint.
+  SharedLatch LockRowAndLatchLeaf(WriteSet::Row& row);
   void AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase);
-  // Latches the row's leaf in the latest committed state, and sets the row's hint.
-  SharedLatch LatchLatestLeaf(WriteSet::Row& row);
   // Throws 40001 unless the row's cell at the snapshot is `latest_cell`, which is empty for an absent row.
   void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
 
@@ -92,7 +95,9 @@ class SessionTransaction final : public Transaction {
   // The session has read as the writer since it last saw a valid lease or committed.
   bool needs_leadership_ = false;
   uint64_t seen_load_count_ = 0;
+  uint64_t seen_contended_lock_count_ = 0;
   uint32_t remaining_prefetch_count_ = 0;
+  uint32_t remaining_cell_prefetch_count_ = 0;
 
   // For the transaction.
   bool is_writer_ = false;

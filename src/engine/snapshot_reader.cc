@@ -54,6 +54,25 @@ bool SnapshotReader::ReadEntry(PageId root, std::string_view key, Lsn snapshot, 
   return true;
 }
 
+double SnapshotReader::EstimateRangeFraction(PageId root, const KeyRange& range, Lsn snapshot) {
+  const double start_position = EstimateLeafPosition(root, range.start, snapshot);
+  return std::max(0.0, EstimateLeafPosition(root, range.end, snapshot) - start_position);
+}
+
+double SnapshotReader::EstimateLeafPosition(PageId root, std::optional<std::string_view> key, Lsn snapshot) {
+  double position = 0;
+  double child_share = 1;
+  for (PageId page_id = root;;) {
+    const PageView view = ReadPage(page_id, snapshot);
+    if (GetLevel(view.page) == 0) return position;
+    const size_t index = key ? FindChildIndex(view.page, *key) : GetCellCount(view.page) - 1;
+    child_share /= static_cast<double>(GetCellCount(view.page));
+    position += child_share * static_cast<double>(index);
+    if (GetLevel(view.page) == 1) return position;
+    page_id = GetChild(view.page, index);
+  }
+}
+
 OverflowPages SnapshotReader::ListOverflowPages(std::string_view reference, Lsn snapshot) {
   return ParseOverflowReference(
       reference, [&](PageId page_id, std::string& data) { data += GetRawData(ReadPage(page_id, snapshot).page); });

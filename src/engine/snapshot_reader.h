@@ -6,6 +6,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -39,6 +40,8 @@ class SnapshotReader {
   // The leaf that covers `key`.
   PageView ReadLeaf(PageId root, std::string_view key, Lsn snapshot);
   bool ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value);
+  // As Transaction::EstimateRangeFraction.
+  double EstimateRangeFraction(PageId root, const KeyRange& range, Lsn snapshot);
   OverflowPages ListOverflowPages(std::string_view reference, Lsn snapshot);
   // Replaces an overflow reference with the value that it refers to.
   void ExpandReference(Lsn snapshot, std::string& value);
@@ -53,6 +56,9 @@ class SnapshotReader {
     uint64_t last_use = 0;
     std::unique_ptr<Page> page;
   };
+
+  // The share of the leaves that precede the one that covers `key`, or the last one if `key` is absent.
+  double EstimateLeafPosition(PageId root, std::optional<std::string_view> key, Lsn snapshot);
 
   BufferPool& pool_;
   const CallContext& context_;

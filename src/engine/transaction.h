@@ -69,12 +69,17 @@ class Transaction {
   // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
   virtual void ResumeStatement(TimePoint deadline) = 0;
 
-  // A hint that `key` will soon be read or written: starts loading its page if that is not cached. Never suspends or
-  // throws, may be called outside a transaction, and costs almost nothing while the cache has no misses.
+  // A hint that `key` will soon be read or written: starts loading its page if that is not cached, and under lock
+  // contention also warms the processor's cache. Give a pipeline's hints before its first statement. Never suspends
+  // or throws, may be called outside a transaction, and costs almost nothing without misses or contention.
   virtual void Prefetch(TreeId tree, std::string_view key) = 0;
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
   virtual bool ExistsAtSnapshot(TreeId tree) = 0;
+
+  // Roughly the share of the tree's leaves that `range` spans at the snapshot, from inner nodes only. Zero for a range
+  // within one leaf.
+  virtual double EstimateRangeFraction(TreeId tree, const KeyRange& range) = 0;
 
   // Reads at the snapshot, with the transaction's own writes. Never waits for a lock. A tree that does not exist at
   // the snapshot is empty.

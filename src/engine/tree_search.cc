@@ -34,8 +34,12 @@ NodeSearch SearchNode(BufferPool& pool, LoopIndex loop, PageId root, std::string
 
 SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
                             size_t level) {
-  for (FiberBackoff backoff;;) {
-    const NodeSearch search = SearchNode(pool, context.loop, root, key, level);
+  return LatchNodeShared(pool, context, root, key, level, SearchNode(pool, context.loop, root, key, level));
+}
+
+SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
+                            size_t level, NodeSearch search) {
+  for (FiberBackoff backoff;; search = SearchNode(pool, context.loop, root, key, level)) {
     if (search.outcome == Outcome::kMissing) {
       pool.LoadPage(search.page_id, context);
       continue;
@@ -64,7 +68,7 @@ Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std
   }
 }
 
-void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key) {
+void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key, bool searches_leaf) {
   PageId page_id = root;
   for (size_t parent_level = SIZE_MAX;;) {
     Frame* const frame = pool.FindFrame(page_id);
@@ -72,10 +76,11 @@ void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_vie
       pool.PrefetchPage(page_id, loop);
       return;
     }
-    if (parent_level == 1) return;
+    if (parent_level == 1 && !searches_leaf) return;
     const SharedLatch latch = pool.TryLatchShared(*frame, page_id, loop);
     if (!latch) return;
     const Page& node = latch.GetPage();
+    if (GetLevel(node) == 0 && searches_leaf) SearchCells(node, key);
     if (GetLevel(node) == 0 || GetLevel(node) >= parent_level || GetCellCount(node) == 0) return;
     parent_level = GetLevel(node);
     page_id = GetChild(node, FindChildIndex(node, key));

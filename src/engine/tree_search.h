@@ -38,13 +38,18 @@ NodeSearch SearchNode(BufferPool& pool, LoopIndex loop, PageId root, std::string
 SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
                             size_t level = 0);
 
+// The same, given the result of an earlier search for that node, which may no longer hold.
+SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
+                            size_t level, NodeSearch search);
+
 // Latches that node for `write`, unless it is `held_frame`.
 Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std::string_view key, size_t level,
                           Frame* held_frame = nullptr);
 
 // Starts loading the first page that is missing on the path to `key`. Only a hint, so it tolerates pages of different
-// log positions and also serves replicas. Never suspends.
-void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key);
+// log positions and also serves replicas. With `searches_leaf` it also brings the key's cell into the processor's
+// cache. Never suspends.
+void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key, bool searches_leaf = false);
 
 // Remembers where a key was found, so that the commit need not search again.
 struct LeafHint {

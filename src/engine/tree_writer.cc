@@ -1,7 +1,8 @@
 #include "engine/tree_writer.h"
 
 #include <algorithm>
-#include <tuple>
+#include <array>
+#include <vector>
 
 #include "runtime/fiber.h"
 
@@ -14,11 +15,41 @@ bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
   return left.tree != right.tree ? left.tree < right.tree : left.key < right.key;
 }
 
+// Sorts a large batch by small records that hold the start of each key, instead of chasing pointers to the keys.
+void SortWrites(std::span<TreeWrite> writes) {
+  constexpr size_t kMaxDirectSortCount = 256;
+  if (std::ranges::is_sorted(writes, IsOrderedBefore)) return;
+  if (writes.size() <= kMaxDirectSortCount) {
+    std::ranges::sort(writes, IsOrderedBefore);
+    return;
+  }
+  struct SortKey {
+    // The tree, then the key's first bytes as big-endian words, padded with zeros.
+    std::array<uint64_t, 3> prefix;
+    size_t index;
+  };
+  std::vector<SortKey> keys;
+  keys.reserve(writes.size());
+  for (const TreeWrite& write : writes) {
+    std::array<uint64_t, 2> words{};
+    write.key.copy(reinterpret_cast<char*>(words.data()), sizeof(words));
+    keys.push_back({{write.tree, __builtin_bswap64(words[0]), __builtin_bswap64(words[1])}, keys.size()});
+  }
+  std::ranges::sort(keys, [&](const SortKey& left, const SortKey& right) {
+    const auto order = left.prefix <=> right.prefix;
+    return order != 0 ? order < 0 : writes[left.index].key < writes[right.index].key;
+  });
+  std::vector<TreeWrite> sorted_writes;
+  sorted_writes.reserve(writes.size());
+  for (const SortKey& key : keys) sorted_writes.push_back(writes[key.index]);
+  std::ranges::copy(sorted_writes, writes.begin());
+}
+
 }  // namespace
 
 Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
                              absl::FunctionRef<void(AtomicWrite&)> describe_more) {
-  if (!std::ranges::is_sorted(writes, IsOrderedBefore)) std::ranges::sort(writes, IsOrderedBefore);
+  SortWrites(writes);
   size_t added_bytes = 0;
   for (const TreeWrite& write : writes) {
     if (!write.is_erase && !write.hint.position.is_match) added_bytes += write.key.size() + write.value.size();

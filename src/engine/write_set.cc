@@ -27,19 +27,19 @@ uint64_t HashKey(TreeId tree, std::string_view key) {
 
 WriteSet::Row* WriteSet::FindRow(TreeId tree, std::string_view key, uint64_t hash) {
   if (rows_.empty()) return nullptr;
-  const uint32_t index = FindSlot(tree, key, hash);
+  const uint32_t index = FindSlot(tree, key, hash).row;
   return index == kNone ? nullptr : &rows_[index];
 }
 
 WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash) {
   if (2 * rows_.size() >= slots_.size()) GrowSlots();
-  uint32_t& slot = FindSlot(tree, key, hash);
-  if (slot == kNone) {
+  Slot& slot = FindSlot(tree, key, hash);
+  if (slot.row == kNone) {
     AddBytes(sizeof(Row) + key.size());
-    slot = rows_.size();
+    slot = {static_cast<uint32_t>(rows_.size()), static_cast<uint32_t>(hash)};
     rows_.push_back({tree, arena_.CopyBytes(key), hash});
   }
-  return rows_[slot];
+  return rows_[slot.row];
 }
 
 void WriteSet::AddWrite(Row& row, std::string_view value, bool is_erase) {
@@ -73,7 +73,7 @@ void WriteSet::Truncate(const Position& position) {
   }
   for (; rows_.size() > position.row_count; rows_.pop_back()) {
     const Row& row = rows_.back();
-    FindSlot(row.tree, row.key, row.hash) = kNone;
+    FindSlot(row.tree, row.key, row.hash) = {};
     if (ordered_rows_.size() == rows_.size()) ordered_rows_.erase({row.tree, row.key});
   }
   total_bytes_ = position.total_bytes;
@@ -90,19 +90,24 @@ void WriteSet::Clear() {
   arena_.Clear();
 }
 
-uint32_t& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t hash) {
+WriteSet::Slot& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t hash) {
   for (size_t probe = hash;; ++probe) {
-    uint32_t& slot = slots_[probe & (slots_.size() - 1)];
-    if (slot == kNone) return slot;
-    const Row& row = rows_[slot];
-    if (row.hash == hash && row.tree == tree && row.key == key) return slot;
+    Slot& slot = slots_[probe & (slots_.size() - 1)];
+    if (slot.row == kNone) return slot;
+    if (slot.tag == static_cast<uint32_t>(hash) && rows_[slot.row].tree == tree && rows_[slot.row].key == key)
+      return slot;
   }
 }
 
 void WriteSet::GrowSlots() {
-  slots_.assign(std::max(kInitialSlotCount, 4 * slots_.size()), kNone);
-  for (size_t index = 0; index < rows_.size(); ++index) {
-    FindSlot(rows_[index].tree, rows_[index].key, rows_[index].hash) = index;
+  constexpr size_t kPrefetchDistance = 16;
+  slots_.assign(std::max(kInitialSlotCount, 4 * slots_.size()), {});
+  for (uint32_t index = 0; index < rows_.size(); ++index) {
+    if (index + kPrefetchDistance < rows_.size()) {
+      __builtin_prefetch(&slots_[rows_[index + kPrefetchDistance].hash & (slots_.size() - 1)], 1);
+    }
+    const Row& row = rows_[index];
+    FindSlot(row.tree, row.key, row.hash) = {index, static_cast<uint32_t>(row.hash)};
   }
 }
 

@@ -72,8 +72,14 @@ class WriteSet {
  private:
   using TreeKey = std::pair<TreeId, std::string_view>;
 
+  struct Slot {
+    uint32_t row = kNone;
+    // The low bits of the row's hash, so that a probe seldom touches another row.
+    uint32_t tag = 0;
+  };
+
   // The slot of the row, or the empty slot where it belongs.
-  uint32_t& FindSlot(TreeId tree, std::string_view key, uint64_t hash);
+  Slot& FindSlot(TreeId tree, std::string_view key, uint64_t hash);
   void GrowSlots();
   void AddBytes(size_t byte_count);
   // Brings `ordered_rows_` up to date. Only transactions that scan their own writes pay for it.
@@ -84,8 +90,8 @@ class WriteSet {
   Arena arena_;
   std::vector<Row> rows_;
   std::vector<Write> writes_;
-  // Row indexes, with linear probing. Rows leave in the reverse order of their arrival, so none needs a tombstone.
-  std::vector<uint32_t> slots_;
+  // With linear probing. Rows leave in the reverse order of their arrival, so none needs a tombstone.
+  std::vector<Slot> slots_;
   // Holds a prefix of `rows_`.
   absl::btree_map<TreeKey, uint32_t> ordered_rows_;
 };

@@ -19,6 +19,7 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kBandCount = 10;
+constexpr size_t kMinTransferRowChanges = 4;
 constexpr size_t kMaxRowChanges = 20;
 constexpr std::string_view kMemo = "card settlement batch reference text";
 // Redo becomes durable after one or two of these.
@@ -34,7 +35,8 @@ struct BenchmarkOptions {
   int64_t statement_nanoseconds = 0;
   size_t batch_row_count = 0;
   bool has_random_memos = false;
-  size_t cache_mebibytes = 8192;
+  size_t cache_mebibytes = 2048;
+  bool gives_prefetch_hints = false;
 };
 
 // The cache must hold the whole database, since every page reads as never written.
@@ -191,6 +193,7 @@ class LedgerBenchmark {
     uint64_t transfer_id = 0;
     std::string key;
     std::string value;
+    std::vector<uint64_t> accounts;
   };
 
   void LoadAccounts() {
@@ -213,9 +216,10 @@ class LedgerBenchmark {
     fmt::print("load_ms={} ", (GetTime() - start_time) / 1ms);
   }
 
-  uint64_t DrawAccount(simulation::Random& random, size_t band) const {
+  uint64_t DrawAccount(simulation::Random& random, size_t leg) const {
+    const size_t band = leg % kBandCount;
     const size_t band_size = options_.account_count / kBandCount;
-    if (options_.distribution == "single" && band == 0) return 0;
+    if (options_.distribution == "single" && leg == 0) return 0;
     if (options_.distribution != "zipf") return band * band_size + random.DrawIndex(band_size);
     // The probability of a rank is about proportional to its inverse. The multiplier scatters the ranks.
     const double fraction = static_cast<double>(random.DrawBits() >> 11) * 0x1p-53;
@@ -231,6 +235,15 @@ class LedgerBenchmark {
     session.transaction->BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
     session.transaction->GetCatalogVersion();
     session.transaction->LockTree(tree, TreeLockMode::kShared);
+  }
+
+  void PrefetchLeg(Session& session, uint64_t account, size_t leg, bool updates_balance) const {
+    session.key.clear();
+    AppendInteger(session.key, account);
+    if (updates_balance) session.transaction->Prefetch(accounts_, session.key);
+    AppendInteger(session.key, session.transfer_id);
+    AppendInteger(session.key, leg);
+    session.transaction->Prefetch(entries_, session.key);
   }
 
   void RunLeg(Session& session, uint64_t account, size_t leg, bool updates_balance) const {
@@ -265,16 +278,23 @@ class LedgerBenchmark {
     Session session{engine_->CreateTransaction(index + 1), simulation::Random(index * 1'000'003), results_[index],
                     index};
     const bool is_batch = index == options_.session_count;
+    const int64_t min_row_count = options_.distribution == "single" ? kMinTransferRowChanges : 1;
     while (!is_stopping_) {
       const TimePoint start_time = GetTime();
-      const size_t row_count = is_batch ? options_.batch_row_count : 1 + session.random.DrawIndex(kMaxRowChanges);
-      const size_t update_count = row_count >= 4 && !is_batch ? row_count / 2 : 0;
+      const size_t row_count =
+          is_batch ? options_.batch_row_count : session.random.DrawInteger(min_row_count, kMaxRowChanges);
+      const size_t update_count = row_count >= kMinTransferRowChanges && !is_batch ? row_count / 2 : 0;
       session.transfer_id += 65536;
+      session.accounts.resize(row_count - update_count);
+      for (size_t leg = 0; leg < session.accounts.size(); ++leg) {
+        session.accounts[leg] =
+            is_batch ? session.random.DrawIndex(options_.account_count) : DrawAccount(session.random, leg);
+        if (options_.gives_prefetch_hints && !is_batch)
+          PrefetchLeg(session, session.accounts[leg], leg, leg < update_count);
+      }
       session.transaction->Begin();
-      for (size_t leg = 0; leg < row_count - update_count; ++leg) {
-        const uint64_t account =
-            is_batch ? session.random.DrawIndex(options_.account_count) : DrawAccount(session.random, leg % kBandCount);
-        RunLeg(session, account, leg, leg < update_count || (leg == 0 && options_.distribution == "single"));
+      for (size_t leg = 0; leg < session.accounts.size(); ++leg) {
+        RunLeg(session, session.accounts[leg], leg, leg < update_count);
         session.transaction->CheckForInterrupt();
         if (is_batch && leg % 128 == 0) Yield();
       }
@@ -337,6 +357,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--batch-rows", options.batch_row_count,
                          "adds a session of transactions with this many inserts");
   application.add_flag("--random-memos", options.has_random_memos);
+  application.add_flag("--prefetch", options.gives_prefetch_hints, "announces a transaction's keys before it starts");
   application.add_option("--cache-mib", options.cache_mebibytes, "must hold the whole database");
   CLI11_PARSE(application, argument_count, arguments);
 

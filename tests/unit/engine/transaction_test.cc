@@ -189,6 +189,17 @@ TEST_F(TransactionTest, InterruptionAndDeadlineStopAScan) {
   });
 }
 
+TEST_F(TransactionTest, EstimatesTheFractionOfARange) {
+  RunTest([&] {
+    EXPECT_EQ(writer->Begin()->EstimateRangeFraction(tree, {}), 0);
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 0, 8000, kRow); });
+    const auto session = writer->Begin();
+    EXPECT_NEAR(session->EstimateRangeFraction(tree, {}), 1, 0.02);
+    EXPECT_NEAR(session->EstimateRangeFraction(tree, {MakeKey(2000), MakeKey(4000)}), 0.25, 0.02);
+    EXPECT_EQ(session->EstimateRangeFraction(tree, {MakeKey(4000), MakeKey(2000)}), 0);
+  });
+}
+
 TEST_F(TransactionTest, UniqueIdsIncreaseAcrossReservationsAndRestarts) {
   RunTest([&] {
     uint64_t last_id = tree;

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace hexad::engine {
+
+struct LockOwner;
+
+// Maps the hashes of held locks to their holders. The first two entries are inline. The rest, which bulk transactions
+// cause, are in a table with linear probing, so that a lookup costs at most one more cache miss.
+class LockHolderTable {
+ public:
+  // Where the lock's holder is stored, or null if it is free.
+  LockOwner** FindHolder(uint64_t hash) {
+    for (Slot& slot : inline_slots_) {
+      if (slot.hash == hash && slot.holder != nullptr) return &slot.holder;
+    }
+    if (size_ == 0) return nullptr;
+    Slot& slot = FindSlot(hash);
+    return slot.holder == nullptr ? nullptr : &slot.holder;
+  }
+
+  // Returns the lock's holder, or else gives it to `owner` and returns null.
+  LockOwner* TryAddHolder(uint64_t hash, LockOwner& owner) {
+    if (LockOwner** const holder = FindHolder(hash)) return *holder;
+    for (Slot& slot : inline_slots_) {
+      if (slot.holder != nullptr) continue;
+      slot = {hash, &owner};
+      return nullptr;
+    }
+    if (4 * ++size_ > 3 * capacity_) Grow();
+    FindSlot(hash) = {hash, &owner};
+    return nullptr;
+  }
+
+  // The lock must be held.
+  void RemoveHolder(uint64_t hash) {
+    for (Slot& slot : inline_slots_) {
+      if (slot.hash != hash || slot.holder == nullptr) continue;
+      slot.holder = nullptr;
+      return;
+    }
+    Slot& slot = FindSlot(hash);
+    slot.holder = nullptr;
+    // The entries that follow may have probed past this slot.
+    for (size_t index = &slot - slots_.get() + 1; slots_[index & (capacity_ - 1)].holder != nullptr; ++index) {
+      const Slot moved = std::exchange(slots_[index & (capacity_ - 1)], {});
+      FindSlot(moved.hash) = moved;
+    }
+    if (--size_ == 0 && capacity_ > kInitialCapacity) {
+      slots_.reset();
+      capacity_ = 0;
+    }
+  }
+
+ private:
+  static constexpr uint32_t kInitialCapacity = 16;
+
+  struct Slot {
+    uint64_t hash = 0;
+    LockOwner* holder = nullptr;
+  };
+
+  // The slot of `hash`, or the empty slot where it belongs.
+  Slot& FindSlot(uint64_t hash) {
+    for (size_t index = hash;; ++index) {
+      Slot& slot = slots_[index & (capacity_ - 1)];
+      if (slot.holder == nullptr || slot.hash == hash) return slot;
+    }
+  }
+
+  void Grow() {
+    const uint32_t old_capacity = std::exchange(capacity_, capacity_ == 0 ? kInitialCapacity : 2 * capacity_);
+    const std::unique_ptr<Slot[]> old_slots = std::exchange(slots_, std::make_unique<Slot[]>(capacity_));
+    for (size_t index = 0; index < old_capacity; ++index) {
+      if (old_slots[index].holder != nullptr) FindSlot(old_slots[index].hash) = old_slots[index];
+    }
+  }
+
+  std::array<Slot, 2> inline_slots_;
+  std::unique_ptr<Slot[]> slots_;
+  uint32_t size_ = 0;
+  uint32_t capacity_ = 0;
+};
+
+}  // namespace hexad::engine
