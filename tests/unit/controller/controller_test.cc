@@ -113,6 +113,18 @@ TEST(ControllerTest, RebuildsWipedNodeAndFailedCopyWithoutSpareNode) {
   EXPECT_EQ(std::ranges::count(cluster.GetMemberships().at(2).voters(), failed.id(), &pb::Copy::id), 0);
 }
 
+TEST(ControllerTest, RebuildsFailedCopyOnItsOwnNodeWithSiteDown) {
+  FakeCluster cluster(2, 1);
+  cluster.Start();
+  cluster.CutSitePower('c');
+  cluster.RunFor(10s);
+  const pb::Copy failed = cluster.GetMemberships().at(0).voters(0);
+  cluster.GetNode(failed.node()).failed_copies.insert(failed.id());
+  cluster.RunFor(3s);
+  EXPECT_TRUE(cluster.IsSettled());
+  EXPECT_EQ(cluster.RequestStatus('a').min_live_copies(), 4);
+}
+
 TEST(ControllerTest, CoversSiteOutageWithLogOnlyVotersUntilItReturns) {
   FakeCluster cluster(10, 100);
   cluster.Start();
