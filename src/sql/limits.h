@@ -14,5 +14,9 @@ inline constexpr size_t kMaxIndexColumns = 32;
 inline constexpr size_t kMaxParameters = 65535;
 // BETWEEN, IN and CASE repeat their first operand, so a statement can have more expression nodes than tokens.
 inline constexpr size_t kMaxExpressionNodes = 1'000'000;
+// A long literal counts as several nodes.
+inline constexpr size_t kLiteralBytesPerNode = 256;
+// Of the strings in one result row, which can repeat a column many times.
+inline constexpr size_t kMaxResultRowBytes = size_t{64} << 20;
 
 }  // namespace hexad::sql

@@ -169,15 +169,17 @@ void Binder::CheckInScope(std::string_view name) const {
   }
 }
 
-void Binder::CountNode() {
-  if (++node_count_ > kMaxExpressionNodes) {
+void Binder::CountNodes(size_t node_count) {
+  node_count_ += node_count;
+  if (node_count_ > kMaxExpressionNodes) {
     throw Error(sql_state::kStatementTooComplex, "statement exceeds the limit of {} expression nodes",
                 kMaxExpressionNodes);
   }
 }
 
 Expression Binder::CopyExpression(const Expression& expression) {
-  CountNode();
+  const auto* bytes = std::get_if<std::string>(&expression.value);
+  CountNodes(1 + (bytes == nullptr ? 0 : bytes->size() / kLiteralBytesPerNode));
   Expression copy{
       .kind = expression.kind, .type = expression.type, .detail = expression.detail, .value = expression.value};
   for (const Expression& operand : expression.operands) copy.operands.push_back(CopyExpression(operand));
@@ -185,7 +187,7 @@ Expression Binder::CopyExpression(const Expression& expression) {
 }
 
 Expression Binder::BindExpression(const ast::Node& node) {
-  CountNode();
+  CountNodes(1);
   switch (node.node_case) {
     case HEXAD_AST_KIND(A_CONST):
       return BindConstant(*node.a_const);
@@ -354,6 +356,7 @@ Type Binder::UnifyTypes(const std::vector<Expression*>& items, std::string_view 
 
 Expression Binder::BindConstant(const ast::Constant& constant) {
   Literal literal = statement_.GetLiteral(constant);
+  CountNodes(literal.text.size() / kLiteralBytesPerNode);
   switch (literal.kind) {
     case Literal::Kind::kNull:
       return {};

@@ -85,7 +85,7 @@ class Binder {
     std::string_view name;
   };
 
-  void CountNode();
+  void CountNodes(size_t node_count);
   // The caller has checked that the cast exists.
   Expression Coerce(Expression expression, Type type, CastContext cast_context = CastContext::kImplicit);
   // Converts `items` to their common type, and returns it.

@@ -4,6 +4,7 @@
 
 #include "runtime/check.h"
 #include "sql/expression/functions.h"
+#include "sql/limits.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
 
@@ -20,6 +21,22 @@ const Value kNull;
 
 const Value& StoreBoolean(const Expression& expression, bool result) {
   return expression.value = static_cast<int64_t>(result);
+}
+
+size_t GetStringCapacity(const Value& value) {
+  const auto* bytes = std::get_if<std::string>(&value);
+  return bytes == nullptr ? 0 : bytes->capacity();
+}
+
+// Every node keeps its last result, so a statement with many nodes could otherwise hold many copies of a large value.
+void AccountForResult(const Expression& expression, size_t old_capacity, ExecutionContext& context) {
+  const size_t capacity = GetStringCapacity(expression.value);
+  if (capacity <= std::max(old_capacity, kLiteralBytesPerNode)) return;
+  context.expression_bytes += capacity - old_capacity;
+  if (context.expression_bytes > context.database_options.work_memory_bytes) {
+    throw Error(sql_state::kOutOfMemory, "intermediate results exceed the work memory limit of {} bytes",
+                context.database_options.work_memory_bytes);
+  }
 }
 
 bool MatchesComparison(Comparison comparison, std::strong_ordering order) {
@@ -62,6 +79,7 @@ const Value& EvaluateBinaryOperator(const Expression& expression, std::span<cons
     const std::strong_ordering order = CompareNonNull(expression.operands[0].type.id, left, right);
     return StoreBoolean(expression, MatchesComparison(static_cast<Comparison>(expression.detail), order));
   }
+  const size_t old_capacity = GetStringCapacity(expression.value);
   Value& result = expression.value = left;
   if (expression.kind == kArithmetic) {
     ApplyArithmetic(static_cast<ArithmeticOperator>(expression.detail), expression.type.id, result, right);
@@ -73,6 +91,7 @@ const Value& EvaluateBinaryOperator(const Expression& expression, std::span<cons
       throw Error(sql_state::kProgramLimitExceeded, "result of || has {} bytes, which exceeds the limit of {} bytes",
                   size, kMaxValueBytes);
     }
+    AccountForResult(expression, old_capacity, context);
   }
   return result;
 }
@@ -83,9 +102,11 @@ const Value& EvaluateUnaryOperator(const Expression& expression, std::span<const
   if (expression.kind == kIsNull) return StoreBoolean(expression, IsNull(operand));
   if (IsNull(operand)) return kNull;
   if (expression.kind == kNot) return StoreBoolean(expression, IsFalse(operand));
+  const size_t old_capacity = GetStringCapacity(expression.value);
   expression.value = operand;
   CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
             context.GetTimeZone(), expression.value);
+  AccountForResult(expression, old_capacity, context);
   return expression.value;
 }
 
@@ -205,6 +226,18 @@ const Value& EvaluateOperator(const Expression& expression, std::span<const Valu
     default:
       HEXAD_CHECK(expression.kind == kAggregate);
       return row[expression.detail];
+  }
+}
+
+void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
+                Row& output) {
+  size_t string_bytes = 0;
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    const Value& value = output[index] = EvaluateExpression(expressions[index], row, context);
+    if (const auto* bytes = std::get_if<std::string>(&value)) string_bytes += bytes->size();
+    if (string_bytes > kMaxResultRowBytes) {
+      throw Error(sql_state::kProgramLimitExceeded, "result row exceeds the limit of {} bytes", kMaxResultRowBytes);
+    }
   }
 }
 

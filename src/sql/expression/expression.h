@@ -85,6 +85,10 @@ inline bool IsSatisfied(const std::optional<Expression>& condition, std::span<co
   return !condition || IsTrue(EvaluateExpression(*condition, row, context));
 }
 
+// Evaluates one expression for each value of `output`. Throws 54000 if they are too large together.
+void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
+                Row& output);
+
 // CompareValues, with the commonest representation inline.
 inline std::strong_ordering CompareNonNull(TypeId type, const Value& left, const Value& right) {
   if (const auto* integer = std::get_if<int64_t>(&left)) return *integer <=> std::get<int64_t>(right);

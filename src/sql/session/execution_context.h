@@ -34,6 +34,8 @@ struct ExecutionContext {
   // Of the current statement.
   std::span<const Value> parameters;
   TimePoint deadline = kNoDeadline;
+  // The memory that expressions have allocated for large results.
+  size_t expression_bytes = 0;
 
   [[nodiscard]] const TimeZone& GetTimeZone() const { return settings.GetValues().time_zone; }
 

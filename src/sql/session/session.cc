@@ -135,7 +135,7 @@ class SqlSession final : public Session {
     CheckBlockAccepts(statement.plan.get());
 
     block_.EnsureStarted();
-    StartStatementTimer();
+    ResetStatementLimits();
     PublishActivity(statement.syntax.get());
     absl::Cleanup close_on_error = [&portal] { portal.SetState(SessionPortal::State::kClosed); };
     const ExecutionResult result = portal.GetState() == SessionPortal::State::kBound
@@ -191,7 +191,7 @@ class SqlSession final : public Session {
     }
     if (IsDataStatement(*statement.syntax)) {
       block_.EnsureStarted();
-      StartStatementTimer();
+      ResetStatementLimits();
       // Planning reads only the catalog, so it need not take a suspended portal's snapshot away.
       if (portals_.IsSnapshotInUse()) {
         transaction_->ResumeStatement(context_.deadline);
@@ -217,7 +217,8 @@ class SqlSession final : public Session {
     statement.plan = std::move(plan);
   }
 
-  void StartStatementTimer() {
+  void ResetStatementLimits() {
+    context_.expression_bytes = 0;
     const Duration timeout = settings_.GetValues().statement_timeout;
     context_.deadline = timeout == Duration::zero() ? kNoDeadline : context_.environment.GetClock().GetTime() + timeout;
   }

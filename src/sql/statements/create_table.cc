@@ -80,6 +80,7 @@ void AddConstraints(Binder& binder, std::span<const DeclaredConstraint> constrai
   }
   // As in PostgreSQL, constraints on the same columns share one index.
   for (Index& index : unique_indexes) {
+    binder.GetContext().transaction.CheckForInterrupt();
     const auto earlier = std::ranges::find(table.indexes, index.columns, &Index::columns);
     Index* duplicate = earlier == table.indexes.end() ? nullptr : &*earlier;
     if (index.columns == table.primary_key.columns) duplicate = &table.primary_key;

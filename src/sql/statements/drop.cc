@@ -1,14 +1,15 @@
 // DROP TABLE, DROP INDEX and TRUNCATE. CASCADE changes nothing, because no object can depend on another table.
 #include <algorithm>
+#include <set>
 
 #include "sql/statements/schema_change.h"
 
 namespace hexad::sql {
 namespace {
 
-// Without repetitions, because naming an object twice is not an error.
-std::vector<std::string_view> GetDroppedNames(const ast::Drop& statement) {
-  std::vector<std::string_view> names;
+// A set, because naming an object twice is not an error, and so that concurrent statements lock in the same order.
+std::set<std::string_view> GetDroppedNames(const ast::Drop& statement) {
+  std::set<std::string_view> names;
   for (const ast::Node* object : HEXAD_AST_LIST(statement, objects)) {
     const std::vector<std::string_view> parts = GetNames(HEXAD_AST_LIST(*object->list, items));
     RejectFeatureIf(parts.size() > 2, "a name qualified by a database");
@@ -17,7 +18,7 @@ std::vector<std::string_view> GetDroppedNames(const ast::Drop& statement) {
       throw Error(sql_state::kInvalidSchemaName, R"(all tables and indexes are in schema "{}", not in "{}")",
                   kUserSchema, parts[0]);
     }
-    if (std::ranges::find(names, parts.back()) == names.end()) names.push_back(parts.back());
+    names.insert(parts.back());
   }
   return names;
 }

@@ -30,9 +30,10 @@ std::optional<Table> LockTableByName(ExecutionContext& context, std::string_view
 
 // Joins the parts as PostgreSQL does, shortening the longer one, and numbers the label until `try_name` accepts it.
 template <typename Predicate>
-std::string GenerateName(std::string_view table_name, std::string_view column_names, std::string_view label,
-                         Predicate try_name) {
+std::string GenerateName(ExecutionContext& context, std::string_view table_name, std::string_view column_names,
+                         std::string_view label, Predicate try_name) {
   for (size_t attempt = 0;; ++attempt) {
+    context.transaction.CheckForInterrupt();
     const std::string suffix = attempt == 0 ? fmt::format("_{}", label) : fmt::format("_{}{}", label, attempt);
     const std::string_view separator = column_names.empty() ? "" : "_";
     size_t table_size = table_name.size();
@@ -94,7 +95,7 @@ std::string ReserveIndexName(ExecutionContext& context, const Table& table, cons
     return index.is_constraint && HasCheck(table, candidate);
   };
   if (name.empty()) {
-    return GenerateName(table.name, label == "pkey" ? "" : table.FormatColumnNames(index, "_"), label,
+    return GenerateName(context, table.name, label == "pkey" ? "" : table.FormatColumnNames(index, "_"), label,
                         [&](std::string_view candidate) {
                           return !conflicts_with_check(candidate) && context.catalog.ReserveName(candidate);
                         });
@@ -171,7 +172,7 @@ const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, co
     if (std::ranges::count(columns, true) == 1) {
       column_name = table.columns[std::ranges::find(columns, true) - columns.begin()].name;
     }
-    check.name = GenerateName(table.name, column_name, "check",
+    check.name = GenerateName(binder.GetContext(), table.name, column_name, "check",
                               [&table](std::string_view candidate) { return !HasConstraint(table, candidate); });
   } else if (HasConstraint(table, check.name)) {
     throw MakeDuplicateConstraintError(table, check.name);

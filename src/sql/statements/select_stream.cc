@@ -101,17 +101,13 @@ class SelectStream final : public RowStream {
     if (!query_.aggregates.empty()) return ComputeAggregates();
     if (sorter_) return ReadSortedRow();
     while (query_.locks_rows ? scanner_.ReadLockedRow() : scanner_.ReadRow()) {
-      ProjectRow(scanner_.GetRow());
+      ProjectOutput(scanner_.GetRow());
       if (IsNewOutput()) return true;
     }
     return false;
   }
 
-  void ProjectRow(std::span<const Value> row) {
-    for (size_t index = 0; index < output_.size(); ++index) {
-      output_[index] = EvaluateExpression(query_.outputs[index], row, context_);
-    }
-  }
+  void ProjectOutput(std::span<const Value> row) { ProjectRow(query_.outputs, row, context_, output_); }
 
   // Applies DISTINCT.
   bool IsNewOutput() {
@@ -141,7 +137,7 @@ class SelectStream final : public RowStream {
     }
     Row results;
     for (Accumulator& accumulator : accumulators) results.push_back(accumulator.TakeResult());
-    ProjectRow(results);
+    ProjectOutput(results);
     return true;
   }
 
@@ -169,7 +165,7 @@ class SelectStream final : public RowStream {
       if (query_.locks_rows) {
         sorter_->AddEntry(key, scanner_.GetKey());
       } else if (sorter_->IsCandidate(key)) {
-        ProjectRow(scanner_.GetRow());
+        ProjectOutput(scanner_.GetRow());
         if (!IsNewOutput()) continue;
         bytes_.clear();
         EncodeResultRow(columns_, output_, bytes_);
@@ -186,7 +182,7 @@ class SelectStream final : public RowStream {
         return true;
       }
       if (scanner_.LockRow(*payload)) {
-        ProjectRow(scanner_.GetRow());
+        ProjectOutput(scanner_.GetRow());
         return true;
       }
     }

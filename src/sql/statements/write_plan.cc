@@ -26,9 +26,7 @@ Outcome WritePlan::Execute() {
 void WritePlan::OnRowWritten(std::span<const Value> row) {
   if (row_count_++ > 0) context_.transaction.CheckForInterrupt();
   if (!returns_rows) return;
-  for (size_t index = 0; index < returning_.size(); ++index) {
-    returned_row_[index] = EvaluateExpression(returning_[index], row, context_);
-  }
+  ProjectRow(returning_, row, context_, returned_row_);
   returned_rows_->AddRow(returned_row_);
 }
 

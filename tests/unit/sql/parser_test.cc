@@ -83,6 +83,19 @@ TEST(ParserTest, RefusesQueriesThatWouldTakeTooLong) {
   });
 }
 
+TEST(ParserTest, ShortQueryCannotMultiplyALargeValue) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 1, kMaxValueBytes);
+    EXPECT_EQ(client.Query("SELECT " + RepeatText("padding, ", 100) + "id FROM t"), "54000");
+    EXPECT_EQ(client.Query("SELECT id FROM t WHERE " + RepeatText("padding || '' = '' OR ", 1000) + "true = (id > 0)"),
+              "53200");
+    const std::string comparison = fmt::format("('{}' = '')", std::string(kMaxValueBytes, 'x'));
+    EXPECT_EQ(client.Query("SELECT " + RepeatText("(", 12) + comparison + RepeatText(" BETWEEN false AND true)", 12)),
+              "54001");
+  });
+}
+
 TEST(ParserTest, QueriesOfOneShapeKeepTheirOwnLiterals) {
   EXPECT_EQ(ComputeQueryShape("SELECT a1, 5, 'x''y', $1").key, ComputeQueryShape("SELECT a1, 1.5e-3, '', $1").key);
   EXPECT_NE(ComputeQueryShape("SELECT a1").key, ComputeQueryShape("SELECT a2").key);
