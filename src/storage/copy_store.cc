@@ -358,7 +358,7 @@ absl::StatusOr<std::vector<std::string>> CopyStore::ReadChunks(SegmentCopy& copy
   for (size_t index = 0; index < chunks.size(); ++index) {
     const ChunkLocation& chunk = chunks[index];
     if (contents[index].size() == chunk.size && ComputeChecksum(contents[index]) == chunk.checksum) continue;
-    const absl::Status error =
+    absl::Status error =
         MakeError(absl::StatusCode::kDataLoss, "the chunk at WAL position {:#x} is unreadable", chunk.position);
     if (chunk.end <= copy.chain.GetBase()) {
       copy.chain.TrimStart(GetWalFile(chunk.position) + 1);

@@ -1,6 +1,7 @@
 #include "storage/page_store.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/page_image.h"
 
@@ -94,12 +95,13 @@ std::vector<size_t> PageStore::SelectFilesToClean() const {
 
   size_t count = 0;
   if (garbage_bytes <= max_garbage_bytes) {
-    std::ranges::stable_sort(candidates, {}, [&](size_t index) { return slots_[index].image_bytes; });
+    std::ranges::sort(candidates, {}, [&](size_t index) { return std::pair(slots_[index].image_bytes, index); });
     count = kMaxSmallFileCount / 2;
   } else {
     // Greedy: the emptiest files free the most space for each byte that is copied.
-    std::ranges::stable_sort(candidates, {}, [&](size_t index) {
-      return static_cast<double>(slots_[index].live_bytes) / static_cast<double>(slots_[index].image_bytes);
+    std::ranges::sort(candidates, {}, [&](size_t index) {
+      const Slot& slot = slots_[index];
+      return std::pair(static_cast<double>(slot.live_bytes) / static_cast<double>(slot.image_bytes), index);
     });
     uint64_t copied_bytes = 0;
     while (garbage_bytes > max_garbage_bytes * 3 / 4 && copied_bytes < options_.max_page_file_bytes) {
