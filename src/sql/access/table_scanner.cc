@@ -11,6 +11,8 @@ namespace {
 
 // Sorts after the encoding of any column.
 constexpr char kAfterAllColumns = '\xff';
+// A lookup through an index costs about as much as scanning this many rows (journal/sql_execution.md).
+constexpr double kScannedRowsPerLookup = 12;
 
 bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
   for (const Index* source : {&index, &table.primary_key}) {
@@ -27,15 +29,19 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
     : table(table), filter(std::move(request.filter)) {
   FoldConstants(filter, context);
   path = ChooseAccessPath(table, filter, request.order, request.is_limited);
-  const std::optional<Expression>& evaluated_filter = request.locks_rows ? filter : path.residual_filter;
-  if (evaluated_filter) CollectColumns(*evaluated_filter, request.columns);
+  if (path.residual_filter) CollectColumns(*path.residual_filter, request.columns);
+  if (path.index != &table.primary_key) {
+    is_index_only = !request.locks_rows && IsCovering(table, *path.index, request.columns);
+    const bool provides_order = path.is_ordered && !request.order.empty();
+    can_bypass_index = !is_index_only && !path.IsPointLookup() && !provides_order && !request.is_limited;
+  }
+  if (filter && (request.locks_rows || can_bypass_index)) CollectColumns(*filter, request.columns);
   codec = RowCodec(table, request.columns);
-  is_index_only =
-      path.index != &table.primary_key && !request.locks_rows && IsCovering(table, *path.index, request.columns);
 }
 
 void TableScanner::Open() {
   next_prefix_ = prefix_count_ = 0;
+  is_index_bypassed_ = false;
   const AccessPath& path = plan_.path;
   if (plan_.table.generate_rows != nullptr) {
     view_rows_ = plan_.table.generate_rows(context_);
@@ -49,6 +55,19 @@ void TableScanner::Open() {
     return;
   }
   ComputePrefixes();
+  if (plan_.can_bypass_index) BypassIndexIfUnselective();
+}
+
+void TableScanner::BypassIndexIfUnselective() {
+  double fraction = 0;
+  for (const std::string& prefix : std::span(prefixes_).first(prefix_count_)) {
+    context_.transaction.CheckForInterrupt();
+    fraction += context_.transaction.EstimateRangeFraction(plan_.path.index->tree, MakeRange(prefix));
+  }
+  if (fraction * kScannedRowsPerLookup < 1) return;
+  is_index_bypassed_ = true;
+  prefix_count_ = 0;
+  cursor_ = context_.transaction.Scan(plan_.table.primary_key.tree, {}, /*is_reverse=*/false);
 }
 
 void TableScanner::ComputePrefixes() {
@@ -140,14 +159,14 @@ bool TableScanner::ReadViewRow() {
 bool TableScanner::ReadRow() {
   if (plan_.table.generate_rows != nullptr) return ReadViewRow();
   for (std::string_view key, value; ReadEntry(key, value);) {
-    if (IsByPrimaryKey()) {
+    if (IsByPrimaryKey() || is_index_bypassed_) {
       key_ = key;
       stored_value_ = value;
       plan_.codec.DecodeRow(key, value, row_);
     } else {
       ReadIndexedRow(key, value);
     }
-    if (IsSatisfied(plan_.path.residual_filter, row_, context_)) return true;
+    if (IsSatisfied(is_index_bypassed_ ? plan_.filter : plan_.path.residual_filter, row_, context_)) return true;
   }
   return false;
 }
@@ -183,7 +202,8 @@ bool TableScanner::LockRow(std::string_view key) {
 }
 
 bool TableScanner::IsIsolatedFromLaterStatements() const {
-  return next_prefix_ == prefix_count_ && (cursor_ == nullptr || IsByPrimaryKey() || plan_.is_index_only);
+  return next_prefix_ == prefix_count_ &&
+         (cursor_ == nullptr || IsByPrimaryKey() || is_index_bypassed_ || plan_.is_index_only);
 }
 
 }  // namespace hexad::sql

@@ -32,6 +32,8 @@ struct ScanPlan {
   RowCodec codec;
   // The index entries hold every needed column.
   bool is_index_only = false;
+  // Each execution may read the whole table instead, if the index's ranges turn out to be wide.
+  bool can_bypass_index = false;
 };
 
 // Can be opened again for each execution, and then allocates nothing for a lookup by key.
@@ -62,6 +64,7 @@ class TableScanner {
  private:
   [[nodiscard]] bool IsByPrimaryKey() const { return plan_.path.index == &plan_.table.primary_key; }
   void ComputePrefixes();
+  void BypassIndexIfUnselective();
   bool EncodeBound(const std::optional<RangeBound>& bound, bool is_upper, std::string& suffix);
   [[nodiscard]] engine::KeyRange MakeRange(const std::string& prefix) const;
   bool ReadEntry(std::string_view& key, std::string_view& value);
@@ -79,6 +82,8 @@ class TableScanner {
   std::string start_suffix_;
   std::string end_suffix_;
   std::unique_ptr<engine::Cursor> cursor_;
+  // If set, `cursor_` is on the whole table.
+  bool is_index_bypassed_ = false;
   // The remaining rows of a system view, in reverse.
   std::vector<Row> view_rows_;
 

@@ -41,6 +41,22 @@ TEST(AccessPathTest, SelectiveQueriesReadFewPages) {
   });
 }
 
+// The index on k returns rows in descending order of id, and the table in ascending order.
+TEST(AccessPathTest, EachExecutionBypassesTheIndexIfItsRangeIsWide) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, kRowCount);
+    const auto select = client.Prepare("SELECT id FROM t WHERE k BETWEEN $1 AND -3 AND padding = ''");
+    const auto read_first_rows = [&](int64_t min_k) { return client.Execute(*client.Bind(select, {min_k}), 2); };
+    EXPECT_EQ(read_first_rows(-10), "10;9...");
+    EXPECT_EQ(read_first_rows(-4000), "3;4...");
+    EXPECT_EQ(read_first_rows(-20), "20;19...");
+    EXPECT_EQ(client.Query("SELECT count(padding), max(id) FROM t WHERE k BETWEEN -4000 AND -3"), "3998,4000");
+    EXPECT_EQ(client.Query("UPDATE t SET k = k - 1 WHERE k < -1000"), "UPDATE 4000");
+    EXPECT_EQ(client.Query("DELETE FROM t WHERE k < -1002"), "DELETE 3999");
+  });
+}
+
 TEST(AccessPathTest, WorkMemoryBoundsSortsButNotTopRowsOrScans) {
   const auto body = [](TestServer& server) {
     TestClient client(server);
