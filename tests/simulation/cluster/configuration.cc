@@ -91,7 +91,8 @@ void DrawWorkloadOptions(Random& random, WorkloadOptions& options) {
   options.max_large_value_bytes = random.DrawChoice({100, 3000, 20'000});
   options.clients_per_server = random.DrawInteger(2, 5);
   options.loops_per_server = random.DrawInteger(1, 3);
-  options.max_think_time = random.DrawChoice<Duration>({150ms, 300ms, 600ms});
+  // A few seeds are busy enough to keep materialization, cleaning and transfers running through the faults.
+  options.max_think_time = random.DrawBoolean(0.08) ? 15ms : random.DrawChoice<Duration>({150ms, 300ms, 600ms});
   options.commit_timeout = random.DrawChoice<Duration>({300ms, 10s, 10s});
 }
 

@@ -30,13 +30,28 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterOperator& cluster
       max_fault_duration_(random_.DrawChoice<Duration>({500ms, 1500ms, 3s})) {
   // Each seed omits some faults and stresses others, which reaches states that a uniform mix does not.
   using Self = FaultInjector;
-  for (const Fault fault : {&Self::CrashMachines, &Self::CrashMachines,   &Self::CrashAllMachines,
-                            &Self::PauseMachines, &Self::IsolateMachines, &Self::BlockLinks,
-                            &Self::CutOffWriter,  &Self::CutOffNode,      &Self::ResetConnections,
-                            &Self::TakeSiteDown,  &Self::TakeSiteDown,    &Self::StallDisk,
-                            &Self::FillDisk,      &Self::FailSync,        &Self::WipeDisks,
-                            &Self::RollBackDisk,  &Self::CorruptDisk,     &Self::DisturbKeyValueStore,
-                            &Self::SwitchWriter,  &Self::DrainNode,       &Self::ReplaceCopy}) {
+  for (const Fault fault : {&Self::CrashMachines,
+                            &Self::CrashMachines,
+                            &Self::CrashAllMachines,
+                            &Self::CrashAtDiskOperation,
+                            &Self::PauseMachines,
+                            &Self::IsolateMachines,
+                            &Self::BlockLinks,
+                            &Self::CutOffWriter,
+                            &Self::CutOffNode,
+                            &Self::ResetConnections,
+                            &Self::TakeSiteDown,
+                            &Self::TakeSiteDown,
+                            &Self::StallDisk,
+                            &Self::FillDisk,
+                            &Self::FailSync,
+                            &Self::WipeDisks,
+                            &Self::RollBackDisk,
+                            &Self::CorruptDisk,
+                            &Self::DisturbKeyValueStore,
+                            &Self::SwitchWriter,
+                            &Self::DrainNode,
+                            &Self::ReplaceCopy}) {
     faults_.insert(faults_.end(), random_.DrawChoice({0, 0, 1, 4}), fault);
   }
   faults_.push_back(&Self::CrashMachines);
@@ -208,6 +223,31 @@ void FaultInjector::CrashAllMachines() {
     HoldFault();
     ReleaseMachines({machines[index]});
   });
+}
+
+// Samples disk operations rather than time, which reaches the short steps of a manifest update. The later crashes
+// fall within the node's own recovery.
+void FaultInjector::CrashAtDiskOperation() {
+  Machine& node = *random_.DrawElement(cluster_.GetNodes());
+  MachineState& state = states_[node.name];
+  if (std::exchange(state.awaits_disk_operation, true)) {
+    return;
+  }
+  for (int64_t crash_count = random_.DrawInteger(1, 3); crash_count > 0; --crash_count) {
+    int64_t remaining_count = random_.DrawInteger(1, 60);
+    node.GetDisk().SetOperationObserver([&] {
+      if (--remaining_count == 0) {
+        RecordProbe("fault.crash_at_disk_operation");
+        StopMachines({&node}, random_.DrawChoice({StopKind::kKill, StopKind::kPowerLoss}));
+      }
+    });
+    WaitUntil([&] { return remaining_count <= 0 || is_ending_faults_; }, max_fault_duration_);
+    node.GetDisk().SetOperationObserver(nullptr);
+    if (remaining_count <= 0) {
+      ReleaseMachines({&node});
+    }
+  }
+  state.awaits_disk_operation = false;
 }
 
 void FaultInjector::PauseMachines() {

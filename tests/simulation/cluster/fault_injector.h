@@ -38,6 +38,7 @@ class FaultInjector {
     int stop_count = 0;
     int pause_count = 0;
     int full_disk_count = 0;
+    bool awaits_disk_operation = false;
     SimulatedDisk::Snapshot snapshot;
   };
 
@@ -56,6 +57,7 @@ class FaultInjector {
   // Each of these runs in its own fiber, and undoes itself before it returns.
   void CrashMachines();
   void CrashAllMachines();
+  void CrashAtDiskOperation();
   void PauseMachines();
   void IsolateMachines();
   void BlockLinks();

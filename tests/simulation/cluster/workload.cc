@@ -98,7 +98,8 @@ class Workload::Client {
     if (GetVirtualTime() < workload_.burst_end_time_) {
       Sleep(random_.DrawDuration(10us, engine_.GetRole() == Role::kWriter ? 2ms : 10ms));
     } else {
-      workload_.burst_started_.Wait(GetTime() + random_.DrawDuration({}, options_.max_think_time));
+      const int factor = engine_.GetRole() == Role::kWriter ? 1 : 2;
+      workload_.burst_started_.Wait(GetTime() + random_.DrawDuration({}, factor * options_.max_think_time));
     }
   }
 

@@ -1,0 +1,126 @@
+// When writes must continue, and when they must be refused (P2, I9 and I12).
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "simulation/cluster/scripted_scenario.h"
+
+namespace hexad::simulation {
+namespace {
+
+ClusterConfiguration CreateConfiguration(size_t nodes_per_site) {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.node_counts.fill(nodes_per_site);
+  configuration.server_count = 3;
+  return configuration;
+}
+
+uint32_t GetEpoch(Scenario& scenario) { return scenario.ReadVolume().volume->volume_epoch().epoch(); }
+
+void ExpectUninterruptedCommits(Scenario& scenario, Duration duration) {
+  WorkloadCounters& counters = scenario.GetCounters();
+  const uint64_t failure_count = counters.refused_count + counters.unknown_count;
+  counters.max_commit_latency = {};
+  Sleep(duration);
+  scenario.GetOperator().RequireCommit(200ms);
+  EXPECT_EQ(counters.refused_count + counters.unknown_count, failure_count);
+  EXPECT_LT(counters.max_commit_latency, 100ms);
+}
+
+void WaitForLogOnlyVoters(Scenario& scenario) {
+  scenario.GetOperator().RequireCondition([&] {
+    const auto has_ten_voters = [](const pb::Membership& membership) { return membership.voters_size() == 10; };
+    return std::ranges::all_of(scenario.ReadVolume().memberships, has_ten_voters)
+               ? absl::OkStatus()
+               : absl::UnavailableError("a segment lacks log-only voters");
+  });
+}
+
+TEST(AvailabilityTest, CommitsAndReadsContinueWithoutEtcd) {
+  RunScenario(CreateConfiguration(2), [](Scenario& scenario) {
+    const uint32_t epoch = GetEpoch(scenario);
+    KeyValueStoreOptions& etcd = scenario.GetSimulator().GetKeyValueStore().GetOptions();
+    etcd.is_available = false;
+    Sleep(1s);
+    const std::vector<uint64_t> read_counts = scenario.GetCounters().read_counts;
+    ExpectUninterruptedCommits(scenario, 3s);
+    for (size_t index = 0; index < read_counts.size(); ++index) {
+      EXPECT_GT(scenario.GetCounters().read_counts[index], read_counts[index]);
+    }
+    etcd.is_available = true;
+    ExpectUninterruptedCommits(scenario, 7s);
+    EXPECT_EQ(GetEpoch(scenario), epoch);
+  });
+}
+
+TEST(AvailabilityTest, SitePartitionFailsNoCommit) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    scenario.SetIsolated(scenario.ListMachinesInSite("c"), true);
+    ExpectUninterruptedCommits(scenario, 3s);
+    scenario.SetIsolated(scenario.ListMachinesInSite("c"), false);
+    ExpectUninterruptedCommits(scenario, 3s);
+  });
+}
+
+TEST(AvailabilityTest, RepairRestoresWritesAfterLosingWritersSiteAndAnotherNode) {
+  RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
+    scenario.StartBurst();
+    Machines lost = scenario.ListMachinesInSite("a");
+    lost.push_back(&scenario.GetMachine(scenario.GetFirstVoter("b").node()));
+    Scenario::CutPower(lost);
+    for (Machine* machine : lost) {
+      machine->GetDisk().Wipe();
+    }
+    scenario.WaitForWriter();
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("operator.vouch"), 0);
+  });
+}
+
+TEST(AvailabilityTest, LogOnlyVotersHideStallButNotLossOfFullCopy) {
+  RunScenario(CreateConfiguration(5), [](Scenario& scenario) {
+    Scenario::CutPower(scenario.ListMachinesInSite("c"));
+    WaitForLogOnlyVoters(scenario);
+    // Without controllers, nothing is repaired.
+    Scenario::CutPower(scenario.GetControllers());
+    Machine& node = scenario.GetMachine(scenario.GetFirstVoter("b").node());
+    node.Pause();
+    ExpectUninterruptedCommits(scenario, 1500ms);
+    Sleep(scenario.GetConfiguration().volume.extended_silence_timeout);
+    scenario.ExpectNoCommit(500ms);
+    node.Resume();
+    scenario.GetOperator().RequireCommit(1s);
+
+    node.Kill();
+    Sleep(20ms);
+    const uint64_t refused_count = scenario.GetCounters().refused_count;
+    scenario.ExpectNoCommit(500ms);
+    EXPECT_GT(scenario.GetCounters().refused_count, refused_count);
+  });
+}
+
+TEST(AvailabilityTest, CommitsOnLogOnlyVotersSurviveLossOfAnotherSite) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    Scenario::CutPower(scenario.ListMachinesInSite("c"));
+    WaitForLogOnlyVoters(scenario);
+    // In site b, only the log-only voters of segment 0 get the last commits.
+    Machines full_nodes;
+    const pb::Membership membership = scenario.ReadVolume().memberships.at(0);
+    for (const pb::Copy& copy : membership.voters()) {
+      if (copy.site() == "b" && !copy.log_only()) {
+        full_nodes.push_back(&scenario.GetMachine(copy.node()));
+      }
+    }
+    scenario.SetIsolated(full_nodes, true);
+    ExpectUninterruptedCommits(scenario, 200ms);
+    Scenario::CutPower(scenario.ListMachinesInSite("a"));
+    for (Machine* machine : scenario.ListMachinesInSite("a")) {
+      machine->GetDisk().Wipe();
+    }
+    scenario.SetIsolated(full_nodes, false);
+    Scenario::StartStoppedMachines(scenario.ListMachinesInSite("c"));
+    scenario.WaitForWriter();
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
