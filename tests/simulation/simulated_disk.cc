@@ -219,7 +219,8 @@ class SimulatedDisk::OpenedFile : public File {
     disk_.BeginOperation();
     disk_.WaitForDevice(disk_.options_.sync_latency);
     if (std::exchange(disk_.next_sync_fails_, false)) {
-      inode_->DropUnsyncedChanges(/*keeps_cache=*/mode_ == FileMode::kBuffered);
+      inode_->DropUnsyncedChanges(/*keeps_cache=*/mode_ == FileMode::kBuffered ||
+                                  disk_.scheduler_.GetRandom().DrawBoolean());
       return absl::DataLossError("fdatasync: Input/output error");
     }
     inode_->Sync(change_count, disk_.sync_observer_);

@@ -58,7 +58,7 @@ class SimulatedDisk : public Disk {
   // No operation completes for `duration`.
   void Stall(Duration duration);
   // The next file sync fails and drops the unsynced data. As on Linux, a buffered file still reads that data from
-  // the cache until the power is lost, and later syncs succeed.
+  // the cache until the power is lost, and later syncs succeed. A direct file may too, from the device's cache.
   void SetNextSyncFails(bool fails) { next_sync_fails_ = fails; }
   // Inverts one byte, in the cache and durably.
   void CorruptByte(const std::string& name, uint64_t offset);

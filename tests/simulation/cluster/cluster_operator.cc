@@ -262,20 +262,22 @@ void ClusterOperator::RequireRedundancy() {
   RequireCondition([&] { return CheckRedundancy(); });
 }
 
-absl::Status ClusterOperator::VerifyVolume() {
-  HEXAD_RETURN_IF_ERROR(CheckRedundancy());
+absl::Status ClusterOperator::VerifyVolume(Duration timeout) {
   const Machine* writer = cluster_.FindWriter();
   if (writer == nullptr) {
     return MakeError(kNotYet, "there is no writer");
   }
-  absl::Status status = Call<pb::VerifyReply>(*writer, pb::VerifyRequest(), kVerifyTimeout).status();
+  absl::Status status = Call<pb::VerifyReply>(*writer, pb::VerifyRequest(), timeout).status();
   HEXAD_CHECK(!absl::IsDataLoss(status), "verification failed: {}", GetMessage(status));
   return status;
 }
 
 void ClusterOperator::RequireConvergence() {
   RequireCommit();
-  RequireCondition([&] { return VerifyVolume(); });
+  RequireCondition([&] {
+    HEXAD_RETURN_IF_ERROR(CheckRedundancy());
+    return VerifyVolume(kVerifyTimeout);
+  });
 
   Workload& workload = cluster_.GetWorkload();
   workload.SetWritesEnabled(false);

@@ -32,6 +32,8 @@ class ClusterOperator {
 
   // OK if every segment has exactly six full, ready voters, two in each site, and no running node has another copy.
   absl::Status CheckRedundancy();
+  // Aborts if the writer finds that copies differ or that the engine's structures are damaged.
+  absl::Status VerifyVolume(Duration timeout);
   // Aborts if a server or node reports more queued redo than its options allow.
   void CheckMemoryBounds();
 
@@ -46,7 +48,6 @@ class ClusterOperator {
   template <typename Reply>
   absl::StatusOr<Reply> Call(const Machine& machine, const google::protobuf::MessageLite& request, Duration timeout);
   std::map<std::string, pb::NodeStatus> FetchNodeStatuses();
-  absl::Status VerifyVolume();
   void VouchForBlockedCopies();
   void EmptyRefusedDisks();
   std::string DescribeCluster();

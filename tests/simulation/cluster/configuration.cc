@@ -135,7 +135,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.replica_backlog_bytes = random.DrawChoice({4 * kKiB, 128 * kKiB});
   volume.max_batch_bytes = random.DrawChoice({kKiB / 2, 16 * kKiB});
 
-  configuration.engine.cache_bytes = random.DrawChoice({512 * kKiB, 1024 * kKiB, 4096 * kKiB});
+  configuration.engine.cache_bytes = random.DrawChoice({400 * kKiB, 1024 * kKiB, 4096 * kKiB});
   configuration.engine.extent_page_count = random.DrawChoice({1, 4});
   return configuration;
 }

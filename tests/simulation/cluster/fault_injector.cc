@@ -51,7 +51,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterOperator& cluster
                             &Self::DisturbKeyValueStore,
                             &Self::SwitchWriter,
                             &Self::DrainNode,
-                            &Self::ReplaceCopy}) {
+                            &Self::ReplaceCopy,
+                            &Self::VerifyVolume}) {
     faults_.insert(faults_.end(), random_.DrawChoice({0, 0, 1, 4}), fault);
   }
   faults_.push_back(&Self::CrashMachines);
@@ -458,6 +459,12 @@ void FaultInjector::DrainNode() {
   cluster_.GetStore().SetNodeDraining(node.name, true, kNoDeadline).IgnoreError();
   HoldFault();
   cluster_.GetStore().SetNodeDraining(node.name, false, kNoDeadline).IgnoreError();
+}
+
+// Other faults may keep the check from finishing, but must not make it find damage.
+void FaultInjector::VerifyVolume() {
+  LogFault("fault.verify", {});
+  operator_.VerifyVolume(300ms).IgnoreError();
 }
 
 void FaultInjector::ReplaceCopy() {

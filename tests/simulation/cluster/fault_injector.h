@@ -75,6 +75,7 @@ class FaultInjector {
   void SwitchWriter();
   void DrainNode();
   void ReplaceCopy();
+  void VerifyVolume();
 
   SimulatedCluster& cluster_;
   ClusterOperator& operator_;

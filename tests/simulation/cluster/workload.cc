@@ -21,6 +21,7 @@ using engine::Role;
 using engine::TreeId;
 
 constexpr std::string_view kTreeKey = "tree";
+constexpr std::string_view kScratchTreeKey = "scratch";
 // What faults may cause: deadlock, an expired snapshot, a timeout, a refused write, a failed page read, a lost writer
 // role, a full cache, and an unknown outcome.
 constexpr auto kExpectedSqlStates =
@@ -142,6 +143,19 @@ class Workload::Client {
     return tree;
   }
 
+  // Frees many pages at once, in the background, for the other tree to reuse. CheckContents accounts for them.
+  void ReplaceScratchTree(TransactionId id) {
+    if (std::string value; transaction_->LockAndGet(engine::kCatalogTree, kScratchTreeKey, value)) {
+      transaction_->LockTree(ParseNumber(value), engine::TreeLockMode::kExclusive);
+      transaction_->DropTree(ParseNumber(value));
+    }
+    const TreeId tree = transaction_->CreateTree();
+    transaction_->Put(engine::kCatalogTree, kScratchTreeKey, std::to_string(tree));
+    for (size_t row = 0; row < options_.rows_per_group; ++row) {
+      transaction_->Put(tree, FormatRowKey(options_, 0, row), FormatRowValue(options_, id, row));
+    }
+  }
+
   std::set<GroupIndex> DrawGroups(size_t max_count) {
     std::set<GroupIndex> groups;
     for (size_t count = 1 + random_.DrawIndex(max_count); count > 0; --count) {
@@ -188,6 +202,9 @@ class Workload::Client {
     try {
       BeginTransaction(Isolation::kReadCommitted);
       const TreeId tree = FindOrCreateTree();
+      if (random_.DrawBoolean(0.02)) {
+        ReplaceScratchTree(id);
+      }
       for (const GroupIndex group : DrawGroups(3)) {
         observed_heads.push_back(WriteGroup(tree, group, id, marker));
       }
