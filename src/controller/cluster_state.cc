@@ -6,6 +6,7 @@
 #include <set>
 
 #include "runtime/check.h"
+#include "runtime/probe.h"
 
 namespace hexad::controller {
 namespace {
@@ -148,6 +149,16 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   node.status = std::move(status);
   std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),
             [](const pb::CopyStatus* left, const pb::CopyStatus* right) { return left->segment() < right->segment(); });
+
+  // The node may have been a member only between two of this controller's reads, and not have been told of its removal.
+  if (node.membership_revision <= node.status.revision() &&
+      std::ranges::any_of(node.status.copies(), [&](const pb::CopyStatus& copy) {
+        return copy.segment() < segments_.size() &&
+               copy.membership_epoch() < segments_[copy.segment()].membership.epoch();
+      })) {
+    RecordProbe("controller.outdated_node");
+    node.membership_revision = membership_revision_;
+  }
 
   std::map<SegmentId, Node::TransferStart> starts;
   for (const pb::NodeStatus::Transfer& transfer : node.status.transfers()) {

@@ -181,11 +181,10 @@ absl::Status Reconciler::CommitMemberships(std::vector<pb::Membership> membershi
 
 void Reconciler::AnnounceMemberships() {
   const metadata::Revision revision = state_.GetMembershipRevision();
-  if (std::exchange(announced_revision_, revision) == revision) {
-    return;
+  if (std::exchange(announced_revision_, revision) != revision) {
+    // The writer cannot count an acknowledgement under a membership that it has not read (I10), so it goes first.
+    server_monitor_.RefreshWriter(revision);
   }
-  // The writer cannot count an acknowledgement under a membership that it has not read (I10), so it goes first.
-  server_monitor_.RefreshWriter(revision);
   node_monitor_.AnnounceMemberships();
 }
 
