@@ -26,8 +26,6 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
   // For row locks. Until `running_until`, the owner is presumed to be running on `loop` and about to commit.
   std::atomic<LoopIndex> loop = 0;
   std::atomic<TimePoint> running_until;
-  // How often the owner has found a row lock held. Only the owner uses it.
-  uint64_t contended_lock_count = 0;
 
   // For tree locks. Only the owner changes `shared_trees`, and it does so under `shared_trees_lock`.
   SpinLock shared_trees_lock;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cstring>
 
-#include "engine/spin_lock.h"
-
 namespace hexad::engine {
 namespace {
+
+constexpr size_t kWayCount = 8;
+
+size_t GetPivot(size_t begin, size_t end, size_t way) { return begin + (end - begin) * way / kWayCount; }
 
 std::string_view BuildCell(Arena& arena, std::string_view key, bool is_overflow, std::string_view first_field,
                            std::string_view second_field) {
@@ -64,34 +66,39 @@ std::string_view BuildInnerCell(Arena& arena, std::string_view key, PageId child
   return BuildCell(arena, key, false, EncodePageId(child), {});
 }
 
-// A binary search of a page that is not in the processor's cache is a chain of dependent misses. This one divides
-// the range into kWayCount parts at a time and prefetches all their boundaries, which overlaps three misses in one.
-CellPosition SearchCells(const Page& node, std::string_view key) {
-  constexpr size_t kWayCount = 8;
-  size_t begin = 0;
-  size_t end = GetCellCount(node);
-  for (size_t offset = kCacheLineBytes; offset < kSlotArrayOffset + end * kSlotBytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(node.payload.data() + offset);
+void CellSearch::PrefetchPivots(const Page& node) const {
+  for (size_t way = 1; way < kWayCount && !IsFinished(); ++way) {
+    __builtin_prefetch(GetCell(node, GetPivot(begin_, end_, way)).data());
   }
-  while (begin < end) {
-    const size_t base = begin;
-    const size_t count = end - begin;
-    const auto get_pivot = [&](size_t way) { return base + count * way / kWayCount; };
-    for (size_t way = 1; way < kWayCount; ++way) __builtin_prefetch(GetCell(node, get_pivot(way)).data());
-    size_t way = 0;
-    for (size_t step = kWayCount / 2; step > 0 && begin < end; step /= 2) {
-      const size_t pivot = std::clamp(get_pivot(way + step), begin, end - 1);
-      const int order = CompareKeys(GetKey(node, pivot), key);
-      if (order == 0) return {static_cast<uint16_t>(pivot), true};
-      if (order < 0) {
-        begin = pivot + 1;
-        way += step;
-      } else {
-        end = pivot;
-      }
+}
+
+void CellSearch::NarrowRange(const Page& node, std::string_view key) {
+  size_t begin = begin_;
+  size_t end = end_;
+  size_t way = 0;
+  for (size_t step = kWayCount / 2; step > 0 && begin < end; step /= 2) {
+    const size_t pivot = std::clamp(GetPivot(begin_, end_, way + step), begin, end - 1);
+    const int order = CompareKeys(GetKey(node, pivot), key);
+    if (order < 0) {
+      begin = pivot + 1;
+      way += step;
+    } else {
+      end = pivot;
+      is_match_ = order == 0;
+      if (is_match_) begin = pivot;
     }
   }
-  return {static_cast<uint16_t>(begin), false};
+  begin_ = begin;
+  end_ = end;
+}
+
+CellPosition SearchCells(const Page& node, std::string_view key) {
+  CellSearch search(node);
+  while (!search.IsFinished()) {
+    search.PrefetchPivots(node);
+    search.NarrowRange(node, key);
+  }
+  return search.GetPosition();
 }
 
 }  // namespace hexad::engine

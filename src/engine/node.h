@@ -64,17 +64,36 @@ std::string_view BuildLeafCell(Arena& arena, const LeafEntry& entry, Stamp stamp
 std::string_view BuildInnerCell(Arena& arena, std::string_view key, PageId child);
 
 struct CellPosition {
+  // In an inner node, the cell whose child covers the search key.
+  [[nodiscard]] size_t GetChildIndex() const { return is_match || index == 0 ? index : index - 1; }
+
   // The first cell whose key is not less than the search key, or the cell count.
   uint16_t index = 0;
   bool is_match = false;
 };
 
+// A binary search of a page that is not in the processor's cache is a chain of dependent misses. This one divides
+// its range into eight parts at a time and prefetches all their boundaries, which overlaps three misses in one.
+class CellSearch {
+ public:
+  CellSearch() = default;
+  explicit CellSearch(const Page& node) : end_(GetCellCount(node)) {}
+
+  [[nodiscard]] bool IsFinished() const { return begin_ == end_; }
+  [[nodiscard]] CellPosition GetPosition() const { return {begin_, is_match_}; }
+
+  // One round is a call of each. The node must not change between rounds.
+  void PrefetchPivots(const Page& node) const;
+  void NarrowRange(const Page& node, std::string_view key);
+
+ private:
+  uint16_t begin_ = 0;
+  uint16_t end_ = 0;
+  bool is_match_ = false;
+};
+
 CellPosition SearchCells(const Page& node, std::string_view key);
 
-// The cell of an inner node whose child covers `key`.
-inline size_t FindChildIndex(const Page& node, std::string_view key) {
-  const CellPosition position = SearchCells(node, key);
-  return position.is_match || position.index == 0 ? position.index : position.index - 1;
-}
+inline size_t FindChildIndex(const Page& node, std::string_view key) { return SearchCells(node, key).GetChildIndex(); }
 
 }  // namespace hexad::engine

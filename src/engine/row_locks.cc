@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "engine/lock_holder_table.h"
+#include "runtime/fiber.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
@@ -16,9 +17,15 @@ constexpr size_t kMaxShardCount = 8192;
 constexpr Duration kShortHoldDuration = 200us;
 constexpr Duration kMaxSpinDuration = 100us;
 constexpr size_t kPausesPerSpin = 16;
-constexpr size_t kMaxWakeCount = 4;
-// After this many wake-ups without getting the lock, the first waiter is handed it.
+// After a long hold only the first waiter is woken, since the next hold is probably long too.
+constexpr size_t kWakeCountAfterShortHold = 4;
+// The first waiter is handed the lock after this many wake-ups, but a queue does that only once per period.
 constexpr uint32_t kMaxLostWakeCount = 8;
+constexpr Duration kMinHandOverPeriod = 5ms;
+
+void MarkRunning(LockOwner& owner, TimePoint now) {
+  owner.running_until.store(now + kShortHoldDuration, std::memory_order_relaxed);
+}
 
 }  // namespace
 
@@ -31,12 +38,17 @@ struct RowLocks::QueueEntry : boost::intrusive::list_base_hook<> {
   // A waiter that was woken in vain rejoins the queue in this order.
   const TimePoint arrival_time;
   uint32_t wake_count = 0;
+  bool is_woken = false;
 };
 
 // An uncontended lock touches only this cache line.
 struct alignas(kCacheLineBytes) RowLocks::Shard {
+  struct Queue : boost::intrusive::list<QueueEntry> {
+    TimePoint next_hand_over_time;
+  };
+
   void Enqueue(QueueEntry& entry) {
-    if (queue == nullptr) queue = std::make_unique<boost::intrusive::list<QueueEntry>>();
+    if (queue == nullptr) queue = std::make_unique<Queue>();
     auto position = queue->end();
     if (entry.wake_count > 0) {
       position = std::ranges::find_if(*queue,
@@ -60,7 +72,7 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
   SpinLock lock;
   bool has_waiters = false;
   LockHolderTable holders;
-  std::unique_ptr<boost::intrusive::list<QueueEntry>> queue;
+  std::unique_ptr<Queue> queue;
 };
 
 RowLocks::RowLocks(Environment& environment, WaitGraph& graph, size_t cache_bytes)
@@ -74,9 +86,12 @@ RowLocks::RowLocks(Environment& environment, WaitGraph& graph, size_t cache_byte
 
 RowLocks::~RowLocks() = default;
 
-void RowLocks::MarkRunning(LockOwner& owner, LoopIndex loop, TimePoint now) {
+TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
+  if (woken_counts_[loop].load(std::memory_order_relaxed) > 0) Yield();
   owner.loop.store(loop, std::memory_order_relaxed);
-  owner.running_until.store(now + kShortHoldDuration, std::memory_order_relaxed);
+  const TimePoint now = clock_.GetTime();
+  MarkRunning(owner, now);
+  return now;
 }
 
 void RowLocks::PrefetchLock(uint64_t hash) const { __builtin_prefetch(&GetShard(hash), 1); }
@@ -110,9 +125,9 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
   LockWaiter waiter(graph_, owner, limits, list_blockers);
   TimePoint now = clock_.GetTime();
   QueueEntry entry(owner, hash, now);
-  ++owner.contended_lock_count;
   // With the shard's lock. Returns the other owner that holds the row lock, or null once this one does.
   const auto try_acquire = [&]() -> const LockOwner* {
+    if (std::exchange(entry.is_woken, false)) --woken_counts_[owner.loop];
     const LockOwner* const holder = shard.holders.TryAddHolder(hash, owner);
     return holder == &owner ? nullptr : holder;
   };
@@ -144,26 +159,31 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
     }
     spin_deadline = clock_.GetTime() + kMaxSpinDuration;
   }
-  MarkRunning(owner, owner.loop.load(std::memory_order_relaxed), now);
+  MarkRunning(owner, now);
 }
 
 void RowLocks::PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash) {
   QueueEntry* entry = shard.FindFirstWaiter(hash);
-  const auto wake_waiter = [&] {
-    shard.Dequeue(*entry);
-    ++entry->wake_count;
-    entry->owner.wakeup.Notify();
-  };
-  if (entry != nullptr && (entry->wake_count >= kMaxLostWakeCount ||
-                           clock_.GetTime() > owner.running_until.load(std::memory_order_relaxed))) {
-    RecordProbe("engine.lock_handed_over");
-    *shard.holders.FindHolder(hash) = &entry->owner;
-    wake_waiter();
+  if (entry == nullptr) {
+    shard.holders.RemoveHolder(hash);
     return;
   }
-  shard.holders.RemoveHolder(hash);
-  for (size_t count = 0; entry != nullptr && count < kMaxWakeCount; ++count, entry = shard.FindFirstWaiter(hash)) {
-    wake_waiter();
+  const TimePoint now = clock_.GetTime();
+  size_t wake_count = now < owner.running_until.load(std::memory_order_relaxed) ? kWakeCountAfterShortHold : 1;
+  if (entry->wake_count >= kMaxLostWakeCount && now >= shard.queue->next_hand_over_time) {
+    RecordProbe("engine.lock_handed_over");
+    shard.queue->next_hand_over_time = now + kMinHandOverPeriod;
+    *shard.holders.FindHolder(hash) = &entry->owner;
+    wake_count = 1;
+  } else {
+    shard.holders.RemoveHolder(hash);
+  }
+  for (; entry != nullptr && wake_count > 0; --wake_count, entry = shard.FindFirstWaiter(hash)) {
+    shard.Dequeue(*entry);
+    ++entry->wake_count;
+    entry->is_woken = true;
+    ++woken_counts_[entry->owner.loop];
+    entry->owner.wakeup.Notify();
   }
 }
 

@@ -1,9 +1,9 @@
 // Exclusive row locks, identified by a 64-bit hash of tree and key. A collision costs a wait, never a wrong result.
 //
-// Handing a lock to the first waiter is fair, but leaves it idle until that fiber's loop gets to it, which under load
-// takes many times longer than a pipelined transaction holds it; the queue then never drains. So the policy depends
-// on the holder. After a long hold, the first waiter gets the lock. After a short one, the lock is freed and the
-// first few waiters are woken to compete with running transactions, until the first has lost several times.
+// Handing a lock to the first waiter leaves it idle until that fiber runs, which under load takes many times longer
+// than a pipelined transaction holds it; the queue then never drains. So a release frees the lock and wakes the
+// first waiters, which compete with running transactions. Only a waiter that keeps losing is handed the lock.
+// Woken waiters may hold other locks, so new transactions on their loop let them run first.
 // See journal/commit_path.md.
 #pragma once
 
@@ -21,8 +21,8 @@ class RowLocks {
   RowLocks(Environment& environment, WaitGraph& graph, size_t cache_bytes);
   ~RowLocks();
 
-  // Call when the owner's transaction begins.
-  static void MarkRunning(LockOwner& owner, LoopIndex loop, TimePoint now);
+  // Call when the owner's transaction begins. May yield. Returns the time.
+  TimePoint BeginTransaction(LockOwner& owner, LoopIndex loop);
 
   void PrefetchLock(uint64_t hash) const;
   // Suspends, and throws as LockWaiter does. Returns false if the owner already holds the lock.
@@ -44,6 +44,8 @@ class RowLocks {
   const bool can_spin_;
   const size_t shard_mask_;
   std::unique_ptr<Shard[]> shards_;
+  // The waiters that have been woken and have not run yet.
+  PerLoop<std::atomic<uint32_t>> woken_counts_;
 };
 
 }  // namespace hexad::engine

@@ -10,8 +10,6 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
-// After its loop has had a cache miss, or it has found a row locked, a session acts on this many prefetch hints.
-constexpr uint32_t kPrefetchCount = 256;
 constexpr size_t kLockPrefetchDistance = 8;
 
 // CheckForInterrupt reads the clock less often while calls come quickly.
@@ -32,6 +30,7 @@ SessionTransaction::SessionTransaction(Components& engine, SessionId session)
     : engine_(engine),
       owner_(session),
       reader_(engine.pool, context_),
+      prefetcher_(engine.pool, engine.snapshots),
       transaction_snapshot_(engine.snapshots),
       write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2)),
       statement_snapshot_(engine.snapshots) {
@@ -53,8 +52,7 @@ void SessionTransaction::Begin() {
   if (std::exchange(event_loop_, EventLoop::GetCurrent()) != EventLoop::GetCurrent()) {
     context_.loop = engine_.loops.GetCurrentIndex();
   }
-  last_yield_time_ = GetTime();
-  RowLocks::MarkRunning(owner_, context_.loop, last_yield_time_);
+  last_yield_time_ = engine_.row_locks.BeginTransaction(owner_, context_.loop);
   BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
 }
 
@@ -76,23 +74,11 @@ void SessionTransaction::ResumeStatement(TimePoint deadline) {
 void SessionTransaction::Prefetch(TreeId tree, std::string_view key) {
   // The session's loop is known from its first transaction on.
   if (event_loop_ != EventLoop::GetCurrent()) return;
-  const uint64_t load_count = engine_.pool.GetLoadCount(context_.loop);
-  if (std::exchange(seen_load_count_, load_count) != load_count) remaining_prefetch_count_ = kPrefetchCount;
-  // Under contention, processor cache misses are worth taking before the transaction holds any lock.
-  if (std::exchange(seen_contended_lock_count_, owner_.contended_lock_count) != owner_.contended_lock_count) {
-    remaining_cell_prefetch_count_ = kPrefetchCount;
-  }
-  const bool prefetches_cell = remaining_cell_prefetch_count_ > 0;
-  if (remaining_prefetch_count_ == 0 && !prefetches_cell) return;
-  if (prefetches_cell) {
-    --remaining_cell_prefetch_count_;
-    engine_.row_locks.PrefetchLock(HashKey(tree, key));
-  } else {
-    --remaining_prefetch_count_;
-  }
-  if (const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree)) {
-    PrefetchPath(engine_.pool, context_.loop, *root, key, prefetches_cell);
-  }
+  const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
+  if (!root || key.size() > kMaxKeyBytes) return;
+  const uint64_t hash = HashKey(tree, key);
+  if (is_writer_) engine_.row_locks.PrefetchLock(hash);
+  prefetcher_.AddKey(context_.loop, tree, *root, key, hash);
 }
 
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
@@ -106,6 +92,7 @@ bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
 }
 
 bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
+  prefetcher_.ResolveKeys(context_.loop);
   const Snapshot& snapshot = GetStatementSnapshot();
   if (write_set_.GetWriteCount() > 0) {
     if (const WriteSet::Row* const row = write_set_.FindRow(tree, key, HashKey(tree, key))) {
@@ -357,16 +344,31 @@ void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bo
 }
 
 SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
-  // Descending first overlaps the cache misses of the lock and the leaf, and keeps the descent out of the lock's hold.
+  prefetcher_.ResolveKeys(context_.loop);
+  if (row.hint.frame == nullptr) row.hint = prefetcher_.TakeHint(row.tree, row.key, row.hash);
+  SharedLatch hinted_leaf = LockAndLatchByHint(row);
+  SharedLatch leaf = hinted_leaf ? std::move(hinted_leaf) : LockAndLatchByDescent(row);
+  row.hint = LeafHint(leaf, row.hint.FindPosition(leaf.GetFrame(), row.key));
+  // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
+  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
+  return leaf;
+}
+
+SharedLatch SessionTransaction::LockAndLatchByHint(WriteSet::Row& row) {
+  if (!row.hint.IsValid()) return {};
+  LockRow(row);
+  SharedLatch leaf = engine_.pool.TryLatchShared(*row.hint.frame, row.hint.frame->GetPageId(), context_.loop);
+  if (!row.hint.IsValid()) leaf.Release();
+  return leaf;
+}
+
+// Descending first overlaps the cache misses of the lock and the leaf, and keeps the descent out of the lock's hold.
+SharedLatch SessionTransaction::LockAndLatchByDescent(WriteSet::Row& row) {
   const PageId root = GetLatestRoot(row.tree);
   const NodeSearch search = SearchNode(engine_.pool, context_.loop, root, row.key, 0);
   if (search.outcome == NodeSearch::Outcome::kMissing) engine_.pool.LoadPage(search.page_id, context_);
   LockRow(row);
-  SharedLatch leaf = LatchNodeShared(engine_.pool, context_, root, row.key, 0, search);
-  row.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), row.key));
-  // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
-  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
-  return leaf;
+  return LatchNodeShared(engine_.pool, context_, root, row.key, 0, search);
 }
 
 void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell) {

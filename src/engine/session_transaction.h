@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/components.h"
+#include "engine/key_prefetcher.h"
 #include "engine/write_set.h"
 
 namespace hexad::engine {
@@ -75,6 +76,9 @@ class SessionTransaction final : public Transaction {
   void LockRow(WriteSet::Row& row);
   // Locks the row, latches its leaf in the latest committed state, and sets its hint.
   SharedLatch LockRowAndLatchLeaf(WriteSet::Row& row);
+  // Both lock the row. The first returns no latch if the row's hint fails.
+  SharedLatch LockAndLatchByHint(WriteSet::Row& row);
+  SharedLatch LockAndLatchByDescent(WriteSet::Row& row);
   void AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase);
   // Throws 40001 unless the row's cell at the snapshot is `latest_cell`, which is empty for an absent row.
   void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
@@ -89,15 +93,12 @@ class SessionTransaction final : public Transaction {
   CallContext context_;
   const EventLoop* event_loop_ = nullptr;
   SnapshotReader reader_;
+  KeyPrefetcher prefetcher_;
 
   // For the whole session.
   Lsn observed_lsn_;
   // The session has read as the writer since it last saw a valid lease or committed.
   bool needs_leadership_ = false;
-  uint64_t seen_load_count_ = 0;
-  uint64_t seen_contended_lock_count_ = 0;
-  uint32_t remaining_prefetch_count_ = 0;
-  uint32_t remaining_cell_prefetch_count_ = 0;
 
   // For the transaction.
   bool is_writer_ = false;

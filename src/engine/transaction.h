@@ -69,9 +69,9 @@ class Transaction {
   // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
   virtual void ResumeStatement(TimePoint deadline) = 0;
 
-  // A hint that `key` will soon be read or written: starts loading its page if that is not cached, and under lock
-  // contention also warms the processor's cache. Give a pipeline's hints before its first statement. Never suspends
-  // or throws, may be called outside a transaction, and costs almost nothing without misses or contention.
+  // Announces that `key` will soon be read or locked. The next such call looks up all announced keys at once, which
+  // overlaps their page loads and processor cache misses and shortens lock holds. Announce up to 64 keys at a time, in
+  // the order of their use. Never suspends or throws, and may be called outside a transaction.
   virtual void Prefetch(TreeId tree, std::string_view key) = 0;
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.

@@ -78,9 +78,7 @@ Frame& TreePlanner::LatchLeaf(const TreeWrite& tree_write, Frame* held_leaf) {
 
 void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, LeafEntry entry) {
   const Page& page = *leaf.page;
-  const LeafHint& hint = tree_write.hint;
-  const bool is_position_known = hint.frame == &leaf && hint.IsValid() && hint.page_lsn == page.lsn;
-  const CellPosition position = is_position_known ? hint.position : SearchCells(page, entry.key);
+  const CellPosition position = tree_write.hint.FindPosition(leaf, entry.key);
   if (!position.is_match) {
     // The page's LSN has advanced at least as far as the stamp of any earlier entry with this key.
     const auto stamp = static_cast<Stamp>(page.lsn.GetCounter());

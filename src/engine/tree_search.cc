@@ -68,23 +68,4 @@ Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std
   }
 }
 
-void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key, bool searches_leaf) {
-  PageId page_id = root;
-  for (size_t parent_level = SIZE_MAX;;) {
-    Frame* const frame = pool.FindFrame(page_id);
-    if (frame == nullptr) {
-      pool.PrefetchPage(page_id, loop);
-      return;
-    }
-    if (parent_level == 1 && !searches_leaf) return;
-    const SharedLatch latch = pool.TryLatchShared(*frame, page_id, loop);
-    if (!latch) return;
-    const Page& node = latch.GetPage();
-    if (GetLevel(node) == 0 && searches_leaf) SearchCells(node, key);
-    if (GetLevel(node) == 0 || GetLevel(node) >= parent_level || GetCellCount(node) == 0) return;
-    parent_level = GetLevel(node);
-    page_id = GetChild(node, FindChildIndex(node, key));
-  }
-}
-
 }  // namespace hexad::engine

@@ -46,11 +46,6 @@ SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId
 Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std::string_view key, size_t level,
                           Frame* held_frame = nullptr);
 
-// Starts loading the first page that is missing on the path to `key`. Only a hint, so it tolerates pages of different
-// log positions and also serves replicas. With `searches_leaf` it also brings the key's cell into the processor's
-// cache. Never suspends.
-void PrefetchPath(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key, bool searches_leaf = false);
-
 // Remembers where a key was found, so that the commit need not search again.
 struct LeafHint {
   LeafHint() = default;
@@ -62,6 +57,11 @@ struct LeafHint {
 
   // True if `frame` is still the key's leaf. Stays true while the caller holds its latch.
   [[nodiscard]] bool IsValid() const { return frame != nullptr && frame->structure_version == structure_version; }
+
+  // The key's position in `leaf`, which the caller has latched and which covers the key.
+  [[nodiscard]] CellPosition FindPosition(const Frame& leaf, std::string_view key) const {
+    return frame == &leaf && IsValid() && page_lsn == leaf.page->lsn ? position : SearchCells(*leaf.page, key);
+  }
 
   Frame* frame = nullptr;
   uint64_t structure_version = 0;

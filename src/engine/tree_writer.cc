@@ -87,7 +87,9 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
       const size_t window_end = std::min(writes.size(), index + 1 + pool_.GetReadAheadCount());
       for (prefetch_end = std::max(prefetch_end, index); prefetch_end < window_end; ++prefetch_end) {
         const TreeWrite& later_write = writes[prefetch_end];
-        if (!later_write.hint.IsValid()) PrefetchPath(pool_, context.loop, later_write.root, later_write.key);
+        if (later_write.hint.IsValid()) continue;
+        const NodeSearch search = SearchNode(pool_, context.loop, later_write.root, later_write.key, 0);
+        if (search.outcome == NodeSearch::Outcome::kMissing) pool_.PrefetchPage(search.page_id, context.loop);
       }
     }
     const uint64_t load_count = pool_.GetLoadCount(context.loop);

@@ -42,6 +42,11 @@ inline std::string_view GetCell(const Page& page, size_t index) {
   return {page.payload.data() + (slot & 0xffff), slot >> 16};
 }
 
+// The next cell is placed just before this address, unless the heap is compacted first.
+inline const char* GetHeapStart(const Page& page) {
+  return page.payload.data() + kPagePayloadBytes - LoadPayloadInteger<uint16_t>(page, 2);
+}
+
 // The bytes that the cells and their slots occupy.
 inline size_t GetUsedBytes(const Page& page) {
   return GetCellCount(page) * kSlotBytes + LoadPayloadInteger<uint16_t>(page, 2) -

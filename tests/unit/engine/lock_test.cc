@@ -37,7 +37,6 @@ TEST_F(LockTest, AWaiterIsNotStarvedByShortHolders) {
     BackgroundCall waiter([&] { LockValue(*writer->Begin(), tree, "key"); });
     // Each round releases the lock and takes it again before the waiter can run.
     for (int round = 0; round < 20 && !waiter.IsFinished(); ++round) {
-      holder->Begin();
       holder->Rollback();
       holder->Begin();
       LockValue(*holder, tree, "key");

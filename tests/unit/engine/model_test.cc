@@ -110,10 +110,16 @@ class ModelChecker {
   }
 
   void RunPointOperation(TreeId tree, TreeModel& model) {
-    const auto number = static_cast<uint32_t>(random_.DrawIndex(kKeyCount));
+    // Half the time it uses the hint of an earlier call, which later commits may have invalidated.
+    const bool is_announced = random_.DrawBoolean();
+    const uint32_t number = is_announced ? announced_number_ : random_.DrawIndex(kKeyCount);
     const std::string key = BuildKey(number);
     const ValueRecipe recipe = DrawValue(true);
-    session_->Prefetch(tree, key);
+    if (!is_announced) {
+      announced_number_ = random_.DrawIndex(kKeyCount);
+      session_->Prefetch(tree, key);
+      session_->Prefetch(tree, BuildKey(announced_number_));
+    }
     EXPECT_EQ(GetValue(*session_, tree, key), GetExpected(model, number));
     if (random_.DrawBoolean(0.3)) {
       EXPECT_EQ(session_->Insert(tree, key, recipe.BuildValue()), model.emplace(number, recipe).second);
@@ -257,6 +263,7 @@ class ModelChecker {
   const std::string key_prefix_;
   const uint32_t typical_value_bytes_;
   double erase_probability_ = 0;
+  uint32_t announced_number_ = 0;
 
   TestServer* writer_;
   TestServer* replica_ = nullptr;

@@ -85,9 +85,13 @@ class StressRun {
                                  kNoDeadline, {});
       transaction.LockTree(accounts_, TreeLockMode::kShared);
       const int64_t amount = random.DrawInteger(1, 1000);
+      std::vector<std::pair<std::string, int64_t>> legs;
       for (const int64_t change : {amount, amount, -2 * amount}) {
-        const std::string key =
-            MakeKey(random.DrawIndex(random.DrawChoice<uint64_t>({20, kAccountCount, kAccountCount})));
+        legs.emplace_back(MakeKey(random.DrawIndex(random.DrawChoice<uint64_t>({20, kAccountCount, kAccountCount}))),
+                          change);
+        if (random.DrawBoolean()) transaction.Prefetch(accounts_, legs.back().first);
+      }
+      for (const auto& [key, change] : legs) {
         transaction.Put(accounts_, key, EncodeAccount(std::stoll(*LockValue(transaction, accounts_, key)) + change));
       }
       const auto get_queue_key = [&](size_t index) { return std::string(500, 'q') + MakeKey(session << 24 | index); };

@@ -1,0 +1,93 @@
+#include "engine/key_prefetcher.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kMaxBatchKeyCount = 64;
+// A replica's pages may be at different log positions, so their pointers can form a cycle.
+constexpr size_t kMaxStepCount = 64;
+
+}  // namespace
+
+void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash) {
+  if (descents_.size() == kMaxBatchKeyCount) ResolveKeys(loop);
+  if (std::exchange(is_resolved_, false)) {
+    descents_.clear();
+    keys_.Clear();
+    next_hint_index_ = 0;
+  }
+  descents_.push_back({.tree = tree, .key = keys_.CopyBytes(key), .hash = hash, .page_id = root});
+}
+
+LeafHint KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t hash) {
+  for (size_t index = next_hint_index_; index < descents_.size(); ++index) {
+    const Descent& descent = descents_[index];
+    if (descent.hash != hash || descent.tree != tree || descent.key != key) continue;
+    next_hint_index_ = index + 1;
+    return descent.hint;
+  }
+  return {};
+}
+
+void KeyPrefetcher::RunDescents(LoopIndex loop) {
+  is_resolved_ = true;
+  // Only on the writer does a validated descent prove that it has found the key's leaf.
+  const bool keeps_hints = snapshots_.IsWriter();
+  bool has_progressed = true;
+  for (size_t step = 0; step < kMaxStepCount && std::exchange(has_progressed, false); ++step) {
+    for (Descent& descent : descents_) {
+      if (descent.stage == Stage::kFinished) continue;
+      has_progressed = true;
+      if (descent.stage == Stage::kPrefetchFrame) {
+        pool_.GetFrames().GetTable().PrefetchFrame(descent.page_id);
+        descent.stage = Stage::kEnterNode;
+      } else {
+        descent.stage = descent.stage == Stage::kEnterNode ? EnterNode(descent, loop) : SearchNode(descent, loop);
+      }
+    }
+  }
+  if (!keeps_hints) next_hint_index_ = descents_.size();
+}
+
+KeyPrefetcher::Stage KeyPrefetcher::EnterNode(Descent& descent, LoopIndex loop) {
+  Frame* const frame = pool_.FindFrame(descent.page_id);
+  if (frame == nullptr) {
+    pool_.PrefetchPage(descent.page_id, loop);
+    return Stage::kFinished;
+  }
+  const SharedLatch latch = pool_.TryLatchShared(*frame, descent.page_id, loop);
+  if (!latch || (descent.frame != nullptr && descent.frame->GetLatchVersion() != descent.version)) {
+    return Stage::kFinished;
+  }
+  descent.frame = frame;
+  descent.version = latch.GetVersion();
+  descent.search = CellSearch(latch.GetPage());
+  descent.search.PrefetchPivots(latch.GetPage());
+  return Stage::kSearchNode;
+}
+
+KeyPrefetcher::Stage KeyPrefetcher::SearchNode(Descent& descent, LoopIndex loop) {
+  const SharedLatch latch = pool_.TryLatchShared(*descent.frame, descent.page_id, loop);
+  if (!latch || latch.GetVersion() != descent.version) return Stage::kFinished;
+  const Page& node = latch.GetPage();
+  descent.search.NarrowRange(node, descent.key);
+  if (!descent.search.IsFinished()) {
+    descent.search.PrefetchPivots(node);
+    return Stage::kSearchNode;
+  }
+  const CellPosition position = descent.search.GetPosition();
+  if (GetLevel(node) == 0) {
+    descent.hint = LeafHint(latch, position);
+    // The rest of the row, or the space that its insertion will take.
+    const char* const cell =
+        position.is_match ? GetCell(node, position.index).data() : GetHeapStart(node) - 2 * kCacheLineBytes;
+    for (size_t line = 0; line < 3; ++line) __builtin_prefetch(cell + line * kCacheLineBytes, 1);
+    return Stage::kFinished;
+  }
+  if (GetCellCount(node) == 0) return Stage::kFinished;
+  descent.page_id = GetChild(node, position.GetChildIndex());
+  pool_.GetFrames().GetTable().PrefetchBucket(descent.page_id);
+  return Stage::kPrefetchFrame;
+}
+
+}  // namespace hexad::engine

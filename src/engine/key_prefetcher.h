@@ -1,0 +1,61 @@
+// Looks up the keys that a session has announced, all at once.
+//
+// A descent is a chain of about ten dependent processor cache misses. Here each key's descent is a state machine that
+// issues a prefetch and gives way to the next key, so the misses of different keys overlap, as do the loads of pages
+// that are not cached. It also moves that work to before the transaction takes its first lock.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "engine/arena.h"
+#include "engine/tree_search.h"
+
+namespace hexad::engine {
+
+// For one fiber. Everything here is a hint: a descent that meets any difficulty is abandoned. Nothing suspends.
+class KeyPrefetcher {
+ public:
+  KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots) : pool_(pool), snapshots_(snapshots) {}
+
+  // Forgets the keys of earlier batches.
+  void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash);
+
+  // Ends the batch, and runs its descents.
+  void ResolveKeys(LoopIndex loop) {
+    if (!is_resolved_) RunDescents(loop);
+  }
+
+  // Keys are expected in the order in which they were added. Returns an invalid hint if there is none.
+  LeafHint TakeHint(TreeId tree, std::string_view key, uint64_t hash);
+
+ private:
+  enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kFinished };
+
+  struct Descent {
+    TreeId tree = 0;
+    std::string_view key;
+    uint64_t hash = 0;
+    Stage stage = Stage::kEnterNode;
+    PageId page_id;
+    // The current node, or its parent until kEnterNode has run, with the latch version at which it was read.
+    Frame* frame = nullptr;
+    uint64_t version = 0;
+    CellSearch search;
+    LeafHint hint;
+  };
+
+  void RunDescents(LoopIndex loop);
+  // Both return the next stage.
+  Stage EnterNode(Descent& descent, LoopIndex loop);
+  Stage SearchNode(Descent& descent, LoopIndex loop);
+
+  BufferPool& pool_;
+  const SnapshotManager& snapshots_;
+  Arena keys_;
+  std::vector<Descent> descents_;
+  bool is_resolved_ = true;
+  size_t next_hint_index_ = 0;
+};
+
+}  // namespace hexad::engine
