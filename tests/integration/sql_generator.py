@@ -212,6 +212,19 @@ class StatementGenerator:
         self.tables.append(table)
         return Statement(f"CREATE TABLE {table.name} ({', '.join(elements)})")
 
+    def generate_large_table(self, row_count):
+        """Creates and fills a table without constraints, whose indexes span many pages."""
+        types = [self.choose_type("number"), *self.random.choices(TYPES, k=3)]
+        table = Table(f"{self.prefix}_large", [Column(f"c{index}", item) for index, item in enumerate(types)], [])
+        self.tables.append(table)
+        elements = ", ".join(f"{column.name} {column.type.name}" for column in table.columns)
+        rows = [", ".join(map(self.generate_literal, types)) for _ in range(row_count)]
+        texts = [f"CREATE TABLE {table.name} ({elements})", f"INSERT INTO {table.name} VALUES ({'), ('.join(rows)})"]
+        for _ in range(2):
+            key = self.add_key(table, self.choose_columns(table, 3), False)
+            texts.append(f"CREATE INDEX ON {table.name} ({join_names(key)})")
+        return Statement("; ".join(texts))
+
     def generate_check(self, table):
         conditions = [self.generate_condition(table.columns, 1) for _ in range(3)]
         return f"CHECK ({' OR '.join(conditions)})".replace(MARK, "")

@@ -49,7 +49,7 @@ class ClientPair:
         else:
             responses = [client.execute_query(statement.get_text(), statement.copy_data) for client in self.clients]
         actual, expected = (normalize_response(response, statement) for response in responses)
-        schema = "\n".join(text for text in self.history if text.startswith(("CREATE", "ALTER", "DROP")))
+        schema = "\n".join(text[:500] for text in self.history if text.startswith(("CREATE", "ALTER", "DROP")))
         assert actual == expected, f"{schema}\n{is_prepared=}: {statement.get_text()}\n{actual}\n{expected}"
         if expected.sql_state is None:
             self.history.append(statement.get_text())
@@ -66,6 +66,8 @@ def pair(cluster, postgres):
 def test_random_statements_match_postgres(pair, seed):
     generator = StatementGenerator(seed)
     creations = [generator.generate_create_table() for _ in range(2)]
+    if seed % 4 == 0:
+        creations.append(generator.generate_large_table(row_count=3000))
     drop = Statement(f"DROP TABLE IF EXISTS {', '.join(table.name for table in generator.tables)}")
     for statement in [drop, *creations]:
         response = pair.compare_responses(statement)
