@@ -1,0 +1,63 @@
+"""Concurrent writers and schema changes must keep every index equal to its table."""
+
+import concurrent.futures
+import random
+
+from sql_client import SqlClient
+
+CLIENT_COUNT = 8
+TRANSACTIONS_PER_CLIENT = 400
+KEY_COUNT = 12
+EXPECTED_ERRORS = {None, "23505", "40001", "40P01"}
+TEMPLATES = [
+    "INSERT INTO shared VALUES ({}, {}, {})",
+    "INSERT INTO shared VALUES ({}, {}, {}) ON CONFLICT DO NOTHING",
+    "INSERT INTO shared VALUES ({}, {}, {}) ON CONFLICT (tag) DO UPDATE SET value = excluded.value",
+    "INSERT INTO shared VALUES ({}, {}, {}) ON CONFLICT (id) DO UPDATE SET tag = excluded.tag",
+    "UPDATE shared SET id = {}, value = {} WHERE tag = {}",
+    "UPDATE shared SET value = {} WHERE value IN ({}, {})",
+    "DELETE FROM shared WHERE id = {}",
+    "DELETE FROM shared WHERE value = {}",
+    "SAVEPOINT s; DELETE FROM shared WHERE tag = {}; ROLLBACK TO s",
+]
+SCHEMA_CHANGE = "DROP INDEX shared_value; CREATE INDEX shared_value ON shared (value)"
+READS = [f"SELECT * FROM shared WHERE {column} >= 0" for column in ("id", "tag", "value")]
+
+
+def check_indexes(client):
+    """Requires one snapshot for all reads."""
+    by_id, by_tag, by_value = (sorted(client.execute_checked(query)) for query in READS)
+    assert by_id == by_tag == by_value
+    assert len({tag for _, tag, _ in by_id}) == len(by_id)
+
+
+def run_transactions(dsn, seed):
+    """Returns the number of commits."""
+    generator = random.Random(seed)
+    commit_count = 0
+    with SqlClient(dsn) as client:
+        for _ in range(TRANSACTIONS_PER_CLIENT):
+            isolation = generator.choice(["READ COMMITTED", "REPEATABLE READ"])
+            statements = [
+                template.format(*generator.choices(range(KEY_COUNT), k=3))
+                for template in generator.choices(TEMPLATES, k=3)
+            ]
+            if generator.random() < 0.01:
+                statements.insert(0, SCHEMA_CHANGE)
+            client.execute_checked(f"BEGIN ISOLATION LEVEL {isolation}; SELECT 1")
+            response = client.execute_query("; ".join(statements))
+            assert response.sql_state in EXPECTED_ERRORS, response.message
+            if response.sql_state is None and isolation == "REPEATABLE READ":
+                check_indexes(client)
+            commit_count += client.execute_query("COMMIT").command_tag == "COMMIT"
+    return commit_count
+
+
+def test_indexes_stay_consistent_under_concurrent_writes(cluster):
+    with SqlClient(cluster.dsn) as client:
+        client.execute_checked("CREATE TABLE shared (id int PRIMARY KEY, tag int UNIQUE, value int)")
+        client.execute_checked("CREATE INDEX shared_value ON shared (value)")
+        with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
+            commit_counts = list(pool.map(run_transactions, [cluster.dsn] * CLIENT_COUNT, range(CLIENT_COUNT)))
+        assert min(commit_counts) > 0
+        check_indexes(client)
