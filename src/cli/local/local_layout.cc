@@ -32,8 +32,7 @@ toml::table DivideMachine(const LocalLayout& layout, const MachineResources& mac
       {"network_thread_count", std::clamp<int64_t>(core_count / 8, 1, 8)},
   };
   toml::table storage{
-      {"redo_memory",
-       FormatMebibytes(std::clamp(machine.memory_bytes / 4 / node_count, 8 * kMebibyte, 2 * kGibibyte))},
+      {"redo_memory", FormatMebibytes(std::clamp(machine.memory_bytes / 4 / node_count, 8 * kMebibyte, 2 * kGibibyte))},
   };
   // Polling pays only while a process has a core to itself.
   if (machine.core_count < node_count + server_count) {

@@ -118,6 +118,18 @@ void WaitUntilWritable(const ClusterDirectory& cluster, ClusterClient& client, s
   }
 }
 
+void PrintNextSteps(const ClusterDirectory& cluster) {
+  const ClusterConfig& config = cluster.GetConfig();
+  const std::string& page_address = config.ListProcesses(ProcessKind::kController).front()->controller.http_address;
+  fmt::print("  Connect:      psql \"$(hexad local dsn --dir {})\"\n", cluster.GetFile().parent_path().string());
+  if (config.subnet_index) {
+    fmt::print("  Status page:  https://{}/ (password in {})\n", page_address,
+               cluster.GetAdminDirectory().GetStatusPasswordFile().string());
+  } else {
+    fmt::print("  Status page:  http://{}/\n", page_address);
+  }
+}
+
 }  // namespace
 
 void RunLocalUp(const LocalUpOptions& options) {
@@ -150,11 +162,9 @@ void RunLocalUp(const LocalUpOptions& options) {
     }
     throw;
   }
-  fmt::print(
-      "{} processes are up after {:.1f} s.\n  Connect:      psql \"$(hexad local dsn --dir {})\"\n  Status page:  "
-      "http://{}/\n",
-      cluster.GetConfig().processes.size(), stopwatch.GetElapsedTime().count(), options.directory,
-      cluster.GetConfig().ListProcesses(ProcessKind::kController).front()->controller.http_address);
+  fmt::print("{} processes are up after {:.1f} s.\n", cluster.GetConfig().processes.size(),
+             stopwatch.GetElapsedTime().count());
+  PrintNextSteps(cluster);
 }
 
 }  // namespace hexad::cli

@@ -132,6 +132,10 @@ class Cluster:
         has_exited = fields[0] == "Z" and fields[17] == "1"
         return int(pid) if fields[19] == start_time and not has_exited else None
 
+    def get_resident_bytes(self, name):
+        """Returns the process's anonymous resident memory."""
+        return int(re.search(r"RssAnon:\s+(\d+) kB", Path(f"/proc/{self.get_pid(name)}/status").read_text())[1]) << 10
+
     def get_data_directory(self, name):
         return self.directory / name / "data"
 
@@ -147,6 +151,11 @@ class Cluster:
 
     def get_status(self):
         return json.loads(self.run_command("status", "--json").stdout)
+
+    def list_copy_nodes(self, segment_id, site=None):
+        """Returns the nodes that hold the segment's full copies."""
+        copies = self.get_status()["segments"][segment_id]["copies"]
+        return [copy["node"] for copy in copies if not copy["log_only"] and site in (None, copy["site"])]
 
     def wait_for_status(self, predicate, description):
         """Returns the first status that satisfies `predicate`."""

@@ -1,0 +1,193 @@
+"""Lost, stalled and slow storage nodes and sites, under load."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+MEBIBYTE = 1 << 20
+# Large insert transactions produce much redo for little CPU.
+BULK_LOAD = {"batch_rows": 2000, "batch_rate": 25}
+
+
+def wait_for_redo(cluster, record_count):
+    """Waits until the writer has made `record_count` more records durable."""
+    target_lsn = cluster.get_status()["durable_lsn"] + record_count
+    cluster.wait_for_status(lambda status: status["durable_lsn"] >= target_lsn, f"{record_count} records are durable")
+
+
+def wait_until_copies_catch_up(cluster):
+    """Waits until every copy has what the most advanced copy of its segment has now."""
+    def list_scls(status):
+        return [[copy["scl"] for copy in segment["copies"] if not copy["log_only"]] for segment in status["segments"]]
+
+    targets = [max(scls) for scls in list_scls(cluster.get_status())]
+    cluster.wait_for_status(
+        lambda status: all(min(scls) >= target for scls, target in zip(list_scls(status), targets)), "copies catch up"
+    )
+
+
+def test_paused_node_fills_its_holes(create_cluster, start_load):
+    # With two nodes per site, no other node can take over the paused node's copies.
+    cluster = create_cluster(nodes_per_site=2)
+    load = start_load(cluster.dsn, **BULK_LOAD)
+    cluster.pause_processes("storage-a1")
+    wait_for_redo(cluster, 300_000)
+    cluster.resume_processes("storage-a1")
+    wait_until_copies_catch_up(cluster)
+    load.finish_without_failures()
+    assert "hexad_storage_gossip_bytes_total 0\n" not in cluster.fetch_metrics("storage-a1")
+    cluster.verify_copies()
+
+
+def test_partitioned_site_fails_no_commit(create_cluster, start_load):
+    cluster = create_cluster(netns=True)
+    load = start_load(cluster.dsn)
+    cluster.partition_site("c")
+    cluster.wait_for_status(lambda status: status["log_only_copy_count"] > 0, "the site counts as lost")
+    load.wait_for_commits(3)
+    cluster.heal_partitions()
+    cluster.wait_until_healthy()
+    load.wait_for_commits(2)
+    load.finish_without_failures()
+    assert cluster.get_status()["writer"] == "server-a1"
+    cluster.verify_copies()
+
+
+@pytest.mark.parametrize("restart_writer", [False, True], ids=["same_writer", "writer_restarts"])
+def test_site_and_node_lost(create_cluster, start_load, restart_writer):
+    cluster = create_cluster(netns=True)
+    load = start_load(cluster.dsn)
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE refused (id int PRIMARY KEY)")
+    lost_node = cluster.list_copy_nodes(0, "b")[0]
+    # Repair would otherwise end the refusal before the test has seen it.
+    cluster.pause_processes("controller")
+    cluster.partition_site("c")
+    load.wait_for_commits(2)
+
+    cluster.wipe_processes(lost_node)
+    cluster.wait_for_status(lambda status: status["writer"] and not status["is_writable"], "writes are refused")
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        connection.execute("INSERT INTO refused VALUES (1)")
+    assert connection.execute("SELECT sum(balance) FROM accounts").fetchone() == (0,)
+    assert lost_node in cluster.run_command("status").stdout
+
+    if restart_writer:
+        cluster.kill_processes("server-a1")
+        cluster.start_processes("server-a1")
+    cluster.resume_processes("controller")
+    load.wait_for_commits()
+    load.finish_and_verify()
+    assert cluster.open_connection().execute("SELECT count(*) FROM refused").fetchone() == (0,)
+
+    cluster.heal_partitions()
+    cluster.start_processes(lost_node)
+    cluster.verify_copies()
+
+
+def test_wiped_site_returns_to_six_copies(create_cluster, start_load):
+    cluster = create_cluster()
+    load = start_load(cluster.dsn)
+    old_members = set(cluster.run_command("member", "list").stdout.splitlines())
+    cluster.wipe_processes("site-c")
+    cluster.wait_for_status(lambda status: status["min_live_copies"] == 4, "the site is down")
+    cluster.start_processes("site-c")
+    cluster.wait_until_healthy()
+    load.wait_for_commits()
+    load.finish_without_failures()
+    cluster.verify_copies()
+
+    members = set(cluster.run_command("member", "list").stdout.splitlines())
+    assert len(members) == 9
+    assert sorted(member.split("\t")[1] for member in members - old_members) == cluster.list_names("etcd", "c")
+    # The rebuilt site must now stand in for another.
+    cluster.kill_processes("site-a")
+    cluster.wait_for_writer(excluded_name="server-a1")
+    assert cluster.open_connection().execute("SELECT sum(balance) FROM accounts").fetchone() == (0,)
+
+
+def test_replace_all_six_copies(create_cluster, start_load):
+    cluster = create_cluster(nodes_per_site=4)
+    load = start_load(cluster.dsn)
+    original_ids = {copy["id"] for copy in cluster.get_status()["segments"][0]["copies"]}
+    for node in cluster.list_copy_nodes(0):
+        cluster.run_command("copy", "replace", 0, node)
+        cluster.wipe_processes(node)
+        cluster.start_processes(node)
+        cluster.wait_for_status(
+            lambda status: all(copy["node"] != node or copy["state"] == "ready"
+                               for segment in status["segments"] for copy in segment["copies"]),
+            f"the lost copies of {node} are rebuilt")
+        cluster.wait_until_healthy()
+    load.finish_without_failures()
+    assert not original_ids & {copy["id"] for copy in cluster.get_status()["segments"][0]["copies"]}
+    cluster.verify_copies()
+
+
+@pytest.mark.parametrize("target", ["storage-a1", "site-c"])
+def test_long_stall_leaves_writer_memory_level(create_cluster, start_load, target):
+    settings = {"server.replica_backlog": "4MiB", "storage.max_redo_age": "2s", "storage.retained_wal_size": "16MiB"}
+    cluster = create_cluster(nodes_per_site=2, cache_size="16MiB", settings=settings)
+    load = start_load(cluster.dsn, accounts=300_000, distribution="uniform", **BULK_LOAD)
+    cluster.pause_processes(target)
+    wait_for_redo(cluster, 400_000)
+    old_status, old_resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
+    wait_for_redo(cluster, 600_000)
+    status, resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
+
+    def get_increase(key):
+        return status[key] - old_status[key]
+
+    redo_bytes_per_copy = get_increase("redo_bytes_sent") / 6
+    print(f"memory grew by {(resident_bytes - old_resident_bytes) // MEBIBYTE} MiB during "
+          f"{redo_bytes_per_copy // MEBIBYTE} MiB of redo; {get_increase('page_read_requests')} requests for "
+          f"{get_increase('page_reads')} page reads")
+    assert resident_bytes - old_resident_bytes < redo_bytes_per_copy / 2
+    assert 0 < get_increase("page_read_requests") <= 1.05 * get_increase("page_reads")
+
+    cluster.resume_processes(target)
+    wait_until_copies_catch_up(cluster)
+    load.finish_without_failures()
+    cluster.verify_copies()
+    cluster.wait_for_status(lambda status: not any(node["backlog_bytes"] for node in status["nodes"]), "backlog drains")
+
+
+def test_backlog_is_bounded_when_materialization_is_the_bottleneck(create_cluster, start_load):
+    redo_memory_bytes = 8 * MEBIBYTE
+    cluster = create_cluster(nodes_per_site=2, cache_size="16MiB", settings={"storage.redo_memory": redo_memory_bytes})
+    # Uniform updates of many pages make materialization write a whole page for a few records.
+    load = start_load(cluster.dsn, accounts=500_000, distribution="uniform", rate=200_000, connections=64)
+    target_bytes = cluster.get_status()["redo_bytes_sent"] + 6 * 4 * redo_memory_bytes
+
+    def has_written_enough():
+        status = cluster.get_status()
+        assert max(node["backlog_bytes"] for node in status["nodes"]) <= 1.5 * redo_memory_bytes
+        return status["redo_bytes_sent"] >= target_bytes
+
+    wait_until(has_written_enough, "the redo is four times a node's memory")
+    load.finish_without_failures()
+    cluster.verify_copies()
+
+
+def test_vouched_nodes_count_in_read_quorum(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, replicas=0)
+    cluster.open_connection().execute("CREATE TABLE kept (id int); INSERT INTO kept VALUES (7)")
+    # Three crashed copies cannot prove to each other that none was rolled back.
+    survivors = ["storage-a1", "storage-a2", "storage-b1"]
+    cluster.kill_processes("server", "storage")
+    cluster.start_processes(*survivors)
+
+    def list_states(status):
+        return {copy["state"] for segment in status["segments"] for copy in segment["copies"] if copy["node"] in survivors}
+
+    cluster.wait_for_status(lambda status: list_states(status) == {"unmerged"}, "the copies are unmerged")
+    assert "--accept-risk-of-data-loss" in cluster.run_command("node", "vouch", survivors[0], check=False).stderr
+    for node in survivors:
+        cluster.run_command("node", "vouch", node, "--accept-risk-of-data-loss")
+    cluster.wait_for_status(lambda status: list_states(status) == {"ready"}, "the copies are ready")
+
+    cluster.wipe_processes("storage-b2")
+    cluster.start_processes("storage-b2", "server")
+    cluster.wait_for_writer()
+    assert cluster.open_connection().execute("SELECT id FROM kept").fetchall() == [(7,)]
