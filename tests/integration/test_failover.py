@@ -59,7 +59,8 @@ class RingWorkload:
         assert sorted(values) == list(range(head - RING_SIZE + 1, head + 1)), f"{name} shows no prefix"
         assert head >= self.observed_heads[name], f"{name} moved backward"
         self.observed_heads[name] = head
-        assert connection.execute("SELECT sum(balance) FROM accounts").fetchone() == (0,), f"{name} shows a torn transfer"
+        (total_balance,) = connection.execute("SELECT sum(balance) FROM accounts").fetchone()
+        assert total_balance == 0, f"{name} shows a torn transfer"
 
     def wait_for_readers(self):
         """Waits until every server has shown commits that were made after this call."""

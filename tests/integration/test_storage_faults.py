@@ -41,7 +41,7 @@ def test_paused_node_fills_its_holes(create_cluster, start_load):
 
 
 def test_partitioned_site_fails_no_commit(create_cluster, start_load):
-    cluster = create_cluster(netns=True)
+    cluster = create_cluster(netns=True, nodes_per_site=4)
     load = start_load(cluster.dsn)
     cluster.partition_site("c")
     cluster.wait_for_status(lambda status: status["log_only_copy_count"] > 0, "the site counts as lost")
@@ -179,12 +179,13 @@ def test_vouched_nodes_count_in_read_quorum(create_cluster):
     cluster.start_processes(*survivors)
 
     def list_states(status):
-        return {copy["state"] for segment in status["segments"] for copy in segment["copies"] if copy["node"] in survivors}
+        copies = [copy for segment in status["segments"] for copy in segment["copies"]]
+        return {copy["state"] for copy in copies if copy["node"] in survivors}
 
     cluster.wait_for_status(lambda status: list_states(status) == {"unmerged"}, "the copies are unmerged")
     assert "--accept-risk-of-data-loss" in cluster.run_command("node", "vouch", survivors[0], check=False).stderr
     for node in survivors:
-        cluster.run_command("node", "vouch", node, "--accept-risk-of-data-loss")
+        cluster.change_processes("node", "vouch", node, "--accept-risk-of-data-loss")
     cluster.wait_for_status(lambda status: list_states(status) == {"ready"}, "the copies are ready")
 
     cluster.wipe_processes("storage-b2")

@@ -64,7 +64,7 @@ def test_data_ten_times_larger_than_cache(create_cluster):
     cluster = create_cluster(replicas=0, segment_size="16MiB", cache_size=cache_bytes,
                              settings={"server.replica_backlog": "4MiB", "server.max_undurable_redo": "8MiB"})
 
-    result = run_bench(cluster, "--accounts", 2_600_000, "--distribution", "uniform", "--duration", 5,
+    result = run_bench(cluster, "--accounts", 3_100_000, "--distribution", "uniform", "--duration", 5,
                        "--connections", 16)
 
     status = cluster.get_status()

@@ -124,7 +124,7 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
   RemoveNode(extended_cluster, client, old_node);
 }
 
-void VouchForNode(ClusterClient& client, const ProcessConfig& node, bool accept_risk) {
+void VouchForNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node, bool accept_risk) {
   if (!accept_risk) {
     throw CommandError(
         "vouching declares that the disk of {} has lost no synced write. If it was restored from a snapshot, or "
@@ -133,7 +133,14 @@ void VouchForNode(ClusterClient& client, const ProcessConfig& node, bool accept_
         node.name);
   }
   ThrowIfError(client.GetStore().VouchForDisk(node.name, GetTime() + kRequestTimeout), "vouch for " + node.name);
-  fmt::print("The copies on {} now count in read quorums\n", node.name);
+  if (!cluster.GetConfig().is_local) {
+    fmt::print("Now restart {}. Its copies then count in read quorums.\n", node.name);
+    return;
+  }
+  const LocalCluster local_cluster(cluster);
+  local_cluster.StopProcesses({&node});
+  local_cluster.StartProcesses({&node});
+  fmt::print("Restarted {}. Its copies now count in read quorums.\n", node.name);
 }
 
 uint64_t RequestCopyReplacement(ClusterClient& client, const pb::ReplaceCopyRequest& request) {
@@ -223,7 +230,7 @@ void AddNodeCommands(CLI::App& group, const std::shared_ptr<NodeOptions>& option
       [=](const ClusterDirectory& cluster, ClusterClient& client) { ReplaceNode(cluster, client, *options); });
   CLI::App& vouch = AddClientCommand(group, "vouch", "Declare that a restarted node's disk was not rolled back",
                                      [=](const ClusterDirectory& cluster, ClusterClient& client) {
-                                       VouchForNode(client, get_node(cluster), options->accept_risk);
+                                       VouchForNode(cluster, client, get_node(cluster), options->accept_risk);
                                      });
   for (CLI::App* command : {&add, &drain, &remove, &replace, &vouch}) {
     command->add_option("NAME", options->name, "The storage node")->required();

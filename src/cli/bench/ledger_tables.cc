@@ -10,8 +10,8 @@
 namespace hexad::cli {
 namespace {
 
-// About 4 MB a transaction, which fits the transaction size limit of a server with a small cache.
-constexpr int64_t kAccountsPerCopy = 50'000;
+// About 400 kB a transaction, which fits the transaction size limit of a server with a small cache.
+constexpr int64_t kAccountsPerCopy = 5'000;
 constexpr Duration kRetryDelay = 200ms;
 
 absl::Status RunWithRetries(const DataSource& source, const BenchOptions& options,

@@ -101,8 +101,9 @@ std::string_view GetSqlState(const PGresult& result) {
 }
 
 bool IsPermanentError(std::string_view sql_state) {
-  // Unsupported feature, data exception, constraint violation, unknown statement name, and syntax or access rule.
-  static constexpr std::array<std::string_view, 5> kClasses = {"0A", "22", "23", "26", "42"};
+  // Unsupported feature, data exception, constraint violation, unknown statement name, syntax or access rule, and
+  // program limit.
+  static constexpr std::array<std::string_view, 6> kClasses = {"0A", "22", "23", "26", "42", "54"};
   return std::ranges::find(kClasses, sql_state.substr(0, 2)) != kClasses.end();
 }
 
