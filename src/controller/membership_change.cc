@@ -110,6 +110,10 @@ pb::Membership ApplyEdit(const Segment& segment, const MembershipEdit& edit) {
     if ((edit.retiring_voters & GetMemberBit(index)) != 0) {
       membership.add_retiring_copy_ids(segment.rule.GetMembers()[index].id());
     }
+    if ((edit.retained_voters & GetMemberBit(index)) != 0) {
+      auto& ids = *membership.mutable_retiring_copy_ids();
+      ids.erase(std::remove(ids.begin(), ids.end(), segment.rule.GetMembers()[index].id()), ids.end());
+    }
     if ((edit.discarded_voters & GetMemberBit(index)) != 0) {
       for (auto* copies : {membership.mutable_voters(), membership.mutable_next_voters()}) {
         const auto copy = std::ranges::find(*copies, segment.rule.GetMembers()[index].id(), &pb::Copy::id);

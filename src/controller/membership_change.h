@@ -19,7 +19,8 @@ using AwaitedNodes = std::map<std::string, std::set<SegmentId>>;
 struct MembershipEdit {
   [[nodiscard]] bool ChangesVoters() const { return (promoted_learners | removed_voters) != 0; }
   [[nodiscard]] bool IsEmpty() const {
-    return !ChangesVoters() && (dropped_learners | retiring_voters | discarded_voters) == 0 && new_learners.empty();
+    return !ChangesVoters() && (dropped_learners | retiring_voters | retained_voters | discarded_voters) == 0 &&
+           new_learners.empty();
   }
 
   std::vector<pb::Copy> new_learners;
@@ -27,6 +28,8 @@ struct MembershipEdit {
   MemberSet promoted_learners = 0;
   MemberSet removed_voters = 0;
   MemberSet retiring_voters = 0;
+  // Retiring voters whose move is abandoned.
+  MemberSet retained_voters = 0;
   // Failed voters that become lost: they stay members, with an incarnation that no node has, so their nodes delete
   // them.
   MemberSet discarded_voters = 0;

@@ -6,6 +6,16 @@
 #include "runtime/probe.h"
 
 namespace hexad::controller {
+namespace {
+
+ptrdiff_t CountUndrainedNodes(const ClusterState& state, const std::string& site) {
+  return std::ranges::count_if(state.GetNodes(), [&site](const auto& entry) {
+    const pb::NodeRecord& record = entry.second.record;
+    return record.site() == site && !record.is_draining() && !record.is_removed();
+  });
+}
+
+}  // namespace
 
 SegmentPlanner::SegmentPlanner(const PlanningContext& context, Segment& segment)
     : context_(context), options_(context.options.repair), segment_(segment), health_(context.state, segment) {
@@ -180,6 +190,11 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
     // Frees the node for the replacement. Removing the voter would not do: with a site down, the rest are no quorum.
     edit_.discarded_voters |=
         health_.SelectMembers(voters, [](const Member& member) { return member.health == CopyHealth::kFailed; });
+    // A drain has taken the destination of a move, and no other can appear until a node is added.
+    if ((voters & retiring) != 0 && CountUndrainedNodes(context_.state, site) <= kCopiesPerSite) {
+      edit_.retained_voters |= health_.SelectMembers(
+          voters & retiring, [](const Member& member) { return !member.node->record.is_draining(); });
+    }
   }
   return unplaced_count;
 }

@@ -250,6 +250,19 @@ TEST(ControllerTest, DrainsNodeAndRebalancesOntoNewOne) {
   EXPECT_EQ(cluster.RequestStatus('a').nodes_size(), 12);
 }
 
+TEST(ControllerTest, AbandonsMoveWhoseDestinationIsDrained) {
+  FakeCluster cluster(3, 1);
+  cluster.Start();
+  const pb::Membership original = cluster.GetMemberships().at(0);
+  ASSERT_TRUE(cluster.RequestReplacement(cluster.GetActiveSite(), 0, original.voters(0).node()).ok());
+  // The other copy in the site now needs the only spare node too.
+  ASSERT_EQ(original.voters(1).site(), original.voters(0).site());
+  ASSERT_TRUE(cluster.GetStore().SetNodeDraining(original.voters(1).node(), true, kNoDeadline).ok());
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.CountCopies(original.voters(1).node()), 0);
+  EXPECT_EQ(cluster.RequestStatus('a').changing_segment_count(), 0);
+}
+
 TEST(ControllerTest, ReplacesAllSixCopiesOnRequest) {
   FakeCluster cluster(3, 1);
   cluster.Start();
