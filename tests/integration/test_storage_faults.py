@@ -7,13 +7,14 @@ from harness import wait_until
 
 MEBIBYTE = 1 << 20
 # Large insert transactions produce much redo for little CPU.
-BULK_LOAD = {"batch_rows": 2000, "batch_rate": 25}
+BULK_LOAD = {"batch_rows": 500, "batch_rate": 100}
 
 
-def wait_for_redo(cluster, record_count):
-    """Waits until the writer has made `record_count` more records durable."""
-    target_lsn = cluster.get_status()["durable_lsn"] + record_count
-    cluster.wait_for_status(lambda status: status["durable_lsn"] >= target_lsn, f"{record_count} records are durable")
+def wait_for_redo(cluster, load, byte_count):
+    """Waits until the writer has sent `byte_count` more bytes of redo, to all copies together."""
+    target_bytes = cluster.get_status()["redo_bytes_sent"] + byte_count
+    while cluster.get_status()["redo_bytes_sent"] < target_bytes:
+        load.wait_for_commits()
 
 
 def wait_until_copies_catch_up(cluster):
@@ -32,7 +33,7 @@ def test_paused_node_fills_its_holes(create_cluster, start_load):
     cluster = create_cluster(nodes_per_site=2)
     load = start_load(cluster.dsn, **BULK_LOAD)
     cluster.pause_processes("storage-a1")
-    wait_for_redo(cluster, 300_000)
+    wait_for_redo(cluster, load, 150 * MEBIBYTE)
     cluster.resume_processes("storage-a1")
     wait_until_copies_catch_up(cluster)
     load.finish_without_failures()
@@ -131,9 +132,9 @@ def test_long_stall_leaves_writer_memory_level(create_cluster, start_load, targe
     cluster = create_cluster(nodes_per_site=2, cache_size="16MiB", settings=settings)
     load = start_load(cluster.dsn, accounts=300_000, distribution="uniform", **BULK_LOAD)
     cluster.pause_processes(target)
-    wait_for_redo(cluster, 400_000)
+    wait_for_redo(cluster, load, 150 * MEBIBYTE)
     old_status, old_resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
-    wait_for_redo(cluster, 600_000)
+    wait_for_redo(cluster, load, 200 * MEBIBYTE)
     status, resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
 
     def get_increase(key):
