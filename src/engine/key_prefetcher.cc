@@ -7,6 +7,10 @@ constexpr size_t kMaxBatchKeyCount = 64;
 // A replica's pages may be at different log positions, so their pointers can form a cycle.
 constexpr size_t kMaxStepCount = 64;
 
+void PrefetchCell(const char* cell) {
+  for (size_t line = 0; line < 3; ++line) __builtin_prefetch(cell + line * kCacheLineBytes, 1);
+}
+
 }  // namespace
 
 void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash) {
@@ -27,6 +31,14 @@ LeafHint KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t has
     return descent.hint;
   }
   return {};
+}
+
+void KeyPrefetcher::PrefetchRemainingLeaves() {
+  for (const Descent& descent : std::span(descents_).subspan(next_hint_index_)) {
+    if (descent.cell == nullptr) continue;
+    pool_.GetFrames().PrefetchFrame(descent.frame);
+    PrefetchCell(descent.cell);
+  }
 }
 
 void KeyPrefetcher::RunDescents(LoopIndex loop) {
@@ -78,10 +90,8 @@ KeyPrefetcher::Stage KeyPrefetcher::SearchNode(Descent& descent, LoopIndex loop)
   const CellPosition position = descent.search.GetPosition();
   if (GetLevel(node) == 0) {
     descent.hint = LeafHint(latch, position);
-    // The rest of the row, or the space that its insertion will take.
-    const char* const cell =
-        position.is_match ? GetCell(node, position.index).data() : GetHeapStart(node) - 2 * kCacheLineBytes;
-    for (size_t line = 0; line < 3; ++line) __builtin_prefetch(cell + line * kCacheLineBytes, 1);
+    descent.cell = position.is_match ? GetCell(node, position.index).data() : GetHeapStart(node) - 2 * kCacheLineBytes;
+    PrefetchCell(descent.cell);
     return Stage::kFinished;
   }
   if (GetCellCount(node) == 0) return Stage::kFinished;

@@ -29,6 +29,9 @@ class KeyPrefetcher {
   // Keys are expected in the order in which they were added. Returns an invalid hint if there is none.
   LeafHint TakeHint(TreeId tree, std::string_view key, uint64_t hash);
 
+  // Prefetches the leaves of the keys not yet taken again, after a wait has pushed them out of the processor's cache.
+  void PrefetchRemainingLeaves();
+
  private:
   enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kFinished };
 
@@ -43,6 +46,8 @@ class KeyPrefetcher {
     uint64_t version = 0;
     CellSearch search;
     LeafHint hint;
+    // The key's cell, or the space that its insertion will take.
+    const char* cell = nullptr;
   };
 
   void RunDescents(LoopIndex loop);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "engine/engine.h"
 #include "engine/per_loop.h"
@@ -17,19 +18,51 @@ namespace hexad::engine {
 // A session, as the locks see it.
 struct LockOwner : boost::intrusive::list_base_hook<> {
   explicit LockOwner(SessionId session_id) : session(session_id) {}
+  LockOwner(const LockOwner&) = delete;
+  LockOwner& operator=(const LockOwner&) = delete;
+  ~LockOwner() {
+    for (Backoff backoff; deferred_wakeup_count > 0;) backoff.Pause();
+  }
 
   const SessionId session;
   // May be notified spuriously.
   Event wakeup;
+  std::atomic<uint32_t> deferred_wakeup_count = 0;
   std::atomic<bool> is_interrupted = false;
 
   // For row locks. Until `running_until`, the owner is presumed to be running on `loop` and about to commit.
   std::atomic<LoopIndex> loop = 0;
   std::atomic<TimePoint> running_until;
+  // Another session has queued for a row lock that the owner's transaction holds.
+  std::atomic<bool> is_blocking = false;
 
   // For tree locks. Only the owner changes `shared_trees`, and it does so under `shared_trees_lock`.
   SpinLock shared_trees_lock;
   std::vector<TreeId> shared_trees;
+};
+
+// Wakes sessions when it is destroyed, which must be before its fiber suspends. Waking an idle loop is a system call,
+// during which no lock should be held.
+class DeferredWakeups {
+ public:
+  DeferredWakeups() = default;
+  DeferredWakeups(const DeferredWakeups&) = delete;
+  DeferredWakeups& operator=(const DeferredWakeups&) = delete;
+  ~DeferredWakeups() {
+    for (LockOwner* const owner : owners_) {
+      owner->wakeup.Notify();
+      --owner->deferred_wakeup_count;
+    }
+  }
+
+  // The caller holds a lock that keeps `owner` alive. From then on, the owner's destructor waits.
+  void AddOwner(LockOwner& owner) {
+    ++owner.deferred_wakeup_count;
+    owners_.push_back(&owner);
+  }
+
+ private:
+  absl::InlinedVector<LockOwner*, 8> owners_;
 };
 
 struct LockWaitLimits {

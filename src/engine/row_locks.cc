@@ -33,12 +33,15 @@ struct RowLocks::QueueEntry : boost::intrusive::list_base_hook<> {
   QueueEntry(LockOwner& waiting_owner, uint64_t lock_hash, TimePoint now)
       : owner(waiting_owner), hash(lock_hash), arrival_time(now) {}
 
+  [[nodiscard]] auto GetRank() const { return std::pair(!has_priority, arrival_time); }
+
   LockOwner& owner;
   const uint64_t hash;
-  // A waiter that was woken in vain rejoins the queue in this order.
   const TimePoint arrival_time;
   uint32_t wake_count = 0;
   bool is_woken = false;
+  // The owner's `is_blocking` when it joined the queue.
+  bool has_priority = false;
 };
 
 // An uncontended lock touches only this cache line.
@@ -47,12 +50,20 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
     TimePoint next_hand_over_time;
   };
 
+  // Returns the lock's holder, or else gives it to `owner` and returns null.
+  LockOwner* TryAcquire(uint64_t hash, LockOwner& owner) {
+    LockOwner* const holder = holders.TryAddHolder(hash, owner);
+    if (has_waiters && (holder == nullptr || holder == &owner) && queue->front().hash == hash) owner.is_blocking = true;
+    return holder;
+  }
+
   void Enqueue(QueueEntry& entry) {
     if (queue == nullptr) queue = std::make_unique<Queue>();
     auto position = queue->end();
-    if (entry.wake_count > 0) {
-      position = std::ranges::find_if(*queue,
-                                      [&](const QueueEntry& other) { return other.arrival_time > entry.arrival_time; });
+    entry.has_priority = entry.owner.is_blocking;
+    if (entry.wake_count > 0 || entry.has_priority) {
+      position =
+          std::ranges::find_if(*queue, [&](const QueueEntry& other) { return other.GetRank() > entry.GetRank(); });
     }
     queue->insert(position, entry);
     has_waiters = true;
@@ -89,6 +100,7 @@ RowLocks::~RowLocks() = default;
 TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
   if (woken_counts_[loop].load(std::memory_order_relaxed) > 0) Yield();
   owner.loop.store(loop, std::memory_order_relaxed);
+  owner.is_blocking.store(false, std::memory_order_relaxed);
   const TimePoint now = clock_.GetTime();
   MarkRunning(owner, now);
   return now;
@@ -96,20 +108,21 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
 
 void RowLocks::PrefetchLock(uint64_t hash) const { __builtin_prefetch(&GetShard(hash), 1); }
 
-bool RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits) {
+RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits) {
   Shard& shard = GetShard(hash);
   std::unique_lock lock(shard.lock);
-  const LockOwner* const holder = shard.holders.TryAddHolder(hash, owner);
+  const LockOwner* const holder = shard.TryAcquire(hash, owner);
   lock.unlock();
-  if (holder == &owner) return false;
-  if (holder != nullptr) WaitForLock(owner, hash, limits);
-  return true;
+  if (holder == nullptr) return Acquisition::kImmediate;
+  if (holder == &owner) return Acquisition::kAlreadyHeld;
+  WaitForLock(owner, hash, limits);
+  return Acquisition::kAfterWait;
 }
 
-void RowLocks::ReleaseLock(LockOwner& owner, uint64_t hash) {
+void RowLocks::ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups) {
   Shard& shard = GetShard(hash);
   const std::scoped_lock lock(shard.lock);
-  PassOnLock(shard, owner, hash);
+  PassOnLock(shard, owner, hash, wakeups);
 }
 
 // The shard's own table uses the low bits.
@@ -126,35 +139,40 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
   TimePoint now = clock_.GetTime();
   QueueEntry entry(owner, hash, now);
   // With the shard's lock. Returns the other owner that holds the row lock, or null once this one does.
-  const auto try_acquire = [&]() -> const LockOwner* {
+  const auto try_acquire = [&]() -> LockOwner* {
     if (std::exchange(entry.is_woken, false)) --woken_counts_[owner.loop];
-    const LockOwner* const holder = shard.holders.TryAddHolder(hash, owner);
+    LockOwner* const holder = shard.TryAcquire(hash, owner);
     return holder == &owner ? nullptr : holder;
   };
 
   for (TimePoint spin_deadline = now + kMaxSpinDuration;; now = clock_.GetTime()) {
     std::unique_lock lock(shard.lock);
-    const LockOwner* const holder = try_acquire();
+    LockOwner* const holder = try_acquire();
     if (holder == nullptr) {
       if (entry.is_linked()) shard.Dequeue(entry);
       break;
     }
-    if (!entry.is_linked()) {
-      if (now < spin_deadline && ShouldSpin(owner, *holder, now)) {
-        lock.unlock();
-        for (size_t pause = 0; pause < kPausesPerSpin; ++pause) RelaxProcessor();
-        continue;
-      }
-      shard.Enqueue(entry);
+    if (!entry.is_linked() && now < spin_deadline && ShouldSpin(owner, *holder, now)) {
+      lock.unlock();
+      for (size_t pause = 0; pause < kPausesPerSpin; ++pause) RelaxProcessor();
+      continue;
     }
-    lock.unlock();
+    if (entry.is_linked() && owner.is_blocking && !entry.has_priority) shard.Dequeue(entry);
+    if (!entry.is_linked()) shard.Enqueue(entry);
+    {
+      // If the holder is itself waiting, this makes it move up in its own queue.
+      DeferredWakeups wakeups;
+      if (!holder->is_blocking.exchange(true)) wakeups.AddOwner(*holder);
+      lock.unlock();
+    }
     try {
       waiter.Suspend();
     } catch (...) {
       // The lock, or a wake-up that other waiters depend on, may have arrived meanwhile.
-      lock.lock();
+      DeferredWakeups wakeups;
+      const std::scoped_lock cleanup_lock(shard.lock);
       if (entry.is_linked()) shard.Dequeue(entry);
-      if (try_acquire() == nullptr) PassOnLock(shard, owner, hash);
+      if (try_acquire() == nullptr) PassOnLock(shard, owner, hash, wakeups);
       throw;
     }
     spin_deadline = clock_.GetTime() + kMaxSpinDuration;
@@ -162,7 +180,7 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
   MarkRunning(owner, now);
 }
 
-void RowLocks::PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash) {
+void RowLocks::PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups) {
   QueueEntry* entry = shard.FindFirstWaiter(hash);
   if (entry == nullptr) {
     shard.holders.RemoveHolder(hash);
@@ -183,7 +201,7 @@ void RowLocks::PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash) {
     ++entry->wake_count;
     entry->is_woken = true;
     ++woken_counts_[entry->owner.loop];
-    entry->owner.wakeup.Notify();
+    wakeups.AddOwner(entry->owner);
   }
 }
 

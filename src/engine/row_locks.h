@@ -3,7 +3,8 @@
 // Handing a lock to the first waiter leaves it idle until that fiber runs, which under load takes many times longer
 // than a pipelined transaction holds it; the queue then never drains. So a release frees the lock and wakes the
 // first waiters, which compete with running transactions. Only a waiter that keeps losing is handed the lock.
-// Woken waiters may hold other locks, so new transactions on their loop let them run first.
+// A waiter that others are waiting for goes to the front of the queue, or its lock would be held for as long as
+// this queue takes to drain. For the same reason, new transactions on a loop let its woken waiters run first.
 // See journal/commit_path.md.
 #pragma once
 
@@ -18,6 +19,8 @@ namespace hexad::engine {
 // Thread-safe.
 class RowLocks {
  public:
+  enum class Acquisition { kAlreadyHeld, kImmediate, kAfterWait };
+
   RowLocks(Environment& environment, WaitGraph& graph, size_t cache_bytes);
   ~RowLocks();
 
@@ -25,9 +28,9 @@ class RowLocks {
   TimePoint BeginTransaction(LockOwner& owner, LoopIndex loop);
 
   void PrefetchLock(uint64_t hash) const;
-  // Suspends, and throws as LockWaiter does. Returns false if the owner already holds the lock.
-  bool AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits);
-  void ReleaseLock(LockOwner& owner, uint64_t hash);
+  // Suspends, and throws as LockWaiter does.
+  Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits);
+  void ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups);
 
  private:
   struct Shard;
@@ -36,7 +39,7 @@ class RowLocks {
   [[nodiscard]] Shard& GetShard(uint64_t hash) const;
   void WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits);
   // The methods below need the shard's lock.
-  void PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash);
+  void PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups);
   [[nodiscard]] bool ShouldSpin(const LockOwner& owner, const LockOwner& holder, TimePoint now) const;
 
   const Clock& clock_;

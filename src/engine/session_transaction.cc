@@ -329,10 +329,11 @@ WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view ke
 
 void SessionTransaction::LockRow(WriteSet::Row& row) {
   if (row.is_locked || Contains(exclusive_trees_, row.tree) || FindCreatedTree(row.tree) != nullptr) return;
-  if (engine_.row_locks.AcquireLock(owner_, row.hash, {context_.deadline, lock_timeout_})) {
-    row.is_locked = true;
-    locked_rows_.push_back(&row - write_set_.GetRows().data());
-  }
+  const auto acquisition = engine_.row_locks.AcquireLock(owner_, row.hash, {context_.deadline, lock_timeout_});
+  if (acquisition == RowLocks::Acquisition::kAlreadyHeld) return;
+  if (acquisition == RowLocks::Acquisition::kAfterWait) prefetcher_.PrefetchRemainingLeaves();
+  row.is_locked = true;
+  locked_rows_.push_back(&row - write_set_.GetRows().data());
 }
 
 void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase) {
@@ -403,6 +404,7 @@ Lsn SessionTransaction::CommitWrites() {
 }
 
 void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
+  DeferredWakeups wakeups;
   // Oldest first, since those have had the longest time to collect waiters.
   const std::span<WriteSet::Row> rows = write_set_.GetRows();
   for (size_t index = savepoint.locked_row_count; index < locked_rows_.size(); ++index) {
@@ -410,7 +412,7 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
       engine_.row_locks.PrefetchLock(rows[locked_rows_[index + kLockPrefetchDistance]].hash);
     }
     WriteSet::Row& row = rows[locked_rows_[index]];
-    engine_.row_locks.ReleaseLock(owner_, row.hash);
+    engine_.row_locks.ReleaseLock(owner_, row.hash, wakeups);
     row.is_locked = false;
   }
   locked_rows_.resize(savepoint.locked_row_count);

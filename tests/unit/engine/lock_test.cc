@@ -48,6 +48,25 @@ TEST_F(LockTest, AWaiterIsNotStarvedByShortHolders) {
   });
 }
 
+TEST_F(LockTest, AWaiterThatBlocksOthersGoesFirst) {
+  RunTest([&] {
+    const auto holder = writer->Begin();
+    const auto early = writer->Begin();
+    const auto blocking = writer->Begin();
+    LockValue(*holder, tree, "key");
+    LockValue(*blocking, tree, "other");
+    BackgroundCall early_call([&] { LockValue(*early, tree, "key"); });
+    BackgroundCall blocking_call([&] { LockValue(*blocking, tree, "key"); });
+    BackgroundCall blocked_call([&] { LockValue(*writer->Begin(), tree, "other"); });
+    holder->Rollback();
+    EXPECT_EQ(blocking_call.WaitForSqlState(), "00000");
+    EXPECT_FALSE(early_call.IsFinished());
+    blocking->Rollback();
+    EXPECT_EQ(early_call.WaitForSqlState(), "00000");
+    EXPECT_EQ(blocked_call.WaitForSqlState(), "00000");
+  });
+}
+
 TEST_F(LockTest, WaitEndsOnLockTimeoutDeadlineOrInterruption) {
   RunTest([&] {
     const auto holder = writer->Begin();

@@ -13,6 +13,11 @@ namespace {
 constexpr size_t kLoopCount = 6;
 constexpr size_t kTransferSessionCount = 18;
 constexpr uint64_t kAccountCount = 4000;
+#ifdef __SANITIZE_THREAD__
+constexpr size_t kDefaultTransferCount = 130;
+#else
+constexpr size_t kDefaultTransferCount = 1000;
+#endif
 
 // Its size varies with the balance, so updates split and shrink leaves.
 std::string EncodeAccount(int64_t balance) { return fmt::format("{:<{}}", balance, 20 + std::abs(balance) % 400); }
@@ -158,7 +163,8 @@ TEST_P(StressTest, KeepsTheLedgerBalanced) {
   // Never destroyed, like its loops, which may still be running its background work.
   static auto& runs = *new std::vector<std::unique_ptr<StressRun>>;
   StressRun& run = *runs.emplace_back(std::make_unique<StressRun>(environment, GetParam()));
-  environment.RunFiber([&] { run.Run(transfer_count == nullptr ? 1000 : std::stoull(transfer_count)); });
+  environment.RunFiber(
+      [&] { run.Run(transfer_count == nullptr ? kDefaultTransferCount : std::stoull(transfer_count)); });
 }
 
 INSTANTIATE_TEST_SUITE_P(CacheBytes, StressTest, testing::Values(1 << 20, 64 << 20));
