@@ -1,11 +1,19 @@
 #include "cli/bench/connector.h"
 
+#include <openssl/crypto.h>
+
 #include <utility>
+
+#include "absl/debugging/leak_check.h"
 
 namespace hexad::cli {
 namespace {
 
 constexpr Duration kProbePeriod = 100ms;
+
+// Each of the 4,096 SCRAM iterations in libpq looks SHA-256 up under a lock of OpenSSL's library context, so threads
+// that share a context spend their time on that lock. The context is never freed: connections outlive their thread.
+void UsePrivateOpenSslContext() { OSSL_LIB_CTX_set0_default(absl::IgnoreLeak(OSSL_LIB_CTX_new())); }
 
 }  // namespace
 
@@ -44,6 +52,7 @@ absl::Status Connector::GetLastError() {
 }
 
 void Connector::RunAttempts() {
+  UsePrivateOpenSslContext();
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return is_stopped_ || !requests_.empty(); });

@@ -6,6 +6,7 @@ import subprocess
 import tomllib
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 import psycopg
 
@@ -26,9 +27,9 @@ DEFAULT_SETTINGS = {
 }
 
 
-def run_hexad(*arguments, check=True, input_text="", timeout_s=600):
+def run_hexad(*arguments, check=True, input_text="", timeout_s=600, binary=BINARY):
     """Runs the binary and returns its CompletedProcess. With `check`, a failure fails the test with its output."""
-    command = [str(BINARY), *map(str, arguments)]
+    command = [str(binary), *map(str, arguments)]
     result = subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=timeout_s)
     assert not check or result.returncode == 0, f"{' '.join(command)} failed:\n{result.stdout}{result.stderr}"
     return result
@@ -41,18 +42,19 @@ class Cluster:
     ({"server.max_snapshot_age": "2s"}).
     """
 
-    def __init__(self, directory, settings=None, **flags):
+    def __init__(self, directory: Path, settings: dict[str, Any] | None = None, binary: Path = BINARY, **flags: Any):
+        self.binary = binary
         self.directory = Path(directory)
         self.flags = DEFAULT_FLAGS | flags
         self.settings = DEFAULT_SETTINGS | (settings or {})
         self.allowed_log_patterns = []
         self.expected_names = set()
 
-    def run_command(self, *arguments, **options):
+    def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs `hexad ARGUMENTS --dir DIR`, with the options of run_hexad."""
-        return run_hexad(*arguments, "--dir", self.directory, **options)
+        return run_hexad(*arguments, "--dir", self.directory, binary=self.binary, **options)
 
-    def bring_up(self):
+    def bring_up(self) -> None:
         arguments = []
         if not (self.directory / "cluster.toml").exists():
             for name, value in self.flags.items():
@@ -62,32 +64,32 @@ class Cluster:
                 arguments += ["--set", f"{key}={json.dumps(value)}"]
         self.change_processes("local", "up", *arguments)
 
-    def bring_down(self):
+    def bring_down(self) -> None:
         self.change_processes("local", "down")
 
-    def change_processes(self, *arguments):
+    def change_processes(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         """Runs a command that may start or end processes. A process that ends at any other time has crashed."""
         self.check_processes()
         result = self.run_command(*arguments)
         self.expected_names = {name for name in self.list_names() if self.get_pid(name)}
         return result
 
-    def start_processes(self, *targets):
+    def start_processes(self, *targets: str) -> None:
         self.change_processes("local", "start", *targets)
 
-    def stop_processes(self, *targets):
+    def stop_processes(self, *targets: str) -> None:
         self.change_processes("local", "stop", *targets)
 
-    def kill_processes(self, *targets):
+    def kill_processes(self, *targets: str) -> None:
         self.change_processes("local", "kill", *targets)
 
-    def wipe_processes(self, *targets):
+    def wipe_processes(self, *targets: str) -> None:
         self.change_processes("local", "wipe", *targets)
 
-    def pause_processes(self, *targets):
+    def pause_processes(self, *targets: str) -> None:
         self.run_command("local", "pause", *targets)
 
-    def resume_processes(self, *targets):
+    def resume_processes(self, *targets: str) -> None:
         self.run_command("local", "resume", *targets)
 
     def partition_site(self, site):
@@ -97,11 +99,11 @@ class Cluster:
         self.run_command("local", "heal")
 
     @property
-    def dsn(self):
+    def dsn(self) -> str:
         """Finds the writer among all servers."""
         return self.run_command("local", "dsn").stdout.strip()
 
-    def get_server_dsn(self, name):
+    def get_server_dsn(self, name: str) -> str:
         return self.run_command("local", "dsn", "--server", name).stdout.strip()
 
     def open_connection(self, server=None, **options):
@@ -111,18 +113,18 @@ class Cluster:
     def read_config(self):
         return tomllib.loads((self.directory / "cluster.toml").read_text())
 
-    def list_names(self, kind=None, site=None):
+    def list_names(self, kind: str | None = None, site: str | None = None) -> list[str]:
         config = self.read_config()
         tables = [table for table_kind in ([kind] if kind else PROCESS_KINDS) for table in config[table_kind]]
         return [table["name"] for table in tables if site in (None, table["site"])]
 
-    def get_process_config(self, name):
+    def get_process_config(self, name: str) -> dict[str, Any]:
         """Returns the process's table: host, port, metrics_port, and client_port, status_port or peer_port."""
         config = self.read_config()
         table = next(table for kind in PROCESS_KINDS for table in config[kind] if table["name"] == name)
         return {"host": "127.0.0.1"} | table
 
-    def get_pid(self, name):
+    def get_pid(self, name: str) -> int | None:
         """Returns None unless the process is running."""
         try:
             pid, start_time, _ = (self.directory / name / "pid").read_text().split()
@@ -142,14 +144,14 @@ class Cluster:
     def read_log(self, name):
         return (self.directory / name / "log").read_text(errors="replace")
 
-    def fetch_metrics(self, name):
+    def fetch_metrics(self, name: str) -> str:
         """Returns the process's metrics in the Prometheus text format."""
         process = self.get_process_config(name)
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"http://{process['host']}:{process['metrics_port']}/metrics", timeout=60) as response:
             return response.read().decode()
 
-    def get_status(self):
+    def get_status(self) -> dict[str, Any]:
         return json.loads(self.run_command("status", "--json").stdout)
 
     def list_copy_nodes(self, segment_id, site=None):
@@ -169,13 +171,13 @@ class Cluster:
         except AssertionError as error:
             raise AssertionError(f"{error}\n{self.run_command('status', '--nodes').stdout}") from None
 
-    def wait_for_writer(self, excluded_name=None):
+    def wait_for_writer(self, excluded_name: str | None = None) -> str:
         """Returns the name of a writer that accepts commits."""
         return self.wait_for_status(
             lambda status: status["is_writable"] and status["writer"] != excluded_name, "a writer accepts commits"
         )["writer"]
 
-    def wait_until_healthy(self):
+    def wait_until_healthy(self) -> dict[str, Any]:
         """Waits for a writer, six ready copies of every segment, and every running process to take part."""
         def is_healthy(status):
             running_servers = [server for server in status["servers"] if self.get_pid(server["name"])]
@@ -214,7 +216,7 @@ class Cluster:
                 is_allowed = any(re.search(pattern, line) for pattern in self.allowed_log_patterns)
                 assert is_allowed or not FAILURE_PATTERN.search(line), f"{log_file.parent.name} logged: {line}"
 
-    def destroy_cluster(self):
+    def destroy_cluster(self) -> None:
         """Stops everything and deletes the data. Keeps the logs, in DIRECTORY-logs, and fails if they show a crash."""
         if not self.directory.exists():
             return

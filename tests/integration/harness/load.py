@@ -3,6 +3,7 @@ import re
 import signal
 import subprocess
 import threading
+from typing import Any
 
 from .cluster import BINARY
 from .waiting import DEFAULT_TIMEOUT_S, wait_until
@@ -21,21 +22,21 @@ DEFAULT_FLAGS = {
 
 
 class Load:
-    """`hexad bench` in the background. `flags` are its flags; a list repeats one.
+    """`hexad bench` in the background. `flags` are its flags; a list repeats one, and False omits one.
 
     The benchmark records the outcome of every transaction, and at the end checks that each acknowledged one is
     present, each refused one is absent, and every other is whole or absent.
     """
 
-    def __init__(self, dsn, **flags):
+    def __init__(self, dsn: str, **flags: Any):
         command = [str(BINARY), "bench", "--json", "--dsn", dsn]
         for name, values in (DEFAULT_FLAGS | flags).items():
             flag = "--" + name.replace("_", "-")
             for value in values if isinstance(values, list) else [values]:
-                command += [flag] if value is True else [flag, str(value)]
+                command += [] if value is False else [flag] if value is True else [flag, str(value)]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-        self.progress_lines = []
-        self.rates = []
+        self.progress_lines: list[str] = []
+        self.rates: list[int] = []
         self.reader = threading.Thread(target=self.read_progress, daemon=True)
         self.reader.start()
 
@@ -58,12 +59,17 @@ class Load:
     def finish_and_verify(self):
         """Ends the load, fails unless the tables match its record, and returns the benchmark's result."""
         self.process.send_signal(signal.SIGINT)
+        result = self.wait_for_result()
+        print({key: result[key] for key in ("longest_pause_ms", "acknowledged", "refused", "unknown", "errors")})
+        return result
+
+    def wait_for_result(self) -> dict[str, Any]:
+        """Like finish_and_verify, but lets the load run for its duration."""
         output = self.process.stdout.read()
         self.reader.join()
         assert self.process.wait() == 0, "hexad bench failed:\n" + "".join(self.progress_lines[-30:])
         result = json.loads(output)
         assert result["verified"] and result["acknowledged"] > 0
-        print({key: result[key] for key in ("longest_pause_ms", "acknowledged", "refused", "unknown", "errors")})
         return result
 
     def finish_without_failures(self):
@@ -73,6 +79,6 @@ class Load:
         assert not failures, "".join(self.progress_lines[-60:])
         return result
 
-    def kill_process(self):
+    def kill_process(self) -> None:
         self.process.kill()
         self.process.wait()
