@@ -27,6 +27,8 @@ class ClientChannel final : public sql::Client {
 
   // Suspends until a whole message has arrived. A framing error or the idle-in-transaction timeout closes the channel.
   Message ReceiveMessage();
+  // What has arrived after that message.
+  [[nodiscard]] std::string_view GetBufferedInput() const { return reader_.GetBufferedBytes(); }
   // True while ReceiveMessage waits for the client between statements.
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
 

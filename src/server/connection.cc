@@ -81,7 +81,7 @@ void Connection::RunSession(const Login& login) {
       {login.user, login.database, stream_->GetPeerAddress(), login.is_read_only, terminate}, channel_);
   channel_.SetSession(*session_);
 
-  const CancelKey key = {session_->GetId(), sql::LoadBigEndian<uint32_t>(GenerateSecret(sizeof(uint32_t)).data())};
+  const CancelKey key = {session_->GetId(), sql::LoadBigEndian<uint32_t>(GenerateSecret(sizeof(uint32_t)))};
   context_.registry.Add(key, shared_from_this());
   const absl::Cleanup unregister = [&] { context_.registry.Remove(key.session_id); };
 

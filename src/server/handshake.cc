@@ -80,7 +80,7 @@ void Handshake::SendOutput() { ThrowIfFailed(stream_.Write(std::exchange(output_
 
 void Handshake::StartTls() {
   // Bytes that arrived before the handshake would otherwise be read as if TLS had protected them.
-  if (reader_.HasBufferedBytes()) {
+  if (!reader_.GetBufferedBytes().empty()) {
     throw engine::Error(sql_state::kProtocolViolation, "received unencrypted data after the SSL request");
   }
   output_ = "S";

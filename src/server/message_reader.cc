@@ -1,7 +1,6 @@
 #include "server/message_reader.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
@@ -26,15 +25,16 @@ void FieldReader::ThrowTrailingBytes() const {
                       rest_.size());
 }
 
-void MessageReader::ThrowInvalidLength(size_t length, size_t max_bytes) {
+void ThrowInvalidLength(size_t length, size_t max_bytes) {
   throw engine::Error(sql_state::kProtocolViolation, "invalid message length {}: expected {} to {} bytes", length,
-                      kLengthBytes, max_bytes);
+                      sizeof(uint32_t), max_bytes);
 }
 
 absl::Status MessageReader::Fill(TimePoint deadline) {
-  const size_t buffered_bytes = end_ - start_;
+  const size_t buffered_bytes = buffered_.size();
+  const bool was_filled = buffered_.end() == buffer_.get() + capacity_;
   size_t capacity = capacity_;
-  if (buffered_bytes == capacity_ || (end_ == capacity_ && capacity_ < kStreamingCapacity)) {
+  if (buffered_bytes == capacity_ || (was_filled && capacity_ < kStreamingCapacity)) {
     capacity = std::max(2 * capacity_, kInitialCapacity);
   } else if (buffered_bytes == 0 && capacity_ > kStreamingCapacity) {
     capacity = kStreamingCapacity;
@@ -42,17 +42,17 @@ absl::Status MessageReader::Fill(TimePoint deadline) {
 
   if (capacity != capacity_) {
     auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
-    std::copy_n(buffer_.get() + start_, buffered_bytes, buffer.get());
+    std::ranges::copy(buffered_, buffer.get());
     buffer_ = std::move(buffer);
     capacity_ = capacity;
-  } else if (start_ != 0) {
-    std::memmove(buffer_.get(), buffer_.get() + start_, buffered_bytes);
+  } else if (buffered_.begin() != buffer_.get()) {
+    std::ranges::copy(buffered_, buffer_.get());
   }
-  start_ = 0;
-  end_ = buffered_bytes;
+  buffered_ = {buffer_.get(), buffered_bytes};
 
-  HEXAD_ASSIGN_OR_RETURN(const size_t read_bytes, stream_.Read({buffer_.get() + end_, capacity_ - end_}, deadline));
-  end_ += read_bytes;
+  const std::span<char> free_space = std::span(buffer_.get(), capacity_).subspan(buffered_bytes);
+  HEXAD_ASSIGN_OR_RETURN(const size_t read_bytes, stream_.Read(free_space, deadline));
+  buffered_ = {buffer_.get(), buffered_bytes + read_bytes};
   return absl::OkStatus();
 }
 

@@ -21,14 +21,14 @@ class FieldReader {
     if (size > rest_.size()) [[unlikely]] {
       ThrowTruncated();
     }
-    const std::string_view bytes(rest_.data(), size);
+    const std::string_view bytes = rest_.substr(0, size);
     rest_.remove_prefix(size);
     return bytes;
   }
 
   template <typename Integer>
   Integer ReadInteger() {
-    return sql::LoadBigEndian<Integer>(ReadBytes(sizeof(Integer)).data());
+    return sql::LoadBigEndian<Integer>(ReadBytes(sizeof(Integer)));
   }
 
   // Reads a string that ends with a zero byte.
@@ -81,43 +81,45 @@ enum class Framing {
   kTyped,    // A type byte first.
 };
 
+[[noreturn]] void ThrowInvalidLength(size_t length, size_t max_bytes);
+
+// Removes the first message from `bytes`, if it is complete. Throws if its length is invalid or above `max_bytes`.
+inline std::optional<Message> ConsumeMessage(std::string_view& bytes, Framing framing, size_t max_bytes) {
+  const size_t type_bytes = framing == Framing::kTyped ? 1 : 0;
+  if (bytes.size() < type_bytes + sizeof(uint32_t)) return std::nullopt;
+  const size_t length = sql::LoadBigEndian<uint32_t>(bytes.substr(type_bytes));
+  if (length < sizeof(uint32_t) || length > max_bytes) [[unlikely]] {
+    ThrowInvalidLength(length, max_bytes);
+  }
+  if (bytes.size() < type_bytes + length) return std::nullopt;
+  const Message message = {type_bytes == 0 ? FrontendMessage::kStartupPacket : FrontendMessage{bytes.front()},
+                           bytes.substr(type_bytes + sizeof(uint32_t), length - sizeof(uint32_t))};
+  bytes.remove_prefix(type_bytes + length);
+  return message;
+}
+
 // Buffers a stream and splits it into messages. The buffer grows with the bytes that arrive, never with the length
 // that a header claims, and shrinks again after a large message.
 class MessageReader {
  public:
   explicit MessageReader(Stream& stream) : stream_(stream) {}
 
-  // Returns the next message if all of it is buffered. Throws if its length is invalid or above `max_bytes`.
+  // Returns the next message if all of it is buffered.
   std::optional<Message> TakeMessage(Framing framing, size_t max_bytes) {
-    const size_t type_bytes = framing == Framing::kTyped ? 1 : 0;
-    const size_t buffered_bytes = end_ - start_;
-    if (buffered_bytes < type_bytes + kLengthBytes) return std::nullopt;
-    const char* header = buffer_.get() + start_;
-    const size_t length = sql::LoadBigEndian<uint32_t>(header + type_bytes);
-    if (length < kLengthBytes || length > max_bytes) [[unlikely]] {
-      ThrowInvalidLength(length, max_bytes);
-    }
-    if (buffered_bytes < type_bytes + length) return std::nullopt;
-    start_ += type_bytes + length;
-    return Message{type_bytes == 0 ? FrontendMessage::kStartupPacket : FrontendMessage{*header},
-                   {header + type_bytes + kLengthBytes, length - kLengthBytes}};
+    return ConsumeMessage(buffered_, framing, max_bytes);
   }
 
   // Reads from the stream once. Suspends.
   absl::Status Fill(TimePoint deadline);
 
-  [[nodiscard]] bool HasBufferedBytes() const { return start_ != end_; }
+  // The bytes after the last message taken.
+  [[nodiscard]] std::string_view GetBufferedBytes() const { return buffered_; }
 
  private:
-  static constexpr size_t kLengthBytes = 4;
-
-  [[noreturn]] static void ThrowInvalidLength(size_t length, size_t max_bytes);
-
   Stream& stream_;
   std::unique_ptr<char[]> buffer_;
   size_t capacity_ = 0;
-  size_t start_ = 0;
-  size_t end_ = 0;
+  std::string_view buffered_;
 };
 
 }  // namespace hexad::server

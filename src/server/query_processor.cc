@@ -6,6 +6,7 @@
 
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 #include "server/parameters.h"
 
 namespace hexad::server {
@@ -15,6 +16,8 @@ namespace {
 // transaction it runs for longer, so that it rarely yields while holding row locks.
 constexpr size_t kMessagesPerYield = 256;
 constexpr size_t kMessagesPerYieldInTransaction = 2048;
+// With the current statement, this fills the engine's batch of announced keys.
+constexpr size_t kMaxPrefetchedBindCount = 63;
 
 constexpr char kStatementTarget = 'S';
 constexpr char kPortalTarget = 'P';
@@ -109,6 +112,7 @@ void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage typ
   session_.AbortStatement();
   AppendDiagnostic(BackendMessage::kErrorResponse, "ERROR", error, channel_.GetHeldOutput());
   is_skipping_to_sync_ = !EndsQueryCycle(type);
+  prefetched_bind_count_ = 0;
   if (is_skipping_to_sync_) channel_.Flush();
 }
 
@@ -189,24 +193,8 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   const std::string_view portal_name = fields.ReadString();
   const std::string_view statement_name = fields.ReadString();
   const StatementPointer& statement = FindStatement(statement_name);
-  ReadFormats(fields, parameter_formats_);
-  const size_t parameter_count = fields.ReadInteger<uint16_t>();
-  CheckFormatCount(parameter_formats_, parameter_count, "parameters");
-
   BoundPortal& bound = BindPortal(portal_name, statement);
-  const std::span<const sql::TypeId> types = statement->GetParameterTypes();
-  if (parameter_count != types.size()) {
-    throw engine::Error(sql_state::kProtocolViolation,
-                        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
-                        parameter_count, statement_name, types.size());
-  }
-  const std::span<sql::Value> values = bound.portal->GetParameters();
-  const std::span<const uint32_t> declared_oids = FindDeclaredOids(statement_name);
-  const sql::TimeZone& time_zone = session_.GetTimeZone();
-  for (size_t i = 0; i < parameter_count; ++i) {
-    ReadParameter(fields, types[i], GetOidOrZero(declared_oids, i), SelectFormat(parameter_formats_, i), time_zone,
-                  values[i]);
-  }
+  ReadParameters(fields, statement_name, statement->GetParameterTypes(), bound.portal->GetParameters());
   ReadFormats(fields, bound.result_formats);
   fields.ExpectEnd();
   if (bound.result_formats.size() > 1 && statement->ReturnsRows()) {
@@ -214,6 +202,55 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   }
   bound.statement = statement;
   AppendMessage(BackendMessage::kBindComplete, channel_.GetStatementOutput(*statement));
+
+  if (prefetched_bind_count_ > 0) {
+    --prefetched_bind_count_;
+  } else {
+    PrefetchBufferedBinds(bound);
+  }
+}
+
+void QueryProcessor::ReadParameters(FieldReader& fields, std::string_view statement_name,
+                                    std::span<const sql::TypeId> types, std::span<sql::Value> values) {
+  ReadFormats(fields, parameter_formats_);
+  const size_t parameter_count = fields.ReadInteger<uint16_t>();
+  CheckFormatCount(parameter_formats_, parameter_count, "parameters");
+  if (parameter_count != types.size()) {
+    throw engine::Error(sql_state::kProtocolViolation,
+                        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                        parameter_count, statement_name, types.size());
+  }
+  const std::span<const uint32_t> declared_oids = FindDeclaredOids(statement_name);
+  const sql::TimeZone& time_zone = session_.GetTimeZone();
+  for (size_t i = 0; i < parameter_count; ++i) {
+    ReadParameter(fields, types[i], GetOidOrZero(declared_oids, i), SelectFormat(parameter_formats_, i), time_zone,
+                  values[i]);
+  }
+}
+
+// Overlaps the cache misses of a pipeline, which would otherwise follow one another with row locks held.
+void QueryProcessor::PrefetchBufferedBinds(const BoundPortal& current) {
+  std::string_view input = channel_.GetBufferedInput();
+  try {
+    while (prefetched_bind_count_ < kMaxPrefetchedBindCount) {
+      const std::optional<Message> message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+      // A Parse message may change what a later statement name refers to.
+      if (!message || message->type == FrontendMessage::kParse) return;
+      if (message->type != FrontendMessage::kBind) continue;
+      // A statement that is alone gains nothing.
+      if (prefetched_bind_count_++ == 0) session_.Prefetch(*current.statement, current.portal->GetParameters());
+      FieldReader fields(message->payload);
+      fields.ReadString();
+      const std::string_view statement_name = fields.ReadString();
+      const sql::PreparedStatement& statement = *FindStatement(statement_name);
+      prefetch_parameters_.resize(statement.GetParameterTypes().size());
+      ReadParameters(fields, statement_name, statement.GetParameterTypes(), prefetch_parameters_);
+      session_.Prefetch(statement, prefetch_parameters_);
+    }
+  } catch (const engine::Error&) {
+    // The error is reported when its message is handled.
+    RecordProbe("server.prefetch_error");
+  }
 }
 
 void QueryProcessor::HandleDescribe(FieldReader& fields) {

@@ -54,7 +54,11 @@ class QueryProcessor {
   void HandleExecute(FieldReader& fields);
   void HandleClose(FieldReader& fields);
   void FinishQueryCycle();
+  void PrefetchBufferedBinds(const BoundPortal& current);
 
+  // Reads the parameter formats and values of a Bind message.
+  void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
+                      std::span<sql::Value> values);
   const StatementPointer& FindStatement(std::string_view name);
   [[nodiscard]] std::span<const uint32_t> FindDeclaredOids(std::string_view statement_name) const;
   BoundPortal& FindPortal(std::string_view name);
@@ -73,6 +77,9 @@ class QueryProcessor {
   std::vector<sql::Format> parameter_formats_;
   bool is_skipping_to_sync_ = false;
   size_t messages_since_yield_ = 0;
+  // How many of the next Bind messages PrefetchBufferedBinds has seen.
+  size_t prefetched_bind_count_ = 0;
+  std::vector<sql::Value> prefetch_parameters_;
 };
 
 }  // namespace hexad::server

@@ -113,7 +113,7 @@ void CopyReader::MoveToLine(size_t byte_count) {
   if (line_.size() + byte_count > max_row_bytes_) {
     throw engine::Error(sql_state::kProgramLimitExceeded, "row exceeds the limit of {} bytes", max_row_bytes_);
   }
-  line_.append(input_.data(), byte_count);
+  line_.append(input_, 0, byte_count);
   input_.remove_prefix(byte_count);
 }
 

@@ -101,6 +101,10 @@ class Session {
   // Starts an implicit transaction if none is open. A `row_limit` of 0 means none.
   virtual ExecutionResult Execute(Portal& portal, uint64_t row_limit) = 0;
 
+  // A hint that `statement` will soon run with `parameters`: announces its row's key to the engine. Never suspends, and
+  // an error leaves the session unchanged. Give at most 64 hints at a time, in the order of execution.
+  virtual void Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) = 0;
+
   // At Sync, and before the last tag of a simple query: commits the implicit transaction, if one is open.
   virtual void CommitImplicitTransaction() = 0;
   // After any error: rolls back an implicit transaction, or marks a transaction block as failed.

@@ -26,6 +26,12 @@ struct ScanRequest {
 struct ScanPlan {
   ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context);
 
+  // The first value that the path allows for the primary key's column at `position`, or null.
+  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const {
+    const bool is_known = path.index == &table.primary_key && position < path.equalities.size();
+    return is_known ? path.equalities[position].data() : nullptr;
+  }
+
   const Table& table;
   std::optional<Expression> filter;
   AccessPath path;

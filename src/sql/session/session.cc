@@ -6,6 +6,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
+#include "sql/row_codec.h"
 #include "sql/session/session_registry.h"
 #include "sql/statements/planner.h"
 
@@ -143,6 +144,21 @@ class SqlSession final : public Session {
                                        : ResumePortal(portal, *statement.plan, row_limit);
     std::move(close_on_error).Cancel();
     return result;
+  }
+
+  void Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
+    const Plan* plan = static_cast<const SessionStatement&>(statement).plan.get();
+    if (plan == nullptr || plan->table == nullptr) return;
+    const Index& primary_key = plan->table->primary_key;
+    context_.parameters = parameters;
+    prefetch_key_.clear();
+    for (size_t position = 0; position < primary_key.columns.size(); ++position) {
+      const Expression* expression = plan->FindKeyExpression(position);
+      // A function may have an effect, or suspend.
+      if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) break;
+      AppendKeyColumn(expression->type.id, EvaluateExpression(*expression, {}, context_), prefetch_key_);
+    }
+    if (!prefetch_key_.empty()) transaction_->Prefetch(primary_key.tree, prefetch_key_);
   }
 
   void CommitImplicitTransaction() override {
@@ -303,6 +319,7 @@ class SqlSession final : public Session {
   TransactionBlock block_{context_, portals_};
   StatementMap named_statements_;
   const SessionState state_{context_, block_, named_statements_};
+  std::string prefetch_key_;
   // Fits "INSERT 0" and any count.
   std::array<char, 32> tag_buffer_{};
   // Last, so that no other session reaches this one while it is destroyed.

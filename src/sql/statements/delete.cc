@@ -14,6 +14,10 @@ class DeletePlan final : public WritePlan {
         scan_(target, std::move(request), context),
         scanner_(scan_, context) {}
 
+  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
+    return scan_.FindKeyExpression(position);
+  }
+
  private:
   void WriteRows() override {
     scanner_.Open();

@@ -68,6 +68,11 @@ class InsertPlan final : public WritePlan {
     if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict.syntax->infer);
   }
 
+  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
+    const auto column = std::ranges::find(values_.columns, table->primary_key.columns[position]);
+    return column == values_.columns.end() ? nullptr : &values_.values[column - values_.columns.begin()];
+  }
+
  private:
   void WriteRows() override {
     ExecutionContext& context = GetContext();

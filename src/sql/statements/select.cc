@@ -65,6 +65,10 @@ class SelectPlan final : public Plan {
 
   Outcome Execute() override { return {.rows = OpenSelectStream(query_, result_columns, context_)}; }
 
+  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
+    return query_.scans.front().FindKeyExpression(position);
+  }
+
  private:
   ExecutionContext& context_;
   SelectQuery query_;

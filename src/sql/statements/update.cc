@@ -18,6 +18,10 @@ class UpdatePlan final : public WritePlan {
         scanner_(scan_, context),
         moves_scanned_entries_(writer_.CanChangeEntries(*scan_.path.index)) {}
 
+  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
+    return scan_.FindKeyExpression(position);
+  }
+
  private:
   void WriteRows() override {
     scanner_.Open();

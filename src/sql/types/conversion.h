@@ -10,10 +10,11 @@
 
 namespace hexad::sql {
 
+// `bytes` has at least the integer's size.
 template <typename Integer>
-Integer LoadBigEndian(const char* bytes) {
+Integer LoadBigEndian(std::string_view bytes) {
   Integer value;
-  std::memcpy(&value, bytes, sizeof(value));
+  std::memcpy(&value, bytes.begin(), sizeof(value));
   return boost::endian::big_to_native(value);
 }
 

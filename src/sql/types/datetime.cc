@@ -86,8 +86,7 @@ void AppendDatetimeText(TypeId type, int64_t value, const TimeZone& time_zone, s
 
 int64_t DecodeBinaryDatetime(TypeId type, std::string_view bytes) {
   CheckBinarySize(type, bytes, GetTypeLength(type));
-  const int64_t value =
-      type == TypeId::kDate ? LoadBigEndian<int32_t>(bytes.data()) : LoadBigEndian<int64_t>(bytes.data());
+  const int64_t value = type == TypeId::kDate ? LoadBigEndian<int32_t>(bytes) : LoadBigEndian<int64_t>(bytes);
   return IsInfinite(type, value) ? value : CheckFiniteDatetime(type, value);
 }
 

@@ -196,11 +196,11 @@ class DatetimeParser {
     minute_ = ConvertDigits(ConsumeDigits());
     if (!ConsumeCharacter(rest_, ':')) return;
     second_ = ConvertDigits(ConsumeDigits());
-    const char* fraction_start = rest_.data();
+    const char* fraction_start = rest_.begin();
     if (!ConsumeCharacter(rest_, '.')) return;
     ConsumeWhile(rest_, IsDigit);
     double fraction = 0;
-    std::from_chars(fraction_start, rest_.data(), fraction);
+    std::from_chars(fraction_start, rest_.begin(), fraction);
     microsecond_ = std::llrint(fraction * kMicrosecondsPerSecond);
   }
 

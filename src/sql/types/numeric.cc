@@ -65,7 +65,7 @@ BigInteger WidenToScale(const Numeric& value, int32_t scale) {
 
 template <typename Integer>
 Integer DivideRounding(const Integer& dividend, const Integer& divisor) {
-  const Integer quotient = dividend / divisor;
+  Integer quotient = dividend / divisor;
   Integer remainder = dividend % divisor;
   if (remainder < 0) remainder = -remainder;
   if (remainder < (divisor < 0 ? -divisor : divisor) - remainder) return quotient;
@@ -166,10 +166,10 @@ void AppendNumericText(const Numeric& value, std::string& output) {
 Numeric DecodeBinaryNumeric(std::string_view bytes) {
   constexpr size_t kHeaderBytes = 8;
   if (bytes.size() < kHeaderBytes) CheckBinarySize(TypeId::kNumeric, bytes, kHeaderBytes);
-  const size_t group_count = LoadBigEndian<uint16_t>(bytes.data());
-  const auto weight = LoadBigEndian<int16_t>(bytes.data() + 2);
-  const auto sign = LoadBigEndian<uint16_t>(bytes.data() + 4);
-  const int32_t scale = LoadBigEndian<uint16_t>(bytes.data() + 6);
+  const size_t group_count = LoadBigEndian<uint16_t>(bytes);
+  const auto weight = LoadBigEndian<int16_t>(bytes.substr(2));
+  const auto sign = LoadBigEndian<uint16_t>(bytes.substr(4));
+  const int32_t scale = LoadBigEndian<uint16_t>(bytes.substr(6));
   CheckBinarySize(TypeId::kNumeric, bytes, kHeaderBytes + 2 * group_count);
   if (sign == 0xc000 || sign == 0xd000 || sign == 0xf000) ThrowNotFinite();
   if (sign != 0 && sign != kNegativeSign) {
@@ -180,7 +180,7 @@ Numeric DecodeBinaryNumeric(std::string_view bytes) {
   __int128 coefficient = 0;
   int32_t pending_digit_count = (weight + 1) * kGroupDigits + scale;
   for (size_t i = 0; i < group_count; ++i) {
-    const auto group = LoadBigEndian<uint16_t>(bytes.data() + kHeaderBytes + 2 * i);
+    const auto group = LoadBigEndian<uint16_t>(bytes.substr(kHeaderBytes + 2 * i));
     if (group > 9999) {
       throw engine::Error(sql_state::kInvalidBinaryRepresentation, "invalid digit {} in a binary numeric", group);
     }

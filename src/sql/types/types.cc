@@ -46,7 +46,7 @@ const TypeDescriptor& GetDescriptor(TypeId type) { return *std::ranges::find(kTy
 template <typename Integer>
 int64_t DecodeBinaryInteger(TypeId type, std::string_view bytes) {
   CheckBinarySize(type, bytes, sizeof(Integer));
-  return LoadBigEndian<Integer>(bytes.data());
+  return LoadBigEndian<Integer>(bytes);
 }
 
 }  // namespace

@@ -5,10 +5,11 @@
 
 namespace hexad::server {
 
-MemoryDatabase::MemoryDatabase(Environment& environment, const FrontendOptions& options)
+MemoryDatabase::MemoryDatabase(Environment& environment, const FrontendOptions& options,
+                               const engine::EngineOptions& engine_options)
     : storage_(environment),
       volume_(storage_.CreateVolume()),
-      engine_(engine::CreateEngine(environment, volume_, {})),
+      engine_(engine::CreateEngine(environment, volume_, engine_options)),
       database_(sql::CreateDatabase(environment, *engine_, {})),
       frontend_(
           environment, *engine_, *database_, [this](TimePoint deadline) { return ListUsers(deadline); }, options) {

@@ -15,7 +15,8 @@ inline constexpr const char* kTestPassword = "password";
 // The front end, the SQL layer and the engine on an in-memory volume. Never destroyed after StartFrontend.
 class MemoryDatabase {
  public:
-  MemoryDatabase(Environment& environment, const FrontendOptions& options);
+  MemoryDatabase(Environment& environment, const FrontendOptions& options,
+                 const engine::EngineOptions& engine_options = {});
 
   // Both are called from a fiber. StartVolume returns once the engine is the writer.
   void StartFrontend();

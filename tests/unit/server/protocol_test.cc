@@ -79,6 +79,39 @@ TEST(ExtendedQuery, NamedPortalsLastUntilTheTransactionEnds) {
       {.max_portal_count = 2});
 }
 
+TEST(ExtendedQuery, APipelineOverlapsItsCacheMisses) {
+  simulation::RunSimulated([](Environment& environment) {
+    volume::MemoryStorage& storage = StartTestDatabase(environment, {}, {.cache_bytes = 2 << 20}).GetStorage();
+    TestClient client(environment);
+    client.LogIn();
+    client.RunQuery("CREATE TABLE t (k int PRIMARY KEY, v text)");
+    client.Send(EncodeParse("insert", fmt::format("INSERT INTO t VALUES ($1, '{}')", std::string(1000, 'x'))));
+    for (int key = 0; key < 8000; ++key) {
+      client.Exchange(EncodeBind("", "insert", {std::to_string(key)}) + EncodeExecute() + EncodeSync());
+    }
+
+    int read_count = 0;
+    int max_read_count = 0;
+    storage.SetReadHook([&](PageId) {
+      max_read_count = std::max(max_read_count, ++read_count);
+      Sleep(1ms);
+      --read_count;
+      return absl::OkStatus();
+    });
+    client.RunQuery("SELECT v FROM t WHERE k = 0");
+    std::string pipeline = EncodeParse("update", "UPDATE t SET v = 'y' WHERE k = $1");
+    std::string expected_reply = "1 ";
+    for (int key = 100; key <= 1000; key += 100) {
+      pipeline += EncodeBind("", "update", {std::to_string(key)}) + EncodeExecute();
+      expected_reply += "2 C:UPDATE 1 ";
+    }
+    // Looking ahead must not report this error early.
+    EXPECT_EQ(client.Exchange(pipeline + EncodeBind("", "update", {"x"}) + EncodeSync()),
+              expected_reply + "E:22P02 Z:I");
+    EXPECT_GE(max_read_count, 9);
+  });
+}
+
 TEST(Copy, StreamsInAndOut) {
   RunWithClient([](Environment&, TestClient& client) {
     const std::string copy_in = EncodeQuery("COPY t FROM STDIN");

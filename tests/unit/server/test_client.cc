@@ -165,10 +165,11 @@ std::string TestClient::Exchange(std::string_view bytes) {
   return ReadReply();
 }
 
-MemoryDatabase& StartTestDatabase(Environment& environment, FrontendOptions options) {
+MemoryDatabase& StartTestDatabase(Environment& environment, FrontendOptions options,
+                                  const engine::EngineOptions& engine_options) {
   options.client_address = kTestAddress;
   options.require_tls = false;
-  auto& database = *new MemoryDatabase(environment, options);
+  auto& database = *new MemoryDatabase(environment, options, engine_options);
   database.StartVolume();
   database.StartFrontend();
   return database;

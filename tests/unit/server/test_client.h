@@ -59,7 +59,8 @@ class TestClient {
 };
 
 // Starts a MemoryDatabase at kTestAddress, without TLS. It lives until the process ends.
-MemoryDatabase& StartTestDatabase(Environment& environment, FrontendOptions options = {});
+MemoryDatabase& StartTestDatabase(Environment& environment, FrontendOptions options = {},
+                                  const engine::EngineOptions& engine_options = {});
 
 // Sends a cancel request on a new connection, and waits until the server closes that.
 void SendCancelRequest(Environment& environment, CancelKey key);

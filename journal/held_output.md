@@ -1,0 +1,45 @@
+# Holding client output until it is durable
+
+## Problem
+
+A commit releases its row locks before its redo is durable, so later transactions observe undurable data. I11 says that
+no client may learn of it. The protocol front end must enforce that without giving back what early lock release gains,
+at about 1,500,000 Bind/Execute pairs per second.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, and were not measured.
+
+| Option | Consequence |
+|---|---|
+| Wait for durability in every statement that observed an undurable commit | The wait holds the row lock, so a hot account gets one update per quorum round trip |
+| Wait at each Sync, in the session's fiber | A connection has one transaction in flight, however deep its pipeline |
+| One fiber that polls the barrier between messages | An acknowledgement is stuck while the next transaction waits for a lock or a page |
+| A second fiber per connection that sends sealed ranges of output | One more context switch per reply, and one more stack |
+
+The session seals its output at each Sync with the barrier of that moment, and runs on. The sender runs only when the
+session suspends, and writes every range that is satisfied by then at once, so no timer or size threshold is needed
+for batching. Output is held by default. The exemption covers a bare write tag in a block, with the ParseComplete,
+BindComplete, ParameterDescription and NoData of the same statement. Exempting those for any statement would let a
+client discover an undurable table by preparing a statement on it.
+
+With the ledger on an in-memory volume, `strace -c` counted 3,666 `recvfrom` and 3,662 `sendto` calls in one second.
+An idle TLS connection that has run one query adds 64 KiB to the server's resident memory (900 connections).
+
+## Prefetching for a pipeline
+
+Statements run in order, so a pipelined transaction took its cache misses one after another, with row locks held.
+While the engine reports recent misses or lock contention, the front end now decodes up to 64 buffered Bind messages
+ahead, and the engine starts loading the page of each primary key. Those parameters are decoded twice.
+
+`hexad bench --skip-load --duration 3` on nine storage nodes, with a 32 MiB cache and four session threads, alternating.
+The 32-core machine had a load average of 80 to 110 from other work, so only the direction means anything.
+
+| Workload | Row changes/s without | With |
+|---|---|---|
+| 1,000,000 accounts, uniform, 8 connections | 3,916, 4,022, 6,379 | 5,565, 4,344, 8,168 |
+| 1,000 accounts, Zipf, 128 connections | 47,510, 50,671, 37,501 | 34,883, 39,543, 48,314 |
+
+Prefetching won all three pairs with cache misses. With contention and a small table it lost two pairs of three, by
+no more than the spread between runs. Whether warming the processor's cache pays for the second decoding is open, and
+needs an idle machine.
