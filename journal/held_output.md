@@ -29,17 +29,20 @@ An idle TLS connection that has run one query adds 64 KiB to the server's reside
 ## Prefetching for a pipeline
 
 Statements run in order, so a pipelined transaction took its cache misses one after another, with row locks held.
-While the engine reports recent misses or lock contention, the front end now decodes up to 64 buffered Bind messages
-ahead, and the engine starts loading the page of each primary key. Those parameters are decoded twice.
+The front end now decodes the buffered Bind messages ahead, 64 at a time, and announces each primary key to the engine.
+Those parameters are decoded twice. The first version did this only after recent misses or lock contention. The second,
+which is kept, does it for every pipeline, because the engine now reuses the lookups that it makes for announced keys.
 
 `hexad bench --skip-load --duration 3` on nine storage nodes, with a 32 MiB cache and four session threads, alternating.
-The 32-core machine had a load average of 80 to 110 from other work, so only the direction means anything.
+The 32-core machine had a load average of 80 to 125 from other work.
 
-| Workload | Row changes/s without | With |
-|---|---|---|
-| 1,000,000 accounts, uniform, 8 connections | 3,916, 4,022, 6,379 | 5,565, 4,344, 8,168 |
-| 1,000 accounts, Zipf, 128 connections | 47,510, 50,671, 37,501 | 34,883, 39,543, 48,314 |
+| Version | Workload | Row changes/s without | With |
+|---|---|---|---|
+| First | 1,000,000 accounts, uniform, 8 connections | 3,916, 4,022, 6,379 | 5,565, 4,344, 8,168 |
+| First | 1,000 accounts, Zipf, 128 connections | 47,510, 50,671, 37,501 | 34,883, 39,543, 48,314 |
+| Second | 1,000,000 accounts, uniform, 8 connections | 13,343, 10,371, 16,322 | 6,043, 19,348, 17,065 |
+| Second | 1,000 accounts, Zipf, 128 connections | 67,994, 101,490, 77,245 | 85,520, 91,654, 64,184 |
 
-Prefetching won all three pairs with cache misses. With contention and a small table it lost two pairs of three, by
-no more than the spread between runs. Whether warming the processor's cache pays for the second decoding is open, and
-needs an idle machine.
+The spread between runs exceeds the differences, so these figures show neither a gain nor a loss. A simulated test does
+show that ten pipelined updates of uncached rows have at least nine page reads in flight at once. The effect on
+throughput needs an idle machine.
