@@ -1,20 +1,23 @@
 """Lost, stalled and slow storage nodes and sites, under load."""
 
+import os
+
 import psycopg
 import pytest
 
 from harness import wait_until
 
 MEBIBYTE = 1 << 20
-# Large insert transactions produce much redo for little CPU.
-BULK_LOAD = {"batch_rows": 500, "batch_rate": 100}
 
 
-def wait_for_redo(cluster, load, byte_count):
-    """Waits until the writer has sent `byte_count` more bytes of redo, to all copies together."""
-    target_bytes = cluster.get_status()["redo_bytes_sent"] + byte_count
-    while cluster.get_status()["redo_bytes_sent"] < target_bytes:
-        load.wait_for_commits()
+def write_redo(cluster, byte_count):
+    """Sends about `byte_count` bytes of redo for each of the six copies. Large random values cost little CPU."""
+    value_bytes = 256 << 10
+    upsert = "INSERT INTO blobs VALUES (%s, %b) ON CONFLICT (id) DO UPDATE SET value = excluded.value"
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE IF NOT EXISTS blobs (id int PRIMARY KEY, value bytea)")
+        for index in range(byte_count // value_bytes):
+            connection.execute(upsert, (index % 64, os.urandom(value_bytes)))
 
 
 def wait_until_copies_catch_up(cluster):
@@ -31,9 +34,11 @@ def wait_until_copies_catch_up(cluster):
 def test_paused_node_fills_its_holes(create_cluster, start_load):
     # With two nodes per site, no other node can take over the paused node's copies.
     cluster = create_cluster(nodes_per_site=2)
-    load = start_load(cluster.dsn, **BULK_LOAD)
+    load = start_load(cluster.dsn)
     cluster.pause_processes("storage-a1")
-    wait_for_redo(cluster, load, 150 * MEBIBYTE)
+    # More than the writer and the kernel queue for a stalled node.
+    write_redo(cluster, 40 * MEBIBYTE)
+    load.wait_for_commits(3)
     cluster.resume_processes("storage-a1")
     wait_until_copies_catch_up(cluster)
     load.finish_without_failures()
@@ -130,11 +135,13 @@ def test_replace_all_six_copies(create_cluster, start_load):
 def test_long_stall_leaves_writer_memory_level(create_cluster, start_load, target):
     settings = {"server.replica_backlog": "4MiB", "storage.max_redo_age": "2s", "storage.retained_wal_size": "16MiB"}
     cluster = create_cluster(nodes_per_site=2, cache_size="16MiB", settings=settings)
-    load = start_load(cluster.dsn, accounts=300_000, distribution="uniform", **BULK_LOAD)
+    load = start_load(cluster.dsn, accounts=300_000, distribution="uniform")
     cluster.pause_processes(target)
-    wait_for_redo(cluster, load, 150 * MEBIBYTE)
+    write_redo(cluster, 40 * MEBIBYTE)
+    load.wait_for_commits(3)
     old_status, old_resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
-    wait_for_redo(cluster, load, 200 * MEBIBYTE)
+    write_redo(cluster, 80 * MEBIBYTE)
+    load.wait_for_commits(10)
     status, resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
 
     def get_increase(key):
