@@ -118,8 +118,9 @@ def test_killed_writer_is_replaced_and_returns_as_replica(create_cluster, start_
     cluster.kill_processes("writer")
     load.wait_for_commits()
     new_writer = cluster.wait_for_writer(excluded_name="server-a1")
-    cluster.start_processes("server-a1")
-    assert cluster.wait_until_healthy()["writer"] == new_writer
+    cluster.start_processes("writer")
+    assert cluster.wait_until_healthy()["servers"][0]["role"] == "replica"
+    assert cluster.wait_for_writer() == new_writer
     load.finish_and_verify()
 
 

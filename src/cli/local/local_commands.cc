@@ -1,6 +1,7 @@
 // `hexad local`: a whole cluster on this machine, and faults to inject into it.
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <memory>
 
 #include "cli/commands.h"
@@ -12,6 +13,7 @@
 namespace hexad::cli {
 namespace {
 
+enum class TargetEffect { kFault, kRestore };
 using TargetAction = std::function<void(const LocalCluster&, const ProcessList&)>;
 
 // A paused or killed writer does not reply, but etcd still names it until another server takes over.
@@ -25,8 +27,20 @@ std::string FindWriterName(const ClusterDirectory& cluster) {
   return name;
 }
 
-ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::string> targets) {
-  if (std::ranges::count(targets, "writer") > 0) std::ranges::replace(targets, "writer", FindWriterName(cluster));
+// After `kill writer`, `start writer` means the same process, although another has taken over the role.
+std::string ResolveWriterTarget(const ClusterDirectory& cluster, TargetEffect effect) {
+  const Path file = cluster.GetFile().parent_path() / "faulted_writer.txt";
+  if (effect == TargetEffect::kRestore)
+    return std::filesystem::exists(file) ? ReadFirstLine(file) : FindWriterName(cluster);
+  std::string name = FindWriterName(cluster);
+  // Not synced, which would delay the fault.
+  std::ofstream(file) << name << '\n';
+  return name;
+}
+
+ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::string> targets, TargetEffect effect) {
+  if (std::ranges::count(targets, "writer") > 0)
+    std::ranges::replace(targets, "writer", ResolveWriterTarget(cluster, effect));
   const auto is_match = [](const std::string& target, const ProcessConfig& process) {
     return target == "all" || target == process.name || target == "site-" + process.site ||
            target == GetKindName(process.kind);
@@ -49,11 +63,12 @@ ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::str
   return matches;
 }
 
-void AddTargetCommand(CLI::App& group, const std::string& name, const std::string& description, TargetAction action) {
+void AddTargetCommand(CLI::App& group, const std::string& name, const std::string& description, TargetAction action,
+                      TargetEffect effect = TargetEffect::kFault) {
   const auto targets = std::make_shared<std::vector<std::string>>();
   AddClusterCommand(group, name, description,
-                    [targets, action = std::move(action)](const ClusterDirectory& cluster) {
-                      action(LocalCluster(cluster), ResolveTargets(cluster, *targets));
+                    [targets, effect, action = std::move(action)](const ClusterDirectory& cluster) {
+                      action(LocalCluster(cluster), ResolveTargets(cluster, *targets, effect));
                     })
       .add_option("TARGET", *targets, "A process (storage-a1), a kind (etcd), a site (site-a), writer or all")
       ->required();
@@ -120,12 +135,14 @@ void AddLocalCommands(CLI::App& app) {
   AddClusterCommand(group, "down", "Stop every process, and keep the data",
                     [](const ClusterDirectory& cluster) { LocalCluster(cluster).ShutDown(); });
   AddDsnCommand(group);
-  AddTargetCommand(group, "start", "Start processes that are not running", &LocalCluster::StartProcesses);
+  AddTargetCommand(group, "start", "Start processes that are not running", &LocalCluster::StartProcesses,
+                   TargetEffect::kRestore);
   AddTargetCommand(group, "stop", "Stop processes cleanly (SIGTERM)", &LocalCluster::StopProcesses);
   AddTargetCommand(group, "kill", "Kill processes (SIGKILL)", &LocalCluster::KillProcesses);
   AddTargetCommand(group, "wipe", "Kill processes and delete their data", &LocalCluster::WipeProcesses);
   AddTargetCommand(group, "pause", "Pause processes (SIGSTOP)", CreateSignalAction(SIGSTOP));
-  AddTargetCommand(group, "resume", "Resume paused processes (SIGCONT)", CreateSignalAction(SIGCONT));
+  AddTargetCommand(group, "resume", "Resume paused processes (SIGCONT)", CreateSignalAction(SIGCONT),
+                   TargetEffect::kRestore);
   AddPartitionCommands(group);
 }
 
