@@ -177,7 +177,12 @@ void AtomicWrite::ApplyRecords(Lsn first_lsn, Lsn last_lsn) {
   constexpr size_t kPrefetchDistance = 4;
   std::string_view operations = redo_.GetOperations();
   for (size_t index = record_frames_.size(); index-- > 0;) {
-    if (index >= kPrefetchDistance) __builtin_prefetch(record_frames_[index - kPrefetchDistance]->page, 1);
+    // A large commit's pages have left the processor's cache since they were planned.
+    if (index >= 3 * kPrefetchDistance) {
+      pool_.GetFrames().PrefetchFrame(record_frames_[index - 3 * kPrefetchDistance]);
+      PrefetchSlots(*record_frames_[index - 2 * kPrefetchDistance]->page);
+      PrefetchCell(PredictNextCell(*record_frames_[index - kPrefetchDistance]->page));
+    }
     const RedoTransaction::Entry& entry = redo_.GetEntries()[index];
     const RedoRecord record{.lsn = first_lsn + index,
                             .page = entry.page,

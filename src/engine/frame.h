@@ -17,6 +17,20 @@ namespace hexad::engine {
 struct UndoEntry;
 struct Frame;
 
+// Prefetches a page's header and about a hundred slots.
+inline void PrefetchSlots(const Page& page) {
+  for (size_t line = 0; line < 7; ++line)
+    __builtin_prefetch(reinterpret_cast<const char*>(&page) + line * kCacheLineBytes);
+}
+
+// Prefetches a typical row.
+inline void PrefetchCell(const char* cell) {
+  for (size_t line = 0; line < 3; ++line) __builtin_prefetch(cell + line * kCacheLineBytes, 1);
+}
+
+// Roughly where a typical row will be placed.
+inline const char* PredictNextCell(const Page& page) { return GetHeapStart(page) - 2 * kCacheLineBytes; }
+
 // Every descent reads the inner nodes, so their readers must not write to the latch. A reader publishes the frame in
 // its loop's slot instead, and an exclusive holder waits until no slot names the frame.
 class ReaderSlots {

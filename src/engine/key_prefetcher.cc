@@ -7,10 +7,6 @@ constexpr size_t kMaxBatchKeyCount = 64;
 // A replica's pages may be at different log positions, so their pointers can form a cycle.
 constexpr size_t kMaxStepCount = 64;
 
-void PrefetchCell(const char* cell) {
-  for (size_t line = 0; line < 3; ++line) __builtin_prefetch(cell + line * kCacheLineBytes, 1);
-}
-
 }  // namespace
 
 void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash) {
@@ -90,7 +86,7 @@ KeyPrefetcher::Stage KeyPrefetcher::SearchNode(Descent& descent, LoopIndex loop)
   const CellPosition position = descent.search.GetPosition();
   if (GetLevel(node) == 0) {
     descent.hint = LeafHint(latch, position);
-    descent.cell = position.is_match ? GetCell(node, position.index).data() : GetHeapStart(node) - 2 * kCacheLineBytes;
+    descent.cell = position.is_match ? GetCell(node, position.index).data() : PredictNextCell(node);
     PrefetchCell(descent.cell);
     return Stage::kFinished;
   }

@@ -37,7 +37,7 @@ class PageTable {
       const uint64_t entry = slot.load(std::memory_order_relaxed);
       if ((entry & kTagMask) != GetTag(hash)) continue;
       __builtin_prefetch(&frames_[entry & ~kTagMask], 1);
-      PrefetchSlots(entry & ~kTagMask);
+      PrefetchSlots(pages_[entry & ~kTagMask]);
     }
   }
 
@@ -50,7 +50,7 @@ class PageTable {
         const uint64_t entry = slot.load();
         if ((entry & kTagMask) != GetTag(hash)) continue;
         const size_t index = entry & ~kTagMask;
-        PrefetchSlots(index);
+        PrefetchSlots(pages_[index]);
         if (frames_[index].GetPageId() == page_id) return &frames_[index];
       }
       if (bucket.overflow_count.load() == 0) break;
@@ -70,7 +70,6 @@ class PageTable {
   }
 
  private:
-  static constexpr size_t kPrefetchedLineCount = 7;
   // An entry is a tag from the hash and a frame index, or zero.
   static constexpr uint64_t kTagMask = ~uint64_t{0} << 32;
 
@@ -79,11 +78,6 @@ class PageTable {
     // How many entries found this bucket full and went on to a later one.
     std::atomic<int64_t> overflow_count;
   };
-
-  void PrefetchSlots(size_t frame_index) const {
-    const char* const page = reinterpret_cast<const char*>(&pages_[frame_index]);
-    for (size_t line = 0; line < kPrefetchedLineCount; ++line) __builtin_prefetch(page + line * kCacheLineBytes);
-  }
 
   static uint64_t GetTag(uint64_t hash) { return (hash & kTagMask) | uint64_t{1} << 32; }
   [[nodiscard]] uint64_t MakeEntry(const Frame& frame, PageId page_id) const {

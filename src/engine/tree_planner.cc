@@ -49,8 +49,13 @@ void TreePlanner::DescribeLeaves(std::span<const TreeWrite> writes) {
   Frame* leaf = nullptr;
   auto overflow_reference = overflow_references_.begin();
   for (size_t index = 0; index < writes.size(); ++index) {
-    if (index + kPrefetchDistance < writes.size())
-      pool_->GetFrames().PrefetchFrame(writes[index + kPrefetchDistance].hint.frame);
+    if (index + kPrefetchDistance < writes.size()) {
+      const TreeWrite& later_write = writes[index + kPrefetchDistance];
+      pool_->GetFrames().PrefetchFrame(later_write.hint.frame);
+      __builtin_prefetch(later_write.key.data());
+      __builtin_prefetch(later_write.value.data());
+      __builtin_prefetch(later_write.value.data() + later_write.value.size());
+    }
     const TreeWrite& tree_write = writes[index];
     Frame& next_leaf = LatchLeaf(tree_write, leaf);
     if (leaf != nullptr && leaf != &next_leaf) DescribeNode(*leaf, writes[index - 1]);

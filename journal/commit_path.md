@@ -1,0 +1,78 @@
+# The commit path
+
+Figures are from `ledger_benchmark` (the engine alone; 1,000,000 accounts; 16 threads and 1,024 sessions unless stated)
+on a 32-core virtual machine that was shared with builds. "Runnable" is the number of runnable tasks when a run began.
+Above about 25, scheduling delay dominates every contended figure, and the same binary varied ninefold. Byte counts and
+profiles are reliable; throughput comparisons are indications only.
+
+## Problem
+
+Commit 1,500,000 row changes/s from many threads, with about 1 µs of engine time each. With Zipf keys, the busiest
+account is in about 7% of the transactions, so at that rate its lock changes hands 10,000 times a second, and a
+transaction must hold it for well under 100 µs.
+
+On this machine a dependent memory access measured 163 ns within 4 MiB and 254 ns within 512 MiB. A descent makes about
+ten. So the roofline is the number of cache misses in sequence, not instructions.
+
+## Plan, then apply
+
+A commit latches its pages and writes their redo without changing them, appends it, and applies it through the function
+that replicas use. A miss or a shortage of pages drops the plan and starts again, so there is no rollback code, and the
+writer's pages cannot differ from the stored ones. Two alternatives were rejected on paper:
+
+- Changing pages in place needs a byte-exact rollback, which means a copy of each page.
+- Splitting in separate commits ahead of the user's can starve a large batch, as its leaves keep filling.
+
+Merges are separate commits, in the background, since nothing waits for them. Pins are taken only after three failed
+attempts, by one commit at a time, so the common path has none and commits cannot deadlock over frames.
+
+Readers of inner nodes publish the frame in a slot of their own loop, and a writer waits for those slots. Optimistic
+reads would also tolerate a preempted reader, but they are data races, which ThreadSanitizer could not check. Not built.
+
+## What the profiles showed
+
+| Finding | Change | Effect |
+|---|---|---|
+| The first touch of a huge page took 7.9 ms (median), under row locks | A background loop touches frames ahead | One thread: p99.9 from 640 to 91 µs, maximum from 10.5 to 0.3 ms, in runs that also had the next two changes |
+| The lock's cache miss preceded the descent's | Prefetch the lock, descend, then lock | Not measured alone |
+| Bulk loads spent 28% in write set and lock lookups | Hash tags in slots; flat lock tables | Loading the accounts went from 2.0–4.4 s to 1.2–2.3 s (3.0 s at 119 runnable), with the first change |
+| Descents were half of the time | `Prefetch` interleaves a transaction's descents and keeps their results | One thread, uniform: median transaction from 26–33 to 19–20 µs, three runs each |
+| A batch of 10,000 inserts held its latches for 10–20 ms | Prefetch while planning and applying | 2.6 ms in 9 of 10 commits, 7.1 ms in the other |
+
+Wrong guess: that searching a node eight ways with prefetches would beat a binary search. Median transactions with 2, 4
+and 8 ways were 31–32, 25–35 and 26–33 µs, and 19–23, 18–24 and 19–20 µs with `Prefetch`: no difference that this
+machine could resolve. Eight stays because it needs the fewest interleaved steps.
+
+One thread now takes about 2 µs per row change, the generator included, and half of that is still the descents. Uniform
+keys reached 4,450,000 row changes/s on 16 threads (16 runnable).
+
+## Row locks
+
+Zipf keys reached only 840,000/s in the same quiet minute, so the locks were the limit.
+
+1. **Hand over after a long hold, compete after a short one.** The idea was that long holders are interactive. Tracing
+   the hottest lock showed otherwise: 6% of holds were long, averaging 5 ms, and they were pipelined transactions that
+   had been preempted or were waiting for another lock. Each hand-over then left the lock idle for 0.8 to 1.3 ms.
+2. **Always compete,** and hand over only against starvation. New transactions yield to woken waiters on their loop.
+   Runs at under 25 runnable: 1,270,000 and 830,000/s against 880,000 and 840,000/s.
+3. **Waiters that block others go first.** A holder of one hot lock was joining the back of another's queue. With
+   `--prefetch --statement-ns 1000`, alternating:
+
+   | Sessions | Before, row changes/s | After |
+   |---|---|---|
+   | 1,024 | 1,111,000; 1,214,000; 487,000 | 1,241,000; 1,730,000; 392,000 |
+   | 5,000 | 886,000; 1,205,000; 286,000 | 960,000; 1,292,000; 402,000 |
+
+   The first two pairs ran at 18 to 26 runnable, and the third during a burst of other load.
+4. **Wake after unlocking.** The hot lock was idle for 17 µs between holders, and the releaser made its wake-up system
+   calls while holding the shard's spin lock. They now follow the release of all locks. The gain could not be measured.
+
+## Open
+
+- **One account in every transaction** (`--distribution single`) takes 10,000 to 16,000 updates/s, against a target of
+  50,000. The account is locked first, so the hold is the whole transaction: about 34 µs for 12 rows with 0.5 µs per
+  statement, because a waiter's prefetched lines are gone by the time it runs. Reaching 20 µs probably needs the hot
+  update to run last, or at commit, when the whole transaction is already buffered.
+- With more runnable threads than cores, a preempted holder stops a hot lock for milliseconds, and Zipf throughput falls
+  to 200,000–400,000/s. Session threads need cores of their own.
+- The cost of applying redo on a replica was not measured.
