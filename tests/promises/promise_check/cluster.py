@@ -1,0 +1,154 @@
+"""A local cluster, operated through the `hexad` commands and the files in its directory."""
+
+import json
+import logging
+import os
+import subprocess
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from .workload import CheckAborted
+
+SITES = ["a", "b", "c"]
+
+
+class Process(NamedTuple):
+    name: str
+    kind: str
+    site: str
+    host: str
+    port: int
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path, time_scale: float) -> None:
+        self.directory = directory
+        self.processes: dict[str, Process] = {}
+        self.namespaces: dict[str, str] = {}  # By site.
+        self.environments: dict[str, dict[str, str]] = {}  # Additional variables for a process's next starts.
+        self.may_exit: set[str] = set()  # Processes that a fault has given cause to exit.
+        self.unexpected_exits: list[str] = []
+        self._binary = binary
+        self._command_timeout = 120 * time_scale
+        self._started: set[str] = set()
+
+    def run_command(self, *arguments: str, environment: dict[str, str] | None = None) -> tuple[bool, str]:
+        """Returns whether the `hexad` command succeeded, and its output, or its error output if it failed."""
+        try:
+            result = subprocess.run(
+                [self._binary, *arguments, "--dir", self.directory],
+                capture_output=True,
+                text=True,
+                errors="replace",
+                timeout=self._command_timeout,
+                env=os.environ | (environment or {}),
+            )
+        except subprocess.TimeoutExpired as error:
+            return False, str(error)
+        with (self.directory.parent / "commands.log").open("a") as log:
+            log.write(result.stderr)
+        return (True, result.stdout) if result.returncode == 0 else (False, result.stdout + result.stderr)
+
+    def require_command(self, *arguments: str) -> str:
+        is_successful, output = self.run_command(*arguments)
+        if not is_successful:
+            raise CheckAborted(f"hexad {' '.join(arguments)} failed: {output}")
+        return output
+
+    def spawn_command(self, *arguments: str) -> subprocess.Popen[bytes]:
+        logging.info("hexad %s", " ".join(arguments))
+        with (self.directory.parent / "commands.log").open("a") as log:
+            return subprocess.Popen([self._binary, *arguments, "--dir", self.directory], stdout=log, stderr=log)
+
+    def create(self, flags: list[str]) -> None:
+        logging.info("hexad local up %s", " ".join(flags))
+        self.require_command("local", "up", *flags)
+        cluster_file = tomllib.loads((self.directory / "cluster.toml").read_text())
+        for kind in ("storage", "server", "controller", "etcd"):
+            for table in cluster_file[kind]:
+                name, host = table["name"], table.get("host", "127.0.0.1")
+                self.processes[name] = Process(name, kind, table["site"], host, table["port"])
+        self._started = set(self.processes)
+        if "--netns" in flags:
+            for site in SITES:
+                process_id = self._find_process_id(self.select_names("storage", site)[0])
+                name = subprocess.check_output(["ip", "netns", "identify", str(process_id)], text=True).strip()
+                if not name:
+                    raise CheckAborted(f"process {process_id} of site {site} is in no named network namespace")
+                self.namespaces[site] = name
+
+    def shut_down(self) -> None:
+        self._detect_exits()
+        self._started.clear()
+        self.run_command("local", "resume", "all")
+        self.run_command("local", "down")
+
+    def select_names(self, kind: str | None = None, site: str | None = None) -> list[str]:
+        return [
+            process.name
+            for process in self.processes.values()
+            if kind in (None, process.kind) and site in (None, process.site)
+        ]
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.directory / name / "data"
+
+    def get_dsn(self, server: str | None = None) -> str:
+        return self.require_command("local", "dsn", *(["--server", server] if server else [])).strip()
+
+    def get_status(self) -> dict[str, Any]:
+        status: dict[str, Any] = json.loads(self.require_command("status", "--json"))
+        return status
+
+    def is_running(self, name: str) -> bool:
+        return self._find_process_id(name) is not None
+
+    def apply_action(self, action: str, names: Iterable[str]) -> None:
+        """`action` is kill, stop, wipe, pause or resume. Except by wipe, processes that are not running are skipped."""
+        self._detect_exits()
+        targets = [name for name in names if action == "wipe" or self.is_running(name)]
+        if not targets:
+            return
+        logging.info("%s %s", action, " ".join(targets))
+        if action in ("kill", "stop", "wipe"):
+            self._started.difference_update(targets)
+        is_successful, output = self.run_command("local", action, *targets)
+        if not is_successful:
+            logging.warning("%s failed: %s", action, output)
+
+    def start_processes(self, names: Iterable[str]) -> None:
+        self._detect_exits()
+        targets = [name for name in names if not self.is_running(name)]
+        groups = [[name] for name in targets if name in self.environments]
+        groups.append([name for name in targets if name not in self.environments])
+        for group in filter(None, groups):
+            logging.info("start %s", " ".join(group))
+            is_successful, output = self.run_command(
+                "local", "start", *group, environment=self.environments.get(group[0])
+            )
+            if not is_successful:
+                logging.warning("start failed: %s", output)
+            self._started.update(group)
+
+    def run_nft(self, site: str, script: str) -> None:
+        logging.info("nft in site %s: %s", site, script)
+        subprocess.run(["ip", "netns", "exec", self.namespaces[site], "nft", script], check=True)
+
+    def _detect_exits(self) -> None:
+        for name in [name for name in self._started if not self.is_running(name)]:
+            self._started.remove(name)
+            last_lines = (self.directory / name / "log").read_text(errors="replace").splitlines()[-3:]
+            logging.warning("%s has exited: %s", name, last_lines)
+            if name not in self.may_exit:
+                self.unexpected_exits.append(f"{name}: {last_lines}")
+
+    def _find_process_id(self, name: str) -> int | None:
+        """The pid file holds the process id and its start time, which tells it from a later process with that id."""
+        try:
+            process_id, start_time = (self.directory / name / "pid").read_text().split()[:2]
+            fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError, ValueError):
+            return None
+        return int(process_id) if fields[0] != "Z" and fields[19] == start_time else None

@@ -1,0 +1,138 @@
+"""Brings a cluster back to health as the runbook says, and states when writes are expected to succeed."""
+
+import json
+import logging
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from .cluster import Cluster
+from .history import Expectation, Requirement
+from .workload import CheckAborted, Workload, wait_until
+
+
+def is_healthy(status: dict[str, Any]) -> bool:
+    return bool(
+        status["is_writable"]
+        and status["min_live_copies"] == 6
+        and status["active_controller"]
+        and not status["changing_segment_count"]
+        and not status["log_only_copy_count"]
+        and not status["unhealthy_etcd_members"]
+        and all(node["state"] == "up" for node in status["nodes"])
+        and all(server["role"] in ("writer", "replica") for server in status["servers"])
+        and all(copy["state"] == "ready" for segment in status["segments"] for copy in segment["copies"])
+    )
+
+
+class Operator:
+    def __init__(self, cluster: Cluster, workload: Workload, time_scale: float) -> None:
+        self.cluster = cluster
+        self.time_scale = time_scale
+        self.recorder = workload.recorder
+        self.vouch_count = 0
+        self._availability_timeout = 30 * time_scale
+        self._repair_timeout = 120 * time_scale
+
+    def get_writer(self) -> str:
+        return self.recorder.last_acknowledged.server if self.recorder.last_acknowledged else "server-a1"
+
+    @contextmanager
+    def expect(self, promise: str, situation: str, requirement: Requirement) -> Iterator[None]:
+        start = time.monotonic()
+        try:
+            yield
+        finally:
+            self.recorder.history.expectations.append(
+                Expectation(promise, situation, requirement, start, time.monotonic())
+            )
+
+    def wait_for_commit(self, timeout: float | None = None) -> bool:
+        """Returns whether a transaction that began after this call was acknowledged within `timeout`."""
+        start = time.monotonic()
+        while time.monotonic() < start + (timeout or self._availability_timeout):
+            if self.recorder.last_acknowledged and self.recorder.last_acknowledged.invoked > start:
+                return True
+            time.sleep(0.02)
+        return False
+
+    def expect_commit(self, promise: str, situation: str) -> None:
+        with self.expect(promise, situation, Requirement.AVAILABLE):
+            is_available = self.wait_for_commit()
+        if not is_available:
+            self.save_status(f"no commit: {situation}")
+
+    def resume_all(self) -> None:
+        self.cluster.require_command("local", "resume", "all")
+        self.cluster.start_processes(self.cluster.processes)
+
+    def recover_from_damage(self, damaged_names: set[str]) -> None:
+        """Empties a damaged disk that its node refuses, and vouches for intact disks if too few peers remain (I6)."""
+        with self.expect("P1", "all processes restarted after a loss of data", Requirement.AVAILABLE):
+            for _ in range(12):
+                if self.wait_for_commit(10 * self.time_scale):
+                    break
+                self._empty_refused_disks()
+                status = self.save_status("no commit after a loss of data")
+                unmerged_nodes = sorted(
+                    {
+                        copy["node"]
+                        for segment in status["segments"]
+                        for copy in segment["copies"]
+                        if copy["state"] == "unmerged"
+                    }
+                    - damaged_names
+                )
+                for node in unmerged_nodes:
+                    logging.info("vouch for %s", node)
+                    self.cluster.run_command("node", "vouch", node, "--accept-risk-of-data-loss")
+                    self.vouch_count += 1
+                self.cluster.apply_action("kill", unmerged_nodes)
+                self.cluster.start_processes(unmerged_nodes)
+        self.verify_volume()
+        self.cluster.may_exit.clear()
+
+    def cancel_drain(self, node: str) -> None:
+        wait_until(
+            lambda: self.cluster.run_command("node", "drain", node, "--cancel")[0],
+            self._repair_timeout,
+            f"the drain of {node} is cancelled",
+        )
+
+    def wait_for_health(self) -> None:
+        def check_health() -> bool:
+            self._empty_refused_disks()
+            return is_healthy(self.cluster.get_status())
+
+        try:
+            wait_until(check_health, self._repair_timeout, "every process is up and every segment has six ready copies")
+        except CheckAborted:
+            self.save_status("not healthy")
+            raise
+
+    def verify_volume(self) -> None:
+        """`hexad verify` needs every copy, and so fails during a repair. Copies that differ are never excused."""
+
+        def try_verify() -> bool:
+            self.wait_for_health()
+            is_successful, output = self.cluster.run_command("verify")
+            logging.info("hexad verify: %s", output.strip())
+            if "differ" in output:
+                self.recorder.record_violation("P1", "verify_failed", output)
+                return True
+            return is_successful
+
+        wait_until(try_verify, self._repair_timeout, "hexad verify succeeds")
+
+    def save_status(self, reason: str) -> dict[str, Any]:
+        status = self.cluster.get_status()
+        path = self.cluster.directory.parent / f"status-{time.monotonic():.0f}.json"
+        path.write_text(json.dumps(status))
+        logging.warning("%s; see %s\n%s", reason, path.name, self.cluster.require_command("status"))
+        return status
+
+    def _empty_refused_disks(self) -> None:
+        refusing_nodes = [name for name in self.cluster.may_exit if not self.cluster.is_running(name)]
+        self.cluster.apply_action("wipe", refusing_nodes)
+        self.cluster.start_processes(refusing_nodes)

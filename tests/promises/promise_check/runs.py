@@ -1,0 +1,151 @@
+"""The two kinds of run: on a local cluster with injected faults, and on servers whose faults come from outside."""
+
+import logging
+import random
+import shutil
+import time
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from . import audits, faults
+from .background_load import BackgroundLoad
+from .cluster import Cluster
+from .history import History
+from .runbook import Operator
+from .schedule import Schedule
+from .workload import CheckAborted, Workload
+
+Figures = dict[str, Any]
+
+
+@dataclass
+class RunOptions:
+    binary: Path
+    rate: int  # Row changes per second of the background load; 0 for none.
+    time_scale: float
+    base_port: int | None = None
+    is_exhaustive: bool = False
+
+
+def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[str]:
+    """Small sizes and short delays make eviction, materialization, page transfer and repair frequent."""
+    choices = {
+        "--nodes-per-site=": ["3", "4", "4"],
+        "--replicas=": ["3", "5"],
+        "--segment-size=": ["4MiB", "16MiB", "10GiB"],
+        "--cache-size=": ["8MiB", "32MiB", "256MiB"],
+        "--set=storage.redo_memory=": ["16MiB", "64MiB", "256MiB"],
+        "--set=storage.max_redo_age=": ["1s", "5s", "60s"],
+        "--set=storage.retained_wal_size=": ["4MiB", "256MiB"],
+        "--set=storage.use_io_uring=": ["true", "true", "false"],
+        "--set=controller.replacement_delay=": ["1s", "10s"],
+        "--set=controller.site_outage_delay=": ["1s", "5s"],
+        "--set=controller.site_return_delay=": ["1s", "3s"],
+        "--set=server.replica_backlog=": ["4MiB", "64MiB"],
+        "--set=server.session_thread_count=": ["1", "3"],
+        "--set=server.network_thread_count=": ["1", "2"],
+        "--set=server.silence_timeout=": [f"{round(1500 * options.time_scale)}ms"],
+    }
+    flags = [prefix + generator.choice(values) for prefix, values in choices.items()]
+    return flags + ([f"--base-port={options.base_port}"] if options.base_port else [])
+
+
+def draw_load_flags(generator: random.Random, options: RunOptions) -> list[str]:
+    variants: list[list[str]] = [
+        [],
+        ["--pipeline-depth=4"],
+        ["--interactive"],
+        ["--idempotency-index"],
+        ["--hot-account"],
+        ["--batch-rows=2000", "--batch-rate=0.5"],
+    ]
+    return [
+        f"--rate={options.rate}",
+        f"--seed={generator.getrandbits(31)}",
+        "--connections=48",
+        "--threads=2",
+        f"--accounts={min(options.rate * 5, 200000) + 1000}",
+        "--live-entries=300000",
+        f"--distribution={generator.choice(['zipf', 'uniform'])}",
+        *generator.choice(variants),
+    ]
+
+
+def start_load(
+    stack: ExitStack, dsn: str, seed: int, options: RunOptions, output_directory: Path
+) -> BackgroundLoad | None:
+    if not options.rate:
+        return None
+    flags = draw_load_flags(random.Random(f"load/{seed}"), options)
+    logging.info("hexad bench %s", " ".join(flags))
+    load = stack.enter_context(
+        closing(BackgroundLoad(options.binary, dsn, flags, output_directory, options.time_scale))
+    )
+    load.wait_until_loaded()
+    return load
+
+
+def run_local(seed: int, duration: float, options: RunOptions, output_directory: Path) -> tuple[History, Figures]:
+    has_namespaces = faults.are_namespaces_permitted()
+    permitted_faults, skip_messages = faults.select_faults(options.binary, has_namespaces)
+    figures: Figures = {"skipped_faults": skip_messages}
+    cluster = Cluster(options.binary, output_directory / "cluster", options.time_scale)
+    with ExitStack() as stack:
+        stack.callback(cluster.shut_down)
+        cluster.create(draw_cluster_flags(random.Random(f"cluster/{seed}"), options) + ["--netns"] * has_namespaces)
+        servers = cluster.select_names("server")
+        workload = Workload({server: cluster.get_dsn(server) for server in servers}, seed, options.time_scale)
+        stack.callback(workload.stop_clients)
+        operator = Operator(cluster, workload, options.time_scale)
+        schedule = Schedule(operator, permitted_faults, seed)
+        try:
+            workload.create_tables()
+            figures["redo_bytes_per_row_and_copy"] = audits.check_write_traffic(cluster, workload)
+            load = start_load(stack, cluster.get_dsn(), seed, options, output_directory)
+            workload.start_clients()
+            schedule.run_episodes(duration, options.is_exhaustive)
+            logging.info("== final state")
+            workload.stop_clients()
+            figures["bench"] = load.finish(workload.recorder) if load else None
+            workload.read_final_states()
+            operator.verify_volume()
+            # With empty caches, the same data must come from the storage nodes.
+            cluster.apply_action("kill", servers)
+            cluster.start_processes(servers)
+            workload.read_final_states()
+            figures["requests_per_page_read"] = audits.check_read_traffic(cluster, workload)
+        except CheckAborted as error:
+            workload.recorder.record_violation("P2", "aborted", str(error))
+    for description in cluster.unexpected_exits:
+        workload.recorder.record_violation("process", "unexpected_exit", description)
+    workload.recorder.history.violations += audits.check_logs(output_directory)
+    return workload.recorder.history, figures | {"faults": dict(schedule.counts), "vouches": operator.vouch_count}
+
+
+def delete_data(output_directory: Path) -> None:
+    for directory in output_directory.glob("cluster/*/data"):
+        shutil.rmtree(directory)
+
+
+def run_remote(
+    dsns: dict[str, str], load_dsn: str, seed: int, duration: float, options: RunOptions, output_directory: Path
+) -> tuple[History, Figures]:
+    """Every server must be reachable at the start, and again within two minutes of the end of `duration`."""
+    workload = Workload(dsns, seed, options.time_scale)
+    figures: Figures = {}
+    with ExitStack() as stack:
+        stack.callback(workload.stop_clients)
+        try:
+            workload.create_tables()
+            load = start_load(stack, load_dsn, seed, options, output_directory)
+            workload.start_clients()
+            print(f"recording for {duration:.0f} s; faults may begin", flush=True)
+            time.sleep(duration)
+            workload.stop_clients()
+            workload.read_final_states()
+            figures["bench"] = load.finish(workload.recorder) if load else None
+        except CheckAborted as error:
+            workload.recorder.record_violation("P2", "aborted", str(error))
+    return workload.recorder.history, figures

@@ -1,0 +1,61 @@
+"""The schema and the SQL of the recorded workload. history.py describes the data model."""
+
+import hashlib
+from collections.abc import Iterable
+
+from .history import NO_TRANSACTION, STREAM_COUNT
+
+ROWS_PER_HEAD = 3
+HEAD_ROW_COUNT = STREAM_COUNT * ROWS_PER_HEAD
+SELECT_HEADS = "SELECT stream, length, last_id FROM promise_heads"
+SELECT_ENTRIES = "SELECT transaction_id, part, payload FROM promise_entries"
+
+_HEAD_PADDING_SIZE = 1500  # Spreads a head's rows over different pages.
+_SHARD_COUNT = 64  # Spreads a transaction's entries over different pages.
+
+
+def generate_text(key: str, size: int) -> str:
+    return hashlib.shake_128(key.encode()).hexdigest(size // 2)
+
+
+def generate_payload(transaction_id: int, part: int) -> str:
+    """One payload in 101 is larger than a page."""
+    size = 20000 if (transaction_id + part) % 101 == 0 else 20 + (transaction_id * 31 + part) % 200
+    return generate_text(f"{transaction_id}/{part}", size)
+
+
+def format_schema() -> str:
+    heads = ", ".join(
+        f"({index}, {index % STREAM_COUNT}, 0, {NO_TRANSACTION}, {NO_TRANSACTION}, "
+        f"'{generate_text(str(index), _HEAD_PADDING_SIZE)}')"
+        for index in range(HEAD_ROW_COUNT)
+    )
+    return f"""
+        DROP TABLE IF EXISTS promise_heads, promise_entries;
+        CREATE TABLE promise_heads (id int PRIMARY KEY, stream int NOT NULL, length bigint NOT NULL,
+                                    last_id bigint NOT NULL, previous_id bigint NOT NULL, padding text NOT NULL);
+        CREATE TABLE promise_entries (shard int, transaction_id bigint, part int, payload text NOT NULL,
+                                      PRIMARY KEY (shard, transaction_id, part));
+        CREATE INDEX promise_entries_by_transaction ON promise_entries (transaction_id);
+        INSERT INTO promise_heads VALUES {heads}"""
+
+
+def format_append(transaction_id: int, stream: int) -> str:
+    """The statement returns the head that it replaced, once for each of its rows."""
+    row_ids = ", ".join(map(str, range(stream, HEAD_ROW_COUNT, STREAM_COUNT)))
+    return (
+        f"UPDATE promise_heads SET length = length + 1, previous_id = last_id, last_id = {transaction_id} "
+        f"WHERE id IN ({row_ids}) RETURNING stream, length - 1, previous_id"
+    )
+
+
+def format_insert(transaction_id: int, parts: Iterable[int]) -> str:
+    return "INSERT INTO promise_entries VALUES " + ", ".join(
+        f"({(transaction_id + part * 7) % _SHARD_COUNT}, {transaction_id}, {part}, "
+        f"'{generate_payload(transaction_id, part)}')"
+        for part in parts
+    )
+
+
+def format_entry_lookup(transaction_id: int) -> str:
+    return f"{SELECT_ENTRIES} WHERE transaction_id = {transaction_id}"

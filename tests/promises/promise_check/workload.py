@@ -1,0 +1,187 @@
+"""The recording clients. They need only a connection string for each server."""
+
+import functools
+import random
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from contextlib import closing
+from typing import TypeVar
+
+from . import statements
+from .connection import Connection
+from .history import STREAM_COUNT, Outcome
+from .recorder import CommitToken, Recorder, WriteStyle
+
+Result = TypeVar("Result")
+Operation = Callable[[Connection, random.Random], None]
+
+_WRITE_STYLE_WEIGHTS = {
+    WriteStyle.ONE_MESSAGE: 12,
+    WriteStyle.INTERACTIVE: 3,
+    WriteStyle.REPEATABLE_READ: 1,
+    WriteStyle.SAVEPOINT: 1,
+    WriteStyle.ROLLBACK: 1,
+}
+
+
+class CheckAborted(Exception):
+    """The cluster did not reach a state that the run needs in order to continue."""
+
+
+def wait_until(get_result: Callable[[], Result | None], timeout: float, description: str) -> Result:
+    deadline = time.monotonic() + timeout
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise CheckAborted(f"timed out after {timeout:.0f} s waiting until {description}")
+        time.sleep(0.1)
+    return result
+
+
+class Workload:
+    def __init__(self, dsns: dict[str, str], seed: int, time_scale: float) -> None:
+        self.recorder = Recorder()
+        self._dsns = dsns
+        self._random = random.Random(f"workload/{seed}")
+        self._time_scale = time_scale
+        self._final_timeout = 120 * time_scale
+        self._stop_event = threading.Event()
+        self._threads: list[threading.Thread] = []
+
+    def create_tables(self) -> None:
+        """Returns once every server shows the tables."""
+
+        def execute_on(server: str | None, message: str) -> list[list[list[str]]] | None:
+            connection = self._connect(server, self._final_timeout)
+            if not connection:
+                return None
+            with closing(connection):
+                reply = connection.execute(message)
+            return None if reply.message else reply.results
+
+        results = wait_until(
+            lambda: execute_on(None, f"BEGIN; {statements.format_schema()}; COMMIT; " "SELECT hexad_last_commit_lsn()"),
+            self._final_timeout,
+            "the tables are created",
+        )
+        for server in self._dsns:
+            wait_until(
+                functools.partial(execute_on, server, f"SELECT hexad_wait_for_lsn({results[-1][0][0]})"),
+                self._final_timeout,
+                f"{server} shows the tables",
+            )
+
+    def start_clients(self) -> None:
+        """Clients with long think times stay connected to a paused writer, and send to it after it is deposed."""
+        self._start_client(None, self._write_probe, max_think_time=0.05, timeout=1)
+        for max_think_time in [0.04] * 8 + [4.0] * 2:
+            self._start_client(None, self._write_transaction, max_think_time, timeout=10)
+        for server in self._dsns:
+            for max_think_time in (0.03, 4, 6, 8):
+                self._start_client(server, self._read_heads, max_think_time, timeout=15)
+            self._start_client(server, self._read_snapshot, max_think_time=0.1, timeout=15)
+
+    def stop_clients(self) -> None:
+        self._stop_event.set()
+        for thread in self._threads:
+            thread.join()
+
+    def commit_transaction(self) -> CommitToken:
+        """Appends to every stream, and retries with a new transaction until one is acknowledged."""
+
+        def try_commit() -> CommitToken | None:
+            connection = self._connect(None, self._final_timeout)
+            if not connection:
+                return None
+            with closing(connection):
+                transaction = self.recorder.run_transaction(
+                    connection, WriteStyle.ONE_MESSAGE, list(range(STREAM_COUNT)), 1
+                )
+                is_acknowledged = transaction.outcome == Outcome.ACKNOWLEDGED
+                return self.recorder.fetch_token(connection, transaction) if is_acknowledged else None
+
+        return wait_until(try_commit, self._final_timeout, "a writer acknowledges a commit")
+
+    def read_final_states(self) -> None:
+        """Reads all data on every server, and last on the writer. The clients must have stopped."""
+
+        def try_read(server: str | None) -> bool:
+            connection = self._connect(server, self._final_timeout)
+            if not connection:
+                return False
+            with closing(connection):
+                return self.recorder.read_final_state(connection, token)
+
+        token = self.commit_transaction()
+        for server in [*self._dsns, None]:
+            wait_until(functools.partial(try_read, server), self._final_timeout, f"{server or 'the writer'} is read")
+
+    def connect_to_writer(self) -> Connection:
+        return wait_until(lambda: self._connect(None, self._final_timeout), self._final_timeout, "there is a writer")
+
+    def _connect(self, server: str | None, timeout: float) -> Connection | None:
+        """If `server` is None, connects to any server that claims to be the writer, trying the last known one first."""
+        candidates = [server] if server else random.sample(list(self._dsns), len(self._dsns))
+        if not server and self.recorder.last_acknowledged and random.random() < 0.5:
+            candidates.insert(0, self.recorder.last_acknowledged.server)
+        for candidate in candidates:
+            try:
+                connection = Connection(
+                    candidate,
+                    f"{self._dsns[candidate]} target_session_attrs=any "
+                    f"connect_timeout={round(2 * self._time_scale)}",
+                    timeout,
+                )
+            except ConnectionError:
+                continue
+            if server or connection.is_writer:
+                return connection
+            connection.close()
+        return None
+
+    def _start_client(self, server: str | None, operation: Operation, max_think_time: float, timeout: float) -> None:
+        generator = random.Random(self._random.random())
+
+        def run_client() -> None:
+            try:
+                while not self._stop_event.wait(0.1):
+                    if connection := self._connect(server, timeout * self._time_scale):
+                        with closing(connection):
+                            while connection.is_open() and not self._stop_event.wait(
+                                generator.uniform(0, max_think_time * self._time_scale)
+                            ):
+                                operation(connection, generator)
+            except Exception:
+                self.recorder.record_violation("check", "client_failed", traceback.format_exc())
+
+        self._threads.append(threading.Thread(target=run_client, daemon=True))
+        self._threads[-1].start()
+
+    def _write_probe(self, connection: Connection, generator: random.Random) -> None:
+        """Waits for no row lock, so it measures availability."""
+        if self.recorder.run_transaction(connection, WriteStyle.AUTOCOMMIT, [], 2).outcome != Outcome.ACKNOWLEDGED:
+            connection.close()
+
+    def _write_transaction(self, connection: Connection, generator: random.Random) -> None:
+        [style] = generator.choices(list(_WRITE_STYLE_WEIGHTS), list(_WRITE_STYLE_WEIGHTS.values()))
+        streams = sorted(generator.sample(range(STREAM_COUNT), generator.choice([1, 1, 2, 3])))
+        row_count = generator.randint(100, 1000) if generator.random() < 0.003 else generator.randint(1, 4)
+        transaction = self.recorder.run_transaction(connection, style, streams, row_count)
+        if transaction.outcome == Outcome.ACKNOWLEDGED:
+            if generator.random() < 0.3:
+                self.recorder.fetch_token(connection, transaction)
+        elif transaction.sqlstate not in ("", "40001") and generator.random() < 0.05:
+            connection.close()  # Most clients persist with a server that refuses, in case it later accepts wrongly.
+
+    def _read_heads(self, connection: Connection, generator: random.Random) -> None:
+        self.recorder.read_heads(connection)
+        if not connection.is_writer and generator.random() < 0.01:
+            connection.close()  # A new connection learns of a promotion.
+
+    def _read_snapshot(self, connection: Connection, generator: random.Random) -> None:
+        if generator.random() < 0.5:
+            self.recorder.read_heads(connection, self.recorder.last_token)
+        else:
+            hold_duration = generator.uniform(0, 5 if generator.random() < 0.03 else 0.05)
+            self.recorder.read_snapshot(connection, generator.randrange(STREAM_COUNT), hold_duration)
