@@ -33,9 +33,9 @@ reads would also tolerate a preempted reader, but they are data races, which Thr
 
 | Finding | Change | Effect |
 |---|---|---|
-| The first touch of a huge page took 7.9 ms (median), under row locks | A background loop touches frames ahead | One thread: p99.9 from 640 to 91 µs, maximum from 10.5 to 0.3 ms, in runs that also had the next two changes |
+| The first touch of a huge page took 7.9 ms (median), under row locks | A background loop touches frames ahead | One thread: p99.9 from 640 to 91 µs, maximum from 10.5 to 0.3 ms, in runs that also had the next two changes and a smaller cache |
 | The lock's cache miss preceded the descent's | Prefetch the lock, descend, then lock | Not measured alone |
-| Bulk loads spent 28% in write set and lock lookups | Hash tags in slots; flat lock tables | Loading the accounts went from 2.0–4.4 s to 1.2–2.3 s (3.0 s at 119 runnable), with the first change |
+| Bulk loads spent 28% in write set and lock lookups | Hash tags in slots; flat lock tables | Loading the accounts went from 2.0–4.4 s to 1.1–2.3 s (3.0 s at 119 runnable), with the first change |
 | Descents were half of the time | `Prefetch` interleaves a transaction's descents and keeps their results | One thread, uniform: median transaction from 26–33 to 19–20 µs, three runs each |
 | A batch of 10,000 inserts held its latches for 10–20 ms | Prefetch while planning and applying | 2.6 ms in 9 of 10 commits, 7.1 ms in the other |
 
@@ -71,7 +71,7 @@ Zipf keys reached only 840,000/s in the same quiet minute, so the locks were the
 
 - **One account in every transaction** (`--distribution single`) takes 10,000 to 16,000 updates/s, against a target of
   50,000. The account is locked first, so the hold is the whole transaction: about 34 µs for 12 rows with 0.5 µs per
-  statement, because a waiter's prefetched lines are gone by the time it runs. Reaching 20 µs probably needs the hot
+  statement, presumably because a waiter's prefetched lines are gone by the time it runs. Reaching 20 µs probably needs the hot
   update to run last, or at commit, when the whole transaction is already buffered.
 - With more runnable threads than cores, a preempted holder stops a hot lock for milliseconds, and Zipf throughput falls
   to 200,000–400,000/s. Session threads need cores of their own.

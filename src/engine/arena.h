@@ -59,6 +59,7 @@ class Arena {
 template <typename Container>
 void ClearAndShrink(Container& container, size_t max_retained_bytes) {
   container.clear();
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): the elements may be pointers.
   if (container.capacity() * sizeof(typename Container::value_type) > max_retained_bytes) container.shrink_to_fit();
 }
 

@@ -72,9 +72,9 @@ inline std::string_view EncodePageId(const PageId& page) {
   return {reinterpret_cast<const char*>(&page), kPageIdBytes};
 }
 
-inline PageId DecodePageId(const char* bytes) {
+inline PageId DecodePageId(std::string_view bytes) {
   PageId page;
-  std::memcpy(&page, bytes, kPageIdBytes);
+  std::memcpy(&page, &bytes.front(), kPageIdBytes);
   return page;
 }
 

@@ -37,7 +37,7 @@ inline std::string_view GetKey(const Page& node, size_t index) { return GetCellK
 
 inline PageId GetChild(const Page& node, size_t index) {
   const std::string_view cell = GetCell(node, index);
-  return DecodePageId(cell.data() + cell.size() - kPageIdBytes);
+  return DecodePageId(cell.substr(cell.size() - kPageIdBytes));
 }
 
 struct LeafEntry {

@@ -36,7 +36,7 @@ std::string CreateRawPages(AtomicWrite& write, std::string_view data) {
 std::vector<PageId> DecodePageList(std::string_view list) {
   std::vector<PageId> pages;
   for (size_t offset = 0; offset + kPageIdBytes <= list.size(); offset += kPageIdBytes) {
-    pages.push_back(DecodePageId(list.data() + offset));
+    pages.push_back(DecodePageId(list.substr(offset)));
   }
   return pages;
 }

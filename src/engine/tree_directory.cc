@@ -1,7 +1,5 @@
 #include "engine/tree_directory.h"
 
-#include <cstring>
-
 #include "engine/tree_cursor.h"
 #include "protocol/redo_operations.h"
 
@@ -17,16 +15,16 @@ std::string EncodeNumber(uint64_t number) {
   return {reinterpret_cast<const char*>(&number), sizeof(number)};
 }
 
-uint64_t DecodeNumber(const char* bytes) {
+uint64_t DecodeNumber(std::string_view bytes) {
   uint64_t number = 0;
-  std::memcpy(&number, bytes, sizeof(number));
+  bytes.copy(reinterpret_cast<char*>(&number), sizeof(number));
   return __builtin_bswap64(number);
 }
 
 std::optional<PageId> ReadRoot(SnapshotReader& reader, TreeState state, TreeId tree, Lsn snapshot) {
   std::string value;
   if (!reader.ReadEntry(kDirectoryRootPage, EncodeDirectoryKey(state, tree), snapshot, value)) return std::nullopt;
-  return DecodePageId(value.data());
+  return DecodePageId(value);
 }
 
 }  // namespace
@@ -51,7 +49,7 @@ std::vector<TreeLocation> TreeDirectory::ListTrees(SnapshotReader& reader, TreeS
   TreeCursor cursor(reader, kDirectoryTree, kDirectoryRootPage, snapshot, range, false);
   std::vector<TreeLocation> trees;
   for (std::string_view key, value; cursor.ReadNext(key, value);) {
-    trees.push_back({DecodeNumber(key.data() + 1), DecodePageId(value.data())});
+    trees.push_back({DecodeNumber(key.substr(1)), DecodePageId(value)});
   }
   return trees;
 }
@@ -59,7 +57,7 @@ std::vector<TreeLocation> TreeDirectory::ListTrees(SnapshotReader& reader, TreeS
 void TreeDirectory::OpenForWriting(SnapshotReader& reader, Lsn snapshot) {
   std::string value;
   const bool has_counter = reader.ReadEntry(kDirectoryRootPage, kIdCounterKey, snapshot, value);
-  next_id_ = has_counter ? DecodeNumber(value.data()) : kCatalogTree + 1;
+  next_id_ = has_counter ? DecodeNumber(value) : kCatalogTree + 1;
   reserved_id_end_ = next_id_.load();
 }
 

@@ -64,7 +64,9 @@ const WriteSet::Row* WriteSet::FindNextRow(TreeId tree, std::string_view key, bo
 const WriteSet::Row* WriteSet::FindPreviousRow(TreeId tree, std::optional<std::string_view> key) {
   OrderRows();
   auto entry = ordered_rows_.lower_bound(key ? TreeKey(tree, *key) : TreeKey(tree + 1, ""));
-  return entry == ordered_rows_.begin() || (--entry)->first.first != tree ? nullptr : &rows_[entry->second];
+  if (entry == ordered_rows_.begin()) return nullptr;
+  --entry;
+  return entry->first.first == tree ? &rows_[entry->second] : nullptr;
 }
 
 void WriteSet::Truncate(const Position& position) {

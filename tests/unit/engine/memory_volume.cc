@@ -144,7 +144,7 @@ void MemoryVolume::DeliverRedo() {
   std::vector<RedoRecord> records;
   for (const auto& stored : stored_records) records.push_back(stored->record);
   // The interface orders records only within a segment.
-  std::ranges::stable_sort(records, std::greater(), [](const RedoRecord& record) { return record.page.segment; });
+  std::ranges::sort(records, {}, [](const RedoRecord& record) { return std::pair(~record.page.segment, record.lsn); });
   listener->HandleRedo(records, position);
   PublishPosition(position);
 }
