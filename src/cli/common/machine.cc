@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <sstream>
 
 #include "cli/common/files.h"
@@ -44,6 +45,14 @@ MachineResources DetectMachineResources() {
     }
   }
   return resources;
+}
+
+ProcessUsage MeasureProcessUsage() {
+  uint64_t mapped_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::istringstream(TryReadFile("/proc/self/statm").value_or("")) >> mapped_page_count >> resident_page_count;
+  return {.cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+          .resident_bytes = resident_page_count * sysconf(_SC_PAGESIZE)};
 }
 
 }  // namespace hexad::cli

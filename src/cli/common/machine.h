@@ -13,4 +13,12 @@ struct MachineResources {
 // What this process may use, given its CPU affinity and the limits of its control group (cgroup v2).
 MachineResources DetectMachineResources();
 
+struct ProcessUsage {
+  double cpu_seconds = 0;
+  uint64_t resident_bytes = 0;
+};
+
+// What this process has used, over all its threads.
+ProcessUsage MeasureProcessUsage();
+
 }  // namespace hexad::cli

@@ -6,6 +6,7 @@
 #include "cli/admin/switchover.h"
 #include "cli/commands.h"
 #include "cli/common/command_error.h"
+#include "cli/common/machine.h"
 #include "cli/daemon/etcd_member.h"
 #include "controller/controller.h"
 #include "runtime/fiber.h"
@@ -62,6 +63,9 @@ class Daemon {
     metrics.AddCollector([this](MetricSink& sink) {
       sink.AddGauge("hexad_process_info", "Identifies the process; always 1.", 1,
                     {{"name", process_.name}, {"site", process_.site}, {"version", HEXAD_VERSION}});
+      const ProcessUsage usage = MeasureProcessUsage();
+      sink.AddCounter("process_cpu_seconds_total", "User and system CPU time.", usage.cpu_seconds);
+      sink.AddGauge("process_resident_memory_bytes", "Resident memory.", static_cast<double>(usage.resident_bytes));
     });
     HEXAD_ASSIGN_OR_RETURN(auto listener,
                            environment_.GetNetwork().Listen(process_.GetMetricsAddress(), Security::kNone));
