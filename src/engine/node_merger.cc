@@ -61,7 +61,10 @@ class NodeMerger {
     Frame& parent = LatchNodeExclusive(engine_.pool, write, root_, pair.separator, request_.level + 1);
     const auto right_index = static_cast<uint16_t>(FindChildIndex(*parent.page, pair.separator));
     const auto left_index = static_cast<uint16_t>(right_index - 1);
-    if (right_index == 0 || GetChild(*parent.page, left_index) != pair.left || !ShouldMerge(*left.page, *right.page)) {
+    // Since the pair was listed, a split of either node or of their parent may have separated them.
+    const bool are_siblings = right_index > 0 && GetChild(*parent.page, left_index) == pair.left &&
+                              GetChild(*parent.page, right_index) == pair.right;
+    if (!are_siblings || !ShouldMerge(*left.page, *right.page)) {
       for (Frame* const frame : {&parent, &right, &left}) write.ReleaseLatch(*frame);
       return;
     }

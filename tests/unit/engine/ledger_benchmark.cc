@@ -223,7 +223,8 @@ class LedgerBenchmark {
     if (options_.distribution != "zipf") return band * band_size + random.DrawIndex(band_size);
     // The probability of a rank is about proportional to its inverse. The multiplier scatters the ranks.
     const double fraction = static_cast<double>(random.DrawBits() >> 11) * 0x1p-53;
-    const auto rank = static_cast<uint64_t>(0.5 * std::pow(2.0 * static_cast<double>(band_size), fraction) + 0.5);
+    const auto rank =
+        static_cast<uint64_t>(std::lround(0.5 * std::pow(2.0 * static_cast<double>(band_size), fraction)));
     return band * band_size + rank * 7919 % band_size;
   }
 

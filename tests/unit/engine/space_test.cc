@@ -73,6 +73,36 @@ TEST_F(SpaceTest, DeletedRowsFreeTheirPagesForReuseAfterARestart) {
   });
 }
 
+TEST_F(SpaceTest, MergeIsAbandonedIfItsRightNodeSplitsMeanwhile) {
+  RunTest([&] {
+    // Three leaves of 65 rows each. The first is then left with 25, which is not sparse.
+    writer->Run([&](Transaction& transaction) {
+      for (uint64_t row = 0; row < 195; ++row) transaction.Put(tree, MakeKey(row * 1000), kRow);
+    });
+    const auto erase_rows = [&](Transaction& transaction, uint64_t begin, uint64_t end) {
+      for (uint64_t row = begin; row < end; ++row) transaction.Erase(tree, MakeKey(row * 1000));
+    };
+    writer->Run([&](Transaction& transaction) { erase_rows(transaction, 0, 40); });
+    writer = &database->RestartWriter();
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(129000), kRow); });
+    Sleep(1s);
+
+    // The second leaf becomes sparse, and its merge waits for the first to load.
+    bool is_first_read = true;
+    storage->SetReadHook([&](PageId) {
+      if (std::exchange(is_first_read, false)) Sleep(1s);
+      return absl::OkStatus();
+    });
+    writer->Run([&](Transaction& transaction) { erase_rows(transaction, 65, 129); });
+    Sleep(100ms);
+    ASSERT_FALSE(is_first_read);
+    // The page keeps only its last rows, and new pages come between it and the first leaf.
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 66000, 66131, kRow); });
+    Sleep(2s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 222 entries"));
+  });
+}
+
 TEST_F(SpaceTest, FreeingADroppedTreeResumesAfterACrash) {
   RunTest([&] {
     const TreeId dropped_tree = writer->CreateTree();
