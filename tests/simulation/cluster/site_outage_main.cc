@@ -25,6 +25,7 @@ struct Arguments {
   uint32_t segment_count = 4000;
   uint32_t extra_voters_per_site = 2;
   bool uses_full_copies = false;
+  bool stops_controllers = false;
   double mean_stalled_count = 1;
   int settling_seconds = 60;
   int measured_seconds = 600;
@@ -89,6 +90,9 @@ class SiteOutageExperiment {
     MeasurePhase("three sites", 20s);
     for (Machine* machine : cluster_.ListMachinesInSite("c")) {
       machine->CutPower();
+    }
+    for (Machine* controller : arguments_.stops_controllers ? cluster_.GetControllers() : Machines()) {
+      controller->CutPower();
     }
     MeasurePhase("site down, settling", arguments_.settling_seconds * 1s);
     MeasurePhase("site down", arguments_.measured_seconds * 1s);
@@ -187,6 +191,8 @@ int main(int argc, char** argv) {
   app.add_option("--segments", arguments.segment_count)->check(CLI::PositiveNumber);
   app.add_option("--extra-voters", arguments.extra_voters_per_site, "For each segment and surviving site");
   app.add_flag("--full-copies", arguments.uses_full_copies, "Extra voters are full copies, instead of log-only");
+  app.add_flag("--no-controllers", arguments.stops_controllers,
+               "Stop the controllers with the site. Otherwise they replace a stalled node's empty segments at once");
   app.add_option("--stalled", arguments.mean_stalled_count, "The mean number of stalled nodes")
       ->check(CLI::PositiveNumber);
   app.add_option("--settling-seconds", arguments.settling_seconds, "Virtual time after the outage, reported separately")
