@@ -76,3 +76,10 @@ Zipf keys reached only 840,000/s in the same quiet minute, so the locks were the
 - With more runnable threads than cores, a preempted holder stops a hot lock for milliseconds, and Zipf throughput falls
   to 200,000–400,000/s. Session threads need cores of their own.
 - The cost of applying redo on a replica was not measured.
+
+## A bug that the tests found
+
+A merge lists its two nodes, loads them, and then latches them. It checked that the left one was still in place, on the
+wrong guess that a split always keeps the lower half in the old page. Here the half with the most old cells stays, so
+the right node could move and the merge removed another child. One model test seed in about 1,500 reached it.
+`SpaceTest.MergeIsAbandonedIfItsRightNodeSplitsMeanwhile` now does so directly.

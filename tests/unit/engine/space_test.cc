@@ -97,9 +97,9 @@ TEST_F(SpaceTest, MergeIsAbandonedIfItsRightNodeSplitsMeanwhile) {
     Sleep(100ms);
     ASSERT_FALSE(is_first_read);
     // The page keeps only its last rows, and new pages come between it and the first leaf.
-    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 66000, 66131, kRow); });
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 66000, 66261, kRow); });
     Sleep(2s);
-    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 222 entries"));
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 352 entries"));
   });
 }
 
