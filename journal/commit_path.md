@@ -67,9 +67,12 @@ Zipf keys reached only 840,000/s in the same quiet minute, so the locks were the
 4. **Wake after unlocking.** The hot lock was idle for 17 µs between holders, and the releaser made its wake-up system
    calls while holding the shard's spin lock. They now follow the release of all locks. The gain could not be measured.
 
+With all of these, one run of `--prefetch` on Zipf keys reached 2,310,000 row changes/s (27 runnable). The hot locks
+were saturated, so its p99 was 44 ms.
+
 ## Open
 
-- **One account in every transaction** (`--distribution single`) takes 10,000 to 16,000 updates/s, against a target of
+- **One account in every transaction** (`--distribution single`) takes 10,000 to 19,000 updates/s, against a target of
   50,000. The account is locked first, so the hold is the whole transaction: about 34 µs for 12 rows with 0.5 µs per
   statement, presumably because a waiter's prefetched lines are gone by the time it runs. Reaching 20 µs probably needs the hot
   update to run last, or at commit, when the whole transaction is already buffered.
