@@ -125,6 +125,12 @@ void RowLocks::ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wak
   PassOnLock(shard, owner, hash, wakeups);
 }
 
+void RowLocks::RecordCommit(uint64_t hash, Lsn commit_lsn) {
+  std::atomic<Lsn>& recorded = recorded_commits_[hash % recorded_commits_.size()];
+  for (Lsn old_lsn = recorded; old_lsn < commit_lsn && !recorded.compare_exchange_weak(old_lsn, commit_lsn);) {
+  }
+}
+
 // The shard's own table uses the low bits.
 RowLocks::Shard& RowLocks::GetShard(uint64_t hash) const { return shards_[(hash >> 40) & shard_mask_]; }
 

@@ -8,11 +8,14 @@
 // See journal/commit_path.md.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
 
 #include "engine/lock_wait.h"
+#include "protocol/lsn.h"
 
 namespace hexad::engine {
 
@@ -32,6 +35,14 @@ class RowLocks {
   Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits);
   void ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups);
 
+  // A lock's next holder must see the previous holder's commit, which may not be durable yet. It finds that commit in
+  // the row's leaf, unless the row was locked and not changed. Then the holder records it here, before the release.
+  void RecordCommit(uint64_t hash, Lsn commit_lsn);
+  // At least the last LSN that was recorded for `hash`.
+  [[nodiscard]] Lsn GetRecordedCommit(uint64_t hash) const {
+    return recorded_commits_[hash % recorded_commits_.size()].load(std::memory_order_relaxed);
+  }
+
  private:
   struct Shard;
   struct QueueEntry;
@@ -49,6 +60,8 @@ class RowLocks {
   std::unique_ptr<Shard[]> shards_;
   // The waiters that have been woken and have not run yet.
   PerLoop<std::atomic<uint32_t>> woken_counts_;
+  // Locks share these. That costs a reply at most the wait for an unrelated commit.
+  alignas(kCacheLineBytes) std::array<std::atomic<Lsn>, 1024> recorded_commits_{};
 };
 
 }  // namespace hexad::engine

@@ -233,6 +233,7 @@ Lsn SessionTransaction::Commit() {
   }
   if (commit_lsn != Lsn()) {
     RecordObservation(commit_lsn);
+    RecordCommitInUnchangedRowLocks(commit_lsn);
     // A write quorum for this commit proves that the earlier reads were made by the writer.
     needs_leadership_ = false;
   }
@@ -352,6 +353,7 @@ SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
   row.hint = LeafHint(leaf, row.hint.FindPosition(leaf.GetFrame(), row.key));
   // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
   RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
+  RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
   return leaf;
 }
 
@@ -401,6 +403,16 @@ Lsn SessionTransaction::CommitWrites() {
   return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
     if (is_schema_change) write.MarkSchemaChange();
   });
+}
+
+void SessionTransaction::RecordCommitInUnchangedRowLocks(Lsn commit_lsn) {
+  for (const uint32_t row_index : locked_rows_) {
+    const WriteSet::Row& row = write_set_.GetRows()[row_index];
+    const WriteSet::Write* const write = write_set_.FindWrite(row);
+    if (write == nullptr || (write->is_erase && !row.hint.position.is_match)) {
+      engine_.row_locks.RecordCommit(row.hash, commit_lsn);
+    }
+  }
 }
 
 void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {

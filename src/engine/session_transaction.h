@@ -84,6 +84,7 @@ class SessionTransaction final : public Transaction {
   void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
 
   Lsn CommitWrites();
+  void RecordCommitInUnchangedRowLocks(Lsn commit_lsn);
   // Releases the locks, and discards the trees, that are newer than `savepoint`.
   void ReleaseAfter(const Savepoint& savepoint);
   void CheckClock();

@@ -66,6 +66,27 @@ TEST(HeldOutput, WhateverObservedTheCommitWaitsForIt) {
   }
 }
 
+TEST(HeldOutput, TheNextHolderOfALockSeesTheCommitEvenIfTheRowIsUnchanged) {
+  const std::pair<std::string, std::string> lock_and_unlock_statements[] = {
+      {"SELECT k FROM t WHERE k = 1 FOR UPDATE", ""},
+      {"INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET v = 0 WHERE false", ""},
+      {"INSERT INTO t VALUES (9, 0)", "DELETE FROM t WHERE k = 9"},
+  };
+  for (const auto& [lock, unlock] : lock_and_unlock_statements) {
+    SCOPED_TRACE(lock);
+    RunWithUndurableCommit([&](Scenario& scenario) {
+      scenario.writer.Send(EncodeQuery("CREATE TABLE payments (amount int)"));
+      scenario.writer.ReadReply();
+      scenario.storage.MakeDurable();
+      scenario.writer.Send(EncodeQuery(lock + "; INSERT INTO payments VALUES (70); " + unlock));
+      Sleep(1s);
+      EXPECT_EQ(scenario.client.RunQuery(lock + "; SELECT sum(amount) FROM payments"), "");
+      scenario.storage.MakeDurable();
+      EXPECT_THAT(scenario.client.ReadReply(), EndsWith("D:70 C:SELECT 1 Z:I"));
+    });
+  }
+}
+
 TEST(HeldOutput, OnlyBareWriteTagsInABlockGoEarly) {
   RunWithUndurableCommit([](Scenario& scenario) {
     TestClient& client = scenario.client;
