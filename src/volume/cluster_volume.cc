@@ -126,6 +126,9 @@ class ClusterVolume final : public Volume {
     rpc_server_.HandleStreams<pb::OpenRedoStream>([this](const pb::OpenRedoStream& request, Channel& channel) {
       return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->ServeReplica(request, channel);
     });
+    rpc_server_.HandleStreams<pb::OpenRelayedStream>([this](const pb::OpenRelayedStream& request, Channel& channel) {
+      return follower_->RelayRedo(request, channel);
+    });
     const VolumeOptions& options = state_.options;
     const std::string& address = options.listen_address.empty() ? options.peer_address : options.listen_address;
     if (const absl::Status status = rpc_server_.Listen(state_.environment.GetNetwork(), address); !status.ok()) {

@@ -30,6 +30,7 @@ void RedoFollower::Run() {
                          GetOpenedLsn(view->volume->volume_epoch()).GetEpoch() == view->volume->volume_epoch().epoch();
     if (is_open && view->volume->writer() != state_.options.name) {
       const absl::Status status = FollowWriter(*view->volume);
+      backlog_.Close();
       if (!is_stopped_ && std::exchange(last_failure, status) != status) {
         spdlog::warn("not following writer {}: {}", view->volume->writer(), GetMessage(status));
       }
@@ -49,28 +50,51 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
   request.set_epoch(volume.volume_epoch().epoch());
   request.set_replica(options.name);
   request.set_position(state_.durable_lsn.GetLsn().GetValue());
-  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel,
-                         OpenStream(state_.environment.GetNetwork(), volume.writer_address(), request,
-                                    GetTime() + options.silence_timeout));
+  request.set_site(options.site);
+  if (options.relays_redo) request.set_relay_address(options.peer_address);
+  request.set_accepts_relay(options.relays_redo && !std::exchange(has_relay_failed_, false));
+  Network& network = state_.environment.GetNetwork();
+  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> writer,
+                         OpenStream(network, volume.writer_address(), request, GetTime() + options.silence_timeout));
   pb::ReplicaAttachment attachment;
-  HEXAD_RETURN_IF_ERROR(channel->ReceiveMessage(attachment, GetTime() + options.silence_timeout));
+  HEXAD_RETURN_IF_ERROR(writer->ReceiveMessage(attachment, GetTime() + options.silence_timeout));
   HEXAD_RETURN_IF_ERROR(Attach(attachment));
+  if (attachment.relay_address().empty()) return ApplyFrames(*writer, *writer, request.epoch());
 
+  RecordProbe("replica.relayed");
+  pb::OpenRelayedStream relay_request;
+  relay_request.set_position(attachment.position());
+  const absl::StatusOr<std::unique_ptr<Channel>> relay =
+      OpenStream(network, attachment.relay_address(), relay_request, GetTime() + options.silence_timeout);
+  absl::Status status = relay.ok() ? ApplyFrames(**relay, *writer, request.epoch()) : relay.status();
+  has_relay_failed_ = true;
+  return status;
+}
+
+absl::Status RedoFollower::ApplyFrames(Channel& source, Channel& writer, Epoch epoch) {
+  const Duration timeout = state_.options.silence_timeout;
+  Lsn previous_position = state_.durable_lsn.GetLsn();
   for (TimePoint report_time = GetTime();;) {
     if (GetTime() >= report_time) {
       pb::ReplicaReport report;
       report.set_position(state_.durable_lsn.GetLsn().GetValue());
+      report.set_previous_position(previous_position.GetValue());
       report.set_oldest_snapshot(listener_.GetOldestSnapshot().GetValue());
-      HEXAD_RETURN_IF_ERROR(channel->SendMessage(report, GetTime() + options.silence_timeout));
+      HEXAD_RETURN_IF_ERROR(writer.SendMessage(report, GetTime() + timeout));
       report_time = GetTime() + kReportInterval;
-      if (state_.metadata.GetView()->volume->volume_epoch().epoch() != request.epoch()) {
+      if (state_.metadata.GetView()->volume->volume_epoch().epoch() != epoch) {
         return absl::AbortedError("it has been deposed");
       }
     }
-    HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel->ReceiveFrame(GetTime() + options.silence_timeout));
+    HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, source.ReceiveFrame(GetTime() + timeout));
     HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
+    previous_position = state_.durable_lsn.GetLsn();
     HEXAD_RETURN_IF_ERROR(ApplyFrame(frame));
   }
+}
+
+absl::Status RedoFollower::RelayRedo(const pb::OpenRelayedStream& request, Channel& channel) {
+  return backlog_.SendRedo(channel, Lsn::FromValue(request.position()));
 }
 
 absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
@@ -87,6 +111,7 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
   RecordProbe(is_contiguous ? "replica.resumed" : "replica.skipped");
   std::string().swap(incomplete_chunks_);
   state_.segment_positions.SetPositions(std::move(segment_lsns));
+  backlog_.Open(position);
   state_.durable_lsn.Raise(position);
   listener_.HandleAttachment(position, is_contiguous);
   if (last_commit_time_.load() == TimePoint()) last_commit_time_ = GetTime();
@@ -106,11 +131,24 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   if (!incomplete_chunks_.empty()) input = incomplete_chunks_.append(input);
 
   records_.clear();
+  std::string_view unretained = input;
+  Lsn last_chunk_end;
   for (size_t buffer_count = 0; !input.empty();) {
     std::string_view rest = input;
     HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(rest));
     if (chunk.end > frame.durable_lsn) break;
+    // A large transaction is retained in parts that each fit a frame.
+    if (chunk.end != last_chunk_end && unretained.size() - input.size() >= state_.options.max_batch_bytes) {
+      RetainForRelay(unretained.substr(0, unretained.size() - input.size()), last_chunk_end, false);
+      unretained = input;
+    }
+    last_chunk_end = chunk.end;
     input = rest;
+    // A relay's first frame may start before this replica's position.
+    if (chunk.end <= old_position) {
+      unretained = input;
+      continue;
+    }
     if (buffer_count == decompression_buffers_.size()) decompression_buffers_.emplace_back();
     HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, decompression_buffers_[buffer_count], records_));
     if (chunk.decompressed_bytes != 0) ++buffer_count;
@@ -120,7 +158,9 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     return MakeError(absl::StatusCode::kDataLoss, "{} records do not lead from LSN {} to {}", records_.size(),
                      old_position, frame.durable_lsn);
   }
+  RetainForRelay(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true);
   state_.durable_lsn.Raise(frame.durable_lsn);
+  backlog_.NotifyDurability();
   listener_.HandleRedo(records_, frame.durable_lsn);
   last_commit_time_ = GetTime();
 
@@ -130,6 +170,15 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     decompression_buffers_.clear();
   }
   return absl::OkStatus();
+}
+
+void RedoFollower::RetainForRelay(std::string_view chunks, Lsn end, bool ends_transaction) {
+  if (!state_.options.relays_redo) return;
+  backlog_.AddBatch(std::make_shared<Batch>(Batch{.end = end,
+                                                  .ends_transaction = ends_transaction,
+                                                  .record_bytes = chunks.size(),
+                                                  .encoded_chunks = std::string(chunks)}),
+                    state_.options.replica_backlog_bytes);
 }
 
 }  // namespace hexad::volume
