@@ -91,8 +91,9 @@ void LogWriter::RunSealer() {
     while (sealed_bytes_ - complete_bytes_ > options.max_queue_bytes / 2) window_opened_.Wait(lock);
     Duration interval = options.message_interval * last_node_count;
     if (tracker_.GetOldestBatch() != nullptr) {
-      interval =
-          std::max(interval, std::min(smoothed_latency_ / options.batches_per_round_trip, options.max_batch_interval));
+      const Duration max_interval =
+          std::max<Duration>(options.max_batch_interval, options.max_message_interval * last_node_count);
+      interval = std::max(interval, std::min(smoothed_latency_ / options.batches_per_round_trip, max_interval));
     }
     lock.unlock();
     if (is_backlogged) {
