@@ -3,7 +3,7 @@
 namespace hexad::engine {
 namespace {
 
-constexpr size_t kMaxBatchKeyCount = 64;
+constexpr size_t kMaxBatchKeyCount = 128;
 // A replica's pages may be at different log positions, so their pointers can form a cycle.
 constexpr size_t kMaxStepCount = 64;
 

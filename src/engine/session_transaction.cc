@@ -94,13 +94,14 @@ bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
 bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
   prefetcher_.ResolveKeys(context_.loop);
   const Snapshot& snapshot = GetStatementSnapshot();
+  const uint64_t hash = HashKey(tree, key);
   if (write_set_.GetWriteCount() > 0) {
-    if (const WriteSet::Row* const row = write_set_.FindRow(tree, key, HashKey(tree, key))) {
+    if (const WriteSet::Row* const row = write_set_.FindRow(tree, key, hash)) {
       if (const WriteSet::Write* const write = write_set_.FindWrite(*row)) return ReadOwnWrite(*write, value);
     }
   }
   const std::optional<PageId> root = FindSnapshotRoot(tree, snapshot);
-  return root && reader_.ReadEntry(*root, key, snapshot.GetLsn(), value);
+  return root && reader_.ReadEntry(*root, key, snapshot.GetLsn(), value, prefetcher_.TakeHint(tree, key, hash));
 }
 
 std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bool is_reverse) {

@@ -43,9 +43,20 @@ PageView SnapshotReader::ReadLeaf(PageId root, std::string_view key, Lsn snapsho
   }
 }
 
-bool SnapshotReader::ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value) {
-  PageView leaf = ReadLeaf(root, key, snapshot);
-  const CellPosition position = SearchCells(leaf.page, key);
+PageView SnapshotReader::ReadHintedLeaf(PageId root, std::string_view key, Lsn snapshot, const LeafHint& hint) {
+  if (hint.IsValid()) {
+    // A leaf gets a record whenever it takes over keys, so one without a later record covered `key` at the snapshot.
+    SharedLatch latch = pool_.TryLatchShared(*hint.frame, hint.frame->GetPageId(), context_.loop);
+    if (latch && hint.IsValid() && latch.GetPage().lsn <= snapshot) return {std::move(latch), *hint.frame->page};
+  }
+  return ReadLeaf(root, key, snapshot);
+}
+
+bool SnapshotReader::ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value,
+                               const LeafHint& hint) {
+  PageView leaf = ReadHintedLeaf(root, key, snapshot, hint);
+  const CellPosition position =
+      leaf.latch ? hint.FindPosition(leaf.latch.GetFrame(), key) : SearchCells(leaf.page, key);
   if (!position.is_match) return false;
   const LeafEntry entry = ParseLeafCell(GetCell(leaf.page, position.index));
   value = entry.value;

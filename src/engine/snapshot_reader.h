@@ -13,6 +13,7 @@
 #include "engine/buffer_pool.h"
 #include "engine/node.h"
 #include "engine/overflow.h"
+#include "engine/tree_search.h"
 
 namespace hexad::engine {
 
@@ -39,7 +40,8 @@ class SnapshotReader {
 
   // The leaf that covers `key`.
   PageView ReadLeaf(PageId root, std::string_view key, Lsn snapshot);
-  bool ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value);
+  // A valid `hint` saves the descent, unless its leaf has changed since the snapshot.
+  bool ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value, const LeafHint& hint = {});
   // As Transaction::EstimateRangeFraction.
   double EstimateRangeFraction(PageId root, const KeyRange& range, Lsn snapshot);
   OverflowPages ListOverflowPages(std::string_view reference, Lsn snapshot);
@@ -57,6 +59,7 @@ class SnapshotReader {
     std::unique_ptr<Page> page;
   };
 
+  PageView ReadHintedLeaf(PageId root, std::string_view key, Lsn snapshot, const LeafHint& hint);
   // The share of the leaves that precede the one that covers `key`, or the last one if `key` is absent.
   double EstimateLeafPosition(PageId root, std::optional<std::string_view> key, Lsn snapshot);
 

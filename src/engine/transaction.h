@@ -38,7 +38,7 @@ struct KeyRange {
 class Cursor {
  public:
   virtual ~Cursor() = default;
-  // Moves to the next entry, or to the first. The views are valid until the next call.
+  // Moves to the next entry, or to the first. The views are valid until the next call. Stays false after the last.
   virtual bool ReadNext(std::string_view& key, std::string_view& value) = 0;
 };
 
@@ -70,7 +70,7 @@ class Transaction {
   virtual void ResumeStatement(TimePoint deadline) = 0;
 
   // Announces that `key` will soon be read or locked. The next such call looks up all announced keys at once, which
-  // overlaps their page loads and processor cache misses and shortens lock holds. Announce up to 64 keys at a time, in
+  // overlaps their page loads and processor cache misses and shortens lock holds. Announce up to 128 keys at a time, in
   // the order of their use. Never suspends or throws, and may be called outside a transaction.
   virtual void Prefetch(TreeId tree, std::string_view key) = 0;
 

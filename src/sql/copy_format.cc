@@ -167,7 +167,10 @@ void CopyReader::SplitTextLine() {
       continue;
     }
     char* const start = line_.data() + (line_.size() - rest.size());
-    char* end = start;
+    // Most fields have no escape, and need no copying.
+    const std::string_view raw_field = rest.substr(0, rest.find(format_.delimiter));
+    char* end = start + std::min(raw_field.find('\\'), raw_field.size());
+    rest.remove_prefix(end - start);
     while (!rest.empty() && rest.front() != format_.delimiter) {
       if (!ConsumeCharacter(rest, '\\')) {
         *end++ = rest.front();

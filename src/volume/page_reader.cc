@@ -27,9 +27,8 @@ constexpr int kMaxAvoidanceDoublings = 10;
 
 // Shared with the callbacks, which may run after the read has returned.
 struct PageReader::Round {
-  // Null once the read no longer needs a reply.
-  Page* page = nullptr;
-  bool has_page = false;
+  // The first valid reply. It is not written again, so the reader copies it without the mutex.
+  std::string page_bytes;
   MemberSet outstanding = 0;
   MemberSet overdue = 0;
   absl::Status failure;
@@ -63,11 +62,10 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
 absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest& request, MemberSet preferred,
                                   Page& page, TimePoint deadline) {
   const auto round = std::make_shared<Round>();
-  round->page = &page;
   MemberSet candidates = route.rule.GetVoters() & route.rule.GetFullCopies();
   TimePoint hedge_time = TimePoint::min();
   std::unique_lock lock(mutex_);
-  while (!round->has_page) {
+  while (round->page_bytes.empty()) {
     const TimePoint now = GetTime();
     const bool is_overdue = now >= hedge_time;
     if (is_overdue) {
@@ -82,7 +80,6 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
       const bool has_refusal = !round->failure.ok();
       if (now >= deadline ||
           (candidates == 0 && (round->outstanding == 0 || (has_refusal && now >= hedge_time + kMaxRetryDelay)))) {
-        round->page = nullptr;
         return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
       }
       if (candidates != 0) {
@@ -103,6 +100,8 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
     lock.lock();
     if (GetTime() >= deadline) hedge_time = TimePoint();
   }
+  lock.unlock();
+  std::memcpy(&page, round->page_bytes.data(), kPageBytes);
   return absl::OkStatus();
 }
 
@@ -131,9 +130,8 @@ void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& 
         if (!status.ok()) {
           // A collected version stays collected, so that outcome ends the read unless another copy still has it.
           if (!absl::IsOutOfRange(round->failure)) round->failure = status;
-        } else if (round->page != nullptr) {
-          std::memcpy(std::exchange(round->page, nullptr), reply.page().data(), kPageBytes);
-          round->has_page = true;
+        } else if (round->page_bytes.empty()) {
+          round->page_bytes.swap(*reply.mutable_page());
         }
         lock.unlock();
         round->request_ended.Notify();

@@ -78,6 +78,8 @@ class IoRing final : public PollHandler {
       submissions[index] = {&operations[index], &batch};
       PrepareEntry(submissions[index]);
     }
+    // The reads of other ready fibers then share the system call and the device's doorbell. A write never waits.
+    if (!operations.empty() && operations.front().kind == Kind::kRead) Yield();
     SubmitEntries();
     // Reads from the page cache have completed already.
     HandleEvents(EPOLLIN);

@@ -13,6 +13,9 @@ namespace {
 constexpr char kAfterAllColumns = '\xff';
 // A lookup through an index costs about as much as scanning this many rows (journal/sql_execution.md).
 constexpr double kScannedRowsPerLookup = 12;
+// Each batch of prefetched rows is twice the previous one, so a LIMIT wastes at most as many lookups as it uses.
+constexpr size_t kMinPrefetchedRowCount = 4;
+constexpr size_t kMaxPrefetchedRowCount = 64;
 
 bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
   for (const Index* source : {&index, &table.primary_key}) {
@@ -41,6 +44,7 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
 
 void TableScanner::Open() {
   next_prefix_ = prefix_count_ = 0;
+  next_entry_ = entry_count_ = 0;
   is_index_bypassed_ = false;
   const AccessPath& path = plan_.path;
   if (plan_.table.generate_rows != nullptr) {
@@ -119,7 +123,7 @@ engine::KeyRange TableScanner::MakeRange(const std::string& prefix) const {
 
 bool TableScanner::ReadEntry(std::string_view& key, std::string_view& value) {
   const AccessPath& path = plan_.path;
-  while (cursor_ == nullptr || !cursor_->ReadNext(key, value)) {
+  while (cursor_ == nullptr || !(LooksUpRows() ? ReadPrefetchedEntry(key, value) : cursor_->ReadNext(key, value))) {
     cursor_.reset();
     if (next_prefix_ == prefix_count_) return false;
     context_.transaction.CheckForInterrupt();
@@ -132,6 +136,23 @@ bool TableScanner::ReadEntry(std::string_view& key, std::string_view& value) {
       break;
     }
   }
+  return true;
+}
+
+bool TableScanner::ReadPrefetchedEntry(std::string_view& key, std::string_view& value) {
+  if (next_entry_ == entry_count_) {
+    const size_t max_count = std::clamp(2 * entry_count_, kMinPrefetchedRowCount, kMaxPrefetchedRowCount);
+    entries_.resize(std::max(entries_.size(), max_count));
+    for (next_entry_ = entry_count_ = 0; entry_count_ < max_count && cursor_->ReadNext(key, value); ++entry_count_) {
+      entries_[entry_count_].key = key;
+      entries_[entry_count_].value = value;
+      context_.transaction.Prefetch(plan_.table.primary_key.tree,
+                                    DecodeIndexEntry(plan_.table, *plan_.path.index, key, value, row_));
+    }
+    if (entry_count_ == 0) return false;
+  }
+  key = entries_[next_entry_].key;
+  value = entries_[next_entry_++].value;
   return true;
 }
 
@@ -202,8 +223,7 @@ bool TableScanner::LockRow(std::string_view key) {
 }
 
 bool TableScanner::IsIsolatedFromLaterStatements() const {
-  return next_prefix_ == prefix_count_ &&
-         (cursor_ == nullptr || IsByPrimaryKey() || is_index_bypassed_ || plan_.is_index_only);
+  return next_prefix_ == prefix_count_ && (cursor_ == nullptr || !LooksUpRows());
 }
 
 }  // namespace hexad::sql

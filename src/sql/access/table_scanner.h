@@ -26,9 +26,9 @@ struct ScanRequest {
 struct ScanPlan {
   ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context);
 
-  // The first value that the path allows for the primary key's column at `position`, or null.
-  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const {
-    const bool is_known = path.index == &table.primary_key && position < path.equalities.size();
+  // The first value that the path allows for the index's column at `position`, or null.
+  [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const {
+    const bool is_known = path.index == &index && position < path.equalities.size();
     return is_known ? path.equalities[position].data() : nullptr;
   }
 
@@ -51,7 +51,10 @@ class TableScanner {
   // Computes the key ranges from the statement's parameters.
   void Open();
   // Close or destroy an open scanner before its transaction ends.
-  void Close() { cursor_.reset(); }
+  void Close() {
+    cursor_.reset();
+    next_entry_ = entry_count_ = 0;
+  }
 
   // Moves to the next row that satisfies the filter at the snapshot.
   bool ReadRow();
@@ -69,11 +72,14 @@ class TableScanner {
 
  private:
   [[nodiscard]] bool IsByPrimaryKey() const { return plan_.path.index == &plan_.table.primary_key; }
+  [[nodiscard]] bool LooksUpRows() const { return !IsByPrimaryKey() && !is_index_bypassed_ && !plan_.is_index_only; }
   void ComputePrefixes();
   void BypassIndexIfUnselective();
   bool EncodeBound(const std::optional<RangeBound>& bound, bool is_upper, std::string& suffix);
   [[nodiscard]] engine::KeyRange MakeRange(const std::string& prefix) const;
   bool ReadEntry(std::string_view& key, std::string_view& value);
+  // Reads from `cursor_`, which is on a secondary index, a batch at a time, so that the rows' lookups overlap.
+  bool ReadPrefetchedEntry(std::string_view& key, std::string_view& value);
   void ReadIndexedRow(std::string_view index_key, std::string_view index_value);
   bool ReadViewRow();
 
@@ -88,6 +94,10 @@ class TableScanner {
   std::string start_suffix_;
   std::string end_suffix_;
   std::unique_ptr<engine::Cursor> cursor_;
+  // Those in [next_entry_, entry_count_) have been read from `cursor_`, and their rows prefetched.
+  std::vector<IndexEntry> entries_;
+  size_t entry_count_ = 0;
+  size_t next_entry_ = 0;
   // If set, `cursor_` is on the whole table.
   bool is_index_bypassed_ = false;
   // The remaining rows of a system view, in reverse.

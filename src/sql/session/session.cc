@@ -149,16 +149,12 @@ class SqlSession final : public Session {
   void Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
     const Plan* plan = static_cast<const SessionStatement&>(statement).plan.get();
     if (plan == nullptr || plan->table == nullptr) return;
-    const Index& primary_key = plan->table->primary_key;
     context_.parameters = parameters;
-    prefetch_key_.clear();
-    for (size_t position = 0; position < primary_key.columns.size(); ++position) {
-      const Expression* expression = plan->FindKeyExpression(position);
-      // A function may have an effect, or suspend.
-      if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) break;
-      AppendKeyColumn(expression->type.id, EvaluateExpression(*expression, {}, context_), prefetch_key_);
+    PrefetchKey(*plan, plan->table->primary_key);
+    // The commit looks up the entries of other indexes, all at once.
+    for (const Index& index : plan->table->indexes) {
+      if (index.is_unique) PrefetchKey(*plan, index);
     }
-    if (!prefetch_key_.empty()) transaction_->Prefetch(primary_key.tree, prefetch_key_);
   }
 
   void CommitImplicitTransaction() override {
@@ -180,6 +176,17 @@ class SqlSession final : public Session {
   void Cancel() override { transaction_->Interrupt(); }
 
  private:
+  void PrefetchKey(const Plan& plan, const Index& index) {
+    prefetch_key_.clear();
+    for (size_t position = 0; position < index.columns.size(); ++position) {
+      const Expression* expression = plan.FindKeyExpression(index, position);
+      // A function may have an effect, or suspend.
+      if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) break;
+      AppendKeyColumn(expression->type.id, EvaluateExpression(*expression, {}, context_), prefetch_key_);
+    }
+    if (!prefetch_key_.empty()) transaction_->Prefetch(index.tree, prefetch_key_);
+  }
+
   void CheckNewStatementName(std::string_view name) const {
     if (named_statements_.contains(std::string(name))) {
       throw Error(sql_state::kDuplicatePreparedStatement, R"(prepared statement "{}" already exists)", name);

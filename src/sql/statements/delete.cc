@@ -14,8 +14,8 @@ class DeletePlan final : public WritePlan {
         scan_(target, std::move(request), context),
         scanner_(scan_, context) {}
 
-  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
-    return scan_.FindKeyExpression(position);
+  [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
+    return scan_.FindKeyExpression(index, position);
   }
 
  private:

@@ -68,8 +68,8 @@ class InsertPlan final : public WritePlan {
     if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict.syntax->infer);
   }
 
-  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
-    const auto column = std::ranges::find(values_.columns, table->primary_key.columns[position]);
+  [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
+    const auto column = std::ranges::find(values_.columns, index.columns[position]);
     return column == values_.columns.end() ? nullptr : &values_.values[column - values_.columns.begin()];
   }
 

@@ -52,8 +52,10 @@ class Plan {
 
   // The session has begun the statement, and holds the shared lock of `table`.
   virtual Outcome Execute() = 0;
-  // For prefetching: the value of the primary key's column at `position` in the first row used, or null if unknown.
-  [[nodiscard]] virtual const Expression* FindKeyExpression(size_t /*position*/) const { return nullptr; }
+  // For prefetching: the value of the index's column at `position` in the first row used, or null if unknown.
+  [[nodiscard]] virtual const Expression* FindKeyExpression(const Index& /*index*/, size_t /*position*/) const {
+    return nullptr;
+  }
 
   StatementClass statement_class;
   // The command tag, without its row count.

@@ -65,8 +65,8 @@ class SelectPlan final : public Plan {
 
   Outcome Execute() override { return {.rows = OpenSelectStream(query_, result_columns, context_)}; }
 
-  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
-    return query_.scans.front().FindKeyExpression(position);
+  [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
+    return query_.scans.front().FindKeyExpression(index, position);
   }
 
  private:

@@ -18,8 +18,8 @@ class UpdatePlan final : public WritePlan {
         scanner_(scan_, context),
         moves_scanned_entries_(writer_.CanChangeEntries(*scan_.path.index)) {}
 
-  [[nodiscard]] const Expression* FindKeyExpression(size_t position) const override {
-    return scan_.FindKeyExpression(position);
+  [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
+    return scan_.FindKeyExpression(index, position);
   }
 
  private:
