@@ -16,7 +16,7 @@ constexpr uint64_t kMaxMergedGapBytes = 16 << 10;
 constexpr size_t kMaxConcurrentFiles = 8;
 
 // Reads extents[index] into contents[index] for each of `indexes`, which are in one file and ordered by offset.
-void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> indexes,
+void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> indexes, ReadMode mode,
                      std::vector<std::string>& contents) {
   struct Range {
     uint64_t begin;
@@ -44,7 +44,9 @@ void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> in
   for (const Range& range : ranges) {
     requests.push_back({range.begin, std::span(buffer).subspan(range.buffer_offset, range.end - range.begin)});
   }
-  if (const absl::Status status = extents[indexes.front()].file->Read(requests); !status.ok()) {
+  File& file = *extents[indexes.front()].file;
+  const absl::Status status = mode == ReadMode::kCached ? file.ReadCached(requests) : file.Read(requests);
+  if (!status.ok()) {
     spdlog::error("disk read failed: {}", status.ToString());
     return;
   }
@@ -77,7 +79,7 @@ absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t siz
   return buffer;
 }
 
-std::vector<std::string> ReadExtents(std::span<const Extent> extents) {
+std::vector<std::string> ReadExtents(std::span<const Extent> extents, ReadMode mode) {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < extents.size(); ++index) {
     if (extents[index].file != nullptr) indexes.push_back(index);
@@ -93,7 +95,7 @@ std::vector<std::string> ReadExtents(std::span<const Extent> extents) {
   }
 
   std::vector<std::string> contents(extents.size());
-  const auto read_file = [&](size_t file_index) { ReadFileExtents(extents, files[file_index], contents); };
+  const auto read_file = [&](size_t file_index) { ReadFileExtents(extents, files[file_index], mode, contents); };
   if (files.size() == 1) read_file(0);
   if (files.size() > 1) RunConcurrently(files.size(), kMaxConcurrentFiles, read_file);
   return contents;

@@ -40,8 +40,11 @@ struct Extent {
   size_t size = 0;
 };
 
+// Background work reads directly: it must see damage on the disk, and must not displace the pages that servers read.
+enum class ReadMode { kDirect, kCached };
+
 // Reads unaligned extents in parallel, merging those that are close. An extent that cannot be read is returned
 // empty, so that callers treat an I/O error like a checksum mismatch. Suspends unless every `file` is null.
-std::vector<std::string> ReadExtents(std::span<const Extent> extents);
+std::vector<std::string> ReadExtents(std::span<const Extent> extents, ReadMode mode = ReadMode::kDirect);
 
 }  // namespace hexad::storage

@@ -74,14 +74,14 @@ absl::Status ApplyIfNewer(const RedoRecord& record, Page& page) {
 }
 
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
-                                            Lsn lsn) {
+                                            Lsn lsn, ReadMode mode) {
   // All three sources are located before the first suspension, so materialization cannot open a gap between them.
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   std::vector<RedoAddress> last_records;
   last_records.reserve(pages.size());
   for (const PageIndex page : pages) last_records.push_back(copy.redo.FindLastRecord(page, lsn));
   const std::vector<ChunkLocation> chunks = ListUnindexedChunks(copy, pages, lsn);
-  const StoredImages stored = copy.pages.ReadImages(pages);
+  const StoredImages stored = copy.pages.ReadImages(pages, mode);
   if (!stored.damaged_pages.empty()) return ReportDamage(store, copy, stored.damaged_pages);
 
   std::vector<Page> results(pages.size());

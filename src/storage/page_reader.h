@@ -11,7 +11,7 @@ namespace hexad::storage {
 // page with its records up to `lsn` applied, so it is newer than `lsn` if the stored page is. Returns Unavailable if
 // a page is damaged, and schedules its repair. Suspends if it must.
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
-                                            Lsn lsn);
+                                            Lsn lsn, ReadMode mode = ReadMode::kDirect);
 
 // Applies a record, unless the page already includes it.
 absl::Status ApplyIfNewer(const RedoRecord& record, Page& page);

@@ -22,14 +22,14 @@ bool IsSmallFile(uint64_t image_bytes, const StorageOptions& options) {
 PageStore::PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id)
     : environment_(environment), options_(options), segment_(segment), copy_id_(copy_id) {}
 
-StoredImages PageStore::ReadImages(std::span<const PageIndex> pages) const {
+StoredImages PageStore::ReadImages(std::span<const PageIndex> pages, ReadMode mode) const {
   std::vector<Extent> extents(pages.size());
   for (size_t index = 0; index < pages.size(); ++index) {
     if (pages[index] >= locations_.size() || locations_[pages[index]].size == 0) continue;
     const Location location = locations_[pages[index]];
     extents[index] = {slots_[location.slot].file, location.slot, location.offset, location.size};
   }
-  StoredImages stored{ReadExtents(extents)};
+  StoredImages stored{ReadExtents(extents, mode)};
   for (size_t index = 0; index < pages.size(); ++index) {
     std::string& image = stored.images[index];
     if (extents[index].file != nullptr &&

@@ -25,7 +25,7 @@ class PageStore {
   PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id);
 
   // Suspends, after it has located the images.
-  [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages) const;
+  [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages, ReadMode mode = ReadMode::kDirect) const;
   // The stored pages in [begin, end), except some whose LSN is at most `changed_after`.
   [[nodiscard]] std::vector<PageIndex> ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const;
   // Above the index of every stored page.

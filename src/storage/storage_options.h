@@ -49,6 +49,8 @@ struct StorageOptions {
   size_t min_garbage_bytes = size_t{8} << 20;
   // Each period, the scrubber verifies `batch_page_count` pages.
   Duration scrub_period = 500ms;
+  // Servers' page reads go through the kernel's page cache, which puts the node's spare memory to use.
+  bool use_page_cache = true;
 
   // Each period, the node compares its copies with one peer.
   Duration gossip_period = 1s;

@@ -116,10 +116,10 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
 }
 
 absl::StatusOr<std::vector<Page>> VolumeService::ReadVersion(const pb::SegmentVersion& version,
-                                                             std::span<const PageIndex> pages) {
+                                                             std::span<const PageIndex> pages, ReadMode mode) {
   HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(version));
   const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn());
-  HEXAD_ASSIGN_OR_RETURN(std::vector<Page> results, ReadPages(store_, *copy, pages, snapshot_lsn));
+  HEXAD_ASSIGN_OR_RETURN(std::vector<Page> results, ReadPages(store_, *copy, pages, snapshot_lsn, mode));
   for (size_t index = 0; index < pages.size(); ++index) {
     if (results[index].lsn <= snapshot_lsn) continue;
     return MakeError(absl::StatusCode::kOutOfRange, "page {} of segment {} is stored at {}, above snapshot_lsn {}",
@@ -131,7 +131,8 @@ absl::StatusOr<std::vector<Page>> VolumeService::ReadVersion(const pb::SegmentVe
 absl::Status VolumeService::HandleReadPage(const pb::ReadPageRequest& request, pb::ReadPageReply& reply) {
   ++page_read_count_;
   const PageIndex page = request.page_index();
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), {&page, 1}));
+  const ReadMode mode = options_.use_page_cache ? ReadMode::kCached : ReadMode::kDirect;
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), {&page, 1}, mode));
   reply.mutable_page()->assign(GetPageBytes(pages.front()));
   return absl::OkStatus();
 }
@@ -145,7 +146,7 @@ absl::Status VolumeService::HandleDigestPages(const pb::DigestPagesRequest& requ
        begin += indexes.size()) {
     indexes.resize(std::min<size_t>(options_.batch_page_count, page_limit - begin));
     std::iota(indexes.begin(), indexes.end(), begin);
-    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), indexes));
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), indexes, ReadMode::kDirect));
     for (size_t index = 0; index < pages.size(); ++index) {
       if (pages[index].lsn == Lsn()) continue;
       reply.add_page_indexes(indexes[index]);

@@ -30,7 +30,8 @@ class VolumeService {
   absl::StatusOr<CopyPointer> FindUsableCopy(SegmentId segment, uint64_t copy_id);
   // The copy, if it can serve exactly this version (I7).
   absl::StatusOr<CopyPointer> FindVersion(const pb::SegmentVersion& version);
-  absl::StatusOr<std::vector<Page>> ReadVersion(const pb::SegmentVersion& version, std::span<const PageIndex> pages);
+  absl::StatusOr<std::vector<Page>> ReadVersion(const pb::SegmentVersion& version, std::span<const PageIndex> pages,
+                                                ReadMode mode);
 
   Environment& environment_;
   CopyStore& store_;

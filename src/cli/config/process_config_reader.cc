@@ -101,6 +101,7 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   table.ReadSize("retained_wal_size", options.retained_wal_bytes, 0);
   table.ReadSize("repair_rate_under_load", options.loaded_transfer_bytes_per_second, kMebibyte);
   table.ReadDuration("scrub_period", options.scrub_period);
+  table.ReadBoolean("use_page_cache", options.use_page_cache);
 }
 
 void ReadControllerOptions(TableReader& table, ProcessConfig& process) {

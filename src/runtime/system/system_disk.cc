@@ -94,7 +94,14 @@ class SystemDisk final : public Disk {
         std::call_once(direct_io_warning_,
                        [&] { spdlog::warn("{} does not support O_DIRECT; using the page cache", path_.native()); });
       }
-      return std::make_unique<SystemFile>(std::move(file), path_ / name, mode, pool_, use_io_uring_);
+      FileDescriptor cached_file(openat(directory_.GetNumber(), name.c_str(), O_RDONLY | O_CLOEXEC));
+      if (!cached_file.IsOpen()) {
+        return CheckResult(-1, "open", name);
+      }
+      // Turns read-ahead off. Only a hint, so its result does not matter.
+      posix_fadvise(cached_file.GetNumber(), 0, 0, POSIX_FADV_RANDOM);
+      return std::make_unique<SystemFile>(std::move(file), std::move(cached_file), path_ / name, mode, pool_,
+                                          use_io_uring_);
     });
   }
 

@@ -14,10 +14,13 @@ namespace hexad {
 
 class SystemFile final : public File {
  public:
-  SystemFile(FileDescriptor descriptor, std::string path, FileMode mode, BlockingPool& pool, bool use_io_uring);
+  // `cached_descriptor` is the same file, open for reading without O_DIRECT.
+  SystemFile(FileDescriptor descriptor, FileDescriptor cached_descriptor, std::string path, FileMode mode,
+             BlockingPool& pool, bool use_io_uring);
   ~SystemFile() override;
 
   absl::Status Read(std::span<const ReadRequest> requests) override;
+  absl::Status ReadCached(std::span<const ReadRequest> requests) override;
   absl::Status Write(std::span<const WriteRequest> requests) override;
   absl::Status Sync() override;
   absl::Status WriteDurably(const WriteRequest& request) override;
@@ -33,6 +36,7 @@ class SystemFile final : public File {
   absl::Status WriteZeros(uint64_t offset, uint64_t size);
 
   FileDescriptor descriptor_;
+  FileDescriptor cached_descriptor_;
   const std::string path_;
   const FileMode mode_;
   BlockingPool& pool_;
