@@ -1,12 +1,13 @@
 """The ledger beside PostgreSQL. The two databases never run at the same time."""
 
+import json
 import random
 from collections.abc import Iterator
 
 import psycopg
 from harness import Cluster
 
-from .context import Context, Peer
+from .context import Context, Peer, run_program
 from .loads import run_generator, run_ledger_script
 from .results import Result, format_bytes, format_number
 
@@ -22,6 +23,8 @@ CACHE_BYTES = 64 << 20
 ACCOUNTS_PER_CACHE_BYTE = 5 / 95
 ENTRIES_PER_CACHE_BYTE = 5 / 150
 ROWS_PER_COPY = 50_000
+# The pages of the transactions in flight must fit in the cache, or they are evicted before their commits.
+CACHE_BYTES_PER_CONNECTION = 512 << 10
 
 
 def run_best_ledger(context: Context, database: Cluster | Peer, name: str) -> Result:
@@ -68,24 +71,45 @@ def load_indexed_ledger(context: Context, database: Cluster | Peer, account_coun
         connection.execute("CREATE UNIQUE INDEX entries_reference ON entries (reference_high, reference_low)")
 
 
+def measure_disk_read_rate(context: Context) -> float:
+    """Returns random direct 8 KiB reads/s."""
+    path = context.data_directory / "fio"
+    options = "rw=randread bs=8k direct=1 ioengine=libaio iodepth=64 numjobs=4 size=256M runtime=2 time_based"
+    try:
+        arguments = [f"--{option}" for option in options.split()]
+        output = run_program("fio", "--name=read", f"--filename={path}", "--output-format=json", *arguments)
+    finally:
+        path.unlink(missing_ok=True)
+    return float(sum(job["read"]["iops"] for job in json.loads(output)["jobs"]))
+
+
 def measure_small_cache(context: Context) -> Iterator[Result]:
     """Data ten times the cache, with a unique index on random keys (targets: 250,000/s, 2x PostgreSQL)."""
     cache_bytes = max(context.scale_count(CACHE_BYTES), 8 << 20)
     account_count, entry_count = int(cache_bytes * ACCOUNTS_PER_CACHE_BYTE), int(cache_bytes * ENTRIES_PER_CACHE_BYTE)
     flags = {"accounts": account_count, "skip_load": True, "distribution": "uniform", "live_entries": 0}
-    with context.start_cluster(segment_size="16MiB") as cluster:
-        # Loading is quicker with the default cache.
+    flags["warmup"] = context.duration_s
+    # Loading is quicker with the default cache. It leaves the data in page files, and not in the nodes' redo memory.
+    with context.start_cluster({"storage.max_redo_age": "3s"}, segment_size="16MiB") as cluster:
         load_indexed_ledger(context, cluster, account_count, entry_count)
+        cluster.wait_for_status(
+            lambda status: all(node["backlog_bytes"] < 1 << 20 for node in status["nodes"]), "the data is materialized"
+        )
         cluster.bring_down()
-        cluster.change_processes("local", "up", "--set", f"server.cache_size={cache_bytes >> 10}KiB")
+        settings = ("--set", f"server.cache_size={cache_bytes >> 10}KiB", "--set", "storage.max_redo_age=60s")
+        cluster.change_processes("local", "up", *settings)
         cluster.wait_until_healthy()
-        result = run_generator(context, cluster, "10x cache", None, **flags)
+        connection_count = min(cache_bytes // CACHE_BYTES_PER_CONNECTION, 512)
+        result = run_generator(context, cluster, "10x cache", None, connections=connection_count, **flags)
     figures = result.figures
+    figures["disk_reads_per_s"] = measure_disk_read_rate(context)
+    disk_share = result.rate * figures["page_reads_per_row"] / figures["disk_reads_per_s"]
     result.note = f"cache {format_bytes(cache_bytes)} writer {format_bytes(figures['writer_memory_bytes'])}, "
     result.note += f"{figures['page_reads_per_row']:.2f} misses/row, "
-    result.note += f"{figures['page_read_requests'] / max(figures['page_reads'], 1):.3f} req/read"
+    result.note += f"{figures['page_read_requests'] / max(figures['page_reads'], 1):.3f} req/read, "
+    result.note += f"{disk_share:.0%} of the disk's {format_number(figures['disk_reads_per_s'])} reads/s"
     if context.uses_peer:
-        # PostgreSQL also has the kernel's page cache, which this does not limit. Hexad's files bypass it.
+        # Below their own caches, both databases have the kernel's page cache, which this does not limit.
         with context.start_peer(f"shared_buffers = {cache_bytes >> 10}kB") as peer:
             load_indexed_ledger(context, peer, account_count, entry_count)
             runs = {count: run_generator(context, peer, "", None, connections=count, **flags) for count in (64, 192)}

@@ -16,6 +16,8 @@ constexpr size_t kLockPrefetchDistance = 8;
 constexpr uint32_t kInitialCallsPerClockCheck = 4;
 constexpr uint32_t kMaxCallsPerClockCheck = 64;
 constexpr Duration kMaxRunDuration = 250us;
+// A long pipelined transaction yields between statements, since each of them is too short to yield by itself.
+constexpr uint32_t kStatementsPerYield = 128;
 
 bool Contains(const std::vector<TreeId>& trees, TreeId tree) { return std::ranges::find(trees, tree) != trees.end(); }
 
@@ -53,6 +55,7 @@ void SessionTransaction::Begin() {
     context_.loop = engine_.loops.GetCurrentIndex();
   }
   last_yield_time_ = engine_.row_locks.BeginTransaction(owner_, context_.loop);
+  statement_count_ = 0;
   BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
 }
 
@@ -62,6 +65,7 @@ void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline,
   statement_snapshot_.Release();
   if (isolation == Isolation::kRepeatableRead) GetStatementSnapshot();
   ResumeStatement(deadline);
+  if (++statement_count_ % kStatementsPerYield == 0) Yield();
 }
 
 void SessionTransaction::ResumeStatement(TimePoint deadline) {

@@ -121,6 +121,7 @@ class SessionTransaction final : public Transaction {
   uint32_t calls_until_clock_check_ = 0;
   TimePoint last_clock_check_time_;
   TimePoint last_yield_time_;
+  uint32_t statement_count_ = 0;
 };
 
 }  // namespace hexad::engine

@@ -16,7 +16,7 @@ namespace {
 // Enough to keep starting a probe every 100 ms while earlier ones wait for a connect_timeout of 3 s.
 constexpr size_t kWriteConnectorThreadCount = 32;
 constexpr size_t kReadConnectorThreadCount = 4;
-constexpr size_t kBatchConnectionCount = 2;
+constexpr size_t kBatchConnectionCount = 4;
 // Bounds libpq's buffers during a batch transaction, and exceeds the size of any other.
 constexpr uint32_t kMaxStatementsPerSync = 1000;
 constexpr Duration kStatusPollPeriod = 20ms;

@@ -211,6 +211,7 @@ class ModelChecker {
       const auto& [tree, model] = random_.DrawElement(*reader.model);
       const auto number = static_cast<uint32_t>(random_.DrawIndex(kKeyCount));
       reader.transaction->Prefetch(tree, BuildKey(random_.DrawIndex(kKeyCount)));
+      reader.transaction->Prefetch(tree, BuildKey(number));
       EXPECT_EQ(GetValue(*reader.transaction, tree, BuildKey(number)), GetExpected(model, number));
       FinishScan(OpenRandomScan(*reader.transaction, tree, model));
     }
