@@ -113,12 +113,20 @@ std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bo
 }
 
 bool SessionTransaction::LockAndGet(TreeId tree, std::string_view key, std::string& value) {
+  return LockAndGetRow(AddRowToLock(tree, key), value);
+}
+
+bool SessionTransaction::LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) {
   WriteSet::Row& row = AddRowToLock(tree, key);
+  return (write_set_.FindWrite(row) != nullptr || MayBeCommitted(row)) && LockAndGetRow(row, value);
+}
+
+bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
   if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
     LockRow(row);
     return ReadOwnWrite(*write, value);
   }
-  if (FindCreatedTree(tree) != nullptr) return false;
+  if (FindCreatedTree(row.tree) != nullptr) return false;
 
   SharedLatch leaf = LockRowAndLatchLeaf(row);
   const bool is_present = row.hint.position.is_match;
@@ -350,9 +358,22 @@ void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bo
   write_set_.AddWrite(row, value, is_erase);
 }
 
-SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
+void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
   prefetcher_.ResolveKeys(context_.loop);
   if (row.hint.frame == nullptr) row.hint = prefetcher_.TakeHint(row.tree, row.key, row.hash);
+}
+
+bool SessionTransaction::MayBeCommitted(WriteSet::Row& row) {
+  TakePrefetchedHint(row);
+  if (row.hint.position.is_match) return true;
+  const SharedLatch leaf = LatchNodeShared(engine_.pool, context_, GetLatestRoot(row.tree), row.key);
+  row.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), row.key));
+  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
+  return row.hint.position.is_match;
+}
+
+SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
+  TakePrefetchedHint(row);
   SharedLatch hinted_leaf = LockAndLatchByHint(row);
   SharedLatch leaf = hinted_leaf ? std::move(hinted_leaf) : LockAndLatchByDescent(row);
   row.hint = LeafHint(leaf, row.hint.FindPosition(leaf.GetFrame(), row.key));

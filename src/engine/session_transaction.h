@@ -27,6 +27,7 @@ class SessionTransaction final : public Transaction {
   std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) override;
 
   bool LockAndGet(TreeId tree, std::string_view key, std::string& value) override;
+  bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
   void Put(TreeId tree, std::string_view key, std::string_view value) override;
   void Erase(TreeId tree, std::string_view key) override;
@@ -74,6 +75,10 @@ class SessionTransaction final : public Transaction {
   // Adds the row of a key that is about to be locked.
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
   void LockRow(WriteSet::Row& row);
+  bool LockAndGetRow(WriteSet::Row& row, std::string& value);
+  void TakePrefetchedHint(WriteSet::Row& row);
+  // Takes no lock, and sets the row's hint. Only false is certain: the row is absent from the latest committed state.
+  bool MayBeCommitted(WriteSet::Row& row);
   // Locks the row, latches its leaf in the latest committed state, and sets its hint.
   SharedLatch LockRowAndLatchLeaf(WriteSet::Row& row);
   // Both lock the row. The first returns no latch if the row's hint fails.

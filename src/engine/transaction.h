@@ -90,6 +90,9 @@ class Transaction {
   // transaction's own write. Under kRepeatableRead, throws 40001 if the entry was inserted, written or erased after
   // the snapshot. A tree that the transaction created or locked exclusively takes no row locks.
   virtual bool LockAndGet(TreeId tree, std::string_view key, std::string& value) = 0;
+  // The same, except that a key that is absent from the latest committed state and the transaction's own writes need
+  // not be locked, so another transaction's uncommitted insertion causes no wait. For kReadCommitted.
+  virtual bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) = 0;
 
   // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes.
   virtual bool Insert(TreeId tree, std::string_view key, std::string_view value) = 0;

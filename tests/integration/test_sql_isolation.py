@@ -86,6 +86,8 @@ CASES = {
     ),
     **build_conflict_cases("recheck_by_scan", write_row(1, 11), "UPDATE items SET tag = NULL WHERE value % 2 = 0"),
     **build_conflict_cases("update_deleted_row", "DELETE FROM items WHERE id = 1", write_row(1, 12)),
+    **build_conflict_cases("update_inserted_row", "INSERT INTO items VALUES (3, 30)", write_row(3, 31)),
+    **build_conflict_cases("delete_inserted_row", "INSERT INTO items VALUES (3, 30)", "DELETE FROM items WHERE id = 3"),
     **build_conflict_cases("lock_then_update", read_row(1) + " FOR UPDATE", write_row(1, 12)),
     **build_conflict_cases(
         "lock_with_limit", write_row(1, 0), "SELECT * FROM items WHERE value > 5 ORDER BY -id DESC LIMIT 1 FOR UPDATE"

@@ -198,7 +198,10 @@ bool TableScanner::ReadLockedRow() {
   if (IsByPrimaryKey() && plan_.path.IsPointLookup() && context_.isolation == engine::Isolation::kReadCommitted) {
     while (next_prefix_ < prefix_count_) {
       const size_t savepoint = transaction.CreateSavepoint();
-      if (LockRow(prefixes_[next_prefix_++])) return true;
+      key_ = prefixes_[next_prefix_++];
+      if (transaction.LockAndGetIfPresent(plan_.path.index->tree, key_, locked_row_buffer_) && RecheckLockedRow()) {
+        return true;
+      }
       // As in PostgreSQL, a key without a matching row does not stay locked.
       transaction.RollbackToSavepoint(savepoint);
     }
@@ -217,8 +220,11 @@ bool TableScanner::ReadLockedRow() {
 
 bool TableScanner::LockRow(std::string_view key) {
   key_ = key;
-  if (!context_.transaction.LockAndGet(plan_.table.primary_key.tree, key, locked_row_buffer_)) return false;
-  plan_.codec.DecodeRow(key, locked_row_buffer_, row_);
+  return context_.transaction.LockAndGet(plan_.table.primary_key.tree, key, locked_row_buffer_) && RecheckLockedRow();
+}
+
+bool TableScanner::RecheckLockedRow() {
+  plan_.codec.DecodeRow(key_, locked_row_buffer_, row_);
   return IsSatisfied(IsByPrimaryKey() ? plan_.path.residual_filter : plan_.filter, row_, context_);
 }
 

@@ -82,6 +82,8 @@ class TableScanner {
   bool ReadPrefetchedEntry(std::string_view& key, std::string_view& value);
   void ReadIndexedRow(std::string_view index_key, std::string_view index_value);
   bool ReadViewRow();
+  // Decodes `locked_row_buffer_`, and applies the filter.
+  bool RecheckLockedRow();
 
   const ScanPlan& plan_;
   ExecutionContext& context_;

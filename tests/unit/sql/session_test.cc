@@ -189,5 +189,19 @@ TEST(SessionTest, ResetReturnsToStartupParameters) {
   });
 }
 
+TEST(SessionTest, AWriteByKeyDoesNotWaitForAnUncommittedInsertion) {
+  RunWithServer([](TestServer& server) {
+    TestClient inserter(server);
+    TestClient client(server);
+    CreateNumberedTable(inserter, 1);
+    EXPECT_EQ(inserter.Query("BEGIN; INSERT INTO t VALUES (2, 0)"), "INSERT 0 1");
+    client.Query("SET lock_timeout = '1s'");
+    EXPECT_EQ(client.Query("UPDATE t SET k = 5 WHERE id IN (1, 2)"), "UPDATE 1");
+    EXPECT_EQ(client.Query("DELETE FROM t WHERE id = 2"), "DELETE 0");
+    EXPECT_EQ(inserter.Query("UPDATE t SET k = 7 WHERE id = 2; COMMIT"), "COMMIT");
+    EXPECT_EQ(client.Query("DELETE FROM t WHERE id = 2 RETURNING k"), "7");
+  });
+}
+
 }  // namespace
 }  // namespace hexad::sql
