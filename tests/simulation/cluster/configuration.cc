@@ -89,6 +89,7 @@ void DrawWorkloadOptions(Random& random, WorkloadOptions& options) {
   options.key_padding_bytes = random.DrawChoice({0, 100, 1000});
   options.max_value_bytes = random.DrawChoice({20, 400, 1500});
   options.max_large_value_bytes = random.DrawChoice({100, 3000, 20'000});
+  options.erase_probability = random.DrawChoice({0.2, 0.7});
   options.clients_per_server = random.DrawInteger(2, 5);
   options.loops_per_server = random.DrawInteger(1, 3);
   // A few seeds are busy enough to keep materialization, cleaning and transfers running through the faults.

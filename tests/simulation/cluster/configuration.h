@@ -22,6 +22,8 @@ struct WorkloadOptions {
   size_t max_value_bytes = 400;
   // Of one value in 16.
   size_t max_large_value_bytes = 10'000;
+  // Of a row that is present. Erasures make nodes merge.
+  double erase_probability = 0.2;
   size_t clients_per_server = 4;
   size_t loops_per_server = 2;
   // The pause between a client's transactions is up to this, except during a burst.

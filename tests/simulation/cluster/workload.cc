@@ -23,9 +23,9 @@ using engine::TreeId;
 constexpr std::string_view kTreeKey = "tree";
 constexpr std::string_view kScratchTreeKey = "scratch";
 // What faults may cause: deadlock, an expired snapshot, a timeout, a refused write, a failed page read, a lost writer
-// role, a full cache, and an unknown outcome.
+// role, a full cache, a volume that cannot grow, and an unknown outcome.
 constexpr auto kExpectedSqlStates =
-    std::to_array<std::string_view>({"40P01", "72000", "57014", "57P03", "58030", "25006", "53200", "08007"});
+    std::to_array<std::string_view>({"40P01", "72000", "57014", "57P03", "58030", "25006", "53200", "53100", "08007"});
 
 void Require(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
 
@@ -181,7 +181,7 @@ class Workload::Client {
       const bool is_present = transaction_->LockAndGet(tree, key, value);
       HEXAD_CHECK(is_present ? value == FormatRowValue(options_, rows[row], row) : rows[row] == 0,
                   "row {} of group {} is not the one that transaction {} wrote", row, group, rows[row]);
-      rows[row] = is_present && random_.DrawBoolean(0.2) ? 0 : id;
+      rows[row] = is_present && random_.DrawBoolean(options_.erase_probability) ? 0 : id;
       if (rows[row] == 0) {
         transaction_->Erase(tree, key);
       } else {
