@@ -14,6 +14,9 @@
 namespace hexad::cli {
 namespace {
 
+// Short, because a member that is itself joining accepts connections before it answers them.
+constexpr Duration kMemberRequestTimeout = 3s;
+
 // The entries of etcd's --initial-cluster, as "NAME=PEER_URL".
 using InitialCluster = std::vector<std::string>;
 
@@ -31,7 +34,7 @@ InitialCluster ListConfiguredMembers(const ClusterConfig& config) {
 
 absl::StatusOr<InitialCluster> ReplaceIdentity(metadata::EtcdClient& etcd, const ProcessConfig& member) {
   HEXAD_RETURN_IF_ERROR(RemoveEtcdIdentity(etcd, member));
-  HEXAD_ASSIGN_OR_RETURN(const auto peers, etcd.AddMember(GetPeerUrl(member), GetTime() + kRequestTimeout));
+  HEXAD_ASSIGN_OR_RETURN(const auto peers, etcd.AddMember(GetPeerUrl(member), GetTime() + kMemberRequestTimeout));
   InitialCluster entries;
   for (const metadata::EtcdMember& peer : peers) {
     // etcd matches the other members by URL, so any unique name serves for them.
@@ -51,7 +54,9 @@ InitialCluster RejoinCluster(const ProcessDirectory& directory, const ClusterCon
   SystemEnvironment& environment = directory.CreateEnvironment();
   absl::StatusOr<InitialCluster> entries;
   environment.RunFiber([&] {
-    auto& client = *new ClusterClient(environment, config, member.site);
+    // The members in this site may have lost their data too, so another site is asked first.
+    const std::vector<std::string> sites = config.ListSites();
+    auto& client = *new ClusterClient(environment, config, sites.front() == member.site ? sites.back() : sites.front());
     while (!(entries = ReplaceIdentity(client.GetEtcd(), member)).ok()) {
       spdlog::warn("cannot rejoin etcd yet: {}", GetMessage(entries.status()));
       Sleep(500ms);
@@ -109,10 +114,10 @@ bool HasEtcdData(const ProcessDirectory& directory, const ProcessConfig& member)
 }
 
 absl::Status RemoveEtcdIdentity(metadata::EtcdClient& etcd, const ProcessConfig& member) {
-  HEXAD_ASSIGN_OR_RETURN(const auto peers, etcd.ListMembers(GetTime() + kRequestTimeout));
+  HEXAD_ASSIGN_OR_RETURN(const auto peers, etcd.ListMembers(GetTime() + kMemberRequestTimeout));
   for (const metadata::EtcdMember& peer : peers) {
     if (peer.name == member.name || std::ranges::count(peer.peer_urls, GetPeerUrl(member)) > 0) {
-      HEXAD_RETURN_IF_ERROR(etcd.RemoveMember(peer.id, GetTime() + kRequestTimeout));
+      HEXAD_RETURN_IF_ERROR(etcd.RemoveMember(peer.id, GetTime() + kMemberRequestTimeout));
     }
   }
   return absl::OkStatus();
