@@ -28,6 +28,8 @@ class Stream {
   // tls-server-end-point channel binding data of RFC 5929.
   virtual absl::StatusOr<std::string> AcceptTls(TimePoint deadline) = 0;
 
+  // True if the connection has failed or the peer has ended its output, even with bytes unread. A system call.
+  [[nodiscard]] virtual bool IsClosedByPeer() const = 0;
   [[nodiscard]] virtual std::string GetPeerAddress() const = 0;
 };
 

@@ -18,6 +18,7 @@ Message ClientChannel::ReadMessage(bool is_between_statements) {
   try {
     while (true) {
       if (const std::optional<Message> message = reader_.TakeMessage(Framing::kTyped, options_.max_message_bytes)) {
+        ++received_message_count_;
         return *message;
       }
       is_idle_ = is_between_statements;

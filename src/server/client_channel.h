@@ -31,6 +31,7 @@ class ClientChannel final : public sql::Client {
   [[nodiscard]] std::string_view GetBufferedInput() const { return reader_.GetBufferedBytes(); }
   // True while ReceiveMessage waits for the client between statements.
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
+  [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
 
   // Returns the buffer for messages that must wait for the barrier.
   std::string& GetHeldOutput() {
@@ -84,6 +85,7 @@ class ClientChannel final : public sql::Client {
   const FrontendOptions& options_;
   sql::Session* session_ = nullptr;
   bool is_idle_ = false;
+  uint64_t received_message_count_ = 0;
 
   // These two describe the output since the last Flush. `pending_statement_` is only compared, never dereferenced.
   bool needs_barrier_ = false;

@@ -5,6 +5,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 #include "server/query_processor.h"
 
 namespace hexad::server {
@@ -73,6 +74,15 @@ void Connection::ServeSession(const Login& login) {
   // Rolls back. The pointer is null before the destructor can suspend.
   session_.reset();
   CloseStreamAfterSending();
+}
+
+void Connection::CloseIfDisconnected() {
+  const uint64_t message_count = channel_.GetReceivedMessageCount();
+  const bool has_progressed = std::exchange(checked_message_count_, message_count) != message_count;
+  if (has_progressed || channel_.IsIdle() || !stream_->IsClosedByPeer()) return;
+  RecordProbe("server.disconnected_during_statement");
+  output_.Close(std::nullopt);
+  CancelStatement();
 }
 
 void Connection::RunSession(const Login& login) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -53,7 +54,7 @@ struct ConnectionContext {
 };
 
 // One client connection, from the first byte to the last. All of its fibers run on the loop that created it.
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection : public std::enable_shared_from_this<Connection>, public boost::intrusive::list_base_hook<> {
  public:
   Connection(ConnectionContext& context, std::unique_ptr<Stream> stream);
 
@@ -61,6 +62,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<Login> Authenticate();
   // Serves a session until the connection ends. Needs a stack of sql::kSessionStackBytes. Suspends.
   void ServeSession(const Login& login);
+  // A session does not read while it runs a statement, so it would keep its locks until the statement ends. This ends
+  // it if it has been handling one message since the previous call, and its client has disconnected.
+  void CloseIfDisconnected();
 
  private:
   void RunSession(const Login& login);
@@ -78,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Null before and after RunSession.
   std::unique_ptr<sql::Session> session_;
   bool is_sender_finished_ = false;
+  uint64_t checked_message_count_ = 0;
   ConditionVariable sender_finished_;
 };
 

@@ -25,7 +25,8 @@ absl::Status Frontend::Start() {
   }
   HEXAD_ASSIGN_OR_RETURN(listener_, environment_.GetNetwork().Listen(options_.client_address, Security::kNone));
   for (size_t i = 0; i < options_.session_thread_count; ++i) {
-    session_loops_.emplace_back(environment_.CreateEventLoop(fmt::format("session-{}", i)));
+    SessionLoop& added = session_loops_.emplace_back(environment_.CreateEventLoop(fmt::format("session-{}", i)));
+    Spawn(added.loop, [this, &added] { CloseDisconnectedSessionsForever(added); });
   }
   environment_.GetMetrics().AddCollector([this](MetricSink& sink) { CollectMetrics(sink); });
   Spawn([this] { users_.RefreshForever(); });
@@ -50,18 +51,28 @@ void Frontend::AcceptForever() {
     Spawn(
         target.loop,
         [this, &target, accepted = *std::move(stream)]() mutable {
-          ServeConnection(std::move(accepted));
+          ServeConnection(target, std::move(accepted));
           --target.connection_count;
         },
         sql::kSessionStackBytes);
   }
 }
 
-void Frontend::ServeConnection(std::unique_ptr<Stream> stream) {
+void Frontend::ServeConnection(SessionLoop& session_loop, std::unique_ptr<Stream> stream) {
   const auto connection = std::make_shared<Connection>(context_, std::move(stream));
   const std::optional<Login> login = connection->Authenticate();
   handshake_slots_.Release();
-  if (login) connection->ServeSession(*login);
+  if (!login) return;
+  session_loop.sessions.push_back(*connection);
+  connection->ServeSession(*login);
+  session_loop.sessions.erase(session_loop.sessions.iterator_to(*connection));
+}
+
+void Frontend::CloseDisconnectedSessionsForever(SessionLoop& session_loop) const {
+  while (true) {
+    Sleep(options_.disconnection_check_period);
+    for (Connection& connection : session_loop.sessions) connection.CloseIfDisconnected();
+  }
 }
 
 void Frontend::CollectMetrics(MetricSink& sink) {

@@ -24,10 +24,13 @@ class Frontend {
   struct SessionLoop {
     EventLoop& loop;
     std::atomic<size_t> connection_count = 0;
+    // Those that have logged in. Used only on `loop`.
+    boost::intrusive::list<Connection> sessions;
   };
 
   [[noreturn]] void AcceptForever();
-  void ServeConnection(std::unique_ptr<Stream> stream);
+  void ServeConnection(SessionLoop& session_loop, std::unique_ptr<Stream> stream);
+  [[noreturn]] void CloseDisconnectedSessionsForever(SessionLoop& session_loop) const;
   void CollectMetrics(MetricSink& sink);
 
   Environment& environment_;

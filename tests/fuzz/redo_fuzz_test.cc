@@ -108,6 +108,7 @@ class ReplayStream final : public Stream {
   absl::Status Write(std::string_view /*data*/, TimePoint /*deadline*/) override { return absl::OkStatus(); }
   void Close() override { bytes_ = {}; }
   absl::StatusOr<std::string> AcceptTls(TimePoint /*deadline*/) override { return absl::UnimplementedError("no TLS"); }
+  [[nodiscard]] bool IsClosedByPeer() const override { return true; }
   [[nodiscard]] std::string GetPeerAddress() const override { return "replay"; }
 
  private:

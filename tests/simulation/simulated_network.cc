@@ -122,6 +122,7 @@ class SimulatedNetwork::SocketStream : public Stream {
     return absl::UnimplementedError("the simulated network has no TLS");
   }
 
+  [[nodiscard]] bool IsClosedByPeer() const override { return socket_->has_received_end || socket_->error != nullptr; }
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_->peer_address; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -89,6 +90,11 @@ class TcpStream final : public Stream {
     HEXAD_RETURN_IF_ERROR(EnableTls(TlsRole::kPublicServer));
     HEXAD_RETURN_IF_ERROR(CompleteHandshake(deadline));
     return ComputeChannelBinding(tls_->GetSession());
+  }
+
+  [[nodiscard]] bool IsClosedByPeer() const override {
+    pollfd request{.fd = socket_.GetDescriptor(), .events = POLLRDHUP};
+    return poll(&request, 1, 0) > 0;
   }
 
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }

@@ -172,6 +172,22 @@ TEST(Termination, AnIdleTransactionTimesOutAndReleasesItsLocks) {
   });
 }
 
+TEST(Termination, ADisconnectionDuringALockWaitReleasesTheSessionsLocks) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    EXPECT_EQ(client.RunQuery("BEGIN; DELETE FROM t WHERE k = 1"), "C:BEGIN C:DELETE 1 Z:T");
+    TestClient observer(environment);
+    observer.LogIn();
+    {
+      TestClient waiter(environment);
+      waiter.LogIn();
+      EXPECT_EQ(waiter.RunQuery("DELETE FROM t WHERE k = 2; DELETE FROM t WHERE k = 1"), "");
+      observer.Send(EncodeQuery("DELETE FROM t WHERE k = 2"));
+      EXPECT_EQ(observer.ReadReply(1min), "");
+    }
+    EXPECT_EQ(observer.ReadReply(), "C:DELETE 1 Z:I");
+  });
+}
+
 TEST(Termination, EndsAnIdleSession) {
   RunWithClient([](Environment& environment, TestClient& client) {
     TestClient target(environment);
