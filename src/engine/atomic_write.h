@@ -51,6 +51,8 @@ class AtomicWrite {
   void WaitForLatch(Backoff& backoff) const;
   [[noreturn]] static void FailWithMiss(PageId page_id) { throw AttemptFailure{.missing_pages = {page_id}}; }
 
+  // Keeps the redo of a large commit from being copied each time its buffer grows.
+  void ReserveRedo(size_t byte_count) { redo_.ReserveOperations(byte_count); }
   void AddRecord(Frame& frame, std::string_view operations);
   // `operations` must initialize the page.
   PageId CreatePage(std::string_view operations);

@@ -161,6 +161,11 @@ void SessionTransaction::Put(TreeId tree, std::string_view key, std::string_view
   AddWrite(AddRow(tree, key, HashKey(tree, key)), value, false);
 }
 
+void SessionTransaction::PutNew(TreeId tree, std::string_view key, std::string_view value) {
+  CheckKeyIsWritable(key);
+  AddWrite(write_set_.AddNewRow(tree, key, HashKey(tree, key)), value, false);
+}
+
 void SessionTransaction::Erase(TreeId tree, std::string_view key) {
   AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, true);
 }
@@ -326,12 +331,16 @@ void SessionTransaction::CheckWritable() const {
   if (!is_writer_) throw Error(sql_state::kReadOnlySqlTransaction, "cannot write or lock rows on a read replica");
 }
 
-WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uint64_t hash) {
+void SessionTransaction::CheckKeyIsWritable(std::string_view key) const {
   CheckWritable();
   if (key.size() > kMaxKeyBytes) {
     throw Error(sql_state::kProgramLimitExceeded, "key size {} exceeds the maximum of {} bytes", key.size(),
                 kMaxKeyBytes);
   }
+}
+
+WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uint64_t hash) {
+  CheckKeyIsWritable(key);
   return write_set_.FindOrAddRow(tree, key, hash);
 }
 

@@ -30,6 +30,7 @@ class SessionTransaction final : public Transaction {
   bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
   void Put(TreeId tree, std::string_view key, std::string_view value) override;
+  void PutNew(TreeId tree, std::string_view key, std::string_view value) override;
   void Erase(TreeId tree, std::string_view key) override;
 
   void LockTree(TreeId tree, TreeLockMode mode) override;
@@ -71,6 +72,7 @@ class SessionTransaction final : public Transaction {
   PageId GetLatestRoot(TreeId tree);
 
   void CheckWritable() const;
+  void CheckKeyIsWritable(std::string_view key) const;
   WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
   // Adds the row of a key that is about to be locked.
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);

@@ -101,6 +101,8 @@ class Transaction {
   // entry belongs to, by an exclusive tree lock, or by having generated a unique key.
   virtual void Put(TreeId tree, std::string_view key, std::string_view value) = 0;
   virtual void Erase(TreeId tree, std::string_view key) = 0;
+  // Put, for a key that this transaction has not locked, written or erased. Saves a cache miss in a large transaction.
+  virtual void PutNew(TreeId tree, std::string_view key, std::string_view value) = 0;
 
   // Held until the transaction ends, with deadlock detection. An uncontended kShared lock touches no shared cache
   // line. On a replica it does nothing: snapshots keep dropped trees readable. After kExclusive, the next

@@ -10,6 +10,8 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kSearchesPerYield = 1024;
+// The redo of a write, beyond a new entry's key and value.
+constexpr size_t kEstimatedOverheadBytes = 16;
 
 bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
   return left.tree != right.tree ? left.tree < right.tree : left.key < right.key;
@@ -57,6 +59,7 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
   LoopState& state = states_[loop];
   const auto load_pages = [&](PageLoader& loader) { LocateLeaves(writes, loader); };
   const auto describe_changes = [&](AtomicWrite& write) {
+    write.ReserveRedo(added_bytes + writes.size() * kEstimatedOverheadBytes);
     describe_more(write);
     state.planner.DescribeWrites(pool_, write, writes);
   };

@@ -1,7 +1,9 @@
 #include "engine/write_set.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
+#include <utility>
 
 #include "engine/error.h"
 
@@ -27,19 +29,25 @@ uint64_t HashKey(TreeId tree, std::string_view key) {
 
 WriteSet::Row* WriteSet::FindRow(TreeId tree, std::string_view key, uint64_t hash) {
   if (rows_.empty()) return nullptr;
+  if (hashed_row_count_ < rows_.size()) HashRows();
   const uint32_t index = FindSlot(tree, key, hash).row;
   return index == kNone ? nullptr : &rows_[index];
 }
 
 WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash) {
-  if (2 * rows_.size() >= slots_.size()) GrowSlots();
+  if (hashed_row_count_ < rows_.size() || 2 * rows_.size() >= slots_.size()) HashRows();
   Slot& slot = FindSlot(tree, key, hash);
   if (slot.row == kNone) {
-    AddBytes(sizeof(Row) + key.size());
-    slot = {static_cast<uint32_t>(rows_.size()), static_cast<uint32_t>(hash)};
-    rows_.push_back({tree, arena_.CopyBytes(key), hash});
+    AddNewRow(tree, key, hash);
+    slot = {static_cast<uint32_t>(hashed_row_count_++), static_cast<uint32_t>(hash)};
   }
   return rows_[slot.row];
+}
+
+WriteSet::Row& WriteSet::AddNewRow(TreeId tree, std::string_view key, uint64_t hash) {
+  AddBytes(sizeof(Row) + key.size());
+  rows_.push_back({tree, arena_.CopyBytes(key), hash});
+  return rows_.back();
 }
 
 void WriteSet::AddWrite(Row& row, std::string_view value, bool is_erase) {
@@ -75,7 +83,10 @@ void WriteSet::Truncate(const Position& position) {
   }
   for (; rows_.size() > position.row_count; rows_.pop_back()) {
     const Row& row = rows_.back();
-    FindSlot(row.tree, row.key, row.hash) = {};
+    if (hashed_row_count_ == rows_.size()) {
+      FindSlot(row.tree, row.key, row.hash) = {};
+      --hashed_row_count_;
+    }
     if (ordered_rows_.size() == rows_.size()) ordered_rows_.erase({row.tree, row.key});
   }
   total_bytes_ = position.total_bytes;
@@ -87,6 +98,7 @@ void WriteSet::Clear() {
   ClearAndShrink(rows_, kMaxRetainedBytes);
   ClearAndShrink(writes_, kMaxRetainedBytes);
   ClearAndShrink(slots_, kMaxRetainedBytes);
+  hashed_row_count_ = 0;
   ordered_rows_.clear();
   total_bytes_ = 0;
   arena_.Clear();
@@ -101,10 +113,13 @@ WriteSet::Slot& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t h
   }
 }
 
-void WriteSet::GrowSlots() {
+void WriteSet::HashRows() {
   constexpr size_t kPrefetchDistance = 16;
-  slots_.assign(std::max(kInitialSlotCount, 4 * slots_.size()), {});
-  for (uint32_t index = 0; index < rows_.size(); ++index) {
+  if (2 * rows_.size() >= slots_.size()) {
+    slots_.assign(std::max(kInitialSlotCount, std::bit_ceil(4 * rows_.size() + 1)), {});
+    hashed_row_count_ = 0;
+  }
+  for (uint32_t index = std::exchange(hashed_row_count_, rows_.size()); index < rows_.size(); ++index) {
     if (index + kPrefetchDistance < rows_.size()) {
       __builtin_prefetch(&slots_[rows_[index + kPrefetchDistance].hash & (slots_.size() - 1)], 1);
     }

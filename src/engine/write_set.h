@@ -50,6 +50,8 @@ class WriteSet {
   // References stay valid until the next row is added.
   Row* FindRow(TreeId tree, std::string_view key, uint64_t hash);
   Row& FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash);
+  // The row must be absent. It is hashed into `slots_` only if a later call looks a row up.
+  Row& AddNewRow(TreeId tree, std::string_view key, uint64_t hash);
   std::span<Row> GetRows() { return rows_; }
 
   void AddWrite(Row& row, std::string_view value, bool is_erase);
@@ -80,7 +82,8 @@ class WriteSet {
 
   // The slot of the row, or the empty slot where it belongs.
   Slot& FindSlot(TreeId tree, std::string_view key, uint64_t hash);
-  void GrowSlots();
+  // Brings `slots_` up to date, with room for one more row.
+  void HashRows();
   void AddBytes(size_t byte_count);
   // Brings `ordered_rows_` up to date. Only transactions that scan their own writes pay for it.
   void OrderRows();
@@ -92,6 +95,8 @@ class WriteSet {
   std::vector<Write> writes_;
   // With linear probing. Rows leave in the reverse order of their arrival, so none needs a tombstone.
   std::vector<Slot> slots_;
+  // `slots_` holds this prefix of `rows_`.
+  size_t hashed_row_count_ = 0;
   // Holds a prefix of `rows_`.
   absl::btree_map<TreeKey, uint32_t> ordered_rows_;
 };

@@ -39,6 +39,8 @@ class RedoTransaction {
     operations_.append(operations);
   }
 
+  void ReserveOperations(size_t byte_count) { operations_.reserve(byte_count); }
+
   void Clear() {
     entries_.clear();
     operations_.clear();

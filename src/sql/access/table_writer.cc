@@ -92,7 +92,7 @@ void TableWriter::InsertRow(std::span<const Value> row) {
     InsertUniqueKey(table_.primary_key, key_, stored_value_, row);
   } else {
     EncodeGeneratedKey(context_.transaction.GenerateUniqueId(), key_);
-    context_.transaction.Put(table_.primary_key.tree, key_, stored_value_);
+    context_.transaction.PutNew(table_.primary_key.tree, key_, stored_value_);
   }
   for (const Index& index : table_.indexes) {
     entry_.Encode(table_, index, row, key_);

@@ -194,7 +194,7 @@ void BuildIndex(ExecutionContext& context, const Table& table, Index& index) {
     codec.DecodeRow(key, stored_value, row);
     entry.Encode(table, index, row, key);
     if (!entry.CanConflict()) {
-      transaction.Put(index.tree, entry.key, entry.value);
+      transaction.PutNew(index.tree, entry.key, entry.value);
     } else if (!transaction.Insert(index.tree, entry.key, entry.value)) {
       throw MakeUniqueViolation(table, index, row, context.GetTimeZone());
     }

@@ -8,6 +8,36 @@ using TransactionTest = SimulatedEngineTest;
 
 const std::string kRow(100, 'r');
 
+TEST_F(TransactionTest, PutNewIsVisibleToLookupsAndUndoneBySavepoints) {
+  RunTest([&] {
+    constexpr int kKeyCount = 1000;
+    const auto session = writer->Begin();
+    session->Put(tree, "first", "1");
+    const size_t savepoint = session->CreateSavepoint();
+    for (int index = 0; index < kKeyCount; ++index) {
+      session->PutNew(tree, std::to_string(index), kRow);
+      // The second half of the keys is never hashed.
+      if (index == kKeyCount / 2) {
+        EXPECT_FALSE(session->Insert(tree, "7", "duplicate"));
+      }
+    }
+    session->RollbackToSavepoint(savepoint);
+    for (int index = 0; index < kKeyCount; ++index) {
+      EXPECT_EQ(GetValue(*session, tree, std::to_string(index)), std::nullopt);
+    }
+    session->PutNew(tree, "second", "2");
+    EXPECT_EQ(GetValue(*session, tree, "second"), "2");
+    session->PutNew(tree, "third", "3");
+    session->Put(tree, "third", "4");
+    session->Commit();
+
+    session->Begin();
+    EXPECT_EQ(GetValue(*session, tree, "first"), "1");
+    EXPECT_EQ(GetValue(*session, tree, "third"), "4");
+    EXPECT_EQ(GetValue(*session, tree, "7"), std::nullopt);
+  });
+}
+
 TEST_F(TransactionTest, PlainReadsSeeOnlyDurableAndOwnCommits) {
   RunTest([&] {
     storage->SetDurabilityPaused(true);
