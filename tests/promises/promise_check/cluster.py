@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .workload import CheckAborted
+from .workload import CheckAborted, wait_until
 
 SITES = ["a", "b", "c"]
 
@@ -33,9 +33,10 @@ class Cluster:
         self._binary = binary
         self._command_timeout = 120 * time_scale
         self._started: set[str] = set()
+        self._start_commands: list[subprocess.Popen[bytes]] = []
 
-    def run_command(self, *arguments: str, environment: dict[str, str] | None = None) -> tuple[bool, str]:
-        """Returns whether the `hexad` command succeeded, and its output, or its error output if it failed."""
+    def run_command(self, *arguments: str) -> tuple[bool, str]:
+        """Returns whether the `hexad` command succeeded, and its output, with its error output if it failed."""
         try:
             result = subprocess.run(
                 [self._binary, *arguments, "--dir", self.directory],
@@ -43,7 +44,6 @@ class Cluster:
                 text=True,
                 errors="replace",
                 timeout=self._command_timeout,
-                env=os.environ | (environment or {}),
             )
         except subprocess.TimeoutExpired as error:
             return False, str(error)
@@ -57,10 +57,14 @@ class Cluster:
             raise CheckAborted(f"hexad {' '.join(arguments)} failed: {output}")
         return output
 
-    def spawn_command(self, *arguments: str) -> subprocess.Popen[bytes]:
-        logging.info("hexad %s", " ".join(arguments))
+    def spawn_command(self, *arguments: str, environment: dict[str, str] | None = None) -> subprocess.Popen[bytes]:
         with (self.directory.parent / "commands.log").open("a") as log:
-            return subprocess.Popen([self._binary, *arguments, "--dir", self.directory], stdout=log, stderr=log)
+            return subprocess.Popen(
+                [self._binary, *arguments, "--dir", self.directory],
+                stdout=log,
+                stderr=log,
+                env=os.environ | (environment or {}),
+            )
 
     def create(self, flags: list[str]) -> None:
         logging.info("hexad local up %s", " ".join(flags))
@@ -82,6 +86,9 @@ class Cluster:
     def shut_down(self) -> None:
         self._detect_exits()
         self._started.clear()
+        for command in self._start_commands:
+            command.kill()
+            command.wait()
         self.run_command("local", "resume", "all")
         self.run_command("local", "down")
 
@@ -119,18 +126,23 @@ class Cluster:
             logging.warning("%s failed: %s", action, output)
 
     def start_processes(self, names: Iterable[str]) -> None:
+        """Returns once they exist. `hexad local start` waits on until they listen, which other faults may prevent."""
         self._detect_exits()
-        targets = [name for name in names if not self.is_running(name)]
-        groups = [[name] for name in targets if name in self.environments]
-        groups.append([name for name in targets if name not in self.environments])
-        for group in filter(None, groups):
-            logging.info("start %s", " ".join(group))
-            is_successful, output = self.run_command(
-                "local", "start", *group, environment=self.environments.get(group[0])
+        old_pid_files = {name: self._read_pid_file(name) for name in names if not self.is_running(name)}
+        if not old_pid_files:
+            return
+        logging.info("start %s", " ".join(old_pid_files))
+        for name in old_pid_files:
+            self._start_commands.append(
+                self.spawn_command("local", "start", name, environment=self.environments.get(name))
             )
-            if not is_successful:
-                logging.warning("start failed: %s", output)
-            self._started.update(group)
+        wait_until(
+            lambda: all(self._read_pid_file(name) not in ([], old) for name, old in old_pid_files.items()),
+            self._command_timeout,
+            f"{list(old_pid_files)} have started",
+        )
+        self._start_commands = [command for command in self._start_commands if command.poll() is None]
+        self._started.update(old_pid_files)
 
     def run_nft(self, site: str, script: str) -> None:
         logging.info("nft in site %s: %s", site, script)
@@ -144,10 +156,16 @@ class Cluster:
             if name not in self.may_exit:
                 self.unexpected_exits.append(f"{name}: {last_lines}")
 
-    def _find_process_id(self, name: str) -> int | None:
-        """The pid file holds the process id and its start time, which tells it from a later process with that id."""
+    def _read_pid_file(self, name: str) -> list[str]:
+        """Returns the process id and its start time, which tells it from a later process with that id."""
         try:
-            process_id, start_time = (self.directory / name / "pid").read_text().split()[:2]
+            return (self.directory / name / "pid").read_text().split()[:2]
+        except FileNotFoundError:
+            return []
+
+    def _find_process_id(self, name: str) -> int | None:
+        try:
+            process_id, start_time = self._read_pid_file(name)
             fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
         except (FileNotFoundError, ProcessLookupError, ValueError):
             return None

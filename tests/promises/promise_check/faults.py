@@ -60,6 +60,7 @@ def interrupt_randomly(episode: Episode, generator: random.Random, names: list[s
 
 def run_operator_command(cluster: Cluster, duration: float, *arguments: str) -> Steps:
     """Other faults may block the command, and the manual says that interrupting one is harmless."""
+    logging.info("hexad %s", " ".join(arguments))
     with cluster.spawn_command(*arguments) as command:
         try:
             yield duration

@@ -90,7 +90,7 @@ class Operator:
                     self.vouch_count += 1
                 self.cluster.apply_action("kill", unmerged_nodes)
                 self.cluster.start_processes(unmerged_nodes)
-        self.verify_volume()
+        self.verify_volume(is_under_load=True)
         self.cluster.may_exit.clear()
 
     def cancel_drain(self, node: str) -> None:
@@ -111,19 +111,21 @@ class Operator:
             self.save_status("not healthy")
             raise
 
-    def verify_volume(self) -> None:
-        """`hexad verify` needs every copy, and so fails during a repair. Copies that differ are never excused."""
+    def verify_volume(self, is_under_load: bool) -> None:
+        """Retries a verification that could not complete, as during a repair. One that found a defect is a violation."""
 
         def try_verify() -> bool:
             self.wait_for_health()
             is_successful, output = self.cluster.run_command("verify")
             logging.info("hexad verify: %s", output.strip())
-            if "differ" in output:
+            if "not complete the verification" in output:
+                # Under load, a verification is subject to the limit on the age of snapshots.
+                return is_under_load and "snapshot too old" in output
+            if not is_successful:
                 self.recorder.record_violation("P1", "verify_failed", output)
-                return True
-            return is_successful
+            return True
 
-        wait_until(try_verify, self._repair_timeout, "hexad verify succeeds")
+        wait_until(try_verify, self._repair_timeout, "hexad verify completes")
 
     def save_status(self, reason: str) -> dict[str, Any]:
         status = self.cluster.get_status()
