@@ -23,8 +23,11 @@ REPOSITORY = Path(__file__).parents[2]
 def test_promises_hold_under_faults(preset, flags, tmp_path):
     binary = REPOSITORY / "build" / preset / "hexad"
     assert binary.exists(), f"{binary} is missing: run cmake --preset {preset} && ninja -C build/{preset} hexad"
-    # A cluster's 30 processes and their clients get less CPU on a small machine, and need more under a sanitizer.
-    time_scale = (1 if preset == "release" else 2) * (1 if len(os.sched_getaffinity(0)) >= 8 else 2)
+    # The processes get less CPU on a small machine, and need more under a sanitizer.
+    has_few_cores = len(os.sched_getaffinity(0)) < 8
+    time_scale = (1 if preset == "release" else 2) * (2 if has_few_cores else 1)
+    if has_few_cores or preset == "tsan":
+        flags = [*flags, "--small"]
     result = subprocess.run(
         [
             REPOSITORY / "scripts/check-promises",

@@ -43,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--base-port", type=int, help="the cluster's first port (any free range)")
     parser.add_argument("--exhaustive", action="store_true", help="continue until every kind of fault has run")
+    parser.add_argument("--small", action="store_true", help="use the fewest processes and connections, for few cores")
     parser.add_argument("--keep-data", action="store_true", help="keep the disks of a cluster that failed the check")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--dsn", help="record on these existing servers and inject no faults: the output of hexad dsn")
@@ -92,7 +93,12 @@ def run_seed(arguments: argparse.Namespace, seed: int, duration: float, output_d
     logging.Formatter.converter = time.gmtime
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     options = runs.RunOptions(
-        arguments.binary.resolve(), arguments.rate, arguments.time_scale, arguments.base_port, arguments.exhaustive
+        arguments.binary.resolve(),
+        arguments.rate,
+        arguments.time_scale,
+        arguments.base_port,
+        arguments.exhaustive,
+        arguments.small,
     )
     start = time.monotonic()
     if arguments.dsn:

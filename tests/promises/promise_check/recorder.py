@@ -64,8 +64,10 @@ class Recorder:
         invoked = time.monotonic()
         for message in messages:
             reply = self._execute(connection, message)
-            for rows in filter(None, reply.results):
-                replaced_heads += self._parse_heads(connection, rows, statements.ROWS_PER_HEAD)
+            for rows in reply.results:
+                if rows and len(rows[0]) == len(Head._fields):
+                    heads = self._parse_heads(connection, rows, statements.ROWS_PER_HEAD)
+                    replaced_heads += [head for head in heads if head not in replaced_heads]
             if message is messages[-1] and style != WriteStyle.ROLLBACK:
                 if not reply.message:
                     outcome = Outcome.ACKNOWLEDGED

@@ -86,10 +86,8 @@ class Operator:
                 )
                 for node in unmerged_nodes:
                     logging.info("vouch for %s", node)
-                    self.cluster.run_command("node", "vouch", node, "--accept-risk-of-data-loss")
+                    self.cluster.run_command("node", "vouch", node, "--accept-risk-of-data-loss")  # Also restarts it.
                     self.vouch_count += 1
-                self.cluster.apply_action("kill", unmerged_nodes)
-                self.cluster.start_processes(unmerged_nodes)
         self.verify_volume(is_under_load=True)
         self.cluster.may_exit.clear()
 
@@ -112,13 +110,13 @@ class Operator:
             raise
 
     def verify_volume(self, is_under_load: bool) -> None:
-        """Retries a verification that could not complete, as during a repair. One that found a defect is a violation."""
+        """Retries a verification that could not complete. One that found a defect is a violation."""
 
         def try_verify() -> bool:
             self.wait_for_health()
             is_successful, output = self.cluster.run_command("verify")
             logging.info("hexad verify: %s", output.strip())
-            if "not complete the verification" in output:
+            if "cannot complete the verification" in output or "no server is the writer" in output:
                 # Under load, a verification is subject to the limit on the age of snapshots.
                 return is_under_load and "snapshot too old" in output
             if not is_successful:

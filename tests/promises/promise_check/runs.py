@@ -27,6 +27,7 @@ class RunOptions:
     time_scale: float
     base_port: int | None = None
     is_exhaustive: bool = False
+    is_small: bool = False
 
 
 def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[str]:
@@ -48,6 +49,10 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
         "--set=server.network_thread_count=": ["1", "2"],
         "--set=server.silence_timeout=": [f"{round(1500 * options.time_scale)}ms"],
     }
+    if options.is_small:
+        choices |= {"--nodes-per-site=": ["3"], "--replicas=": ["2"], "--segment-size=": ["10GiB"]}
+        choices |= {"--set=server.session_thread_count=": ["2"], "--set=server.network_thread_count=": ["1"]}
+        choices |= {f"--set={kind}.max_spin_duration=": ["0us"] for kind in ("storage", "server", "controller")}
     flags = [prefix + generator.choice(values) for prefix, values in choices.items()]
     return flags + ([f"--base-port={options.base_port}"] if options.base_port else [])
 
@@ -59,12 +64,12 @@ def draw_load_flags(generator: random.Random, options: RunOptions) -> list[str]:
         ["--interactive"],
         ["--idempotency-index"],
         ["--hot-account"],
-        ["--batch-rows=2000", "--batch-rate=0.5"],
+        ["--batch-rows=500", "--batch-rate=2"],
     ]
     return [
         f"--rate={options.rate}",
         f"--seed={generator.getrandbits(31)}",
-        "--connections=48",
+        f"--connections={4 if options.is_small else 48}",
         "--threads=2",
         f"--accounts={min(options.rate * 5, 200000) + 1000}",
         "--live-entries=300000",

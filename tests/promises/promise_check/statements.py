@@ -31,7 +31,9 @@ def format_schema() -> str:
         for index in range(HEAD_ROW_COUNT)
     )
     return f"""
-        DROP TABLE IF EXISTS promise_heads, promise_entries;
+        DROP TABLE IF EXISTS promise_heads, promise_entries, promise_lock;
+        CREATE TABLE promise_lock (id int PRIMARY KEY);
+        INSERT INTO promise_lock VALUES (0);
         CREATE TABLE promise_heads (id int PRIMARY KEY, stream int NOT NULL, length bigint NOT NULL,
                                     last_id bigint NOT NULL, previous_id bigint NOT NULL, padding text NOT NULL);
         CREATE TABLE promise_entries (shard int, transaction_id bigint, part int, payload text NOT NULL,
@@ -41,11 +43,16 @@ def format_schema() -> str:
 
 
 def format_append(transaction_id: int, stream: int) -> str:
-    """The statement returns the head that it replaced, once for each of its rows."""
-    row_ids = ", ".join(map(str, range(stream, HEAD_ROW_COUNT, STREAM_COUNT)))
-    return (
+    """Each result with three columns is the head that the append replaces, once for each of its rows.
+
+    Appends to the last stream first lock a row that never changes. A plain read under that lock must see the append
+    of the previous holder.
+    """
+    condition = f"id IN ({', '.join(map(str, range(stream, HEAD_ROW_COUNT, STREAM_COUNT)))})"
+    locked_read = f"SELECT id FROM promise_lock WHERE id = 0 FOR UPDATE; {SELECT_HEADS} WHERE {condition}; "
+    return (locked_read if stream == STREAM_COUNT - 1 else "") + (
         f"UPDATE promise_heads SET length = length + 1, previous_id = last_id, last_id = {transaction_id} "
-        f"WHERE id IN ({row_ids}) RETURNING stream, length - 1, previous_id"
+        f"WHERE {condition} RETURNING stream, length - 1, previous_id"
     )
 
 
