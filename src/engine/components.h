@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 
+#include "engine/memory_quota.h"
 #include "engine/row_locks.h"
 #include "engine/tree_directory.h"
 #include "engine/tree_locks.h"
@@ -35,6 +36,7 @@ struct Components {
   WaitGraph wait_graph{options.deadlock_timeout};
   RowLocks row_locks{environment, wait_graph, options.cache_bytes};
   TreeLocks tree_locks{wait_graph};
+  MemoryQuota write_set_quota{options.total_transaction_bytes, "total_transaction_memory"};
 };
 
 }  // namespace hexad::engine

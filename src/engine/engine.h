@@ -15,6 +15,8 @@ struct EngineOptions {
   size_t cache_bytes = size_t{1} << 30;
   // Bounds a transaction's buffered writes and row locks, as does half of cache_bytes.
   size_t max_transaction_bytes = size_t{1} << 30;
+  // Bounds those of all transactions together.
+  size_t total_transaction_bytes = size_t{4} << 30;
 
   // A page read fails with 58030 after this.
   Duration page_read_timeout = 30s;

@@ -34,7 +34,8 @@ SessionTransaction::SessionTransaction(Components& engine, SessionId session)
       reader_(engine.pool, context_),
       prefetcher_(engine.pool, engine.snapshots),
       transaction_snapshot_(engine.snapshots),
-      write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2)),
+      write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2),
+                 engine.write_set_quota),
       statement_snapshot_(engine.snapshots) {
   engine_.tree_locks.AddOwner(owner_);
 }

@@ -52,8 +52,8 @@ struct OutputBarrier {
 
 // One session's transactions, one after another; reused so that a transaction allocates nothing in the steady state.
 // Use it from one fiber, except for Interrupt. Methods may suspend, and throw Error: 40001, 40P01, 55P03 (lock
-// timeout), 57014 (statement deadline or interruption), 72000, 54000 (limits), 25006 (a write on a replica), 57P03.
-// After an error, the caller rolls back, or rolls back to a savepoint. The destructor rolls back.
+// timeout), 57014 (statement deadline or interruption), 72000, 54000 or 53200 (limits), 25006 (a write on a replica),
+// 57P03. After an error, the caller rolls back, or rolls back to a savepoint. The destructor rolls back.
 class Transaction {
  public:
   virtual ~Transaction() = default;

@@ -90,6 +90,7 @@ void WriteSet::Truncate(const Position& position) {
     if (ordered_rows_.size() == rows_.size()) ordered_rows_.erase({row.tree, row.key});
   }
   total_bytes_ = position.total_bytes;
+  charge_.SetBytes(total_bytes_);
   arena_.Truncate(position.arena);
 }
 
@@ -101,6 +102,7 @@ void WriteSet::Clear() {
   hashed_row_count_ = 0;
   ordered_rows_.clear();
   total_bytes_ = 0;
+  charge_.SetBytes(0);
   arena_.Clear();
 }
 
@@ -133,6 +135,7 @@ void WriteSet::AddBytes(size_t byte_count) {
     throw Error(sql_state::kProgramLimitExceeded, "transaction is too large: its writes and locks exceed {} bytes",
                 max_bytes_);
   }
+  charge_.SetBytes(total_bytes_ + byte_count);
   total_bytes_ += byte_count;
 }
 

@@ -8,6 +8,7 @@
 
 #include "absl/container/btree_map.h"
 #include "engine/arena.h"
+#include "engine/memory_quota.h"
 #include "engine/tree_search.h"
 
 namespace hexad::engine {
@@ -42,8 +43,8 @@ class WriteSet {
     Arena::Position arena;
   };
 
-  // Adding a row or a write throws 54000 beyond `max_bytes`.
-  explicit WriteSet(size_t max_bytes) : max_bytes_(max_bytes) {}
+  // Adding a row or a write throws 54000 beyond `max_bytes`, and 53200 beyond `quota`.
+  WriteSet(size_t max_bytes, MemoryQuota& quota) : max_bytes_(max_bytes), charge_(quota) {}
   WriteSet(const WriteSet&) = delete;
   WriteSet& operator=(const WriteSet&) = delete;
 
@@ -89,6 +90,7 @@ class WriteSet {
   void OrderRows();
 
   const size_t max_bytes_;
+  MemoryCharge charge_;
   size_t total_bytes_ = 0;
   Arena arena_;
   std::vector<Row> rows_;

@@ -38,7 +38,7 @@ size_t ConnectionRegistry::GetCount() {
 Connection::Connection(ConnectionContext& context, std::unique_ptr<Stream> stream)
     : context_(context),
       stream_(std::move(stream)),
-      reader_(*stream_),
+      reader_(*stream_, context.input_quota),
       output_(*stream_, context.engine, context.options.commit_timeout),
       channel_(reader_, output_, context.options) {}
 

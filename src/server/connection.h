@@ -49,6 +49,7 @@ struct ConnectionContext {
   sql::Database& database;
   UserCache& users;
   ConnectionRegistry registry{options.max_connections};
+  engine::MemoryQuota input_quota{options.total_input_bytes, "total_input_memory"};
   std::atomic<uint64_t> refused_login_count = 0;
   std::atomic<uint64_t> unknown_outcome_count = 0;
 };

@@ -37,6 +37,8 @@ struct FrontendOptions {
 
   // Bounds one message from an authenticated client.
   size_t max_message_bytes = size_t{64} << 20;
+  // Bounds the input buffers of all connections together. A buffer is up to twice as large as its message.
+  size_t total_input_bytes = size_t{1} << 30;
   // A session starts no transaction while a quarter of this much output is unsent, and stops executing at all of it.
   size_t max_buffered_output_bytes = size_t{512} << 10;
   // Bounds the named portals of one session.

@@ -41,6 +41,7 @@ absl::Status MessageReader::Fill(TimePoint deadline) {
   }
 
   if (capacity != capacity_) {
+    charge_.SetBytes(capacity);
     auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
     std::ranges::copy(buffered_, buffer.get());
     buffer_ = std::move(buffer);

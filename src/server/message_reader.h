@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "engine/memory_quota.h"
 #include "runtime/network.h"
 #include "sql/types/conversion.h"
 
@@ -102,14 +103,14 @@ inline std::optional<Message> ConsumeMessage(std::string_view& bytes, Framing fr
 // that a header claims, and shrinks again after a large message.
 class MessageReader {
  public:
-  explicit MessageReader(Stream& stream) : stream_(stream) {}
+  MessageReader(Stream& stream, engine::MemoryQuota& quota) : stream_(stream), charge_(quota) {}
 
   // Returns the next message if all of it is buffered.
   std::optional<Message> TakeMessage(Framing framing, size_t max_bytes) {
     return ConsumeMessage(buffered_, framing, max_bytes);
   }
 
-  // Reads from the stream once. Suspends.
+  // Reads from the stream once. Suspends. Throws 53200 if the quota does not allow the buffer to grow.
   absl::Status Fill(TimePoint deadline);
 
   // The bytes after the last message taken.
@@ -117,6 +118,7 @@ class MessageReader {
 
  private:
   Stream& stream_;
+  engine::MemoryCharge charge_;
   std::unique_ptr<char[]> buffer_;
   size_t capacity_ = 0;
   std::string_view buffered_;

@@ -135,6 +135,9 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   process.server.engine.cache_bytes = machine.memory_bytes / 2;
   table.ReadSize("cache_size", process.server.engine.cache_bytes, kMebibyte);
   table.ReadSize("work_memory", process.server.database.work_memory_bytes, kMebibyte);
+  table.ReadSize("total_work_memory", process.server.database.total_work_memory_bytes, kMebibyte);
+  table.ReadSize("total_transaction_memory", process.server.engine.total_transaction_bytes, kMebibyte);
+  table.ReadSize("total_input_memory", frontend.total_input_bytes, kMebibyte);
 
   volume::VolumeOptions& volume = process.server.volume;
   volume.name = process.name;

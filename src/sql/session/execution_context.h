@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "engine/engine.h"
+#include "engine/memory_quota.h"
 #include "sql/session.h"
 #include "sql/session/settings.h"
 
@@ -17,6 +18,7 @@ struct ExecutionContext {
   Environment& environment;
   engine::Engine& engine;
   const DatabaseOptions& database_options;
+  engine::MemoryQuota& work_memory_quota;
   SessionRegistry& sessions;
 
   engine::SessionId session_id;

@@ -21,6 +21,7 @@ struct SharedState {
   Environment& environment;
   engine::Engine& engine;
   DatabaseOptions options;
+  engine::MemoryQuota work_memory_quota{options.total_work_memory_bytes, "total_work_memory"};
   CatalogCache catalog_cache;
   SessionRegistry sessions;
 };
@@ -64,6 +65,7 @@ class SqlSession final : public Session {
         context_{.environment = shared.environment,
                  .engine = shared.engine,
                  .database_options = shared.options,
+                 .work_memory_quota = shared.work_memory_quota,
                  .sessions = shared.sessions,
                  .session_id = id_,
                  .session_options = options_,

@@ -21,6 +21,7 @@ void MemoryBudget::AddBytes(size_t byte_count) {
   if (used_bytes_ > limit_bytes_) {
     throw Error(sql_state::kOutOfMemory, "{} exceeds the work memory limit of {} bytes", operation_, limit_bytes_);
   }
+  charge_.SetBytes(used_bytes_);
 }
 
 void EncodeResultRow(std::span<const ResultColumn> columns, const Row& row, std::string& bytes) {

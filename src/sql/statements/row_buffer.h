@@ -18,7 +18,9 @@ class MemoryBudget {
  public:
   // `operation` is a literal that names it in the error.
   MemoryBudget(const ExecutionContext& context, std::string_view operation)
-      : limit_bytes_(context.database_options.work_memory_bytes), operation_(operation) {}
+      : limit_bytes_(context.database_options.work_memory_bytes),
+        operation_(operation),
+        charge_(context.work_memory_quota) {}
 
   void AddBytes(size_t byte_count);
   void Reset() { used_bytes_ = 0; }
@@ -27,6 +29,7 @@ class MemoryBudget {
   size_t limit_bytes_;
   std::string_view operation_;
   size_t used_bytes_ = 0;
+  engine::MemoryCharge charge_;
 };
 
 void EncodeResultRow(std::span<const ResultColumn> columns, const Row& row, std::string& bytes);

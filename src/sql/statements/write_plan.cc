@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "absl/cleanup/cleanup.h"
+
 namespace hexad::sql {
 
 WritePlan::WritePlan(std::string_view tag, ExecutionContext& context, const Table& target, OutputList returning)
@@ -19,6 +21,8 @@ WritePlan::WritePlan(std::string_view tag, ExecutionContext& context, const Tabl
 Outcome WritePlan::Execute() {
   row_count_ = 0;
   if (returns_rows) returned_rows_ = std::make_unique<RowBuffer>(result_columns, context_, "RETURNING");
+  // A prepared statement that has failed must not keep its rows, or their share of the work memory.
+  const absl::Cleanup discard_rows = [this] { returned_rows_.reset(); };
   WriteRows();
   return {.row_count = row_count_, .rows = std::move(returned_rows_)};
 }

@@ -192,6 +192,23 @@ TEST_F(TransactionTest, ReadErrorDuringCommitChangesNothing) {
   });
 }
 
+TEST_F(TransactionTest, LargeTransactionsShareOneMemoryLimit) {
+  options.total_transaction_bytes = size_t{1} << 20;
+  RunTest([&] {
+    const std::string large_value(options.total_transaction_bytes, 'v');
+    const auto first = writer->Begin();
+    const auto second = writer->Begin();
+    const size_t savepoint = first->CreateSavepoint();
+    first->Put(tree, "first", large_value);
+    EXPECT_EQ(GetSqlState([&] { second->Put(tree, "second", large_value); }), "53200");
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, "small", kRow); });
+    first->RollbackToSavepoint(savepoint);
+    second->Put(tree, "second", large_value);
+    second->Commit();
+    first->Put(tree, "first", large_value);
+  });
+}
+
 TEST_F(TransactionTest, RefusesOversizedKeysAndTransactions) {
   RunTest([&] {
     const auto session = writer->Begin();

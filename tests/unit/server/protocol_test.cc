@@ -145,6 +145,22 @@ TEST(Framing, AnInvalidMessageEndsTheConnection) {
   }
 }
 
+TEST(Framing, ConnectionsShareTheInputMemory) {
+  const auto body = [](Environment& environment, TestClient& client) {
+    const std::string query = EncodeQuery("SELECT 1" + std::string(600'000, ' '));
+    TestClient refused_client(environment);
+    refused_client.LogIn();
+    TestClient slow_client(environment);
+    slow_client.LogIn();
+    EXPECT_EQ(slow_client.Exchange(query.substr(0, query.size() - 1)), "");
+    EXPECT_EQ(refused_client.Exchange(EncodeQuery(std::string(70'000, ' '))), "FATAL:53200 EOF");
+    EXPECT_EQ(client.RunQuery("SELECT 1"), "T D:1 C:SELECT 1 Z:I");
+    EXPECT_EQ(slow_client.Exchange(query.substr(query.size() - 1)), "T D:1 C:SELECT 1 Z:I");
+    EXPECT_EQ(client.Exchange(query), "T D:1 C:SELECT 1 Z:I");
+  };
+  RunWithClient(body, {.total_input_bytes = size_t{1} << 20});
+}
+
 TEST(Cancel, NeedsTheSecretAndAffectsOnlyARunningStatement) {
   RunWithClient([](Environment& environment, TestClient& client) {
     TestClient holder(environment);

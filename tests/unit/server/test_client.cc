@@ -100,7 +100,7 @@ std::string EncodeStatement(std::string_view text) {
 }
 
 TestClient::TestClient(Environment& environment)
-    : stream_(environment.GetNetwork().Connect(kTestAddress, kNoDeadline).value()), reader_(*stream_) {}
+    : stream_(environment.GetNetwork().Connect(kTestAddress, kNoDeadline).value()), reader_(*stream_, input_quota_) {}
 
 std::string TestClient::LogIn(std::string_view password, std::string_view user) {
   constexpr std::string_view kClientFirst = "n=,r=nonce";

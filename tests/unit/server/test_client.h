@@ -54,6 +54,7 @@ class TestClient {
   std::string RenderMessage(const Message& message);
 
   const std::unique_ptr<Stream> stream_;
+  engine::MemoryQuota input_quota_{SIZE_MAX, "the client's input memory"};
   MessageReader reader_;
   CancelKey cancel_key_;
 };

@@ -57,6 +57,25 @@ TEST(AccessPathTest, EachExecutionBypassesTheIndexIfItsRangeIsWide) {
   });
 }
 
+TEST(AccessPathTest, SessionsShareTheTotalWorkMemory) {
+  const auto body = [](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    CreateNumberedTable(first, 7, 100'000);
+    const char* const sort = "SELECT id, padding FROM t ORDER BY -id";
+    auto portal = first.Bind(first.Prepare(sort));
+    EXPECT_TRUE(first.Execute(*portal, 1).ends_with("..."));
+    EXPECT_EQ(second.Query(sort), "53200");
+    EXPECT_EQ(second.Query("SELECT id FROM t ORDER BY -id"), "7;6;5;4;3;2;1");
+    portal.reset();
+
+    const auto failing_update = first.Prepare("UPDATE t SET k = 1 / (id - 7) RETURNING padding");
+    EXPECT_EQ(first.Execute(*first.Bind(failing_update)), "22012");
+    EXPECT_TRUE(second.Query(sort).starts_with("7,"));
+  };
+  RunWithServer(body, {.total_work_memory_bytes = size_t{1} << 20});
+}
+
 TEST(AccessPathTest, WorkMemoryBoundsSortsButNotTopRowsOrScans) {
   const auto body = [](TestServer& server) {
     TestClient client(server);
