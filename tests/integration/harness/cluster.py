@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tomllib
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -159,7 +160,7 @@ class Cluster:
         copies = self.get_status()["segments"][segment_id]["copies"]
         return [copy["node"] for copy in copies if not copy["log_only"] and site in (None, copy["site"])]
 
-    def wait_for_status(self, predicate, description):
+    def wait_for_status(self, predicate: Callable[[Any], object], description: str) -> Any:
         """Returns the first status that satisfies `predicate`."""
         def get_matching_status():
             self.check_processes()
