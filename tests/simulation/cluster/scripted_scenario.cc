@@ -86,12 +86,13 @@ void Scenario::InjectAtDiskOperation(Machine& node, int step, const std::functio
 }
 
 void Scenario::ReplaceCopy(const pb::Copy& copy) {
-  operator_.RequireCondition([&] { return operator_.ReplaceCopy(0, copy.node()); });
-  operator_.RequireCondition([&] {
-    return std::ranges::count(ReadVolume().memberships.at(0).voters(), copy.id(), &pb::Copy::id) == 0
-               ? absl::OkStatus()
-               : absl::UnavailableError("the copy is still a voter");
-  });
+  const auto is_voter = [&] {
+    return std::ranges::count(ReadVolume().memberships.at(0).voters(), copy.id(), &pb::Copy::id) > 0;
+  };
+  // Rebalancing may have moved the copy already.
+  operator_.RequireCondition([&] { return is_voter() ? operator_.ReplaceCopy(0, copy.node()) : absl::OkStatus(); });
+  operator_.RequireCondition(
+      [&] { return is_voter() ? absl::UnavailableError("the copy is still a voter") : absl::OkStatus(); });
 }
 
 void Scenario::CutPower(const Machines& machines) { std::ranges::for_each(machines, &Machine::CutPower); }
