@@ -20,6 +20,11 @@ AppendStream::AppendStream(CopyStore& store, const StorageOptions& options, cons
 absl::Status AppendStream::Serve(const pb::OpenAppendStream& request) {
   epoch_ = request.volume_epoch().epoch();
   store_.EnterEpoch(request.volume_epoch());
+  // The first reply makes the node reachable (I12), which it must not become while its disk is stalled.
+  Wal& wal = store_.GetWal();
+  if (!wal.WaitUntilDurable(wal.GetAppendPosition(), GetTime() + options_.reply_timeout)) {
+    return absl::DeadlineExceededError("a WAL write did not complete within reply_timeout");
+  }
 
   absl::Status receive_status;
   Event receiver_finished;

@@ -30,6 +30,7 @@ void PeerService::AddHandlers(RpcServer& server) {
 }
 
 absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& request, pb::CompareCopiesReply& reply) {
+  HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
   store_.AdoptProgress(request.progress());
   store_.WaitUntilEpochIsDurable();
   *reply.mutable_progress() = store_.GetProgress();

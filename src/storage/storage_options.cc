@@ -52,6 +52,7 @@ StorageOptions CreateSmallStorageOptions() {
   options.transfer_requests_per_peer = 2;
   options.transfer_page_count = 8;
   options.digest_page_count = 16;
+  options.disk_stall_timeout = 500ms;
   return options;
 }
 

@@ -73,8 +73,10 @@ struct StorageOptions {
 
   // Pages in one DigestPagesReply.
   size_t digest_page_count = 2048;
-  // A stream whose writer accepts no reply for this long is closed.
+  // A stream is closed if its writer accepts no reply, or the disk delays the first reply, for this long.
   Duration reply_timeout = 30s;
+  // While one WAL write has taken longer than this, the controller and peers treat the node as silent.
+  Duration disk_stall_timeout = 2s;
 
   Duration metadata_timeout = 2s;
   // The shortest interval between etcd reads that the controller did not request.

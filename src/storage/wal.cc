@@ -140,8 +140,20 @@ WalPosition Wal::GetAppendPosition() const {
   return groups_.empty() ? durable_position_ : groups_.back().GetPosition() + groups_.back().GetBytes().size();
 }
 
-void Wal::WaitUntilDurable(WalPosition position) {
-  while (durable_position_ < position) durable_condition_.Wait();
+absl::Status Wal::CheckProgress() const {
+  const Duration duration = GetTime() - write_start_time_;
+  if (groups_.empty() || !groups_.front().IsSealed() || duration <= options_.disk_stall_timeout)
+    return absl::OkStatus();
+  RecordProbe("storage.disk_stalled");
+  return MakeError(absl::StatusCode::kDeadlineExceeded, "a WAL write on node {} has been in flight for {} ms",
+                   options_.name, duration / 1ms);
+}
+
+bool Wal::WaitUntilDurable(WalPosition position, TimePoint deadline) {
+  while (durable_position_ < position) {
+    if (!durable_condition_.Wait(deadline)) return false;
+  }
+  return true;
 }
 
 void Wal::WaitForBufferSpace() {
@@ -156,6 +168,7 @@ void Wal::WriteGroups() {
     }
     WalGroupBuilder& group = groups_.front();
     group.Seal(incarnation_);
+    write_start_time_ = GetTime();
     WalFile& file = files_.at(GetWalFile(group.GetPosition()));
     const absl::Status status = file.file->WriteDurably({GetWalOffset(group.GetPosition()), group.GetBytes()});
     if (!status.ok()) ExitOnDiskError(environment_, status, GetWalFileName(file.number));

@@ -44,8 +44,11 @@ class Wal {
   // The end of the last entry.
   [[nodiscard]] WalPosition GetAppendPosition() const;
   [[nodiscard]] WalPosition GetDurablePosition() const { return durable_position_; }
-  // These suspend if they must.
-  void WaitUntilDurable(WalPosition position);
+  // DeadlineExceeded while a write has been in flight for over `disk_stall_timeout`. Requests that are answered from
+  // memory check this, or a node that can neither acknowledge nor supply a chunk would pass for healthy.
+  [[nodiscard]] absl::Status CheckProgress() const;
+  // These suspend if they must. The first returns false if `deadline` passes.
+  bool WaitUntilDurable(WalPosition position, TimePoint deadline = kNoDeadline);
   void WaitForBufferSpace();
 
   // Reads payloads, durable or not. The caller verifies them, as their file may be recycled meanwhile. Suspends
@@ -91,6 +94,7 @@ class Wal {
   std::deque<WalGroupBuilder> groups_;
   AlignedBuffer spare_buffer_;
   size_t last_group_bytes_ = 0;
+  TimePoint write_start_time_;
   Event group_event_;
   WalPosition durable_position_ = 0;
   ConditionVariable durable_condition_;

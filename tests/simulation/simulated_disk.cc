@@ -354,7 +354,8 @@ absl::Status SimulatedDisk::SyncDirectory() {
 }
 
 absl::StatusOr<DiskSpace> SimulatedDisk::GetSpace() {
-  WaitForDevice(options_.access_latency);
+  // Like statvfs, this is answered from memory, so it succeeds while the device is stalled.
+  Sleep(options_.access_latency.DrawLatency(scheduler_.GetRandom()));
   const uint64_t capacity = options_.capacity_bytes;
   return DiskSpace{capacity, capacity - std::min(capacity, GetUsedBytes())};
 }

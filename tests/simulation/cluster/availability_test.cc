@@ -76,6 +76,24 @@ TEST(AvailabilityTest, RepairRestoresWritesAfterLosingWritersSiteAndAnotherNode)
   });
 }
 
+TEST(AvailabilityTest, NodeWithStalledDiskIsUnreachableAndReplaced) {
+  RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
+    Scenario::CutPower(scenario.ListMachinesInSite("c"));
+    Scenario::CutPower(scenario.GetControllers());
+    Machine& writer = scenario.WaitForWriter();
+    Machine& node = scenario.GetMachine(scenario.GetFirstVoter("b").node());
+    node.GetDisk().Stall(20s);
+    scenario.RunLoad(3 * scenario.GetConfiguration().volume.silence_timeout);
+    // The node's process still accepts connections.
+    for (int sample_index = 0; sample_index < 10; ++sample_index) {
+      EXPECT_NE(scenario.GetOperator().FetchServerStatus(writer).value().write_refusal(), "");
+      Sleep(130ms);
+    }
+    Scenario::StartStoppedMachines(scenario.GetMachines({"controller-a", "controller-b"}));
+    scenario.GetOperator().RequireCommit(10s);
+  });
+}
+
 TEST(AvailabilityTest, LogOnlyVotersHideStallButNotLossOfFullCopy) {
   RunScenario(CreateConfiguration(5), [](Scenario& scenario) {
     Scenario::CutPower(scenario.ListMachinesInSite("c"));
