@@ -133,13 +133,14 @@ void Gossip::RunRounds(SegmentCopy& copy) {
 
 bool Gossip::RunRound(SegmentCopy& copy) {
   const QuorumRule rule = copy.rule;
+  const uint32_t membership_epoch = copy.membership_epoch;
   const Epoch epoch = store_.GetEpoch();
   const std::vector<PeerCopy> peers = CompareWithPeers(copy, rule);
   // After a change of epoch, the peers' SCLs may be void.
   const auto is_current = [&] { return copy.IsUsable() && store_.GetEpoch() == epoch; };
   if (!is_current()) return false;
 
-  if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, peers);
+  if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
   CatchUp(copy, rule, peers);
   if (copy.GetState() == pb::COPY_READY) return copy.chain.GetTail() >= GetHighestScl(peers);
 
@@ -195,11 +196,14 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
   return answers->peers;
 }
 
-void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
+void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint32_t membership_epoch,
+                                std::span<const PeerCopy> peers) {
   std::vector<Lsn> durable_scls(rule.GetMembers().size());
   const MemberSet full_copies = SelectPeers(peers, true) & rule.GetFullCopies();
   for (const PeerCopy& peer : peers) {
     if ((full_copies & GetMemberBit(peer.member_index)) == 0) continue;
+    // As for an acknowledgement (I10): a newer membership may drop this peer without passing these records on.
+    if (peer.description.status().membership_epoch() > membership_epoch) continue;
     durable_scls[peer.member_index] = Lsn::FromValue(peer.description.durable_scl());
   }
   const Lsn base = rule.GetQuorumLsn(durable_scls);

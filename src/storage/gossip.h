@@ -36,7 +36,9 @@ class Gossip {
   bool RunRound(SegmentCopy& copy);
   // The usable copies of the peers that answer, fastest first.
   std::vector<PeerCopy> CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule);
-  void AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
+  // `rule` is that of `membership_epoch`.
+  void AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint32_t membership_epoch,
+                          std::span<const PeerCopy> peers);
   // Extends the chain from the peers' logs and, where those start too late, from their pages.
   void CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
   void FetchChunks(SegmentCopy& copy, const PeerCopy& source);

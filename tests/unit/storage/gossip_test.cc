@@ -1,6 +1,7 @@
 // What nodes do for each other: holes, merges, transfers, log-only copies and page repair.
 #include <gmock/gmock.h>
 
+#include "storage/peer_directory.h"
 #include "unit/storage/test_cluster.h"
 
 namespace hexad::storage {
@@ -202,6 +203,30 @@ TEST_F(GossipTest, LogOnlyCopyKeepsChunksUntilFourFullCopiesHaveThem) {
         WaitUntil([&] { return absl::IsOutOfRange(Call<pb::ReadTailReply>(kSpareNode, request).status()); }, 10s));
     EXPECT_TRUE(HasPages(0));
     EXPECT_TRUE(ListFiles(kSpareNode, "pages-").empty());
+  });
+}
+
+TEST_F(GossipTest, LogOnlyCopyWithOutdatedMembershipKeepsChunks) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    AddLearner(kSpareNode, /*is_log_only=*/true);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    pb::CompareCopiesRequest request;
+    *request.add_copies() = CreateCopyReference(0, GetCopyStatus(kSpareNode).copy_id());
+    const auto fetch_description = [&] { return Call<pb::CompareCopiesReply>(kSpareNode, request).value().copies(0); };
+
+    // For all that the copy knows, the new membership replaces one of the full copies that it would count.
+    GetSimulator().GetKeyValueStore().BlockHost(GetMachine(kSpareNode));
+    RaiseMembershipEpoch();
+    const uint64_t old_tail = GetModel().GetTail().GetValue();
+    CommitChunks(kVoters, 3);
+    Sleep(20s);
+    EXPECT_EQ(fetch_description().status().scl(), GetModel().GetTail().GetValue());
+    EXPECT_LE(fetch_description().base_lsn(), old_tail);
+
+    GetSimulator().GetKeyValueStore().UnblockHost(GetMachine(kSpareNode));
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    EXPECT_TRUE(WaitUntil([&] { return fetch_description().base_lsn() == GetModel().GetTail().GetValue(); }, 5s));
   });
 }
 

@@ -44,6 +44,7 @@ class TestCluster {
   // These change etcd.
   void AddLearner(size_t node, bool is_log_only);
   void RemoveLearners();
+  void RaiseMembershipEpoch() { SaveMembership(membership_); }
   void SaveWalPosition(size_t node);
   void SetVolumeId(uint64_t volume_id);
   void RaiseEpoch();
