@@ -3,15 +3,22 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace hexad::volume {
 namespace {
 
 constexpr size_t kMaxListedNodeCount = 10;
 
-bool HasLogOnlyVoter(const QuorumRule& rule, const std::string& site) {
-  const MemberSet in_site = rule.SelectMembers([&](size_t index) { return rule.GetMembers()[index].site() == site; });
-  return (in_site & rule.GetVoters() & ~rule.GetFullCopies()) != 0;
+// The members of every site in which a log-only voter answers.
+MemberSet SelectCoveredMembers(const QuorumRule& rule, MemberSet answering) {
+  const std::span<const pb::Copy> members = rule.GetMembers();
+  MemberSet covered = 0;
+  for (MemberSet rest = answering & rule.GetVoters() & ~rule.GetFullCopies(); rest != 0; rest &= rest - 1) {
+    const std::string& site = members[std::countr_zero(rest)].site();
+    covered |= rule.SelectMembers([&](size_t index) { return members[index].site() == site; });
+  }
+  return covered;
 }
 
 }  // namespace
@@ -45,11 +52,10 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
         answering |= member;
       } else if ((rule.GetVoters() & member) != 0) {
         unreachable_nodes[node->index] = node;
-        if (exists && node_health.silent_since > extended_silence_start && HasLogOnlyVoter(rule, copy.site())) {
-          stalled |= member;
-        }
+        if (exists && node_health.silent_since > extended_silence_start) stalled |= member;
       }
     }
+    if (stalled != 0) stalled &= SelectCoveredMembers(rule, answering);
     if (!rule.IsWriteQuorum(answering) || !rule.IsWriteQuorum((answering | stalled) & rule.GetFullCopies())) {
       availability.blocked_segments.push_back(route->segment);
       availability.is_isolated |= !rule.IsReadQuorum(answering);

@@ -21,8 +21,8 @@ struct Availability {
   [[nodiscard]] std::string DescribeRefusal() const;
 };
 
-// `health` is indexed by Node::index, and `unusable_members` by segment. A full copy in a site that has log-only
-// voters still counts as reachable if it has been silent only since `extended_silence_start`.
+// `health` is indexed by Node::index, and `unusable_members` by segment. A full copy in a site where a log-only
+// voter answers still counts as reachable if it has been silent only since `extended_silence_start`.
 Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
                                   std::span<const NodeHealth> health, TimePoint extended_silence_start);
 
