@@ -1,6 +1,7 @@
 #include "controller/segment_planner.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "runtime/probe.h"
@@ -266,9 +267,16 @@ std::optional<pb::Membership> SegmentPlanner::BuildFeasibleMembership() {
       return joint;
     }
     // With three full copies left, only the removal of a single log-only voter may be feasible.
+    // The one with the lowest SCL goes first: behind the retained log, it cannot catch up without four full copies.
     const MemberSet removable = edit_.removed_voters & ~segment_.rule.GetFullCopies();
     edit_.promoted_learners = 0;
-    for (size_t index = 0; index < health_.GetMembers().size(); ++index) {
+    std::vector<size_t> indexes(health_.GetMembers().size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::stable_sort(indexes, {}, [&](size_t index) {
+      const pb::CopyStatus* status = health_.GetMembers()[index].status;
+      return status == nullptr ? 0 : status->scl();
+    });
+    for (const size_t index : indexes) {
       edit_.removed_voters = removable & GetMemberBit(index);
       if (edit_.ChangesVoters()) {
         if (pb::Membership joint = ApplyEdit(segment_, edit_); CanFinishJoint(context_.state, joint)) {

@@ -206,6 +206,14 @@ TEST_F(PlanningTest, LogOnlyVoterDoesNotStandInForNewFullCopy) {
   EXPECT_THAT(PlanVoters(), Contains("b3"));
 }
 
+TEST_F(PlanningTest, RepairTakesNodeOfLaggingLogOnlyVoter) {
+  SetMembership({"a1", "a2", "b1", "b2", "c1", "c2", "b3L", "b4L"}, {});
+  Report({"a1", "a2", "b1", "b3"}, {.scl = 100});
+  Report({"b4"}, {.scl = 10});
+  now_ += 1h;
+  EXPECT_THAT(ListNodes(Plan().value().next_voters()), ElementsAre("a1", "a2", "b1", "b2", "c1", "c2", "b3"));
+}
+
 TEST_F(PlanningTest, ChangesNothingWithoutReadQuorum) {
   SetMembership(kOldSet, {});
   Report({"a1", "b1", "a3", "b3", "c3"}, {.scl = 100});
