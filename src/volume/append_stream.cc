@@ -98,6 +98,7 @@ absl::Status AppendStream::RunConnection() {
     sender_finished.Notify();
   });
   const absl::Status status = ReceiveReplies(*channel);
+  owner_.HandleDisconnection(node_);
   is_connected_ = false;
   channel->Close();
   sender_wakeup_.NotifyOne();
@@ -133,7 +134,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     last_answer_time_ = GetTime();
   }
   held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
-  owner_.HandleReply(reply_);
+  owner_.HandleReply(node_, reply_);
   return absl::OkStatus();
 }
 

@@ -35,7 +35,9 @@ class AppendStream {
     // The durable points for a frame that is about to be sent.
     virtual AppendFrame GetFrameHeader() = 0;
     virtual void CollectMissingChunks(const Node& node, std::string& output) = 0;
-    virtual void HandleReply(const pb::AppendReply& reply) = 0;
+    virtual void HandleReply(const Node& node, const pb::AppendReply& reply) = 0;
+    // A connection that has delivered replies has ended.
+    virtual void HandleDisconnection(const Node& node) = 0;
     virtual void HandleHealthChange() = 0;
     // The node has entered a newer epoch.
     virtual void HandleFence(const Node& node) = 0;

@@ -33,7 +33,7 @@ void DurabilityTracker::AddBatch(BatchPointer batch) {
   }
 }
 
-bool DurabilityTracker::RecordStatus(const pb::CopyStatus& status) {
+bool DurabilityTracker::RecordStatus(const Node& node, const pb::CopyStatus& status) {
   if (status.segment() >= segments_.size()) {
     if (status.segment() >= segments_.size() + kMaxUnadoptedSegmentCount) return false;
     segments_.resize(status.segment() + 1);
@@ -41,7 +41,7 @@ bool DurabilityTracker::RecordStatus(const pb::CopyStatus& status) {
   Segment& segment = segments_[status.segment()];
   const bool is_usable = HasKnownScl(status.state());
   const Acknowledgement acknowledgement{status.copy_id(), status.membership_epoch(),
-                                        is_usable ? Lsn::FromValue(status.scl()) : Lsn(), is_usable};
+                                        is_usable ? Lsn::FromValue(status.scl()) : Lsn(), is_usable, &node};
   std::erase_if(segment.deferred, [&](const Acknowledgement& other) { return other.copy_id == status.copy_id(); });
   if (!TryCount(segment, acknowledgement)) {
     RecordProbe("volume.deferred_acknowledgement");
@@ -50,6 +50,16 @@ bool DurabilityTracker::RecordStatus(const pb::CopyStatus& status) {
   }
   AdvanceSegment(segment);
   return true;
+}
+
+void DurabilityTracker::DiscardAcknowledgements(const Node& node) {
+  for (Segment& segment : segments_) {
+    if (segment.pending.empty()) continue;
+    std::erase_if(segment.deferred, [&](const Acknowledgement& deferred) { return deferred.node == &node; });
+    for (Acknowledgement& counted : segment.counted) {
+      if (counted.node == &node) counted.scl = Lsn();
+    }
+  }
 }
 
 // Returns false if the acknowledgement must wait for a newer route. One from a former member is consumed.

@@ -27,7 +27,10 @@ class DurabilityTracker {
 
   // The caller has checked the volume epoch. Returns false if the status is for a membership that has not been
   // adopted; it then counts once that is (I10).
-  bool RecordStatus(const pb::CopyStatus& status);
+  bool RecordStatus(const Node& node, const pb::CopyStatus& status);
+  // Stops counting what `node` has acknowledged of the chunks that lack a write quorum, because it may be restarting
+  // on a rolled-back disk (I6). Its next status counts again.
+  void DiscardAcknowledgements(const Node& node);
 
   // Removes and returns the oldest batch if all of its chunks have a write quorum; otherwise returns null.
   BatchPointer TakeCompleteBatch();
@@ -50,6 +53,7 @@ class DurabilityTracker {
     uint32_t membership_epoch = 0;
     Lsn scl;
     bool is_usable = true;
+    const Node* node = nullptr;
   };
   struct PendingBatch {
     BatchPointer batch;

@@ -143,13 +143,18 @@ void LogWriter::CollectMissingChunks(const Node& node, std::string& output) {
   tracker_.CollectMissingChunks(node, output);
 }
 
-void LogWriter::HandleReply(const pb::AppendReply& reply) {
+void LogWriter::HandleReply(const Node& node, const pb::AppendReply& reply) {
   if (reply.copies().empty()) return;
   std::unique_lock lock(mutex_);
   bool is_topology_current = true;
-  for (const pb::CopyStatus& status : reply.copies()) is_topology_current &= tracker_.RecordStatus(status);
+  for (const pb::CopyStatus& status : reply.copies()) is_topology_current &= tracker_.RecordStatus(node, status);
   AdvanceDurablePoints(std::move(lock));
   if (!is_topology_current) state_.metadata.RequestRefresh();
+}
+
+void LogWriter::HandleDisconnection(const Node& node) {
+  const std::scoped_lock lock(mutex_);
+  tracker_.DiscardAcknowledgements(node);
 }
 
 void LogWriter::AdvanceDurablePoints(std::unique_lock<std::mutex> lock) {

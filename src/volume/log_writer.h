@@ -68,7 +68,8 @@ class LogWriter final : private AppendStream::Owner {
 
   AppendFrame GetFrameHeader() override;
   void CollectMissingChunks(const Node& node, std::string& output) override;
-  void HandleReply(const pb::AppendReply& reply) override;
+  void HandleReply(const Node& node, const pb::AppendReply& reply) override;
+  void HandleDisconnection(const Node& node) override;
   void HandleHealthChange() override { health_changed_.Notify(); }
   void HandleFence(const Node& node) override { callbacks_.handle_fence(node); }
 

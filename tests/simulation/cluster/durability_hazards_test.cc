@@ -165,6 +165,51 @@ TEST(DiskHazardTest, RolledBackCopyDoesNotCount) {
   });
 }
 
+TEST(DiskHazardTest, AcknowledgementOfRolledBackCopyDoesNotCount) {
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.server_count = 1;
+  configuration.controller.initial_segment_count = 1;
+  RunScenario(configuration, [](Scenario& scenario) {
+    // No WAL position is saved, so the rollback passes the check at startup.
+    Scenario::CutPower(scenario.GetControllers());
+    Machine& node = scenario.GetMachine("b1");
+    const SimulatedDisk::Snapshot snapshot = node.GetDisk().TakeSnapshot();
+    const Machines writer_side = scenario.GetMachines({"server-0", "a0", "a1"});
+    const auto set_partitioned = [&](const Machines& other_side, bool is_partitioned) {
+      scenario.SetLinksBlocked(writer_side, other_side, is_partitioned);
+      scenario.SetLinksBlocked(other_side, writer_side, is_partitioned);
+    };
+    // The next commits get three acknowledgements: those of a0, a1 and b1.
+    const Machines lagging_nodes = scenario.GetMachines({"b0", "c0", "c1"});
+    scenario.SetIsolated(lagging_nodes, true);
+    scenario.RunLoad(50ms);
+    node.CutPower();
+    node.GetDisk().RestoreSnapshot(snapshot);
+
+    // The node merges with the three copies that lack them.
+    set_partitioned(lagging_nodes, true);
+    set_partitioned({&node}, true);
+    scenario.SetIsolated(lagging_nodes, false);
+    // I6 assumes that restoring a disk takes longer than the writer needs to notice the node's silence.
+    Sleep(2 * scenario.GetConfiguration().volume.silence_timeout);
+    node.Restart();
+    const auto is_merged = [&] {
+      const absl::StatusOr<pb::NodeStatus> status = scenario.GetOperator().FetchNodeStatus(node);
+      return status.ok() && status->copies(0).state() == pb::COPY_READY;
+    };
+    ASSERT_TRUE(WaitUntil(is_merged, 5s));
+
+    // With b0 they are on three disks, and b1, c0 and c1 are a read quorum.
+    const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
+    const uint64_t durable_lsn = scenario.GetOperator().FetchServerStatus(*writer_side[0]).value().durable_lsn();
+    scenario.SetLinksBlocked(scenario.GetMachines({"b0"}), scenario.GetMachines({"b1", "c0", "c1"}), true);
+    set_partitioned(scenario.GetMachines({"b0"}), false);
+    Sleep(3s);
+    EXPECT_EQ(scenario.GetOperator().FetchServerStatus(*writer_side[0]).value().durable_lsn(), durable_lsn);
+    EXPECT_EQ(scenario.GetCounters().acknowledged_count, acknowledged_count);
+  });
+}
+
 TEST(DiskHazardTest, PowerFailsEverywhereAfterMetadataChange) {
   ClusterConfiguration configuration = CreateConfiguration();
   // The volume grows during the test.

@@ -29,7 +29,7 @@ class DurabilityTrackerTest : public testing::Test, protected TestRoutes {
       status.set_membership_epoch(membership_epoch);
       status.set_scl(Lsn(2, counter).GetValue());
       status.set_state(state);
-      tracker_.RecordStatus(status);
+      tracker_.RecordStatus(GetNode(node), status);
     }
   }
 
