@@ -218,16 +218,20 @@ void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint3
 }
 
 void Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
+  // A peer that offers its log and then times out must not rule out a transfer from the others.
+  std::vector<PeerCopy> responsive_peers(peers.begin(), peers.end());
   const auto fetch_chunks = [&] {
-    for (const PeerCopy& peer : peers) {
-      if (peer.HasChunkAfter(copy.chain.GetTail())) FetchChunks(copy, peer);
+    for (auto peer = responsive_peers.begin(); peer != responsive_peers.end();) {
+      const bool has_timed_out =
+          peer->HasChunkAfter(copy.chain.GetTail()) && absl::IsDeadlineExceeded(FetchChunks(copy, *peer));
+      peer = has_timed_out ? responsive_peers.erase(peer) : std::next(peer);
     }
   };
   fetch_chunks();
 
   const Lsn tail = copy.chain.GetTail();
   std::vector<PeerCopy> sources;
-  for (const PeerCopy& peer : peers) {
+  for (const PeerCopy& peer : responsive_peers) {
     if (peer.HasChunkAfter(tail)) return;
     if (peer.GetBase() > tail && !rule.GetMembers()[peer.member_index].log_only()) sources.push_back(peer);
   }
@@ -238,7 +242,7 @@ void Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const 
   if (transfer_.TransferPages(copy, sources)) fetch_chunks();
 }
 
-void Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
+absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   pb::ReadTailRequest request;
   request.set_epoch(store_.GetEpoch());
   pb::ReadTailRequest::Range& range = *request.add_ranges();
@@ -251,15 +255,16 @@ void Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
     const auto reply = source.peer->gossip_client.Call<pb::ReadTailReply>(request, GetTime() + options_.fetch_timeout);
     store_.GetWal().WaitForBufferSpace();
     // The source was in `request.epoch`, and a node takes no log from an older epoch (I8).
-    if (!reply.ok() || store_.GetEpoch() != request.epoch()) return;
+    if (!reply.ok() || store_.GetEpoch() != request.epoch()) return reply.status();
     RecordProbe("storage.chunks_gossiped");
     fetched_bytes_ += reply->chunks().size();
     if (const auto result = store_.AppendChunks(reply->chunks()); !result.ok()) {
       spdlog::warn("segment {}: rejected chunks from {}: {}", copy.segment, source.peer->gossip_client.GetAddress(),
                    result.status().ToString());
     }
-    if (copy.chain.GetTail() == tail) return;
+    if (copy.chain.GetTail() == tail) break;
   }
+  return absl::OkStatus();
 }
 
 }  // namespace hexad::storage

@@ -41,7 +41,8 @@ class Gossip {
                           std::span<const PeerCopy> peers);
   // Extends the chain from the peers' logs and, where those start too late, from their pages.
   void CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
-  void FetchChunks(SegmentCopy& copy, const PeerCopy& source);
+  // Fails if a request to `source` does.
+  absl::Status FetchChunks(SegmentCopy& copy, const PeerCopy& source);
 
   CopyStore& store_;
   const StorageOptions& options_;

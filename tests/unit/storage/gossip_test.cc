@@ -179,6 +179,19 @@ TEST_F(GossipTest, TransferSurvivesTheLossOfASourceAndOfTheLearner) {
   });
 }
 
+TEST_F(GossipTest, LearnerTransfersPagesIfTheOnlyPeerWithTheLogCannotReadIt) {
+  // The node goes on offering its log, as it would if only its reads were stalled.
+  GetOptions().disk_stall_timeout = 2h;
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    GetMachine(0).GetDisk().Stall(1h);
+    CommitBeyondRetainedLog(kOtherVoters);
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode, 20s));
+    EXPECT_TRUE(HasPages(kSpareNode));
+  });
+}
+
 TEST_F(GossipTest, LogOnlyCopyKeepsChunksUntilFourFullCopiesHaveThem) {
   RunTest([&] {
     CommitBeyondRetainedLog(kVoters);
