@@ -58,8 +58,9 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
                          OpenStream(network, volume.writer_address(), request, GetTime() + options.silence_timeout));
   pb::ReplicaAttachment attachment;
   HEXAD_RETURN_IF_ERROR(writer->ReceiveMessage(attachment, GetTime() + options.silence_timeout));
+  is_relayed_ = !attachment.relay_address().empty();
   HEXAD_RETURN_IF_ERROR(Attach(attachment));
-  if (attachment.relay_address().empty()) return ApplyFrames(*writer, *writer, request.epoch());
+  if (!is_relayed_) return ApplyFrames(*writer, *writer, request.epoch());
 
   RecordProbe("replica.relayed");
   pb::OpenRelayedStream relay_request;
@@ -94,6 +95,9 @@ absl::Status RedoFollower::ApplyFrames(Channel& source, Channel& writer, Epoch e
 }
 
 absl::Status RedoFollower::RelayRedo(const pb::OpenRelayedStream& request, Channel& channel) {
+  // The writer may name a relay from a connection that it does not yet know to be dead. Two replicas that relayed to
+  // each other would exchange heartbeats for good.
+  if (is_relayed_) return absl::UnavailableError("this server receives its redo from a relay");
   return backlog_.SendRedo(channel, Lsn::FromValue(request.position()));
 }
 

@@ -49,6 +49,7 @@ class RedoFollower {
   RedoBacklog backlog_;
   // While set, the next attachment is direct.
   bool has_relay_failed_ = false;
+  bool is_relayed_ = false;
 
   // The chunks of a transaction whose end has not arrived.
   std::string incomplete_chunks_;
