@@ -1,6 +1,7 @@
 #include "volume/durability_tracker.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "runtime/probe.h"
 
@@ -9,6 +10,10 @@ namespace {
 
 // A node can be ahead of the writer by the segments that the controller has just created, but by no more.
 constexpr size_t kMaxUnadoptedSegmentCount = size_t{1} << 16;
+
+// Only full copies slow the writer down when materialization is behind, and only they serve reads. If log-only voters
+// could complete a quorum by themselves, the full copies' lag would have no bound. See journal/site_outage.md.
+constexpr int kMinFullCopyCount = 2;
 
 }  // namespace
 
@@ -79,8 +84,13 @@ MemberSet DurabilityTracker::GetMembersAt(const Segment& segment, Lsn lsn) {
 }
 
 void DurabilityTracker::AdvanceSegment(Segment& segment) {
-  while (!segment.pending.empty() &&
-         segment.route->rule.IsWriteQuorum(GetMembersAt(segment, segment.pending.front()->batch->end))) {
+  const QuorumRule& rule = segment.route->rule;
+  while (!segment.pending.empty()) {
+    const MemberSet members = GetMembersAt(segment, segment.pending.front()->batch->end);
+    if (!rule.IsWriteQuorum(members) ||
+        std::popcount(members & rule.GetVoters() & rule.GetFullCopies()) < kMinFullCopyCount) {
+      break;
+    }
     --segment.pending.front()->pending_chunk_count;
     segment.pending.pop_front();
   }
