@@ -89,3 +89,23 @@ def test_commit_timeout_and_retry_report_an_unknown_outcome(create_cluster):
         with pytest.raises(psycopg.errors.UniqueViolation):
             reader.execute(WRITES)
         assert read_rows(reader) == [(1, 0), (2, 7)]
+
+
+def test_deposition_reports_an_unknown_outcome(create_cluster):
+    cluster = create_cluster(settings=SETTINGS | {"server.commit_timeout": "600s"})
+    writer = cluster.open_connection("server-a1")
+    start_undurable_commit(cluster, writer)
+    observer = cluster.open_connection("server-a1")
+    observer.pgconn.send_query(b"INSERT INTO t VALUES (2, 0)")
+    assert not select.select([writer, observer], [], [], SILENCE_S)[0]
+
+    # Killing the paused nodes discards the redo in their sockets, so the old writer never gets a quorum.
+    cluster.pause_processes("server-a1")
+    cluster.kill_processes(*PAUSED_NODES)
+    cluster.start_processes(*PAUSED_NODES)
+    new_writer = cluster.wait_for_writer(excluded_name="server-a1")
+    cluster.resume_processes("server-a1")
+
+    assert (read_outcome(writer), read_outcome(observer)) == ("08007", "08007")
+    with cluster.open_connection(new_writer) as reader:
+        assert read_rows(reader) in (INITIAL_ROWS, [(1, 0), (2, 7)])

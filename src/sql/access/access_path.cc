@@ -145,14 +145,14 @@ std::optional<RangeBound> MakeBound(const Conjunct* conjunct) {
 
 }  // namespace
 
-AccessPath ChooseAccessPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order,
-                            bool is_limited) {
+AccessPath ChooseAccessPath(const Table& table, std::span<const Index> indexes, const std::optional<Expression>& filter,
+                            std::span<const SortKey> order, bool is_limited) {
   std::vector<Conjunct> conjuncts;
   if (filter) CollectConjuncts(*filter, conjuncts);
 
   // The primary key wins a tie, because an index needs a second lookup for each row.
   Candidate best = MatchIndex(table, table.primary_key, conjuncts, order);
-  for (const Index& index : table.indexes) {
+  for (const Index& index : indexes) {
     Candidate candidate = MatchIndex(table, index, conjuncts, order);
     if (ComputeScore(candidate, is_limited) > ComputeScore(best, is_limited)) best = std::move(candidate);
   }

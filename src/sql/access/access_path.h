@@ -41,7 +41,8 @@ struct AccessPath {
 };
 
 // `is_limited` says that the statement may stop after a few rows, which makes `order` worth more.
-AccessPath ChooseAccessPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order,
-                            bool is_limited);
+// The candidates are the primary key and `indexes`, which are part of `table.indexes`.
+AccessPath ChooseAccessPath(const Table& table, std::span<const Index> indexes, const std::optional<Expression>& filter,
+                            std::span<const SortKey> order, bool is_limited);
 
 }  // namespace hexad::sql

@@ -31,7 +31,8 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
     : table(table), filter(std::move(request.filter)) {
   FoldConstants(filter, context);
-  path = ChooseAccessPath(table, filter, request.order, request.is_limited);
+  const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
+  path = ChooseAccessPath(table, indexes, filter, request.order, request.is_limited);
   if (path.residual_filter) CollectColumns(*path.residual_filter, request.columns);
   if (path.index != &table.primary_key) {
     is_index_only = !request.locks_rows && IsCovering(table, *path.index, request.columns);

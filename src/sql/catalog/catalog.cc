@@ -20,11 +20,10 @@ std::shared_ptr<const Catalog> ReadCatalog(engine::Transaction& transaction) {
   return catalog;
 }
 
-bool HasAllTrees(const Table& old_table, const Table& table) {
-  return old_table.primary_key.tree == table.primary_key.tree &&
-         std::ranges::all_of(table.indexes, [&old_table](const Index& index) {
-           return std::ranges::find(old_table.indexes, index.tree, &Index::tree) != old_table.indexes.end();
-         });
+[[noreturn]] void ThrowConcurrentChange(const Table& table) {
+  RecordProbe("sql.schema_newer_than_snapshot");
+  throw Error(sql_state::kSerializationFailure,
+              R"(could not serialize access due to a concurrent change of table "{}")", table.name);
 }
 
 }  // namespace
@@ -63,17 +62,21 @@ void SessionCatalog::LoadCatalog(uint64_t version) {
   version_ = version;
 }
 
-void SessionCatalog::CheckSnapshotCoversTable(const Table& table) {
-  if (std::ranges::find(checked_tables_, table.primary_key.tree) != checked_tables_.end()) return;
-  if (std::string entry; transaction_.Get(engine::kCatalogTree, table.name, entry)) {
-    const std::optional<Table> old_table = DecodeCatalogEntry(table.name, entry);
-    if (old_table && !HasAllTrees(*old_table, table)) {
-      RecordProbe("sql.schema_newer_than_snapshot");
-      throw Error(sql_state::kSerializationFailure,
-                  R"(could not serialize access due to a concurrent change of table "{}")", table.name);
+size_t SessionCatalog::CountIndexesInSnapshot(const Table& table) {
+  if (std::ranges::find(checked_tables_, table.primary_key.tree) != checked_tables_.end()) return table.indexes.size();
+  if (transaction_.ExistsAtSnapshot(table.primary_key.tree)) {
+    for (size_t position = 0; position < table.indexes.size(); ++position) {
+      if (!transaction_.ExistsAtSnapshot(table.indexes[position].tree)) return position;
     }
+  } else if (std::string entry; transaction_.Get(engine::kCatalogTree, table.name, entry)) {
+    ThrowConcurrentChange(table);
   }
   checked_tables_.push_back(table.primary_key.tree);
+  return table.indexes.size();
+}
+
+void SessionCatalog::CheckSnapshotCoversTable(const Table& table) {
+  if (CountIndexesInSnapshot(table) < table.indexes.size()) ThrowConcurrentChange(table);
 }
 
 bool SessionCatalog::ReserveName(std::string_view name) {

@@ -57,8 +57,11 @@ class SessionCatalog {
     return catalog_;
   }
 
-  // Under REPEATABLE READ, throws 40001 if `table` existed at the snapshot but has gained a tree since. That tree
-  // would appear empty.
+  // These two are for REPEATABLE READ, under which a tree that is newer than the snapshot would appear empty.
+  // Returns how many of `table.indexes`, from the first, agree with the snapshot's rows. Throws 40001 if the rows have
+  // moved to a new tree since.
+  size_t CountIndexesInSnapshot(const Table& table);
+  // Throws 40001 unless all of them do.
   void CheckSnapshotCoversTable(const Table& table);
 
   // Locks a new relation's name, waiting for a concurrent creator. Returns false if the name is taken.

@@ -38,6 +38,8 @@ struct ExecutionContext {
   TimePoint deadline = kNoDeadline;
   // The memory that expressions have allocated for large results.
   size_t expression_bytes = 0;
+  // While planning: how many of the table's indexes, from the first, the statement may read.
+  size_t max_usable_index_count = SIZE_MAX;
 
   [[nodiscard]] const TimeZone& GetTimeZone() const { return settings.GetValues().time_zone; }
 

@@ -257,12 +257,22 @@ class SqlSession final : public Session {
     if (first_plan.table == nullptr) return;
     while (true) {
       transaction_->LockTree(statement.plan->table->primary_key.tree, engine::TreeLockMode::kShared);
-      if (statement.plan->catalog == catalog_.GetCurrent()) break;
+      if (statement.plan->catalog == catalog_.GetCurrent() && !statement.plan->is_temporary) break;
       PlanStatementAgain(statement);
     }
-    if (context_.isolation == engine::Isolation::kRepeatableRead) {
-      catalog_.CheckSnapshotCoversTable(*statement.plan->table);
-    }
+    if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+  }
+
+  // A write cannot avoid them, because it has to maintain them.
+  void AvoidIndexesNewerThanSnapshot(SessionStatement& statement) {
+    const Table& table = *statement.plan->table;
+    if (statement.plan->statement_class == StatementClass::kWrite) return catalog_.CheckSnapshotCoversTable(table);
+    const size_t index_count = catalog_.CountIndexesInSnapshot(table);
+    if (index_count == table.indexes.size()) return;
+    context_.max_usable_index_count = index_count;
+    const absl::Cleanup allow_all_indexes = [this] { context_.max_usable_index_count = SIZE_MAX; };
+    PlanStatementAgain(statement);
+    statement.plan->is_temporary = true;
   }
 
   ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {

@@ -65,6 +65,8 @@ class Plan {
   std::vector<ResultColumn> result_columns;
   // FOR UPDATE NOWAIT.
   bool is_lock_wait_forbidden = false;
+  // The plan avoids indexes that were newer than one execution's snapshot, so the next execution plans again.
+  bool is_temporary = false;
   // The stored table that the statement uses, if any.
   const Table* table = nullptr;
   // Owns `table`. If it is set, the plan is valid only while this is the session's catalog.

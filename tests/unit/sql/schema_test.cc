@@ -78,8 +78,28 @@ TEST(SchemaTest, CachedSchemaRevealsNoUndurableTable) {
   });
 }
 
+TEST(SchemaTest, RepeatableReadAvoidsAnIndexNewerThanItsSnapshot) {
+  RunWithServer([](TestServer& server) {
+    TestClient reader(server);
+    TestClient owner(server);
+    owner.Query("CREATE TABLE a (x int, y int); CREATE INDEX old_index ON a (y); INSERT INTO a VALUES (1), (2)");
+    EXPECT_EQ(reader.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
+    EXPECT_EQ(owner.Query("DELETE FROM a WHERE x = 2; CREATE UNIQUE INDEX ON a (x)"), "CREATE INDEX");
+
+    const auto statement = reader.Prepare("SELECT x FROM a WHERE x > 0 ORDER BY x DESC LIMIT 5");
+    EXPECT_EQ(reader.Execute(*reader.Bind(statement)), "2;1");
+    EXPECT_EQ(reader.Execute(*reader.Bind(statement)), "2;1");
+    EXPECT_EQ(reader.Query("SELECT max(x) FROM a"), "2");
+    // The transaction's own version of the catalog entry lists the new index too.
+    EXPECT_EQ(reader.Query("SAVEPOINT s; DROP INDEX old_index; SELECT x FROM a WHERE x = 1"), "1");
+    EXPECT_EQ(reader.Query("INSERT INTO a VALUES (3)"), "40001");
+    reader.Query("ROLLBACK");
+    EXPECT_EQ(reader.Execute(*reader.Bind(statement)), "1");
+  });
+}
+
 TEST(SchemaTest, RepeatableReadNeverReadsATreeNewerThanItsSnapshot) {
-  for (const char* change : {"CREATE INDEX ON a (x)", "ALTER TABLE a ADD PRIMARY KEY (x)", "TRUNCATE a"}) {
+  for (const char* change : {"ALTER TABLE a ADD PRIMARY KEY (x)", "TRUNCATE a"}) {
     RunWithServer([change](TestServer& server) {
       TestClient reader(server);
       TestClient owner(server);
