@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/intrusive/set.hpp>
+#include <tuple>
 
 #include "engine/lock_holder_table.h"
 #include "runtime/fiber.h"
@@ -29,11 +31,15 @@ void MarkRunning(LockOwner& owner, TimePoint now) {
 
 }  // namespace
 
-struct RowLocks::QueueEntry : boost::intrusive::list_base_hook<> {
+struct RowLocks::QueueEntry : boost::intrusive::set_base_hook<> {
   QueueEntry(LockOwner& waiting_owner, uint64_t lock_hash, TimePoint now)
       : owner(waiting_owner), hash(lock_hash), arrival_time(now) {}
 
-  [[nodiscard]] auto GetRank() const { return std::pair(!has_priority, arrival_time); }
+  // Groups the waiters of each lock, in the order in which they are woken.
+  friend bool operator<(const QueueEntry& left, const QueueEntry& right) {
+    return std::tuple(left.hash, !left.has_priority, left.arrival_time) <
+           std::tuple(right.hash, !right.has_priority, right.arrival_time);
+  }
 
   LockOwner& owner;
   const uint64_t hash;
@@ -46,26 +52,23 @@ struct RowLocks::QueueEntry : boost::intrusive::list_base_hook<> {
 
 // An uncontended lock touches only this cache line.
 struct alignas(kCacheLineBytes) RowLocks::Shard {
-  struct Queue : boost::intrusive::list<QueueEntry> {
+  // A tree, because thousands of sessions may wait for one lock, and each step of a search is a cache miss.
+  struct Queue : boost::intrusive::multiset<QueueEntry> {
     TimePoint next_hand_over_time;
   };
 
   // Returns the lock's holder, or else gives it to `owner` and returns null.
   LockOwner* TryAcquire(uint64_t hash, LockOwner& owner) {
     LockOwner* const holder = holders.TryAddHolder(hash, owner);
-    if (has_waiters && (holder == nullptr || holder == &owner) && queue->front().hash == hash) owner.is_blocking = true;
+    if ((holder == nullptr || holder == &owner) && FindFirstWaiter(hash) != nullptr) owner.is_blocking = true;
     return holder;
   }
 
   void Enqueue(QueueEntry& entry) {
     if (queue == nullptr) queue = std::make_unique<Queue>();
-    auto position = queue->end();
     entry.has_priority = entry.owner.is_blocking;
-    if (entry.wake_count > 0 || entry.has_priority) {
-      position =
-          std::ranges::find_if(*queue, [&](const QueueEntry& other) { return other.GetRank() > entry.GetRank(); });
-    }
-    queue->insert(position, entry);
+    // The hint makes the usual case, a new last waiter, take constant time.
+    queue->insert(queue->end(), entry);
     has_waiters = true;
   }
 
@@ -76,8 +79,9 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
 
   [[nodiscard]] QueueEntry* FindFirstWaiter(uint64_t hash) const {
     if (!has_waiters) return nullptr;
-    const auto entry = std::ranges::find(*queue, hash, &QueueEntry::hash);
-    return entry == queue->end() ? nullptr : &*entry;
+    if (queue->begin()->hash == hash) return &*queue->begin();
+    const auto entry = queue->lower_bound(hash, [](const QueueEntry& other, uint64_t key) { return other.hash < key; });
+    return entry == queue->end() || entry->hash != hash ? nullptr : &*entry;
   }
 
   SpinLock lock;
