@@ -79,8 +79,27 @@ absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(Environment& environment
   return store;
 }
 
+// Fails if the directory's remains may be the last of a segment, as after a rollback of most disks. `view` must follow
+// the registration of the new incarnation, so that nodes which start together cannot all rely on each other.
+absl::Status CheckReplaceable(const metadata::NodeView& view, std::string_view damage) {
+  for (const pb::Membership& membership : view.memberships) {
+    const QuorumRule rule(membership);
+    const MemberSet remaining = rule.SelectMembers([&](size_t index) {
+      const pb::Copy& copy = rule.GetMembers()[index];
+      const auto peer = std::ranges::find(view.peers, copy.node(), &pb::NodeRecord::name);
+      return peer != view.peers.end() && peer->incarnation() == copy.incarnation();
+    });
+    if (!rule.IsReadQuorum(remaining)) {
+      return RefuseDirectory(fmt::format("the data directory is damaged ({}), and segment {} has no read quorum left",
+                                         damage, membership.segment()));
+    }
+  }
+  return absl::OkStatus();
+}
+
 // The manifest goes first and comes back last, so a crash in between leaves a directory that is formatted again.
-absl::StatusOr<std::unique_ptr<CopyStore>> FormatStore(Environment& environment, const StorageOptions& options) {
+absl::StatusOr<std::unique_ptr<CopyStore>> FormatStore(Environment& environment, const StorageOptions& options,
+                                                       uint64_t incarnation) {
   Disk& disk = environment.GetDisk();
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListFiles());
   if (std::ranges::find(names, kManifestFileName) != names.end()) {
@@ -93,7 +112,7 @@ absl::StatusOr<std::unique_ptr<CopyStore>> FormatStore(Environment& environment,
   Wal::Create(environment, options);
   pb::Manifest manifest;
   manifest.set_node(options.name);
-  manifest.set_incarnation(std::max<uint64_t>(environment.DrawRandom(), 1));
+  manifest.set_incarnation(incarnation);
   manifest.set_first_wal_file(kFirstWalFile);
   HEXAD_RETURN_IF_ERROR(WriteManifest(disk, manifest));
   auto store = std::make_unique<CopyStore>(environment, options, std::move(manifest));
@@ -125,23 +144,27 @@ absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, met
                                        ReadView(cluster_store, options, 0), options));
 
   absl::StatusOr<std::unique_ptr<CopyStore>> store = RecoverStore(environment, options, manifest, registration);
-  if (absl::IsDataLoss(store.status())) {
-    if (registration.node) {
-      RecordProbe("storage.disk_discarded");
-      spdlog::warn("discarding the data directory, whose copies will be rebuilt: {}", GetMessage(store.status()));
-    }
-    store = FormatStore(environment, options);
-  }
-  HEXAD_RETURN_IF_ERROR(store.status());
+  if (!absl::IsDataLoss(store.status())) HEXAD_RETURN_IF_ERROR(store.status());
 
   pb::NodeRecord node;
   node.set_name(options.name);
   node.set_site(options.site);
   node.set_address(options.address);
-  node.set_incarnation((*store)->GetIncarnation());
+  node.set_incarnation(store.ok() ? (*store)->GetIncarnation() : std::max<uint64_t>(environment.DrawRandom(), 1));
   const metadata::Revision revision =
       RetryUntilSuccess(options, [&](TimePoint deadline) { return cluster_store.RegisterNode(node, deadline); });
   metadata::NodeView view = ReadView(cluster_store, options, revision);
+  if (!store.ok()) {
+    if (has_page_files || !absl::IsNotFound(manifest.status())) {
+      HEXAD_RETURN_IF_ERROR(CheckReplaceable(view, GetMessage(store.status())));
+    }
+    if (registration.node) {
+      RecordProbe("storage.disk_discarded");
+      spdlog::warn("discarding the data directory, whose copies will be rebuilt: {}", GetMessage(store.status()));
+    }
+    store = FormatStore(environment, options, node.incarnation());
+    HEXAD_RETURN_IF_ERROR(store.status());
+  }
   const Epoch known_epoch = view.volume ? view.volume->volume_epoch().epoch() : 0;
   if ((*store)->GetEpoch() > known_epoch) {
     return RefuseDirectory(fmt::format("the data directory is in epoch {}, but etcd has gone back to epoch {}",

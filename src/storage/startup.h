@@ -17,8 +17,8 @@ struct RegisteredStore {
 };
 
 // Recovers the data directory, checks it against etcd (I6) and registers the node. A directory that is empty, corrupt
-// or rolled back starts again with a new incarnation. One that etcd cannot account for is left untouched, and the
-// result is FailedPrecondition. Suspends for as long as etcd is unavailable.
+// or rolled back starts again with a new incarnation. One that etcd cannot account for, or whose copies cannot be
+// rebuilt, is not discarded, and the result is FailedPrecondition. Suspends for as long as etcd is unavailable.
 absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, metadata::ClusterStore& cluster_store,
                                                    const StorageOptions& options);
 

@@ -260,6 +260,31 @@ TEST_F(StorageNodeTest, RefusesToStartOnAnotherVolumesOrNodesDisk) {
   });
 }
 
+TEST_F(StorageNodeTest, KeepsARolledBackDiskThatNoReadQuorumCanReplace) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    for (const size_t node : kVoters) WaitUntilMaterialized(node);
+    std::vector<simulation::SimulatedDisk::Snapshot> snapshots;
+    for (const size_t node : kVoters) snapshots.push_back(GetMachine(node).GetDisk().TakeSnapshot());
+    CommitChunks(kVoters, 3);
+    for (const size_t node : kVoters) SaveWalPosition(node);
+    for (const size_t node : kVoters) {
+      GetMachine(node).CutPower();
+      GetMachine(node).GetDisk().RestoreSnapshot(snapshots[node]);
+    }
+
+    // All at once, so that each starts while the others still have their incarnations.
+    RunConcurrently(kVoters.size(), kVoters.size(), [&](size_t node) { RestartNode(node).IgnoreError(); });
+    size_t kept_count = 0;
+    for (const size_t node : kVoters) {
+      if (ListFiles(node, "pages-").empty()) continue;
+      ++kept_count;
+      EXPECT_THAT(RestartNode(node).ToString(), HasSubstr("segment 0 has no read quorum"));
+    }
+    EXPECT_GE(kept_count, 3);
+  });
+}
+
 TEST_F(StorageNodeTest, CopyWithACorruptPageFileIndexFails) {
   RunTest([&] {
     CommitChunks(kVoters, 3);
