@@ -75,7 +75,7 @@ struct StorageOptions {
   size_t digest_page_count = 2048;
   // A stream is closed if its writer accepts no reply, or the disk delays the first reply, for this long.
   Duration reply_timeout = 30s;
-  // While one WAL write has taken longer than this, the controller and peers treat the node as silent.
+  // While one WAL read or write has taken longer than this, other processes treat the node as silent.
   Duration disk_stall_timeout = 2s;
 
   Duration metadata_timeout = 2s;

@@ -64,6 +64,7 @@ absl::StatusOr<CopyPointer> VolumeService::FindUsableCopy(SegmentId segment, uin
 
 absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::FenceReply& reply) {
   store_.EnterEpoch(request.volume_epoch());
+  HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
   store_.WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
   reply.set_durable_lsn(store_.GetDurableLsn().GetValue());

@@ -141,11 +141,10 @@ WalPosition Wal::GetAppendPosition() const {
 }
 
 absl::Status Wal::CheckProgress() const {
-  const Duration duration = GetTime() - write_start_time_;
-  if (groups_.empty() || !groups_.front().IsSealed() || duration <= options_.disk_stall_timeout)
-    return absl::OkStatus();
+  const Duration duration = request_start_times_.empty() ? 0ns : GetTime() - request_start_times_.front();
+  if (duration <= options_.disk_stall_timeout) return absl::OkStatus();
   RecordProbe("storage.disk_stalled");
-  return MakeError(absl::StatusCode::kDeadlineExceeded, "a WAL write on node {} has been in flight for {} ms",
+  return MakeError(absl::StatusCode::kDeadlineExceeded, "a WAL read or write on node {} has been in flight for {} ms",
                    options_.name, duration / 1ms);
 }
 
@@ -168,9 +167,10 @@ void Wal::WriteGroups() {
     }
     WalGroupBuilder& group = groups_.front();
     group.Seal(incarnation_);
-    write_start_time_ = GetTime();
     WalFile& file = files_.at(GetWalFile(group.GetPosition()));
+    const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
     const absl::Status status = file.file->WriteDurably({GetWalOffset(group.GetPosition()), group.GetBytes()});
+    request_start_times_.erase(start_time);
     if (!status.ok()) ExitOnDiskError(environment_, status, GetWalFileName(file.number));
 
     ++sync_count_;
@@ -235,7 +235,9 @@ std::vector<std::string> Wal::Read(std::span<const WalExtent> extents) {
       file_extents[index] = {file->second.file, file->first, GetWalOffset(position), size};
     }
   }
+  const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
   std::vector<std::string> payloads = ReadExtents(file_extents);
+  request_start_times_.erase(start_time);
   for (auto& [index, payload] : buffered_payloads) payloads[index] = std::move(payload);
   return payloads;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <optional>
 #include <span>
@@ -44,8 +45,8 @@ class Wal {
   // The end of the last entry.
   [[nodiscard]] WalPosition GetAppendPosition() const;
   [[nodiscard]] WalPosition GetDurablePosition() const { return durable_position_; }
-  // DeadlineExceeded while a write has been in flight for over `disk_stall_timeout`. Requests that are answered from
-  // memory check this, or a node that can neither acknowledge nor supply a chunk would pass for healthy.
+  // DeadlineExceeded while a read or write has been in flight for over `disk_stall_timeout`. Requests that are answered
+  // from memory check this, or a node that can neither acknowledge nor supply a chunk would pass for healthy.
   [[nodiscard]] absl::Status CheckProgress() const;
   // These suspend if they must. The first returns false if `deadline` passes.
   bool WaitUntilDurable(WalPosition position, TimePoint deadline = kNoDeadline);
@@ -94,12 +95,13 @@ class Wal {
   std::deque<WalGroupBuilder> groups_;
   AlignedBuffer spare_buffer_;
   size_t last_group_bytes_ = 0;
-  TimePoint write_start_time_;
   Event group_event_;
   WalPosition durable_position_ = 0;
   ConditionVariable durable_condition_;
   bool is_stopped_ = false;
   uint64_t sync_count_ = 0;
+  // Of the reads and the write that are in flight, oldest first.
+  std::list<TimePoint> request_start_times_;
 };
 
 }  // namespace hexad::storage

@@ -180,7 +180,7 @@ TEST_F(GossipTest, TransferSurvivesTheLossOfASourceAndOfTheLearner) {
 }
 
 TEST_F(GossipTest, LearnerTransfersPagesIfTheOnlyPeerWithTheLogCannotReadIt) {
-  // The node goes on offering its log, as it would if only its reads were stalled.
+  // The node goes on offering its log, as it would if its link were too slow for chunks.
   GetOptions().disk_stall_timeout = 2h;
   RunTest([&] {
     CommitChunks(kVoters, 3);

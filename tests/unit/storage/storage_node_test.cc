@@ -285,6 +285,26 @@ TEST_F(StorageNodeTest, KeepsARolledBackDiskThatNoReadQuorumCanReplace) {
   });
 }
 
+TEST_F(StorageNodeTest, FenceFailsWhileAWalReadIsStalled) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    RaiseEpoch();
+    ASSERT_TRUE(FenceNode(0, GetVolumeEpoch()).ok());
+    pb::ReadTailRequest request;
+    request.set_epoch(GetVolumeEpoch().epoch());
+    pb::ReadTailRequest::Range& range = *request.add_ranges();
+    range.set_copy_id(GetCopyStatus(0).copy_id());
+    range.set_last_lsn(GetModel().GetTail().GetValue());
+
+    GetMachine(0).GetDisk().Stall(20s);
+    EXPECT_TRUE(absl::IsDeadlineExceeded(Call<pb::ReadTailReply>(0, request).status()));
+    // Otherwise every later attempt of the recovery would choose this node for the tail again.
+    EXPECT_TRUE(absl::IsDeadlineExceeded(FenceNode(0, GetVolumeEpoch()).status()));
+    Sleep(20s);
+    EXPECT_TRUE(FenceNode(0, GetVolumeEpoch()).ok());
+  });
+}
+
 TEST_F(StorageNodeTest, CopyWithACorruptPageFileIndexFails) {
   RunTest([&] {
     CommitChunks(kVoters, 3);
