@@ -4,7 +4,9 @@ import logging
 import random
 import shutil
 import time
-from contextlib import ExitStack, closing
+import traceback
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -92,6 +94,17 @@ def start_load(
     return load
 
 
+@contextmanager
+def record_failure(workload: Workload) -> Iterator[None]:
+    """Turns an exception into a violation, so that the history is still saved and checked."""
+    try:
+        yield
+    except CheckAborted as error:
+        workload.recorder.record_violation("P2", "aborted", str(error))
+    except Exception:
+        workload.recorder.record_violation("check", "check_failed", traceback.format_exc())
+
+
 def run_local(seed: int, duration: float, options: RunOptions, output_directory: Path) -> tuple[History, Figures]:
     has_namespaces = faults.are_namespaces_permitted()
     permitted_faults, skip_messages = faults.select_faults(options.binary, has_namespaces)
@@ -105,7 +118,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
         stack.callback(workload.stop_clients)
         operator = Operator(cluster, workload, options.time_scale)
         schedule = Schedule(operator, permitted_faults, seed)
-        try:
+        with record_failure(workload):
             workload.create_tables()
             figures["redo_bytes_per_row_and_copy"] = audits.check_write_traffic(cluster, workload)
             load = start_load(stack, cluster.get_dsn(), seed, options, output_directory)
@@ -121,8 +134,6 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
             cluster.start_processes(servers)
             workload.read_final_states()
             figures["requests_per_page_read"] = audits.check_read_traffic(cluster, workload)
-        except CheckAborted as error:
-            workload.recorder.record_violation("P2", "aborted", str(error))
     for description in cluster.unexpected_exits:
         workload.recorder.record_violation("process", "unexpected_exit", description)
     workload.recorder.history.violations += audits.check_logs(output_directory)
@@ -142,7 +153,7 @@ def run_remote(
     figures: Figures = {}
     with ExitStack() as stack:
         stack.callback(workload.stop_clients)
-        try:
+        with record_failure(workload):
             workload.create_tables()
             load = start_load(stack, load_dsn, seed, options, output_directory)
             workload.start_clients()
@@ -151,6 +162,4 @@ def run_remote(
             workload.stop_clients()
             workload.read_final_states()
             figures["bench"] = load.finish(workload.recorder) if load else None
-        except CheckAborted as error:
-            workload.recorder.record_violation("P2", "aborted", str(error))
     return workload.recorder.history, figures
