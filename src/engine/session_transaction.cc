@@ -238,6 +238,11 @@ void SessionTransaction::RollbackToSavepoint(size_t savepoint) {
   write_set_.Truncate(savepoints_.back().writes);
 }
 
+void SessionTransaction::ReleaseSavepoint(size_t savepoint) {
+  HEXAD_CHECK(savepoint < savepoints_.size());
+  savepoints_.resize(savepoint);
+}
+
 Lsn SessionTransaction::Commit() {
   Lsn commit_lsn;
   if (write_set_.GetWriteCount() > 0) {

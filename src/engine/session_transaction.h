@@ -42,6 +42,7 @@ class SessionTransaction final : public Transaction {
 
   size_t CreateSavepoint() override;
   void RollbackToSavepoint(size_t savepoint) override;
+  void ReleaseSavepoint(size_t savepoint) override;
   Lsn Commit() override;
   void Rollback() override;
 

@@ -125,6 +125,8 @@ class Transaction {
   // Savepoints nest. Rolling back undoes later writes, releases later locks, and keeps the savepoint itself.
   virtual size_t CreateSavepoint() = 0;
   virtual void RollbackToSavepoint(size_t savepoint) = 0;
+  // Forgets the savepoint and the later ones, and keeps their writes and locks.
+  virtual void ReleaseSavepoint(size_t savepoint) = 0;
 
   // Applies the writes, appends their redo and releases the locks, without waiting for durability. Returns the
   // commit's last LSN, or Lsn() if nothing was written. If it throws, the transaction has been rolled back.

@@ -1,4 +1,4 @@
-"""Concurrent writers and schema changes must keep every index equal to its table."""
+"""Concurrent writers and schema changes must keep every index equal to its table, and row locks must serialize."""
 
 import concurrent.futures
 import random
@@ -8,6 +8,7 @@ from sql_client import SqlClient
 CLIENT_COUNT = 8
 TRANSACTIONS_PER_CLIENT = 400
 KEY_COUNT = 12
+ENTRIES_PER_CLIENT = 50
 EXPECTED_ERRORS = {None, "23505", "40001", "40P01"}
 TEMPLATES = [
     "INSERT INTO shared VALUES ({}, {}, {})",
@@ -61,3 +62,22 @@ def test_indexes_stay_consistent_under_concurrent_writes(cluster):
             commit_counts = list(pool.map(run_transactions, [cluster.dsn] * CLIENT_COUNT, range(CLIENT_COUNT)))
         assert min(commit_counts) > 0
         check_indexes(client)
+
+
+def append_numbered_entries(dsn):
+    """Each entry is numbered by counting the earlier ones, under the lock of a row that is never changed."""
+    with SqlClient(dsn) as client:
+        for _ in range(ENTRIES_PER_CLIENT):
+            client.execute_checked("BEGIN; SELECT id FROM accounts WHERE id = 1 FOR UPDATE")
+            [(entry_count,)] = client.execute_checked("SELECT count(*) FROM entries")
+            client.execute_checked(f"INSERT INTO entries VALUES ({entry_count}); COMMIT")
+
+
+def test_a_lock_holder_sees_the_commits_of_earlier_holders(cluster):
+    with SqlClient(cluster.dsn) as client:
+        client.execute_checked("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)")
+        client.execute_checked("CREATE TABLE entries (number int)")
+        with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
+            list(pool.map(append_numbered_entries, [cluster.dsn] * CLIENT_COUNT))
+        distinct_counts = client.execute_checked("SELECT count(DISTINCT number) FROM entries")
+        assert distinct_counts == [(str(CLIENT_COUNT * ENTRIES_PER_CLIENT),)]

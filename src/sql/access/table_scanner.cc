@@ -200,11 +200,12 @@ bool TableScanner::ReadLockedRow() {
     while (next_prefix_ < prefix_count_) {
       const size_t savepoint = transaction.CreateSavepoint();
       key_ = prefixes_[next_prefix_++];
-      if (transaction.LockAndGetIfPresent(plan_.path.index->tree, key_, locked_row_buffer_) && RecheckLockedRow()) {
-        return true;
-      }
+      const bool is_match =
+          transaction.LockAndGetIfPresent(plan_.path.index->tree, key_, locked_row_buffer_) && RecheckLockedRow();
       // As in PostgreSQL, a key without a matching row does not stay locked.
-      transaction.RollbackToSavepoint(savepoint);
+      if (!is_match) transaction.RollbackToSavepoint(savepoint);
+      transaction.ReleaseSavepoint(savepoint);
+      if (is_match) return true;
     }
     return false;
   }

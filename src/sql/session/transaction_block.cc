@@ -129,6 +129,7 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
 void TransactionBlock::ReleaseSavepoint(std::string_view name) {
   const auto savepoint = FindSavepoint("RELEASE SAVEPOINT", name);
   context_.settings.GetTransactionModes().is_read_only = savepoint->is_read_only;
+  if (savepoint->engine_savepoint) context_.transaction.ReleaseSavepoint(*savepoint->engine_savepoint);
   savepoints_.erase(savepoint, savepoints_.end());
 }
 

@@ -107,9 +107,11 @@ class InsertPlan final : public WritePlan {
   bool HasConflict() {
     engine::Transaction& transaction = GetContext().transaction;
     const size_t savepoint = transaction.CreateSavepoint();
-    if (std::ranges::none_of(arbiters_, [this](const Index* index) { return LockArbiterKey(*index); })) return false;
-    transaction.RollbackToSavepoint(savepoint);
-    return true;
+    const bool has_conflict =
+        std::ranges::any_of(arbiters_, [this](const Index* index) { return LockArbiterKey(*index); });
+    if (has_conflict) transaction.RollbackToSavepoint(savepoint);
+    transaction.ReleaseSavepoint(savepoint);
+    return has_conflict;
   }
 
   // On a conflict, reads the row into `existing_key_` and `entry_value_`.

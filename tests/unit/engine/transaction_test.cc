@@ -192,6 +192,21 @@ TEST_F(TransactionTest, ReadErrorDuringCommitChangesNothing) {
   });
 }
 
+TEST_F(TransactionTest, AReleasedSavepointKeepsItsWritesAndFreesItsSlot) {
+  RunTest([&] {
+    const auto session = writer->Begin();
+    const size_t outer = session->CreateSavepoint();
+    const size_t inner = session->CreateSavepoint();
+    session->Put(tree, "key", "value");
+    session->ReleaseSavepoint(inner);
+    EXPECT_EQ(session->CreateSavepoint(), inner);
+    session->RollbackToSavepoint(inner);
+    EXPECT_EQ(GetValue(*session, tree, "key"), "value");
+    session->RollbackToSavepoint(outer);
+    EXPECT_EQ(GetValue(*session, tree, "key"), std::nullopt);
+  });
+}
+
 TEST_F(TransactionTest, LargeTransactionsShareOneMemoryLimit) {
   options.total_transaction_bytes = size_t{1} << 20;
   RunTest([&] {
