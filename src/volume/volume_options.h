@@ -51,8 +51,8 @@ struct VolumeOptions {
   // A batch is sealed at this size. At most half of kMaxChunkRecordBytes.
   size_t max_batch_bytes = size_t{512} << 10;
   // While batches are in flight, the next one waits for this fraction of the commit latency, up to a limit.
-  int batches_per_round_trip = 4;
-  Duration max_batch_interval = 1ms;
+  int batches_per_round_trip = 2;
+  Duration max_batch_interval = 2ms;
   // A batch that went to N nodes also delays the next by N times this, which caps the message rate of a large cluster.
   Duration message_interval = 8us;
   // N times this replaces `max_batch_interval` if it is longer, so that a network which cannot carry that message rate

@@ -29,7 +29,7 @@ toml::table DivideMachine(const LocalLayout& layout, const MachineResources& mac
       {"cache_size",
        FormatMebibytes(std::clamp(machine.memory_bytes / 3 / server_count, 64 * kMebibyte, 8 * kGibibyte))},
       {"session_thread_count", std::clamp<int64_t>(core_count * 3 / 8, 2, 24)},
-      {"network_thread_count", std::clamp<int64_t>(core_count / 8, 1, 8)},
+      {"network_thread_count", std::clamp<int64_t>(core_count / 16, 1, 8)},
   };
   toml::table storage{
       {"redo_memory", FormatMebibytes(std::clamp(machine.memory_bytes / 4 / node_count, 8 * kMebibyte, 2 * kGibibyte))},
@@ -39,7 +39,7 @@ toml::table DivideMachine(const LocalLayout& layout, const MachineResources& mac
     server.insert("max_spin_duration", "0us");
     storage.insert("max_spin_duration", "0us");
   }
-  return toml::table{{"server", server}, {"storage", storage}, {"etcd", toml::table{{"thread_count", 2}}}};
+  return toml::table{{"server", server}, {"storage", storage}, {"etcd", toml::table{{"thread_count", 1}}}};
 }
 
 // The host reaches a namespace only at its site's address, so every port is opened there.
