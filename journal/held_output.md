@@ -26,6 +26,26 @@ client discover an undurable table by preparing a statement on it.
 With the ledger on an in-memory volume, `strace -c` counted 3,666 `recvfrom` and 3,662 `sendto` calls in one second.
 An idle TLS connection that has run one query adds 64 KiB to the server's resident memory (900 connections).
 
+## Refusals
+
+The first version took the barrier when it sealed, and never lowered it. The promise check then found that below four
+copies a new write was not refused if its leaf had a commit waiting for a quorum, as every leaf of a busy table has. The
+statement observed that commit, was refused at its own commit, and its 57P03 was held: the client waited 30 s and got
+08007 for a write that had no LSN. On an idle table the refusal took 68 ms, which is why no earlier test saw it.
+
+Three changes fix it, and none is enough alone:
+
+- A statement that writes or locks rows is refused before it reads any. Otherwise it may fail first with a 23505 that
+  must be held. Preparing one is refused only while the catalog is undurable, so a client can still connect and prepare.
+- Each message records the session's observations when it is produced. Otherwise the tag of a pipelined BEGIN waits for
+  what later statements observed. A refusal and a rollback record none, and a row description only the catalog's LSN.
+- After a refusal or a rollback, the session discards the observations that no output carries. Otherwise its next read
+  takes a snapshot that includes them, and is held. A transaction that survives at a savepoint keeps them, because its
+  remaining writes may be derived from them.
+
+The cost is an atomic load per write statement and a virtual call per held message. It was not measured. A refusal still
+waits behind the same connection's earlier held output, because replies are ordered.
+
 ## Prefetching for a pipeline
 
 Statements run in order, so a pipelined transaction took its cache misses one after another, with row locks held.

@@ -56,6 +56,11 @@ class Committer::ReserveClaim {
   size_t page_count_;
 };
 
+void ThrowIfRefused(const absl::Status& admission) {
+  if (admission.ok()) return;
+  throw Error(sql_state::kCannotConnectNow, "the write was refused and rolled back: {}", GetMessage(admission));
+}
+
 Committer::Committer(Environment& environment, volume::Volume& volume, const EngineOptions& options,
                      SnapshotManager& snapshots, BufferPool& pool, PageAllocator& allocator)
     : environment_(environment),
@@ -90,9 +95,7 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
         loader.CheckPageLimit(required_page_count);
         WaitForReserve(reserve, required_page_count, loader.GetContext(), deadline);
       }
-      if (const absl::Status status = volume_.AdmitWrite(deadline); !status.ok()) {
-        throw Error(sql_state::kCannotConnectNow, "the write was refused and rolled back: {}", GetMessage(status));
-      }
+      ThrowIfRefused(volume_.AdmitWrite(deadline));
       Lsn commit_lsn;
       failure = RunAttempt(*state.write, plan, commit_lsn);
       if (!failure) return commit_lsn;

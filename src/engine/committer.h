@@ -79,4 +79,7 @@ class Committer {
   FiberMutex pinning_mutex_;
 };
 
+// Throws 57P03 unless `admission`, the volume's answer to a write, is OK.
+void ThrowIfRefused(const absl::Status& admission);
+
 }  // namespace hexad::engine

@@ -76,6 +76,10 @@ void SessionTransaction::ResumeStatement(TimePoint deadline) {
   calls_until_clock_check_ = kInitialCallsPerClockCheck;
 }
 
+void SessionTransaction::CheckWriteAvailability() {
+  if (is_writer_) ThrowIfRefused(engine_.volume.CheckWriteAvailability());
+}
+
 void SessionTransaction::Prefetch(TreeId tree, std::string_view key) {
   // The session's loop is known from its first transaction on.
   if (event_loop_ != EventLoop::GetCurrent()) return;
@@ -256,6 +260,7 @@ Lsn SessionTransaction::Commit() {
     for (const TreeId tree : dropped_trees_) engine_.maintenance.AddDroppedTree(tree);
   }
   if (commit_lsn != Lsn()) {
+    last_commit_lsn_ = commit_lsn;
     RecordObservation(commit_lsn);
     RecordCommitInUnchangedRowLocks(commit_lsn);
     // A write quorum for this commit proves that the earlier reads were made by the writer.
@@ -279,7 +284,16 @@ void SessionTransaction::Rollback() {
 // A lease that is valid now was valid at every earlier read, so one check covers them all.
 OutputBarrier SessionTransaction::TakeOutputBarrier() {
   if (needs_leadership_ && engine_.volume.HasLease()) needs_leadership_ = false;
-  return {observed_lsn_, needs_leadership_};
+  return GetObservations();
+}
+
+Lsn SessionTransaction::GetObservedCatalogLsn() const {
+  return std::min(observed_lsn_, engine_.snapshots.GetSchemaLsn());
+}
+
+void SessionTransaction::DiscardObservations(const OutputBarrier& retained) {
+  observed_lsn_ = std::max(retained.lsn, last_commit_lsn_);
+  needs_leadership_ &= retained.needs_leadership;
 }
 
 void SessionTransaction::CheckForInterrupt() {

@@ -19,6 +19,7 @@ class SessionTransaction final : public Transaction {
   void Begin() override;
   void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) override;
   void ResumeStatement(TimePoint deadline) override;
+  void CheckWriteAvailability() override;
 
   void Prefetch(TreeId tree, std::string_view key) override;
   bool ExistsAtSnapshot(TreeId tree) override;
@@ -47,6 +48,9 @@ class SessionTransaction final : public Transaction {
   void Rollback() override;
 
   OutputBarrier TakeOutputBarrier() override;
+  [[nodiscard]] OutputBarrier GetObservations() const override { return {observed_lsn_, needs_leadership_}; }
+  [[nodiscard]] Lsn GetObservedCatalogLsn() const override;
+  void DiscardObservations(const OutputBarrier& retained) override;
   void CheckForInterrupt() override;
   void Interrupt() override;
 
@@ -106,6 +110,7 @@ class SessionTransaction final : public Transaction {
 
   // For the whole session.
   Lsn observed_lsn_;
+  Lsn last_commit_lsn_;
   // The session has read as the writer since it last saw a valid lease or committed.
   bool needs_leadership_ = false;
 

@@ -69,6 +69,9 @@ class Transaction {
   // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
   virtual void ResumeStatement(TimePoint deadline) = 0;
 
+  // On the writer, throws 57P03 while the volume refuses writes. Observes nothing and never suspends.
+  virtual void CheckWriteAvailability() = 0;
+
   // Announces that `key` will soon be read or locked. The next such call looks up all announced keys at once, which
   // overlaps their page loads and processor cache misses and shortens lock holds. Announce up to 128 keys at a time, in
   // the order of their use. Never suspends or throws, and may be called outside a transaction.
@@ -135,6 +138,13 @@ class Transaction {
 
   // Covers everything that this session has read or committed so far.
   virtual OutputBarrier TakeOutputBarrier() = 0;
+  // The same without the lease check, which reads the clock.
+  [[nodiscard]] virtual OutputBarrier GetObservations() const = 0;
+  // Covers every version of the catalog that this session has read so far.
+  [[nodiscard]] virtual Lsn GetObservedCatalogLsn() const = 0;
+  // Between transactions only. Discards the observations that neither `retained` nor the session's own commits cover,
+  // so that later barriers and snapshots do not wait for them. The caller keeps nothing that it derived from them.
+  virtual void DiscardObservations(const OutputBarrier& retained) = 0;
 
   // Throws 57014 if the statement is interrupted or past its deadline, and yields now and then. Cursors call it;
   // so should any other long computation.

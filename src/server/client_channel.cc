@@ -49,8 +49,9 @@ void ClientChannel::FillInput() {
 }
 
 void ClientChannel::AppendCommandComplete(const sql::PreparedStatement& statement, const sql::ExecutionResult& result) {
-  std::string& output = result.is_bare_write ? GetStatementOutput(statement) : GetHeldOutput();
-  pending_statement_ = nullptr;
+  std::string& output = result.is_bare_write || result.is_rollback ? GetStatementOutput(statement) : GetHeldOutput();
+  ClearPendingStatement();
+  if (result.is_rollback) session_->DiscardObservations(barrier_);
   if (result.is_suspended) {
     AppendMessage(BackendMessage::kPortalSuspended, output);
   } else if (result.command_tag.empty()) {
@@ -60,11 +61,32 @@ void ClientChannel::AppendCommandComplete(const sql::PreparedStatement& statemen
   }
 }
 
+void ClientChannel::AppendError(const engine::Error& error) {
+  if (std::string_view(error.sql_state) == sql_state::kCannotConnectNow) {
+    HoldFor({.lsn = pending_catalog_lsn_});
+    session_->DiscardObservations(barrier_);
+  } else {
+    HoldForObservations();
+  }
+  ClearPendingStatement();
+  AppendDiagnostic(BackendMessage::kErrorResponse, "ERROR", error, output_.GetBuffer());
+}
+
+void ClientChannel::HoldFor(const engine::OutputBarrier& barrier) {
+  barrier_.lsn = std::max(barrier_.lsn, barrier.lsn);
+  barrier_.needs_leadership |= barrier.needs_leadership;
+}
+
+void ClientChannel::ClearPendingStatement() {
+  pending_statement_ = nullptr;
+  pending_catalog_lsn_ = {};
+}
+
 void ClientChannel::SendReadyForQuery() {
   session_->ReportParameters();
   const sql::TransactionStatus status = session_->GetTransactionStatus();
   // Outside a block, this message acknowledges the commit of an implicit transaction.
-  std::string& output = status == sql::TransactionStatus::kInBlock ? output_.GetBuffer() : GetHeldOutput();
+  std::string& output = status == sql::TransactionStatus::kIdle ? GetHeldOutput() : output_.GetBuffer();
   MessageWriter(BackendMessage::kReadyForQuery, output).AddInteger(static_cast<char>(status));
   Flush();
   if (status == sql::TransactionStatus::kIdle) output_.WaitForSpace(options_.max_buffered_output_bytes / 4);
@@ -72,10 +94,12 @@ void ClientChannel::SendReadyForQuery() {
 
 void ClientChannel::Flush() {
   if (output_.GetUnsealedBytes() == 0) return;
-  output_.Seal(needs_barrier_ || pending_statement_ != nullptr ? session_->TakeOutputBarrier()
-                                                               : engine::OutputBarrier());
-  needs_barrier_ = false;
-  pending_statement_ = nullptr;
+  if (pending_statement_ != nullptr) HoldForObservations();
+  ClearPendingStatement();
+  // A valid lease proves leadership. So does a commit since the reads, once it is durable.
+  if (barrier_.needs_leadership) barrier_.needs_leadership = session_->TakeOutputBarrier().needs_leadership;
+  output_.Seal(barrier_);
+  barrier_.needs_leadership = false;
 }
 
 void ClientChannel::Close(std::optional<engine::Error> error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,7 +16,8 @@ namespace hexad::server {
 
 // A session's input and output: what the SQL layer sees as its client, and the decision which output is held (I11).
 //
-// Output is held for the session's barrier by default. The exceptions are narrow: see AppendCommandComplete.
+// By default a message is held for all that the session had observed when it was produced. The exceptions are narrow:
+// see AppendCommandComplete and AppendError.
 // Once the output queue is closed, every method that may suspend throws 08006, to unwind the session.
 class ClientChannel final : public sql::Client {
  public:
@@ -35,18 +37,27 @@ class ClientChannel final : public sql::Client {
 
   // Returns the buffer for messages that must wait for the barrier.
   std::string& GetHeldOutput() {
-    needs_barrier_ = true;
+    HoldForObservations();
     return output_.GetBuffer();
   }
   // Returns the buffer for messages that reveal only that `statement` is valid, and its parameter types. They are
   // held too, unless the next completion is that of a bare write by `statement`, which reveals no less.
   std::string& GetStatementOutput(const sql::PreparedStatement& statement) {
-    if (pending_statement_ != nullptr && pending_statement_ != &statement) needs_barrier_ = true;
+    if (pending_statement_ != nullptr && pending_statement_ != &statement) HoldForObservations();
     pending_statement_ = &statement;
+    pending_catalog_lsn_ = std::max(pending_catalog_lsn_, statement.GetCatalogLsn());
     return output_.GetBuffer();
   }
+  // Returns the buffer for the description of the result columns of `statement`, which always waits for its catalog.
+  std::string& GetRowDescriptionOutput(const sql::PreparedStatement& statement) {
+    HoldFor({.lsn = statement.GetCatalogLsn()});
+    return GetStatementOutput(statement);
+  }
   // A bare write's tag needs no barrier: its transaction's commit follows whatever it observed in the log.
+  // Nor does a rollback's, after which the observations that no output carries are discarded.
   void AppendCommandComplete(const sql::PreparedStatement& statement, const sql::ExecutionResult& result);
+  // Follows Session::AbortStatement. A refusal (57P03) is treated like a rollback: it describes the volume, not data.
+  void AppendError(const engine::Error& error);
   // Flushes. Between transactions, it also waits for the client to read, because no lock is held then.
   void SendReadyForQuery();
 
@@ -75,6 +86,9 @@ class ClientChannel final : public sql::Client {
   void EndCopyOut() override;
 
  private:
+  void HoldFor(const engine::OutputBarrier& barrier);
+  void HoldForObservations() { HoldFor(session_->GetObservations()); }
+  void ClearPendingStatement();
   Message ReadMessage(bool is_between_statements);
   void FillInput();
   void AppendCopyResponse(BackendMessage type, size_t column_count);
@@ -87,9 +101,11 @@ class ClientChannel final : public sql::Client {
   bool is_idle_ = false;
   uint64_t received_message_count_ = 0;
 
-  // These two describe the output since the last Flush. `pending_statement_` is only compared, never dereferenced.
-  bool needs_barrier_ = false;
+  // The LSN covers all held output so far, and `needs_leadership` that since the last Flush.
+  engine::OutputBarrier barrier_;
+  // For statement output that is not yet held or exempt. `pending_statement_` is only compared, never dereferenced.
   const sql::PreparedStatement* pending_statement_ = nullptr;
+  Lsn pending_catalog_lsn_;
 
   const sql::PreparedStatement* row_statement_ = nullptr;
   std::span<const sql::Format> row_formats_;

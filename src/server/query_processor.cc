@@ -110,7 +110,7 @@ void QueryProcessor::DispatchMessage(const Message& message) {
 void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage type) {
   if (channel_.IsClosed()) return;
   session_.AbortStatement();
-  AppendDiagnostic(BackendMessage::kErrorResponse, "ERROR", error, channel_.GetHeldOutput());
+  channel_.AppendError(error);
   is_skipping_to_sync_ = !EndsQueryCycle(type);
   prefetched_bind_count_ = 0;
   if (is_skipping_to_sync_) channel_.Flush();
@@ -276,7 +276,7 @@ void QueryProcessor::HandleDescribe(FieldReader& fields) {
 
 void QueryProcessor::DescribeResult(const sql::PreparedStatement& statement, std::span<const sql::Format> formats) {
   if (statement.ReturnsRows()) {
-    AppendRowDescription(statement.GetResultColumns(), formats, channel_.GetHeldOutput());
+    AppendRowDescription(statement.GetResultColumns(), formats, channel_.GetRowDescriptionOutput(statement));
   } else {
     AppendMessage(BackendMessage::kNoData, channel_.GetStatementOutput(statement));
   }

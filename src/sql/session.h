@@ -49,6 +49,8 @@ class PreparedStatement {
   [[nodiscard]] virtual std::span<const TypeId> GetParameterTypes() const = 0;
   [[nodiscard]] virtual bool ReturnsRows() const = 0;
   [[nodiscard]] virtual std::span<const ResultColumn> GetResultColumns() const = 0;
+  // Covers the catalog that the statement's validity and description were derived from.
+  [[nodiscard]] virtual Lsn GetCatalogLsn() const = 0;
 };
 
 struct ExecutionResult {
@@ -58,6 +60,8 @@ struct ExecutionResult {
   bool is_suspended = false;
   // The tag is that of a successful write, with no rows, inside a transaction block, so it may precede durability.
   bool is_bare_write = false;
+  // The statement rolled back the transaction, or to a savepoint, so its tag depends on no observation.
+  bool is_rollback = false;
 };
 
 // A statement with its parameters and execution state. Reusable through Session::Bind, to avoid allocation.
@@ -114,7 +118,10 @@ class Session {
   [[nodiscard]] virtual const TimeZone& GetTimeZone() const = 0;
   // Zero means none.
   [[nodiscard]] virtual Duration GetIdleInTransactionTimeout() const = 0;
+  // See engine::Transaction. DiscardObservations does nothing while a transaction that has read or written is open.
   virtual engine::OutputBarrier TakeOutputBarrier() = 0;
+  [[nodiscard]] virtual engine::OutputBarrier GetObservations() const = 0;
+  virtual void DiscardObservations(const engine::OutputBarrier& retained) = 0;
 
   // Thread-safe. Cancels the running statement, if any.
   virtual void Cancel() = 0;

@@ -69,6 +69,11 @@ class ClusterVolume final : public Volume {
     });
   }
 
+  absl::Status CheckWriteAvailability() override {
+    LogWriter* log_writer = FindLogWriter();
+    return log_writer == nullptr ? MakeNotWriterError() : log_writer->CheckWriteAvailability();
+  }
+
   absl::Status AdmitWrite(TimePoint deadline) override {
     LogWriter* log_writer = FindLogWriter();
     return log_writer == nullptr ? MakeNotWriterError() : log_writer->AdmitWrite(deadline);

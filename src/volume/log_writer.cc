@@ -45,14 +45,27 @@ uint64_t LogWriter::GetUndurableBytes() const {
   return buffer_.GetAppendedBytes() - complete_bytes;
 }
 
+absl::Status LogWriter::GetRefusal() const {
+  if (!stop_reason_.empty()) return absl::UnavailableError(stop_reason_);
+  if (!availability_.blocked_segments.empty()) return absl::UnavailableError(availability_.DescribeRefusal());
+  return absl::OkStatus();
+}
+
+absl::Status LogWriter::CheckWriteAvailability() {
+  if (!is_refusing_.load(std::memory_order_relaxed)) [[likely]] {
+    return absl::OkStatus();
+  }
+  const std::scoped_lock lock(mutex_);
+  return GetRefusal();
+}
+
 absl::Status LogWriter::AdmitWrite(TimePoint deadline) {
   if (is_admitting_freely_.load(std::memory_order_relaxed)) [[likely]] {
     return absl::OkStatus();
   }
   std::unique_lock lock(mutex_);
   while (true) {
-    if (!stop_reason_.empty()) return absl::UnavailableError(stop_reason_);
-    if (!availability_.blocked_segments.empty()) return absl::UnavailableError(availability_.DescribeRefusal());
+    HEXAD_RETURN_IF_ERROR(GetRefusal());
     if (GetUndurableBytes() <= state_.options.max_undurable_bytes) {
       is_admitting_freely_ = true;
       return absl::OkStatus();
@@ -73,6 +86,7 @@ Lsn LogWriter::Append(const RedoTransaction& transaction) {
 void LogWriter::StopAdmission(std::string reason) {
   const std::scoped_lock lock(mutex_);
   stop_reason_ = std::move(reason);
+  is_refusing_ = true;
   is_admitting_freely_ = false;
   admission_changed_.NotifyAll();
 }
@@ -198,6 +212,7 @@ Availability LogWriter::MonitorNodes(Duration period) {
 
   lock.lock();
   availability_ = availability;
+  is_refusing_ = !GetRefusal().ok();
   if (!availability.blocked_segments.empty()) {
     is_admitting_freely_ = false;
     admission_changed_.NotifyAll();

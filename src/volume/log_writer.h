@@ -35,6 +35,7 @@ class LogWriter final : private AppendStream::Owner {
   void AdoptRoutes(const std::vector<RoutePointer>& routes);
 
   // As in Volume.
+  absl::Status CheckWriteAvailability();
   absl::Status AdmitWrite(TimePoint deadline);
   Lsn Append(const RedoTransaction& transaction);
   [[nodiscard]] uint32_t GetSegmentCount() const { return segment_count_.load(std::memory_order_acquire); }
@@ -54,6 +55,8 @@ class LogWriter final : private AppendStream::Owner {
   void FillStatus(pb::ServerStatus& status);
 
  private:
+  // Requires `mutex_`.
+  [[nodiscard]] absl::Status GetRefusal() const;
   struct Delivery {
     AppendStream* stream;
     std::string_view chunk;
@@ -81,6 +84,7 @@ class LogWriter final : private AppendStream::Owner {
 
   // Read by every commit and seldom written.
   alignas(64) std::atomic<bool> is_admitting_freely_ = false;
+  std::atomic<bool> is_refusing_ = false;
   std::atomic<uint32_t> segment_count_ = 0;
   std::atomic<Lsn> min_read_point_;
 

@@ -73,6 +73,9 @@ class Volume {
 
   // The methods below are for the writer only.
 
+  // Returns Unavailable, naming the cause, while writes are refused. Never suspends, and is otherwise an atomic load.
+  virtual absl::Status CheckWriteAvailability() = 0;
+
   // Call before every Append, with no latch held. Suspends while too much redo lacks a quorum. Returns Unavailable,
   // naming the cause, while writes are refused; the caller must then not append.
   virtual absl::Status AdmitWrite(TimePoint deadline) = 0;

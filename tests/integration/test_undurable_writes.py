@@ -109,3 +109,28 @@ def test_deposition_reports_an_unknown_outcome(create_cluster):
     assert (read_outcome(writer), read_outcome(observer)) == ("08007", "08007")
     with cluster.open_connection(new_writer) as reader:
         assert read_rows(reader) in (INITIAL_ROWS, [(1, 0), (2, 7)])
+
+
+def test_new_writes_are_refused_while_a_commit_waits(create_cluster):
+    cluster = create_cluster(settings={"server.silence_timeout": "5s", "server.commit_timeout": "600s"})
+    writer = cluster.open_connection()
+    client = cluster.open_connection()
+    open_transaction = cluster.open_connection()
+    start_undurable_commit(cluster, writer)
+    open_transaction.execute("BEGIN")
+    assert open_transaction.execute("UPDATE t SET v = v + 1 WHERE k = 2").rowcount == 1
+    cluster.wait_for_status(lambda status: status["writer"] and not status["is_writable"], "writes are refused")
+
+    # A held error would arrive only after commit_timeout, and as 08007.
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        open_transaction.execute("COMMIT")
+    for statement in [*OBSERVERS, "COPY t FROM STDIN", "CREATE INDEX ON t (v)", "DROP TABLE t"]:
+        client.pgconn.send_query(statement.encode())
+        assert read_outcome(client) == "57P03", statement
+    with pytest.raises(psycopg.errors.CannotConnectNow), client.pipeline(), client.transaction():
+        client.execute("INSERT INTO t VALUES (%s, 0)", [4], prepare=True)
+    assert read_rows(client) == read_rows(open_transaction) == INITIAL_ROWS
+
+    cluster.resume_processes(*PAUSED_NODES)
+    assert read_outcome(writer) == "COMMIT"
+    assert read_rows(client) == [(1, 0), (2, 7)]

@@ -30,6 +30,7 @@ struct SessionStatement final : PreparedStatement {
   [[nodiscard]] std::span<const TypeId> GetParameterTypes() const override { return parameter_types; }
   [[nodiscard]] bool ReturnsRows() const override { return returns_rows; }
   [[nodiscard]] std::span<const ResultColumn> GetResultColumns() const override { return result_columns; }
+  [[nodiscard]] Lsn GetCatalogLsn() const override { return catalog_lsn; }
 
   // Both are null for the empty query.
   std::shared_ptr<const ParsedStatement> syntax;
@@ -38,7 +39,25 @@ struct SessionStatement final : PreparedStatement {
   std::vector<TypeId> parameter_types;
   bool returns_rows = false;
   std::vector<ResultColumn> result_columns;
+  Lsn catalog_lsn;
 };
+
+// True for the statements that write or lock rows of a table that their planning looks up.
+bool IsRowWrite(const ParsedStatement& statement) {
+  const auto& root = statement.GetRoot();
+  switch (root.node_case) {
+    case HEXAD_AST_KIND(INSERT_STMT):
+    case HEXAD_AST_KIND(UPDATE_STMT):
+    case HEXAD_AST_KIND(DELETE_STMT):
+      return true;
+    case HEXAD_AST_KIND(COPY_STMT):
+      return root.copy_stmt->is_from != 0;
+    case HEXAD_AST_KIND(SELECT_STMT):
+      return root.select_stmt->n_locking_clause > 0;
+    default:
+      return false;
+  }
+}
 
 // Splits the startup parameter "options" at spaces that no backslash precedes.
 std::vector<std::string> SplitCommandLine(std::string_view text) {
@@ -175,6 +194,10 @@ class SqlSession final : public Session {
     return settings_.GetValues().idle_in_transaction_timeout;
   }
   engine::OutputBarrier TakeOutputBarrier() override { return transaction_->TakeOutputBarrier(); }
+  [[nodiscard]] engine::OutputBarrier GetObservations() const override { return transaction_->GetObservations(); }
+  void DiscardObservations(const engine::OutputBarrier& retained) override {
+    if (!block_.HasEngineTransaction()) transaction_->DiscardObservations(retained);
+  }
   void Cancel() override { transaction_->Interrupt(); }
 
  private:
@@ -223,11 +246,18 @@ class SqlSession final : public Session {
       } else {
         block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
       }
+      // What planning finds in an undurable catalog is held (I11), and a refusal must not wait behind it.
+      if (IsRowWrite(*statement.syntax) && !IsCatalogDurable()) transaction_->CheckWriteAvailability();
     }
     statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types);
     CheckBlockAccepts(statement.plan.get());
     statement.returns_rows = statement.plan->returns_rows;
     statement.result_columns = statement.plan->result_columns;
+    statement.catalog_lsn = transaction_->GetObservedCatalogLsn();
+  }
+
+  bool IsCatalogDurable() {
+    return context_.engine.IsSatisfied({.lsn = Lsn::FromValue(transaction_->GetCatalogVersion())});
   }
 
   void PlanStatementAgain(SessionStatement& statement) {
@@ -292,8 +322,10 @@ class SqlSession final : public Session {
     // A count of zero is an empty result, which can reveal another transaction's write.
     const bool is_bare_write = statement_class == StatementClass::kWrite && outcome.row_count > 0 &&
                                block_.GetStatus() == TransactionStatus::kInBlock;
-    return {.command_tag = outcome.tag.empty() ? FormatTag(plan, outcome.row_count) : outcome.tag,
-            .is_bare_write = is_bare_write};
+    const std::string_view tag = outcome.tag.empty() ? FormatTag(plan, outcome.row_count) : outcome.tag;
+    return {.command_tag = tag,
+            .is_bare_write = is_bare_write,
+            .is_rollback = statement_class == StatementClass::kTransactionExit && tag == "ROLLBACK"};
   }
 
   ExecutionResult ResumePortal(SessionPortal& portal, const Plan& plan, uint64_t row_limit) {

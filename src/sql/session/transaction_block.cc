@@ -40,6 +40,8 @@ void TransactionBlock::BeginEngineStatement(StatementClass statement_class, std:
     context_.isolation = modes.isolation;
     for (Savepoint& savepoint : savepoints_) savepoint.engine_savepoint = context_.transaction.CreateSavepoint();
   }
+  // Before the statement waits for a lock or observes an undurable commit, either of which would delay the error.
+  if (statement_class != StatementClass::kRead) context_.transaction.CheckWriteAvailability();
   context_.transaction.BeginStatement(context_.isolation, context_.deadline, lock_timeout);
 }
 

@@ -14,6 +14,7 @@ class TransactionBlock {
   TransactionBlock(ExecutionContext& context, PortalSet& portals) : context_(context), portals_(portals) {}
 
   [[nodiscard]] TransactionStatus GetStatus() const;
+  [[nodiscard]] bool HasEngineTransaction() const { return has_engine_transaction_; }
 
   // Starts an implicit transaction, unless a transaction is open.
   void EnsureStarted() {

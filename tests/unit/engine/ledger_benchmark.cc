@@ -62,6 +62,7 @@ class DiscardingVolume final : public volume::Volume {
     page = {};
     return absl::OkStatus();
   }
+  absl::Status CheckWriteAvailability() override { return absl::OkStatus(); }
   absl::Status AdmitWrite(TimePoint /*deadline*/) override { return absl::OkStatus(); }
   Lsn Append(const RedoTransaction& transaction) override {
     if (is_sampling_) {

@@ -224,8 +224,7 @@ absl::Status MemoryVolume::ReadPage(PageId page_id, Lsn snapshot, Page& page, Ti
   return hook ? hook(page_id) : absl::OkStatus();
 }
 
-absl::Status MemoryVolume::AdmitWrite(TimePoint /*deadline*/) {
-  const std::scoped_lock lock(storage_.mutex_);
+absl::Status MemoryVolume::CheckWriteAvailability() {
   if (is_deposed_) return absl::UnavailableError("this server is no longer the writer");
   if (storage_.are_writes_refused_) return absl::UnavailableError("segment 0 has fewer than four reachable copies");
   return absl::OkStatus();

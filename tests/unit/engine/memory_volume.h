@@ -87,7 +87,7 @@ class MemoryStorage {
   Lsn last_lsn_;
   Lsn durable_lsn_;
   bool is_durability_paused_ = false;
-  bool are_writes_refused_ = false;
+  std::atomic<bool> are_writes_refused_ = false;
   std::atomic<bool> has_lease_ = true;
   std::atomic<uint32_t> segment_count_ = 1;
   uint32_t max_segment_count_ = UINT32_MAX;
@@ -115,7 +115,8 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] Lsn GetDurableLsn() const override { return position_.load(); }
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override;
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override;
-  absl::Status AdmitWrite(TimePoint deadline) override;
+  absl::Status CheckWriteAvailability() override;
+  absl::Status AdmitWrite(TimePoint /*deadline*/) override { return CheckWriteAvailability(); }
   Lsn Append(const RedoTransaction& transaction) override;
   [[nodiscard]] bool HasLease() const override { return storage_.has_lease_ && !is_deposed_; }
   absl::Status ConfirmLeadership(TimePoint deadline) override;

@@ -171,10 +171,34 @@ TEST_F(TransactionTest, RefusedCommitChangesNothingAndReleasesLocks) {
     const auto session = writer->Begin();
     session->Insert(tree, "key", "value");
     const size_t record_count = storage->GetStatistics().record_count;
+    EXPECT_NO_THROW(session->CheckWriteAvailability());
     storage->SetWritesRefused(true);
+    EXPECT_EQ(GetSqlState([&] { session->CheckWriteAvailability(); }), "57P03");
     EXPECT_EQ(GetSqlState([&] { session->Commit(); }), "57P03");
     EXPECT_EQ(storage->GetStatistics().record_count, record_count);
     EXPECT_EQ(LockValue(*writer->Begin(), tree, "key"), std::nullopt);
+  });
+}
+
+TEST_F(TransactionTest, DiscardsOnlyObservationsThatAreNeitherRetainedNorItsOwnCommits) {
+  RunTest([&] {
+    storage->SetDurabilityPaused(true);
+    const auto session = writer->Begin();
+    session->Insert(tree, "own", "value");
+    const Lsn own_lsn = session->Commit();
+    const auto other_session = writer->Begin();
+    other_session->Insert(tree, "other", "value");
+    const Lsn other_lsn = other_session->Commit();
+
+    session->Begin();
+    EXPECT_EQ(LockValue(*session, tree, "other"), "value");
+    session->Rollback();
+    session->DiscardObservations(session->GetObservations());
+    EXPECT_EQ(session->TakeOutputBarrier().lsn, other_lsn);
+    session->DiscardObservations({});
+    EXPECT_EQ(session->TakeOutputBarrier().lsn, own_lsn);
+    session->Begin();
+    EXPECT_EQ(CountEntries(*session, tree), 1);
   });
 }
 

@@ -128,6 +128,93 @@ TEST(HeldOutput, PipelinedTransactionsRunOnAndAreReleasedInOrder) {
   });
 }
 
+constexpr const char* kDurableRows = "T D:1 D:3 C:SELECT 2 Z:I";
+
+void ExpectEveryWriteIsRefused(TestClient& client) {
+  for (const char* statement :
+       {"INSERT INTO t VALUES (2, 0)", "INSERT INTO t VALUES (3, 0)", "UPDATE t SET v = 1 WHERE k = 2 RETURNING v",
+        "DELETE FROM t WHERE k = 3", "SELECT v FROM t WHERE k = 2 FOR UPDATE", "COPY t FROM STDIN",
+        "CREATE TABLE w (k int)", "CREATE INDEX ON t (v)", "TRUNCATE t", "DROP TABLE t"}) {
+    SCOPED_TRACE(statement);
+    EXPECT_THAT(client.RunQuery(statement), EndsWith("E:57P03 Z:I"));
+    EXPECT_THAT(client.Exchange(EncodeStatement(statement) + EncodeSync()), EndsWith("E:57P03 Z:I"));
+    EXPECT_THAT(client.Exchange(EncodeStatement("BEGIN") + EncodeStatement(statement) + EncodeStatement("COMMIT") +
+                                EncodeSync()),
+                EndsWith("E:57P03 Z:E"));
+    EXPECT_EQ(client.RunQuery("ROLLBACK"), "C:ROLLBACK Z:I");
+  }
+}
+
+TEST(HeldOutput, ARefusalWaitsForNoEarlierCommitOrLease) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    scenario.storage.SetWritesRefused(true);
+    ExpectEveryWriteIsRefused(scenario.client);
+    EXPECT_EQ(scenario.client.RunQuery("SELECT k FROM t"), kDurableRows);
+    EXPECT_EQ(scenario.client.Exchange(EncodeParse("s", "DELETE FROM t") + EncodeSync()), "1 Z:I");
+    scenario.storage.SetLease(false);
+    ExpectEveryWriteIsRefused(scenario.client);
+    EXPECT_EQ(scenario.client.RunQuery("SELECT k FROM t"), "");
+  });
+}
+
+TEST(HeldOutput, ARefusalDoesNotDependOnAnUndurableCatalog) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    EXPECT_EQ(scenario.writer.RunQuery("CREATE TABLE u (k int)"), "");
+    scenario.storage.SetWritesRefused(true);
+    ExpectEveryWriteIsRefused(scenario.client);
+    EXPECT_EQ(scenario.client.RunQuery("INSERT INTO u VALUES (1) RETURNING k"), "E:57P03 Z:I");
+    EXPECT_EQ(scenario.client.RunQuery("INSERT INTO absent VALUES (1) RETURNING k"), "E:57P03 Z:I");
+    EXPECT_EQ(
+        scenario.client.Exchange(EncodeParse("s", "SELECT k FROM u") + EncodeStatement("DELETE FROM t") + EncodeSync()),
+        "");
+  });
+}
+
+TEST(HeldOutput, ARefusedTransactionDiscardsItsObservations) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"COMMIT", "E:57P03 Z:I"},
+      {"UPDATE t SET v = 0 WHERE k = 1 RETURNING v", "T E:57P03 Z:E"},
+      {"ROLLBACK", "C:ROLLBACK Z:I"},
+  };
+  for (const auto& [query, expected_reply] : cases) {
+    SCOPED_TRACE(query);
+    RunWithUndurableCommit([&](Scenario& scenario) {
+      TestClient& client = scenario.client;
+      EXPECT_EQ(client.RunQuery("BEGIN; UPDATE t SET v = v + 1 WHERE k = 2"), "C:BEGIN C:UPDATE 1 Z:T");
+      scenario.storage.SetWritesRefused(true);
+      EXPECT_EQ(client.RunQuery(query), expected_reply);
+      EXPECT_THAT(client.RunQuery("ROLLBACK"), EndsWith("C:ROLLBACK Z:I"));
+      EXPECT_EQ(client.RunQuery("SELECT k FROM t"), kDurableRows);
+    });
+  }
+}
+
+TEST(HeldOutput, ARefusalKeepsTheObservationsOfWritesBeforeASavepoint) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    TestClient& client = scenario.client;
+    EXPECT_THAT(client.RunQuery("BEGIN; SAVEPOINT s; UPDATE t SET v = v + 1 WHERE k = 2"), EndsWith("C:UPDATE 1 Z:T"));
+    scenario.storage.SetWritesRefused(true);
+    EXPECT_EQ(client.RunQuery("DELETE FROM t"), "E:57P03 Z:E");
+    EXPECT_EQ(client.RunQuery("ROLLBACK TO s"), "C:ROLLBACK Z:T");
+    EXPECT_EQ(client.RunQuery("SELECT v FROM t WHERE k = 2"), "");
+  });
+}
+
+TEST(HeldOutput, ARefusalOrRollbackReleasesNoEarlierOutput) {
+  for (const char* statement : {"DELETE FROM t", "ROLLBACK"}) {
+    SCOPED_TRACE(statement);
+    RunWithUndurableCommit([&](Scenario& scenario) {
+      TestClient& client = scenario.client;
+      EXPECT_EQ(client.Exchange(EncodeStatement("BEGIN") + EncodeStatement("SELECT v FROM t WHERE k = 2 FOR UPDATE")),
+                "");
+      scenario.storage.SetWritesRefused(true);
+      EXPECT_EQ(client.Exchange(EncodeStatement(statement) + EncodeSync()), "");
+      scenario.storage.MakeDurable();
+      EXPECT_THAT(client.ReadReply(), testing::HasSubstr("D:7"));
+    });
+  }
+}
+
 TEST(HeldOutput, ACommitTimeoutIsAnUnknownOutcome) {
   RunWithUndurableCommit([](Scenario& scenario) {
     SendCancelRequest(scenario.environment, scenario.writer.GetCancelKey());
