@@ -117,7 +117,10 @@ def test_replace_all_six_copies(create_cluster, start_load):
     cluster = create_cluster(nodes_per_site=4)
     load = start_load(cluster.dsn)
     original_ids = {copy["id"] for copy in cluster.get_status()["segments"][0]["copies"]}
-    for node in cluster.list_copy_nodes(0):
+    for _ in range(6):
+        # Rebalancing moves copies to the wiped nodes, so the current membership decides which node is next.
+        copies = [copy for copy in cluster.get_status()["segments"][0]["copies"] if not copy["log_only"]]
+        node = max(copies, key=lambda copy: copy["id"] in original_ids)["node"]
         cluster.run_command("copy", "replace", 0, node)
         cluster.wipe_processes(node)
         cluster.start_processes(node)

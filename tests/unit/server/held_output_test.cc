@@ -1,5 +1,6 @@
 // I11: no output reveals an undurable commit, except the bare tag of a write inside a transaction block.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "simulation/simulator.h"
@@ -78,7 +79,7 @@ TEST(HeldOutput, TheNextHolderOfALockSeesTheCommitEvenIfTheRowIsUnchanged) {
       scenario.writer.Send(EncodeQuery("CREATE TABLE payments (amount int)"));
       scenario.writer.ReadReply();
       scenario.storage.MakeDurable();
-      scenario.writer.Send(EncodeQuery(lock + "; INSERT INTO payments VALUES (70); " + unlock));
+      scenario.writer.Send(EncodeQuery(fmt::format("{}; INSERT INTO payments VALUES (70); {}", lock, unlock)));
       Sleep(1s);
       EXPECT_EQ(scenario.client.RunQuery(lock + "; SELECT sum(amount) FROM payments"), "");
       scenario.storage.MakeDurable();
