@@ -29,6 +29,8 @@ function above 4%. Linking mimalloc made no difference that this noise let me se
 |---|---|---|
 | A merge that waited for admission did not notice that its right node had split, and dropped a leaf with its rows | 1 in 45,000 seeds | Check both children. It was found and fixed independently while the seeds ran |
 | A lost voter stayed beside its replacement on the same node. That node plus a site then left no read quorum, for good | 4 in 2,000 | No voter set names a node twice |
+| Two replicas of a site were named as each other's relay, and stayed at their position for good | 4 in 15,000 | A relayed replica does not relay |
+| Log-only voters completed every quorum, which bypassed backpressure | 1 in 15,000 | Two full copies in each quorum; see journal/site_outage.md |
 | A failed copy with no spare node could not be rebuilt while a site was down | 1 in 1,500 | Mark it lost, and rebuild in place |
 | Learners that restarted during their promotion stayed "filling" and waited for each other | 1 in 1,500 | A voter is never filling |
 | Redo above the read point filled a node's memory, so it could not materialize, stayed overloaded, and blocked recovery | 1 in 6,000 or rarer | A copy with no indexed redo always gets one batch. The cause was inferred from the log; the seed did not survive the change of build |
