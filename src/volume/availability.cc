@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "volume/durability_tracker.h"
+
 namespace hexad::volume {
 namespace {
 
@@ -56,7 +58,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
       }
     }
     if (stalled != 0) stalled &= SelectCoveredMembers(rule, answering);
-    if (!rule.IsWriteQuorum(answering) || !rule.IsWriteQuorum((answering | stalled) & rule.GetFullCopies())) {
+    if (!IsCommitQuorum(rule, answering) || !rule.IsWriteQuorum((answering | stalled) & rule.GetFullCopies())) {
       availability.blocked_segments.push_back(route->segment);
       availability.is_isolated |= !rule.IsReadQuorum(answering);
     }

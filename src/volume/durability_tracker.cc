@@ -17,6 +17,11 @@ constexpr int kMinFullCopyCount = 2;
 
 }  // namespace
 
+bool IsCommitQuorum(const QuorumRule& rule, MemberSet members) {
+  return rule.IsWriteQuorum(members) &&
+         std::popcount(members & rule.GetVoters() & rule.GetFullCopies()) >= kMinFullCopyCount;
+}
+
 void DurabilityTracker::SetRoute(RoutePointer route) {
   if (route->segment >= segments_.size()) segments_.resize(route->segment + 1);
   Segment& segment = segments_[route->segment];
@@ -84,13 +89,8 @@ MemberSet DurabilityTracker::GetMembersAt(const Segment& segment, Lsn lsn) {
 }
 
 void DurabilityTracker::AdvanceSegment(Segment& segment) {
-  const QuorumRule& rule = segment.route->rule;
-  while (!segment.pending.empty()) {
-    const MemberSet members = GetMembersAt(segment, segment.pending.front()->batch->end);
-    if (!rule.IsWriteQuorum(members) ||
-        std::popcount(members & rule.GetVoters() & rule.GetFullCopies()) < kMinFullCopyCount) {
-      break;
-    }
+  while (!segment.pending.empty() &&
+         IsCommitQuorum(segment.route->rule, GetMembersAt(segment, segment.pending.front()->batch->end))) {
     --segment.pending.front()->pending_chunk_count;
     segment.pending.pop_front();
   }

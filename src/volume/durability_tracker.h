@@ -13,6 +13,9 @@ namespace hexad::volume {
 // True if a copy in `state` is complete up to the SCL that it reports.
 inline bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY || state == pb::COPY_UNMERGED; }
 
+// True if the acknowledgements of `members` complete a chunk: they are a write quorum that includes two full copies.
+bool IsCommitQuorum(const QuorumRule& rule, MemberSet members);
+
 // Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and is not thread-safe.
 //
 // A batch counts its chunks that lack a write quorum, and an acknowledgement looks only at its own segment's oldest

@@ -44,6 +44,13 @@ TEST_F(AvailabilityTest, LogOnlyVotersHideAStallButNotADeadNode) {
   EXPECT_FALSE(AcceptsWritesWithLogOnlyVoters());
 }
 
+TEST_F(AvailabilityTest, RefusesWhileFewerThanTwoFullCopiesAnswer) {
+  for (const size_t node : {0, 4, 8, 9}) health_[node].silent_since = kRecently;
+  EXPECT_TRUE(AcceptsWritesWithLogOnlyVoters());
+  health_[1].silent_since = kRecently;
+  EXPECT_FALSE(AcceptsWritesWithLogOnlyVoters());
+}
+
 TEST_F(AvailabilityTest, SilentLogOnlyVotersDoNotExtendTheSilenceTimeout) {
   // Site a is silent and node 4 is dead, so three full copies answer.
   for (const size_t node : {0, 1, 2, 3}) health_[node].silent_since = kRecently;
