@@ -272,9 +272,9 @@ std::optional<pb::Membership> SegmentPlanner::BuildFeasibleMembership() {
     edit_.promoted_learners = 0;
     std::vector<size_t> indexes(health_.GetMembers().size());
     std::iota(indexes.begin(), indexes.end(), 0);
-    std::ranges::stable_sort(indexes, {}, [&](size_t index) {
+    std::ranges::sort(indexes, {}, [&](size_t index) {
       const pb::CopyStatus* status = health_.GetMembers()[index].status;
-      return status == nullptr ? 0 : status->scl();
+      return std::tuple(status == nullptr ? 0 : status->scl(), index);
     });
     for (const size_t index : indexes) {
       edit_.removed_voters = removable & GetMemberBit(index);
