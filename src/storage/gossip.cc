@@ -10,6 +10,11 @@
 namespace hexad::storage {
 namespace {
 
+// Half of RpcClient's idle timeout: a peer that has answered within this time is still connected.
+constexpr Duration kConnectionLifetime = 60s;
+// The log-only copies are trimmed in turn, each within this many gossip periods.
+constexpr size_t kTrimPeriodCount = 16;
+
 bool IsIncomplete(const SegmentCopy& copy) {
   return copy.IsUsable() && (copy.GetState() != pb::COPY_READY || copy.chain.GetHoleEnd().has_value());
 }
@@ -64,9 +69,9 @@ void Gossip::Start() {
     while (true) {
       Sleep(options_.gossip_period);
       for (const auto& [segment, copy] : store_.GetCopies()) {
-        const bool holds_chunks = copy->is_log_only && copy->chain.GetTail() > copy->chain.GetBase();
-        if (holds_chunks || IsIncomplete(*copy)) RequestRound(copy);
+        if (IsIncomplete(*copy)) RequestRound(copy);
       }
+      TrimLogOnlyCopies();
       Spawn([this] { CompareWithNextPeer(); });
     }
   });
@@ -98,6 +103,30 @@ void Gossip::CompareWithNextPeer() {
     const auto entry = store_.GetCopies().find(description.status().segment());
     if (entry == store_.GetCopies().end()) continue;
     if (Lsn::FromValue(description.status().scl()) > entry->second->chain.GetTail()) RequestRound(entry->second);
+  }
+}
+
+void Gossip::TrimLogOnlyCopies() {
+  std::vector<CopyPointer> copies = store_.ListCopies();
+  std::erase_if(copies, [](const CopyPointer& copy) {
+    return !copy->is_log_only || !copy->IsUsable() || copy->is_gossip_running ||
+           copy->chain.GetTail() <= copy->chain.GetBase();
+  });
+  std::ranges::stable_sort(copies, {}, &SegmentCopy::trim_time);
+  copies.resize((copies.size() + kTrimPeriodCount - 1) / kTrimPeriodCount);
+  for (const CopyPointer& copy : copies) {
+    copy->trim_time = GetTime();
+    Spawn([this, copy] {
+      const QuorumRule rule = copy->rule;
+      const uint32_t membership_epoch = copy->membership_epoch;
+      const Epoch epoch = store_.GetEpoch();
+      const std::vector<PeerCopy> peers = CompareWithPeers(*copy, rule, rule.GetFullCopies());
+      // A running round advances the base itself.
+      if (!copy->IsUsable() || store_.GetEpoch() != epoch || std::exchange(copy->is_gossip_running, true)) return;
+      AdvanceLogOnlyBase(*copy, rule, membership_epoch, peers);
+      if (copy->is_gossip_requested) RunRounds(*copy);
+      copy->is_gossip_running = false;
+    });
   }
 }
 
@@ -135,7 +164,8 @@ bool Gossip::RunRound(SegmentCopy& copy) {
   const QuorumRule rule = copy.rule;
   const uint32_t membership_epoch = copy.membership_epoch;
   const Epoch epoch = store_.GetEpoch();
-  const std::vector<PeerCopy> peers = CompareWithPeers(copy, rule);
+  // A log-only learner has acknowledged nothing that counts, and has no pages.
+  const std::vector<PeerCopy> peers = CompareWithPeers(copy, rule, rule.GetVoters() | rule.GetFullCopies());
   // After a change of epoch, the peers' SCLs may be void.
   const auto is_current = [&] { return copy.IsUsable() && store_.GetEpoch() == epoch; };
   if (!is_current()) return false;
@@ -156,11 +186,38 @@ bool Gossip::RunRound(SegmentCopy& copy) {
   return true;
 }
 
-std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule) {
+absl::StatusOr<pb::CompareCopiesReply> Gossip::CompareWithPeer(Peer& peer, const std::string& site,
+                                                               const pb::CompareCopiesRequest& request,
+                                                               const bool& is_needed) {
+  const auto send_request = [&] {
+    auto reply = peer.gossip_client.Call<pb::CompareCopiesReply>(request, GetTime() + options_.comparison_timeout);
+    peer.answer_time = reply.ok() ? GetTime() : TimePoint::min();
+    return reply;
+  };
+  const auto needs_attempt = [&] { return !peer.is_connecting && peer.answer_time < GetTime() - kConnectionLifetime; };
+  if (!needs_attempt()) return send_request();
+
+  // The limit is per site, so that attempts to reach a site that is down do not delay the others.
+  Semaphore& attempts =
+      connection_attempts_by_site_.try_emplace(site, options_.max_connection_attempts_per_site).first->second;
+  attempts.Acquire();
+  if (!is_needed || !needs_attempt()) {
+    attempts.Release();
+    return is_needed ? send_request() : absl::CancelledError("the round has ended");
+  }
+  peer.is_connecting = true;
+  auto reply = send_request();
+  peer.is_connecting = false;
+  attempts.Release();
+  return reply;
+}
+
+std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule, MemberSet members) {
   // Shared with the calls, which may outlive this function.
   struct Answers {
     std::vector<PeerCopy> peers;
     size_t pending_count = 0;
+    bool are_needed = true;
     Event event;
   };
   const auto answers = std::make_shared<Answers>();
@@ -170,12 +227,11 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
   for (size_t index = 0; index < rule.GetMembers().size(); ++index) {
     const pb::Copy& member = rule.GetMembers()[index];
     const std::shared_ptr<Peer> peer = peers_.FindPeer(member.node());
-    if (peer == nullptr) continue;
+    if (peer == nullptr || (members & GetMemberBit(index)) == 0) continue;
     *request.mutable_copies(0) = CreateCopyReference(copy.segment, member.id());
     ++answers->pending_count;
-    Spawn([this, answers, request, peer, index] {
-      const auto reply =
-          peer->gossip_client.Call<pb::CompareCopiesReply>(request, GetTime() + options_.comparison_timeout);
+    Spawn([this, answers, request, peer, index, site = member.site()] {
+      const auto reply = CompareWithPeer(*peer, site, request, answers->are_needed);
       if (reply.ok()) store_.AdoptProgress(reply->progress());
       if (reply.ok() && reply->copies_size() == 1 && reply->copies(0).status().state() != pb::COPY_FAILED) {
         answers->peers.push_back({peer, index, reply->copies(0)});
@@ -193,6 +249,7 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
     }
     if (!answers->event.Wait(deadline)) break;
   }
+  answers->are_needed = false;
   return answers->peers;
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "storage/copy_store.h"
@@ -31,11 +33,16 @@ class Gossip {
 
  private:
   void CompareWithNextPeer();
+  void TrimLogOnlyCopies();
   void RunRounds(SegmentCopy& copy);
   // Returns true if the copy has reached every peer that answered.
   bool RunRound(SegmentCopy& copy);
-  // The usable copies of the peers that answer, fastest first.
-  std::vector<PeerCopy> CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule);
+  // The usable copies of those `members` that answer, fastest first.
+  std::vector<PeerCopy> CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule, MemberSet members);
+  // May first wait for other connection attempts to `site`, and returns Cancelled if `is_needed` is false by then.
+  absl::StatusOr<pb::CompareCopiesReply> CompareWithPeer(Peer& peer, const std::string& site,
+                                                         const pb::CompareCopiesRequest& request,
+                                                         const bool& is_needed);
   // `rule` is that of `membership_epoch`.
   void AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint32_t membership_epoch,
                           std::span<const PeerCopy> peers);
@@ -49,6 +56,7 @@ class Gossip {
   PeerDirectory& peers_;
   PageTransfer& transfer_;
   const Materializer& materializer_;
+  std::map<std::string, Semaphore> connection_attempts_by_site_;
   uint64_t fetched_bytes_ = 0;
 };
 

@@ -20,6 +20,10 @@ struct Peer {
   RpcClient gossip_client;
   // Separate, so that decrypting pages takes no time from commits, and gossip does not queue behind them.
   RpcClient page_client;
+  // When it last answered a comparison, unless one has failed since.
+  TimePoint answer_time = TimePoint::min();
+  // A comparison that may have to open the connection is running.
+  bool is_connecting = false;
 };
 
 // Another node's copy of a segment, as that node has just described it.

@@ -82,6 +82,8 @@ struct SegmentCopy {
   // When the periodic comparison last chose a peer of this copy, and how often it has.
   TimePoint comparison_time;
   size_t comparison_count = 0;
+  // When a log-only copy last asked the full copies what it may discard.
+  TimePoint trim_time;
   // Set during a page transfer.
   std::optional<pb::NodeStatus::Transfer> transfer;
 };

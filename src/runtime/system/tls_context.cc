@@ -102,6 +102,8 @@ absl::StatusOr<OpenSslPointer<SSL>> TlsContext::CreateSession(TlsRole role) {
   if (role != TlsRole::kPublicServer) {
     SSL_set_verify(session.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_set_default_read_buffer_len(session.get(), kPeerReadBufferBytes);
+    // A storage node has hundreds of idle peers.
+    SSL_set_mode(session.get(), SSL_MODE_RELEASE_BUFFERS);
   }
   if (role == TlsRole::kMutualClient) {
     SSL_set_connect_state(session.get());
