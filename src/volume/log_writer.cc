@@ -91,6 +91,18 @@ void LogWriter::StopAdmission(std::string reason) {
   admission_changed_.NotifyAll();
 }
 
+Duration LogWriter::ComputeBatchInterval(size_t node_count) const {
+  const VolumeOptions& options = state_.options;
+  const Duration min_interval = options.message_interval * node_count;
+  if (tracker_.GetOldestBatch() == nullptr) return min_interval;
+  const Duration max_interval = options.max_message_interval * node_count;
+  // The latency includes the wait for the seal, so half of it keeps about one batch in flight.
+  return std::max(min_interval,
+                  max_interval > options.max_batch_interval
+                      ? std::min(smoothed_latency_ / 2, max_interval)
+                      : std::min(smoothed_latency_ / options.batches_per_round_trip, options.max_batch_interval));
+}
+
 // A batch is sealed as soon as a record is waiting, unless the previous batch was too recent. So an idle volume adds
 // no delay, and a busy one sends batches that grow with the load.
 void LogWriter::RunSealer() {
@@ -103,12 +115,7 @@ void LogWriter::RunSealer() {
     std::unique_lock lock(mutex_);
     // Half a queue, so that a node which completes the quorum never overflows its own.
     while (sealed_bytes_ - complete_bytes_ > options.max_queue_bytes / 2) window_opened_.Wait(lock);
-    Duration interval = options.message_interval * last_node_count;
-    if (tracker_.GetOldestBatch() != nullptr) {
-      const Duration max_interval =
-          std::max<Duration>(options.max_batch_interval, options.max_message_interval * last_node_count);
-      interval = std::max(interval, std::min(smoothed_latency_ / options.batches_per_round_trip, max_interval));
-    }
+    const Duration interval = ComputeBatchInterval(last_node_count);
     lock.unlock();
     if (is_backlogged) {
       Yield();

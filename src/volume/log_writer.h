@@ -62,6 +62,8 @@ class LogWriter final : private AppendStream::Owner {
     std::string_view chunk;
   };
 
+  // The least time between a batch that went to `node_count` nodes and the next. Needs `mutex_`.
+  [[nodiscard]] Duration ComputeBatchInterval(size_t node_count) const;
   [[noreturn]] void RunSealer();
   // Returns the number of nodes that the batch goes to.
   size_t DispatchBatch(const BatchPointer& batch);

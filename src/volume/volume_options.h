@@ -55,9 +55,9 @@ struct VolumeOptions {
   Duration max_batch_interval = 2ms;
   // A batch that went to N nodes also delays the next by N times this, which caps the message rate of a large cluster.
   Duration message_interval = 8us;
-  // N times this replaces `max_batch_interval` if it is longer, so that a network which cannot carry that message rate
-  // gets fewer and larger messages instead of a queue. See journal/scale.md.
-  Duration max_message_interval = 150us;
+  // If N times this exceeds `max_batch_interval`, the next batch instead waits for half the commit latency, up to that
+  // product. A network that cannot carry the message rate then gets larger messages, not a queue (journal/scale.md).
+  Duration max_message_interval = 80us;
 };
 
 }  // namespace hexad::volume

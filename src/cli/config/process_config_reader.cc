@@ -147,7 +147,6 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadInteger("network_thread_count", volume.network_thread_count, 1, kMaxThreadCount);
   table.ReadDuration("message_interval", volume.message_interval, Duration::zero());
   table.ReadDuration("max_message_interval", volume.max_message_interval, Duration::zero());
-  table.ReadInteger("batches_per_round_trip", volume.batches_per_round_trip, 2, 100);
   table.ReadDuration("max_snapshot_age", volume.max_snapshot_age, 1s);
   table.ReadDuration("silence_timeout", volume.silence_timeout, 2 * volume.heartbeat_period);
   table.ReadSize("max_undurable_redo", volume.max_undurable_bytes, kMebibyte);
