@@ -46,6 +46,23 @@ Three changes fix it, and none is enough alone:
 The cost is an atomic load per write statement and a virtual call per held message. It was not measured. A refusal still
 waits behind the same connection's earlier held output, because replies are ordered.
 
+## A wrong guess: the leaf tells a lock's holder all it must see
+
+Locks are released before the commit is durable, and snapshots start at the durable position. So taking a row lock raises
+the session's snapshot to the last commit of the row's leaf. That misses a holder that locked the row and changed only
+other rows, which is how an application guards an account while it sums the entries and adds one. Eight clients that each
+appended 50 entries, numbered by counting under such a lock, produced 200 distinct numbers instead of 400. The isolation
+tests missed it because they wait for each COMMIT's reply, and by then the commit is durable.
+
+| Option | Objection |
+|---|---|
+| Keep such locks until the commit is durable | One transaction per round trip on a hot account |
+| Rewrite the locked row | Redo for nothing, and a false 40001 under REPEATABLE READ |
+| Raise every locker's snapshot to the newest commit | Reads a cache line of every loop, and holds each reply for unrelated commits |
+| Record the commit in one of 1,024 words, chosen by the lock's hash (chosen) | One more load per lock; a collision can hold a reply for an unrelated commit |
+
+Only the last was built. Its cost was not measured.
+
 ## Prefetching for a pipeline
 
 Statements run in order, so a pipelined transaction took its cache misses one after another, with row locks held.
