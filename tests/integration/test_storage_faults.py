@@ -117,11 +117,17 @@ def test_replace_all_six_copies(create_cluster, start_load):
     cluster = create_cluster(nodes_per_site=4)
     load = start_load(cluster.dsn)
     original_ids = {copy["id"] for copy in cluster.get_status()["segments"][0]["copies"]}
-    for _ in range(6):
-        # Rebalancing moves copies to the wiped nodes, so the current membership decides which node is next.
+
+    def replace_next_copy():
+        """Returns the copy's former node, or None if rebalancing onto a wiped node has moved the copy first."""
         copies = [copy for copy in cluster.get_status()["segments"][0]["copies"] if not copy["log_only"]]
         node = max(copies, key=lambda copy: copy["id"] in original_ids)["node"]
-        cluster.run_command("copy", "replace", 0, node)
+        result = cluster.run_command("copy", "replace", 0, node, check=False)
+        assert result.returncode == 0 or f"has no full voter on node {node}" in result.stderr, result.stderr
+        return node if result.returncode == 0 else None
+
+    for _ in range(6):
+        node = wait_until(replace_next_copy, "a copy of segment 0 is replaced")
         cluster.wipe_processes(node)
         cluster.start_processes(node)
         cluster.wait_for_status(
