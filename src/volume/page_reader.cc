@@ -16,6 +16,9 @@ constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kMinHedgeDelay = 500us;
 constexpr Duration kMaxHedgeDelay = 200ms;
+constexpr double kHedgeBudgetPerRead = 0.03;
+// Bounds both the budget and the debt.
+constexpr double kMaxHedgeBudget = 512;
 // Until a node has been measured.
 constexpr Duration kLocalLatency = 200us;
 constexpr Duration kRemoteLatency = 1ms;
@@ -65,6 +68,7 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
   MemberSet candidates = route.rule.GetVoters() & route.rule.GetFullCopies();
   TimePoint hedge_time = TimePoint::min();
   std::unique_lock lock(mutex_);
+  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead, kMaxHedgeBudget);
   while (round->page_bytes.empty()) {
     const TimePoint now = GetTime();
     const bool is_overdue = now >= hedge_time;
@@ -85,8 +89,10 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
       if (candidates != 0) {
         const size_t member = ChooseMember(route, candidates, preferred, now);
         candidates &= ~GetMemberBit(member);
+        if (round->outstanding != 0) hedge_budget_ = std::max(hedge_budget_ - 1, -kMaxHedgeBudget);
         // Each further hedge waits longer, so that a general slowdown does not multiply the requests.
-        hedge_time = now + hedge_delay_ * (1 << std::min(2 * std::popcount(round->outstanding), 4));
+        const int hedge_count = hedge_budget_ < 0 ? 2 : std::min(std::popcount(round->outstanding), 2);
+        hedge_time = now + hedge_delay_ * (1 << 2 * hedge_count);
         round->outstanding |= GetMemberBit(member);
         ++GetLoad(*route.nodes[member]).outstanding_count;
         lock.unlock();

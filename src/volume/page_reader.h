@@ -11,7 +11,8 @@
 namespace hexad::volume {
 
 // Reads a page from one copy: the quickest that is likely to have it. It asks a second copy when the first refuses,
-// or is slower than 98% of recent reads. Thread-safe.
+// or is slower than 98% of recent reads. Latencies come in bursts that this estimate cannot follow, so while hedges
+// exceed their budget, a read waits much longer for its first copy. Thread-safe.
 class PageReader {
  public:
   explicit PageReader(VolumeState& state) : state_(state) {}
@@ -55,6 +56,8 @@ class PageReader {
   // Indexed by Node::index.
   std::deque<NodeLoad> loads_;
   Duration hedge_delay_ = 5ms;
+  // Each read adds a fraction, and each hedge takes one.
+  double hedge_budget_ = 64;
 };
 
 }  // namespace hexad::volume
