@@ -27,3 +27,12 @@ The first `hexad local up` took 9.3 s, of which 8.4 s passed before etcd answere
 after another, whether it is already a member. Nine members started together have all opened their peer ports but serve
 none of them yet, so each waits about a second for each of the other eight. Starting one member first, and the rest once
 it serves, took 1.5 s (one run each, 32 shared cores).
+
+## Members that rejoin together
+
+The promise check wiped a site's three members and started them at once. They either waited for each other for good,
+in etcd's version request, which has no timeout, or one exited because another had changed the member list.
+
+A lock in etcd, held until its holder has started, fixed three attempts of four. In the fourth, the joiner fetched the
+member list from a peer that had not applied the change, started under its *removed* identity, and exited. A
+linearizable read through every member before starting fixed that: eight attempts of eight rejoined, in 4 to 5 s.

@@ -11,7 +11,7 @@ hexad_add_library(cli
           common/files.cc common/machine.cc common/progress.cc common/sockets.cc common/subprocess.cc common/units.cc
           config/cluster_config.cc config/cluster_directory.cc config/process_config_reader.cc
           config/process_directory.cc config/table_reader.cc
-          daemon/daemon_commands.cc daemon/etcd_member.cc
+          daemon/daemon_commands.cc daemon/etcd_join_lock.cc daemon/etcd_member.cc
           local/local_cluster.cc local/local_commands.cc local/local_layout.cc local/local_process.cc local/local_up.cc
           local/port_reservation.cc local/site_network.cc
   LIBRARIES hexad_controller hexad_server hexad_storage CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::LIBPQ

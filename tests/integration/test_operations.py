@@ -73,6 +73,16 @@ def test_replace_etcd_member(create_cluster, start_load):
     load.finish_without_failures()
 
 
+def test_wiped_etcd_members_rejoin_together(create_cluster):
+    cluster = create_cluster()
+    names = ("etcd-a1", "etcd-a2", "etcd-a3")
+    for _ in range(3):
+        cluster.wipe_processes(*names)
+        cluster.start_processes(*names)
+        cluster.wait_until_healthy()
+        assert cluster.get_status()["unhealthy_etcd_members"] == []
+
+
 def test_rolling_restart(create_cluster, start_load):
     def restart_process(name):
         cluster.stop_processes(name)

@@ -9,6 +9,7 @@
 #include "cli/common/command_error.h"
 #include "cli/common/sockets.h"
 #include "cli/common/subprocess.h"
+#include "cli/daemon/etcd_join_lock.h"
 #include "runtime/fiber.h"
 
 namespace hexad::cli {
@@ -16,6 +17,7 @@ namespace {
 
 // Short, because a member that is itself joining accepts connections before it answers them.
 constexpr Duration kMemberRequestTimeout = 3s;
+constexpr Duration kCatchUpTimeout = 1s;
 
 // The entries of etcd's --initial-cluster, as "NAME=PEER_URL".
 using InitialCluster = std::vector<std::string>;
@@ -33,6 +35,7 @@ InitialCluster ListConfiguredMembers(const ClusterConfig& config) {
 }
 
 absl::StatusOr<InitialCluster> ReplaceIdentity(metadata::EtcdClient& etcd, const ProcessConfig& member) {
+  HEXAD_RETURN_IF_ERROR(AcquireJoinLock(etcd, member.name, kMemberRequestTimeout));
   HEXAD_RETURN_IF_ERROR(RemoveEtcdIdentity(etcd, member));
   HEXAD_ASSIGN_OR_RETURN(const auto peers, etcd.AddMember(GetPeerUrl(member), GetTime() + kMemberRequestTimeout));
   InitialCluster entries;
@@ -43,6 +46,16 @@ absl::StatusOr<InitialCluster> ReplaceIdentity(metadata::EtcdClient& etcd, const
     }
   }
   return entries;
+}
+
+// A starting member takes its identity from the first member that answers, which may not have applied the change yet.
+// A linearizable read returns only once its member has. One that does not answer here will not be asked either.
+void WaitUntilMembersAreCurrent(Environment& environment, const ClusterConfig& config) {
+  const std::vector<const ProcessConfig*> members = config.ListProcesses(ProcessKind::kEtcd);
+  RunConcurrently(members.size(), members.size(), [&](size_t index) {
+    metadata::EtcdClient etcd(environment, {.endpoints = {{members[index]->GetAddress(), members[index]->site}}});
+    etcd.Execute({.reads = {{.key = "/"}}}, GetTime() + kCatchUpTimeout).IgnoreError();
+  });
 }
 
 InitialCluster RejoinCluster(const ProcessDirectory& directory, const ClusterConfig& config,
@@ -61,6 +74,7 @@ InitialCluster RejoinCluster(const ProcessDirectory& directory, const ClusterCon
       spdlog::warn("cannot rejoin etcd yet: {}", GetMessage(entries.status()));
       Sleep(500ms);
     }
+    WaitUntilMembersAreCurrent(environment, config);
   });
   return *entries;
 }
