@@ -69,3 +69,20 @@ Each thread now has its own library context. Opening 512 connections went from 1
 
 Under load, 49% of the generator's CPU is in the kernel, 20% in OpenSSL, 15% in libpq and 7% in its own code. Nothing was
 changed: the remaining gain needs a client that is not libpq.
+
+## Beside PostgreSQL
+
+`scripts/bench sql --duration 3`, once, at a load of 90 to 135, for 100,000 and 1,000,000 rows. The rates favour PostgreSQL
+for the scheduling reason above. CPU is for each row or transaction, in all processes; Hexad's includes TLS and idle processes.
+
+| Workload | Hexad's rate over PostgreSQL's | Hexad's CPU, µs | PostgreSQL's CPU, µs |
+|---|---|---|---|
+| `COPY` | 0.71, 0.67 | 19, 23 | 9.5, 9.6 |
+| Index build | 0.18, 0.67 | 11, 3.1 | 1.5, 1.4 |
+| Full scan | 1.44, 1.21 | 0.34, 0.24 | 0.20, 0.27 |
+| Point read | 0.31, 0.33 | 40, 51 | 24, 30 |
+| Primary key range | 0.55, 0.44 | 64, 87 | 83, 90 |
+| Index range | 0.29, 0.42 | 133, 139 | 85, 140 |
+| sysbench `oltp_write_only` | 1.40, 1.13 | 785, 1,018 | 1,182, 1,347 |
+| sysbench `oltp_read_write` | 0.52, 0.51 | 2,139, 2,416 | 2,669, 2,725 |
+| pgbench | 12.3, 2.85 | 1,605, 1,068 | 9,610, 1,913 |
