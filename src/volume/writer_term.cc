@@ -184,13 +184,18 @@ absl::Status WriterTerm::ServeReplica(const pb::OpenRedoStream& request, Channel
 
 absl::Status WriterTerm::Verify(pb::VerifyReply& reply) {
   if (!is_promoted_) return absl::UnavailableError("this server is still recovering the volume");
-  std::unique_lock lock(mutex_);
-  const auto held_snapshot = held_snapshots_.insert(state_.durable_lsn.GetLsn());
-  lock.unlock();
-  const absl::Status status = CompareCopies(state_, *held_snapshot, reply);
-  lock.lock();
-  held_snapshots_.erase(held_snapshot);
-  lock.unlock();
+  std::optional<std::multiset<Lsn>::iterator> held_snapshot;
+  const auto acquire_snapshot = [&] {
+    const std::scoped_lock lock(mutex_);
+    if (held_snapshot) held_snapshots_.erase(*held_snapshot);
+    held_snapshot = held_snapshots_.insert(state_.durable_lsn.GetLsn());
+    return **held_snapshot;
+  };
+  const absl::Status status = CompareCopies(state_, acquire_snapshot, reply);
+  if (held_snapshot) {
+    const std::scoped_lock lock(mutex_);
+    held_snapshots_.erase(*held_snapshot);
+  }
   HEXAD_RETURN_IF_ERROR(status);
   HEXAD_ASSIGN_OR_RETURN(*reply.mutable_engine_summary(), listener_.CheckContents());
   return absl::OkStatus();

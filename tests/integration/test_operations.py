@@ -3,6 +3,7 @@
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -170,3 +171,18 @@ def test_metrics_and_alert_rules(cluster):
     assert "etcd_server_has_leader 1" in cluster.fetch_metrics("etcd-a1")
     subprocess.run(["promtool", "check", "rules", ALERT_RULES], check=True)
     assert set(re.findall(r"hexad_\w+", ALERT_RULES.read_text())) <= exported_names
+
+
+def test_verify_finishes_under_load(create_cluster, start_load):
+    settings = {"server.max_snapshot_age": "1s", "server.cache_size": "8MiB", "storage.redo_memory": "16MiB"}
+    cluster = create_cluster(settings=settings)
+    load = start_load(cluster.dsn, accounts=100_000)
+    # The paused node delays its first range until the snapshot has expired and the other nodes have collected it.
+    cluster.pause_processes("storage-a1")
+    with ThreadPoolExecutor() as executor:
+        verification = executor.submit(cluster.run_command, "verify")
+        load.wait_for_commits(second_count=6)
+        cluster.resume_processes("storage-a1")
+        print(verification.result().stdout)
+        assert verification.result().stdout.startswith("OK")
+    load.finish_and_verify()

@@ -70,8 +70,13 @@ void VerifyCluster(const ClusterDirectory&, ClusterClient& client) {
   }
   if (absl::IsDataLoss(result.status())) throw CommandError("verification FAILED: {}", GetMessage(result.status()));
   const pb::VerifyReply reply = GetValueOrThrow(std::move(result), "complete the verification");
-  fmt::print("OK: {} pages in {} segments are identical on all {} copies at LSN {}\n{}\n", reply.page_count(),
-             reply.segment_count(), reply.copy_count(), Lsn::FromValue(reply.snapshot_lsn()), reply.engine_summary());
+  std::string position = fmt::format("at LSN {}", Lsn::FromValue(reply.snapshot_lsn()));
+  if (reply.last_snapshot_lsn() > reply.snapshot_lsn()) {
+    position = fmt::format("at one LSN for each range of pages, from {} to {}", Lsn::FromValue(reply.snapshot_lsn()),
+                           Lsn::FromValue(reply.last_snapshot_lsn()));
+  }
+  fmt::print("OK: {} pages in {} segments are identical on all {} copies {}\n{}\n", reply.page_count(),
+             reply.segment_count(), reply.copy_count(), position, reply.engine_summary());
 }
 
 void SwitchOver(ClusterClient& client, const std::string& requested_name) {

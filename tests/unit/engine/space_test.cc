@@ -26,6 +26,36 @@ class SpaceTest : public SimulatedEngineTest {
     return storage->GetStatistics().operation_bytes - start_bytes;
   }
 
+  // Appends a record that bypasses the engine, and restarts the engine so that it reads the page.
+  void CorruptPage(PageId page_id, const std::string& operations) {
+    Page page;
+    ASSERT_TRUE(writer->volume.ReadPage(page_id, writer->volume.GetDurableLsn(), page, kNoDeadline).ok());
+    RedoTransaction redo;
+    redo.AddRecord(page_id, page.version, operations);
+    writer->volume.Append(redo);
+    writer = &database->RestartWriter();
+  }
+
+  // Verifies with a cold cache while commits split, merge, free and reuse leaves, and old versions are collected.
+  absl::StatusOr<std::string> VerifyWhileSnapshotsExpire(uint64_t row_count) {
+    writer = &database->RestartWriter();
+    storage->SetReadHook([](PageId) {
+      Sleep(1ms);
+      return absl::OkStatus();
+    });
+    absl::StatusOr<std::string> summary;
+    BackgroundCall verification([&] { summary = writer->engine->CheckContents(); });
+    for (uint64_t round = 0; !verification.IsFinished(); ++round) {
+      const uint64_t begin = round * 7919 % (row_count - 500);
+      writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, begin, begin + 500); });
+      Sleep(2ms);
+      writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, begin, begin + 500, kRow + kRow); });
+      storage->CollectVersions(/*ignores_snapshots=*/true);
+    }
+    storage->SetReadHook(nullptr);
+    return summary;
+  }
+
   size_t CountPageReads(const std::function<void()>& body) {
     const size_t start_count = storage->GetStatistics().page_read_count;
     body();
@@ -196,27 +226,48 @@ TEST_F(SpaceTest, CommitOfMorePagesThanTheCacheHoldsIsRefused) {
   });
 }
 
+TEST_F(SpaceTest, VerificationOutlastsItsSnapshotAndStillFindsALeakedPage) {
+  constexpr uint64_t kRowCount = 60'000;
+  RunTest([&] {
+    LoadRows(tree, kRowCount);
+    const absl::StatusOr<std::string> summary = VerifyWhileSnapshotsExpire(kRowCount);
+    ASSERT_TRUE(summary.ok()) << summary.status();
+    EXPECT_THAT(*summary, HasSubstr("at several snapshots"));
+
+    const PageGroup unused_group{.segment = writer->volume.GetSegmentCount() - 1};
+    std::string operations;
+    AppendWriteBytes(operations, kRawDataOffset + GetBitmapByteIndex(248), "\x01");
+    CorruptPage(unused_group.GetBitmapPage(), operations);
+    EXPECT_THAT(
+        VerifyWhileSnapshotsExpire(kRowCount).status().ToString(),
+        HasSubstr(fmt::format("page 248 of segment {} is marked allocated, but unreachable", unused_group.segment)));
+  });
+}
+
+TEST_F(SpaceTest, VerificationThatCannotProgressNamesTheRemedy) {
+  RunTest([&] {
+    LoadRows(tree, 1000);
+    writer = &database->RestartWriter();
+    storage->SetReadHook([](PageId) { return absl::OutOfRangeError("the version was collected"); });
+    const absl::Status status = writer->engine->CheckContents().status();
+    EXPECT_TRUE(absl::IsUnavailable(status));
+    EXPECT_THAT(status.ToString(), HasSubstr("raise max_snapshot_age"));
+    storage->SetReadHook(nullptr);
+  });
+}
+
 TEST_F(SpaceTest, VerificationFindsALeakedPageAndMisorderedKeys) {
   RunTest([&] {
-    // Appends a record behind the engine's back, and restarts it so that it reads the page.
-    const auto corrupt_page = [&](PageId page_id, const std::string& operations) {
-      Page page;
-      ASSERT_TRUE(writer->volume.ReadPage(page_id, writer->volume.GetDurableLsn(), page, kNoDeadline).ok());
-      RedoTransaction redo;
-      redo.AddRecord(page_id, page.version, operations);
-      writer->volume.Append(redo);
-      writer = &database->RestartWriter();
-    };
     std::string operations;
     AppendWriteBytes(operations, kRawDataOffset + GetBitmapByteIndex(200), "\x01");
-    corrupt_page(PageGroup().GetBitmapPage(), operations);
+    CorruptPage(PageGroup().GetBitmapPage(), operations);
     EXPECT_THAT(writer->engine->CheckContents().status().ToString(),
                 HasSubstr("page 200 of segment 0 is marked allocated, but unreachable"));
 
     writer->Run([&](Transaction& transaction) { PutRange(transaction, kCatalogTree, 0, 2, ""); });
     operations.clear();
     AppendSpliceCell(operations, 0, 1, 1, "9");
-    corrupt_page(kCatalogRootPage, operations);
+    CorruptPage(kCatalogRootPage, operations);
     EXPECT_THAT(writer->engine->CheckContents().status().ToString(), HasSubstr("has keys out of order"));
   });
 }
