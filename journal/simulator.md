@@ -40,6 +40,9 @@ function above 4%. Linking mimalloc made no difference that this noise let me se
 
 Only the first lost data. The others were failures of liveness, which only the convergence check shows.
 
+After the last of these fixes, 15,000 seeds passed on one build and 14,000 others on a later one. 100,000 seeds have not
+been run on a single build. 300 seeds passed under AddressSanitizer and UndefinedBehaviorSanitizer, on an earlier build.
+
 ## Wrong guesses
 
 - The first four failures were the harness's: its operator could reach a partitioned site, so it saw no need to vouch.
@@ -67,4 +70,4 @@ with the build. A patch passes only on the kind of failure that it names, so a m
 | Skipping the lease check | 594 | Stale read |
 | A replica that shows records above VDL | 1 | The writer lacks what a replica has shown |
 
-Two of these take hundreds of seeds, so the 200 that CTest runs would miss them. Run thousands after a protocol change.
+Two of these take hundreds of seeds, so the 200 that CTest runs may miss them. Run thousands after a protocol change.

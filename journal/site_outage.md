@@ -65,4 +65,5 @@ about 2,000 records behind, and the log-only voters could not be removed.
 | None, with log-only copies discarding chunks when they hold too many | They would fetch the same chunks by gossip. Not built |
 
 With two, the other two full copies can still lag while the load lasts, as two of six can with every site up. The table
-of results predates this rule, and the model's 0.018% does not include it.
+of results predates this rule, and the model's 0.018% does not include it. With the rule, seed 1 was blocked for 9.1% of
+the first 60 s and 0% of the next 400 s.
