@@ -2,14 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 
 namespace hexad::volume {
 namespace {
 
-// Long enough to read every membership of a large volume.
-constexpr Duration kReadTimeout = 5s;
+// The timeout starts short, so that one lost request does not hide etcd's return for long. It doubles while reads
+// exceed it, up to what is enough to read every membership of a large volume.
+constexpr Duration kMinReadTimeout = 500ms;
+constexpr Duration kMaxReadTimeout = 5s;
 // Bounds the load on etcd when refreshes are requested continuously.
 constexpr Duration kMinReadInterval = 2ms;
 
@@ -17,9 +21,11 @@ constexpr Duration kMinReadInterval = 2ms;
 
 void MetadataPoller::Run() {
   bool has_failed = false;
+  Duration timeout = kMinReadTimeout;
   while (true) {
     const metadata::Revision known_revision = GetView()->revision;
-    absl::StatusOr<metadata::VolumeView> view = store_.ReadVolume(known_revision, GetTime() + kReadTimeout);
+    absl::StatusOr<metadata::VolumeView> view = store_.ReadVolume(known_revision, GetTime() + timeout);
+    timeout = absl::IsDeadlineExceeded(view.status()) ? std::min(2 * timeout, kMaxReadTimeout) : kMinReadTimeout;
     if (!view.ok()) {
       if (!std::exchange(has_failed, true)) spdlog::warn("cannot read etcd: {}", GetMessage(view.status()));
       Sleep(period_);
