@@ -1,10 +1,17 @@
 #include "storage/append_stream.h"
 
+#include <algorithm>
+
 #include "protocol/append_frame.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
 namespace hexad::storage {
+namespace {
+
+constexpr int kOverloadPollsPerPeriod = 50;
+
+}  // namespace
 
 AppendStream::AppendStream(CopyStore& store, const StorageOptions& options, const Materializer& materializer,
                            Gossip& gossip, MembershipFollower& memberships, TransferThrottle& throttle,
@@ -20,6 +27,7 @@ AppendStream::AppendStream(CopyStore& store, const StorageOptions& options, cons
 absl::Status AppendStream::Serve(const pb::OpenAppendStream& request) {
   epoch_ = request.volume_epoch().epoch();
   store_.EnterEpoch(request.volume_epoch());
+  gossip_.ResetIdleTime();
   // The first reply makes the node reachable (I12), which it must not become while its disk is stalled.
   Wal& wal = store_.GetWal();
   if (!wal.WaitUntilDurable(wal.GetAppendPosition(), GetTime() + options_.reply_timeout)) {
@@ -44,6 +52,7 @@ absl::Status AppendStream::ReceiveFrames() {
   while (true) {
     store_.GetWal().WaitForBufferSpace();
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
+    WaitForOverloadToEnd();
     // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
     if (store_.GetEpoch() != epoch_) {
       RecordProbe("storage.frame_fenced");
@@ -51,6 +60,19 @@ absl::Status AppendStream::ReceiveFrames() {
     }
     HEXAD_RETURN_IF_ERROR(ProcessFrame(payload));
   }
+}
+
+// A jump of the minimum read point can overload the node for a few milliseconds. A chunk that is discarded then, and
+// that the quorum needs, would delay every commit until the writer resends it.
+void AppendStream::WaitForOverloadToEnd() {
+  if (materializer_.IsOverloaded()) {
+    overload_deadline_ = std::min(overload_deadline_, GetTime() + options_.max_acknowledgement_delay);
+  }
+  while (materializer_.IsOverloaded()) {
+    if (GetTime() >= overload_deadline_) return;
+    Sleep(options_.maintenance_period / kOverloadPollsPerPeriod);
+  }
+  overload_deadline_ = kNoDeadline;
 }
 
 absl::Status AppendStream::ProcessFrame(std::string_view payload) {

@@ -33,6 +33,7 @@ class AppendStream {
   };
 
   absl::Status ReceiveFrames();
+  void WaitForOverloadToEnd();
   absl::Status ProcessFrame(std::string_view payload);
   absl::Status SendReplies();
   // Returns false if nothing has changed since the last reply.
@@ -47,6 +48,8 @@ class AppendStream {
   Channel& channel_;
 
   Epoch epoch_ = 0;
+  // Until when frames wait for the current overload to end, instead of being discarded.
+  TimePoint overload_deadline_ = kNoDeadline;
   bool is_receiving_ = true;
   // For each frame that is not yet counted, the WAL position that must be durable first.
   std::deque<WalPosition> frame_positions_;

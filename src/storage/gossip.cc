@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kConnectionLifetime = 60s;
 // The log-only copies are trimmed in turn, each within this many gossip periods.
 constexpr size_t kTrimPeriodCount = 16;
+// Once every copy has been compared with no need for a round, and at least this many periods have passed, comparisons
+// are this many times rarer.
+constexpr size_t kMinIdlePeriodCount = 30;
+constexpr size_t kIdleSlowdown = 10;
 
 bool IsIncomplete(const SegmentCopy& copy) {
   return copy.IsUsable() && (copy.GetState() != pb::COPY_READY || copy.chain.GetHoleEnd().has_value());
@@ -72,7 +76,9 @@ void Gossip::Start() {
         if (IsIncomplete(*copy)) RequestRound(copy);
       }
       TrimLogOnlyCopies();
-      Spawn([this] { CompareWithNextPeer(); });
+      // Each comparison is likely to open a connection, whose handshake and buffers would dominate an idle node's cost.
+      const bool is_idle = ++idle_period_count_ > std::max(store_.GetCopies().size(), kMinIdlePeriodCount);
+      if (!is_idle || idle_period_count_ % kIdleSlowdown == 0) Spawn([this] { CompareWithNextPeer(); });
     }
   });
 }
@@ -137,6 +143,7 @@ void Gossip::RepairIncompleteCopies() {
 }
 
 void Gossip::RequestRound(const CopyPointer& copy) {
+  ResetIdleTime();
   copy->is_gossip_requested = true;
   if (std::exchange(copy->is_gossip_running, true)) return;
   Spawn([this, copy] {

@@ -17,7 +17,8 @@ namespace hexad::storage {
 // (I6), and advances the base of log-only copies. Use it on the main loop.
 //
 // A copy that needs any of this runs rounds in a fiber of its own. A round compares it with every peer, and pulls
-// what it lacks. Nothing is ever pushed. Otherwise, the node makes one request in each gossip period.
+// what it lacks. Nothing is ever pushed. Otherwise, the node makes at most one request in each
+// gossip period.
 class Gossip {
  public:
   Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
@@ -28,6 +29,8 @@ class Gossip {
   void RequestRound(const CopyPointer& copy);
   // Starts rounds for the copies that have a hole, are filling or are unmerged. Does not suspend.
   void RepairIncompleteCopies();
+  // Returns to one comparison in each period. Call when the node may have missed chunks.
+  void ResetIdleTime() { idle_period_count_ = 0; }
 
   [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
 
@@ -57,6 +60,7 @@ class Gossip {
   PageTransfer& transfer_;
   const Materializer& materializer_;
   std::map<std::string, Semaphore> connection_attempts_by_site_;
+  size_t idle_period_count_ = 0;
   uint64_t fetched_bytes_ = 0;
 };
 
