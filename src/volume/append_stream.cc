@@ -26,11 +26,13 @@ std::string_view GetFramePrefix(std::string_view chunks) {
 }  // namespace
 
 AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch,
-                           const VolumeOptions& options, bool is_presumed_reachable, Owner& owner)
+                           const VolumeOptions& options, bool is_presumed_reachable, Semaphore& connection_attempts,
+                           Owner& owner)
     : network_(network),
       node_(node),
       volume_epoch_(volume_epoch),
       options_(options),
+      connection_attempts_(connection_attempts),
       owner_(owner),
       silent_since_(is_presumed_reachable ? kNoDeadline : TimePoint::min()) {
   Spawn(node.loop, [this] { Run(); });
@@ -81,9 +83,11 @@ void AppendStream::Run() {
 absl::Status AppendStream::RunConnection() {
   pb::OpenAppendStream request;
   *request.mutable_volume_epoch() = volume_epoch_;
+  connection_attempts_.Acquire();
   const TimePoint deadline = GetTime() + options_.silence_timeout;
-  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel,
-                         OpenStream(network_, node_.GetClient()->GetAddress(), request, deadline));
+  auto connection = OpenStream(network_, node_.GetClient()->GetAddress(), request, deadline);
+  connection_attempts_.Release();
+  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel, std::move(connection));
   send_times_.clear();
   answered_frame_count_ = last_chunk_frame_number_ = 0;
   HEXAD_RETURN_IF_ERROR(ReceiveReply(*channel, deadline));

@@ -44,8 +44,9 @@ class AppendStream {
   };
 
   // Starts on the node's loop. `is_presumed_reachable` holds until the first connection attempt ends.
+  // Each attempt holds one unit of `connection_attempts`.
   AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch, const VolumeOptions& options,
-               bool is_presumed_reachable, Owner& owner);
+               bool is_presumed_reachable, Semaphore& connection_attempts, Owner& owner);
 
   // These two only on the node's loop.
   void QueueChunk(std::string_view chunk);
@@ -71,6 +72,7 @@ class AppendStream {
   const Node& node_;
   const pb::VolumeEpoch& volume_epoch_;
   const VolumeOptions& options_;
+  Semaphore& connection_attempts_;
   Owner& owner_;
 
   bool is_connected_ = false;

@@ -43,6 +43,7 @@ class ClusterVolume final : public Volume {
     EventLoop& control_loop = state_.environment.CreateEventLoop("volume-control");
     Spawn(control_loop, [this] { state_.metadata.Run(); });
     Spawn(control_loop, [this, &listener] { RunRoles(listener); });
+    Spawn(control_loop, [this] { RefreshConnections(); });
     EventLoop& peer_loop = state_.environment.CreateEventLoop("volume-peers");
     Spawn(peer_loop, [this] {
       ServePeers();
@@ -115,6 +116,21 @@ class ClusterVolume final : public Volume {
     published_term_ = &term_.emplace(state_, listener, WinElection(state_, *follower_));
     follower_->Stop();
     term_->Run();
+  }
+
+  [[noreturn]] void RefreshConnections() {
+    const VolumeOptions& options = state_.options;
+    while (!state_.metadata.WaitForView(kNoDeadline)->volume.has_value()) {
+    }
+    while (true) {
+      const TimePoint start_time = GetTime();
+      for (const Node* node : state_.topology.ListNodes()) {
+        node->GetClient()->StartCall(pb::NodeStatusRequest(), GetTime() + options.silence_timeout,
+                                     [](const absl::StatusOr<std::string_view>&) {});
+        Sleep(options.connection_refresh_interval);
+      }
+      SleepUntil(start_time + options.connection_refresh_period);
+    }
   }
 
   void ServePeers() {

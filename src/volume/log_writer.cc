@@ -24,8 +24,12 @@ void LogWriter::AdoptRoutes(const std::vector<RoutePointer>& routes) {
   // A node that joins later is presumed reachable, so that segments placed on it do not refuse writes for a moment.
   const bool is_presumed_reachable = !streams_.empty();
   while (streams_.size() < nodes.size()) {
-    streams_.push_back(std::make_unique<AppendStream>(state_.environment.GetNetwork(), *nodes[streams_.size()],
-                                                      volume_epoch_, state_.options, is_presumed_reachable,
+    const Node& node = *nodes[streams_.size()];
+    Semaphore& attempts =
+        connection_attempts_by_site_.try_emplace(node.site, state_.options.max_connection_attempts_per_site)
+            .first->second;
+    streams_.push_back(std::make_unique<AppendStream>(state_.environment.GetNetwork(), node, volume_epoch_,
+                                                      state_.options, is_presumed_reachable, attempts,
                                                       static_cast<AppendStream::Owner&>(*this)));
   }
   dispatched_lsns_.resize(nodes.size());
@@ -95,12 +99,12 @@ Duration LogWriter::ComputeBatchInterval(size_t node_count) const {
   const VolumeOptions& options = state_.options;
   const Duration min_interval = options.message_interval * node_count;
   if (tracker_.GetOldestBatch() == nullptr) return min_interval;
-  const Duration max_interval = options.max_message_interval * node_count;
-  // The latency includes the wait for the seal, so half of it keeps about one batch in flight.
-  return std::max(min_interval,
-                  max_interval > options.max_batch_interval
-                      ? std::min(smoothed_latency_ / 2, max_interval)
-                      : std::min(smoothed_latency_ / options.batches_per_round_trip, options.max_batch_interval));
+  if (node_count < options.min_wide_node_count) {
+    return std::max(min_interval,
+                    std::min(smoothed_latency_ / options.batches_per_round_trip, options.max_batch_interval));
+  }
+  // The latency includes the wait for the seal, so half of it keeps about one batch in flight (journal/scale.md).
+  return std::max(min_interval, std::min<Duration>(smoothed_latency_ / 2, options.max_message_interval * node_count));
 }
 
 // A batch is sealed as soon as a record is waiting, unless the previous batch was too recent. So an idle volume adds

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -93,6 +94,7 @@ class LogWriter final : private AppendStream::Owner {
   alignas(64) mutable std::mutex mutex_;
   DurabilityTracker tracker_;
   std::vector<RoutePointer> routes_;
+  std::map<std::string, Semaphore> connection_attempts_by_site_;
   // Indexed by Node::index.
   std::vector<std::unique_ptr<AppendStream>> streams_;
   // For each node, the end of the last batch that had a chunk for it.

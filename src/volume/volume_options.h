@@ -35,6 +35,13 @@ struct VolumeOptions {
   Duration silence_timeout = 1500ms;
   Duration extended_silence_timeout = 30s;
 
+  // Hundreds of concurrent TLS handshakes would all exceed `silence_timeout`, and be repeated for ever.
+  size_t max_connection_attempts_per_site = 32;
+  // Every server keeps a connection to every node, so that recovery and page reads wait for no TLS handshake. It
+  // refreshes them this often, which must be within RpcClient's idle timeout, one node in each interval.
+  Duration connection_refresh_period = 60s;
+  Duration connection_refresh_interval = 10ms;
+
   // Older snapshots no longer hold back collection, and fail if they need a collected page version.
   Duration max_snapshot_age = 60s;
   // A replica that is detached, or that followed the previous writer, holds back collection for this long.
@@ -55,9 +62,10 @@ struct VolumeOptions {
   Duration max_batch_interval = 2ms;
   // A batch that went to N nodes also delays the next by N times this, which caps the message rate of a large cluster.
   Duration message_interval = 8us;
-  // If N times this exceeds `max_batch_interval`, the next batch instead waits for half the commit latency, up to that
-  // product. A network that cannot carry the message rate then gets larger messages, not a queue (journal/scale.md).
-  Duration max_message_interval = 80us;
+  // After a batch to this many nodes or more, the next instead waits for half the commit latency, up to N times
+  // `max_message_interval`. A network that cannot carry the message rate then gets larger messages, and no queue.
+  size_t min_wide_node_count = 24;
+  Duration max_message_interval = 200us;
 };
 
 }  // namespace hexad::volume
