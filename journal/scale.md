@@ -1,0 +1,80 @@
+# From 12 to 600 storage nodes
+
+[docs/scale.md](../docs/scale.md) has the machines and the current figures. This entry has what broke on the way.
+"Packed" means 600 storage processes on 60 machines of two cores. Each figure is one run, unless it says otherwise.
+
+## Batch pacing
+
+Under load, a batch has a chunk for nearly every node, so it costs N messages. The sealer waited for a quarter of the
+commit latency, at most 1 ms, and at least 8 µs per node. That allows 125,000 messages/s, and the writer's machine could
+send about 20,000. The rest queued in the network. At 100,000 row changes/s:
+
+| Nodes | Wait between batches | Messages/s | p50 | p99 |
+|---|---|---|---|---|
+| 60 | A quarter of the latency, at most 1 ms | 23,600 | 38 ms | 88 ms |
+| 60 | A third, at most 150 µs per node | 10,000 | 25 ms | 60 ms |
+| 600, packed | A quarter, at most 150 µs per node | 32,600 | 148 ms | 476 ms |
+| 600, packed | Half, at most 150 µs per node | 21,900 | 48 ms | 112 ms |
+| 600 machines | Half, at most 80 µs per node | 13,600 | Overloaded at 84,000/s | |
+| 600 machines | Half, at most 200 µs per node (chosen) | 14,100 | 75 ms | 287 ms |
+
+The last run also had twice the connections of the one before it, so the limit's own gain is not isolated.
+
+The measured latency includes the wait for the seal, so half of it keeps one batch in flight, and a quarter keeps three.
+On a saturated link each further batch only adds its own sending time. Below 24 nodes the old rule stays. A larger fixed
+`message_interval` was rejected, because it would delay commits on a fast network too.
+
+Not tried: a narrower stripe, and forwarding within each site. Forwarding would divide the writer's messages by up to
+200, at the price of another hop and a node whose stall delays others. It is the next thing to build for this network.
+
+## TLS handshakes
+
+A handshake costs each side a few milliseconds, and every connection attempt had a timeout and a retry. With enough
+attempts at once, all of them time out and none completes. That happened in two places, and delayed a third. The
+simulator has no handshake cost, so it showed none of them.
+
+| Where | Symptom | Change | After |
+|---|---|---|---|
+| Gossip, when 16,000 log-only voters join (packed) | Each new copy asked nine peers. 56% of the CPU went to libcrypto. After 20 s only 122 of 400 nodes answered the controller, which began 2,780 repairs. It had not recovered after a minute | At most 3 attempts per site and node. Log-only learners are not asked. A log-only copy is trimmed every 16 s, not every second | Done 28 s after the cut |
+| Recovery on a 2-core replica | 3.5 s, nearly all in connecting | Every server keeps a connection to every node | 0.12 s |
+| The new writer's append streams | All 600 timed out together. The replicas, now connected, saw that they could do better, and took over from each other every 4 s, eight times | At most 32 attempts per site | One failover; writes resume after 3.5 s |
+
+The limits are per site, because attempts to reach a dead site hold their units for a whole timeout. The three gossip
+changes were made together, and not measured apart. The remaining 3.5 s would go if replicas also opened the append
+connections in advance.
+
+While the log-only voters joined, the packed nodes paused commits for up to 1.7 s, and separate machines for 0.23 s.
+
+When a partition took several seconds to reach all of a site's nodes, the controller began about 500 repairs before it
+saw that the whole site was down. It abandoned them within 3 s. That is wasted work, and is not fixed.
+
+## Idle cost
+
+The periodic comparison takes another peer each second. With 200 peers, the connection had always been closed by the
+time that its turn came again, so an idle node made two handshakes a second and held about 270 sockets. After a pass
+that finds nothing, comparisons are now ten times rarer.
+
+| | CPU | Resident | Sockets |
+|---|---|---|---|
+| Before (six nodes, just after load) | 1.2 to 2.6% | 53 to 57 MB | 260 to 275 |
+| After (ten nodes, a minute after load) | 0.3 to 0.9% | 44 to 63 MB | 39 to 75 |
+
+The remaining wakeups are the writer's heartbeat (5/s), three controllers' polls (6/s, each with a thread handoff for
+`statvfs`), maintenance (10/s) and the scrubber. Releasing OpenSSL's buffers on idle connections had no visible effect on
+resident memory.
+
+## Two timing bugs
+
+The extra requests changed the simulator's random draws, and two scripted tests began to fail. Both causes were in the
+system, and neither depends on the node count.
+
+- One lost etcd request kept a restarted server from following the writer for 5 s. The timeout now starts at 0.5 s, and
+  doubles.
+- A jump of the minimum read point overloaded a node for a few milliseconds, in which it discarded chunks. With a site
+  down, commits then waited 235 ms for the resend. A frame now waits for up to `max_acknowledgement_delay` first.
+
+## Open
+
+After the last of four power losses, throughput stayed at 2,000 to 9,000 row changes/s for the run's remaining 15 s,
+where the first three had recovered in about 10 s. The cause was not found. That build did not yet prefetch the pages of
+pipelined transactions, and the test was not repeated with a cold cache afterwards.
