@@ -78,3 +78,7 @@ system, and neither depends on the node count.
 After the last of four power losses, throughput stayed at 2,000 to 9,000 row changes/s for the run's remaining 15 s,
 where the first three had recovered in about 10 s. The cause was not found. That build did not yet prefetch the pages of
 pipelined transactions, and the test was not repeated with a cold cache afterwards.
+
+One failover run at 600 nodes failed its verification, with 19,521 violations. Those listed were entries that it had never
+sent: a second load generator had still been writing to the same tables. The failover runs before and after it, with one
+generator, were verified.
