@@ -9,14 +9,26 @@ constexpr size_t kMaxStepCount = 64;
 
 }  // namespace
 
-void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash) {
+void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash,
+                           bool will_lock) {
   if (descents_.size() == kMaxBatchKeyCount) ResolveKeys(loop);
   if (std::exchange(is_resolved_, false)) {
     descents_.clear();
     keys_.Clear();
     next_hint_index_ = 0;
   }
-  descents_.push_back({.tree = tree, .key = keys_.CopyBytes(key), .hash = hash, .page_id = root});
+  descents_.push_back(
+      {.tree = tree, .key = keys_.CopyBytes(key), .hash = hash, .will_lock = will_lock, .page_id = root});
+  has_lock_hashes_ |= will_lock;
+}
+
+absl::InlinedVector<uint64_t, 32> KeyPrefetcher::TakeLockHashes() {
+  absl::InlinedVector<uint64_t, 32> hashes;
+  if (!std::exchange(has_lock_hashes_, false)) return hashes;
+  for (const Descent& descent : descents_) {
+    if (descent.will_lock && descent.hint.position.is_match) hashes.push_back(descent.hash);
+  }
+  return hashes;
 }
 
 LeafHint KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t hash) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "engine/arena.h"
 #include "engine/tree_search.h"
 
@@ -19,7 +20,7 @@ class KeyPrefetcher {
   KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots) : pool_(pool), snapshots_(snapshots) {}
 
   // Forgets the keys of earlier batches.
-  void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash);
+  void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, bool will_lock);
 
   // Ends the batch, and runs its descents.
   void ResolveKeys(LoopIndex loop) {
@@ -29,6 +30,8 @@ class KeyPrefetcher {
   // Keys are expected in the order in which they were added. Returns an invalid hint if there is none.
   LeafHint TakeHint(TreeId tree, std::string_view key, uint64_t hash);
 
+  // The hashes of the batch's keys that are present and will be locked. Empty after the batch's first call.
+  absl::InlinedVector<uint64_t, 32> TakeLockHashes();
   // Prefetches the leaves of the keys not yet taken again, after a wait has pushed them out of the processor's cache.
   void PrefetchRemainingLeaves();
 
@@ -39,6 +42,7 @@ class KeyPrefetcher {
     TreeId tree = 0;
     std::string_view key;
     uint64_t hash = 0;
+    bool will_lock = false;
     Stage stage = Stage::kEnterNode;
     PageId page_id;
     // The current node, or its parent until kEnterNode has run, with the latch version at which it was read.
@@ -60,6 +64,7 @@ class KeyPrefetcher {
   Arena keys_;
   std::vector<Descent> descents_;
   bool is_resolved_ = true;
+  bool has_lock_hashes_ = false;
   size_t next_hint_index_ = 0;
 };
 

@@ -113,14 +113,24 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
 void RowLocks::PrefetchLock(uint64_t hash) const { __builtin_prefetch(&GetShard(hash), 1); }
 
 RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits) {
-  Shard& shard = GetShard(hash);
-  std::unique_lock lock(shard.lock);
-  const LockOwner* const holder = shard.TryAcquire(hash, owner);
-  lock.unlock();
-  if (holder == nullptr) return Acquisition::kImmediate;
-  if (holder == &owner) return Acquisition::kAlreadyHeld;
+  if (const std::optional<Acquisition> acquisition = TryAcquireLock(owner, hash)) return *acquisition;
   WaitForLock(owner, hash, limits);
   return Acquisition::kAfterWait;
+}
+
+std::optional<RowLocks::Acquisition> RowLocks::TryAcquireLock(LockOwner& owner, uint64_t hash) {
+  Shard& shard = GetShard(hash);
+  const std::scoped_lock lock(shard.lock);
+  const LockOwner* const holder = shard.TryAcquire(hash, owner);
+  if (holder == nullptr) return Acquisition::kImmediate;
+  if (holder == &owner) return Acquisition::kAlreadyHeld;
+  return std::nullopt;
+}
+
+bool RowLocks::IsLocked(uint64_t hash) const {
+  Shard& shard = GetShard(hash);
+  const std::scoped_lock lock(shard.lock);
+  return shard.holders.FindHolder(hash) != nullptr;
 }
 
 void RowLocks::ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups) {

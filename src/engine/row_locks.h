@@ -12,6 +12,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "engine/lock_wait.h"
@@ -33,6 +34,9 @@ class RowLocks {
   void PrefetchLock(uint64_t hash) const;
   // Suspends, and throws as LockWaiter does.
   Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits);
+  // Absent if AcquireLock would wait.
+  std::optional<Acquisition> TryAcquireLock(LockOwner& owner, uint64_t hash);
+  [[nodiscard]] bool IsLocked(uint64_t hash) const;
   void ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups);
 
   // A lock's next holder must see the previous holder's commit, which may not be durable yet. It finds that commit in

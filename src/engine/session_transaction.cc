@@ -33,6 +33,7 @@ SessionTransaction::SessionTransaction(Components& engine, SessionId session)
       owner_(session),
       reader_(engine.pool, context_),
       prefetcher_(engine.pool, engine.snapshots),
+      reservation_(engine.row_locks, owner_),
       transaction_snapshot_(engine.snapshots),
       write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2),
                  engine.write_set_quota),
@@ -80,14 +81,14 @@ void SessionTransaction::CheckWriteAvailability() {
   if (is_writer_) ThrowIfRefused(engine_.volume.CheckWriteAvailability());
 }
 
-void SessionTransaction::Prefetch(TreeId tree, std::string_view key) {
+void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, bool will_lock) {
   // The session's loop is known from its first transaction on.
   if (event_loop_ != EventLoop::GetCurrent()) return;
   const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
   if (!root || key.size() > kMaxKeyBytes) return;
   const uint64_t hash = HashKey(tree, key);
   if (is_writer_) engine_.row_locks.PrefetchLock(hash);
-  prefetcher_.AddKey(context_.loop, tree, *root, key, hash);
+  prefetcher_.AddKey(context_.loop, tree, *root, key, hash, will_lock);
 }
 
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
@@ -271,6 +272,7 @@ Lsn SessionTransaction::Commit() {
 }
 
 void SessionTransaction::Rollback() {
+  reservation_.Release();
   ReleaseAfter({});
   statement_snapshot_.Release();
   transaction_snapshot_.Release();
@@ -372,7 +374,7 @@ WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view ke
 
 void SessionTransaction::LockRow(WriteSet::Row& row) {
   if (row.is_locked || Contains(exclusive_trees_, row.tree) || FindCreatedTree(row.tree) != nullptr) return;
-  const auto acquisition = engine_.row_locks.AcquireLock(owner_, row.hash, {context_.deadline, lock_timeout_});
+  const auto acquisition = reservation_.AcquireLock(row.hash, {context_.deadline, lock_timeout_});
   if (acquisition == RowLocks::Acquisition::kAlreadyHeld) return;
   if (acquisition == RowLocks::Acquisition::kAfterWait) prefetcher_.PrefetchRemainingLeaves();
   row.is_locked = true;
@@ -389,6 +391,10 @@ void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bo
 
 void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
   prefetcher_.ResolveKeys(context_.loop);
+  // With one lock to take, there is no chain of waits to avoid.
+  if (const auto hashes = prefetcher_.TakeLockHashes(); hashes.size() > 1 && locked_rows_.empty()) {
+    if (reservation_.WaitUntilFree(hashes, {context_.deadline, lock_timeout_})) prefetcher_.PrefetchRemainingLeaves();
+  }
   if (row.hint.frame == nullptr) row.hint = prefetcher_.TakeHint(row.tree, row.key, row.hash);
 }
 

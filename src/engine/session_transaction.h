@@ -6,6 +6,7 @@
 
 #include "engine/components.h"
 #include "engine/key_prefetcher.h"
+#include "engine/lock_reservation.h"
 #include "engine/write_set.h"
 
 namespace hexad::engine {
@@ -21,7 +22,8 @@ class SessionTransaction final : public Transaction {
   void ResumeStatement(TimePoint deadline) override;
   void CheckWriteAvailability() override;
 
-  void Prefetch(TreeId tree, std::string_view key) override;
+  void Prefetch(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, false); }
+  void PrefetchForUpdate(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, true); }
   bool ExistsAtSnapshot(TreeId tree) override;
   double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
   bool Get(TreeId tree, std::string_view key, std::string& value) override;
@@ -83,6 +85,8 @@ class SessionTransaction final : public Transaction {
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
   void LockRow(WriteSet::Row& row);
   bool LockAndGetRow(WriteSet::Row& row, std::string& value);
+  void AnnounceKey(TreeId tree, std::string_view key, bool will_lock);
+  // May suspend, before the transaction's first row lock.
   void TakePrefetchedHint(WriteSet::Row& row);
   // Takes no lock, and sets the row's hint. Only false is certain: the row is absent from the latest committed state.
   bool MayBeCommitted(WriteSet::Row& row);
@@ -107,6 +111,7 @@ class SessionTransaction final : public Transaction {
   const EventLoop* event_loop_ = nullptr;
   SnapshotReader reader_;
   KeyPrefetcher prefetcher_;
+  LockReservation reservation_;
 
   // For the whole session.
   Lsn observed_lsn_;

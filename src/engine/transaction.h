@@ -76,6 +76,9 @@ class Transaction {
   // overlaps their page loads and processor cache misses and shortens lock holds. Announce up to 128 keys at a time, in
   // the order of their use. Never suspends or throws, and may be called outside a transaction.
   virtual void Prefetch(TreeId tree, std::string_view key) = 0;
+  // The same, for a key that will be locked. If it is present and locked, the wait may come before the transaction's
+  // first row lock instead of after it.
+  virtual void PrefetchForUpdate(TreeId tree, std::string_view key) = 0;
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
   virtual bool ExistsAtSnapshot(TreeId tree) = 0;

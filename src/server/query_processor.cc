@@ -236,6 +236,8 @@ void QueryProcessor::PrefetchBufferedBinds(const BoundPortal& current) {
       const std::optional<Message> message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
       // A Parse message may change what a later statement name refers to.
       if (!message || message->type == FrontendMessage::kParse) return;
+      // What follows is usually another transaction, whose locks this one should not wait for.
+      if (message->type == FrontendMessage::kSync && prefetched_bind_count_ > 0) return;
       if (message->type != FrontendMessage::kBind) continue;
       // A statement that is alone gains nothing.
       if (prefetched_bind_count_++ == 0) session_.Prefetch(*current.statement, current.portal->GetParameters());

@@ -209,7 +209,12 @@ class SqlSession final : public Session {
       if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) break;
       AppendKeyColumn(expression->type.id, EvaluateExpression(*expression, {}, context_), prefetch_key_);
     }
-    if (!prefetch_key_.empty()) transaction_->Prefetch(index.tree, prefetch_key_);
+    if (prefetch_key_.empty()) return;
+    if (plan.statement_class == StatementClass::kRead || plan.is_lock_wait_forbidden) {
+      transaction_->Prefetch(index.tree, prefetch_key_);
+    } else {
+      transaction_->PrefetchForUpdate(index.tree, prefetch_key_);
+    }
   }
 
   void CheckNewStatementName(std::string_view name) const {

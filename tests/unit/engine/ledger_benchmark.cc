@@ -242,7 +242,7 @@ class LedgerBenchmark {
   void PrefetchLeg(Session& session, uint64_t account, size_t leg, bool updates_balance) const {
     session.key.clear();
     AppendInteger(session.key, account);
-    if (updates_balance) session.transaction->Prefetch(accounts_, session.key);
+    if (updates_balance) session.transaction->PrefetchForUpdate(accounts_, session.key);
     AppendInteger(session.key, session.transfer_id);
     AppendInteger(session.key, leg);
     session.transaction->Prefetch(entries_, session.key);

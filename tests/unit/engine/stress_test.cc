@@ -94,7 +94,7 @@ class StressRun {
       for (const int64_t change : {amount, amount, -2 * amount}) {
         legs.emplace_back(MakeKey(random.DrawIndex(random.DrawChoice<uint64_t>({20, kAccountCount, kAccountCount}))),
                           change);
-        if (random.DrawBoolean()) transaction.Prefetch(accounts_, legs.back().first);
+        if (random.DrawBoolean()) transaction.PrefetchForUpdate(accounts_, legs.back().first);
       }
       for (const auto& [key, change] : legs) {
         transaction.Put(accounts_, key, EncodeAccount(std::stoll(*LockValue(transaction, accounts_, key)) + change));
