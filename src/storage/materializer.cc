@@ -60,7 +60,7 @@ void Materializer::Start() {
     while (true) {
       MeasureRedoRate();
       MeasureBacklog();
-      store_.GetBlockPool().FreeOneBlock();
+      store_.GetBlockPool().AdjustReserve(background_loop_);
       measurement_event_.Notify();
       Sleep(options_.maintenance_period);
     }

@@ -1,7 +1,5 @@
 #include "storage/redo_index.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -22,9 +20,8 @@ namespace {
 
 constexpr size_t kUnitBytes = 8;
 constexpr size_t kHeaderBytes = 24;
-constexpr size_t kBlockBytes = size_t{512} << 10;
+constexpr size_t kBlockBytes = RedoBlockPool::kBlockBytes;
 constexpr RedoAddress kBlockUnits = kBlockBytes / kUnitBytes;
-constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kCacheLineBytes = 64;
 static_assert(kBlockBytes > kMaxRedoOperationBytes + 2 * kHeaderBytes);
 
@@ -35,31 +32,6 @@ constexpr size_t GetBlockIndex(RedoAddress address) { return (address - 1) / kBl
 constexpr RedoAddress GetBlockAddress(size_t block_index) { return block_index * kBlockUnits + 1; }
 
 }  // namespace
-
-std::shared_ptr<char[]> RedoBlockPool::AllocateBlock(bool prefers_huge_page) {
-  if (free_blocks_.empty() && prefers_huge_page) AddHugePage();
-  if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique_for_overwrite<char[]>(kBlockBytes));
-  const std::shared_ptr<char[]> block = std::move(free_blocks_.back());
-  free_blocks_.pop_back();
-  return {block.get(), [this, block](char*) { free_blocks_.push_back(block); }};
-}
-
-// The page is freed with the last of its blocks.
-void RedoBlockPool::AddHugePage() {
-  struct alignas(kHugePageBytes) HugePage {
-    char bytes[kHugePageBytes];
-  };
-  const std::shared_ptr<HugePage> page = std::make_unique_for_overwrite<HugePage>();
-  // Only a hint, so its result does not matter.
-  madvise(page.get(), kHugePageBytes, MADV_HUGEPAGE);
-  for (size_t offset = 0; offset < kHugePageBytes; offset += kBlockBytes) {
-    free_blocks_.emplace_back(page, page->bytes + offset);
-  }
-}
-
-void RedoBlockPool::FreeOneBlock() {
-  if (!free_blocks_.empty()) free_blocks_.pop_back();
-}
 
 char* RedoSnapshot::GetPointer(RedoAddress address) const {
   return (*blocks_)[GetBlockIndex(address)].get() + (address - 1) % kBlockUnits * kUnitBytes;

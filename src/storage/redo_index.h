@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/redo_record.h"
+#include "storage/redo_block_pool.h"
 
 namespace hexad::storage {
 
@@ -19,22 +20,6 @@ struct PageRecords {
   // Where each page's records start in `records`, and then the size of that.
   std::vector<uint32_t> offsets;
   std::vector<RedoAddress> records;
-};
-
-// Reuses the blocks of a node's indexes, because faulting in fresh memory costs several times as much as indexing the
-// records that fill it. Use it on one loop, on which every RedoSnapshot must also be destroyed.
-class RedoBlockPool {
- public:
-  // With `prefers_huge_page`, new memory is taken a huge page at a time: materialization reads records in random
-  // order, and would otherwise miss the TLB for each.
-  std::shared_ptr<char[]> AllocateBlock(bool prefers_huge_page);
-  // Call periodically, so that an idle node returns its memory.
-  void FreeOneBlock();
-
- private:
-  void AddHugePage();
-
-  std::vector<std::shared_ptr<char[]>> free_blocks_;
 };
 
 // Keeps a RedoIndex's records readable, from any loop, while the index changes. Cheap to copy. Only records that
