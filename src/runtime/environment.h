@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "runtime/clock.h"
@@ -27,6 +28,9 @@ class Environment {
 
   // Starts a loop that runs until the process ends. `name` has at most 15 characters.
   virtual EventLoop& CreateEventLoop(std::string_view name) = 0;
+
+  // Keeps `loops` from sharing a core with each other, if there are enough cores. Only a hint.
+  virtual void SeparateLoops(std::span<EventLoop* const> /*loops*/) {}
 
   // Uniform, and not for secrets.
   virtual uint64_t DrawRandom() = 0;

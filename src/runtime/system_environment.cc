@@ -19,6 +19,7 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/system/core_affinity.h"
 #include "runtime/system/system_disk.h"
 #include "runtime/system/system_event_loop.h"
 #include "runtime/system/system_network.h"
@@ -81,6 +82,8 @@ class LinuxEnvironment final : public SystemEnvironment {
     const std::scoped_lock lock(loops_mutex_);
     return loops_.emplace_back(std::string(name), can_spin_ ? options_.max_spin_duration : Duration::zero());
   }
+
+  void SeparateLoops(std::span<EventLoop* const> loops) override { AssignDisjointCores(loops); }
 
   uint64_t DrawRandom() override {
     thread_local std::mt19937_64 generator = [] {

@@ -8,6 +8,11 @@
 #include "runtime/fiber.h"
 
 namespace hexad::server {
+namespace {
+
+constexpr Duration kRolePollPeriod = 500ms;
+
+}  // namespace
 
 Frontend::Frontend(Environment& environment, engine::Engine& engine, sql::Database& database, UserSource user_source,
                    FrontendOptions options)
@@ -24,10 +29,17 @@ absl::Status Frontend::Start() {
                      options_.session_thread_count, options_.max_connections);
   }
   HEXAD_ASSIGN_OR_RETURN(listener_, environment_.GetNetwork().Listen(options_.client_address, Security::kNone));
+  std::vector<EventLoop*> loops;
   for (size_t i = 0; i < options_.session_thread_count; ++i) {
     SessionLoop& added = session_loops_.emplace_back(environment_.CreateEventLoop(fmt::format("session-{}", i)));
+    loops.push_back(&added.loop);
     Spawn(added.loop, [this, &added] { CloseDisconnectedSessionsForever(added); });
   }
+  // Only on the writer: where servers share a machine, a replica's loops must be free to avoid the writer's cores.
+  Spawn([this, loops = std::move(loops)] {
+    while (context_.engine.GetRole() != engine::Role::kWriter) Sleep(kRolePollPeriod);
+    environment_.SeparateLoops(loops);
+  });
   environment_.GetMetrics().AddCollector([this](MetricSink& sink) { CollectMetrics(sink); });
   Spawn([this] { users_.RefreshForever(); });
   Spawn([this] { AcceptForever(); });

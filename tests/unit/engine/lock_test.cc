@@ -67,6 +67,67 @@ TEST_F(LockTest, AWaiterThatBlocksOthersGoesFirst) {
   });
 }
 
+class LockReservationTest : public SimulatedEngineTest {
+ protected:
+  // Returns a transaction that has announced the rows "first" and "second", of which `holder` has locked the second.
+  std::unique_ptr<Transaction> AnnounceBehindHolder() {
+    writer->Run([&](Transaction& transaction) {
+      for (const char* key : {"first", "second"}) transaction.Insert(tree, key, "");
+    });
+    holder = writer->Begin();
+    LockValue(*holder, tree, "second");
+    auto transaction = writer->Begin();
+    for (const char* key : {"first", "second"}) transaction->PrefetchForUpdate(tree, key);
+    return transaction;
+  }
+
+  bool IsLocked(const char* key) {
+    const auto transaction = writer->Begin();
+    transaction->BeginStatement(Isolation::kReadCommitted, kNoDeadline, 1ms);
+    return GetSqlState([&] { LockValue(*transaction, tree, key); }) == "55P03";
+  }
+
+  std::unique_ptr<Transaction> holder;
+};
+
+TEST_F(LockReservationTest, WaitsWithNoLockHeldAndKeepsNoUnusedLock) {
+  RunTest([&] {
+    const auto transaction = AnnounceBehindHolder();
+    BackgroundCall call([&] { LockValue(*transaction, tree, "first"); });
+    Sleep(20ms);
+    EXPECT_FALSE(IsLocked("first"));
+    holder.reset();
+    EXPECT_EQ(call.WaitForSqlState(), "00000");
+    EXPECT_TRUE(IsLocked("first"));
+    EXPECT_FALSE(IsLocked("second"));
+  });
+}
+
+TEST_F(LockReservationTest, KeepsAReservedLockOnceItIsUsed) {
+  RunTest([&] {
+    const auto transaction = AnnounceBehindHolder();
+    BackgroundCall call([&] {
+      LockValue(*transaction, tree, "first");
+      EXPECT_EQ(LockValue(*transaction, tree, "second"), "changed");
+    });
+    Sleep(20ms);
+    holder->Put(tree, "second", "changed");
+    std::exchange(holder, nullptr)->Commit();
+    EXPECT_EQ(call.WaitForSqlState(), "00000");
+    EXPECT_TRUE(IsLocked("second"));
+    transaction->Rollback();
+    EXPECT_FALSE(IsLocked("second"));
+  });
+}
+
+TEST_F(LockReservationTest, WaitForAnUnusedKeyIsBounded) {
+  RunTest([&] {
+    const auto transaction = AnnounceBehindHolder();
+    EXPECT_EQ(LockValue(*transaction, tree, "first"), "");
+    holder.reset();
+  });
+}
+
 TEST_F(LockTest, WaitEndsOnLockTimeoutDeadlineOrInterruption) {
   RunTest([&] {
     const auto holder = writer->Begin();
