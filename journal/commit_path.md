@@ -70,6 +70,49 @@ Zipf keys reached only 840,000/s in the same quiet minute, so the locks were the
 With all of these, one run of `--prefetch` on Zipf keys reached 2,310,000 row changes/s (27 runnable). The hot locks
 were saturated, so its p99 was 44 ms.
 
+## On the whole cluster
+
+These are `hexad bench` runs of 3 to 4 s in a closed loop, with 1,024 connections, on a local cluster. "With reads"
+adds deletes and 10,000 point reads/s on each of five replicas. The machine was mostly, not wholly, quiet, and runs on
+tmpfs are marked. They guided the work, and are not headline figures.
+
+The symptom: with reads, capacity stayed near 700,000 row changes/s while a third of the cores were idle, and a
+transaction spent 10 ms outside the log. There were three separate causes.
+
+1. **Chains of lock waits.** A holder of one hot lock waited for another, and kept the first idle. A pipelined
+   transaction now waits until its announced keys are free before it takes any (`engine/lock_reservation.h`). Two
+   alternating pairs on tmpfs, in thousands of row changes/s:
+
+   | | Before | After | p99 before | p99 after |
+   |---|---|---|---|---|
+   | Without reads | 697; 870 | 874; 1,120 | 60; 36 ms | 28; 19 ms |
+   | With reads | 403; 535 | 603; 694 | 283; 145 ms | 54; 40 ms |
+
+   The other load on the machine fell during these runs, which favours the later ones. One pair on the shared disk,
+   which other work was also using, showed no gain. Taking *all* announced locks in advance was rejected on paper: a
+   lock held out of statement order across a wait creates deadlocks that PostgreSQL does not have.
+2. **First-touch page faults** were two thirds of a storage node's main loop while its redo memory grew. Another loop
+   now touches it ahead. One pair on disk, with reads: 664,000 to 727,000/s, and the log's own p50 and p99 from 9.3 and
+   26.9 ms to 5.3 and 15.1 ms.
+3. **Run queues.** On tmpfs the ledger alone reached 1,140,000 to 1,235,000/s, and adding only 50,000 reads/s cut it to
+   500,000, with uniform keys too. The guess was lock contention; `schedstat` showed that session threads instead
+   waited for a core as long as they ran (6.1 against 5.0 cores), with 35% of the machine idle. A read costs about 80 µs
+   of CPU on a replica here, presumably mostly the wake-up.
+
+   | Tried, on tmpfs with reads | Thousands of row changes/s |
+   |---|---|
+   | Writer's threads pinned to 15 cores, all other processes on the rest (one run) | 613 to 1,041 |
+   | Disjoint sets of cores for every server's session threads (six pairs) | 834, 575, 619, 632, 694, 725 to 825, 715, 729, 835, 809, 746 |
+   | A higher scheduler weight for the writer | 550; 984, against 689; 796. Replica read p99 rose to 0.2 to 1 s |
+   | `SCHED_BATCH` for replicas and etcd | 832; 814, against 689; 796 |
+
+   Disjoint sets raised the replicas' read p99 from 11–16 to 26–42 ms, since their sets were the writer's. They now
+   apply only on the writer; that variant was not timed by itself. Partitioning the machine gains most, but any server
+   may become the writer, so it is left to the operator.
+
+What remains on one disk: while the WALs grow to their steady size, zero-filling them doubles the bytes written (up to
+785 MB/s, at 86% utilization), for about the first minute at this rate.
+
 ## Open
 
 - **One account in every transaction** (`--distribution single`) takes 10,000 to 19,000 updates/s, against a target of

@@ -8,3 +8,11 @@ target_link_libraries(hexad_simulation PUBLIC hexad_runtime)
 hexad_add_test(simulator_test SOURCES simulator_test.cc LIBRARIES hexad_simulation)
 
 add_subdirectory(cluster)
+
+# mutations/check_mutations.sh is too slow for every run, but its patches must keep up with the source.
+file(GLOB mutation_patches CONFIGURE_DEPENDS mutations/*.patch)
+foreach(patch_file IN LISTS mutation_patches)
+  cmake_path(GET patch_file STEM mutation)
+  add_test(NAME MutationApplies.${mutation}
+           COMMAND patch --dry-run --force -p1 -d ${PROJECT_SOURCE_DIR} -i ${patch_file})
+endforeach()
