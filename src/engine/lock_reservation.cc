@@ -31,7 +31,7 @@ bool LockReservation::WaitUntilFree(std::span<const uint64_t> hashes, const Lock
     if (now >= deadline) break;
     Release();
     try {
-      locks_.AcquireLock(owner_, *locked_hash, {limits.statement_deadline, deadline - now});
+      locks_.AcquireLock(owner_, *locked_hash, {limits.statement_deadline, deadline - now, /*is_speculative=*/true});
     } catch (const Error& error) {
       if (std::string_view(error.sql_state) != sql_state::kLockNotAvailable) throw;
       return true;

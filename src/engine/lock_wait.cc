@@ -53,6 +53,7 @@ LockWaiter::LockWaiter(WaitGraph& graph, LockOwner& owner, const LockWaitLimits&
       owner_(owner),
       list_blockers_(list_blockers),
       start_time_(GetTime()),
+      detection_time_(limits.is_speculative ? kNoDeadline : start_time_ + graph.deadlock_timeout_),
       statement_deadline_(limits.statement_deadline),
       lock_deadline_(limits.lock_timeout > Duration::zero() ? start_time_ + limits.lock_timeout : kNoDeadline) {}
 
@@ -65,14 +66,13 @@ void LockWaiter::Suspend() {
   if (owner_.is_interrupted) ThrowInterruption();
   if (now >= statement_deadline_) ThrowStatementTimeout();
   if (now >= lock_deadline_) throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
-  const TimePoint detection_time = start_time_ + graph_.deadlock_timeout_;
-  if (!is_in_graph_ && now >= detection_time) {
+  if (!is_in_graph_ && now >= detection_time_) {
     graph_.AddWait(owner_, list_blockers_);
     is_in_graph_ = true;
   }
   if (!std::exchange(has_suspended_, true)) ++graph_.wait_count_;
   owner_.running_until.store(TimePoint(), std::memory_order_relaxed);
-  owner_.wakeup.Wait(std::min({statement_deadline_, lock_deadline_, is_in_graph_ ? kNoDeadline : detection_time}));
+  owner_.wakeup.Wait(std::min({statement_deadline_, lock_deadline_, is_in_graph_ ? kNoDeadline : detection_time_}));
 }
 
 }  // namespace hexad::engine

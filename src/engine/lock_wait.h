@@ -69,6 +69,8 @@ struct LockWaitLimits {
   TimePoint statement_deadline = kNoDeadline;
   // Zero means none.
   Duration lock_timeout{};
+  // The lock may not be needed, and `lock_timeout` is short. Such a wait is no part of a deadlock.
+  bool is_speculative = false;
 };
 
 // `owner` only identifies the session, which may have ended.
@@ -122,6 +124,7 @@ class LockWaiter {
   LockOwner& owner_;
   const BlockerLister list_blockers_;
   const TimePoint start_time_;
+  const TimePoint detection_time_;
   const TimePoint statement_deadline_;
   const TimePoint lock_deadline_;
   bool has_suspended_ = false;

@@ -47,7 +47,10 @@ UserCredentials UserCache::FindUser(const std::string& name) {
       is_source_responsive_ = false;
     }
   }
-  if (!users_) throw engine::Error(sql_state::kCannotConnectNow, "the server has not yet read its users");
+  // A new cluster's first user may be created just after the last read.
+  if (!users_ || users_->empty()) {
+    throw engine::Error(sql_state::kCannotConnectNow, "the server has not yet read its users");
+  }
   const auto found = users_->find(name);
   return found != users_->end() ? found->second : UserCredentials{ScramVerifier::CreateMock(mock_secret_, name)};
 }

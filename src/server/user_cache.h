@@ -31,7 +31,7 @@ class UserCache {
   // The body of the fiber that reads the source.
   [[noreturn]] void RefreshForever();
 
-  // An unknown user gets a verifier that matches no password. Throws 57P03 until the first read. May suspend.
+  // An unknown user gets a verifier that matches no password. Throws 57P03 until a read finds a user. May suspend.
   UserCredentials FindUser(const std::string& name);
 
  private:

@@ -94,6 +94,9 @@ CommandLine CreateCommandLine(const ProcessDirectory& directory, const ProcessCo
       "--listen-metrics-urls=http://" + FormatAddress(ResolveHost(member.metrics_host), member.metrics_port),
       "--logger=zap",
       "--enable-grpc-gateway=true",
+      // A peer's source address need not be its configured host (NAT, several interfaces). Its certificate must still
+      // come from the cluster's authority.
+      "--experimental-peer-skip-client-san-verification",
       // An election must end well within the writer's lease. Pre-vote keeps a returning member from forcing one.
       "--heartbeat-interval=50",
       "--election-timeout=500",

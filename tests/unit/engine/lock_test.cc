@@ -120,6 +120,18 @@ TEST_F(LockReservationTest, KeepsAReservedLockOnceItIsUsed) {
   });
 }
 
+TEST_F(LockReservationTest, WaitForAnUnusedKeyIsNoDeadlock) {
+  RunTest([&] {
+    const auto transaction = AnnounceBehindHolder();
+    transaction->LockTree(tree, TreeLockMode::kShared);
+    BackgroundCall exclusive_call([&] { holder->LockTree(tree, TreeLockMode::kExclusive); });
+    EXPECT_EQ(GetSqlState([&] { LockValue(*transaction, tree, "first"); }), "00000");
+    transaction->Rollback();
+    EXPECT_EQ(exclusive_call.WaitForSqlState(), "00000");
+    holder.reset();
+  });
+}
+
 TEST_F(LockReservationTest, WaitForAnUnusedKeyIsBounded) {
   RunTest([&] {
     const auto transaction = AnnounceBehindHolder();
