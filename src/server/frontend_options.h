@@ -34,6 +34,8 @@ struct FrontendOptions {
   Duration user_refresh_period = 2s;
   Duration max_user_cache_age = 20ms;
   Duration user_refresh_timeout = 250ms;
+  // How long a login waits if no read has found a user yet. Shorter than `authentication_timeout`.
+  Duration first_user_timeout = 8s;
 
   // Bounds one message from an authenticated client.
   size_t max_message_bytes = size_t{64} << 20;

@@ -21,6 +21,7 @@ void UserCache::RefreshForever() {
         spdlog::warn("user {:?} has an invalid SCRAM verifier and cannot log in", record.name());
       }
     }
+    const bool has_users = !users.empty();
     {
       const std::scoped_lock lock(mutex_);
       is_source_responsive_ = records.ok() && GetTime() - start_time < options_.user_refresh_timeout;
@@ -30,9 +31,12 @@ void UserCache::RefreshForever() {
       }
     }
     refresh_finished_.NotifyAll();
-    // Logins must not drive a tight loop against a source that fails at once.
-    if (!records.ok()) Sleep(options_.user_refresh_timeout);
-    refresh_requested_.Wait(GetTime() + options_.user_refresh_period);
+    if (has_users) {
+      refresh_requested_.Wait(GetTime() + options_.user_refresh_period);
+    } else {
+      // Logins must not drive a tight loop against a source that fails at once.
+      Sleep(options_.user_refresh_timeout);
+    }
   }
 }
 
@@ -47,12 +51,14 @@ UserCredentials UserCache::FindUser(const std::string& name) {
       is_source_responsive_ = false;
     }
   }
-  // A new cluster's first user may be created just after the last read.
-  if (!users_ || users_->empty()) {
-    throw engine::Error(sql_state::kCannotConnectNow, "the server has not yet read its users");
+  // A new cluster can be writable before its first user is created, or before this server has read it.
+  while (users_.empty()) {
+    if (!refresh_finished_.Wait(lock, now + options_.first_user_timeout)) {
+      throw engine::Error(sql_state::kCannotConnectNow, "the server has not yet read its users");
+    }
   }
-  const auto found = users_->find(name);
-  return found != users_->end() ? found->second : UserCredentials{ScramVerifier::CreateMock(mock_secret_, name)};
+  const auto found = users_.find(name);
+  return found != users_.end() ? found->second : UserCredentials{ScramVerifier::CreateMock(mock_secret_, name)};
 }
 
 }  // namespace hexad::server

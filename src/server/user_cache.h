@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,7 +30,8 @@ class UserCache {
   // The body of the fiber that reads the source.
   [[noreturn]] void RefreshForever();
 
-  // An unknown user gets a verifier that matches no password. Throws 57P03 until a read finds a user. May suspend.
+  // An unknown user gets a verifier that matches no password. Waits for a read that finds any user, and throws 57P03
+  // after `first_user_timeout`.
   UserCredentials FindUser(const std::string& name);
 
  private:
@@ -44,7 +44,7 @@ class UserCache {
 
   std::mutex mutex_;
   ConditionVariable refresh_finished_;
-  std::optional<UserMap> users_;
+  UserMap users_;
   // When the read that returned `users_` began.
   TimePoint read_time_ = TimePoint::min();
   bool is_source_responsive_ = true;

@@ -39,6 +39,22 @@ TEST(Login, IsRefusedUntilTheEngineHasStarted) {
   });
 }
 
+TEST(Login, WaitsForTheFirstUser) {
+  RunSimulated([](Environment& environment) {
+    const FrontendOptions options{.client_address = kTestAddress, .require_tls = false};
+    auto& database = *new MemoryDatabase(environment, options);
+    database.SetUsersAvailable(false);
+    database.StartVolume();
+    database.StartFrontend();
+    EXPECT_EQ(TestClient(environment).LogIn(), "FATAL:57P03");
+    Spawn([&database] {
+      Sleep(500ms);
+      database.SetUsersAvailable(true);
+    });
+    EXPECT_EQ(TestClient(environment).LogIn(), kLoggedIn);
+  });
+}
+
 TEST(Login, SeesANewPasswordPromptlyAndSurvivesAnOutageOfTheUsers) {
   RunSimulated([](Environment& environment) {
     const FrontendOptions options;
