@@ -167,7 +167,7 @@ def test_long_stall_leaves_writer_memory_level(create_cluster, start_load, targe
     wait_until_copies_catch_up(cluster)
     load.finish_without_failures()
     cluster.verify_copies()
-    cluster.wait_for_status(lambda status: not any(node["backlog_bytes"] for node in status["nodes"]), "backlog drains")
+    cluster.wait_until_materialized()
 
 
 def test_backlog_is_bounded_when_materialization_is_the_bottleneck(create_cluster, start_load):

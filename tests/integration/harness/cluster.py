@@ -194,6 +194,11 @@ class Cluster:
 
         return self.wait_for_status(is_healthy, "the cluster is healthy")
 
+    def wait_until_materialized(self) -> None:
+        self.wait_for_status(
+            lambda status: status["nodes"] and not any(node["backlog_bytes"] for node in status["nodes"]),
+            "no node has a redo backlog")
+
     def verify_copies(self):
         """Waits until the cluster is healthy, and runs `hexad verify`."""
         self.wait_until_healthy()

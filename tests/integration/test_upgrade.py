@@ -1,0 +1,51 @@
+"""The current build opens the cluster file, the storage nodes' disks and the etcd state of each earlier release."""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import Cluster
+from release_archive import extract_archive, read_results, write_rows
+
+ARCHIVES = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
+UNREADABLE_DATA_PATTERN = re.compile(r"discarding the data directory|has failed|is damaged|disk read failed")
+
+
+@pytest.fixture
+def stopped_cluster(tmp_path):
+    new_cluster = Cluster(tmp_path / "cluster")
+    yield new_cluster
+    new_cluster.destroy_cluster()
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name.removesuffix(".tar.xz"))
+def test_data_of_earlier_release_opens(stopped_cluster, archive):
+    cluster = stopped_cluster
+    expected_results = extract_archive(archive, cluster.directory)
+    queries = list(expected_results)
+    cluster.bring_up()
+    cluster.verify_copies()
+    for server in cluster.list_names("server"):
+        assert read_results(cluster, server, queries) == expected_results
+
+    with cluster.open_connection() as connection:
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("INSERT INTO typed (id, name) VALUES (0, 'name 1001')")
+        with pytest.raises(psycopg.errors.CheckViolation):
+            connection.execute("UPDATE typed SET amount = -1001 WHERE id = 1001")
+        (keyless_count,) = connection.execute("SELECT count(*) FROM keyless").fetchone()
+        write_rows(cluster, 9000)
+        assert connection.execute("SELECT count(*) FROM keyless").fetchone() == (keyless_count + 300,)
+
+    # Old and new records are materialized together, and read back with empty caches.
+    expected_results = read_results(cluster, None, queries)
+    cluster.kill_processes("all")
+    cluster.change_processes("local", "up", "--set", "storage.max_redo_age=1s")
+    cluster.wait_until_materialized()
+    cluster.verify_copies()
+    assert read_results(cluster, None, queries) == expected_results
+    for node in cluster.list_names("storage"):
+        # Repair would hide a node or a copy that cannot read its files.
+        assert not UNREADABLE_DATA_PATTERN.search(cluster.read_log(node)), cluster.read_log(node)
