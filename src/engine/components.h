@@ -30,7 +30,8 @@ struct Components {
   PageAllocator allocator{volume, options, pool};
   Committer committer{environment, volume, options, snapshots, pool, allocator};
   MaintenanceQueue maintenance;
-  TreeWriter writer{loops, pool, committer, maintenance};
+  StampResetLog stamp_resets{snapshots, options.cache_bytes};
+  TreeWriter writer{loops, pool, committer, maintenance, stamp_resets};
   TreeDirectory directory{snapshots, writer};
 
   WaitGraph wait_graph{options.deadlock_timeout};

@@ -17,6 +17,7 @@
 namespace hexad::engine {
 
 // Changes with every write of an entry, so that a value that was changed back still differs from the old version.
+// StampResetLog covers the cases in which a stamp repeats.
 using Stamp = uint16_t;
 
 // A larger value moves to overflow pages, so that any two cells fit in a leaf.

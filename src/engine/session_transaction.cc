@@ -440,7 +440,10 @@ void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, s
   if (const std::optional<PageId> root = FindSnapshotRoot(row.tree, transaction_snapshot_)) {
     const PageView leaf = reader_.ReadLeaf(*root, row.key, transaction_snapshot_.GetLsn());
     const CellPosition position = SearchCells(leaf.page, row.key);
-    if (position.is_match) is_unchanged = GetCell(leaf.page, position.index) == latest_cell;
+    if (position.is_match) {
+      is_unchanged = GetCell(leaf.page, position.index) == latest_cell &&
+                     !engine_.stamp_resets.MayHaveResetAfter(row.hash, transaction_snapshot_.GetLsn());
+    }
   }
   if (!is_unchanged) {
     throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent {}",

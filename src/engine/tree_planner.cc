@@ -32,6 +32,7 @@ void TreePlanner::DescribeWrites(BufferPool& pool, AtomicWrite& write, std::span
   children_.clear();
   splits_.clear();
   merge_requests_.clear();
+  ClearAndShrink(stamp_resets_, kMaxRetainedBytes);
 
   // Before the first latch, because copying large values takes time.
   for (const TreeWrite& tree_write : writes) {
@@ -85,7 +86,7 @@ void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, Le
   const Page& page = *leaf.page;
   const CellPosition position = tree_write.hint.FindPosition(leaf, entry.key);
   if (!position.is_match) {
-    // The page's LSN has advanced at least as far as the stamp of any earlier entry with this key.
+    // Any stamp is correct. This one seldom repeats that of an earlier entry with this key.
     const auto stamp = static_cast<Stamp>(page.lsn.GetCounter());
     if (!tree_write.is_erase)
       edits_.push_back({Kind::kInsert, position.index, BuildLeafCell(node_arena_, entry, stamp)});
@@ -95,10 +96,12 @@ void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, Le
   if (const LeafEntry old_entry = ParseLeafCell(old_cell); old_entry.is_overflow) {
     FreeOverflowPages(*write_, old_entry.value);
   }
+  const auto stamp = static_cast<Stamp>(GetStamp(old_cell) + 1);
+  if (tree_write.is_erase || stamp == 0) stamp_resets_.push_back(&tree_write);
   if (tree_write.is_erase) {
     edits_.push_back({Kind::kRemove, position.index});
   } else {
-    edits_.push_back({Kind::kReplace, position.index, BuildLeafCell(node_arena_, entry, GetStamp(old_cell) + 1)});
+    edits_.push_back({Kind::kReplace, position.index, BuildLeafCell(node_arena_, entry, stamp)});
   }
 }
 

@@ -28,6 +28,8 @@ class TreePlanner {
 
   // The leaves that the last call made sparse.
   std::vector<MergeRequest>& GetMergeRequests() { return merge_requests_; }
+  // The writes of the last call that erased an entry or made its stamp wrap around.
+  [[nodiscard]] std::span<const TreeWrite* const> GetStampResets() const { return stamp_resets_; }
 
  private:
   struct Child {
@@ -72,6 +74,7 @@ class TreePlanner {
   std::vector<Split> splits_;
   std::vector<Split> lower_splits_;
   std::vector<MergeRequest> merge_requests_;
+  std::vector<const TreeWrite*> stamp_resets_;
 };
 
 }  // namespace hexad::engine

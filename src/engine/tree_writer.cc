@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "engine/write_set.h"
 #include "runtime/fiber.h"
 
 namespace hexad::engine {
@@ -65,6 +66,9 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
   };
   const Lsn commit_lsn = committer_.Commit(loop, {load_pages, describe_changes, added_bytes});
   for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
+  for (const TreeWrite* const write : state.planner.GetStampResets()) {
+    stamp_resets_.AddReset(HashKey(write->tree, write->key), commit_lsn);
+  }
   state.commit_count.Add(1);
   state.write_count.Add(writes.size());
   return commit_lsn;

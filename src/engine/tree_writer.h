@@ -3,6 +3,7 @@
 #include <span>
 
 #include "engine/committer.h"
+#include "engine/stamp_reset_log.h"
 #include "engine/tree_planner.h"
 
 namespace hexad::engine {
@@ -10,8 +11,9 @@ namespace hexad::engine {
 // Commits writes to trees. For the writer. Thread-safe.
 class TreeWriter {
  public:
-  TreeWriter(LoopRegistry& loops, BufferPool& pool, Committer& committer, MaintenanceQueue& maintenance)
-      : loops_(loops), pool_(pool), committer_(committer), maintenance_(maintenance) {}
+  TreeWriter(LoopRegistry& loops, BufferPool& pool, Committer& committer, MaintenanceQueue& maintenance,
+             StampResetLog& stamp_resets)
+      : loops_(loops), pool_(pool), committer_(committer), maintenance_(maintenance), stamp_resets_(stamp_resets) {}
 
   // Commits `writes`, which have no key twice, in any order. `describe_more` adds other changes to the same commit; it
   // runs first in each attempt, must not latch a node of the written trees, and may set the bytes of the values.
@@ -34,6 +36,7 @@ class TreeWriter {
   BufferPool& pool_;
   Committer& committer_;
   MaintenanceQueue& maintenance_;
+  StampResetLog& stamp_resets_;
   PerLoop<LoopState> states_;
 };
 

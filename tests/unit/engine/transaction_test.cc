@@ -141,6 +141,60 @@ TEST_F(TransactionTest, RepeatableReadConflictsAreExactlyPerRow) {
   });
 }
 
+class StampWraparoundTest : public SimulatedEngineTest {
+ protected:
+  static constexpr size_t kStampCount = size_t{1} << 16;
+
+  void PutValue(std::string_view key, std::string_view value) {
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, key, value); });
+  }
+  // Each write is a commit with one record, unless `value` needs overflow pages.
+  void RepeatWrite(std::string_view key, std::string_view value, size_t write_count) {
+    const auto transaction = writer->Begin();
+    for (size_t index = 0; index < write_count; ++index, transaction->Begin()) {
+      transaction->Put(tree, key, value);
+      transaction->Commit();
+    }
+  }
+};
+
+TEST_F(StampWraparoundTest, RewrittenRowConflicts) {
+  RunTest([&] {
+    PutValue("unchanged", "");
+    PutValue("rewritten", "");
+    const auto session = writer->Begin(Isolation::kRepeatableRead);
+    RepeatWrite("rewritten", "", kStampCount);
+    EXPECT_EQ(GetSqlState([&] { LockValue(*session, tree, "unchanged"); }), "00000");
+    EXPECT_EQ(GetSqlState([&] { LockValue(*session, tree, "rewritten"); }), "40001");
+  });
+}
+
+// The cell of a large value holds only its size and page ids, and freed pages are reused.
+TEST_F(StampWraparoundTest, ChangedOverflowValueConflicts) {
+  RunTest([&] {
+    PutValue("key", std::string(5000, 'a'));
+    const auto session = writer->Begin(Isolation::kRepeatableRead);
+    // The third of these gets the first value's page.
+    constexpr size_t kOverflowWriteCount = 3;
+    RepeatWrite("key", "", kStampCount - kOverflowWriteCount);
+    RepeatWrite("key", std::string(5000, 'b'), kOverflowWriteCount);
+    EXPECT_EQ(GetSqlState([&] { LockValue(*session, tree, "key"); }), "40001");
+  });
+}
+
+// An insertion takes its stamp from its leaf's LSN.
+TEST_F(StampWraparoundTest, ReinsertedRowConflicts) {
+  RunTest([&] {
+    PutValue("other", "");
+    PutValue("key", "");
+    const auto session = writer->Begin(Isolation::kRepeatableRead);
+    writer->Run([&](Transaction& transaction) { transaction.Erase(tree, "key"); });
+    RepeatWrite("other", "", kStampCount - 2);
+    PutValue("key", "");
+    EXPECT_EQ(GetSqlState([&] { LockValue(*session, tree, "key"); }), "40001");
+  });
+}
+
 TEST_F(TransactionTest, SnapshotsFollowUndurableSchemaChangesAndExclusiveLocks) {
   RunTest([&] {
     const auto old_reader = writer->Begin(Isolation::kRepeatableRead);
