@@ -42,6 +42,8 @@ class File {
   // Write followed by Sync, in one submission.
   virtual absl::Status WriteDurably(const WriteRequest& request) = 0;
   virtual absl::Status PunchHole(uint64_t offset, uint64_t size) = 0;
+  // Grows the file to at least `size` bytes and, where the file system can, reserves their blocks without writing them.
+  virtual absl::Status Allocate(uint64_t size) = 0;
   virtual absl::Status Resize(uint64_t size) = 0;
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
 };

@@ -49,7 +49,8 @@ CopyStore::CopyStore(Environment& environment, const StorageOptions& options, pb
     : environment_(environment),
       options_(options),
       manifest_(std::move(manifest)),
-      wal_(environment, options, manifest_.incarnation()),
+      file_remover_(environment, options),
+      wal_(environment, options, manifest_.incarnation(), file_remover_),
       volume_epoch_(manifest_.progress().volume_epoch()),
       durable_lsn_(Lsn::FromValue(manifest_.progress().durable_lsn())),
       min_read_point_(Lsn::FromValue(manifest_.progress().min_read_point())) {}
@@ -92,7 +93,7 @@ void CopyStore::LoadCopy(const pb::CopyRecord& record) {
         FailCopy(copy, GetMessage(file.status()));
       }
     }
-    if (copy.is_failed) obsolete_files_.push_back(GetPageFileName(copy.id, file_record.number()));
+    if (copy.is_failed) obsolete_files_.push_back({GetPageFileName(copy.id, file_record.number())});
   }
 }
 
@@ -245,7 +246,7 @@ void CopyStore::FailCopy(SegmentCopy& copy, std::string_view reason) {
 // Leaves `copy.pages` as it is, because the background loop may be reading it.
 void CopyStore::DiscardContents(SegmentCopy& copy) {
   if (!copy.IsUsable()) return;
-  for (const auto& file : copy.pages.ListFiles()) obsolete_files_.push_back(GetPageFileName(copy.id, file.number()));
+  copy.pages.AbandonFiles(obsolete_files_);
   copy.chain = ChunkChain();
   copy.damaged_pages.clear();
   AlignRedoWithChain(copy);
@@ -379,7 +380,7 @@ void CopyStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> files, 
     if (copy.IsUsable()) {
       copy.pages.InstallFile(file, obsolete_files_);
     } else {
-      obsolete_files_.push_back(GetPageFileName(copy.id, file.record.number()));
+      obsolete_files_.push_back({GetPageFileName(copy.id, file.record.number()), file.file});
     }
     page_write_count_ += file.entries.size();
     Yield();
@@ -429,16 +430,14 @@ void CopyStore::SaveManifest() {
   manifest_.set_wal_position(wal_.GetAppendPosition());
   manifest_.clear_copies();
   for (const auto& [segment, copy] : copies_) *manifest_.add_copies() = DescribeCopy(*copy);
-  const std::vector<std::string> obsolete_files = std::exchange(obsolete_files_, {});
+  std::vector<ObsoleteFile> obsolete_files = std::exchange(obsolete_files_, {});
 
   wal_.WaitUntilDurable(manifest_.wal_position());
   ExitOnDiskError(environment_, WriteManifest(environment_.GetDisk(), manifest_), kManifestFileName);
 
   wal_.ReleaseFiles(manifest_.first_wal_file());
   for (const auto& [segment, copy] : copies_) copy->chain.TrimStart(wal_.GetFirstFile());
-  for (const std::string& name : obsolete_files) {
-    ExitOnDiskError(environment_, environment_.GetDisk().RemoveFile(name), name);
-  }
+  for (ObsoleteFile& file : obsolete_files) file_remover_.RemoveFile(std::move(file));
 }
 
 }  // namespace hexad::storage

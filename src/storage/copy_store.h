@@ -115,7 +115,8 @@ class CopyStore {
   pb::Manifest manifest_;
   FiberMutex manifest_mutex_;
   // To be removed after the next manifest is durable.
-  std::vector<std::string> obsolete_files_;
+  std::vector<ObsoleteFile> obsolete_files_;
+  FileRemover file_remover_;
   Wal wal_;
 
   pb::VolumeEpoch volume_epoch_;

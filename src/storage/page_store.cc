@@ -49,7 +49,7 @@ std::vector<PageIndex> PageStore::ListPages(PageIndex begin, PageIndex end, Lsn 
   return pages;
 }
 
-void PageStore::InstallFile(const PageFile& file, std::vector<std::string>& obsolete_files) {
+void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obsolete_files) {
   const size_t slot_index = std::ranges::find(slots_, nullptr, &Slot::file) - slots_.begin();
   if (slot_index == slots_.size()) slots_.emplace_back();
   Slot& slot = slots_[slot_index] = {file.record, file.file};
@@ -73,13 +73,19 @@ void PageStore::InstallFile(const PageFile& file, std::vector<std::string>& obso
   for (Slot& other : slots_) {
     if (other.file == nullptr) continue;
     if (other.live_bytes == 0) {
-      obsolete_files.push_back(GetPageFileName(copy_id_, other.record.number()));
+      obsolete_files.push_back({GetPageFileName(copy_id_, other.record.number()), other.file});
       other = {};
       continue;
     }
     stored_bytes_ += other.image_bytes;
     live_bytes_ += other.live_bytes;
     small_file_count_ += IsSmallFile(other.image_bytes, options_) ? 1 : 0;
+  }
+}
+
+void PageStore::AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const {
+  for (const Slot& slot : slots_) {
+    if (slot.file != nullptr) obsolete_files.push_back({GetPageFileName(copy_id_, slot.record.number()), slot.file});
   }
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/file_remover.h"
 #include "storage/page_file.h"
 
 namespace hexad::storage {
@@ -33,8 +34,10 @@ class PageStore {
 
   // At most one writer may exist, until its files are installed or discarded.
   [[nodiscard]] PageFileWriter CreateWriter() const { return {environment_, options_, copy_id_, next_file_number_}; }
-  // Makes the file's images current. Appends the names of the files that this leaves unused to `obsolete_files`.
-  void InstallFile(const PageFile& file, std::vector<std::string>& obsolete_files);
+  // Makes the file's images current. Appends the files that this leaves unused to `obsolete_files`.
+  void InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obsolete_files);
+  // Appends every file to `obsolete_files`. They stay readable as long as the store exists.
+  void AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const;
 
   // True if there are too many dead images, or too many small files.
   [[nodiscard]] bool NeedsCleaning() const { return !SelectFilesToClean().empty(); }

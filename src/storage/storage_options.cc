@@ -19,11 +19,13 @@ absl::Status ValidateOptions(const StorageOptions& options) {
        "min_wal_file_bytes must be between 4 KiB and max_wal_file_bytes"},
       {options.max_wal_file_bytes <= kMaxFileBytes && options.max_page_file_bytes <= kMaxFileBytes,
        "max_wal_file_bytes and max_page_file_bytes must be at most 512 MiB"},
-      {options.background_write_bytes >= kDiskBlockBytes, "background_write_bytes must be at least 4 KiB"},
+      {options.background_write_bytes >= kDiskBlockBytes && options.truncation_step_bytes >= kDiskBlockBytes,
+       "background_write_bytes and truncation_step_bytes must be at least 4 KiB"},
       {options.batch_page_count > 0 && options.transfer_page_count > 0 && options.digest_page_count > 0 &&
            options.transfer_requests_per_peer > 0 && options.max_fetch_chunk_count > 0 &&
            options.min_pages_per_second > 0 && options.max_connection_attempts_per_site > 0,
        "every count must be positive"},
+      {options.wal_fill_bytes_per_second > 0, "wal_fill_bytes_per_second must be positive"},
       {options.loaded_transfer_bytes_per_second > 0, "loaded_transfer_bytes_per_second must be positive"},
   };
   for (const auto& [is_met, requirement] : requirements) {
@@ -41,10 +43,12 @@ StorageOptions CreateSmallStorageOptions() {
   options.min_wal_file_bytes = size_t{32} << 10;
   options.max_wal_file_bytes = size_t{128} << 10;
   options.max_recycled_wal_files = 2;
+  options.wal_fill_bytes_per_second = uint64_t{256} << 10;
   options.max_wal_group_bytes = size_t{32} << 10;
   options.retained_wal_bytes = size_t{128} << 10;
   options.max_page_file_bytes = size_t{32} << 10;
   options.background_write_bytes = size_t{16} << 10;
+  options.truncation_step_bytes = size_t{16} << 10;
   options.batch_page_count = 4;
   options.min_garbage_bytes = size_t{4} << 10;
   options.max_fetch_bytes = size_t{16} << 10;

@@ -32,6 +32,8 @@ struct StorageOptions {
   size_t min_wal_file_bytes = size_t{2} << 20;
   size_t max_wal_file_bytes = size_t{64} << 20;
   size_t max_recycled_wal_files = 8;
+  // New WAL files are zero-filled no faster than this, and only until they are needed. See journal/wal_latency.md.
+  uint64_t wal_fill_bytes_per_second = uint64_t{2} << 20;
   // One WAL write takes no further entry beyond this size. Appends wait while four times as much is not durable.
   size_t max_wal_group_bytes = size_t{4} << 20;
   // The newest part of the WAL is kept for lagging peers, even if it is materialized.
@@ -40,6 +42,8 @@ struct StorageOptions {
   size_t max_page_file_bytes = size_t{64} << 20;
   // The size of one background write. A WAL write may queue behind it in the device.
   size_t background_write_bytes = size_t{256} << 10;
+  // A removed file is truncated by this much at a time.
+  size_t truncation_step_bytes = size_t{1} << 20;
   // Materialization and cleaning are paced by the arriving redo, but never run slower than this.
   size_t min_pages_per_second = 2000;
   // Pages in one background read.

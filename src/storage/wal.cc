@@ -12,25 +12,32 @@ namespace {
 constexpr size_t kMaxBufferedGroups = 4;
 // A new file is this fraction of the WAL, so a small WAL stays small and a growing one rolls rarely.
 constexpr uint64_t kFileSizeDivisor = 4;
+// Zero-filling of the next file ends when this fraction of the current one is left, so that it is ready in time.
+constexpr uint64_t kFileReserveDivisor = 8;
 
 }  // namespace
 
-Wal::Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation)
-    : environment_(environment), options_(options), incarnation_(incarnation) {}
+Wal::Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation, FileRemover& file_remover)
+    : environment_(environment), options_(options), incarnation_(incarnation), file_remover_(file_remover) {}
 
 void Wal::Create(Environment& environment, const StorageOptions& options) {
-  CreateFile(environment, options, kFirstWalFile, options.min_wal_file_bytes);
+  CreateFile(environment, options, kFirstWalFile, options.min_wal_file_bytes, [](uint64_t) { return true; });
   ExitOnDiskError(environment, environment.GetDisk().SyncDirectory(), "the data directory");
 }
 
-// Writes zeros, because fallocate leaves unwritten extents, whose conversion would cost each commit a journal write.
+// Blocks that are only allocated also read as zeros, but the commit that first writes one must update the extent map.
 Wal::WalFile Wal::CreateFile(Environment& environment, const StorageOptions& options, WalFileNumber number,
-                             uint64_t size) {
+                             uint64_t size, absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget) {
   const std::string name = GetWalFileName(number);
   WalFile file{number, OpenDirectFile(environment, name), RoundUpToBlock(size)};
+  ExitOnDiskError(environment, file.file->Allocate(file.size), name);
   const AlignedBuffer zeros(RoundDownToBlock(options.background_write_bytes), '\0');
   for (uint64_t offset = 0; offset < file.size; offset += zeros.size()) {
     const WriteRequest request{offset, std::span(zeros).first(std::min<uint64_t>(zeros.size(), file.size - offset))};
+    if (!wait_for_fill_budget(request.data.size())) {
+      RecordProbe("storage.wal_fill_abandoned");
+      break;
+    }
     ExitOnDiskError(environment, file.file->Write({&request, 1}), name);
   }
   ExitOnDiskError(environment, file.file->Sync(), name);
@@ -60,7 +67,10 @@ absl::Status Wal::Recover(WalFileNumber first_file, absl::FunctionRef<absl::Stat
   for (const auto& [number, file] : files_) HEXAD_RETURN_IF_ERROR(ReplayFile(file, replay_entry, last_group));
 
   const WalFileNumber last_file = GetWalFile(durable_position_);
-  while (files_.rbegin()->first > last_file) RemoveFile(files_.extract(files_.rbegin()->first).key());
+  while (files_.rbegin()->first > last_file) {
+    const std::string name = GetWalFileName(files_.extract(files_.rbegin()->first).key());
+    ExitOnDiskError(environment_, environment_.GetDisk().RemoveFile(name), name);
+  }
   ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
   // The previous process may have died before the last group's sync, or after it failed. In the second case another
   // sync would prove nothing, so the group is written again.
@@ -125,12 +135,16 @@ void Wal::OpenGroup() {
   const WalPosition previous_end = groups_.empty() ? durable_position_ : groups_.back().GetPaddedEnd();
   WalPosition position = previous_end;
   const uint64_t offset = GetWalOffset(position);
-  if (next_file_ && offset > 0 && offset + 2 * last_group_bytes_ >= files_.rbegin()->second.size) {
+  const uint64_t file_size = files_.rbegin()->second.size;
+  if (next_file_ && offset > 0 && offset + 2 * last_group_bytes_ >= file_size) {
     position = MakeWalPosition(next_file_->number, 0);
     files_.emplace(next_file_->number, *std::exchange(next_file_, std::nullopt));
+    is_file_nearly_full_ = false;
     file_work_event_.Notify();
   } else if (offset > INT32_MAX) {
     environment_.ExitProcess("storage node stops: the disk did not complete the creation of the next WAL file");
+  } else if (offset > file_size - file_size / kFileReserveDivisor && !std::exchange(is_file_nearly_full_, true)) {
+    file_work_event_.Notify();
   }
   groups_.emplace_back(position, previous_end, std::move(spare_buffer_));
   group_event_.Notify();
@@ -189,9 +203,9 @@ void Wal::PrepareFiles() {
     if (!next_file_) {
       next_file_ = PrepareNextFile();
     } else if (released_files_.size() > options_.max_recycled_wal_files) {
-      const WalFileNumber number = released_files_.front().number;
+      WalFile file = std::move(released_files_.front());
       released_files_.pop_front();
-      RemoveFile(number);
+      file_remover_.RemoveFile({GetWalFileName(file.number), std::move(file.file)});
     } else {
       file_work_event_.Wait();
     }
@@ -206,7 +220,8 @@ Wal::WalFile Wal::PrepareNextFile() {
   const auto recyclable =
       std::ranges::find_if(released_files_, [&](const WalFile& released) { return 2 * released.size >= size; });
   if (recyclable == released_files_.end()) {
-    file = CreateFile(environment_, options_, number, size);
+    file =
+        CreateFile(environment_, options_, number, size, [this](uint64_t bytes) { return WaitForFillBudget(bytes); });
   } else {
     RecordProbe("storage.wal_file_recycled");
     file = std::move(*recyclable);
@@ -218,9 +233,12 @@ Wal::WalFile Wal::PrepareNextFile() {
   return file;
 }
 
-void Wal::RemoveFile(WalFileNumber number) {
-  const std::string name = GetWalFileName(number);
-  ExitOnDiskError(environment_, environment_.GetDisk().RemoveFile(name), name);
+bool Wal::WaitForFillBudget(uint64_t bytes) {
+  const TimePoint deadline = GetTime() + Duration(1s) * bytes / options_.wal_fill_bytes_per_second;
+  while (!is_file_nearly_full_) {
+    if (!file_work_event_.Wait(deadline)) return true;
+  }
+  return false;
 }
 
 std::vector<std::string> Wal::Read(std::span<const WalExtent> extents) {

@@ -11,6 +11,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "runtime/synchronization.h"
+#include "storage/file_remover.h"
 #include "storage/storage_options.h"
 #include "storage/wal_format.h"
 
@@ -23,11 +24,13 @@ struct WalExtent {
 
 // The node's write-ahead log, with group commit. Use it on one loop.
 //
-// One write is in flight at a time, so only the last group can be torn. Files are zero-filled or recycled ahead of
-// need, so a commit changes no file system metadata. A failed write or sync ends the process.
+// One write is in flight at a time, so only the last group can be torn. Files are recycled, or zero-filled ahead
+// of need, so that a commit changes no extent map. A WAL that grows faster than `wal_fill_bytes_per_second` uses
+// blocks that are only allocated: its groups are large, so the map costs less than writing every byte twice. A failed
+// write or sync ends the process.
 class Wal {
  public:
-  Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation);
+  Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation, FileRemover& file_remover);
 
   // Creates an empty WAL in a directory that has none. Suspends.
   static void Create(Environment& environment, const StorageOptions& options);
@@ -71,23 +74,26 @@ class Wal {
     uint64_t size;
   };
 
+  // Calls `wait_for_fill_budget` with the size of each write of zeros, and stops writing them once it returns false.
   static WalFile CreateFile(Environment& environment, const StorageOptions& options, WalFileNumber number,
-                            uint64_t size);
+                            uint64_t size, absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget);
   absl::Status ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
                           AlignedBuffer& last_group);
   void OpenGroup();
   void WriteGroups();
   void PrepareFiles();
   WalFile PrepareNextFile();
-  void RemoveFile(WalFileNumber number);
+  bool WaitForFillBudget(uint64_t bytes);
 
   Environment& environment_;
   const StorageOptions& options_;
   const uint64_t incarnation_;
+  FileRemover& file_remover_;
   std::function<void()> on_durable_;
 
   std::map<WalFileNumber, WalFile> files_;
   std::optional<WalFile> next_file_;
+  bool is_file_nearly_full_ = false;
   std::deque<WalFile> released_files_;
   Event file_work_event_;
 

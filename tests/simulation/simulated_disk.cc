@@ -238,6 +238,13 @@ class SimulatedDisk::OpenedFile : public File {
     return absl::OkStatus();
   }
 
+  // Reserves nothing, like a file system without fallocate, so a later write can still find the disk full.
+  absl::Status Allocate(uint64_t size) override {
+    WaitForAccess();
+    inode_->Discard(0, 0, std::max(size, inode_->GetCachedImage().size));
+    return absl::OkStatus();
+  }
+
   absl::Status Resize(uint64_t size) override {
     WaitForAccess();
     inode_->Discard(size, UINT64_MAX, size);

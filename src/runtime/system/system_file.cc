@@ -153,6 +153,20 @@ absl::Status SystemFile::WriteZeros(uint64_t offset, uint64_t size) {
   return absl::OkStatus();
 }
 
+absl::Status SystemFile::Allocate(uint64_t size) {
+  const int error_number =
+      pool_.RunFunction([&] { return size == 0 || fallocate(descriptor_.GetNumber(), 0, 0, size) == 0 ? 0 : errno; });
+  ++modification_count_;
+  if (error_number == EINTR) {
+    return Allocate(size);
+  }
+  if (error_number == EOPNOTSUPP) {
+    HEXAD_ASSIGN_OR_RETURN(const uint64_t old_size, GetSize());
+    return Resize(std::max(old_size, size));
+  }
+  return error_number == 0 ? absl::OkStatus() : MakeFileError(error_number, "allocate", path_);
+}
+
 absl::Status SystemFile::Resize(uint64_t size) {
   absl::Status status = pool_.RunFunction([&] {
     return ftruncate(descriptor_.GetNumber(), size) == 0 ? absl::OkStatus() : MakeFileError(errno, "resize", path_);

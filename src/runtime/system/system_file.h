@@ -25,6 +25,7 @@ class SystemFile final : public File {
   absl::Status Sync() override;
   absl::Status WriteDurably(const WriteRequest& request) override;
   absl::Status PunchHole(uint64_t offset, uint64_t size) override;
+  absl::Status Allocate(uint64_t size) override;
   absl::Status Resize(uint64_t size) override;
   absl::StatusOr<uint64_t> GetSize() override;
 

@@ -100,6 +100,19 @@ TEST_P(FileTest, HolesAndBytesPastTheEndReadAsZero) {
   });
 }
 
+TEST_P(FileTest, AllocateAppendsZerosAndNeverShrinksTheFile) {
+  RunWithFile([](File& file) {
+    const Block block = MakeBlock('x');
+    EXPECT_THAT(file.WriteDurably({0, block}), IsOk());
+    for (const uint64_t block_count : {3, 2, 0}) {
+      EXPECT_THAT(file.Allocate(block_count * kDiskBlockBytes), IsOk());
+      EXPECT_EQ(GetValue(file.GetSize()), 3 * kDiskBlockBytes);
+    }
+    EXPECT_EQ(ReadBlock(file, 0), block);
+    EXPECT_EQ(ReadBlock(file, 2), MakeBlock(0));
+  });
+}
+
 TEST_P(FileTest, PartialWriteAtTheSizeLimitIsResourceExhausted) {
   RunWithFile([](File& file) {
     constexpr rlim_t kLimitBytes = rlim_t{1} << 30;

@@ -24,7 +24,8 @@ class WalTest : public testing::Test {
     absl::Status status;
     machine_.Restart();
     simulator_.RunFiber(machine_, [&](Environment& environment) {
-      Wal& wal = wals_.emplace_back(environment, options_, kIncarnation);
+      Wal& wal =
+          wals_.emplace_back(environment, options_, kIncarnation, file_removers_.emplace_back(environment, options_));
       status = wal.Recover(first_file_, [&](const WalEntry& entry) {
         payloads.emplace_back(entry.payload);
         return absl::OkStatus();
@@ -58,7 +59,8 @@ class WalTest : public testing::Test {
   }
 
   StorageOptions options_ = CreateSmallStorageOptions();
-  // Outlives the simulator, because a WAL's fibers never end.
+  // These outlive the simulator, because a WAL's fibers never end.
+  std::deque<FileRemover> file_removers_;
   std::deque<Wal> wals_;
   simulation::Simulator simulator_;
   simulation::Machine& machine_ = simulator_.AddMachine("node");
@@ -68,6 +70,35 @@ class WalTest : public testing::Test {
 
 TEST_F(WalTest, ReplaysEveryCommittedEntryAcrossFiles) {
   EXPECT_GT(GetWalFile(CommitEntries(40).back()), kFirstWalFile + 1);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, ZeroFillsTheNextFileWhileIdle) {
+  ASSERT_TRUE(RunProcess([](Wal&) { Sleep(1s); }).ok());
+  EXPECT_EQ(machine_.GetDisk().GetUsedBytes(), 2 * options_.min_wal_file_bytes);
+}
+
+TEST_F(WalTest, RollsToFilesThatAreNotZeroFilledWhenItOutgrowsTheFillRate) {
+  options_.wal_fill_bytes_per_second = 1;
+  EXPECT_GT(GetWalFile(CommitEntries(40).back()), kFirstWalFile + 1);
+  EXPECT_GT(simulator_.GetProbeCount("storage.wal_fill_abandoned"), 0);
+  EXPECT_LE(machine_.GetDisk().GetUsedBytes(), 40 * 2 * kDiskBlockBytes + options_.min_wal_file_bytes);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+// A power loss can undo the removal of a released file, and keep part of its truncation.
+TEST_F(WalTest, RecyclesAReleasedFileThatWasTruncated) {
+  first_file_ = GetWalFile(CommitEntries(40).back());
+  machine_.Restart();
+  simulator_.RunFiber(machine_, [&](Environment& environment) {
+    for (WalFileNumber number = kFirstWalFile; number < first_file_; ++number) {
+      const uint64_t size = (number - kFirstWalFile) % 3 * options_.truncation_step_bytes;
+      ASSERT_TRUE(OpenDirectFile(environment, GetWalFileName(number))->Resize(size).ok());
+    }
+  });
+  committed_ = RunProcess().value();
+  CommitEntries(40);
+  EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
   EXPECT_EQ(RunProcess().value(), committed_);
 }
 
