@@ -11,6 +11,13 @@ class Fiber;
 
 using Task = absl::AnyInvocable<void()>;
 
+struct LoopLoad {
+  // The total time for which the loop has had tasks to run.
+  Duration busy_time{};
+  // How long ago it last had none, or zero if it has none now.
+  Duration busy_period{};
+};
+
 // Runs tasks one at a time. In production each loop has a thread; the simulator interleaves all loops on one thread.
 // Code therefore never blocks a thread on another loop's progress: it suspends a fiber (runtime/fiber.h) instead.
 class EventLoop {
@@ -30,6 +37,8 @@ class EventLoop {
   virtual void CancelTimer(TimerId timer) = 0;
 
   [[nodiscard]] virtual const Clock& GetClock() const = 0;
+  // Thread-safe, and approximate if called from another thread.
+  [[nodiscard]] virtual LoopLoad GetLoad(TimePoint now) const = 0;
 
  protected:
   static void SetCurrent(EventLoop* loop);

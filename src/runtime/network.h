@@ -11,8 +11,8 @@
 
 namespace hexad {
 
-// An ordered byte stream. It binds to the loop that first reads or writes it; one fiber may read while another
-// writes. Every error is final, except DeadlineExceeded from Read. Destroying the stream closes it.
+// An ordered byte stream. One fiber may read while another on the same loop writes. It may be handed to another loop
+// while no call is pending. Every error is final, except DeadlineExceeded from Read. Destroying the stream closes it.
 class Stream {
  public:
   virtual ~Stream() = default;

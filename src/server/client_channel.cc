@@ -14,25 +14,42 @@ Message ClientChannel::ReceiveMessage() {
   return ReadMessage(/*is_between_statements=*/true);
 }
 
+void ClientChannel::WaitForInput() {
+  if (reader_.GetBufferedBytes().empty()) FillInput(/*is_between_statements=*/true);
+}
+
 Message ClientChannel::ReadMessage(bool is_between_statements) {
-  try {
-    while (true) {
-      if (const std::optional<Message> message = reader_.TakeMessage(Framing::kTyped, options_.max_message_bytes)) {
-        ++received_message_count_;
-        return *message;
-      }
-      is_idle_ = is_between_statements;
-      FillInput();
-      is_idle_ = false;
-      ThrowIfClosed();
+  while (true) {
+    if (const std::optional<Message> message = TakeMessage()) {
+      ++received_message_count_;
+      return *message;
     }
+    FillInput(is_between_statements);
+  }
+}
+
+std::optional<Message> ClientChannel::TakeMessage() {
+  try {
+    return reader_.TakeMessage(Framing::kTyped, options_.max_message_bytes);
   } catch (const engine::Error& error) {
     Close(error);
     throw;
   }
 }
 
-void ClientChannel::FillInput() {
+void ClientChannel::FillInput(bool is_between_statements) {
+  is_idle_ = is_between_statements;
+  try {
+    ReadFromStream();
+  } catch (const engine::Error& error) {
+    Close(error);
+    throw;
+  }
+  is_idle_ = false;
+  ThrowIfClosed();
+}
+
+void ClientChannel::ReadFromStream() {
   const bool has_timeout = is_idle_ && session_->GetTransactionStatus() != sql::TransactionStatus::kIdle;
   const Duration timeout = has_timeout ? session_->GetIdleInTransactionTimeout() : Duration::zero();
   TimePoint deadline = timeout == Duration::zero() ? kNoDeadline : GetTime() + timeout;

@@ -29,6 +29,8 @@ class ClientChannel final : public sql::Client {
 
   // Suspends until a whole message has arrived. A framing error or the idle-in-transaction timeout closes the channel.
   Message ReceiveMessage();
+  // The same, but returns once any input is buffered, and consumes none.
+  void WaitForInput();
   // What has arrived after that message.
   [[nodiscard]] std::string_view GetBufferedInput() const { return reader_.GetBufferedBytes(); }
   // True while ReceiveMessage waits for the client between statements.
@@ -90,7 +92,9 @@ class ClientChannel final : public sql::Client {
   void HoldForObservations() { HoldFor(session_->GetObservations()); }
   void ClearPendingStatement();
   Message ReadMessage(bool is_between_statements);
-  void FillInput();
+  std::optional<Message> TakeMessage();
+  void FillInput(bool is_between_statements);
+  void ReadFromStream();
   void AppendCopyResponse(BackendMessage type, size_t column_count);
   void ThrowIfClosed() const;
 

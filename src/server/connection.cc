@@ -2,11 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "absl/cleanup/cleanup.h"
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
-#include "server/query_processor.h"
 
 namespace hexad::server {
 
@@ -42,18 +40,20 @@ Connection::Connection(ConnectionContext& context, std::unique_ptr<Stream> strea
       output_(*stream_, context.engine, context.options.commit_timeout),
       channel_(reader_, output_, context.options) {}
 
-std::optional<Login> Connection::Authenticate() {
+bool Connection::Authenticate() {
   try {
     auto result = Handshake(*stream_, reader_, context_.engine, context_.users, context_.options).Run();
-    if (auto* login = std::get_if<Login>(&result)) return std::move(*login);
+    if (auto* login = std::get_if<Login>(&result)) {
+      login_ = std::move(*login);
+      return true;
+    }
     // A client takes the end of this connection to mean that the request was delivered, so wait for that.
-    if (std::shared_ptr<Connection> target = context_.registry.Find(std::get<CancelKey>(result))) {
-      EventLoop& target_loop = target->loop_;
-      RunOnLoop(target_loop, [&target] { std::exchange(target, nullptr)->CancelStatement(); });
+    if (const std::shared_ptr<Connection> target = context_.registry.Find(std::get<CancelKey>(result))) {
+      target->RunOnOwningLoop(&Connection::CancelStatement);
     }
   } catch (const engine::Error& error) {
     const std::string_view code = error.sql_state;
-    if (code == sql_state::kConnectionFailure) return std::nullopt;
+    if (code == sql_state::kConnectionFailure) return false;
     ++context_.refused_login_count;
     spdlog::log(code == sql_state::kCannotConnectNow ? spdlog::level::debug : spdlog::level::info,
                 "refused client {}: {:?}", stream_->GetPeerAddress(), std::string_view(error.what()));
@@ -61,19 +61,21 @@ std::optional<Login> Connection::Authenticate() {
     AppendDiagnostic(BackendMessage::kErrorResponse, "FATAL", error, message);
     stream_->Write(message, GetTime() + context_.options.close_timeout).IgnoreError();
   }
-  return std::nullopt;
+  return false;
 }
 
-void Connection::ServeSession(const Login& login) {
-  Spawn([self = shared_from_this()] { self->SendOutput(); });
+bool Connection::ServeSession(absl::FunctionRef<bool()> should_move) {
+  StartSender();
   try {
-    RunSession(login);
+    if (login_) OpenSession();
+    processor_->ProcessMessages(should_move);
+    if (!output_.IsClosed() && PauseSender()) return true;
   } catch (const engine::Error& error) {
     output_.Close(error);
   }
-  // Rolls back. The pointer is null before the destructor can suspend.
-  session_.reset();
+  CloseSession();
   CloseStreamAfterSending();
+  return false;
 }
 
 void Connection::CloseIfDisconnected() {
@@ -85,31 +87,61 @@ void Connection::CloseIfDisconnected() {
   CancelStatement();
 }
 
-void Connection::RunSession(const Login& login) {
-  const auto terminate = [this] { Spawn(loop_, [self = shared_from_this()] { self->Terminate(); }); };
+void Connection::OpenSession() {
+  const Login login = *std::exchange(login_, std::nullopt);
+  const auto terminate = [this] {
+    Spawn(*loop_, [self = shared_from_this()] { self->RunOnOwningLoop(&Connection::Terminate); });
+  };
   session_ = context_.database.CreateSession(
       {login.user, login.database, stream_->GetPeerAddress(), login.is_read_only, terminate}, channel_);
   channel_.SetSession(*session_);
+  processor_.emplace(*session_, channel_, context_.options);
 
   const CancelKey key = {session_->GetId(), sql::LoadBigEndian<uint32_t>(GenerateSecret(sizeof(uint32_t)))};
   context_.registry.Add(key, shared_from_this());
-  const absl::Cleanup unregister = [&] { context_.registry.Remove(key.session_id); };
-
   for (const auto& [name, value] : login.parameters) session_->SetStartupParameter(name, value);
   MessageWriter(BackendMessage::kBackendKeyData, channel_.GetHeldOutput())
       .AddInteger(key.session_id)
       .AddInteger(key.secret);
   channel_.SendReadyForQuery();
-  QueryProcessor(*session_, channel_, context_.options).ProcessMessages();
 }
 
-void Connection::SendOutput() {
-  if (!output_.SendUntilClosed()) ++context_.unknown_outcome_count;
-  // Wakes the session's fiber, whether it is reading or executing.
-  stream_->Close();
-  CancelStatement();
-  is_sender_finished_ = true;
-  sender_finished_.NotifyAll();
+void Connection::CloseSession() {
+  processor_.reset();
+  if (session_ != nullptr) context_.registry.Remove(session_->GetId());
+  // Rolls back. The pointer is null before the destructor can suspend.
+  session_.reset();
+}
+
+void Connection::StartSender() {
+  if (sender_result_ != SenderResult::kPaused) return;
+  sender_result_.reset();
+  Spawn([this, self = shared_from_this()] {
+    sender_result_ = output_.RunSender();
+    if (sender_result_ == SenderResult::kOutcomeUnknown) ++context_.unknown_outcome_count;
+    if (sender_result_ != SenderResult::kPaused) {
+      // Wakes the session's fiber, whether it is reading or executing.
+      stream_->Close();
+      CancelStatement();
+    }
+    sender_finished_.NotifyAll();
+  });
+}
+
+bool Connection::PauseSender() {
+  output_.PauseSender();
+  while (!sender_result_) sender_finished_.Wait();
+  return !output_.IsClosed();
+}
+
+void Connection::RunOnOwningLoop(void (Connection::*action)()) {
+  // The connection may move while the request is on its way.
+  for (bool has_run = false; !has_run;) {
+    RunOnLoop(*loop_, [&] {
+      has_run = loop_ == EventLoop::GetCurrent();
+      if (has_run) (this->*action)();
+    });
+  }
 }
 
 void Connection::CancelStatement() {
@@ -124,7 +156,8 @@ void Connection::Terminate() {
 
 // The sender closes the stream itself, unless it is blocked by a barrier or by a client that does not read.
 void Connection::CloseStreamAfterSending() {
-  if (!is_sender_finished_ && !sender_finished_.Wait(GetTime() + context_.options.close_timeout)) stream_->Close();
+  StartSender();
+  if (!sender_result_ && !sender_finished_.Wait(GetTime() + context_.options.close_timeout)) stream_->Close();
 }
 
 }  // namespace hexad::server

@@ -6,12 +6,14 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "engine/engine.h"
 #include "runtime/event_loop.h"
 #include "server/client_channel.h"
 #include "server/handshake.h"
 #include "server/output_queue.h"
+#include "server/query_processor.h"
 #include "server/user_cache.h"
 #include "sql/session.h"
 
@@ -54,35 +56,49 @@ struct ConnectionContext {
   std::atomic<uint64_t> unknown_outcome_count = 0;
 };
 
-// One client connection, from the first byte to the last. All of its fibers run on the loop that created it.
+// One client connection, from the first byte to the last. It belongs to one loop at a time, on which all of its
+// fibers run, and can move to another between transactions.
 class Connection : public std::enable_shared_from_this<Connection>, public boost::intrusive::list_base_hook<> {
  public:
   Connection(ConnectionContext& context, std::unique_ptr<Stream> stream);
 
-  // Runs the handshake. Returns std::nullopt after serving a cancel request or sending a refusal. Suspends.
-  std::optional<Login> Authenticate();
-  // Serves a session until the connection ends. Needs a stack of sql::kSessionStackBytes. Suspends.
-  void ServeSession(const Login& login);
+  // Runs the handshake. Returns false after serving a cancel request or sending a refusal. Suspends.
+  bool Authenticate();
+  // Serves the session on the current loop. Returns false once the connection has ended, and true if `should_move`
+  // returned true between transactions: the caller then calls SetLoop without suspending first, and calls this again
+  // on that loop. Needs a stack of sql::kSessionStackBytes. Suspends.
+  bool ServeSession(absl::FunctionRef<bool()> should_move);
+  // From now on, only `loop` may use this connection.
+  void SetLoop(EventLoop& loop) { loop_ = &loop; }
   // A session does not read while it runs a statement, so it would keep its locks until the statement ends. This ends
   // it if it has been handling one message since the previous call, and its client has disconnected.
   void CloseIfDisconnected();
 
  private:
-  void RunSession(const Login& login);
-  void SendOutput();
+  void OpenSession();
+  void CloseSession();
+  void StartSender();
+  // Returns false if the connection was closed meanwhile. Suspends.
+  bool PauseSender();
+  // Thread-safe. Runs `action` in a fiber on this connection's loop, and suspends until it returns.
+  void RunOnOwningLoop(void (Connection::*action)());
   void CancelStatement();
   void Terminate();
   void CloseStreamAfterSending();
 
   ConnectionContext& context_;
-  EventLoop& loop_ = *EventLoop::GetCurrent();
+  std::atomic<EventLoop*> loop_ = EventLoop::GetCurrent();
   const std::unique_ptr<Stream> stream_;
   MessageReader reader_;
   OutputQueue output_;
   ClientChannel channel_;
-  // Null before and after RunSession.
+  // From Authenticate until OpenSession.
+  std::optional<Login> login_;
+  // These two exist from OpenSession until CloseSession.
   std::unique_ptr<sql::Session> session_;
-  bool is_sender_finished_ = false;
+  std::optional<QueryProcessor> processor_;
+  // Empty while the sender runs.
+  std::optional<SenderResult> sender_result_ = SenderResult::kPaused;
   uint64_t checked_message_count_ = 0;
   ConditionVariable sender_finished_;
 };

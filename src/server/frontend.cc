@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 
@@ -35,6 +33,7 @@ absl::Status Frontend::Start() {
     loops.push_back(&added.loop);
     Spawn(added.loop, [this, &added] { CloseDisconnectedSessionsForever(added); });
   }
+  balancer_.emplace(loops);
   // Only on the writer: where servers share a machine, a replica's loops must be free to avoid the writer's cores.
   Spawn([this, loops = std::move(loops)] {
     while (context_.engine.GetRole() != engine::Role::kWriter) Sleep(kRolePollPeriod);
@@ -57,27 +56,38 @@ void Frontend::AcceptForever() {
       Sleep(options_.accept_retry_period);
       continue;
     }
-    SessionLoop& target = *std::ranges::min_element(
-        session_loops_, {}, [](const SessionLoop& candidate) { return candidate.connection_count.load(); });
-    ++target.connection_count;
+    const LoopBalancer::Placement placement = balancer_->AddConnection();
     Spawn(
-        target.loop,
-        [this, &target, accepted = *std::move(stream)]() mutable {
-          ServeConnection(target, std::move(accepted));
-          --target.connection_count;
-        },
+        session_loops_[placement.loop_index].loop,
+        [this, placement, accepted = *std::move(stream)]() mutable { ServeConnection(std::move(accepted), placement); },
         sql::kSessionStackBytes);
   }
 }
 
-void Frontend::ServeConnection(SessionLoop& session_loop, std::unique_ptr<Stream> stream) {
+void Frontend::ServeConnection(std::unique_ptr<Stream> stream, const LoopBalancer::Placement& placement) {
   const auto connection = std::make_shared<Connection>(context_, std::move(stream));
-  const std::optional<Login> login = connection->Authenticate();
+  const bool is_authenticated = connection->Authenticate();
   handshake_slots_.Release();
-  if (!login) return;
-  session_loop.sessions.push_back(*connection);
-  connection->ServeSession(*login);
-  session_loop.sessions.erase(session_loop.sessions.iterator_to(*connection));
+  if (is_authenticated) {
+    ServeSession(connection, placement);
+  } else {
+    balancer_->RemoveConnection(placement);
+  }
+}
+
+void Frontend::ServeSession(const std::shared_ptr<Connection>& connection, LoopBalancer::Placement placement) {
+  boost::intrusive::list<Connection>& sessions = session_loops_[placement.loop_index].sessions;
+  sessions.push_back(*connection);
+  const bool is_moving = connection->ServeSession([&] { return balancer_->UpdatePlacement(placement); });
+  sessions.erase(sessions.iterator_to(*connection));
+  if (!is_moving) {
+    balancer_->RemoveConnection(placement);
+    return;
+  }
+  ++move_count_;
+  EventLoop& next_loop = session_loops_[placement.loop_index].loop;
+  connection->SetLoop(next_loop);
+  Spawn(next_loop, [this, connection, placement] { ServeSession(connection, placement); }, sql::kSessionStackBytes);
 }
 
 void Frontend::CloseDisconnectedSessionsForever(SessionLoop& session_loop) const {
@@ -89,6 +99,9 @@ void Frontend::CloseDisconnectedSessionsForever(SessionLoop& session_loop) const
 
 void Frontend::CollectMetrics(MetricSink& sink) {
   sink.AddGauge("hexad_server_connections", "Authenticated client connections.", context_.registry.GetCount());
+  sink.AddGauge("hexad_server_active_session_threads", "Session threads that the present load needs.",
+                static_cast<double>(balancer_->GetActiveCount()));
+  sink.AddCounter("hexad_server_session_moves_total", "Sessions moved to another thread.", move_count_);
   sink.AddCounter("hexad_server_refused_logins_total", "Client connections refused before authentication finished.",
                   context_.refused_login_count);
   sink.AddCounter("hexad_server_unknown_outcomes_total", "Connections closed with SQLSTATE 08007.",

@@ -3,15 +3,17 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "absl/status/status.h"
 #include "runtime/environment.h"
 #include "server/connection.h"
+#include "server/loop_balancer.h"
 
 namespace hexad::server {
 
-// Serves the PostgreSQL protocol for a database. Each connection stays on one of `session_thread_count` loops: the
-// one with the fewest connections when it arrives. Never destroyed after Start.
+// Serves the PostgreSQL protocol for a database. Between transactions, connections move among the
+// `session_thread_count` loops as LoopBalancer directs. Never destroyed after Start.
 class Frontend {
  public:
   Frontend(Environment& environment, engine::Engine& engine, sql::Database& database, UserSource user_source,
@@ -23,13 +25,14 @@ class Frontend {
  private:
   struct SessionLoop {
     EventLoop& loop;
-    std::atomic<size_t> connection_count = 0;
     // Those that have logged in. Used only on `loop`.
     boost::intrusive::list<Connection> sessions;
   };
 
   [[noreturn]] void AcceptForever();
-  void ServeConnection(SessionLoop& session_loop, std::unique_ptr<Stream> stream);
+  void ServeConnection(std::unique_ptr<Stream> stream, const LoopBalancer::Placement& placement);
+  // Runs on the loop that `placement` names, until the session ends or continues on another loop.
+  void ServeSession(const std::shared_ptr<Connection>& connection, LoopBalancer::Placement placement);
   [[noreturn]] void CloseDisconnectedSessionsForever(SessionLoop& session_loop) const;
   void CollectMetrics(MetricSink& sink);
 
@@ -41,6 +44,8 @@ class Frontend {
   Semaphore handshake_slots_;
   std::unique_ptr<Listener> listener_;
   std::deque<SessionLoop> session_loops_;
+  std::optional<LoopBalancer> balancer_;
+  std::atomic<uint64_t> move_count_ = 0;
 };
 
 }  // namespace hexad::server

@@ -46,23 +46,29 @@ std::optional<TimePoint> OutputQueue::GetLastReleaseTime() const {
   return is_waiting_for_barrier_ ? std::nullopt : std::optional(last_release_time_);
 }
 
-bool OutputQueue::SendUntilClosed() {
-  bool is_outcome_known = true;
+void OutputQueue::PauseSender() {
+  is_pause_requested_ = true;
+  sender_event_.Notify();
+}
+
+SenderResult OutputQueue::RunSender() {
+  SenderResult result = SenderResult::kClosed;
   try {
     while (!ranges_.empty() || !is_closed_) {
       if (ranges_.empty()) {
+        if (std::exchange(is_pause_requested_, false)) return SenderResult::kPaused;
         sender_event_.Wait();
         continue;
       }
       WaitForFirstBarrier();
       if (!SendReleasedRanges()) {
         Close(std::nullopt);
-        return true;
+        return SenderResult::kClosed;
       }
     }
   } catch (engine::Error& error) {
     RecordProbe("server.outcome_unknown");
-    is_outcome_known = false;
+    result = SenderResult::kOutcomeUnknown;
     Close(std::nullopt);
     // Any other code could be taken to mean that a held commit was rolled back.
     error.sql_state = sql_state::kTransactionResolutionUnknown;
@@ -73,7 +79,7 @@ bool OutputQueue::SendUntilClosed() {
     AppendDiagnostic(BackendMessage::kErrorResponse, "FATAL", *fatal_error_, message);
     stream_.Write(message, kNoDeadline).IgnoreError();
   }
-  return is_outcome_known;
+  return result;
 }
 
 void OutputQueue::WaitForFirstBarrier() {

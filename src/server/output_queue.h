@@ -13,10 +13,17 @@
 
 namespace hexad::server {
 
+enum class SenderResult {
+  kPaused,
+  kClosed,
+  // A barrier failed. The held bytes were discarded, and the client was sent FATAL 08007.
+  kOutcomeUnknown,
+};
+
 // Holds a session's output until what it reveals is durable (I11), while the session goes on executing.
 //
 // The session's fiber appends messages and seals them with a barrier. A second fiber on the same loop runs
-// SendUntilClosed, which writes sealed bytes in order, each only once its barrier is satisfied. Nothing else writes
+// RunSender, which writes sealed bytes in order, each only once its barrier is satisfied. Nothing else writes
 // to the stream, and no request, cancellation or error can release bytes early. Because the sender runs only while
 // the session is suspended, all output that is ready by then takes one write.
 class OutputQueue {
@@ -41,8 +48,10 @@ class OutputQueue {
   // Also true once a write or a barrier has failed.
   [[nodiscard]] bool IsClosed() const { return is_closed_; }
 
-  // Returns false if a barrier failed. The held bytes were then discarded, and the client was sent FATAL 08007.
-  bool SendUntilClosed();
+  // Sends until the queue is closed or paused, and all sealed bytes are written. Suspends.
+  SenderResult RunSender();
+  // Makes the sender return once it is idle, so that RunSender can be called again on another loop.
+  void PauseSender();
 
   // Empty while output is held for a barrier; otherwise since when the client has been the one to act.
   [[nodiscard]] std::optional<TimePoint> GetLastReleaseTime() const;
@@ -67,6 +76,7 @@ class OutputQueue {
   std::string bytes_in_flight_;
   bool is_waiting_for_barrier_ = false;
   TimePoint last_release_time_;
+  bool is_pause_requested_ = false;
   bool is_closed_ = false;
   std::optional<engine::Error> fatal_error_;
 

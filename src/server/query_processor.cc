@@ -48,10 +48,15 @@ uint32_t GetOidOrZero(std::span<const uint32_t> oids, size_t index) { return ind
 
 }  // namespace
 
-void QueryProcessor::ProcessMessages() {
+void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
+  bool is_between_transactions = false;
   while (!channel_.IsClosed()) {
     FrontendMessage type = FrontendMessage::kTerminate;
     try {
+      if (is_between_transactions) {
+        channel_.WaitForInput();
+        if (should_pause()) return;
+      }
       const Message message = channel_.ReceiveMessage();
       type = message.type;
       if (type == FrontendMessage::kSync) is_skipping_to_sync_ = false;
@@ -68,6 +73,7 @@ void QueryProcessor::ProcessMessages() {
       channel_.Close(engine::Error(sql_state::kInternalError, "internal error: {}", exception.what()));
     }
     if (EndsQueryCycle(type) && !channel_.IsClosed()) FinishQueryCycle();
+    is_between_transactions = IsBetweenTransactions(type);
     YieldIfDue(type);
   }
 }
@@ -124,10 +130,13 @@ void QueryProcessor::FinishQueryCycle() {
   channel_.SendReadyForQuery();
 }
 
+bool QueryProcessor::IsBetweenTransactions(FrontendMessage last_type) const {
+  return EndsQueryCycle(last_type) && session_.GetTransactionStatus() == sql::TransactionStatus::kIdle;
+}
+
 void QueryProcessor::YieldIfDue(FrontendMessage type) {
   if (++messages_since_yield_ < kMessagesPerYield) return;
-  if (messages_since_yield_ >= kMessagesPerYieldInTransaction ||
-      (EndsQueryCycle(type) && session_.GetTransactionStatus() == sql::TransactionStatus::kIdle)) {
+  if (messages_since_yield_ >= kMessagesPerYieldInTransaction || IsBetweenTransactions(type)) {
     messages_since_yield_ = 0;
     Yield();
   }

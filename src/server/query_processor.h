@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "server/client_channel.h"
 #include "server/frontend_options.h"
 #include "sql/session.h"
@@ -22,8 +23,9 @@ class QueryProcessor {
   QueryProcessor(sql::Session& session, ClientChannel& channel, const FrontendOptions& options)
       : session_(session), channel_(channel), options_(options) {}
 
-  // Handles messages until the channel is closed. Suspends.
-  void ProcessMessages();
+  // Handles messages until the channel is closed, or until `should_pause` returns true. That is asked when input has
+  // arrived between transactions, except for the first input of each call. Suspends.
+  void ProcessMessages(absl::FunctionRef<bool()> should_pause);
 
  private:
   using StatementPointer = std::shared_ptr<sql::PreparedStatement>;
@@ -45,6 +47,7 @@ class QueryProcessor {
 
   void DispatchMessage(const Message& message);
   void ReportError(const engine::Error& error, FrontendMessage type);
+  [[nodiscard]] bool IsBetweenTransactions(FrontendMessage last_type) const;
   void YieldIfDue(FrontendMessage type);
 
   void HandleQuery(FieldReader& fields);

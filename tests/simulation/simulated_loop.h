@@ -23,6 +23,10 @@ class SimulatedLoop : public EventLoop {
   TimerId StartTimer(TimePoint deadline, Task task) override;
   void CancelTimer(TimerId timer) override;
   [[nodiscard]] const Clock& GetClock() const override { return clock_; }
+  // Tasks take no simulated time. Every third answer reports a long busy period, so that sessions change loops often.
+  [[nodiscard]] LoopLoad GetLoad(TimePoint /*now*/) const override {
+    return {.busy_period = ++load_query_count_ % 3 == 0 ? 1s : 0s};
+  }
 
   [[nodiscard]] const std::string& GetName() const { return name_; }
   // A suspended loop keeps its tasks and timers, and runs none.
@@ -43,6 +47,7 @@ class SimulatedLoop : public EventLoop {
   const SimulatedClock& clock_;
   const LatencyModel& delay_;
   std::string name_;
+  mutable uint64_t load_query_count_ = 0;
 
   std::deque<Task> tasks_;
   absl::btree_map<std::pair<TimePoint, TimerId>, Task> timers_;

@@ -65,7 +65,7 @@ class SimulatedNetwork::SocketStream : public Stream {
   ~SocketStream() override { network_.CloseSocket(socket_); }
 
   absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline) override {
-    BindToCurrentLoop();
+    const PendingCall call(*this);
     while (socket_->error == nullptr && peer_->read_offset == peer_->delivered_offset) {
       if (socket_->has_received_end) {
         return absl::UnavailableError("connection closed by peer");
@@ -92,7 +92,7 @@ class SimulatedNetwork::SocketStream : public Stream {
   }
 
   absl::Status Write(std::string_view data, TimePoint deadline) override {
-    BindToCurrentLoop();
+    const PendingCall call(*this);
     while (socket_->error == nullptr) {
       if (data.empty()) {
         return absl::OkStatus();
@@ -114,7 +114,7 @@ class SimulatedNetwork::SocketStream : public Stream {
   }
 
   void Close() override {
-    HEXAD_CHECK(loop_ == nullptr || loop_ == EventLoop::GetCurrent(), "a stream was closed from another loop");
+    const PendingCall call(*this);
     network_.CloseSocket(socket_);
   }
 
@@ -126,15 +126,23 @@ class SimulatedNetwork::SocketStream : public Stream {
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_->peer_address; }
 
  private:
-  void BindToCurrentLoop() {
-    HEXAD_CHECK(loop_ == nullptr || loop_ == EventLoop::GetCurrent(), "a stream was used from two loops");
-    loop_ = EventLoop::GetCurrent();
-  }
+  // Checks that the stream changes loops only while no call is pending.
+  struct PendingCall {
+    explicit PendingCall(SocketStream& called_stream) : stream(called_stream) {
+      const EventLoop* const previous_loop = std::exchange(stream.loop_, EventLoop::GetCurrent());
+      HEXAD_CHECK(stream.pending_call_count_ == 0 || previous_loop == stream.loop_, "a stream was used from two loops");
+      ++stream.pending_call_count_;
+    }
+    ~PendingCall() { --stream.pending_call_count_; }
+
+    SocketStream& stream;
+  };
 
   SimulatedNetwork& network_;
   SocketPointer socket_;
   SocketPointer peer_;
   EventLoop* loop_ = nullptr;
+  int pending_call_count_ = 0;
 };
 
 struct SimulatedNetwork::Port {

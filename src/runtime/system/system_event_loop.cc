@@ -63,6 +63,11 @@ void SystemEventLoop::Post(Task task) {
   }
 }
 
+LoopLoad SystemEventLoop::GetLoad(TimePoint now) const {
+  const Duration busy_period = now - std::min(busy_since_.load(std::memory_order_relaxed), now);
+  return {busy_time_.load(std::memory_order_relaxed) + busy_period, busy_period};
+}
+
 void SystemEventLoop::AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler) {
   ControlEpoll(EPOLL_CTL_ADD, descriptor, epoll_events, handler);
 }
@@ -91,8 +96,11 @@ void SystemEventLoop::RunForever() {
         timers_.PopEarliestTimer()();
       }
     } else if (!HasTasks()) {
+      busy_time_.store(GetLoad(now).busy_time, std::memory_order_relaxed);
+      busy_since_.store(kNoDeadline, std::memory_order_relaxed);
       WaitForWork(now);
       last_poll_time = clock_.GetTime();
+      busy_since_.store(last_poll_time, std::memory_order_relaxed);
     } else if (now - last_poll_time >= kMinPollInterval) {
       PollDescriptors(0);
       last_poll_time = now;

@@ -32,6 +32,7 @@ class SystemEventLoop final : public EventLoop {
   TimerId StartTimer(TimePoint deadline, Task task) override { return timers_.AddTimer(deadline, std::move(task)); }
   void CancelTimer(TimerId timer) override { timers_.CancelTimer(timer); }
   [[nodiscard]] const Clock& GetClock() const override { return clock_; }
+  [[nodiscard]] LoopLoad GetLoad(TimePoint now) const override;
 
   // Thread-safe. After removal from another thread, the handler must live until a task posted afterwards has run.
   void AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
@@ -62,6 +63,10 @@ class SystemEventLoop final : public EventLoop {
   TimePoint armed_deadline_ = kNoDeadline;
   // Raised by each idle period that spinning covered or might have covered, and lowered most by a spin that failed.
   int spin_credit_ = 0;
+
+  // Other threads read these two. `busy_since_` is kNoDeadline while the loop waits, and `busy_time_` ends there.
+  alignas(64) std::atomic<TimePoint> busy_since_ = clock_.GetTime();
+  std::atomic<Duration> busy_time_;
 
   // Other threads write the members below, so they start a cache line.
   alignas(64) std::mutex mutex_;

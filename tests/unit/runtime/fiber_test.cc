@@ -106,6 +106,7 @@ class InlineLoop final : public EventLoop {
   TimerId StartTimer(TimePoint /*deadline*/, Task /*task*/) override { std::abort(); }
   void CancelTimer(TimerId /*timer*/) override { std::abort(); }
   [[nodiscard]] const Clock& GetClock() const override { std::abort(); }
+  [[nodiscard]] LoopLoad GetLoad(TimePoint /*now*/) const override { std::abort(); }
 };
 
 TEST_F(FiberTest, DiscardingFibersReusesTheirStacksWithoutUnwinding) {

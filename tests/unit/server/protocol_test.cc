@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "server/loop_balancer.h"
 #include "simulation/simulator.h"
 #include "unit/server/test_client.h"
 
@@ -211,6 +212,48 @@ TEST(Termination, EndsAnIdleSession) {
     EXPECT_EQ(client.RunQuery(fmt::format("SELECT pg_terminate_backend({})", target.GetCancelKey().session_id)),
               "T D:t C:SELECT 1 Z:I");
     EXPECT_EQ(target.ReadReply(), "FATAL:57P01 EOF");
+  });
+}
+
+// In the simulator, a session that has run this many transactions changes loops before most further ones.
+constexpr int kMovingTransactionCount = 2 * LoopBalancer::kMinFrequentTransactionCount;
+
+TEST(SessionMove, KeepsStatementsAndTheOrderOfAPipeline) {
+  RunWithClient([](Environment& environment, TestClient& /*client*/) {
+    TestClient mover(environment);
+    mover.LogIn();
+    EXPECT_EQ(mover.Exchange(EncodeParse("s", "INSERT INTO t VALUES ($1) RETURNING k") + EncodeSync()), "1 Z:I");
+    std::string pipeline;
+    for (int key = 10; key < 10 + kMovingTransactionCount; ++key) {
+      pipeline += EncodeBind("", "s", {std::to_string(key)}) + EncodeExecute() + EncodeSync();
+    }
+    mover.Send(pipeline);
+    for (int key = 10; key < 10 + kMovingTransactionCount; ++key) {
+      ASSERT_EQ(mover.ReadReply(), fmt::format("2 D:{} C:INSERT 0 1 Z:I", key));
+    }
+    EXPECT_THAT(environment.GetMetrics().RenderMetrics(), testing::ContainsRegex("session_moves_total [1-9]"));
+  });
+}
+
+TEST(SessionMove, CancellationAndTerminationFollowTheSession) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    client.RunQuery("BEGIN; DELETE FROM t WHERE k = 1");
+    for (int extra_count = 0; extra_count < 12; ++extra_count) {
+      TestClient mover(environment);
+      mover.LogIn();
+      for (int i = 0; i < kMovingTransactionCount + extra_count; ++i) mover.RunQuery("SELECT 1");
+      EXPECT_EQ(mover.RunQuery("DELETE FROM t WHERE k = 1"), "");
+      SendCancelRequest(environment, mover.GetCancelKey());
+      EXPECT_EQ(mover.ReadReply(), "E:57014 Z:I");
+
+      for (int i = 0; i < 100 * kMovingTransactionCount; ++i) mover.Send(EncodeQuery(""));
+      for (int i = 0; i < kMovingTransactionCount + extra_count; ++i) ASSERT_EQ(mover.ReadReply(), "I Z:I");
+      client.RunQuery(fmt::format("SELECT pg_terminate_backend({})", mover.GetCancelKey().session_id));
+      std::string reply;
+      while ((reply = mover.ReadReply()) == "I Z:I") {
+      }
+      EXPECT_THAT(reply, EndsWith("FATAL:57P01 EOF"));
+    }
   });
 }
 
