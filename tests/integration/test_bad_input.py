@@ -2,11 +2,9 @@
 
 import contextlib
 import random
-import re
 import socket
 import ssl
 import struct
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -29,8 +27,7 @@ def connection(cluster):
 
 
 def get_resident_bytes(cluster):
-    status = Path(f"/proc/{cluster.get_pid(cluster.wait_for_writer())}/status").read_text()
-    return int(re.search(r"VmRSS:\s+(\d+) kB", status)[1]) * 1024
+    return cluster.get_resident_bytes(cluster.wait_for_writer(), "VmRSS")
 
 
 BAD_STATEMENTS = {
@@ -76,6 +73,19 @@ def test_bad_copy_data_loads_nothing(connection, data, expected_sql_state):
     with pytest.raises(psycopg.Error) as raised, connection.cursor().copy("COPY kept FROM STDIN CSV") as copy:
         copy.write(b"a,1\n" + data)
     assert raised.value.sqlstate == expected_sql_state
+
+
+@pytest.mark.parametrize("data, expected_detail", [
+    (b"1,a\nx,b\n", 'In column "k". COPY t, line 2.'),
+    (b"1;a\n", "Expected 2 fields separated by ',', got 1. COPY t, line 1."),
+    (b"1,a,\n", "Expected 2 fields separated by ',', got 3. COPY t, line 1."),
+    (b"1,a\n\n", "The line is empty. COPY t, line 2."),
+], ids=["bad_value", "other_delimiter", "trailing_delimiter", "empty_line"])
+def test_copy_error_names_its_cause(connection, data, expected_detail):
+    connection.execute("CREATE TABLE t (k int, v text)")
+    with pytest.raises(psycopg.DataError) as raised, connection.cursor().copy("COPY t FROM STDIN CSV") as copy:
+        copy.write(data)
+    assert raised.value.diag.message_detail == expected_detail
 
 
 def test_oversized_message_ends_only_its_connection(cluster, connection):

@@ -93,3 +93,12 @@ def test_edge_cases_match_postgres(pair):
     with open(path, encoding="utf-8") as script:
         for line in script:
             pair.compare_responses(Statement(line.strip(), is_ordered="ORDER BY" in line))
+
+
+@pytest.mark.parametrize("header", ["a,b\n", '"a","b"\n', "b,a\n", "A,b\n", "a,\n", "a\n", "a,b,c\n", ""])
+def test_copy_header_check_matches_postgres(pair, header):
+    pair.compare_responses(Statement("DROP TABLE IF EXISTS headed; CREATE TABLE headed (a text, b text)"))
+    data = header and header + "1,2\n"
+    pair.compare_responses(Statement("COPY headed FROM STDIN (FORMAT csv, HEADER MATCH)", copy_data=data))
+    pair.compare_responses(Statement("COPY headed TO STDOUT (HEADER MATCH)"))
+    pair.compare_responses(Statement("SELECT * FROM headed"))

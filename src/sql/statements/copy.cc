@@ -7,9 +7,13 @@
 namespace hexad::sql {
 namespace {
 
+constexpr size_t kMaxQuotedFieldBytes = 100;
+
 struct CopyOptions {
   CopyFormat format;
   bool has_header = false;
+  // HEADER MATCH: the header must name the columns, in their order.
+  bool checks_header = false;
 };
 
 std::string GetOptionText(const ast::Option& option) {
@@ -27,9 +31,7 @@ std::string GetOptionText(const ast::Option& option) {
 
 bool GetOptionBoolean(const ast::Option& option) {
   if (option.arg == nullptr) return true;
-  const std::string text = ConvertToLowerCase(GetOptionText(option));
-  RejectFeatureIf(text == "match", "COPY with HEADER MATCH");
-  return ParseBooleanSetting(option.defname, text);
+  return ParseBooleanSetting(option.defname, ConvertToLowerCase(GetOptionText(option)));
 }
 
 char GetOptionCharacter(const ast::Option& option) {
@@ -83,7 +85,8 @@ CopyOptions ParseOptions(ast::List nodes) {
     } else if (name == "null") {
       format.null_text = GetOptionText(*option);
     } else if (name == "header") {
-      result.has_header = GetOptionBoolean(*option);
+      result.checks_header = option->arg != nullptr && ConvertToLowerCase(GetOptionText(*option)) == "match";
+      result.has_header = result.checks_header || GetOptionBoolean(*option);
     } else if (name == "freeze") {
       // It only saves PostgreSQL a later vacuum.
       GetOptionBoolean(*option);
@@ -99,6 +102,11 @@ CopyOptions ParseOptions(ast::List nodes) {
   if (!options.contains("escape")) format.escape = format.quote;
   ValidateFormat(format);
   return result;
+}
+
+void AppendDetail(Error& error, std::string_view sentence) {
+  if (!error.detail.empty()) error.detail += ' ';
+  error.detail += sentence;
 }
 
 class CopyFromPlan final : public WritePlan {
@@ -117,41 +125,72 @@ class CopyFromPlan final : public WritePlan {
     client.BeginCopyIn(columns_.size());
     CopyReader reader(options_.format, [&client] { return client.ReceiveCopyData(); });
     try {
+      if (options_.has_header) {
+        const auto header = reader.ReadRow();
+        if (options_.checks_header) CheckHeader(header.value_or(std::span<const CopyField>()));
+      }
       while (const auto fields = reader.ReadRow()) {
-        if (reader.GetLineNumber() == 1 && options_.has_header) continue;
         DecodeFields(*fields);
         writer_.ValidateRow(row_);
         writer_.InsertRow(row_);
         OnRowWritten(row_);
       }
     } catch (Error& error) {
-      error.detail +=
-          fmt::format("{}COPY {}, line {}.", error.detail.empty() ? "" : " ", table->name, reader.GetLineNumber());
+      AppendDetail(error, fmt::format("COPY {}, line {}.", table->name, reader.GetLineNumber()));
       throw;
     }
   }
 
-  void DecodeFields(std::span<const CopyField> fields) {
-    ExecutionContext& context = GetContext();
-    if (fields.size() > columns_.size()) {
-      throw Error(sql_state::kBadCopyFileFormat, "extra data after last expected column");
+  void CheckHeader(std::span<const CopyField> fields) const {
+    if (fields.size() != columns_.size()) {
+      throw Error(sql_state::kBadCopyFileFormat, "wrong number of fields in header line: got {}, expected {}",
+                  fields.size(), columns_.size());
     }
     for (size_t index = 0; index < columns_.size(); ++index) {
-      const Column& column = table->columns[columns_[index]];
-      if (index == fields.size()) {
-        throw Error(sql_state::kBadCopyFileFormat, R"(missing data for column "{}")", column.name);
-      }
-      Value& value = row_[columns_[index]];
-      if (!fields[index]) {
-        value = std::monostate();
-        continue;
-      }
-      DecodeValue(column.type.id, Format::kText, *fields[index], context.GetTimeZone(), value);
-      if (column.type.modifier >= 0) {
-        CastValue(column.type.id, column.type, CastContext::kAssignment, context.GetTimeZone(), value);
+      if (const std::string& name = table->columns[columns_[index]].name; fields[index] != name) {
+        throw Error(sql_state::kBadCopyFileFormat,
+                    R"(column name mismatch in header line field {}: got {:?}, expected "{}")", index + 1,
+                    fields[index].value_or(options_.format.null_text).substr(0, kMaxQuotedFieldBytes), name);
       }
     }
-    for (const auto& [column, expression] : defaults_) row_[column] = EvaluateExpression(expression, {}, context);
+  }
+
+  void DecodeFields(std::span<const CopyField> fields) {
+    size_t index = 0;
+    try {
+      if (fields.size() > columns_.size()) {
+        throw Error(sql_state::kBadCopyFileFormat, "extra data after last expected column");
+      }
+      for (; index < fields.size(); ++index) DecodeField(fields[index], columns_[index]);
+      if (index < columns_.size()) {
+        throw Error(sql_state::kBadCopyFileFormat, R"(missing data for column "{}")",
+                    table->columns[columns_[index]].name);
+      }
+    } catch (Error& error) {
+      AppendDetail(error, DescribeFailedField(fields, index));
+      throw;
+    }
+    for (const auto& [column, expression] : defaults_) row_[column] = EvaluateExpression(expression, {}, GetContext());
+  }
+
+  void DecodeField(const CopyField& field, size_t column_index) {
+    Value& value = row_[column_index];
+    if (!field) {
+      value = std::monostate();
+      return;
+    }
+    const auto& type = table->columns[column_index].type;
+    DecodeValue(type.id, Format::kText, *field, GetContext().GetTimeZone(), value);
+    if (type.modifier >= 0) CastValue(type.id, type, CastContext::kAssignment, GetContext().GetTimeZone(), value);
+  }
+
+  // As in PostgreSQL, a line with too few fields may fail on a value, although its delimiter is the real cause.
+  [[nodiscard]] std::string DescribeFailedField(std::span<const CopyField> fields, size_t index) const {
+    if (fields.size() == columns_.size())
+      return fmt::format(R"(In column "{}".)", table->columns[columns_[index]].name);
+    if (fields.size() == 1 && fields[0].value_or(options_.format.null_text).empty()) return "The line is empty.";
+    return fmt::format("Expected {} fields separated by {:?}, got {}.", columns_.size(), options_.format.delimiter,
+                       fields.size());
   }
 
   std::vector<size_t> columns_;
@@ -219,6 +258,7 @@ std::unique_ptr<Plan> PlanCopy(Binder& binder, const ast::Copy& copy) {
   RejectFeatureIf(copy.where_clause != nullptr, "COPY with WHERE");
   ExecutionContext& context = binder.GetContext();
   CopyOptions options = ParseOptions(HEXAD_AST_LIST(copy, options));
+  RejectFeatureIf(options.checks_header && copy.is_from == 0, "COPY TO with HEADER MATCH");
   if (copy.query != nullptr) {
     RejectFeatureIf(copy.query->node_case != HEXAD_AST_KIND(SELECT_STMT), "COPY of a statement other than SELECT");
     return std::make_unique<CopyToPlan>(context, PlanSelect(binder, *copy.query->select_stmt), std::move(options));
