@@ -2,55 +2,39 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
-#include <array>
 
 #include "cli/common/command_error.h"
 
 namespace hexad::cli {
 namespace {
 
-FileDescriptor OpenForReading(const Path& path) {
-  const std::string action = "open " + path.string();
-  return {open(path.c_str(), O_RDONLY | O_CLOEXEC), action};
-}
-
-void SyncParentDirectory(const Path& file) {
-  const Path directory = std::filesystem::absolute(file).parent_path();
-  if (fsync(OpenForReading(directory).GetValue()) != 0) ThrowSystemError("sync " + directory.string());
+// The message of a file error already names the operation and the path.
+void ThrowIfFileError(const absl::Status& status) {
+  if (!status.ok()) throw CommandError("{}", GetMessage(status));
 }
 
 }  // namespace
 
-FileDescriptor::FileDescriptor(int descriptor, std::string_view action) : descriptor_(descriptor) {
-  if (descriptor < 0) ThrowSystemError(action);
+FileDescriptor AdoptDescriptor(int number, std::string_view action) {
+  if (number < 0) ThrowSystemError(action);
+  return FileDescriptor(number);
 }
 
-FileDescriptor::~FileDescriptor() { close(descriptor_); }
-
-DirectoryLock::DirectoryLock(const Path& directory) : descriptor_(OpenForReading(directory)) {
-  if (flock(descriptor_.GetValue(), LOCK_EX) != 0) ThrowSystemError("lock " + directory.string());
+DirectoryLock::DirectoryLock(const Path& directory) : descriptor_(open(directory.c_str(), O_RDONLY | O_CLOEXEC)) {
+  if (!descriptor_.IsOpen() || flock(descriptor_.GetNumber(), LOCK_EX) != 0) {
+    ThrowIfFileError(MakeFileError(errno, "lock", directory.native()));
+  }
 }
 
 std::string ReadFile(const Path& file) {
-  const FileDescriptor descriptor = OpenForReading(file);
-  std::string contents;
-  std::array<char, 4096> buffer;
-  while (const ssize_t byte_count = read(descriptor.GetValue(), buffer.data(), buffer.size())) {
-    if (byte_count < 0) ThrowSystemError("read " + file.string());
-    contents.append(buffer.data(), byte_count);
-  }
-  return contents;
+  absl::StatusOr<std::string> contents = ReadWholeFile(file);
+  ThrowIfFileError(contents.status());
+  return *std::move(contents);
 }
 
 std::optional<std::string> TryReadFile(const Path& file) {
-  try {
-    return ReadFile(file);
-  } catch (const CommandError&) {
-    return std::nullopt;
-  }
+  absl::StatusOr<std::string> contents = ReadWholeFile(file);
+  return contents.ok() ? std::optional(*std::move(contents)) : std::nullopt;
 }
 
 std::string ReadFirstLine(const Path& file) {
@@ -59,22 +43,11 @@ std::string ReadFirstLine(const Path& file) {
 }
 
 void WriteFile(const Path& file, std::string_view contents, mode_t mode) {
-  if (TryReadFile(file) == contents) return;
-  const std::string action = "write " + file.string();
-  std::string temporary_file = file.string() + ".XXXXXX";
-  const FileDescriptor descriptor(mkostemp(temporary_file.data(), O_CLOEXEC), action);
-  if (write(descriptor.GetValue(), contents.data(), contents.size()) != std::ssize(contents) ||
-      fchmod(descriptor.GetValue(), mode) != 0 || fsync(descriptor.GetValue()) != 0 ||
-      rename(temporary_file.c_str(), file.c_str()) != 0) {
-    const int error_number = errno;
-    unlink(temporary_file.c_str());
-    ThrowSystemError(action, error_number);
-  }
-  SyncParentDirectory(file);
+  if (TryReadFile(file) != contents) ThrowIfFileError(ReplaceFileDurably(file, contents, mode));
 }
 
 void RemoveFileDurably(const Path& file) {
-  if (std::filesystem::remove(file)) SyncParentDirectory(file);
+  if (std::filesystem::remove(file)) ThrowIfFileError(SyncDirectoryAt(std::filesystem::absolute(file).parent_path()));
 }
 
 }  // namespace hexad::cli

@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "runtime/system/file_descriptor.h"
+
 namespace hexad::cli {
 
 using Path = std::filesystem::path;
@@ -15,19 +17,8 @@ using Path = std::filesystem::path;
 inline constexpr mode_t kPublicFileMode = 0644;
 inline constexpr mode_t kSecretFileMode = 0600;
 
-class FileDescriptor {
- public:
-  // Takes the result of a system call, and throws "cannot `action`" if it failed.
-  FileDescriptor(int descriptor, std::string_view action);
-  FileDescriptor(const FileDescriptor&) = delete;
-  FileDescriptor& operator=(const FileDescriptor&) = delete;
-  ~FileDescriptor();
-
-  [[nodiscard]] int GetValue() const { return descriptor_; }
-
- private:
-  const int descriptor_;
-};
+// Takes the result of a system call, and throws "cannot `action`" if it failed.
+FileDescriptor AdoptDescriptor(int number, std::string_view action);
 
 // Excludes other holders of the same directory's lock, in any process. The constructor blocks.
 class DirectoryLock {

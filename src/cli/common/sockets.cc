@@ -24,7 +24,7 @@ AddressList ResolveAddress(const std::string& host, uint16_t port) {
 }
 
 FileDescriptor CreateSocket(const addrinfo& address) {
-  return {socket(address.ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "create a socket"};
+  return AdoptDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "create a socket");
 }
 
 }  // namespace
@@ -40,16 +40,16 @@ bool IsPortFree(const std::string& host, uint16_t port) {
   const AddressList address = ResolveAddress(host, port);
   const FileDescriptor socket = CreateSocket(*address);
   const int enabled = 1;
-  setsockopt(socket.GetValue(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  return bind(socket.GetValue(), address->ai_addr, address->ai_addrlen) == 0;
+  setsockopt(socket.GetNumber(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  return bind(socket.GetNumber(), address->ai_addr, address->ai_addrlen) == 0;
 }
 
 bool IsPortListening(const std::string& host, uint16_t port) {
   const AddressList address = ResolveAddress(host, port);
   const FileDescriptor socket = CreateSocket(*address);
   const timeval timeout{.tv_sec = 1};
-  setsockopt(socket.GetValue(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
-  return connect(socket.GetValue(), address->ai_addr, address->ai_addrlen) == 0;
+  setsockopt(socket.GetNumber(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
+  return connect(socket.GetNumber(), address->ai_addr, address->ai_addrlen) == 0;
 }
 
 }  // namespace hexad::cli

@@ -27,8 +27,8 @@ std::vector<char*> CreatePointerArray(const std::vector<std::string>& strings) {
 pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, int16_t extra_flags) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, output.GetValue(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.GetValue(), STDERR_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output.GetNumber(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output.GetNumber(), STDERR_FILENO);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
 
@@ -53,19 +53,20 @@ pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, int
 }  // namespace
 
 void RunProgram(const CommandLine& command) {
-  const FileDescriptor output(memfd_create("output", MFD_CLOEXEC), "create a memory file");
+  const FileDescriptor output = AdoptDescriptor(memfd_create("output", MFD_CLOEXEC), "create a memory file");
   const pid_t pid = SpawnProgram(command, output, 0);
   int wait_status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0) ThrowSystemError("wait for " + command[0]);
   if (wait_status != 0) {
     throw CommandError("`{}` failed: {}", fmt::join(command, " "),
-                       boost::trim_copy(ReadFile(fmt::format("/proc/self/fd/{}", output.GetValue()))));
+                       boost::trim_copy(ReadFile(fmt::format("/proc/self/fd/{}", output.GetNumber()))));
   }
 }
 
 pid_t SpawnDetached(const CommandLine& command, const Path& log_file) {
   const std::string action = "open " + log_file.string();
-  const FileDescriptor log(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode), action);
+  const FileDescriptor log =
+      AdoptDescriptor(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode), action);
   return SpawnProgram(command, log, POSIX_SPAWN_SETSID);
 }
 
