@@ -6,8 +6,8 @@ add_subdirectory(bench)
 
 hexad_add_library(cli
   SOURCES commands.cc
-          admin/cluster_client.cc admin/cluster_commands.cc admin/membership_commands.cc admin/status_report.cc
-          admin/status_text.cc admin/switchover.cc admin/user_commands.cc
+          admin/cluster_client.cc admin/cluster_commands.cc admin/member_commands.cc admin/node_commands.cc
+          admin/status_report.cc admin/status_text.cc admin/switchover.cc admin/user_commands.cc
           common/files.cc common/machine.cc common/progress.cc common/sockets.cc common/subprocess.cc common/units.cc
           config/cluster_config.cc config/cluster_directory.cc config/process_config_reader.cc
           config/process_directory.cc config/table_reader.cc

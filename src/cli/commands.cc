@@ -34,6 +34,12 @@ CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::
   return *parent.add_subcommand(name, description)->require_subcommand(1);
 }
 
+void PrintStartInstruction(const ClusterDirectory& cluster, const ProcessConfig& process) {
+  fmt::print("Copy {} to {}, and run `hexad {} --dir {}` there.\n", cluster.GetProcessDirectory(process).path.string(),
+             process.host, GetKindName(process.kind), process.name);
+  std::fflush(stdout);
+}
+
 CLI::Validator CreateSizeValidator() {
   const auto describe_error = [](const std::string& text) {
     return ParseSize(text) ? "" : fmt::format("expected a size such as 512MiB or 10GiB, got {:?}", text);

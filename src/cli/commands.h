@@ -16,8 +16,9 @@ namespace hexad::cli {
 void AddDaemonCommands(CLI::App& app);
 // init, dsn, status, verify, switchover, certificates
 void AddClusterCommands(CLI::App& app);
-// node, copy, member
-void AddMembershipCommands(CLI::App& app);
+// node, copy
+void AddNodeCommands(CLI::App& app);
+void AddMemberCommands(CLI::App& app);
 void AddUserCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
 void AddDsnCommand(CLI::App& parent);
@@ -35,6 +36,9 @@ void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action
 
 // Adds a subcommand that only groups others.
 CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description);
+
+// Tells the operator how to start `process` on its host.
+void PrintStartInstruction(const ClusterDirectory& cluster, const ProcessConfig& process);
 
 // Accepts what ParseSize accepts.
 CLI::Validator CreateSizeValidator();

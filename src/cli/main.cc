@@ -26,7 +26,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.failure_message(FormatUsageError);
   AddLocalCommands(app);
   AddClusterCommands(app);
-  AddMembershipCommands(app);
+  AddNodeCommands(app);
+  AddMemberCommands(app);
   AddUserCommands(app);
   AddBenchCommand(app);
   AddDaemonCommands(app);

@@ -68,6 +68,10 @@ class StatusBuilder {
       entry.set_stored_bytes(node.status.stored_bytes());
       entry.set_capacity_bytes(node.status.capacity_bytes());
       entry.set_available_bytes(node.status.available_bytes());
+      if (node.IsUp()) {
+        status_.set_node_report_age_seconds(
+            std::max(status_.node_report_age_seconds(), ConvertToSeconds(now_ - node.status_request_time)));
+      }
       pb::ClusterStatus::Site& site = sites[node.record.site()];
       site.set_node_count(site.node_count() + 1);
       site.set_live_node_count(site.live_node_count() + (node.IsUp() ? 1 : 0));

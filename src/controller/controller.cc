@@ -75,9 +75,6 @@ class Controller::Components {
   }
 
   pb::ClusterStatus GetStatus(const pb::ClusterStatusRequest& request) {
-    if (request.refresh_servers()) {
-      server_monitor_.PollServers();
-    }
     return BuildClusterStatus({options_, state_, leadership_, server_monitor_}, request, GetTime());
   }
 

@@ -34,8 +34,7 @@ class ServerMonitor {
   ServerMonitor(Environment& environment, const ClusterState& state, const ControllerOptions& options);
 
   [[noreturn]] void Run();
-  // These suspend, for at most `server_poll_period` and `writer_refresh_timeout`.
-  void PollServers();
+  // Suspends, for at most `writer_refresh_timeout`.
   void RefreshWriter(metadata::Revision revision);
 
   [[nodiscard]] const std::vector<Server>& GetServers() const { return servers_; }
@@ -45,6 +44,7 @@ class ServerMonitor {
   [[nodiscard]] const std::deque<Sample>& GetHistory() const { return history_; }
 
  private:
+  void PollServers();
   RpcClient& GetClient(const std::string& address);
   void RecordSample();
 

@@ -37,7 +37,6 @@ inline constexpr const char* kInvalidPassword = "28P01";
 inline constexpr const char* kDependentObjectsStillExist = "2BP01";
 inline constexpr const char* kInvalidCursorName = "34000";
 inline constexpr const char* kInvalidSavepointSpecification = "3B001";
-inline constexpr const char* kInvalidCatalogName = "3D000";
 inline constexpr const char* kInvalidSchemaName = "3F000";
 inline constexpr const char* kSerializationFailure = "40001";
 inline constexpr const char* kDeadlockDetected = "40P01";

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import Cluster, Load, Postgres
+from harness import DEFAULT_TIMEOUT_S, Cluster, Load, Postgres
 
 
 @functools.cache
@@ -38,9 +38,14 @@ def create_cluster(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """A running cluster that the module's tests share: nine storage nodes, a writer and two replicas."""
+    """A running cluster that the module's tests share: nine storage nodes, a writer and two replicas.
+
+    Its tests pause no process, so a slow login or a slow disk is not treated as a failure.
+    """
     with open_cluster_factory(tmp_path_factory) as factory:
-        yield factory()
+        shared_cluster = factory(settings={"server.silence_timeout": "25s"})
+        shared_cluster.connect_timeout_s = DEFAULT_TIMEOUT_S
+        yield shared_cluster
 
 
 @pytest.fixture

@@ -111,7 +111,7 @@ def write_rows(cluster: Cluster, first_id: int) -> None:
 
 def restart_storage(cluster: Cluster, max_redo_age: str) -> None:
     cluster.bring_down()
-    cluster.change_processes("local", "up", "--set", f"storage.max_redo_age={max_redo_age}")
+    cluster.bring_up("--set", f"storage.max_redo_age={max_redo_age}")
 
 
 def write_cluster_data(cluster: Cluster) -> None:

@@ -1,7 +1,6 @@
 """The command line, local clusters, deployments from a cluster file, and the installed files."""
 
 import contextlib
-import json
 import re
 import shutil
 import socket
@@ -10,7 +9,7 @@ import subprocess
 import psycopg
 import pytest
 
-from harness import BINARY, REPOSITORY, Cluster, run_hexad, wait_until
+from harness import BINARY, DEFAULT_TIMEOUT_S, REPOSITORY, Cluster, run_hexad
 
 
 @pytest.mark.parametrize("arguments, expected_message", [
@@ -73,7 +72,7 @@ def test_example_cluster_file_is_valid(tmp_path):
 
 
 def test_processes_run_from_copied_directories(create_cluster, tmp_path):
-    # A stopped local cluster lends its ports.
+    # A stopped local cluster keeps its ports reserved.
     template = create_cluster(no_servers=True)
     template.bring_down()
     text = (template.directory / "cluster.toml").read_text().replace("[local]", "")
@@ -89,12 +88,22 @@ def test_processes_run_from_copied_directories(create_cluster, tmp_path):
             process = cleanup.enter_context(subprocess.Popen([BINARY, kind, "--dir", directory], stderr=log))
             cleanup.callback(shutil.rmtree, directory / "data", ignore_errors=True)
             cleanup.callback(process.kill)
-        wait_until(lambda: json.loads(run_hexad("status", cluster_file, "--json").stdout)["is_writable"], "writable")
+        run_hexad("status", cluster_file, "--wait", DEFAULT_TIMEOUT_S)
         dsn = run_hexad("dsn", "--dir", cluster_file).stdout.strip()
         run_hexad("bench", "--dsn", f"{dsn} sslmode=verify-full", "--accounts=1000", "--connections=4", "--duration=1")
         run_hexad("verify", cluster_file)
         assert "no [local] table" in run_hexad("local", "wipe", "all", "--dir", cluster_file, check=False).stderr
         Cluster(tmp_path).check_logs()
+
+
+def test_installed_units_are_valid(tmp_path):
+    subprocess.run(["cmake", "--install", BINARY.parent, "--component", "hexad", "--prefix", tmp_path / "usr"],
+                   stdout=subprocess.PIPE, check=True)
+    shutil.copytree("/lib/systemd/system", tmp_path / "lib/systemd/system", symlinks=True)
+    units = [f"hexad-{kind}@{kind}-a1.service" for kind in ("etcd", "storage", "controller", "server")]
+    result = subprocess.run(["systemd-analyze", "verify", f"--root={tmp_path}", *units], capture_output=True, text=True)
+    assert (result.returncode, result.stdout + result.stderr) == (0, "")
+    shutil.rmtree(tmp_path / "usr")
 
 
 def test_installed_library_stores_pages_without_engine(create_cluster, tmp_path):

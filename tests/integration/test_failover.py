@@ -185,7 +185,7 @@ def test_deposed_writer_serves_nothing_stale(create_cluster, start_load):
 def test_commits_and_reads_continue_without_etcd(create_cluster, start_load, fail, restore):
     cluster = create_cluster()
     load = start_load(cluster.dsn)
-    old_epoch = cluster.get_status()["volume_epoch"]
+    old_epoch = cluster.get_complete_status()["volume_epoch"]
     cluster.change_processes("local", fail, "etcd")
     cluster.wait_for_status(lambda status: not status["servers"][0]["has_lease"], "the lease has expired")
     load.wait_for_commits(4)

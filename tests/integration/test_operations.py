@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import REPOSITORY, wait_until
+from harness import DEFAULT_TIMEOUT_S, REPOSITORY, wait_until
 
 ALERT_RULES = REPOSITORY / "packaging/alerts.yml"
 
@@ -24,7 +24,8 @@ def read_certificate_expiry(cluster, name):
 def try_login(cluster, **options):
     try:
         return cluster.open_connection("server-a1", **options)
-    except psycopg.OperationalError:
+    except psycopg.OperationalError as error:
+        assert "password authentication failed" in str(error)
         return None
 
 
@@ -38,7 +39,7 @@ def test_added_node_receives_copies_and_drained_node_loses_them(create_cluster, 
     assert cluster.run_command("node", "remove", "storage-a1", check=False).returncode == 1
 
     cluster.run_command("node", "drain", "storage-a1")
-    assert get_copy_count(cluster.get_status(), "storage-a1") == 0
+    assert get_copy_count(cluster.get_complete_status(), "storage-a1") == 0
     cluster.change_processes("node", "remove", "storage-a1")
     assert cluster.list_names("storage", "a") == ["storage-a2", "storage-a3"]
     load.finish_without_failures()
@@ -80,15 +81,14 @@ def test_wiped_etcd_members_rejoin_together(create_cluster):
     for _ in range(3):
         cluster.wipe_processes(*names)
         cluster.start_processes(*names)
-        cluster.wait_until_healthy()
-        assert cluster.get_status()["unhealthy_etcd_members"] == []
+        assert cluster.wait_until_healthy()["unhealthy_etcd_members"] == []
 
 
 def test_rolling_restart(create_cluster, start_load):
     def restart_process(name):
         cluster.stop_processes(name)
         cluster.start_processes(name)
-        cluster.wait_until_healthy()
+        cluster.run_command("status", "--wait", DEFAULT_TIMEOUT_S)
 
     cluster = create_cluster()
     load = start_load(cluster.dsn)
@@ -103,6 +103,16 @@ def test_rolling_restart(create_cluster, start_load):
     assert load.finish_and_verify()["lost_connections"] == 16, "each connection should move exactly once"
     assert "handing the writer role to" in cluster.read_log("server-a1")
     cluster.verify_copies()
+
+
+def test_status_waits_for_current_reports(create_cluster):
+    # The controller takes 2 s to declare a paused node silent, and until then counts its copies.
+    cluster = create_cluster()
+    cluster.pause_processes("storage-a1")
+    result = cluster.run_command("status", "--wait", 1, check=False)
+    assert result.returncode == 1 and "not healthy after 1 s" in result.stderr
+    cluster.resume_processes("storage-a1")
+    cluster.run_command("status", "--wait", DEFAULT_TIMEOUT_S)
 
 
 def test_certificate_renewal(create_cluster, start_load):

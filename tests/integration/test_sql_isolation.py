@@ -5,9 +5,9 @@ import time
 
 import pytest
 
+from harness import DEFAULT_TIMEOUT_S
 from sql_client import SqlClient, create_reference_database
 
-TIMEOUT_S = 30
 SETUP = """
 DROP TABLE IF EXISTS items;
 CREATE TABLE items (id int PRIMARY KEY, value int, tag text UNIQUE);
@@ -106,7 +106,7 @@ SERIALIZATION_FAILURES = {"index_build_commit", "drop_table_commit", "reuse_id_c
 
 def wait_until_finished_or_blocked(client, observer):
     """Returns the response, or None if the query waits for a lock."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline = time.monotonic() + DEFAULT_TIMEOUT_S
     blocked_count = 0
     while not client.wait_for_response(0.02):
         assert time.monotonic() < deadline, "the query neither finished nor waited for a lock"

@@ -25,10 +25,11 @@ def wait_until_copies_catch_up(cluster):
     def list_scls(status):
         return [[copy["scl"] for copy in segment["copies"] if not copy["log_only"]] for segment in status["segments"]]
 
-    targets = [max(scls) for scls in list_scls(cluster.get_status())]
-    cluster.wait_for_status(
-        lambda status: all(min(scls) >= target for scls, target in zip(list_scls(status), targets)), "copies catch up"
-    )
+    def has_caught_up(status):
+        return status["segments"] and all(min(scls) >= target for scls, target in zip(list_scls(status), targets))
+
+    targets = [max(scls) for scls in list_scls(cluster.get_complete_status())]
+    cluster.wait_for_status(has_caught_up, "copies catch up")
 
 
 def test_paused_node_fills_its_holes(create_cluster, start_load):
@@ -56,7 +57,7 @@ def test_partitioned_site_fails_no_commit(create_cluster, start_load):
     cluster.wait_until_healthy()
     load.wait_for_commits(2)
     load.finish_without_failures()
-    assert cluster.get_status()["writer"] == "server-a1"
+    assert cluster.get_complete_status()["writer"] == "server-a1"
     cluster.verify_copies()
 
 
@@ -107,7 +108,7 @@ def test_wiped_site_returns_to_six_copies(create_cluster, start_load):
     members = set(cluster.run_command("member", "list").stdout.splitlines())
     assert len(members) == 9
     assert sorted(member.split("\t")[1] for member in members - old_members) == cluster.list_names("etcd", "c")
-    # The rebuilt site must now stand in for another.
+    # The rebuilt site must now complete the quorum.
     cluster.kill_processes("site-a")
     cluster.wait_for_writer(excluded_name="server-a1")
     assert cluster.open_connection().execute("SELECT sum(balance) FROM accounts").fetchone() == (0,)
@@ -116,11 +117,11 @@ def test_wiped_site_returns_to_six_copies(create_cluster, start_load):
 def test_replace_all_six_copies(create_cluster, start_load):
     cluster = create_cluster(nodes_per_site=4)
     load = start_load(cluster.dsn)
-    original_ids = {copy["id"] for copy in cluster.get_status()["segments"][0]["copies"]}
+    original_ids = {copy["id"] for copy in cluster.get_complete_status()["segments"][0]["copies"]}
 
     def replace_next_copy():
         """Returns the copy's former node, or None if rebalancing onto a wiped node has moved the copy first."""
-        copies = [copy for copy in cluster.get_status()["segments"][0]["copies"] if not copy["log_only"]]
+        copies = [copy for copy in cluster.get_complete_status()["segments"][0]["copies"] if not copy["log_only"]]
         node = max(copies, key=lambda copy: copy["id"] in original_ids)["node"]
         result = cluster.run_command("copy", "replace", 0, node, check=False)
         assert result.returncode == 0 or f"has no full voter on node {node}" in result.stderr, result.stderr
@@ -136,7 +137,7 @@ def test_replace_all_six_copies(create_cluster, start_load):
             f"the lost copies of {node} are rebuilt")
         cluster.wait_until_healthy()
     load.finish_without_failures()
-    assert not original_ids & {copy["id"] for copy in cluster.get_status()["segments"][0]["copies"]}
+    assert not original_ids & {copy["id"] for copy in cluster.get_complete_status()["segments"][0]["copies"]}
     cluster.verify_copies()
 
 
@@ -148,10 +149,10 @@ def test_long_stall_leaves_writer_memory_level(create_cluster, start_load, targe
     cluster.pause_processes(target)
     write_redo(cluster, 40 * MEBIBYTE)
     load.wait_for_commits(3)
-    old_status, old_resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
+    old_status, old_resident_bytes = cluster.get_complete_status(), cluster.get_resident_bytes("server-a1")
     write_redo(cluster, 80 * MEBIBYTE)
     load.wait_for_commits(10)
-    status, resident_bytes = cluster.get_status(), cluster.get_resident_bytes("server-a1")
+    status, resident_bytes = cluster.get_complete_status(), cluster.get_resident_bytes("server-a1")
 
     def get_increase(key):
         return status[key] - old_status[key]
@@ -175,10 +176,10 @@ def test_backlog_is_bounded_when_materialization_is_the_bottleneck(create_cluste
     cluster = create_cluster(nodes_per_site=2, cache_size="16MiB", settings={"storage.redo_memory": redo_memory_bytes})
     # Uniform updates of many pages make materialization write a whole page for a few records.
     load = start_load(cluster.dsn, accounts=500_000, distribution="uniform", rate=200_000, connections=64)
-    target_bytes = cluster.get_status()["redo_bytes_sent"] + 6 * 4 * redo_memory_bytes
+    target_bytes = cluster.get_complete_status()["redo_bytes_sent"] + 6 * 4 * redo_memory_bytes
 
     def has_written_enough():
-        status = cluster.get_status()
+        status = cluster.get_complete_status()
         assert max(node["backlog_bytes"] for node in status["nodes"]) <= 1.5 * redo_memory_bytes
         return status["redo_bytes_sent"] >= target_bytes
 

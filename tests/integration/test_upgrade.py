@@ -42,7 +42,7 @@ def test_data_of_earlier_release_opens(stopped_cluster, archive):
     # Old and new records are materialized together, and read back with empty caches.
     expected_results = read_results(cluster, None, queries)
     cluster.kill_processes("all")
-    cluster.change_processes("local", "up", "--set", "storage.max_redo_age=1s")
+    cluster.bring_up("--set", "storage.max_redo_age=1s")
     cluster.wait_until_materialized()
     cluster.verify_copies()
     assert read_results(cluster, None, queries) == expected_results

@@ -38,14 +38,14 @@ def test_reference_ledger_passes_its_checks(cluster, distribution, mode):
 def test_only_redo_crosses_network(create_cluster):
     cluster = create_cluster(nodes_per_site=4, replicas=0)
     run_bench(cluster, "--accounts", 100_000, "--duration", 1, "--rate", 1000, "--connections", 4)
-    old_status = cluster.get_status()
+    old_status = cluster.get_complete_status()
     old_sent_bytes, old_received_bytes = count_storage_socket_bytes(cluster)
 
     # The reference workload, which has a constant memo.
     result = run_bench(cluster, "--accounts", 100_000, "--skip-load", "--fixed-memo", "--duration", 4,
                        "--connections", 256)
 
-    status = cluster.get_status()
+    status = cluster.get_complete_status()
     sent_bytes, received_bytes = count_storage_socket_bytes(cluster)
     change_count = result["row_changes"] * COPY_COUNT
     reported = (status["redo_bytes_sent"] - old_status["redo_bytes_sent"]) / change_count
@@ -67,7 +67,7 @@ def test_data_ten_times_larger_than_cache(create_cluster):
     result = run_bench(cluster, "--accounts", 3_100_000, "--distribution", "uniform", "--duration", 5,
                        "--connections", 16)
 
-    status = cluster.get_status()
+    status = cluster.get_complete_status()
     resident_bytes = cluster.get_resident_bytes("server-a1")
     print(f"{resident_bytes // MEBIBYTE} MiB resident, {status['page_read_requests']} requests "
           f"for {status['page_reads']} page reads")

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "cli/common/command_error.h"
+#include "cli/common/progress.h"
 #include "runtime/fiber.h"
 #include "runtime/http.h"
 #include "runtime/synchronization.h"
@@ -75,10 +76,12 @@ std::vector<pb::ServerStatus> ClusterClient::FetchServerStatuses() {
 }
 
 pb::ServerStatus ClusterClient::FetchWriterStatus() {
-  const std::vector<pb::ServerStatus> statuses = FetchServerStatuses();
-  const pb::ServerStatus* writer = FindWriter(statuses);
-  if (writer == nullptr) throw CommandError("no server is the writer; see `hexad status`");
-  return *writer;
+  std::vector<pb::ServerStatus> statuses;
+  WaitForPrecondition([&] {
+    statuses = FetchServerStatuses();
+    return FindWriter(statuses) == nullptr ? "no server is the writer; see `hexad status`" : "";
+  });
+  return *FindWriter(statuses);
 }
 
 std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool include_segments) {
@@ -116,6 +119,16 @@ std::vector<std::string> ClusterClient::ListUnhealthyEtcdMembers() {
   });
   std::ranges::sort(names);
   return names;
+}
+
+void WaitForPrecondition(const std::function<std::string()>& describe_problem) {
+  const TimePoint deadline = GetTime() + kRequestTimeout;
+  for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
+    const std::string problem = describe_problem();
+    if (problem.empty()) return;
+    if (GetTime() >= deadline) throw CommandError("{}", problem);
+    progress.Report(problem);
+  }
 }
 
 const pb::ServerStatus* FindWriter(const std::vector<pb::ServerStatus>& statuses) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -31,13 +32,13 @@ class ClusterClient {
   metadata::ClusterStore& GetStore() { return store_; }
   RpcClient& GetRpcClient(const ProcessConfig& process);
 
-  // The methods below suspend, for at most a few seconds.
+  // The methods below suspend.
 
   // The role is "down" if the server does not reply.
   pb::ServerStatus FetchServerStatus(const ProcessConfig& server);
   // One status for each server, in the cluster file's order.
   std::vector<pb::ServerStatus> FetchServerStatuses();
-  // Throws if no server is the writer.
+  // Throws if no server is the writer within kRequestTimeout.
   pb::ServerStatus FetchWriterStatus();
 
   // The active controller's view or, failing that, the view with the most live nodes. Absent if none replies.
@@ -53,6 +54,10 @@ class ClusterClient {
   metadata::ClusterStore store_;
   std::map<std::string, std::unique_ptr<RpcClient>> rpc_clients_;
 };
+
+// Suspends until `describe_problem` returns an empty string, and throws its result if that takes over kRequestTimeout.
+// For a precondition that an election, a starting process or one slow reply can briefly violate.
+void WaitForPrecondition(const std::function<std::string()>& describe_problem);
 
 // Returns the writer, or null. A server that was cut off may still claim the role, but in an older epoch.
 const pb::ServerStatus* FindWriter(const std::vector<pb::ServerStatus>& statuses);

@@ -43,16 +43,23 @@ void AddStatusCommand(CLI::App& app) {
   struct Options {
     bool print_json = false;
     bool list_all_nodes = false;
+    int wait_seconds = 0;
   };
   const auto options = std::make_shared<Options>();
   const auto print_status = [options](const ClusterDirectory&, ClusterClient& client) {
+    const std::chrono::seconds timeout(options->wait_seconds);
+    const std::string problem = timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout) : "";
     const StatusReport report = FetchStatusReport(client, /*include_segments=*/options->print_json);
     fmt::print("{}", options->print_json ? ConvertStatusToJson(report).dump(2) + "\n"
                                          : FormatStatusText(report, options->list_all_nodes));
+    if (!problem.empty()) throw CommandError("not healthy after {} s: {}", options->wait_seconds, problem);
   };
   CLI::App& command = AddClientCommand(app, "status", "Show the cluster's health", print_status);
   command.add_flag("--json", options->print_json, "Print everything, each copy included, as JSON");
   command.add_flag("--nodes", options->list_all_nodes, "List healthy storage nodes too");
+  command.add_option("--wait", options->wait_seconds, "First wait for full health, and fail if it takes longer")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(1, 86'400));
   AcceptPositionalLocation(command);
 }
 
@@ -81,13 +88,19 @@ void VerifyCluster(const ClusterDirectory&, ClusterClient& client) {
 
 void SwitchOver(ClusterClient& client, const std::string& requested_name) {
   const pb::ServerStatus writer = client.FetchWriterStatus();
-  const std::optional<std::string> name = requested_name.empty() ? ChooseSuccessor(client, writer) : requested_name;
-  if (!name) throw CommandError("no replica is attached to the writer {}", writer.name());
+  std::optional<std::string> name = requested_name;
+  if (requested_name.empty()) {
+    WaitForPrecondition([&] {
+      name = ChooseSuccessor(client, writer);
+      return name ? "" : "no replica is attached to the writer " + writer.name();
+    });
+  }
   const ProcessConfig& successor = client.GetConfig().GetProcess(ProcessKind::kServer, *name);
   if (successor.name != writer.name()) {
-    if (const std::string role = client.FetchServerStatus(successor).role(); role != "replica") {
-      throw CommandError("--to: expected a replica, but the role of {} is {}", successor.name, role);
-    }
+    WaitForPrecondition([&] {
+      const std::string role = client.FetchServerStatus(successor).role();
+      return role == "replica" ? "" : fmt::format("--to: expected a replica, but the role of {} is {}", *name, role);
+    });
     SwitchWriter(client, writer, successor, GetTime() + 30s);
   }
   fmt::print("{} is the writer\n", successor.name);

@@ -6,6 +6,8 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
+#include "cli/common/progress.h"
+#include "controller/cluster_state.h"
 #include "runtime/fiber.h"
 
 namespace hexad::cli {
@@ -84,6 +86,30 @@ std::string StatusReport::GetWriteRefusal() const {
   return "no server is the writer";
 }
 
+std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> max_report_age) const {
+  if (std::string refusal = GetWriteRefusal(); !refusal.empty()) return refusal;
+  if (!unhealthy_etcd_members.empty()) return fmt::format("{} is not healthy", unhealthy_etcd_members.front());
+  const pb::ServerStatus& writer = *FindWriter(servers);
+  for (const pb::ServerStatus& server : servers) {
+    if (&server == &writer) continue;
+    if (server.role() != "replica") return fmt::format("the role of {} is {}", server.name(), server.role());
+    if (std::ranges::count(writer.replicas(), server.name(), &pb::ServerStatus::Replica::name) == 0) {
+      return fmt::format("{} is not attached to the writer", server.name());
+    }
+  }
+  if (!cluster || cluster->controller() != cluster->active_controller()) return "no active controller replies";
+  for (const pb::ClusterStatus::Node& node : cluster->nodes()) {
+    if (node.state() != "up") return fmt::format("the state of {} is {}", node.name(), node.state());
+  }
+  if (cluster->min_live_copies() < controller::kCopiesPerSegment) {
+    return fmt::format("a segment has {} live copies", cluster->min_live_copies());
+  }
+  if (cluster->volume_epoch() != writer.epoch() || cluster->node_report_age_seconds() > max_report_age.count()) {
+    return "the controller's view is not current";
+  }
+  return "";
+}
+
 StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
   StatusReport report{.etcd_member_count = client.GetConfig().ListProcesses(ProcessKind::kEtcd).size()};
   const std::array<std::function<void()>, 3> queries = {
@@ -94,6 +120,17 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
   RunConcurrently(queries.size(), queries.size(), [&](size_t index) { queries[index](); });
   if (report.cluster) DropRemovedNodes(client.GetConfig(), *report.cluster);
   return report;
+}
+
+std::string WaitUntilHealthy(ClusterClient& client, TimePoint start_time, TimePoint deadline,
+                             const std::function<void()>& handle_problem) {
+  for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
+    const Duration max_report_age = GetTime() - start_time;
+    std::string problem = FetchStatusReport(client, /*include_segments=*/false).DescribeHealthProblem(max_report_age);
+    if (!problem.empty()) handle_problem();
+    if (problem.empty() || GetTime() >= deadline) return problem;
+    progress.Report(problem);
+  }
 }
 
 nlohmann::json ConvertStatusToJson(const StatusReport& report) {

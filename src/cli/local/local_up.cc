@@ -19,8 +19,8 @@
 namespace hexad::cli {
 namespace {
 
-// How long a writable cluster is given to attach its replicas and to reach six live copies.
-constexpr Duration kFullHealthTimeout = 10s;
+// How long a restarted cluster that is writable is given to become healthy, which may need a long repair.
+constexpr Duration kRestartHealthTimeout = 10s;
 
 ClusterDirectory SaveWithSettings(const Path& file, toml::table document, const LocalUpOptions& options) {
   std::vector<std::string> settings = options.settings;
@@ -94,28 +94,30 @@ std::string DescribeWriteRefusal(const ClusterDirectory& cluster, const StatusRe
                                                      : boost::trim_copy(std::string(PQerrorMessage(connection.get())));
 }
 
-bool IsFullyHealthy(const StatusReport& report) {
-  const size_t replica_count = std::ranges::count(report.servers, "replica", &pb::ServerStatus::role);
-  return replica_count + 1 == report.servers.size() && report.cluster && report.cluster->min_live_copies() >= 6;
-}
-
 void WaitUntilWritable(const ClusterDirectory& cluster, ClusterClient& client, std::chrono::seconds timeout) {
   const LocalCluster local_cluster(cluster);
   const TimePoint deadline = GetTime() + timeout;
-  TimePoint health_deadline = kNoDeadline;
   for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
     local_cluster.CheckProcessesRunning(local_cluster.ListAllProcesses());
     const StatusReport report = FetchStatusReport(client, /*include_segments=*/false);
     const std::string refusal = DescribeWriteRefusal(cluster, report);
-    if (refusal.empty()) {
-      health_deadline = std::min(health_deadline, GetTime() + kFullHealthTimeout);
-      if (IsFullyHealthy(report) || GetTime() >= health_deadline) return;
-    } else if (GetTime() >= deadline) {
+    if (refusal.empty()) return;
+    if (GetTime() >= deadline) {
       throw CommandError("no writer accepts commits after {} s: {}\n{}", timeout.count(), refusal,
                          FormatStatusText(report, false));
     }
-    progress.Report(refusal.empty() ? "waiting for replicas and copies to catch up" : refusal);
+    progress.Report(refusal);
   }
+}
+
+void WaitUntilReady(const ClusterDirectory& cluster, ClusterClient& client, std::chrono::seconds timeout, bool is_new) {
+  const TimePoint start_time = GetTime();
+  WaitUntilWritable(cluster, client, timeout);
+  const TimePoint deadline = is_new ? start_time + timeout : GetTime() + kRestartHealthTimeout;
+  const LocalCluster local_cluster(cluster);
+  const auto check_processes = [&] { local_cluster.CheckProcessesRunning(local_cluster.ListAllProcesses()); };
+  const std::string problem = WaitUntilHealthy(client, start_time, deadline, check_processes);
+  if (!problem.empty()) fmt::print(stderr, "warning: the cluster accepts commits, but {}\n", problem);
 }
 
 void PrintNextSteps(const ClusterDirectory& cluster) {
@@ -137,8 +139,8 @@ void RunLocalUp(const LocalUpOptions& options) {
   std::filesystem::create_directories(options.directory);
   const DirectoryLock lock(options.directory);
   const Path file = Path(options.directory) / kClusterFileName;
-  const ClusterDirectory cluster =
-      std::filesystem::exists(file) ? ReopenCluster(file, options) : CreateCluster(file, options);
+  const bool is_new = !std::filesystem::exists(file);
+  const ClusterDirectory cluster = is_new ? CreateCluster(file, options) : ReopenCluster(file, options);
   cluster.Initialize();
 
   const LocalCluster local_cluster(cluster);
@@ -152,8 +154,8 @@ void RunLocalUp(const LocalUpOptions& options) {
       return;
     }
     local_cluster.StartProcesses(processes);
-    RunClientAction(cluster, [&options](const ClusterDirectory& started_cluster, ClusterClient& client) {
-      WaitUntilWritable(started_cluster, client, std::chrono::seconds(options.timeout_seconds));
+    RunClientAction(cluster, [&](const ClusterDirectory& started_cluster, ClusterClient& client) {
+      WaitUntilReady(started_cluster, client, std::chrono::seconds(options.timeout_seconds), is_new);
     });
   } catch (const CommandError&) {
     if (already_running.empty()) {

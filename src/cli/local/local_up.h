@@ -23,7 +23,8 @@ struct LocalUpOptions {
   int timeout_seconds = 300;
 };
 
-// Creates or restarts the cluster, and returns once the writer accepts commits.
+// Creates or restarts the cluster, and returns once the writer accepts commits. It also waits for full health: a new
+// cluster until the timeout, and a restarted one briefly.
 void RunLocalUp(const LocalUpOptions& options);
 
 }  // namespace hexad::cli

@@ -3,6 +3,6 @@
 from .cluster import BINARY, REPOSITORY, Cluster, run_hexad
 from .load import Load
 from .postgres import Postgres
-from .waiting import wait_until
+from .waiting import DEFAULT_TIMEOUT_S, wait_until
 
-__all__ = ["BINARY", "REPOSITORY", "Cluster", "Load", "Postgres", "run_hexad", "wait_until"]
+__all__ = ["BINARY", "DEFAULT_TIMEOUT_S", "REPOSITORY", "Cluster", "Load", "Postgres", "run_hexad", "wait_until"]

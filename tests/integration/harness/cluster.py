@@ -3,6 +3,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 import tomllib
 import urllib.request
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from typing import Any
 
 import psycopg
 
-from .waiting import wait_until
+from .waiting import DEFAULT_TIMEOUT_S, wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
@@ -50,12 +51,16 @@ class Cluster:
         self.settings = DEFAULT_SETTINGS | (settings or {})
         self.allowed_log_patterns = []
         self.expected_names = set()
+        self.last_change_time = time.monotonic()
+        # Replaces the connect_timeout of `dsn`, which is short so that a client skips a server that is paused.
+        self.connect_timeout_s: int | None = None
 
     def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs `hexad ARGUMENTS --dir DIR`, with the options of run_hexad."""
         return run_hexad(*arguments, "--dir", self.directory, binary=self.binary, **options)
 
-    def bring_up(self) -> None:
+    def bring_up(self, *extra_arguments: object) -> None:
+        """Creates or restarts the cluster, and waits until it is healthy."""
         arguments = []
         if not (self.directory / "cluster.toml").exists():
             for name, value in self.flags.items():
@@ -63,7 +68,9 @@ class Cluster:
                 arguments += [] if value is False else [flag] if value is True else [flag, value]
             for key, value in self.settings.items():
                 arguments += ["--set", f"{key}={json.dumps(value)}"]
-        self.change_processes("local", "up", *arguments)
+        self.change_processes("local", "up", *arguments, *extra_arguments)
+        if not self.flags.get("no_servers"):
+            self.wait_until_healthy()
 
     def bring_down(self) -> None:
         self.change_processes("local", "down")
@@ -72,6 +79,7 @@ class Cluster:
         """Runs a command that may start or end processes. A process that ends at any other time has crashed."""
         self.check_processes()
         result = self.run_command(*arguments)
+        self.last_change_time = time.monotonic()
         self.expected_names = {name for name in self.list_names() if self.get_pid(name)}
         return result
 
@@ -102,14 +110,19 @@ class Cluster:
     @property
     def dsn(self) -> str:
         """Finds the writer among all servers."""
-        return self.run_command("local", "dsn").stdout.strip()
+        return self.format_dsn()
 
     def get_server_dsn(self, name: str) -> str:
-        return self.run_command("local", "dsn", "--server", name).stdout.strip()
+        return self.format_dsn("--server", name)
+
+    def format_dsn(self, *arguments: str) -> str:
+        dsn = self.run_command("local", "dsn", *arguments).stdout.strip()
+        return dsn if self.connect_timeout_s is None else f"{dsn} connect_timeout={self.connect_timeout_s}"
 
     def open_connection(self, server=None, **options):
         """Returns an autocommit psycopg connection to the writer, or to `server`."""
-        return psycopg.connect(self.get_server_dsn(server) if server else self.dsn, **{"autocommit": True} | options)
+        defaults = {"autocommit": True, "connect_timeout": DEFAULT_TIMEOUT_S}
+        return psycopg.connect(self.get_server_dsn(server) if server else self.dsn, **defaults | options)
 
     def read_config(self):
         return tomllib.loads((self.directory / "cluster.toml").read_text())
@@ -135,12 +148,10 @@ class Cluster:
         has_exited = fields[0] == "Z" and fields[17] == "1"
         return int(pid) if fields[19] == start_time and not has_exited else None
 
-    def get_resident_bytes(self, name):
-        """Returns the process's anonymous resident memory."""
-        return int(re.search(r"RssAnon:\s+(\d+) kB", Path(f"/proc/{self.get_pid(name)}/status").read_text())[1]) << 10
-
-    def get_data_directory(self, name):
-        return self.directory / name / "data"
+    def get_resident_bytes(self, name, counter="RssAnon"):
+        """Returns a memory counter of /proc/PID/status, by default the anonymous resident memory."""
+        status = Path(f"/proc/{self.get_pid(name)}/status").read_text()
+        return int(re.search(rf"{counter}:\s+(\d+) kB", status)[1]) << 10
 
     def read_log(self, name):
         return (self.directory / name / "log").read_text(errors="replace")
@@ -153,11 +164,20 @@ class Cluster:
             return response.read().decode()
 
     def get_status(self) -> dict[str, Any]:
-        return json.loads(self.run_command("status", "--json").stdout)
+        """Lacks the part of any process that replies slowly. Adds `node_report_time`, on the monotonic clock."""
+        start_time = time.monotonic()
+        status = json.loads(self.run_command("status", "--json").stdout)
+        return status | {"node_report_time": start_time - status.get("node_report_age_seconds", 0)}
+
+    def get_complete_status(self) -> dict[str, Any]:
+        """Returns a status to which both the writer and the active controller have contributed."""
+        return self.wait_for_status(
+            lambda status: status["writer"] and status["controller"] == status["active_controller"],
+            "the writer and the active controller reply")
 
     def list_copy_nodes(self, segment_id, site=None):
         """Returns the nodes that hold the segment's full copies."""
-        copies = self.get_status()["segments"][segment_id]["copies"]
+        copies = self.get_complete_status()["segments"][segment_id]["copies"]
         return [copy["node"] for copy in copies if not copy["log_only"] and site in (None, copy["site"])]
 
     def wait_for_status(self, predicate: Callable[[Any], object], description: str) -> Any:
@@ -184,6 +204,7 @@ class Cluster:
             running_servers = [server for server in status["servers"] if self.get_pid(server["name"])]
             return (
                 status["is_writable"]
+                and status["node_report_time"] >= self.last_change_time
                 and status["min_live_copies"] == 6
                 and status["changing_segment_count"] == 0
                 and all(server["role"] in ("writer", "replica") for server in running_servers)
@@ -207,10 +228,6 @@ class Cluster:
     def allow_log_pattern(self, pattern):
         """Accepts log lines that would otherwise fail the test."""
         self.allowed_log_patterns.append(pattern)
-
-    def allow_exit(self, name):
-        """Accepts that the process ends by itself."""
-        self.expected_names.discard(name)
 
     def check_processes(self):
         for name in sorted(self.expected_names):

@@ -51,5 +51,35 @@ TEST(StatusReportTest, NamesCauseOfRefusalAndRepairTime) {
                              HasSubstr("storage-b2"), HasSubstr("1 copy being built, 1GiB of 10GiB, about 12s left")));
 }
 
+TEST(StatusReportTest, IsHealthyOnlyOnceEveryProcessHasReportedRecently) {
+  StatusReport report{.servers = {CreateServer("server-a1", "writer", 2), CreateServer("server-b1", "starting", 2)},
+                      .cluster = pb::ClusterStatus(),
+                      .etcd_member_count = 3,
+                      .unhealthy_etcd_members = {"etcd-c1"}};
+  pb::ClusterStatus& cluster = *report.cluster;
+  cluster.set_controller("controller-a");
+  cluster.set_min_live_copies(5);
+  cluster.set_volume_epoch(2);
+  cluster.set_node_report_age_seconds(0.4);
+  pb::ClusterStatus::Node& node = *cluster.add_nodes();
+  node.set_name("storage-a1");
+  node.set_state("refusing");
+
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "etcd-c1 is not healthy");
+  report.unhealthy_etcd_members.clear();
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "the role of server-b1 is starting");
+  report.servers[1].set_role("replica");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "server-b1 is not attached to the writer");
+  report.servers[0].add_replicas()->set_name("server-b1");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "no active controller replies");
+  cluster.set_active_controller("controller-a");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "the state of storage-a1 is refusing");
+  node.set_state("up");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "a segment has 5 live copies");
+  cluster.set_min_live_copies(6);
+  EXPECT_EQ(report.DescribeHealthProblem(100ms), "the controller's view is not current");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "");
+}
+
 }  // namespace
 }  // namespace hexad::cli

@@ -1,4 +1,4 @@
-// Commands that change which storage nodes, copies and etcd members the cluster has.
+// `hexad node` and `hexad copy`: which storage nodes the cluster has, and which copies they hold.
 #include <algorithm>
 #include <functional>
 #include <memory>
@@ -7,7 +7,6 @@
 #include "cli/commands.h"
 #include "cli/common/command_error.h"
 #include "cli/common/progress.h"
-#include "cli/daemon/etcd_member.h"
 #include "cli/local/local_cluster.h"
 #include "cli/local/local_layout.h"
 #include "runtime/fiber.h"
@@ -47,12 +46,6 @@ const Node* FindNode(const pb::ClusterStatus& status, const std::string& name) {
   return node == status.nodes().end() ? nullptr : &*node;
 }
 
-void PrintStartInstruction(const ClusterDirectory& cluster, const ProcessConfig& process) {
-  fmt::print("Copy {} to {}, and run `hexad {} --dir {}` there.\n", cluster.GetProcessDirectory(process).path.string(),
-             process.host, GetKindName(process.kind), process.name);
-  std::fflush(stdout);
-}
-
 ClusterDirectory AddNode(const ClusterDirectory& cluster, const std::string& name, const std::string& site,
                          const NodeOptions& options) {
   const ClusterConfig& config = cluster.GetConfig();
@@ -77,16 +70,20 @@ ClusterDirectory AddNode(const ClusterDirectory& cluster, const std::string& nam
   return extended_cluster;
 }
 
-void DrainNode(ClusterClient& client, const ProcessConfig& node) {
-  const std::optional<pb::ClusterStatus> initial_status = client.FetchControllerStatus(/*include_segments=*/false);
-  if (!initial_status) throw CommandError("no controller replies; see `hexad status`");
-  const auto remaining_count = std::ranges::count_if(initial_status->nodes(), [&node](const Node& other) {
+// Empty if the node's site has enough other nodes to take its copies.
+std::string DescribeDrainProblem(ClusterClient& client, const ProcessConfig& node) {
+  const std::optional<pb::ClusterStatus> status = client.FetchControllerStatus(/*include_segments=*/false);
+  if (!status) return "no controller replies; see `hexad status`";
+  const auto remaining_count = std::ranges::count_if(status->nodes(), [&node](const Node& other) {
     return other.site() == node.site && other.name() != node.name && other.state() == "up" && !other.is_draining();
   });
-  if (remaining_count < 2) {
-    throw CommandError("draining {} needs 2 other live nodes in site {}, which has {}: add a node first", node.name,
-                       node.site, remaining_count);
-  }
+  if (remaining_count >= 2) return "";
+  return fmt::format("draining {} needs 2 other live nodes in site {}, which has {}: add a node first", node.name,
+                     node.site, remaining_count);
+}
+
+void DrainNode(ClusterClient& client, const ProcessConfig& node) {
+  WaitForPrecondition([&] { return DescribeDrainProblem(client, node); });
   ThrowIfError(client.GetStore().SetNodeDraining(node.name, true, GetTime() + kRequestTimeout), "drain " + node.name);
   WaitForController(client, /*include_segments=*/false, [&node](const pb::ClusterStatus& status) -> std::string {
     const Node* state = FindNode(status, node.name);
@@ -128,8 +125,7 @@ void VouchForNode(const ClusterDirectory& cluster, ClusterClient& client, const 
   if (!accept_risk) {
     throw CommandError(
         "vouching declares that the disk of {} has lost no synced write. If it was restored from a snapshot, or "
-        "ignored "
-        "fsync, acknowledged commits may be lost for good. To proceed, add --accept-risk-of-data-loss",
+        "ignored fsync, acknowledged commits may be lost permanently. To proceed, add --accept-risk-of-data-loss",
         node.name);
   }
   ThrowIfError(client.GetStore().VouchForDisk(node.name, GetTime() + kRequestTimeout), "vouch for " + node.name);
@@ -171,36 +167,6 @@ void ReplaceCopy(ClusterClient& client, uint32_t segment_id, const std::string& 
   fmt::print("Moved the copy of segment {} off {}\n", segment_id, node);
 }
 
-void PrintMembers(const ClusterDirectory&, ClusterClient& client) {
-  for (const metadata::EtcdMember& member :
-       GetValueOrThrow(client.GetEtcd().ListMembers(GetTime() + kRequestTimeout), "list the etcd members")) {
-    fmt::print("{:016x}\t{}\t{}\n", member.id, member.name.empty() ? "(not started)" : member.name,
-               fmt::join(member.peer_urls, ","));
-  }
-}
-
-void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& member) {
-  const size_t member_count = cluster.GetConfig().ListProcesses(ProcessKind::kEtcd).size();
-  std::vector<std::string> unhealthy_members = client.ListUnhealthyEtcdMembers();
-  std::erase(unhealthy_members, member.name);
-  if (const size_t healthy_count = member_count - 1 - unhealthy_members.size(); healthy_count <= member_count / 2) {
-    throw CommandError("replacing {} needs {} other healthy etcd members, and there are {}", member.name,
-                       member_count / 2 + 1, healthy_count);
-  }
-  cluster.Initialize();
-  RemoveFileDurably(cluster.GetProcessDirectory(member).GetBootstrapFile());
-  ThrowIfError(RemoveEtcdIdentity(client.GetEtcd(), member), "remove the etcd member " + member.name);
-  if (cluster.GetConfig().is_local) {
-    const LocalCluster local_cluster(cluster);
-    local_cluster.WipeProcesses({&member});
-    local_cluster.StartProcesses({&member});
-    fmt::print("Replaced {}\n", member.name);
-  } else {
-    fmt::print("Removed {} from etcd. It rejoins when it starts with an empty data directory.\n", member.name);
-    PrintStartInstruction(cluster, member);
-  }
-}
-
 void AddAddressOptions(CLI::App& command, NodeOptions& options) {
   command.add_option("--host", options.host, "The new node's host; not needed in a local cluster");
   command.add_option("--port", options.port, "Its port");
@@ -208,7 +174,7 @@ void AddAddressOptions(CLI::App& command, NodeOptions& options) {
   command.add_option("--directory", options.directory, "Its data directory");
 }
 
-void AddNodeCommands(CLI::App& group, const std::shared_ptr<NodeOptions>& options) {
+void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& options) {
   const auto get_node = [options](const ClusterDirectory& cluster) -> const ProcessConfig& {
     return cluster.GetConfig().GetProcess(ProcessKind::kStorage, options->name);
   };
@@ -245,9 +211,9 @@ void AddNodeCommands(CLI::App& group, const std::shared_ptr<NodeOptions>& option
 
 }  // namespace
 
-void AddMembershipCommands(CLI::App& app) {
+void AddNodeCommands(CLI::App& app) {
   const auto options = std::make_shared<NodeOptions>();
-  AddNodeCommands(AddCommandGroup(app, "node", "Manage storage nodes"), options);
+  AddNodeSubcommands(AddCommandGroup(app, "node", "Manage storage nodes"), options);
 
   CLI::App& replace_copy = AddClientCommand(AddCommandGroup(app, "copy", "Manage copies of segments"), "replace",
                                             "Move one copy to another node of its site",
@@ -256,15 +222,6 @@ void AddMembershipCommands(CLI::App& app) {
                                             });
   replace_copy.add_option("SEGMENT", options->segment, "The segment's id")->required();
   replace_copy.add_option("NODE", options->name, "The storage node that has the copy")->required();
-
-  CLI::App& member_group = AddCommandGroup(app, "member", "Manage etcd members");
-  AddClientCommand(member_group, "list", "List the members that etcd knows", PrintMembers);
-  AddClientCommand(member_group, "replace", "Give a member a new identity, on the host that the cluster file now names",
-                   [options](const ClusterDirectory& cluster, ClusterClient& client) {
-                     ReplaceMember(cluster, client, cluster.GetConfig().GetProcess(ProcessKind::kEtcd, options->name));
-                   })
-      .add_option("NAME", options->name, "The etcd member")
-      ->required();
 }
 
 }  // namespace hexad::cli
