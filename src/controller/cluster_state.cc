@@ -188,6 +188,9 @@ void ClusterState::SetLiveness(Node& node, Liveness liveness, TimePoint now) {
     spdlog::info("storage node {} is {}", node.record.name(), node.IsUp() ? "up" : "down");
   }
   node.liveness_since = now;
+  if (!node.IsUp()) {
+    sites_.at(node.record.site()).last_failure_time = now;
+  }
   UpdateSiteLiveness(node.record.site(), now);
 }
 

@@ -52,6 +52,8 @@ struct Site {
   TimePoint liveness_since;
   // When a node with `is_awaited_with_site` last replied.
   TimePoint last_arrival_time;
+  // When one of its nodes last went down.
+  TimePoint last_failure_time;
 };
 
 // What the controller has learned about a membership's change. It holds for one membership epoch and one volume

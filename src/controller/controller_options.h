@@ -18,7 +18,8 @@ struct ServerEndpoint {
 
 // When copies are replaced, added and moved. See journal/membership_and_repair.md.
 struct RepairOptions {
-  // A segment with five live full copies waits this long for the sixth to return. One with fewer does not wait.
+  // A segment with five live full copies waits this long for the sixth to return. One with fewer does not wait,
+  // unless it has four and further nodes keep failing in the site of the other two.
   Duration replacement_delay = 10s;
   // Replaces `replacement_delay` for a silent node, which is usually stalled rather than dead. It also applies while
   // a site is down, if extra voters complete the write quorum.

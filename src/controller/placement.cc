@@ -1,12 +1,20 @@
 #include "controller/placement.h"
 
 #include <algorithm>
+#include <bitset>
 #include <limits>
 #include <tuple>
 
 #include "controller/segment_health.h"
+#include "protocol/relay_format.h"
 
 namespace hexad::controller {
+namespace {
+
+// In a smaller site, separating relay groups would restrict the choice of nodes too much, and writers use no relays.
+constexpr size_t kMinRelayedSiteNodeCount = 2 * kRelayGroupsPerSite;
+
+}  // namespace
 
 Placement::Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now)
     : options_(options), random_(seed) {
@@ -24,7 +32,8 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
     }
     const bool is_stable = tier <= Tier::kLowOnSpace && now - node.liveness_since >= options.rebalance_delay;
     SiteCandidates& site = sites_[node.record.site()];
-    site.candidates.push_back({.node = &node, .tier = tier, .is_stable = is_stable});
+    site.candidates.push_back(
+        {.node = &node, .tier = tier, .is_stable = is_stable, .relay_group = GetRelayGroup(name)});
     site.usable_count += tier <= Tier::kLowOnSpace ? 1 : 0;
   }
   for (auto& [name, site] : sites_) {
@@ -95,9 +104,18 @@ bool Placement::IsEligible(const Candidate& candidate, Purpose purpose) const {
 
 Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
                                                  bool needs_stable_node) {
+  std::bitset<kRelayGroupsPerSite> occupied_groups;
+  if (site.candidates.size() >= kMinRelayedSiteNodeCount) {
+    for (const Node* node : occupied) {
+      if (node->record.site() == site.candidates.front().node->record.site()) {
+        occupied_groups.set(GetRelayGroup(node->record.name()));
+      }
+    }
+  }
   const auto get_rank = [&](const Candidate& candidate) {
     const bool is_repair = purpose == Purpose::kRepair;
-    return std::tuple(candidate.tier, is_repair ? candidate.incoming_count : 0,
+    return std::tuple(candidate.tier, occupied_groups.test(candidate.relay_group),
+                      is_repair ? candidate.incoming_count : 0,
                       purpose == Purpose::kLogOnly ? candidate.log_only_count : candidate.GetLoad(1));
   };
   Candidate* best = nullptr;

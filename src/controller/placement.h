@@ -14,7 +14,8 @@
 namespace hexad::controller {
 
 // Chooses nodes for new copies: the least loaded of the site, and randomly among equals, so that a node's peers differ
-// from segment to segment. A node's load is its full copy count, scaled by its capacity.
+// from segment to segment. A node's load is its full copy count, scaled by its capacity. In a large site, a segment's
+// copies go to different relay groups, so that a stalled relay delays only one of them.
 //
 // It counts a snapshot of the state, plus its own choices. `occupied` lists the nodes that hold a copy of the segment.
 class Placement {
@@ -48,6 +49,7 @@ class Placement {
     Tier tier;
     // Usable, and up for `rebalance_delay`.
     bool is_stable;
+    size_t relay_group;
     double relative_capacity = 1;
     // Learners included, and retiring copies not.
     int full_count = 0;

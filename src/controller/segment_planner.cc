@@ -101,12 +101,24 @@ bool SegmentPlanner::IsExpired(const Member& member, Duration silent_timeout, Du
   return context_.now - node.liveness_since >= std::max(timeout, context_.options.node_poll_period);
 }
 
+bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
+  const Site& site = context_.state.GetSites().at(failed_node.record.site());
+  return context_.now - site.last_failure_time < context_.options.node_timeout &&
+         context_.now - failed_node.liveness_since < options_.replacement_delay;
+}
+
 MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const {
   const bool has_spare_copy = CountLiveCopies() > kWriteQuorumSize;
+  // Both missing copies are in this site, which may be failing as a whole, and writes continue without them.
+  const bool may_be_site_outage =
+      CountLiveCopies() == kWriteQuorumSize && (site_members & health_.GetLiveMembers()) == 0;
   // Extra voters give the site its two votes without the silent copy.
   const bool is_covered = CountMembers(site_members & segment_.voters & health_.GetLiveMembers()) >= kMaxVotesPerSite;
   const auto select_expired = [&](MemberSet members, bool tolerates_stall) {
     return health_.SelectMembers(members & site_members & segment_.rule.GetFullCopies(), [&](const Member& member) {
+      if (may_be_site_outage && member.health == CopyHealth::kUnreachable && IsFailureSpreading(*member.node)) {
+        return false;
+      }
       return IsExpired(member, tolerates_stall ? options_.stall_timeout : 0s,
                        has_spare_copy ? options_.replacement_delay : 0s);
     });

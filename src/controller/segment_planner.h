@@ -38,6 +38,8 @@ class SegmentPlanner {
   [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
   [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
+  // True while nodes of its site keep failing, for at most `replacement_delay`.
+  [[nodiscard]] bool IsFailureSpreading(const Node& failed_node) const;
   [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;
   [[nodiscard]] MemberSet SelectWorst(MemberSet members, int count) const;
   ExtraVoterPolicy ChooseExtraVoterPolicy();

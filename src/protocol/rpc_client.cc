@@ -166,6 +166,11 @@ absl::Status RpcClient::CallInto(const google::protobuf::MessageLite& request, T
 absl::StatusOr<std::unique_ptr<Channel>> OpenStream(Network& network, const std::string& address,
                                                     const google::protobuf::MessageLite& request, TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, network.Connect(address, deadline));
+  return OpenStream(std::move(stream), request, deadline);
+}
+
+absl::StatusOr<std::unique_ptr<Channel>> OpenStream(std::unique_ptr<Stream> stream,
+                                                    const google::protobuf::MessageLite& request, TimePoint deadline) {
   auto channel = std::make_unique<Channel>(std::move(stream));
   QueueGreeting(*channel);
   QueueRequest({kConnectionCallId, request.GetTypeName(), request.SerializeAsString()}, *channel);

@@ -49,5 +49,8 @@ class RpcClient {
 // Connects, and hands the connection to the server's stream handler for `request`. Suspends.
 absl::StatusOr<std::unique_ptr<Channel>> OpenStream(Network& network, const std::string& address,
                                                     const google::protobuf::MessageLite& request, TimePoint deadline);
+// The same, on a new connection to the server.
+absl::StatusOr<std::unique_ptr<Channel>> OpenStream(std::unique_ptr<Stream> stream,
+                                                    const google::protobuf::MessageLite& request, TimePoint deadline);
 
 }  // namespace hexad

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/relay_server.h"
 #include "storage/append_stream.h"
 #include "storage/peer_service.h"
 #include "storage/scrubber.h"
@@ -45,6 +46,9 @@ class StorageNode::Components {
     peer_service_.AddHandlers(server_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
       return AppendStream(*store_, options_, materializer_, gossip_, memberships_, throttle_, channel).Serve(request);
+    });
+    server_.HandleStreams<pb::OpenRelay>([this](const pb::OpenRelay& request, Channel& channel) {
+      return ServeRelay(environment_.GetNetwork(), request, channel);
     });
     const std::string& address = options_.listen_address.empty() ? options_.address : options_.listen_address;
     HEXAD_RETURN_IF_ERROR(server_.Listen(environment_.GetNetwork(), address));

@@ -14,6 +14,8 @@ namespace {
 // Further chunks wait in the queue and share a frame, so a slower node gets fewer and larger frames.
 constexpr size_t kMaxUnansweredFrameCount = 8;
 constexpr size_t kTargetFrameBytes = size_t{1} << 20;
+// A direct connection tries to return to the relay after this many silence timeouts.
+constexpr int kRelayRetryTimeoutCount = 2;
 
 // The longest prefix of whole chunks that ends at or just after kTargetFrameBytes.
 std::string_view GetFramePrefix(std::string_view chunks) {
@@ -27,15 +29,17 @@ std::string_view GetFramePrefix(std::string_view chunks) {
 
 AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch,
                            const VolumeOptions& options, bool is_presumed_reachable, Semaphore& connection_attempts,
-                           Owner& owner)
+                           RelayGroup& relay_group, Owner& owner)
     : network_(network),
       node_(node),
-      volume_epoch_(volume_epoch),
       options_(options),
       connection_attempts_(connection_attempts),
+      relay_group_(relay_group),
       owner_(owner),
       silent_since_(is_presumed_reachable ? kNoDeadline : TimePoint::min()) {
+  *request_.mutable_volume_epoch() = volume_epoch;
   Spawn(node.loop, [this] { Run(); });
+  Spawn(node.loop, [this] { ReplaceDirectConnections(); });
 }
 
 void AppendStream::QueueChunk(std::string_view chunk) {
@@ -61,50 +65,103 @@ void AppendStream::DiscardQueue() {
   needs_resend_ = true;
 }
 
-void AppendStream::SetSilentSince(TimePoint time) {
-  if (silent_since_.exchange(time) != time) owner_.HandleHealthChange();
+void AppendStream::MarkUnreachable(TimePoint silent_since, const absl::Status& cause) {
+  if (!std::exchange(has_logged_failure_, true)) {
+    spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(cause));
+  }
+  held_percent_ = 0;
+  if (silent_since >= silent_since_.load()) return;
+  silent_since_ = silent_since;
+  owner_.HandleHealthChange();
 }
 
 void AppendStream::Run() {
-  for (bool is_first = true;; is_first = false) {
+  while (true) {
     last_answer_time_ = GetTime();
-    const absl::Status status = RunConnection();
-    if (is_first || silent_since_.load() == kNoDeadline) {
-      spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(status));
-    }
-    SetSilentSince(absl::IsDeadlineExceeded(status) ? std::min(silent_since_.load(), last_answer_time_)
-                                                    : TimePoint::min());
-    held_percent_ = 0;
+    if (relay_group_.IsEnabled()) RunRelayedConnections();
+    const absl::Status status = RunDirectConnection();
+    if (status.ok()) continue;
+    MarkUnreachable(absl::IsDeadlineExceeded(status) ? last_answer_time_ : TimePoint::min(), status);
     // After a timeout the node has had its pause already.
     if (!absl::IsDeadlineExceeded(status)) Sleep(options_.heartbeat_period / 2);
   }
 }
 
-absl::Status AppendStream::RunConnection() {
-  pb::OpenAppendStream request;
-  *request.mutable_volume_epoch() = volume_epoch_;
+// Follows the group from one relay to the next. Returns when there is none, or the node does not answer through it.
+void AppendStream::RunRelayedConnections() {
+  StartSilenceTimer();
+  while (true) {
+    absl::StatusOr<std::unique_ptr<Channel>> channel =
+        relayed_channel_ != nullptr ? std::move(relayed_channel_) : OpenRelayedChannel();
+    if (!channel.ok()) return;
+    RecordProbe("volume.relayed_connection");
+    is_relayed_ = true;
+    const absl::Status status = RunConnection(**channel, GetTime() + options_.silence_timeout);
+    is_relayed_ = false;
+    StartSilenceTimer();
+    if (!absl::IsAborted(status)) return;
+  }
+}
+
+void AppendStream::StartSilenceTimer() {
+  if (silence_timer_) return;
+  silence_timer_ =
+      node_.loop.StartTimer(last_answer_time_ + options_.silence_timeout, [this, since = last_answer_time_] {
+        MarkUnreachable(since, absl::DeadlineExceededError("it did not answer within silence_timeout"));
+      });
+}
+
+absl::StatusOr<std::unique_ptr<Channel>> AppendStream::OpenRelayedChannel() {
+  HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, relay_group_.Connect(node_));
+  return OpenStream(std::move(stream), request_, GetTime() + options_.silence_timeout);
+}
+
+absl::Status AppendStream::RunDirectConnection() {
   connection_attempts_.Acquire();
   const TimePoint deadline = GetTime() + options_.silence_timeout;
-  auto connection = OpenStream(network_, node_.GetClient()->GetAddress(), request, deadline);
+  auto connection = OpenStream(network_, node_.GetClient()->GetAddress(), request_, deadline);
   connection_attempts_.Release();
   HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel, std::move(connection));
+  direct_channel_ = channel.get();
+  const absl::Status status = RunConnection(*channel, deadline);
+  direct_channel_ = nullptr;
+  return relayed_channel_ != nullptr ? absl::OkStatus() : status;
+}
+
+// The direct connection is closed only once the relayed one is open, as the relay may be unable to reach the node.
+void AppendStream::ReplaceDirectConnections() {
+  while (true) {
+    Sleep(kRelayRetryTimeoutCount * options_.silence_timeout);
+    if (direct_channel_ == nullptr || !relay_group_.IsEnabled()) continue;
+    absl::StatusOr<std::unique_ptr<Channel>> channel = OpenRelayedChannel();
+    if (!channel.ok() || direct_channel_ == nullptr) continue;
+    RecordProbe("volume.returned_to_relay");
+    relayed_channel_ = *std::move(channel);
+    direct_channel_->Close();
+  }
+}
+
+absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply_deadline) {
   send_times_.clear();
   answered_frame_count_ = last_chunk_frame_number_ = 0;
-  HEXAD_RETURN_IF_ERROR(ReceiveReply(*channel, deadline));
-  if (incarnation_.exchange(reply_.incarnation()) != 0) spdlog::info("storage node {} is reachable", node_.name);
+  HEXAD_RETURN_IF_ERROR(ReceiveReply(channel, first_reply_deadline));
+  incarnation_ = reply_.incarnation();
+  if (std::exchange(has_logged_failure_, false)) spdlog::info("storage node {} is reachable", node_.name);
+  if (silence_timer_) node_.loop.CancelTimer(*std::exchange(silence_timer_, std::nullopt));
+  last_answer_time_ = GetTime();
   silent_since_ = kNoDeadline;
   owner_.HandleHealthChange();
 
   is_connected_ = true;
   Event sender_finished;
   Spawn([&] {
-    SendFrames(*channel);
+    SendFrames(channel);
     sender_finished.Notify();
   });
-  const absl::Status status = ReceiveReplies(*channel);
+  const absl::Status status = ReceiveReplies(channel);
   owner_.HandleDisconnection(node_);
   is_connected_ = false;
-  channel->Close();
+  channel.Close();
   sender_wakeup_.NotifyOne();
   sender_finished.Wait();
   DiscardQueue();
@@ -124,8 +181,8 @@ absl::Status AppendStream::ReceiveReplies(Channel& channel) {
 
 absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
   HEXAD_RETURN_IF_ERROR(channel.ReceiveMessage(reply_, deadline));
-  if (reply_.epoch() != volume_epoch_.epoch()) {
-    if (reply_.epoch() > volume_epoch_.epoch()) owner_.HandleFence(node_);
+  if (const Epoch epoch = request_.volume_epoch().epoch(); reply_.epoch() != epoch) {
+    if (reply_.epoch() > epoch) owner_.HandleFence(node_);
     return MakeError(absl::StatusCode::kFailedPrecondition, "it is in epoch {}", reply_.epoch());
   }
   if (reply_.frame_count() - answered_frame_count_ > send_times_.size()) {

@@ -2,11 +2,13 @@
 
 #include <atomic>
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "protocol/append_frame.h"
 #include "protocol/storage.pb.h"
 #include "runtime/synchronization.h"
+#include "volume/relay_group.h"
 #include "volume/topology.h"
 #include "volume/volume_options.h"
 
@@ -26,6 +28,9 @@ struct NodeHealth {
 //
 // Its queue is bounded. When the node is unreachable or too slow, the queue is discarded; the chunks that still lack
 // a quorum are sent again later, and the node fetches the others from its peers.
+//
+// It goes through its group's relay if there is one. Only the node's own silence, or a failed direct connection, makes
+// the node unreachable, so a relay's failure changes no node's health.
 class AppendStream {
  public:
   // Called on the node's loop.
@@ -44,9 +49,9 @@ class AppendStream {
   };
 
   // Starts on the node's loop. `is_presumed_reachable` holds until the first connection attempt ends.
-  // Each attempt holds one unit of `connection_attempts`.
+  // Each direct attempt holds one unit of `connection_attempts`.
   AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch, const VolumeOptions& options,
-               bool is_presumed_reachable, Semaphore& connection_attempts, Owner& owner);
+               bool is_presumed_reachable, Semaphore& connection_attempts, RelayGroup& relay_group, Owner& owner);
 
   // These two only on the node's loop.
   void QueueChunk(std::string_view chunk);
@@ -55,26 +60,40 @@ class AppendStream {
 
   // These are thread-safe.
   [[nodiscard]] NodeHealth GetHealth() const { return {silent_since_, incarnation_, held_percent_}; }
+  [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
 
  private:
   [[noreturn]] void Run();
-  absl::Status RunConnection();
+  void RunRelayedConnections();
+  // Returns OK if it has been replaced by `relayed_channel_`.
+  absl::Status RunDirectConnection();
+  absl::StatusOr<std::unique_ptr<Channel>> OpenRelayedChannel();
+  [[noreturn]] void ReplaceDirectConnections();
+  absl::Status RunConnection(Channel& channel, TimePoint first_reply_deadline);
   absl::Status ReceiveReply(Channel& channel, TimePoint deadline);
   absl::Status ReceiveReplies(Channel& channel);
   void SendFrames(Channel& channel);
   void QueueFrame(Channel& channel);
   void DiscardQueue();
-  void SetSilentSince(TimePoint time);
+  void StartSilenceTimer();
+  void MarkUnreachable(TimePoint silent_since, const absl::Status& cause);
 
   Network& network_;
   const Node& node_;
-  const pb::VolumeEpoch& volume_epoch_;
+  pb::OpenAppendStream request_;
   const VolumeOptions& options_;
   Semaphore& connection_attempts_;
+  RelayGroup& relay_group_;
   Owner& owner_;
 
+  Channel* direct_channel_ = nullptr;
+  // Open, and about to replace `direct_channel_`.
+  std::unique_ptr<Channel> relayed_channel_;
+  // Bounds the time for which a node stays reachable while relays and then a direct connection are tried.
+  std::optional<EventLoop::TimerId> silence_timer_;
+  bool has_logged_failure_ = false;
   bool is_connected_ = false;
   // While set, nothing is queued: the owner will supply every chunk that matters.
   bool needs_resend_ = true;
@@ -92,6 +111,7 @@ class AppendStream {
   pb::AppendReply reply_;
 
   std::atomic<TimePoint> silent_since_;
+  std::atomic<bool> is_relayed_ = false;
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<uint32_t> held_percent_ = 0;
   std::atomic<uint64_t> sent_bytes_ = 0;

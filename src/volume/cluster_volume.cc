@@ -30,7 +30,8 @@ class ClusterVolume final : public Volume {
  public:
   ClusterVolume(Environment& environment, metadata::ClusterStore& store, const VolumeOptions& options)
       : state_{environment, store, options,
-               Topology(environment.GetNetwork(), CreateNetworkLoops(environment, options.network_thread_count)),
+               Topology(environment.GetNetwork(), CreateNetworkLoops(environment, options.network_thread_count),
+                        options.relay_groups_per_site),
                MetadataPoller(store, options.metadata_poll_period,
                               [this](const metadata::VolumeView& view) { HandleView(view); })} {
     HEXAD_CHECK(options.network_thread_count > 0 && options.lease_duration < options.lease_wait);

@@ -7,6 +7,12 @@
 #include "runtime/probe.h"
 
 namespace hexad::volume {
+namespace {
+
+// A silent relay is replaced within this fraction of `silence_timeout`, so that its nodes stay reachable.
+constexpr int kRelayTimeoutDivisor = 3;
+
+}  // namespace
 
 LogWriter::LogWriter(VolumeState& state, RecoveredLog log, Callbacks callbacks)
     : state_(state),
@@ -23,16 +29,24 @@ void LogWriter::AdoptRoutes(const std::vector<RoutePointer>& routes) {
   std::unique_lock lock(mutex_);
   // A node that joins later is presumed reachable, so that segments placed on it do not refuse writes for a moment.
   const bool is_presumed_reachable = !streams_.empty();
-  while (streams_.size() < nodes.size()) {
-    const Node& node = *nodes[streams_.size()];
+  const VolumeOptions& options = state_.options;
+  const std::span new_nodes = std::span(nodes).subspan(streams_.size());
+  // The groups are complete before any new stream runs.
+  for (const Node* node : new_nodes) {
+    if (node->relay_group_index == relay_groups_.size())
+      relay_groups_.emplace_back(state_.environment.GetNetwork(), options.silence_timeout / kRelayTimeoutDivisor);
+    node->loop.Post([node, &group = relay_groups_[node->relay_group_index]] { group.AddNode(*node); });
+  }
+  if (nodes.size() >= options.min_relayed_node_count) std::ranges::for_each(relay_groups_, &RelayGroup::Enable);
+  for (const Node* node : new_nodes) {
     Semaphore& attempts =
-        connection_attempts_by_site_.try_emplace(node.site, state_.options.max_connection_attempts_per_site)
-            .first->second;
-    streams_.push_back(std::make_unique<AppendStream>(state_.environment.GetNetwork(), node, volume_epoch_,
-                                                      state_.options, is_presumed_reachable, attempts,
-                                                      static_cast<AppendStream::Owner&>(*this)));
+        connection_attempts_by_site_.try_emplace(node->site, options.max_connection_attempts_per_site).first->second;
+    streams_.push_back(std::make_unique<AppendStream>(
+        state_.environment.GetNetwork(), *node, volume_epoch_, options, is_presumed_reachable, attempts,
+        relay_groups_[node->relay_group_index], static_cast<AppendStream::Owner&>(*this)));
   }
   dispatched_lsns_.resize(nodes.size());
+  relayed_lsns_.resize(relay_groups_.size());
   for (const RoutePointer& route : routes) {
     if (route->segment == routes_.size()) routes_.emplace_back();
     routes_[route->segment] = route;
@@ -95,16 +109,17 @@ void LogWriter::StopAdmission(std::string reason) {
   admission_changed_.NotifyAll();
 }
 
-Duration LogWriter::ComputeBatchInterval(size_t node_count) const {
+Duration LogWriter::ComputeBatchInterval(size_t message_count) const {
   const VolumeOptions& options = state_.options;
-  const Duration min_interval = options.message_interval * node_count;
+  const Duration min_interval = options.message_interval * message_count;
   if (tracker_.GetOldestBatch() == nullptr) return min_interval;
-  if (node_count < options.min_wide_node_count) {
+  if (message_count < options.min_wide_message_count) {
     return std::max(min_interval,
                     std::min(smoothed_latency_ / options.batches_per_round_trip, options.max_batch_interval));
   }
   // The latency includes the wait for the seal, so half of it keeps about one batch in flight (journal/scale.md).
-  return std::max(min_interval, std::min<Duration>(smoothed_latency_ / 2, options.max_message_interval * node_count));
+  return std::max(min_interval,
+                  std::min<Duration>(smoothed_latency_ / 2, options.max_message_interval * message_count));
 }
 
 // A batch is sealed as soon as a record is waiting, unless the previous batch was too recent. So an idle volume adds
@@ -112,14 +127,14 @@ Duration LogWriter::ComputeBatchInterval(size_t node_count) const {
 void LogWriter::RunSealer() {
   const VolumeOptions& options = state_.options;
   TimePoint last_seal_time = TimePoint::min();
-  size_t last_node_count = 0;
+  size_t last_message_count = 0;
   bool is_backlogged = false;
   while (true) {
     buffer_.WaitForRecords();
     std::unique_lock lock(mutex_);
     // Half a queue, so that a node which completes the quorum never overflows its own.
     while (sealed_bytes_ - complete_bytes_ > options.max_queue_bytes / 2) window_opened_.Wait(lock);
-    const Duration interval = ComputeBatchInterval(last_node_count);
+    const Duration interval = ComputeBatchInterval(last_message_count);
     lock.unlock();
     if (is_backlogged) {
       Yield();
@@ -129,14 +144,14 @@ void LogWriter::RunSealer() {
     last_seal_time = GetTime();
     const BatchPointer batch = buffer_.SealBatch();
     is_backlogged = buffer_.HasUnsealedRecords();
-    last_node_count = DispatchBatch(batch);
+    last_message_count = DispatchBatch(batch);
   }
 }
 
 size_t LogWriter::DispatchBatch(const BatchPointer& batch) {
   const std::vector<EventLoop*>& loops = state_.topology.GetNetworkLoops();
   std::vector<std::vector<Delivery>> deliveries(loops.size());
-  size_t node_count = 0;
+  size_t message_count = 0;
   {
     const std::scoped_lock lock(mutex_);
     tracker_.AddBatch(batch);
@@ -144,7 +159,11 @@ size_t LogWriter::DispatchBatch(const BatchPointer& batch) {
     for (const Batch::ChunkLocation& location : batch->chunks) {
       for (const Node* node : routes_[location.segment]->nodes) {
         deliveries[node->loop_index].push_back({streams_[node->index].get(), batch->GetChunk(location)});
-        if (std::exchange(dispatched_lsns_[node->index], batch->end) != batch->end) ++node_count;
+        if (std::exchange(dispatched_lsns_[node->index], batch->end) != batch->end &&
+            (!streams_[node->index]->IsRelayed() ||
+             std::exchange(relayed_lsns_[node->relay_group_index], batch->end) != batch->end)) {
+          ++message_count;
+        }
       }
     }
   }
@@ -154,7 +173,7 @@ size_t LogWriter::DispatchBatch(const BatchPointer& batch) {
       for (const Delivery& delivery : deliveries) delivery.stream->QueueChunk(delivery.chunk);
     });
   }
-  return node_count;
+  return message_count;
 }
 
 AppendFrame LogWriter::GetFrameHeader() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -63,10 +64,10 @@ class LogWriter final : private AppendStream::Owner {
     std::string_view chunk;
   };
 
-  // The least time between a batch that went to `node_count` nodes and the next. Needs `mutex_`.
-  [[nodiscard]] Duration ComputeBatchInterval(size_t node_count) const;
+  // The least time between a batch that took `message_count` messages and the next. Needs `mutex_`.
+  [[nodiscard]] Duration ComputeBatchInterval(size_t message_count) const;
   [[noreturn]] void RunSealer();
-  // Returns the number of nodes that the batch goes to.
+  // Returns the number of messages: one for each relay, and for each directly connected node, that the batch goes to.
   size_t DispatchBatch(const BatchPointer& batch);
   void AdvanceDurablePoints(std::unique_lock<std::mutex> lock);
   void ResendIfStuck(TimePoint now);
@@ -95,10 +96,13 @@ class LogWriter final : private AppendStream::Owner {
   DurabilityTracker tracker_;
   std::vector<RoutePointer> routes_;
   std::map<std::string, Semaphore> connection_attempts_by_site_;
+  // Indexed by Node::relay_group_index.
+  std::deque<RelayGroup> relay_groups_;
   // Indexed by Node::index.
   std::vector<std::unique_ptr<AppendStream>> streams_;
-  // For each node, the end of the last batch that had a chunk for it.
+  // For each node and each relay group, the end of the last batch that had a chunk for it.
   std::vector<Lsn> dispatched_lsns_;
+  std::vector<Lsn> relayed_lsns_;
   Lsn complete_lsn_;
   // Sums of Batch::record_bytes.
   uint64_t sealed_bytes_ = 0;

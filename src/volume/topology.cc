@@ -1,5 +1,9 @@
 #include "volume/topology.h"
 
+#include <algorithm>
+
+#include "protocol/relay_format.h"
+
 namespace hexad::volume {
 
 std::shared_ptr<RpcClient> Node::GetClient() const {
@@ -15,15 +19,21 @@ void Node::SetAddress(Network& network, const std::string& address) {
 }
 
 Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
-  const size_t loop_index = nodes_.size() % network_loops_.size();
-  const auto [entry, is_new] =
-      nodes_by_name_.try_emplace(name, nodes_.size(), name, site, loop_index, *network_loops_[loop_index]);
-  if (is_new) {
-    // A membership may name a node whose record was removed. Connections to the empty address fail.
-    entry->second.SetAddress(network_, "");
-    nodes_.push_back(&entry->second);
-  }
-  return entry->second;
+  if (const auto entry = nodes_by_name_.find(name); entry != nodes_by_name_.end()) return entry->second;
+  const auto least_loaded_index =
+      static_cast<size_t>(std::ranges::min_element(loop_node_counts_) - loop_node_counts_.begin());
+  const auto [group_index, loop_index] = relay_groups_
+                                             .try_emplace({site, GetRelayGroup(name, relay_groups_per_site_)},
+                                                          GroupIndexes{relay_groups_.size(), least_loaded_index})
+                                             .first->second;
+  ++loop_node_counts_[loop_index];
+  Node& node =
+      nodes_by_name_.try_emplace(name, nodes_.size(), name, site, group_index, loop_index, *network_loops_[loop_index])
+          .first->second;
+  // A membership may name a node whose record was removed. Connections to the empty address fail.
+  node.SetAddress(network_, "");
+  nodes_.push_back(&node);
+  return node;
 }
 
 std::vector<RoutePointer> Topology::ApplyView(const metadata::VolumeView& view) {

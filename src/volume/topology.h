@@ -16,8 +16,13 @@ namespace hexad::volume {
 // A storage node, as a server reaches it. Never destroyed. Thread-safe.
 class Node {
  public:
-  Node(size_t index, std::string name, std::string site, size_t loop_index, EventLoop& loop)
-      : index(index), name(std::move(name)), site(std::move(site)), loop_index(loop_index), loop(loop) {}
+  Node(size_t index, std::string name, std::string site, size_t relay_group_index, size_t loop_index, EventLoop& loop)
+      : index(index),
+        name(std::move(name)),
+        site(std::move(site)),
+        relay_group_index(relay_group_index),
+        loop_index(loop_index),
+        loop(loop) {}
 
   // Its address may change when it restarts, so get the client for each call.
   [[nodiscard]] std::shared_ptr<RpcClient> GetClient() const;
@@ -27,7 +32,9 @@ class Node {
   const size_t index;
   const std::string name;
   const std::string site;
-  // The network loop that carries the node's traffic.
+  // Numbered likewise.
+  const size_t relay_group_index;
+  // The network loop that carries the traffic of the node, and of the rest of its relay group.
   const size_t loop_index;
   EventLoop& loop;
 
@@ -50,8 +57,11 @@ using RoutePointer = std::shared_ptr<const Route>;
 // The nodes and memberships that this server has adopted. Thread-safe.
 class Topology {
  public:
-  Topology(Network& network, std::vector<EventLoop*> network_loops)
-      : network_(network), network_loops_(std::move(network_loops)) {}
+  Topology(Network& network, std::vector<EventLoop*> network_loops, size_t relay_groups_per_site)
+      : network_(network),
+        network_loops_(std::move(network_loops)),
+        relay_groups_per_site_(relay_groups_per_site),
+        loop_node_counts_(network_loops_.size()) {}
 
   // Adopts the view's nodes and memberships. Returns the routes that changed.
   std::vector<RoutePointer> ApplyView(const metadata::VolumeView& view);
@@ -64,12 +74,21 @@ class Topology {
   [[nodiscard]] RoutePointer FindRoute(SegmentId segment) const;
 
  private:
+  struct GroupIndexes {
+    size_t group_index;
+    size_t loop_index;
+  };
+
   Node& GetOrAddNode(const std::string& name, const std::string& site);
 
   Network& network_;
   const std::vector<EventLoop*> network_loops_;
+  const size_t relay_groups_per_site_;
   mutable std::mutex mutex_;
   std::map<std::string, Node> nodes_by_name_;
+  // By site and GetRelayGroup.
+  std::map<std::pair<std::string, size_t>, GroupIndexes> relay_groups_;
+  std::vector<size_t> loop_node_counts_;
   std::vector<Node*> nodes_;
   std::vector<RoutePointer> routes_;
 };

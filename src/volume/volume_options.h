@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <string>
 
+#include "protocol/relay_format.h"
 #include "runtime/clock.h"
 
 namespace hexad::volume {
@@ -35,6 +36,12 @@ struct VolumeOptions {
   Duration silence_timeout = 1500ms;
   Duration extended_silence_timeout = 30s;
 
+  // With this many storage nodes or more, append streams go through one relay for each group of nodes. That adds a hop
+  // within the site, and bounds the writer's message rate. See journal/append_relays.md.
+  size_t min_relayed_node_count = 100;
+  // The controller keeps a segment's copies in different groups only for the default.
+  size_t relay_groups_per_site = kRelayGroupsPerSite;
+
   // Hundreds of concurrent TLS handshakes would all exceed `silence_timeout`, and be repeated for ever.
   size_t max_connection_attempts_per_site = 32;
   // Every server keeps a connection to every node, so that recovery and page reads wait for no TLS handshake. It
@@ -60,11 +67,11 @@ struct VolumeOptions {
   // While batches are in flight, the next one waits for this fraction of the commit latency, up to a limit.
   int batches_per_round_trip = 2;
   Duration max_batch_interval = 2ms;
-  // A batch that went to N nodes also delays the next by N times this, which caps the message rate of a large cluster.
+  // A batch that took N messages also delays the next by N times this, which caps the message rate of a large cluster.
   Duration message_interval = 8us;
-  // After a batch to this many nodes or more, the next instead waits for half the commit latency, up to N times
+  // After a batch of this many messages or more, the next instead waits for half the commit latency, up to N times
   // `max_message_interval`. A network that cannot carry the message rate then gets larger messages, and no queue.
-  size_t min_wide_node_count = 24;
+  size_t min_wide_message_count = 24;
   Duration max_message_interval = 200us;
 };
 

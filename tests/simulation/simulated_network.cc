@@ -185,7 +185,11 @@ class SimulatedNetwork::Interface : public Network {
     return network_.Listen(host_, address);
   }
   absl::StatusOr<std::unique_ptr<Stream>> Connect(const std::string& address, TimePoint deadline) override {
-    return network_.Connect(host_, address, deadline);
+    const ConnectObserver& observer = network_.connect_observer_;
+    if (observer) observer(host_, address, /*is_start=*/true);
+    absl::StatusOr<std::unique_ptr<Stream>> stream = network_.Connect(host_, address, deadline);
+    if (observer) observer(host_, address, /*is_start=*/false);
+    return stream;
   }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -61,6 +62,9 @@ class SimulatedNetwork {
   void HandleLinkChange();
 
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
+  // `observer` runs in the connecting fiber, at the start (true) and the end (false) of each connection attempt.
+  using ConnectObserver = std::function<void(const Host& source, const std::string& address, bool is_start)>;
+  void SetConnectObserver(ConnectObserver observer) { connect_observer_ = std::move(observer); }
 
  private:
   struct Socket;
@@ -90,6 +94,7 @@ class SimulatedNetwork {
   absl::flat_hash_map<std::pair<const Host*, const Host*>, int> block_counts_;
   bool is_link_check_scheduled_ = false;
   uint64_t sent_bytes_ = 0;
+  ConnectObserver connect_observer_;
 };
 
 }  // namespace hexad::simulation

@@ -15,5 +15,6 @@ add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 
 hexad_add_test(simulated_cluster_test
-  SOURCES availability_test.cc durability_hazards_test.cc history_test.cc read_hazards_test.cc scripted_scenario.cc
+  SOURCES availability_test.cc durability_hazards_test.cc history_test.cc read_hazards_test.cc relay_test.cc
+          scripted_scenario.cc
   LIBRARIES hexad_simulated_cluster)

@@ -1,8 +1,6 @@
 // When writes must continue, and when they must be refused (P2, I9 and I12).
 #include <gtest/gtest.h>
 
-#include <algorithm>
-
 #include "simulation/cluster/scripted_scenario.h"
 
 namespace hexad::simulation {
@@ -17,25 +15,6 @@ ClusterConfiguration CreateConfiguration(size_t nodes_per_site) {
 
 uint32_t GetEpoch(Scenario& scenario) { return scenario.ReadVolume().volume->volume_epoch().epoch(); }
 
-void ExpectUninterruptedCommits(Scenario& scenario, Duration duration) {
-  WorkloadCounters& counters = scenario.GetCounters();
-  const uint64_t failure_count = counters.refused_count + counters.unknown_count;
-  counters.max_commit_latency = {};
-  Sleep(duration);
-  scenario.GetOperator().RequireCommit(200ms);
-  EXPECT_EQ(counters.refused_count + counters.unknown_count, failure_count);
-  EXPECT_LT(counters.max_commit_latency, 100ms);
-}
-
-void WaitForLogOnlyVoters(Scenario& scenario) {
-  scenario.GetOperator().RequireCondition([&] {
-    const auto has_ten_voters = [](const pb::Membership& membership) { return membership.voters_size() == 10; };
-    return std::ranges::all_of(scenario.ReadVolume().memberships, has_ten_voters)
-               ? absl::OkStatus()
-               : absl::UnavailableError("a segment lacks log-only voters");
-  });
-}
-
 TEST(AvailabilityTest, CommitsAndReadsContinueWithoutEtcd) {
   RunScenario(CreateConfiguration(2), [](Scenario& scenario) {
     const uint32_t epoch = GetEpoch(scenario);
@@ -43,12 +22,12 @@ TEST(AvailabilityTest, CommitsAndReadsContinueWithoutEtcd) {
     etcd.is_available = false;
     Sleep(1s);
     const std::vector<uint64_t> read_counts = scenario.GetCounters().read_counts;
-    ExpectUninterruptedCommits(scenario, 3s);
+    scenario.ExpectUninterruptedCommits(3s);
     for (size_t index = 0; index < read_counts.size(); ++index) {
       EXPECT_GT(scenario.GetCounters().read_counts[index], read_counts[index]);
     }
     etcd.is_available = true;
-    ExpectUninterruptedCommits(scenario, 7s);
+    scenario.ExpectUninterruptedCommits(7s);
     EXPECT_EQ(GetEpoch(scenario), epoch);
   });
 }
@@ -56,9 +35,9 @@ TEST(AvailabilityTest, CommitsAndReadsContinueWithoutEtcd) {
 TEST(AvailabilityTest, SitePartitionFailsNoCommit) {
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
     scenario.SetIsolated(scenario.ListMachinesInSite("c"), true);
-    ExpectUninterruptedCommits(scenario, 3s);
+    scenario.ExpectUninterruptedCommits(3s);
     scenario.SetIsolated(scenario.ListMachinesInSite("c"), false);
-    ExpectUninterruptedCommits(scenario, 3s);
+    scenario.ExpectUninterruptedCommits(3s);
   });
 }
 
@@ -97,12 +76,12 @@ TEST(AvailabilityTest, NodeWithStalledDiskIsUnreachableAndReplaced) {
 TEST(AvailabilityTest, LogOnlyVotersHideStallButNotLossOfFullCopy) {
   RunScenario(CreateConfiguration(5), [](Scenario& scenario) {
     Scenario::CutPower(scenario.ListMachinesInSite("c"));
-    WaitForLogOnlyVoters(scenario);
+    scenario.WaitForLogOnlyVoters();
     // Without controllers, nothing is repaired.
     Scenario::CutPower(scenario.GetControllers());
     Machine& node = scenario.GetMachine(scenario.GetFirstVoter("b").node());
     node.Pause();
-    ExpectUninterruptedCommits(scenario, 1500ms);
+    scenario.ExpectUninterruptedCommits(1500ms);
     Sleep(scenario.GetConfiguration().volume.extended_silence_timeout);
     scenario.ExpectNoCommit(500ms);
     node.Resume();
@@ -119,7 +98,7 @@ TEST(AvailabilityTest, LogOnlyVotersHideStallButNotLossOfFullCopy) {
 TEST(AvailabilityTest, CommitsOnLogOnlyVotersSurviveLossOfAnotherSite) {
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
     Scenario::CutPower(scenario.ListMachinesInSite("c"));
-    WaitForLogOnlyVoters(scenario);
+    scenario.WaitForLogOnlyVoters();
     // In site b, only the log-only voters of segment 0 get the last commits.
     Machines full_nodes;
     const pb::Membership membership = scenario.ReadVolume().memberships.at(0);
@@ -129,7 +108,7 @@ TEST(AvailabilityTest, CommitsOnLogOnlyVotersSurviveLossOfAnotherSite) {
       }
     }
     scenario.SetIsolated(full_nodes, true);
-    ExpectUninterruptedCommits(scenario, 200ms);
+    scenario.ExpectUninterruptedCommits(200ms);
     Scenario::CutPower(scenario.ListMachinesInSite("a"));
     for (Machine* machine : scenario.ListMachinesInSite("a")) {
       machine->GetDisk().Wipe();

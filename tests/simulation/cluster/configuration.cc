@@ -138,6 +138,9 @@ ClusterConfiguration DrawConfiguration(Random& random) {
 
   configuration.engine.cache_bytes = random.DrawChoice({400 * kKiB, 1024 * kKiB, 4096 * kKiB});
   configuration.engine.extent_page_count = random.DrawChoice({1, 4});
+
+  volume.min_relayed_node_count = random.DrawChoice({0, 100});
+  volume.relay_groups_per_site = random.DrawInteger(1, 2);
   return configuration;
 }
 

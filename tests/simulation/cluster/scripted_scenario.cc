@@ -45,6 +45,25 @@ void Scenario::ExpectNoCommit(Duration duration) {
   EXPECT_LT(GetCounters().last_commit_start_time, start_time);
 }
 
+void Scenario::ExpectUninterruptedCommits(Duration duration, Duration max_latency) {
+  WorkloadCounters& counters = GetCounters();
+  const uint64_t failure_count = counters.refused_count + counters.unknown_count;
+  counters.max_commit_latency = {};
+  Sleep(duration);
+  operator_.RequireCommit(200ms);
+  EXPECT_EQ(counters.refused_count + counters.unknown_count, failure_count);
+  EXPECT_LT(counters.max_commit_latency, max_latency);
+}
+
+void Scenario::WaitForLogOnlyVoters() {
+  operator_.RequireCondition([this] {
+    const auto has_ten_voters = [](const pb::Membership& membership) { return membership.voters_size() == 10; };
+    return std::ranges::all_of(ReadVolume().memberships, has_ten_voters)
+               ? absl::OkStatus()
+               : absl::UnavailableError("a segment lacks log-only voters");
+  });
+}
+
 void Scenario::SetWriterCutOff(Machine& writer, bool is_cut_off) {
   SimulatedKeyValueStore& store = GetSimulator().GetKeyValueStore();
   is_cut_off ? store.BlockHost(writer) : store.UnblockHost(writer);

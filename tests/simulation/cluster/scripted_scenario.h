@@ -28,6 +28,10 @@ class Scenario : public SimulatedCluster {
   void RunLoad(Duration duration);
   // Fails the test if a commit that starts after the call is acknowledged within `duration`.
   void ExpectNoCommit(Duration duration);
+  // Fails the test if a commit fails or takes `max_latency` within `duration`.
+  void ExpectUninterruptedCommits(Duration duration, Duration max_latency = 100ms);
+  // With a site down: until every segment has two in each other site.
+  void WaitForLogOnlyVoters();
 
   // The writer loses etcd and the other servers, so it is replaced without being told.
   void SetWriterCutOff(Machine& writer, bool is_cut_off);

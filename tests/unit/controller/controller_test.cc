@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "protocol/relay_format.h"
 #include "unit/controller/fake_cluster.h"
 
 namespace hexad::controller {
@@ -123,6 +124,44 @@ TEST(ControllerTest, RebuildsFailedCopyOnItsOwnNodeWithSiteDown) {
   cluster.RunFor(3s);
   EXPECT_TRUE(cluster.IsSettled());
   EXPECT_EQ(cluster.RequestStatus('a').min_live_copies(), 4);
+}
+
+TEST(ControllerTest, StartsNoRepairWhileSiteFailsNodeByNode) {
+  FakeCluster cluster(20, 200);
+  cluster.Start();
+  for (const std::string& node : cluster.ListNodes('c')) {
+    cluster.GetNode(node).machine->CutPower();
+    cluster.RunFor(300ms);
+  }
+  cluster.RunFor(cluster.options.repair.site_outage_delay);
+  EXPECT_EQ(cluster.GetUpdateCount(), 200);
+}
+
+TEST(ControllerTest, RepairsSegmentWithFourCopiesOnceFailuresStop) {
+  FakeCluster cluster(4, 1);
+  cluster.Start();
+  const pb::Membership membership = cluster.GetMemberships().at(0);
+  cluster.GetNode(membership.voters(0).node()).machine->Kill();
+  cluster.GetNode(membership.voters(1).node()).machine->Kill();
+  EXPECT_TRUE(
+      cluster.RunUntil([&] { return CountSegments(cluster, HasLearner) == 1; }, cluster.options.node_timeout + 1s));
+}
+
+TEST(ControllerTest, PlacesCopiesOfSegmentInDifferentRelayGroups) {
+  FakeCluster cluster(40, 200);
+  cluster.Start();
+  for (const std::string& node : cluster.options.storage_nodes) {
+    EXPECT_THAT(cluster.CountCopies(node), AllOf(Ge(9), Le(11)));
+  }
+  cluster.CutSitePower('c');
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(4); }, 20s));
+  for (const auto& [segment, membership] : cluster.GetMemberships()) {
+    std::set<std::pair<std::string, size_t>> groups;
+    for (const pb::Copy& voter : membership.voters()) {
+      groups.emplace(voter.site(), GetRelayGroup(voter.node()));
+    }
+    EXPECT_EQ(groups.size(), 10) << "segment " << segment;
+  }
 }
 
 TEST(ControllerTest, CoversSiteOutageWithLogOnlyVotersUntilItReturns) {

@@ -18,8 +18,8 @@ class TestRoutes {
 
   TestRoutes() {
     for (size_t index = 0; index < kNodeCount; ++index) {
-      nodes_.emplace_back(index, fmt::format("node{}", index), std::string(1, static_cast<char>('a' + index / 4)), 0,
-                          simulator_.GetTestMachine().GetMainLoop());
+      nodes_.emplace_back(index, fmt::format("node{}", index), std::string(1, static_cast<char>('a' + index / 4)),
+                          index, 0, simulator_.GetTestMachine().GetMainLoop());
     }
   }
 
