@@ -56,6 +56,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--binary", type=Path, default=BINARY, help="runs the cluster; the load generator stays this build's")
     add("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="passed to `hexad local up`")
     add("--no-peer", action="store_true", help="do not run PostgreSQL")
+    add("--peer-tls", action="store_true", help="run PostgreSQL with TLS, as Hexad always runs")
+    add("--workload", action="append", choices=sql_scenarios.WORKLOADS, help="limits `sql` to this one; repeatable")
     add("--output", type=Path, default=REPOSITORY / "build/bench", help="gets results.json, latency.png and logs/")
     add("--data", type=Path, default=Path("/var/tmp"), help="a directory on the disk to measure (default /var/tmp)")
     add("--base-port", type=int, default=21000, help="the first of 220 loopback ports (default 21000)")
@@ -125,6 +127,8 @@ def main() -> int:
             settings={key: int(value) if value.isdigit() else {"true": True, "false": False}.get(value, value)
                       for key, value in (setting.split("=", 1) for setting in arguments.set)},
             uses_peer=not arguments.no_peer,
+            uses_peer_tls=arguments.peer_tls,
+            sql_workloads=arguments.workload or sql_scenarios.WORKLOADS,
             base_port=arguments.base_port,
             data_directory=Path(data_directory),
             output_directory=arguments.output,

@@ -57,6 +57,8 @@ class Context:
     target_rate: int
     settings: dict[str, Any]
     uses_peer: bool
+    uses_peer_tls: bool
+    sql_workloads: list[str]
     base_port: int
     data_directory: Path
     output_directory: Path
@@ -89,7 +91,7 @@ class Context:
     @contextlib.contextmanager
     def start_peer(self, settings: str = "") -> Iterator[Peer]:
         script, directory = BENCH_DIRECTORY / "postgres_peer.sh", self.data_directory / "postgres"
-        environment = os.environ | {"POSTGRES_SETTINGS": settings}
+        environment = os.environ | {"POSTGRES_SETTINGS": settings, "POSTGRES_TLS": str(int(self.uses_peer_tls))}
         try:
             dsn = run_program(script, "start", directory, self.base_port + PEER_PORT_OFFSET, env=environment)
             yield Peer(dsn.strip(), directory)

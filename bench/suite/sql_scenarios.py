@@ -18,9 +18,10 @@ from .context import BenchmarkError, Context, Peer, check_answer, run_program
 from .monitor import measure_usage
 from .results import Result, format_number
 
+WORKLOADS = "copy index-build full-scan point-read key-range index-range sysbench-wo sysbench-rw pgbench".split()
 SMALL_ROW_COUNT = 100_000
 ROWS_PER_PGBENCH_SCALE = 100_000
-WRITE_CLIENT_COUNTS = (16, 96)
+WRITE_CLIENT_COUNTS = (16, 96, 384)
 READ_CLIENT_COUNT = 32
 RANGE_ROW_COUNT = 100
 FULL_SCAN_COUNT = 5
@@ -133,25 +134,30 @@ class SqlWorkloads:
         measurements = [self.measure_operations(lambda: run_clients(count)) for count in WRITE_CLIENT_COUNTS]
         return max(measurements, key=lambda measurement: measurement.rate)
 
+    def measure_tpcb(self) -> Measurement:
+        run_program("pgbench", "-i", "-q", "-s", max(1, self.row_count // ROWS_PER_PGBENCH_SCALE), self.dsn)
+        return self.measure_writes(self.run_tpcb)
+
     def measure_workloads(self, rows_path: Path) -> dict[str, Measurement]:
+        """Runs the selected workloads, after `copy` and `index-build`, which create their table."""
+        workloads: dict[str, Callable[[], Measurement]] = {
+            "full-scan": lambda: self.measure_bulk_statement(self.scan_table, FULL_SCAN_COUNT),
+            "point-read": lambda: self.measure_reads(POINT_READ_SCRIPT),
+            "key-range": lambda: self.measure_reads(RANGE_SCAN_SCRIPT.replace("COLUMN", "id")),
+            "index-range": lambda: self.measure_reads(RANGE_SCAN_SCRIPT.replace("COLUMN", "k")),
+            "sysbench-wo": lambda: self.measure_writes(lambda count: self.run_sysbench("oltp_write_only", count)),
+            "sysbench-rw": lambda: self.measure_writes(lambda count: self.run_sysbench("oltp_read_write", count)),
+            "pgbench": self.measure_tpcb,
+        }
         with self.connection:
             execute = self.connection.execute
             execute(CREATE_TABLE)
             measurements = {
                 "copy": self.measure_bulk_statement(lambda: self.copy_rows(rows_path)),
-                "index build": self.measure_bulk_statement(lambda: execute("CREATE INDEX k_1 ON sbtest1 (k)")),
+                "index-build": self.measure_bulk_statement(lambda: execute("CREATE INDEX k_1 ON sbtest1 (k)")),
             }
             execute("VACUUM ANALYZE sbtest1")
-            measurements |= {
-                "full scan": self.measure_bulk_statement(self.scan_table, FULL_SCAN_COUNT),
-                "point read": self.measure_reads(POINT_READ_SCRIPT),
-                "key range": self.measure_reads(RANGE_SCAN_SCRIPT.replace("COLUMN", "id")),
-                "index range": self.measure_reads(RANGE_SCAN_SCRIPT.replace("COLUMN", "k")),
-                "sysbench wo": self.measure_writes(lambda count: self.run_sysbench("oltp_write_only", count)),
-                "sysbench rw": self.measure_writes(lambda count: self.run_sysbench("oltp_read_write", count)),
-            }
-            run_program("pgbench", "-i", "-q", "-s", max(1, self.row_count // ROWS_PER_PGBENCH_SCALE), self.dsn)
-            return measurements | {"pgbench": self.measure_writes(self.run_tpcb)}
+            return measurements | {name: workloads[name]() for name in workloads if name in self.context.sql_workloads}
 
 
 def measure_sql(context: Context) -> Iterator[Result]:
