@@ -31,6 +31,8 @@ struct EngineOptions {
   uint32_t extent_page_count = 32;
   // The volume grows when it has less free space than this, or than two stripes if that is less.
   size_t allocation_headroom_bytes = size_t{4} << 30;
+  // An index build or a bulk insertion writes its leaves in commits of about this size.
+  size_t bulk_batch_bytes = size_t{512} << 10;
   // How many pages a scan or a commit loads ahead of need.
   uint32_t read_ahead_page_count = 32;
 };

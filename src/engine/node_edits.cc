@@ -99,6 +99,12 @@ void ListEditedCells(const Page& node, std::span<const CellEdit> edits, std::vec
   }
 }
 
+bool FitsInNode(std::span<const EditedCell> cells) {
+  size_t used_bytes = 0;
+  return std::ranges::all_of(
+      cells, [&](const EditedCell& cell) { return (used_bytes += GetStoredBytes(cell)) <= kSlottedCapacityBytes; });
+}
+
 void ChooseSplitPoints(const Page& node, std::span<const EditedCell> cells, std::vector<size_t>& piece_ends) {
   piece_ends.clear();
   if (const std::optional<size_t> split_point = ChooseSingleSplitPoint(node, cells)) {

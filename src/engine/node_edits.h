@@ -35,6 +35,8 @@ struct EditedCell {
 
 void ListEditedCells(const Page& node, std::span<const CellEdit> edits, std::vector<EditedCell>& cells);
 
+bool FitsInNode(std::span<const EditedCell> cells);
+
 // Divides `cells`, which overfill `node`, into pieces that each fit in a page. Sets `piece_ends` to their end indexes.
 void ChooseSplitPoints(const Page& node, std::span<const EditedCell> cells, std::vector<size_t>& piece_ends);
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/entry_sorter.h"
 #include "engine/error.h"
-#include "engine/transaction_cursor.h"
 #include "runtime/fiber.h"
 
 namespace hexad::engine {
@@ -24,6 +24,13 @@ bool Contains(const std::vector<TreeId>& trees, TreeId tree) { return std::range
 bool ReadOwnWrite(const WriteSet::Write& write, std::string& value) {
   if (!write.is_erase) value = write.value;
   return !write.is_erase;
+}
+
+void CheckValueSize(std::string_view value) {
+  if (value.size() > kMaxValueBytes) {
+    throw Error(sql_state::kProgramLimitExceeded, "row size {} exceeds the maximum of {} bytes", value.size(),
+                kMaxValueBytes);
+  }
 }
 
 }  // namespace
@@ -92,13 +99,12 @@ void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, bool wil
 }
 
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
-  const Snapshot& snapshot = GetStatementSnapshot();
-  const std::optional<PageId> root = FindSnapshotRoot(tree, snapshot);
-  return root ? reader_.EstimateRangeFraction(*root, range, snapshot.GetLsn()) : 0;
+  const std::optional<TreeVersion> version = FindTreeVersion(tree, GetStatementSnapshot());
+  return version ? reader_.EstimateRangeFraction(version->root, range, version->lsn) : 0;
 }
 
 bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
-  return FindCreatedTree(tree) != nullptr || FindSnapshotRoot(tree, GetStatementSnapshot()).has_value();
+  return FindTreeVersion(tree, GetStatementSnapshot()).has_value();
 }
 
 bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
@@ -110,8 +116,8 @@ bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& val
       if (const WriteSet::Write* const write = write_set_.FindWrite(*row)) return ReadOwnWrite(*write, value);
     }
   }
-  const std::optional<PageId> root = FindSnapshotRoot(tree, snapshot);
-  return root && reader_.ReadEntry(*root, key, snapshot.GetLsn(), value, prefetcher_.TakeHint(tree, key, hash));
+  const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot);
+  return version && reader_.ReadEntry(version->root, key, version->lsn, value, prefetcher_.TakeHint(tree, key, hash));
 }
 
 std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bool is_reverse) {
@@ -132,14 +138,14 @@ bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
     LockRow(row);
     return ReadOwnWrite(*write, value);
   }
-  if (FindCreatedTree(row.tree) != nullptr) return false;
 
   SharedLatch leaf = LockRowAndLatchLeaf(row);
   const bool is_present = row.hint.position.is_match;
   const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
   const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
   if (is_present) value = entry.value;
-  if (isolation_ == Isolation::kRepeatableRead && row.hint.page_lsn > transaction_snapshot_.GetLsn()) {
+  if (isolation_ == Isolation::kRepeatableRead && row.hint.page_lsn > transaction_snapshot_.GetLsn() &&
+      FindCreatedTree(row.tree) == nullptr) {
     const std::string latest_cell(cell);
     leaf.Release();
     CheckUnchangedSinceSnapshot(row, latest_cell);
@@ -155,7 +161,7 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
   if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
     LockRow(row);
     if (!write->is_erase) return false;
-  } else if (FindCreatedTree(tree) == nullptr) {
+  } else {
     LockRowAndLatchLeaf(row);
     if (row.hint.position.is_match) return false;
   }
@@ -207,6 +213,28 @@ void SessionTransaction::DropTree(TreeId tree) {
   dropped_trees_.push_back(tree);
 }
 
+std::optional<std::string> SessionTransaction::LoadTree(TreeId tree, Cursor& source) {
+  const TreeLocation* const location = FindCreatedTree(tree);
+  HEXAD_CHECK(location != nullptr, "tree {} was not created by this transaction", tree);
+  EntrySorter sorter(write_set_.GetMaxBytes(), engine_.write_set_quota);
+  std::string_view key;
+  std::string_view value;
+  while (source.ReadNext(key, value)) {
+    CheckKeyIsWritable(key);
+    CheckValueSize(value);
+    sorter.AddEntry(key, value);
+  }
+  sorter.StartMerge();
+  TreeLoader loader(engine_, context_, *location);
+  for (std::optional<std::string_view> previous_key; sorter.ReadNext(key, value); previous_key = key) {
+    if (key == previous_key) return std::string(value);
+    CheckForInterrupt();
+    loader.AddEntry(key, value);
+  }
+  loader.Flush();
+  return std::nullopt;
+}
+
 // A version is a log position, and stands for the catalog as of that position.
 uint64_t SessionTransaction::GetCatalogVersion() {
   if (!is_writer_) {
@@ -240,6 +268,7 @@ void SessionTransaction::RollbackToSavepoint(size_t savepoint) {
   HEXAD_CHECK(savepoint < savepoints_.size());
   savepoints_.resize(savepoint + 1);
   ReleaseAfter(savepoints_.back());
+  prewriter_.Truncate(savepoints_.back().writes.write_count);
   write_set_.Truncate(savepoints_.back().writes);
 }
 
@@ -258,6 +287,7 @@ Lsn SessionTransaction::Commit() {
       throw;
     }
     created_trees_.clear();
+    prewriter_.Clear(/*is_committed=*/true);
     for (const TreeId tree : dropped_trees_) engine_.maintenance.AddDroppedTree(tree);
   }
   if (commit_lsn != Lsn()) {
@@ -277,6 +307,7 @@ void SessionTransaction::Rollback() {
   statement_snapshot_.Release();
   transaction_snapshot_.Release();
   reader_.DiscardOldVersions();
+  prewriter_.Clear(/*is_committed=*/false);
   write_set_.Clear();
   ClearAndShrink(locked_rows_, kMaxRetainedBytes);
   ClearAndShrink(savepoints_, kMaxRetainedBytes);
@@ -328,7 +359,7 @@ std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot,
                                                        bool is_reverse) {
   const TransactionCursor::Source source{*this, write_set_, reader_, engine_.snapshots,
                                          is_writer_ ? &engine_.maintenance : nullptr};
-  return std::make_unique<TransactionCursor>(source, snapshot, tree, FindSnapshotRoot(tree, snapshot), std::move(range),
+  return std::make_unique<TransactionCursor>(source, snapshot, tree, FindTreeVersion(tree, snapshot), std::move(range),
                                              is_reverse);
 }
 
@@ -337,9 +368,10 @@ const TreeLocation* SessionTransaction::FindCreatedTree(TreeId tree) const {
   return location == created_trees_.end() ? nullptr : &*location;
 }
 
-std::optional<PageId> SessionTransaction::FindSnapshotRoot(TreeId tree, const Snapshot& snapshot) {
-  if (FindCreatedTree(tree) != nullptr) return std::nullopt;
-  return engine_.directory.FindRoot(reader_, tree, snapshot.GetLsn());
+std::optional<TreeVersion> SessionTransaction::FindTreeVersion(TreeId tree, const Snapshot& snapshot) {
+  if (const TreeLocation* const location = FindCreatedTree(tree)) return TreeVersion{location->root, kCurrentVersion};
+  const std::optional<PageId> root = engine_.directory.FindRoot(reader_, tree, snapshot.GetLsn());
+  return root ? std::optional(TreeVersion{*root, snapshot.GetLsn()}) : std::nullopt;
 }
 
 PageId SessionTransaction::GetLatestRoot(TreeId tree) {
@@ -382,11 +414,11 @@ void SessionTransaction::LockRow(WriteSet::Row& row) {
 }
 
 void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase) {
-  if (value.size() > kMaxValueBytes) {
-    throw Error(sql_state::kProgramLimitExceeded, "row size {} exceeds the maximum of {} bytes", value.size(),
-                kMaxValueBytes);
-  }
+  CheckValueSize(value);
   write_set_.AddWrite(row, value, is_erase);
+  if (prewriter_.IsDue()) [[unlikely]] {
+    prewriter_.PrewriteRuns([this](TreeId tree) { return GetLatestRoot(tree); });
+  }
 }
 
 void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
@@ -437,8 +469,8 @@ SharedLatch SessionTransaction::LockAndLatchByDescent(WriteSet::Row& row) {
 
 void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell) {
   bool is_unchanged = latest_cell.empty();
-  if (const std::optional<PageId> root = FindSnapshotRoot(row.tree, transaction_snapshot_)) {
-    const PageView leaf = reader_.ReadLeaf(*root, row.key, transaction_snapshot_.GetLsn());
+  if (const std::optional<TreeVersion> version = FindTreeVersion(row.tree, transaction_snapshot_)) {
+    const PageView leaf = reader_.ReadLeaf(version->root, row.key, version->lsn);
     const CellPosition position = SearchCells(leaf.page, row.key);
     if (position.is_match) {
       is_unchanged = GetCell(leaf.page, position.index) == latest_cell &&
@@ -454,19 +486,33 @@ void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, s
 Lsn SessionTransaction::CommitWrites() {
   // The last statement's deadline does not apply to the commit.
   context_.deadline = kNoDeadline;
+  for (const TreeId tree : dropped_trees_) prewriter_.DiscardRun(tree);
+  while (true) {
+    const bool is_schema_change = ListTreeWrites();
+    try {
+      return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
+        if (is_schema_change) write.MarkSchemaChange();
+      });
+    } catch (const GraftConflict& conflict) {
+      prewriter_.DiscardRun(conflict.tree);
+    }
+  }
+}
+
+bool SessionTransaction::ListTreeWrites() {
   bool is_schema_change = false;
+  tree_writes_.clear();
   tree_writes_.reserve(write_set_.GetRows().size());
+  prewriter_.AddGrafts(tree_writes_);
   for (const WriteSet::Row& row : write_set_.GetRows()) {
     const WriteSet::Write* const write = write_set_.FindWrite(row);
-    if (write == nullptr || Contains(dropped_trees_, row.tree)) continue;
+    if (write == nullptr || Contains(dropped_trees_, row.tree) || prewriter_.IsGrafted(row)) continue;
     is_schema_change |= row.tree <= kCatalogTree;
     const bool is_same_tree = !tree_writes_.empty() && tree_writes_.back().tree == row.tree;
     const PageId root = is_same_tree ? tree_writes_.back().root : GetLatestRoot(row.tree);
     tree_writes_.push_back({row.tree, root, row.key, write->value, write->is_erase, row.hint});
   }
-  return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
-    if (is_schema_change) write.MarkSchemaChange();
-  });
+  return is_schema_change;
 }
 
 void SessionTransaction::RecordCommitInUnchangedRowLocks(Lsn commit_lsn) {

@@ -7,6 +7,8 @@
 #include "engine/components.h"
 #include "engine/key_prefetcher.h"
 #include "engine/lock_reservation.h"
+#include "engine/prewriter.h"
+#include "engine/transaction_cursor.h"
 #include "engine/write_set.h"
 
 namespace hexad::engine {
@@ -39,6 +41,7 @@ class SessionTransaction final : public Transaction {
   void LockTree(TreeId tree, TreeLockMode mode) override;
   TreeId CreateTree() override;
   void DropTree(TreeId tree) override;
+  std::optional<std::string> LoadTree(TreeId tree, Cursor& source) override;
   uint64_t GetCatalogVersion() override;
   std::unique_ptr<Cursor> ScanCatalog() override;
   uint64_t GenerateUniqueId() override;
@@ -73,8 +76,8 @@ class SessionTransaction final : public Transaction {
   std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range, bool is_reverse);
 
   [[nodiscard]] const TreeLocation* FindCreatedTree(TreeId tree) const;
-  // Absent if the tree has no committed entries at `snapshot`.
-  std::optional<PageId> FindSnapshotRoot(TreeId tree, const Snapshot& snapshot);
+  // Absent if the tree does not exist at `snapshot`. A tree that this transaction created is read as it is now.
+  std::optional<TreeVersion> FindTreeVersion(TreeId tree, const Snapshot& snapshot);
   // Throws 42P01 if the tree does not exist.
   PageId GetLatestRoot(TreeId tree);
 
@@ -100,6 +103,8 @@ class SessionTransaction final : public Transaction {
   void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
 
   Lsn CommitWrites();
+  // Fills `tree_writes_`. Returns true if they change the catalog or the set of trees.
+  bool ListTreeWrites();
   void RecordCommitInUnchangedRowLocks(Lsn commit_lsn);
   // Releases the locks, and discards the trees, that are newer than `savepoint`.
   void ReleaseAfter(const Savepoint& savepoint);
@@ -123,6 +128,7 @@ class SessionTransaction final : public Transaction {
   bool is_writer_ = false;
   Snapshot transaction_snapshot_;
   WriteSet write_set_;
+  Prewriter prewriter_{engine_, context_, reader_, write_set_};
   // Indexes of rows in `write_set_`.
   std::vector<uint32_t> locked_rows_;
   std::vector<TreeId> exclusive_trees_;

@@ -118,6 +118,10 @@ class Transaction {
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
   virtual TreeId CreateTree() = 0;
   virtual void DropTree(TreeId tree) = 0;
+  // Fills a tree that this statement has created and not written, with the entries of `source`, in any order. Only
+  // their keys and values count towards the size limit, and only during the call. If two entries have the same key,
+  // returns the value of one, and the caller must roll the statement back.
+  virtual std::optional<std::string> LoadTree(TreeId tree, Cursor& source) = 0;
 
   // Identifies the committed contents of kCatalogTree that this statement should use: the latest on the writer, the
   // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans by equality.

@@ -3,7 +3,7 @@
 namespace hexad::engine {
 
 TransactionCursor::TransactionCursor(const Source& source, const Snapshot& snapshot, TreeId tree,
-                                     std::optional<PageId> root, KeyRange range, bool is_reverse)
+                                     std::optional<TreeVersion> version, KeyRange range, bool is_reverse)
     : transaction_(source.transaction),
       write_set_(source.write_set),
       snapshot_(source.snapshots),
@@ -15,12 +15,18 @@ TransactionCursor::TransactionCursor(const Source& source, const Snapshot& snaps
     range_ = range;
     AdvanceOwnWrite();
   }
-  if (root) {
-    committed_.emplace(source.reader, tree, *root, snapshot.GetLsn(), std::move(range), is_reverse, source.maintenance);
+  if (version) {
+    committed_.emplace(source.reader, tree, version->root, version->lsn, std::move(range), is_reverse,
+                       source.maintenance);
   }
 }
 
 bool TransactionCursor::ReadNext(std::string_view& key, std::string_view& value) {
+  // Without own writes left, nothing has to be merged.
+  if (!has_own_ && is_committed_consumed_) {
+    transaction_.CheckForInterrupt();
+    return committed_ && committed_->ReadNext(key, value);
+  }
   while (true) {
     transaction_.CheckForInterrupt();
     if (is_committed_consumed_) {

@@ -8,6 +8,12 @@
 
 namespace hexad::engine {
 
+// Where, and at which position in the log, a transaction reads a tree's pages.
+struct TreeVersion {
+  PageId root;
+  Lsn lsn;
+};
+
 // Merges a snapshot's entries with the writes that its transaction had made when the cursor was opened.
 class TransactionCursor final : public Cursor {
  public:
@@ -20,8 +26,8 @@ class TransactionCursor final : public Cursor {
     MaintenanceQueue* maintenance;
   };
 
-  // The cursor holds `snapshot` itself. Without a `root`, the tree has no committed entries.
-  TransactionCursor(const Source& source, const Snapshot& snapshot, TreeId tree, std::optional<PageId> root,
+  // The cursor holds `snapshot` itself. Without a `version`, the tree has no committed entries.
+  TransactionCursor(const Source& source, const Snapshot& snapshot, TreeId tree, std::optional<TreeVersion> version,
                     KeyRange range, bool is_reverse);
 
   bool ReadNext(std::string_view& key, std::string_view& value) override;

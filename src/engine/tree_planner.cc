@@ -29,6 +29,7 @@ void TreePlanner::DescribeWrites(BufferPool& pool, AtomicWrite& write, std::span
   node_arena_.Clear();
   overflow_references_.clear();
   edits_.clear();
+  graft_ = nullptr;
   children_.clear();
   splits_.clear();
   merge_requests_.clear();
@@ -61,6 +62,10 @@ void TreePlanner::DescribeLeaves(std::span<const TreeWrite> writes) {
     Frame& next_leaf = LatchLeaf(tree_write, leaf);
     if (leaf != nullptr && leaf != &next_leaf) DescribeNode(*leaf, writes[index - 1]);
     leaf = &next_leaf;
+    if (tree_write.graft != nullptr) [[unlikely]] {
+      AddGraft(*leaf, tree_write);
+      continue;
+    }
     const bool is_overflow = NeedsOverflowPages(tree_write);
     AddLeafEdit(*leaf, tree_write,
                 {tree_write.key, is_overflow ? *overflow_reference++ : tree_write.value, is_overflow});
@@ -105,6 +110,15 @@ void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, Le
   }
 }
 
+void TreePlanner::AddGraft(Frame& leaf, const TreeWrite& tree_write) {
+  graft_ = tree_write.graft;
+  const size_t next_index = SearchCells(*leaf.page, graft_->first_key).index;
+  const bool is_gap = next_index < GetCellCount(*leaf.page)
+                          ? GetKey(*leaf.page, next_index) > graft_->last_key
+                          : &LatchNodeExclusive(*pool_, *write_, tree_write.root, graft_->last_key, 0, &leaf) == &leaf;
+  if (!is_gap) throw GraftConflict(tree_write.tree);
+}
+
 void TreePlanner::DescribeParents(size_t level) {
   std::swap(splits_, lower_splits_);
   splits_.clear();
@@ -134,7 +148,9 @@ void TreePlanner::DescribeNode(Frame& frame, const TreeWrite& tree_write) {
   const Page& node = *frame.page;
   const bool is_root = frame.GetPageId() == tree_write.root;
   const size_t edited_bytes = GetEditedBytes(node, edits_);
-  if (edits_.empty()) {
+  if (graft_ != nullptr) [[unlikely]] {
+    GraftLeaves(frame, *std::exchange(graft_, nullptr), tree_write);
+  } else if (edits_.empty()) {
     write_->ReleaseLatch(frame);
   } else if (edited_bytes <= kSlottedCapacityBytes) {
     write_->AddRecord(frame, encoder_.EncodeEdits(node, edits_));
@@ -178,23 +194,69 @@ void TreePlanner::SplitNode(Frame& frame, const TreeWrite& tree_write) {
   splits_.push_back({&tree_write, child_begin, children_.size()});
 }
 
-// The root keeps its page id, so all its cells move down, as many levels as they need.
+// The root keeps its page id, so all its cells move down.
 void TreePlanner::SplitRoot(Frame& root) {
   RecordProbe("engine.root_split");
-  size_t level = GetLevel(*root.page);
-  size_t used_bytes = 0;
-  do {
-    ChooseSplitPoints(*root.page, cells_, piece_ends_);
-    const size_t child_begin = children_.size();
-    CreatePieces(level++, piece_ends_.size(), kReservedPage);
+  const size_t child_begin = children_.size();
+  CreateNodes(*root.page, GetLevel(*root.page));
+  ReplaceRoot(root, GetLevel(*root.page), child_begin);
+}
+
+// The cells of `leaf` move to new leaves on both sides of the graft.
+void TreePlanner::GraftLeaves(Frame& leaf, const Graft& graft, const TreeWrite& tree_write) {
+  RecordProbe("engine.leaves_grafted");
+  ListEditedCells(*leaf.page, edits_, cells_);
+  const auto right_begin = std::ranges::partition_point(
+      cells_, [&](const EditedCell& cell) { return GetCellKey(cell.cell) < graft.first_key; });
+  std::vector<EditedCell> right_cells(right_begin, cells_.end());
+  cells_.erase(right_begin, cells_.end());
+
+  const size_t child_begin = children_.size();
+  CreateNodes(*leaf.page, 0);
+  for (const Graft::Leaf& grafted : graft.leaves) {
+    // As any leaf that takes over keys, it gets a record. That makes it newer than the snapshots before this commit.
+    write_->AddRecord(write_->LatchPage(grafted.page_id), encoder_.EncodeInsertion(0, {}));
+    children_.push_back(
+        {&grafted == graft.leaves.data() ? graft.first_key : std::string_view(grafted.lower_bound), grafted.page_id});
+  }
+  children_[child_begin].separator = {};
+  for (const PageId page_id : graft.inner_pages) write_->FreePage(page_id);
+  if (!right_cells.empty()) {
+    const size_t right_index = children_.size();
+    cells_ = std::move(right_cells);
+    CreateNodes(*leaf.page, 0);
+    children_[right_index].separator = commit_arena_.CopyBytes(GetCellKey(cells_.front().cell));
+  }
+
+  if (leaf.GetPageId() == tree_write.root) {
+    ++leaf.structure_version;
+    ReplaceRoot(leaf, 0, child_begin);
+  } else {
+    write_->FreeLatchedPage(leaf);
+    splits_.push_back({&tree_write, child_begin, children_.size()});
+  }
+}
+
+void TreePlanner::ReplaceRoot(Frame& root, size_t child_level, size_t child_begin) {
+  for (size_t level = child_level + 1;; ++level) {
     cells_.clear();
-    used_bytes = 0;
     for (const Child& child : std::span(children_).subspan(child_begin)) {
       cells_.push_back({.cell = BuildInnerCell(node_arena_, child.separator, child.page_id), .is_new = true});
-      used_bytes += cells_.back().cell.size() + kSlotBytes;
     }
-  } while (used_bytes > kSlottedCapacityBytes);
-  write_->AddRecord(root, encoder_.EncodeRoot(*root.page, level, cells_));
+    if (FitsInNode(cells_)) return write_->AddRecord(root, encoder_.EncodeRoot(*root.page, level, cells_));
+    child_begin = children_.size();
+    CreateNodes(*root.page, level);
+  }
+}
+
+void TreePlanner::CreateNodes(const Page& node, size_t level) {
+  if (cells_.empty()) return;
+  if (FitsInNode(cells_)) {
+    piece_ends_ = {cells_.size()};
+  } else {
+    ChooseSplitPoints(node, cells_, piece_ends_);
+  }
+  CreatePieces(level, piece_ends_.size(), kReservedPage);
 }
 
 void TreePlanner::CreatePieces(size_t level, size_t kept_piece, PageId kept_page_id) {

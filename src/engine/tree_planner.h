@@ -1,14 +1,39 @@
 #pragma once
 
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "engine/error.h"
 #include "engine/maintenance_queue.h"
 #include "engine/node_edits.h"
 #include "engine/tree_search.h"
 
 namespace hexad::engine {
+
+// The pages of a private tree. Its leaves move into another tree, and its inner nodes are freed.
+struct Graft {
+  struct Leaf {
+    // Unused for the first leaf.
+    std::string lower_bound;
+    PageId page_id;
+  };
+
+  std::string_view first_key;
+  std::string_view last_key;
+  std::vector<Leaf> leaves;
+  std::vector<PageId> inner_pages;
+};
+
+// A graft's tree has an entry, or the boundary of a leaf, within the graft's range of keys.
+struct GraftConflict : Error {
+  explicit GraftConflict(TreeId target_tree)
+      : Error(sql_state::kInternalError, "the range of a graft is not a gap of tree {}", target_tree),
+        tree(target_tree) {}
+
+  TreeId tree;
+};
 
 struct TreeWrite {
   TreeId tree = 0;
@@ -17,13 +42,16 @@ struct TreeWrite {
   std::string_view value;
   bool is_erase = false;
   LeafHint hint;
+  // If set, the write inserts all entries of the graft, and `key` is its first. No other write is within its range.
+  const Graft* graft = nullptr;
 };
 
 // Describes a set of writes as page changes: first the leaves, then, level by level, the parents of the nodes that
 // split. It never removes a node; it reports sparse ones, to be merged in the background. Reused by one loop.
 class TreePlanner {
  public:
-  // `writes` are sorted by tree and key, with no key twice. Never suspends.
+  // `writes` are sorted by tree and key, with no key twice and at most one graft for each tree. Never suspends.
+  // Throws GraftConflict.
   void DescribeWrites(BufferPool& pool, AtomicWrite& write, std::span<const TreeWrite> writes);
 
   // The leaves that the last call made sparse.
@@ -48,6 +76,7 @@ class TreePlanner {
   void DescribeLeaves(std::span<const TreeWrite> writes);
   Frame& LatchLeaf(const TreeWrite& tree_write, Frame* held_leaf);
   void AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, LeafEntry entry);
+  void AddGraft(Frame& leaf, const TreeWrite& tree_write);
   void DescribeParents(size_t level);
   void AddParentEdits(const Page& parent, const Split& split);
 
@@ -55,6 +84,11 @@ class TreePlanner {
   void DescribeNode(Frame& frame, const TreeWrite& tree_write);
   void SplitNode(Frame& frame, const TreeWrite& tree_write);
   void SplitRoot(Frame& root);
+  void GraftLeaves(Frame& leaf, const Graft& graft, const TreeWrite& tree_write);
+  // Makes `root` the ancestor of `children_` from `child_begin` on, which are nodes of `child_level`.
+  void ReplaceRoot(Frame& root, size_t child_level, size_t child_begin);
+  // Adds new nodes that hold `cells_`, which came from `node`, to `children_`.
+  void CreateNodes(const Page& node, size_t level);
   // Creates a page for each piece of `cells_` except `kept_piece`, and adds all the pieces to `children_`.
   void CreatePieces(size_t level, size_t kept_piece, PageId kept_page_id);
   [[nodiscard]] size_t GetPieceBegin(size_t piece) const { return piece == 0 ? 0 : piece_ends_[piece - 1]; }
@@ -68,6 +102,8 @@ class TreePlanner {
 
   std::vector<std::string_view> overflow_references_;
   std::vector<CellEdit> edits_;
+  // For the current leaf, or null.
+  const Graft* graft_ = nullptr;
   std::vector<EditedCell> cells_;
   std::vector<size_t> piece_ends_;
   std::vector<Child> children_;

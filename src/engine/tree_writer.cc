@@ -56,6 +56,8 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
   size_t added_bytes = 0;
   for (const TreeWrite& write : writes) {
     if (!write.is_erase && !write.hint.position.is_match) added_bytes += write.key.size() + write.value.size();
+    if (write.graft != nullptr)
+      added_bytes += write.graft->leaves.size() * (write.key.size() + kEstimatedOverheadBytes);
   }
   LoopState& state = states_[loop];
   const auto load_pages = [&](PageLoader& loader) { LocateLeaves(writes, loader); };
@@ -88,6 +90,7 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
   bool has_missed = false;
   for (size_t index = 0; index < writes.size(); ++index) {
     TreeWrite& write = writes[index];
+    if (write.graft != nullptr) LoadGraftedLeaves(*write.graft, loader);
     if (write.hint.IsValid() && !loader.IsPinning()) continue;
     if (++search_count % kSearchesPerYield == 0) Yield();
     if (has_missed) {
@@ -104,6 +107,16 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     const SharedLatch leaf = LatchNodeShared(pool_, context, write.root, write.key);
     write.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), write.key));
     has_missed |= pool_.GetLoadCount(context.loop) != load_count;
+  }
+}
+
+void TreeWriter::LoadGraftedLeaves(const Graft& graft, PageLoader& loader) {
+  std::vector<PageId> page_ids(graft.leaves.size());
+  std::ranges::transform(graft.leaves, page_ids.begin(), &Graft::Leaf::page_id);
+  ReadAhead read_ahead(pool_, loader.GetContext().loop, Access::kNormal);
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    read_ahead.PrefetchAfter(page_ids, index);
+    loader.LoadPage(page_ids[index]);
   }
 }
 

@@ -30,6 +30,7 @@ class TreeWriter {
 
   // Gives each write a hint, loading pages in parallel where it can.
   void LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader);
+  void LoadGraftedLeaves(const Graft& graft, PageLoader& loader);
   void PinPath(const TreeWrite& write, PageLoader& loader);
 
   LoopRegistry& loops_;

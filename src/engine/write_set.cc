@@ -12,6 +12,18 @@ namespace {
 
 constexpr size_t kInitialSlotCount = 64;
 constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
+// From this size on, a probe of the hash table misses the processor's cache, and growing a vector faults pages in.
+constexpr size_t kLargeRowCount = 16384;
+constexpr size_t kLargeGrowthFactor = 8;
+
+// Capacity that is never touched costs only address space.
+template <typename Element>
+void AppendElement(std::vector<Element>& elements, const Element& element) {
+  if (elements.size() == elements.capacity() && elements.size() >= kLargeRowCount) [[unlikely]] {
+    elements.reserve(kLargeGrowthFactor * elements.size());
+  }
+  elements.push_back(element);
+}
 
 }  // namespace
 
@@ -35,6 +47,7 @@ WriteSet::Row* WriteSet::FindRow(TreeId tree, std::string_view key, uint64_t has
 }
 
 WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash) {
+  if (rows_.size() >= kLargeRowCount && FollowsAllKeys(tree, key)) return AddNewRow(tree, key, hash);
   if (hashed_row_count_ < rows_.size() || 2 * rows_.size() >= slots_.size()) HashRows();
   Slot& slot = FindSlot(tree, key, hash);
   if (slot.row == kNone) {
@@ -46,13 +59,14 @@ WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_
 
 WriteSet::Row& WriteSet::AddNewRow(TreeId tree, std::string_view key, uint64_t hash) {
   AddBytes(sizeof(Row) + key.size());
-  rows_.push_back({tree, arena_.CopyBytes(key), hash});
+  AppendElement(rows_, {tree, arena_.CopyBytes(key), hash});
   return rows_.back();
 }
 
 void WriteSet::AddWrite(Row& row, std::string_view value, bool is_erase) {
   AddBytes(sizeof(Write) + value.size());
-  writes_.push_back({arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write, is_erase});
+  AppendElement(writes_,
+                {arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write, is_erase});
   row.last_write = writes_.size() - 1;
 }
 
@@ -89,6 +103,7 @@ void WriteSet::Truncate(const Position& position) {
     }
     if (ordered_rows_.size() == rows_.size()) ordered_rows_.erase({row.tree, row.key});
   }
+  bounded_row_count_ = std::min(bounded_row_count_, rows_.size());
   total_bytes_ = position.total_bytes;
   charge_.SetBytes(total_bytes_);
   arena_.Truncate(position.arena);
@@ -100,6 +115,8 @@ void WriteSet::Clear() {
   ClearAndShrink(writes_, kMaxRetainedBytes);
   ClearAndShrink(slots_, kMaxRetainedBytes);
   hashed_row_count_ = 0;
+  if (!key_bounds_.empty()) key_bounds_.clear();
+  bounded_row_count_ = 0;
   ordered_rows_.clear();
   total_bytes_ = 0;
   charge_.SetBytes(0);
@@ -128,6 +145,14 @@ void WriteSet::HashRows() {
     const Row& row = rows_[index];
     FindSlot(row.tree, row.key, row.hash) = {index, static_cast<uint32_t>(row.hash)};
   }
+}
+
+bool WriteSet::FollowsAllKeys(TreeId tree, std::string_view key) {
+  for (; bounded_row_count_ < rows_.size(); ++bounded_row_count_) {
+    const Row& row = rows_[bounded_row_count_];
+    if (std::string& bound = key_bounds_[row.tree]; row.key > bound) bound = row.key;
+  }
+  return key > key_bounds_[tree];
 }
 
 void WriteSet::AddBytes(size_t byte_count) {

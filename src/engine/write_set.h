@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "engine/arena.h"
 #include "engine/memory_quota.h"
 #include "engine/tree_search.h"
@@ -57,6 +59,9 @@ class WriteSet {
 
   void AddWrite(Row& row, std::string_view value, bool is_erase);
   [[nodiscard]] size_t GetWriteCount() const { return writes_.size(); }
+  [[nodiscard]] const Write& GetWrite(size_t index) const { return writes_[index]; }
+  [[nodiscard]] const Row& GetRow(const Write& write) const { return rows_[write.row]; }
+  [[nodiscard]] size_t GetMaxBytes() const { return max_bytes_; }
 
   // The row's last write among the first `write_count`, or null.
   [[nodiscard]] const Write* FindWrite(const Row& row, size_t write_count = SIZE_MAX) const;
@@ -85,6 +90,8 @@ class WriteSet {
   Slot& FindSlot(TreeId tree, std::string_view key, uint64_t hash);
   // Brings `slots_` up to date, with room for one more row.
   void HashRows();
+  // True only if `key` follows the keys of all rows of `tree`. Brings `key_bounds_` up to date.
+  bool FollowsAllKeys(TreeId tree, std::string_view key);
   void AddBytes(size_t byte_count);
   // Brings `ordered_rows_` up to date. Only transactions that scan their own writes pay for it.
   void OrderRows();
@@ -99,6 +106,9 @@ class WriteSet {
   std::vector<Slot> slots_;
   // `slots_` holds this prefix of `rows_`.
   size_t hashed_row_count_ = 0;
+  // For each tree, a key that none of the first `bounded_row_count_` rows exceeds. Only large write sets keep these.
+  absl::flat_hash_map<TreeId, std::string> key_bounds_;
+  size_t bounded_row_count_ = 0;
   // Holds a prefix of `rows_`.
   absl::btree_map<TreeKey, uint32_t> ordered_rows_;
 };

@@ -1,6 +1,8 @@
 #include "sql/copy_format.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 #include <utility>
 
 #include "engine/error.h"
@@ -21,6 +23,19 @@ constexpr std::string_view kControlLetters = "bfnrtv";
 
 [[noreturn]] void ThrowFormatError(std::string_view message) {
   throw engine::Error(sql_state::kBadCopyFileFormat, "{}", message);
+}
+
+// The offset of the first byte of `text` that is one of `bytes`, or its size. Skips 16 bytes at a time.
+size_t FindFirstOf(std::string_view text, std::array<char, 4> bytes) {
+  using Block = char __attribute__((vector_size(16)));
+  size_t offset = 0;
+  for (Block block; offset + sizeof(block) <= text.size(); offset += sizeof(block)) {
+    std::memcpy(&block, text.data() + offset, sizeof(block));
+    const auto matches = std::bit_cast<std::array<uint64_t, 2>>((block == bytes[0]) | (block == bytes[1]) |
+                                                                (block == bytes[2]) | (block == bytes[3]));
+    if ((matches[0] | matches[1]) != 0) break;
+  }
+  return std::find_first_of(text.begin() + offset, text.end(), bytes.begin(), bytes.end()) - text.begin();
 }
 
 // Consumes at most `max_digit_count` digits of `base`.
@@ -74,12 +89,10 @@ void AppendCsvField(const CopyFormat& format, std::string_view field, bool is_on
 
 CopyReader::CopyReader(CopyFormat format, std::function<std::optional<std::string_view>()> read_data,
                        size_t max_row_bytes)
-    : format_(std::move(format)), read_data_(std::move(read_data)), max_row_bytes_(max_row_bytes) {
-  for (const char character :
-       {'\n', '\r', format_.is_csv ? format_.quote : '\\', format_.is_csv ? format_.escape : '\\'}) {
-    is_special_[static_cast<uint8_t>(character)] = true;
-  }
-}
+    : format_(std::move(format)),
+      read_data_(std::move(read_data)),
+      max_row_bytes_(max_row_bytes),
+      special_bytes_{'\n', '\r', format_.is_csv ? format_.quote : '\\', format_.is_csv ? format_.escape : '\\'} {}
 
 std::optional<std::span<const CopyField>> CopyReader::ReadRow() {
   if (!FillInput()) return std::nullopt;
@@ -122,8 +135,7 @@ bool CopyReader::ReadLine() {
   line_.clear();
   bool is_quoted = false;
   while (FillInput()) {
-    const auto* special = std::ranges::find_if(input_, [this](uint8_t byte) { return is_special_[byte]; });
-    MoveToLine(special - input_.begin());
+    MoveToLine(FindFirstOf(input_, special_bytes_));
     if (input_.empty()) continue;
     const char character = input_.front();
     if ((character == '\n' || character == '\r') && !is_quoted) return true;

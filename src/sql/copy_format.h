@@ -53,7 +53,7 @@ class CopyReader {
   const std::function<std::optional<std::string_view>()> read_data_;
   const size_t max_row_bytes_;
   // The bytes that ReadLine must examine: line endings, and whatever can hide one.
-  std::array<bool, 256> is_special_ = {};
+  const std::array<char, 4> special_bytes_;
 
   std::string_view input_;
   bool is_input_exhausted_ = false;

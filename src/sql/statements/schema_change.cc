@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/check.h"
 #include "sql/access/table_codec.h"
 #include "sql/access/table_writer.h"
 #include "sql/limits.h"
@@ -60,6 +61,37 @@ bool HasConstraint(const Table& table, std::string_view name) {
 Error MakeDuplicateConstraintError(const Table& table, std::string_view name) {
   return {sql_state::kDuplicateObject, R"(constraint "{}" for relation "{}" already exists)", name, table.name};
 }
+
+// The entries that a table's rows have in an index, in the order of the rows.
+class IndexEntryCursor final : public engine::Cursor {
+ public:
+  IndexEntryCursor(engine::Transaction& transaction, const Table& table, const Index& index)
+      : table_(table),
+        index_(index),
+        rows_(transaction.Scan(table.primary_key.tree, {}, /*is_reverse=*/false)),
+        row_(table.columns.size()) {
+    ColumnSet columns(table.columns.size());
+    for (const size_t column : index.columns) columns[column] = true;
+    codec_ = RowCodec(table, columns);
+  }
+
+  bool ReadNext(std::string_view& key, std::string_view& value) override {
+    if (!rows_->ReadNext(key, value)) return false;
+    codec_.DecodeRow(key, value, row_);
+    entry_.Encode(table_, index_, row_, key);
+    key = entry_.key;
+    value = entry_.value;
+    return true;
+  }
+
+ private:
+  const Table& table_;
+  const Index& index_;
+  const std::unique_ptr<engine::Cursor> rows_;
+  RowCodec codec_;
+  Row row_;
+  IndexEntry entry_;
+};
 
 }  // namespace
 
@@ -184,21 +216,15 @@ const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, co
 void BuildIndex(ExecutionContext& context, const Table& table, Index& index) {
   engine::Transaction& transaction = context.transaction;
   index.tree = transaction.CreateTree();
-  ColumnSet columns(table.columns.size());
-  for (const size_t column : index.columns) columns[column] = true;
-  const RowCodec codec(table, columns);
+  IndexEntryCursor entries(transaction, table, index);
+  // The value of a unique entry is its row's key.
+  const std::optional<std::string> duplicate_row_key = transaction.LoadTree(index.tree, entries);
+  if (!duplicate_row_key) return;
+  std::string stored_value;
+  HEXAD_CHECK(transaction.Get(table.primary_key.tree, *duplicate_row_key, stored_value));
   Row row(table.columns.size());
-  IndexEntry entry;
-  const std::unique_ptr<engine::Cursor> cursor = transaction.Scan(table.primary_key.tree, {}, /*is_reverse=*/false);
-  for (std::string_view key, stored_value; cursor->ReadNext(key, stored_value);) {
-    codec.DecodeRow(key, stored_value, row);
-    entry.Encode(table, index, row, key);
-    if (!entry.CanConflict()) {
-      transaction.PutNew(index.tree, entry.key, entry.value);
-    } else if (!transaction.Insert(index.tree, entry.key, entry.value)) {
-      throw MakeUniqueViolation(table, index, row, context.GetTimeZone());
-    }
-  }
+  RowCodec(table).DecodeRow(*duplicate_row_key, stored_value, row);
+  throw MakeUniqueViolation(table, index, row, context.GetTimeZone());
 }
 
 void CheckSnapshotIsCurrent(ExecutionContext& context, const Table& table) {

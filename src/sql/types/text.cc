@@ -113,7 +113,9 @@ void ApplyLengthModifier(Type type, CastContext context, std::string& text) {
     }
     text.resize(prefix_bytes);
   } else if (type.id == TypeId::kChar) {
-    const size_t padded_size = text.size() + length - std::ranges::count_if(text, StartsCharacter);
+    const size_t ascii_bytes = SkipAsciiWords(text);
+    const size_t character_count = ascii_bytes + std::count_if(text.begin() + ascii_bytes, text.end(), StartsCharacter);
+    const size_t padded_size = text.size() + length - character_count;
     CheckValueSize(padded_size);
     text.resize(padded_size, ' ');
   }

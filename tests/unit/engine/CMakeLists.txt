@@ -3,7 +3,7 @@ target_include_directories(hexad_memory_volume PUBLIC ${PROJECT_SOURCE_DIR}/test
 target_link_libraries(hexad_memory_volume PUBLIC hexad_protocol)
 
 hexad_add_test(engine_test
-  SOURCES lock_test.cc model_test.cc redo_operations_test.cc replica_test.cc space_test.cc stress_test.cc
+  SOURCES bulk_load_test.cc lock_test.cc model_test.cc redo_operations_test.cc replica_test.cc space_test.cc stress_test.cc
           test_database.cc transaction_test.cc
   LIBRARIES hexad_engine hexad_memory_volume hexad_simulation)
 

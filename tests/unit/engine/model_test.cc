@@ -149,6 +149,20 @@ class ModelChecker {
     }
   }
 
+  // Half the time, the tree is loaded with entries in random order.
+  void CreateTree(Model& model) {
+    const TreeId tree = session_->CreateTree();
+    TreeModel& tree_model = model[tree];
+    if (random_.DrawBoolean()) return;
+    Entries entries;
+    for (size_t count = random_.DrawIndex(100000 / (key_prefix_.size() + typical_value_bytes_)); count > 0; --count) {
+      const auto [entry, is_new] = tree_model.emplace(random_.DrawIndex(kKeyCount), DrawValue(false));
+      if (is_new) entries.emplace_back(BuildKey(entry->first), entry->second.BuildValue());
+    }
+    EntryListCursor source(std::move(entries));
+    EXPECT_EQ(session_->LoadTree(tree, source), std::nullopt);
+  }
+
   void RunStatements(Model& model) {
     std::vector<std::pair<size_t, Model>> savepoints;
     std::optional<OpenScan> open_scan;
@@ -156,7 +170,7 @@ class ModelChecker {
       session_->BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
       const size_t choice = random_.DrawIndex(200);
       if (model.empty() || (choice < 2 && model.size() < 3)) {
-        model[session_->CreateTree()];
+        CreateTree(model);
         continue;
       }
       auto& [tree, tree_model] = random_.DrawElement(model);
@@ -285,7 +299,8 @@ TEST_P(ModelTest, AgreesWithOrderedMaps) {
   const uint64_t seed = GetParam();
   simulation::Random random(~seed);
   const EngineOptions options{.cache_bytes = random.DrawChoice<size_t>({400 << 10, 1 << 20, 16 << 20}),
-                              .extent_page_count = random.DrawChoice<uint32_t>({1, 8})};
+                              .extent_page_count = random.DrawChoice<uint32_t>({1, 8}),
+                              .bulk_batch_bytes = random.DrawChoice<size_t>({100, 2000, 512 << 10})};
   const volume::VolumeGeometry geometry{random.DrawChoice<uint32_t>({16, 500, 200000}), 3};
   std::unique_ptr<TestDatabase> database;
   simulation::RunSimulated(

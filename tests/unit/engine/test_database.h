@@ -79,6 +79,21 @@ size_t CountEntries(Transaction& transaction, TreeId tree);
 // The SQLSTATE that `body` throws, or "00000".
 std::string GetSqlState(const std::function<void()>& body);
 
+class EntryListCursor final : public Cursor {
+ public:
+  explicit EntryListCursor(Entries entries) : entries_(std::move(entries)) {}
+
+  bool ReadNext(std::string_view& key, std::string_view& value) override {
+    if (next_index_ == entries_.size()) return false;
+    std::tie(key, value) = entries_[next_index_++];
+    return true;
+  }
+
+ private:
+  Entries entries_;
+  size_t next_index_ = 0;
+};
+
 // Runs `body` in another fiber, and records how it ended.
 class BackgroundCall {
  public:
