@@ -57,8 +57,13 @@ inline LeafEntry ParseLeafCell(std::string_view cell) {
 
 Stamp GetStamp(std::string_view leaf_cell);
 
+// At most this much of a leaf holds the entry, unless it needs overflow pages.
+inline size_t GetStoredLeafBytes(std::string_view key, std::string_view value) {
+  return kSlotBytes + kMaxCellHeaderBytes + key.size() + sizeof(Stamp) + value.size();
+}
+
 inline bool FitsInLeaf(std::string_view key, std::string_view value) {
-  return kMaxCellHeaderBytes + key.size() + sizeof(Stamp) + value.size() <= kMaxLeafCellBytes;
+  return GetStoredLeafBytes(key, value) <= kMaxLeafCellBytes + kSlotBytes;
 }
 
 std::string_view BuildLeafCell(Arena& arena, const LeafEntry& entry, Stamp stamp);

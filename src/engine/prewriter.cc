@@ -92,7 +92,7 @@ void Prewriter::ExtendRun(uint32_t write_index) {
   // A graft could not give overflow pages the record by which the verifier knows that they have moved.
   if (!is_ascending || write.is_erase || !FitsInLeaf(row.key, write.value)) return CloseRun(*run);
   run->pending_writes.push_back(write_index);
-  run->pending_bytes += row.key.size() + write.value.size();
+  run->pending_bytes += GetStoredLeafBytes(row.key, write.value);
 }
 
 bool Prewriter::IsGap(PageId root, std::string_view first_key, std::string_view last_key) {

@@ -33,12 +33,26 @@ bool TreeCursor::ReadNextLeaf() {
   reader_.CopyPage(page_id, snapshot_, leaves_.size() <= kMaxShortScanLeafCount ? Access::kNormal : Access::kScan,
                    leaf_);
   ++next_leaf_index_;
+  PrepareLaterLeaves();
   if (GetCellCount(leaf_) == 0 && page_id != root_ && maintenance_ != nullptr) {
     maintenance_->AddMergeRequest({tree_, page_id, 0, parent_key_});
   }
   begin_index_ = range_.start.empty() ? 0 : SearchCells(leaf_, range_.start).index;
   end_index_ = range_.end ? SearchCells(leaf_, *range_.end).index : GetCellCount(leaf_);
   return true;
+}
+
+// Prefetches what the read-ahead will look up, in two stages, and aims ReadNext's prefetches at the next leaf.
+void TreeCursor::PrepareLaterLeaves() {
+  BufferPool& pool = reader_.GetPool();
+  const size_t index = next_leaf_index_ + pool.GetReadAheadCount();
+  if (index < leaves_.size()) pool.GetFrames().GetTable().PrefetchFrame(leaves_[index]);
+  if (index + 1 < leaves_.size()) pool.GetFrames().GetTable().PrefetchBucket(leaves_[index + 1]);
+  if (next_leaf_index_ == leaves_.size()) return;
+  if (const Frame* const frame = pool.FindFrame(leaves_[next_leaf_index_])) {
+    prefetch_begin_ = reinterpret_cast<const char*>(frame->page);
+    prefetch_end_ = prefetch_begin_ + sizeof(Page);
+  }
 }
 
 void TreeCursor::ListLeaves() {

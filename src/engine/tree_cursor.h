@@ -24,14 +24,22 @@ class TreeCursor {
     while (begin_index_ >= end_index_) {
       if (!ReadNextLeaf()) return false;
     }
+    for (size_t line = 0; line < kPrefetchedLinesPerEntry && prefetch_begin_ < prefetch_end_; ++line) {
+      __builtin_prefetch(std::exchange(prefetch_begin_, prefetch_begin_ + kCacheLineBytes));
+    }
     const LeafEntry entry = ParseLeafCell(GetCell(leaf_, is_reverse_ ? --end_index_ : begin_index_++));
-    key = entry.key;
-    value = entry.is_overflow ? ReadOverflowValue(entry.value) : entry.value;
+    // Field by field: GCC copies a whole view through the stack, and stalls on store forwarding.
+    key = {entry.key.data(), entry.key.size()};
+    value = {entry.value.data(), entry.value.size()};
+    if (entry.is_overflow) value = ReadOverflowValue(value);
     return true;
   }
 
  private:
+  static constexpr size_t kPrefetchedLinesPerEntry = 4;
+
   bool ReadNextLeaf();
+  void PrepareLaterLeaves();
   void ListLeaves();
   [[nodiscard]] size_t FindFirstChild(const Page& node) const;
   void ListLeavesForward(const Page& parent, size_t index, std::optional<std::string> upper_bound);
@@ -54,6 +62,9 @@ class TreeCursor {
   std::string parent_key_;
   size_t next_leaf_index_ = 0;
   ReadAhead read_ahead_;
+  // The part of the next leaf that is still to be moved into the processor's cache, while this one is read.
+  const char* prefetch_begin_ = nullptr;
+  const char* prefetch_end_ = nullptr;
 
   // The cells of `leaf_` that remain.
   size_t begin_index_ = 0;

@@ -13,8 +13,6 @@ constexpr size_t kMinBatchesPerCache = 64;
 constexpr size_t kMaxUndurableBatchCount = 24;
 // The wait only paces the load. If storage has stalled, the commit's admission reports that.
 constexpr Duration kMaxPacingDuration = 100ms;
-// A cell's header, stamp and slot.
-constexpr size_t kEntryOverheadBytes = 8;
 
 }  // namespace
 
@@ -24,7 +22,7 @@ size_t TreeLoader::GetBatchBytes(const EngineOptions& options) {
 
 void TreeLoader::AddEntry(std::string_view key, std::string_view value) {
   batch_.push_back({location_.tree, location_.root, key, value});
-  batch_bytes_ += key.size() + value.size() + kEntryOverheadBytes;
+  batch_bytes_ += GetStoredLeafBytes(key, value);
   if (batch_bytes_ >= max_batch_bytes_) Flush();
 }
 

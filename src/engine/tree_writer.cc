@@ -55,7 +55,7 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
   SortWrites(writes);
   size_t added_bytes = 0;
   for (const TreeWrite& write : writes) {
-    if (!write.is_erase && !write.hint.position.is_match) added_bytes += write.key.size() + write.value.size();
+    if (!write.is_erase && !write.hint.position.is_match) added_bytes += GetStoredLeafBytes(write.key, write.value);
     if (write.graft != nullptr)
       added_bytes += write.graft->leaves.size() * (write.key.size() + kEstimatedOverheadBytes);
   }

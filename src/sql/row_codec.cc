@@ -43,7 +43,7 @@ bool IsString(TypeId type) {
          type == TypeId::kUuid || type == TypeId::kUnknown;
 }
 
-[[noreturn]] void ThrowCorruption() {
+[[noreturn, gnu::noinline]] void ThrowCorruption() {
   throw engine::Error(sql_state::kDataCorrupted, "a stored key or row does not match its table's columns");
 }
 
@@ -51,7 +51,7 @@ std::string_view ConsumeBytes(std::string_view& input, size_t size) {
   if (size > input.size()) [[unlikely]] {
     ThrowCorruption();
   }
-  const std::string_view bytes = input.substr(0, size);
+  const std::string_view bytes(input.data(), size);
   input.remove_prefix(size);
   return bytes;
 }
@@ -243,11 +243,14 @@ void ReadRowColumn(TypeId type, std::string_view& row, Value& value) {
   } else if (!IsString(type)) {
     value = ConsumeRowInteger(row);
   } else {
-    std::string& bytes = ResetToString(value).append(ConsumeBytes(row, ConsumeVarint(row)));
-    if (type != TypeId::kChar) return;
-    const uint64_t padding_size = ConsumeVarint(row);
+    const std::string_view stored_bytes = ConsumeBytes(row, ConsumeVarint(row));
+    const uint64_t padding_size = type == TypeId::kChar ? ConsumeVarint(row) : 0;
     if (padding_size > kMaxValueBytes) ThrowCorruption();
-    bytes.append(padding_size, ' ');
+    // Consecutive rows often have values of one size, and then the string is only overwritten.
+    if (!std::holds_alternative<std::string>(value)) value.emplace<std::string>();
+    auto& bytes = std::get<std::string>(value);
+    if (bytes.size() != stored_bytes.size() + padding_size) bytes.resize(stored_bytes.size() + padding_size);
+    std::fill(std::copy_n(stored_bytes.data(), stored_bytes.size(), bytes.data()), bytes.data() + bytes.size(), ' ');
   }
 }
 
@@ -260,6 +263,18 @@ void SkipRowColumn(TypeId type, std::string_view& row) {
   const uint64_t header = ConsumeVarint(row);
   if (IsString(type)) ConsumeBytes(row, header);
   if (type == TypeId::kChar) ConsumeVarint(row);
+}
+
+// Flattened, so that the position in `row` stays in registers.
+[[gnu::flatten]] void ReadRowColumns(std::span<const StoredField> fields, std::string_view row,
+                                     std::span<Value> values) {
+  for (const StoredField& field : fields) {
+    if (field.is_needed) {
+      ReadRowColumn(field.type, row, values[field.column]);
+    } else {
+      SkipRowColumn(field.type, row);
+    }
+  }
 }
 
 }  // namespace hexad::sql

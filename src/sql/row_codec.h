@@ -1,6 +1,7 @@
 // The stored form of keys and rows. Both are compact, because every byte is sent to six copies.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -21,5 +22,13 @@ void AppendRowColumn(TypeId type, const Value& value, std::string& row);
 // Both consume one column from the front of `row`.
 void ReadRowColumn(TypeId type, std::string_view& row, Value& value);
 void SkipRowColumn(TypeId type, std::string_view& row);
+
+struct StoredField {
+  size_t column;
+  TypeId type;
+  bool is_needed;
+};
+// Reads the first columns of `row`, and sets `values[field.column]` for each one that is needed.
+void ReadRowColumns(std::span<const StoredField> fields, std::string_view row, std::span<Value> values);
 
 }  // namespace hexad::sql

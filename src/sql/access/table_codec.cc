@@ -4,7 +4,6 @@
 
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
-#include "sql/row_codec.h"
 
 namespace hexad::sql {
 namespace {
@@ -66,28 +65,14 @@ RowCodec::RowCodec(const Table& table, const ColumnSet& columns) {
     if (IsKeyEncodingLossless(type) && std::ranges::find(key_columns, column) != key_columns.end()) continue;
     value_fields_.push_back({column, type, columns[column]});
   }
-  for (std::vector<Field>* fields : {&key_fields_, &value_fields_}) {
+  for (std::vector<StoredField>* fields : {&key_fields_, &value_fields_}) {
     while (!fields->empty() && !fields->back().is_needed) fields->pop_back();
-  }
-}
-
-void RowCodec::DecodeKey(std::string_view key, std::span<Value> row) const {
-  for (const Field& field : key_fields_) ReadKeyColumn(field.type, key, row[field.column]);
-}
-
-void RowCodec::DecodeStoredValue(std::string_view stored_value, std::span<Value> row) const {
-  for (const Field& field : value_fields_) {
-    if (field.is_needed) {
-      ReadRowColumn(field.type, stored_value, row[field.column]);
-    } else {
-      SkipRowColumn(field.type, stored_value);
-    }
   }
 }
 
 void RowCodec::EncodeStoredValue(std::span<const Value> row, std::string& stored_value) const {
   stored_value.clear();
-  for (const Field& field : value_fields_) AppendRowColumn(field.type, row[field.column], stored_value);
+  for (const StoredField& field : value_fields_) AppendRowColumn(field.type, row[field.column], stored_value);
 }
 
 }  // namespace hexad::sql

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sql/catalog/table.h"
+#include "sql/row_codec.h"
 
 namespace hexad::sql {
 
@@ -41,8 +42,12 @@ class RowCodec {
   RowCodec(const Table& table, const ColumnSet& columns);
 
   // Together these set the chosen columns of `row`. They may overwrite other key columns.
-  void DecodeKey(std::string_view key, std::span<Value> row) const;
-  void DecodeStoredValue(std::string_view stored_value, std::span<Value> row) const;
+  void DecodeKey(std::string_view key, std::span<Value> row) const {
+    for (const StoredField& field : key_fields_) ReadKeyColumn(field.type, key, row[field.column]);
+  }
+  void DecodeStoredValue(std::string_view stored_value, std::span<Value> row) const {
+    ReadRowColumns(value_fields_, stored_value, row);
+  }
   void DecodeRow(std::string_view key, std::string_view stored_value, std::span<Value> row) const {
     DecodeKey(key, row);
     DecodeStoredValue(stored_value, row);
@@ -52,15 +57,9 @@ class RowCodec {
   void EncodeStoredValue(std::span<const Value> row, std::string& stored_value) const;
 
  private:
-  struct Field {
-    size_t column;
-    TypeId type;
-    bool is_needed;
-  };
-
   // Each ends with its last needed field.
-  std::vector<Field> key_fields_;
-  std::vector<Field> value_fields_;
+  std::vector<StoredField> key_fields_;
+  std::vector<StoredField> value_fields_;
 };
 
 }  // namespace hexad::sql

@@ -50,6 +50,7 @@ engine::EngineOptions CreateSmallEngineOptions() {
   options.page_read_timeout = 2s;
   options.commit_timeout = 2s;
   options.extent_page_count = 4;
+  options.bulk_batch_bytes = 256;
   options.read_ahead_page_count = 4;
   return options;
 }
