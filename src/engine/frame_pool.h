@@ -21,11 +21,13 @@ class FramePool {
   // Frames from this index on have never been used.
   [[nodiscard]] size_t GetInitializedFrameCount() const { return initialized_frame_count_; }
   Frame& GetFrame(size_t index) { return frames_[index]; }
+  // The same as `*frame.page`, without reading the frame.
+  [[nodiscard]] const Page& GetPage(const Frame& frame) const { return pages_[frames_.GetIndex(frame)]; }
   // Brings a frame, which may be null, and its page's header into the processor's cache, to be written.
   void PrefetchFrame(const Frame* frame) const {
     if (frame == nullptr) return;
     __builtin_prefetch(frame, 1);
-    __builtin_prefetch(&pages_[frames_.GetIndex(*frame)], 1);
+    __builtin_prefetch(&GetPage(*frame), 1);
   }
   PageTable& GetTable() { return table_; }
   ReaderSlots& GetReaderSlots() { return reader_slots_; }

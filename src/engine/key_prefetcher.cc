@@ -41,11 +41,12 @@ LeafHint KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t has
   return {};
 }
 
-void KeyPrefetcher::PrefetchRemainingLeaves() {
-  for (const Descent& descent : std::span(descents_).subspan(next_hint_index_)) {
+void KeyPrefetcher::PrefetchLeaves() {
+  for (const Descent& descent : descents_) {
     if (descent.cell == nullptr) continue;
     pool_.GetFrames().PrefetchFrame(descent.frame);
     PrefetchCell(descent.cell);
+    if (!descent.hint.position.is_match) PrefetchSlots(pool_.GetFrames().GetPage(*descent.frame));
   }
 }
 

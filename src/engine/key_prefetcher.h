@@ -32,8 +32,8 @@ class KeyPrefetcher {
 
   // The hashes of the batch's keys that are present and will be locked. Empty after the batch's first call.
   absl::InlinedVector<uint64_t, 32> TakeLockHashes();
-  // Prefetches the leaves of the keys not yet taken again, after a wait has pushed them out of the processor's cache.
-  void PrefetchRemainingLeaves();
+  // Prefetches the batch's leaves again, after a wait has pushed them out of the processor's cache.
+  void PrefetchLeaves();
 
  private:
   enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kFinished };

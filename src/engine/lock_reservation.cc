@@ -18,9 +18,10 @@ constexpr Duration kMaxWaitDuration = 200ms;
 
 }  // namespace
 
-bool LockReservation::WaitUntilFree(std::span<const uint64_t> hashes, const LockWaitLimits& limits) {
+void LockReservation::WaitUntilFree(std::span<const uint64_t> hashes, const LockWaitLimits& limits,
+                                    WakeupHandler handle_wakeup) {
   // The statement's own lock timeout must not be exceeded by a wait that it does not count.
-  if (limits.lock_timeout != Duration::zero()) return false;
+  if (limits.lock_timeout != Duration::zero()) return;
   const auto is_locked = [this](uint64_t hash) { return hash != reserved_hash_ && locks_.IsLocked(hash); };
   int wait_count = 0;
   for (TimePoint deadline = kNoDeadline; wait_count < kMaxWaitCount; ++wait_count) {
@@ -31,38 +32,38 @@ bool LockReservation::WaitUntilFree(std::span<const uint64_t> hashes, const Lock
     if (now >= deadline) break;
     Release();
     try {
-      locks_.AcquireLock(owner_, *locked_hash, {limits.statement_deadline, deadline - now, /*is_speculative=*/true});
+      locks_.AcquireLock(owner_, *locked_hash, {limits.statement_deadline, deadline - now, /*is_speculative=*/true},
+                         handle_wakeup);
     } catch (const Error& error) {
       if (std::string_view(error.sql_state) != sql_state::kLockNotAvailable) throw;
-      return true;
+      return;
     }
     reserved_hash_ = *locked_hash;
   }
-  if (!reserved_hash_) return false;
+  if (!reserved_hash_) return;
   RecordProbe("engine.lock_reserved");
   // The task can run only while this fiber is suspended.
   EventLoop::GetCurrent()->Post([weak_self = std::weak_ptr(self_)] {
     if (const auto self = weak_self.lock()) (*self)->Release();
   });
-  return true;
 }
 
-RowLocks::Acquisition LockReservation::AcquireLock(uint64_t hash, const LockWaitLimits& limits) {
+RowLocks::Acquisition LockReservation::AcquireLock(uint64_t hash, const LockWaitLimits& limits,
+                                                   WakeupHandler handle_wakeup) {
   if (reserved_hash_ == hash) {
     reserved_hash_.reset();
-    return RowLocks::Acquisition::kImmediate;
+    return RowLocks::Acquisition::kAcquired;
   }
   if (reserved_hash_) {
     if (const auto acquisition = locks_.TryAcquireLock(owner_, hash)) return *acquisition;
     Release();
   }
-  return locks_.AcquireLock(owner_, hash, limits);
+  return locks_.AcquireLock(owner_, hash, limits, handle_wakeup);
 }
 
 void LockReservation::Release() {
   if (!reserved_hash_) return;
-  DeferredWakeups wakeups;
-  locks_.ReleaseLock(owner_, *std::exchange(reserved_hash_, std::nullopt), wakeups);
+  RowLocks::Releaser(locks_, owner_).ReleaseLock(*std::exchange(reserved_hash_, std::nullopt));
 }
 
 }  // namespace hexad::engine

@@ -25,11 +25,11 @@ class LockReservation {
   ~LockReservation() { Release(); }
 
   // Suspends for a bounded time while another owner holds one of `hashes`. The caller holds no row lock. Throws as
-  // LockWaiter does, except for a lock timeout. Returns true if it waited.
-  bool WaitUntilFree(std::span<const uint64_t> hashes, const LockWaitLimits& limits);
+  // LockWaiter does, except for a lock timeout.
+  void WaitUntilFree(std::span<const uint64_t> hashes, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
 
   // Like RowLocks::AcquireLock, but uses the reservation or gives it up if that is needed.
-  RowLocks::Acquisition AcquireLock(uint64_t hash, const LockWaitLimits& limits);
+  RowLocks::Acquisition AcquireLock(uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
 
   void Release();
 

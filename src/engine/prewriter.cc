@@ -89,6 +89,8 @@ void Prewriter::ExtendRun(uint32_t write_index) {
   const bool is_ascending =
       is_first ||
       row.key > (run->pending_writes.empty() ? run->graft.last_key : GetWrittenKey(run->pending_writes.back()));
+  // The write has been overwritten or discarded.
+  if (row.last_write != write_index) return CloseRun(*run);
   // A graft could not give overflow pages the record by which the verifier knows that they have moved.
   if (!is_ascending || write.is_erase || !FitsInLeaf(row.key, write.value)) return CloseRun(*run);
   run->pending_writes.push_back(write_index);

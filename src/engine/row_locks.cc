@@ -18,9 +18,10 @@ constexpr size_t kMaxShardCount = 8192;
 // A transaction that does not wait for its client, a page or a lock finishes well within this.
 constexpr Duration kShortHoldDuration = 200us;
 constexpr Duration kMaxSpinDuration = 100us;
-constexpr size_t kPausesPerSpin = 16;
-// After a long hold only the first waiter is woken, since the next hold is probably long too.
-constexpr size_t kWakeCountAfterShortHold = 4;
+// A transaction that arrives when this many are spinning suspends at once. More would add no throughput.
+constexpr uint8_t kMaxArrivalSpinnerCount = 2;
+// Spinning reads the clock this seldom.
+constexpr size_t kPausesPerSpin = 128;
 // The first waiter is handed the lock after this many wake-ups, but a queue does that only once per period.
 constexpr uint32_t kMaxLostWakeCount = 8;
 constexpr Duration kMinHandOverPeriod = 5ms;
@@ -41,11 +42,14 @@ struct RowLocks::QueueEntry : boost::intrusive::set_base_hook<> {
            std::tuple(right.hash, !right.has_priority, right.arrival_time);
   }
 
+  [[nodiscard]] bool IsStarving() const { return wake_count >= kMaxLostWakeCount; }
+
   LockOwner& owner;
   const uint64_t hash;
   const TimePoint arrival_time;
   uint32_t wake_count = 0;
-  bool is_woken = false;
+  // Written under the shard's lock.
+  std::atomic<bool> is_woken = false;
   // The owner's `is_blocking` when it joined the queue.
   bool has_priority = false;
 };
@@ -70,11 +74,13 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
     // The hint makes the usual case, a new last waiter, take constant time.
     queue->insert(queue->end(), entry);
     has_waiters = true;
+    if (entry.IsStarving()) ++starving_count;
   }
 
   void Dequeue(QueueEntry& entry) {
     queue->erase(queue->iterator_to(entry));
     has_waiters = !queue->empty();
+    if (entry.IsStarving()) --starving_count;
   }
 
   [[nodiscard]] QueueEntry* FindFirstWaiter(uint64_t hash) const {
@@ -84,8 +90,22 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
     return entry == queue->end() || entry->hash != hash ? nullptr : &*entry;
   }
 
+  // Without the shard's lock. Returns soon after a release, or else after a few microseconds.
+  void SpinUntilRelease(uint8_t seen_release_count) const {
+    for (size_t pause = 0; pause < kPausesPerSpin; ++pause) {
+      if (release_count.load(std::memory_order_relaxed) != seen_release_count) return;
+      RelaxProcessor();
+    }
+  }
+
   SpinLock lock;
-  bool has_waiters = false;
+  // Spinning waiters read this instead of taking the shard's lock, which the holder needs for its release.
+  std::atomic<uint8_t> release_count = 0;
+  // At most one for each loop.
+  uint16_t spinner_count = 0;
+  // Of the queue's entries.
+  uint32_t starving_count : 31 = 0;
+  bool has_waiters : 1 = false;
   LockHolderTable holders;
   std::unique_ptr<Queue> queue;
 };
@@ -112,17 +132,18 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
 
 void RowLocks::PrefetchLock(uint64_t hash) const { __builtin_prefetch(&GetShard(hash), 1); }
 
-RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits) {
+RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits,
+                                            WakeupHandler handle_wakeup) {
   if (const std::optional<Acquisition> acquisition = TryAcquireLock(owner, hash)) return *acquisition;
-  WaitForLock(owner, hash, limits);
-  return Acquisition::kAfterWait;
+  WaitForLock(owner, hash, limits, handle_wakeup);
+  return Acquisition::kAcquired;
 }
 
 std::optional<RowLocks::Acquisition> RowLocks::TryAcquireLock(LockOwner& owner, uint64_t hash) {
   Shard& shard = GetShard(hash);
   const std::scoped_lock lock(shard.lock);
   const LockOwner* const holder = shard.TryAcquire(hash, owner);
-  if (holder == nullptr) return Acquisition::kImmediate;
+  if (holder == nullptr) return Acquisition::kAcquired;
   if (holder == &owner) return Acquisition::kAlreadyHeld;
   return std::nullopt;
 }
@@ -133,10 +154,26 @@ bool RowLocks::IsLocked(uint64_t hash) const {
   return shard.holders.FindHolder(hash) != nullptr;
 }
 
-void RowLocks::ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups) {
-  Shard& shard = GetShard(hash);
+void RowLocks::Releaser::ReleaseLock(uint64_t hash) {
+  Shard& shard = locks_.GetShard(hash);
   const std::scoped_lock lock(shard.lock);
-  PassOnLock(shard, owner, hash, wakeups);
+  if (shard.starving_count > 0 && locks_.TryHandOver(shard, hash, wakeups_)) return;
+  shard.holders.RemoveHolder(hash);
+  shard.release_count.store(shard.release_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  if (shard.has_waiters) hashes_.push_back(hash);
+}
+
+RowLocks::Releaser::~Releaser() {
+  if (hashes_.empty()) return;
+  const bool was_short_hold = locks_.clock_.GetTime() < owner_.running_until.load(std::memory_order_relaxed);
+  for (const uint64_t hash : hashes_) {
+    Shard& shard = locks_.GetShard(hash);
+    const std::scoped_lock lock(shard.lock);
+    // A wake-up takes longer than a short hold, so the number of woken waiters grows until one is always spinning.
+    for (size_t count = was_short_hold && shard.spinner_count == 0 ? 2 : 1; count > 0; --count) {
+      if (QueueEntry* const entry = shard.FindFirstWaiter(hash)) locks_.WakeWaiter(shard, *entry, wakeups_);
+    }
+  }
 }
 
 void RowLocks::RecordCommit(uint64_t hash, Lsn commit_lsn) {
@@ -148,7 +185,7 @@ void RowLocks::RecordCommit(uint64_t hash, Lsn commit_lsn) {
 // The shard's own table uses the low bits.
 RowLocks::Shard& RowLocks::GetShard(uint64_t hash) const { return shards_[(hash >> 40) & shard_mask_]; }
 
-void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits) {
+void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup) {
   Shard& shard = GetShard(hash);
   const auto list_blockers = [&](std::vector<Blocker>& blockers) {
     const std::scoped_lock lock(shard.lock);
@@ -160,21 +197,29 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
   QueueEntry entry(owner, hash, now);
   // With the shard's lock. Returns the other owner that holds the row lock, or null once this one does.
   const auto try_acquire = [&]() -> LockOwner* {
-    if (std::exchange(entry.is_woken, false)) --woken_counts_[owner.loop];
+    if (entry.is_woken.exchange(false, std::memory_order_relaxed)) --woken_counts_[owner.loop];
     LockOwner* const holder = shard.TryAcquire(hash, owner);
     return holder == &owner ? nullptr : holder;
   };
 
+  bool is_spinning = false;
   for (TimePoint spin_deadline = now + kMaxSpinDuration;; now = clock_.GetTime()) {
     std::unique_lock lock(shard.lock);
+    const bool was_spinning = std::exchange(is_spinning, false);
+    if (was_spinning) --shard.spinner_count;
     LockOwner* const holder = try_acquire();
     if (holder == nullptr) {
       if (entry.is_linked()) shard.Dequeue(entry);
       break;
     }
-    if (!entry.is_linked() && now < spin_deadline && ShouldSpin(owner, *holder, now)) {
+    const bool may_spin =
+        was_spinning || entry.wake_count > 0 || owner.is_blocking || shard.spinner_count < kMaxArrivalSpinnerCount;
+    if (may_spin && !entry.is_linked() && now < spin_deadline && ShouldSpin(owner, *holder, now)) {
+      is_spinning = true;
+      ++shard.spinner_count;
+      const uint8_t release_count = shard.release_count.load(std::memory_order_relaxed);
       lock.unlock();
-      for (size_t pause = 0; pause < kPausesPerSpin; ++pause) RelaxProcessor();
+      shard.SpinUntilRelease(release_count);
       continue;
     }
     if (entry.is_linked() && owner.is_blocking && !entry.has_priority) shard.Dequeue(entry);
@@ -187,12 +232,14 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
     }
     try {
       waiter.Suspend();
+      if (entry.is_woken) handle_wakeup();
     } catch (...) {
       // The lock, or a wake-up that other waiters depend on, may have arrived meanwhile.
-      DeferredWakeups wakeups;
-      const std::scoped_lock cleanup_lock(shard.lock);
+      lock.lock();
       if (entry.is_linked()) shard.Dequeue(entry);
-      if (try_acquire() == nullptr) PassOnLock(shard, owner, hash, wakeups);
+      const bool is_acquired = try_acquire() == nullptr;
+      lock.unlock();
+      if (is_acquired) Releaser(*this, owner).ReleaseLock(hash);
       throw;
     }
     spin_deadline = clock_.GetTime() + kMaxSpinDuration;
@@ -200,29 +247,23 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
   MarkRunning(owner, now);
 }
 
-void RowLocks::PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups) {
-  QueueEntry* entry = shard.FindFirstWaiter(hash);
-  if (entry == nullptr) {
-    shard.holders.RemoveHolder(hash);
-    return;
-  }
+bool RowLocks::TryHandOver(Shard& shard, uint64_t hash, DeferredWakeups& wakeups) {
+  QueueEntry* const entry = shard.FindFirstWaiter(hash);
   const TimePoint now = clock_.GetTime();
-  size_t wake_count = now < owner.running_until.load(std::memory_order_relaxed) ? kWakeCountAfterShortHold : 1;
-  if (entry->wake_count >= kMaxLostWakeCount && now >= shard.queue->next_hand_over_time) {
-    RecordProbe("engine.lock_handed_over");
-    shard.queue->next_hand_over_time = now + kMinHandOverPeriod;
-    *shard.holders.FindHolder(hash) = &entry->owner;
-    wake_count = 1;
-  } else {
-    shard.holders.RemoveHolder(hash);
-  }
-  for (; entry != nullptr && wake_count > 0; --wake_count, entry = shard.FindFirstWaiter(hash)) {
-    shard.Dequeue(*entry);
-    ++entry->wake_count;
-    entry->is_woken = true;
-    ++woken_counts_[entry->owner.loop];
-    wakeups.AddOwner(entry->owner);
-  }
+  if (entry == nullptr || !entry->IsStarving() || now < shard.queue->next_hand_over_time) return false;
+  RecordProbe("engine.lock_handed_over");
+  shard.queue->next_hand_over_time = now + kMinHandOverPeriod;
+  *shard.holders.FindHolder(hash) = &entry->owner;
+  WakeWaiter(shard, *entry, wakeups);
+  return true;
+}
+
+void RowLocks::WakeWaiter(Shard& shard, QueueEntry& entry, DeferredWakeups& wakeups) {
+  shard.Dequeue(entry);
+  ++entry.wake_count;
+  entry.is_woken.store(true, std::memory_order_relaxed);
+  ++woken_counts_[entry.owner.loop];
+  wakeups.AddOwner(entry.owner);
 }
 
 bool RowLocks::ShouldSpin(const LockOwner& owner, const LockOwner& holder, TimePoint now) const {

@@ -20,10 +20,33 @@
 
 namespace hexad::engine {
 
+// Runs when a waiter has been woken and before it competes for the lock, so that its cache misses do not lengthen the
+// hold. It may suspend briefly or throw, and takes no row lock.
+using WakeupHandler = absl::FunctionRef<void()>;
+
 // Thread-safe.
 class RowLocks {
  public:
-  enum class Acquisition { kAlreadyHeld, kImmediate, kAfterWait };
+  enum class Acquisition { kAlreadyHeld, kAcquired };
+
+  // Frees locks at once, and wakes their waiters when it is destroyed, which must be before its fiber suspends. A
+  // waiter that is spinning thus need not wait for the queue to be updated.
+  class Releaser {
+   public:
+    Releaser(RowLocks& locks, LockOwner& owner) : locks_(locks), owner_(owner) {}
+    Releaser(const Releaser&) = delete;
+    Releaser& operator=(const Releaser&) = delete;
+    ~Releaser();
+
+    void ReleaseLock(uint64_t hash);
+
+   private:
+    RowLocks& locks_;
+    LockOwner& owner_;
+    // Of freed locks whose shards have waiters.
+    absl::InlinedVector<uint64_t, 8> hashes_;
+    DeferredWakeups wakeups_;
+  };
 
   RowLocks(Environment& environment, WaitGraph& graph, size_t cache_bytes);
   ~RowLocks();
@@ -33,11 +56,10 @@ class RowLocks {
 
   void PrefetchLock(uint64_t hash) const;
   // Suspends, and throws as LockWaiter does.
-  Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits);
+  Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
   // Absent if AcquireLock would wait.
   std::optional<Acquisition> TryAcquireLock(LockOwner& owner, uint64_t hash);
   [[nodiscard]] bool IsLocked(uint64_t hash) const;
-  void ReleaseLock(LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups);
 
   // A lock's next holder must see the previous holder's commit, which may not be durable yet. It finds that commit in
   // the row's leaf, unless the row was locked and not changed. Then the holder records it here, before the release.
@@ -52,9 +74,10 @@ class RowLocks {
   struct QueueEntry;
 
   [[nodiscard]] Shard& GetShard(uint64_t hash) const;
-  void WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits);
+  void WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
   // The methods below need the shard's lock.
-  void PassOnLock(Shard& shard, LockOwner& owner, uint64_t hash, DeferredWakeups& wakeups);
+  bool TryHandOver(Shard& shard, uint64_t hash, DeferredWakeups& wakeups);
+  void WakeWaiter(Shard& shard, QueueEntry& entry, DeferredWakeups& wakeups);
   [[nodiscard]] bool ShouldSpin(const LockOwner& owner, const LockOwner& holder, TimePoint now) const;
 
   const Clock& clock_;

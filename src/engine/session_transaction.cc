@@ -5,6 +5,7 @@
 #include "engine/entry_sorter.h"
 #include "engine/error.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::engine {
 namespace {
@@ -44,6 +45,7 @@ SessionTransaction::SessionTransaction(Components& engine, SessionId session)
       transaction_snapshot_(engine.snapshots),
       write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2),
                  engine.write_set_quota),
+      deferred_(write_set_),
       statement_snapshot_(engine.snapshots) {
   engine_.tree_locks.AddOwner(owner_);
 }
@@ -140,6 +142,7 @@ bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
   }
 
   SharedLatch leaf = LockRowAndLatchLeaf(row);
+  if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
   const bool is_present = row.hint.position.is_match;
   const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
   const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
@@ -151,9 +154,11 @@ bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
     CheckUnchangedSinceSnapshot(row, latest_cell);
   }
   leaf.Release();
-  // The row's lock keeps its overflow pages from being freed.
-  if (entry.is_overflow) reader_.ExpandReference(kCurrentVersion, value);
-  return is_present;
+  if (!entry.is_overflow) return is_present;
+  // Only the row's lock keeps its overflow pages from being freed.
+  if (deferred_.IsDeferring()) throw Error(sql_state::kSerializationFailure, "a deferred statement read a large value");
+  reader_.ExpandReference(kCurrentVersion, value);
+  return true;
 }
 
 bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_view value) {
@@ -162,7 +167,8 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
     LockRow(row);
     if (!write->is_erase) return false;
   } else {
-    LockRowAndLatchLeaf(row);
+    const SharedLatch leaf = LockRowAndLatchLeaf(row);
+    if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
     if (row.hint.position.is_match) return false;
   }
   AddWrite(row, value, false);
@@ -180,6 +186,63 @@ void SessionTransaction::PutNew(TreeId tree, std::string_view key, std::string_v
 
 void SessionTransaction::Erase(TreeId tree, std::string_view key) {
   AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, true);
+}
+
+bool SessionTransaction::TryDeferStatement() {
+  if (!deferred_.CanAddStatement()) return false;
+  if (!deferred_.IsDeferring()) deferral_start_ = GetPosition();
+  deferred_.AddStatement();
+  return true;
+}
+
+void SessionTransaction::AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) {
+  deferred_.EndStatement();
+  // The announced keys have served the deferred statements.
+  prefetcher_.TakeLockHashes();
+  // After a wait, most of what there is to repeat, and most cache misses, can still precede the locks.
+  const auto prepare_to_commit = [&] {
+    prefetcher_.PrefetchLeaves();
+    for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
+      const WriteSet::Row& row = deferred_.GetRow(lock);
+      engine_.row_locks.PrefetchLock(row.hash);
+      if (const WriteSet::Write* const write = write_set_.FindWrite(row)) PrefetchCell(write->value.data());
+    }
+    RefreshDeferredReads(run_statement);
+  };
+  reservation_.WaitUntilFree(deferred_.ListPresentRowHashes(), {context_.deadline}, prepare_to_commit);
+
+  deferred_.StopDeferring();
+  // Later statements' tree locks are already held, so a cycle through this wait may be no deadlock in statement order.
+  const LockWaitLimits limits{context_.deadline, engine_.options.deadlock_timeout, /*is_speculative=*/true};
+  for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
+    WriteSet::Row& row = deferred_.GetRow(lock);
+    AcquireRowLock(row, limits);
+    RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
+  }
+  RefreshDeferredReads(run_statement);
+}
+
+void SessionTransaction::RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement) {
+  for (DeferredLocks::Lock& lock : deferred_.GetLocks()) {
+    if (!deferred_.MayHaveChanged(lock)) continue;
+    WriteSet::Row& row = deferred_.GetRow(lock);
+    if (row.hint.position.is_match) {
+      prewriter_.Truncate(0);
+      deferred_.RepeatStatement(lock, run_statement);
+      continue;
+    }
+    lock.leaf_version = LockRowAndLatchLeaf(row).GetVersion();
+    if (row.hint.position.is_match) throw Error(sql_state::kSerializationFailure, "a deferred key has been inserted");
+  }
+}
+
+void SessionTransaction::UndoDeferredStatements() {
+  RecordProbe("engine.deferred_statements_undone");
+  deferred_.StopDeferring();
+  reservation_.Release();
+  ReleaseAfter(deferral_start_);
+  prewriter_.Truncate(deferral_start_.writes.write_count);
+  write_set_.Truncate(deferral_start_.writes);
 }
 
 void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
@@ -259,8 +322,7 @@ uint64_t SessionTransaction::GenerateUniqueId() {
 }
 
 size_t SessionTransaction::CreateSavepoint() {
-  savepoints_.push_back({write_set_.GetPosition(), locked_rows_.size(), owner_.shared_trees.size(),
-                         exclusive_trees_.size(), created_trees_.size(), dropped_trees_.size()});
+  savepoints_.push_back(GetPosition());
   return savepoints_.size() - 1;
 }
 
@@ -309,6 +371,7 @@ void SessionTransaction::Rollback() {
   reader_.DiscardOldVersions();
   prewriter_.Clear(/*is_committed=*/false);
   write_set_.Clear();
+  deferred_.Clear();
   ClearAndShrink(locked_rows_, kMaxRetainedBytes);
   ClearAndShrink(savepoints_, kMaxRetainedBytes);
   ClearAndShrink(tree_writes_, kMaxRetainedBytes);
@@ -337,6 +400,11 @@ void SessionTransaction::CheckForInterrupt() {
 void SessionTransaction::Interrupt() {
   owner_.is_interrupted = true;
   owner_.wakeup.Notify();
+}
+
+SessionTransaction::Savepoint SessionTransaction::GetPosition() const {
+  return {write_set_.GetPosition(), locked_rows_.size(),   owner_.shared_trees.size(),
+          exclusive_trees_.size(),  created_trees_.size(), dropped_trees_.size()};
 }
 
 void SessionTransaction::RecordObservation(Lsn lsn) {
@@ -401,14 +469,23 @@ WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uin
 WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view key) {
   const uint64_t hash = HashKey(tree, key);
   engine_.row_locks.PrefetchLock(hash);
-  return AddRow(tree, key, hash);
+  const size_t row_count = write_set_.GetRows().size();
+  WriteSet::Row& row = AddRow(tree, key, hash);
+  if (deferred_.IsDeferring() && write_set_.GetRows().size() == row_count && !deferred_.MayLockAgain(row)) {
+    throw Error(sql_state::kSerializationFailure, "deferred statements lock a key twice");
+  }
+  return row;
 }
 
 void SessionTransaction::LockRow(WriteSet::Row& row) {
-  if (row.is_locked || Contains(exclusive_trees_, row.tree) || FindCreatedTree(row.tree) != nullptr) return;
-  const auto acquisition = reservation_.AcquireLock(row.hash, {context_.deadline, lock_timeout_});
-  if (acquisition == RowLocks::Acquisition::kAlreadyHeld) return;
-  if (acquisition == RowLocks::Acquisition::kAfterWait) prefetcher_.PrefetchRemainingLeaves();
+  if (deferred_.IsDeferring() || row.is_locked) return;
+  if (Contains(exclusive_trees_, row.tree) || FindCreatedTree(row.tree) != nullptr) return;
+  AcquireRowLock(row, {context_.deadline, lock_timeout_});
+}
+
+void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits) {
+  const auto prepare_to_run = [this] { prefetcher_.PrefetchLeaves(); };
+  if (reservation_.AcquireLock(row.hash, limits, prepare_to_run) == RowLocks::Acquisition::kAlreadyHeld) return;
   row.is_locked = true;
   locked_rows_.push_back(&row - write_set_.GetRows().data());
 }
@@ -423,9 +500,11 @@ void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bo
 
 void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
   prefetcher_.ResolveKeys(context_.loop);
-  // With one lock to take, there is no chain of waits to avoid.
-  if (const auto hashes = prefetcher_.TakeLockHashes(); hashes.size() > 1 && locked_rows_.empty()) {
-    if (reservation_.WaitUntilFree(hashes, {context_.deadline, lock_timeout_})) prefetcher_.PrefetchRemainingLeaves();
+  if (!deferred_.IsDeferring()) {
+    // With one lock to take, there is no chain of waits to avoid.
+    if (const auto hashes = prefetcher_.TakeLockHashes(); hashes.size() > 1 && locked_rows_.empty()) {
+      reservation_.WaitUntilFree(hashes, {context_.deadline, lock_timeout_}, [this] { prefetcher_.PrefetchLeaves(); });
+    }
   }
   if (row.hint.frame == nullptr) row.hint = prefetcher_.TakeHint(row.tree, row.key, row.hash);
 }
@@ -526,7 +605,7 @@ void SessionTransaction::RecordCommitInUnchangedRowLocks(Lsn commit_lsn) {
 }
 
 void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
-  DeferredWakeups wakeups;
+  RowLocks::Releaser releaser(engine_.row_locks, owner_);
   // Oldest first, since those have had the longest time to collect waiters.
   const std::span<WriteSet::Row> rows = write_set_.GetRows();
   for (size_t index = savepoint.locked_row_count; index < locked_rows_.size(); ++index) {
@@ -534,7 +613,7 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
       engine_.row_locks.PrefetchLock(rows[locked_rows_[index + kLockPrefetchDistance]].hash);
     }
     WriteSet::Row& row = rows[locked_rows_[index]];
-    engine_.row_locks.ReleaseLock(owner_, row.hash, wakeups);
+    releaser.ReleaseLock(row.hash);
     row.is_locked = false;
   }
   locked_rows_.resize(savepoint.locked_row_count);

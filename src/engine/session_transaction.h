@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/components.h"
+#include "engine/deferred_locks.h"
 #include "engine/key_prefetcher.h"
 #include "engine/lock_reservation.h"
 #include "engine/prewriter.h"
@@ -38,6 +39,10 @@ class SessionTransaction final : public Transaction {
   void PutNew(TreeId tree, std::string_view key, std::string_view value) override;
   void Erase(TreeId tree, std::string_view key) override;
 
+  bool TryDeferStatement() override;
+  void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override;
+  void UndoDeferredStatements() override;
+
   void LockTree(TreeId tree, TreeLockMode mode) override;
   TreeId CreateTree() override;
   void DropTree(TreeId tree) override;
@@ -69,6 +74,8 @@ class SessionTransaction final : public Transaction {
     size_t dropped_tree_count = 0;
   };
 
+  [[nodiscard]] Savepoint GetPosition() const;
+
   // Raises the output barrier, and the session's later snapshots, to `lsn`.
   void RecordObservation(Lsn lsn);
   void AcquireSnapshot(Snapshot& snapshot);
@@ -86,9 +93,13 @@ class SessionTransaction final : public Transaction {
   WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
   // Adds the row of a key that is about to be locked.
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
+  // Does nothing while locks are deferred.
   void LockRow(WriteSet::Row& row);
+  void AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits);
   bool LockAndGetRow(WriteSet::Row& row, std::string& value);
   void AnnounceKey(TreeId tree, std::string_view key, bool will_lock);
+  // Reads again what may have changed since the deferred statements read it.
+  void RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement);
   // May suspend, before the transaction's first row lock.
   void TakePrefetchedHint(WriteSet::Row& row);
   // Takes no lock, and sets the row's hint. Only false is certain: the row is absent from the latest committed state.
@@ -136,6 +147,9 @@ class SessionTransaction final : public Transaction {
   std::vector<TreeId> dropped_trees_;
   std::vector<Savepoint> savepoints_;
   std::vector<TreeWrite> tree_writes_;
+  DeferredLocks deferred_;
+  // The state before the first deferred statement.
+  Savepoint deferral_start_;
 
   // For the statement.
   Isolation isolation_ = Isolation::kReadCommitted;

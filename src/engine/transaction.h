@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "absl/functional/function_ref.h"
 #include "protocol/lsn.h"
 #include "runtime/clock.h"
 
@@ -109,6 +110,20 @@ class Transaction {
   virtual void Erase(TreeId tree, std::string_view key) = 0;
   // Put, for a key that this transaction has not locked, written or erased. Saves a cache miss in a large transaction.
   virtual void PutNew(TreeId tree, std::string_view key, std::string_view value) = 0;
+
+  // Deferred locking shortens lock holds: statements first run without locks, and only those whose rows have changed
+  // meanwhile run again under them. The caller reveals no result before that, and runs no other statement in between.
+  // Deferred statements are kReadCommitted, have no lock timeout, and read only through the three methods that lock.
+  // One that finds a key present locks no other. They throw 40001 if they lock a key twice or read a large value. After
+  // any error, the caller calls UndoDeferredStatements.
+  //
+  // Precedes BeginStatement. Returns false, and defers nothing, unless all of the transaction's writes are deferred.
+  virtual bool TryDeferStatement() = 0;
+  // Takes the locks in statement order. A statement that read a row which may have changed loses its writes, and its
+  // index is passed to `run_statement`. Throws 40001 if a key that was absent is present, and 55P03 after a long wait.
+  virtual void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) = 0;
+  // Rolls back to before the first deferred statement. The transaction defers no more statements.
+  virtual void UndoDeferredStatements() = 0;
 
   // Held until the transaction ends, with deadlock detection. An uncontended kShared lock touches no shared cache
   // line. On a replica it does nothing: snapshots keep dropped trees readable. After kExclusive, the next

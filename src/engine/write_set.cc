@@ -70,6 +70,10 @@ void WriteSet::AddWrite(Row& row, std::string_view value, bool is_erase) {
   row.last_write = writes_.size() - 1;
 }
 
+void WriteSet::DiscardWrites(size_t begin, size_t end) {
+  for (size_t index = end; index-- > begin;) rows_[writes_[index].row].last_write = writes_[index].previous_write;
+}
+
 const WriteSet::Write* WriteSet::FindWrite(const Row& row, size_t write_count) const {
   uint32_t index = row.last_write;
   while (index != kNone && index >= write_count) index = writes_[index].previous_write;

@@ -58,6 +58,8 @@ class WriteSet {
   std::span<Row> GetRows() { return rows_; }
 
   void AddWrite(Row& row, std::string_view value, bool is_erase);
+  // Removes the writes with these indexes from their rows, which must have no later write.
+  void DiscardWrites(size_t begin, size_t end);
   [[nodiscard]] size_t GetWriteCount() const { return writes_.size(); }
   [[nodiscard]] const Write& GetWrite(size_t index) const { return writes_[index]; }
   [[nodiscard]] const Row& GetRow(const Write& write) const { return rows_[write.row]; }

@@ -18,6 +18,22 @@ void ClientChannel::WaitForInput() {
   if (reader_.GetBufferedBytes().empty()) FillInput(/*is_between_statements=*/true);
 }
 
+std::optional<Message> ClientChannel::PeekMessage() const {
+  std::string_view input = GetBufferedInput();
+  if (input.size() < kTypedHeaderBytes || IsFlushDue() || IsClosed()) return std::nullopt;
+  const size_t length = sql::LoadBigEndian<uint32_t>(input.substr(1));
+  if (length < sizeof(uint32_t) || length > options_.max_message_bytes) return std::nullopt;
+  return ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+}
+
+void ClientChannel::Rewind(const Checkpoint& checkpoint) {
+  reader_.Rewind(checkpoint.payload);
+  output_.TruncateUnsealed(checkpoint.unsealed_bytes);
+  barrier_ = checkpoint.barrier;
+  pending_statement_ = checkpoint.pending_statement;
+  pending_catalog_lsn_ = checkpoint.pending_catalog_lsn;
+}
+
 Message ClientChannel::ReadMessage(bool is_between_statements) {
   while (true) {
     if (const std::optional<Message> message = TakeMessage()) {
@@ -124,13 +140,17 @@ void ClientChannel::Close(std::optional<engine::Error> error) {
   output_.Close(std::move(error));
 }
 
+bool ClientChannel::IsFlushDue() const {
+  return output_.GetUnsealedBytes() >= options_.max_buffered_output_bytes / 16 ||
+         output_.GetUnsentBytes() > options_.max_buffered_output_bytes;
+}
+
 void ClientChannel::ApplyBackpressure() {
-  if (output_.GetUnsealedBytes() >= options_.max_buffered_output_bytes / 16) [[unlikely]] {
+  if (IsFlushDue()) [[unlikely]] {
     Flush();
-  }
-  if (output_.GetUnsentBytes() > options_.max_buffered_output_bytes) [[unlikely]] {
-    Flush();
-    output_.WaitForSpace(options_.max_buffered_output_bytes / 2);
+    if (output_.GetUnsentBytes() > options_.max_buffered_output_bytes) {
+      output_.WaitForSpace(options_.max_buffered_output_bytes / 2);
+    }
   }
   ThrowIfClosed();
 }

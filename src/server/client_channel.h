@@ -21,6 +21,15 @@ namespace hexad::server {
 // Once the output queue is closed, every method that may suspend throws 08006, to unwind the session.
 class ClientChannel final : public sql::Client {
  public:
+  // The state before a message was handled.
+  struct Checkpoint {
+    std::string_view payload;
+    size_t unsealed_bytes = 0;
+    engine::OutputBarrier barrier;
+    const sql::PreparedStatement* pending_statement = nullptr;
+    Lsn pending_catalog_lsn;
+  };
+
   ClientChannel(MessageReader& reader, OutputQueue& output, const FrontendOptions& options)
       : reader_(reader), output_(output), options_(options) {}
 
@@ -37,6 +46,17 @@ class ClientChannel final : public sql::Client {
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
 
+  // The next message, if ReceiveMessage would return it without flushing, suspending or throwing.
+  [[nodiscard]] std::optional<Message> PeekMessage() const;
+  // `payload` is that of the message that was received last.
+  [[nodiscard]] Checkpoint GetCheckpoint(std::string_view payload) const {
+    return {payload, output_.GetUnsealedBytes(), barrier_, pending_statement_, pending_catalog_lsn_};
+  }
+  // Discards the output since `checkpoint`, and receives its message again. There has been no flush or read since.
+  void Rewind(const Checkpoint& checkpoint);
+
+  // Makes the unflushed output wait for all that the session has observed.
+  void HoldForObservations() { HoldFor(session_->GetObservations()); }
   // Returns the buffer for messages that must wait for the barrier.
   std::string& GetHeldOutput() {
     HoldForObservations();
@@ -89,8 +109,8 @@ class ClientChannel final : public sql::Client {
 
  private:
   void HoldFor(const engine::OutputBarrier& barrier);
-  void HoldForObservations() { HoldFor(session_->GetObservations()); }
   void ClearPendingStatement();
+  [[nodiscard]] bool IsFlushDue() const;
   Message ReadMessage(bool is_between_statements);
   std::optional<Message> TakeMessage();
   void FillInput(bool is_between_statements);

@@ -82,6 +82,8 @@ enum class Framing {
   kTyped,    // A type byte first.
 };
 
+inline constexpr size_t kTypedHeaderBytes = 1 + sizeof(uint32_t);
+
 [[noreturn]] void ThrowInvalidLength(size_t length, size_t max_bytes);
 
 // Removes the first message from `bytes`, if it is complete. Throws if its length is invalid or above `max_bytes`.
@@ -115,6 +117,8 @@ class MessageReader {
 
   // The bytes after the last message taken.
   [[nodiscard]] std::string_view GetBufferedBytes() const { return buffered_; }
+  // Makes the typed message with `payload`, which was taken since the last Fill, the next one again.
+  void Rewind(std::string_view payload) { buffered_ = {payload.begin() - kTypedHeaderBytes, buffered_.end()}; }
 
  private:
   Stream& stream_;

@@ -36,6 +36,8 @@ class OutputQueue {
   [[nodiscard]] size_t GetUnsealedBytes() const { return buffer_.size() - GetSealedBytes(); }
   [[nodiscard]] size_t GetUnsentBytes() const { return buffer_.size() + bytes_in_flight_.size(); }
 
+  void TruncateUnsealed(size_t kept_bytes) { buffer_.resize(GetSealedBytes() + kept_bytes); }
+
   // Lets all bytes appended so far be sent once `barrier` and every earlier barrier are satisfied.
   void Seal(const engine::OutputBarrier& barrier);
 

@@ -44,6 +44,14 @@ bool EndsQueryCycle(FrontendMessage type) {
   return type == FrontendMessage::kSync || type == FrontendMessage::kQuery || type == FrontendMessage::kFunctionCall;
 }
 
+// True for exhausted resources, cancellations, timeouts and system errors, which any statement may meet.
+bool IsIndependentOfData(const engine::Error& error) {
+  const std::string_view code = error.sql_state;
+  return code.starts_with("53") || code.starts_with("57") || code.starts_with("58");
+}
+
+bool IsForUnnamedPortal(const Message& bind) { return bind.payload.starts_with('\0'); }
+
 uint32_t GetOidOrZero(std::span<const uint32_t> oids, size_t index) { return index < oids.size() ? oids[index] : 0; }
 
 }  // namespace
@@ -57,6 +65,7 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
         channel_.WaitForInput();
         if (should_pause()) return;
       }
+      if ((bind_checkpoint_ || !deferred_binds_.empty()) && !IsNextMessageRewindable()) FinishDeferredStatements();
       const Message message = channel_.ReceiveMessage();
       type = message.type;
       if (type == FrontendMessage::kSync) is_skipping_to_sync_ = false;
@@ -66,9 +75,10 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
         DispatchMessage(message);
       }
     } catch (const engine::Error& error) {
-      ReportError(error, type);
+      if (!UndoDeferredStatements() || IsIndependentOfData(error)) ReportError(error, type);
     } catch (const std::exception& exception) {
       // The session's state is unknown after an exception that no layer throws on purpose.
+      UndoDeferredStatements();
       spdlog::error("session {} failed: {}", session_.GetId(), exception.what());
       channel_.Close(engine::Error(sql_state::kInternalError, "internal error: {}", exception.what()));
     }
@@ -82,6 +92,7 @@ void QueryProcessor::DispatchMessage(const Message& message) {
   FieldReader fields(message.payload);
   switch (message.type) {
     case FrontendMessage::kBind:
+      if (IsForUnnamedPortal(message)) bind_checkpoint_ = channel_.GetCheckpoint(message.payload);
       return HandleBind(fields);
     case FrontendMessage::kDescribe:
       return HandleDescribe(fields);
@@ -119,6 +130,7 @@ void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage typ
   channel_.AppendError(error);
   is_skipping_to_sync_ = !EndsQueryCycle(type);
   prefetched_bind_count_ = 0;
+  bind_checkpoint_.reset();
   if (is_skipping_to_sync_) channel_.Flush();
 }
 
@@ -298,8 +310,53 @@ void QueryProcessor::HandleExecute(FieldReader& fields) {
   const auto row_limit = fields.ReadInteger<int32_t>();
   fields.ExpectEnd();
   const BoundPortal& bound = FindPortal(name);
+  const std::optional<ClientChannel::Checkpoint> checkpoint = std::exchange(bind_checkpoint_, std::nullopt);
+  // A statement that is alone gains nothing.
+  const bool is_in_pipeline = prefetched_bind_count_ > 0 || !deferred_binds_.empty();
+  if (checkpoint && is_in_pipeline && name.empty() && session_.TryDefer(*bound.portal)) {
+    if (deferred_binds_.empty()) deferral_checkpoint_ = *checkpoint;
+    deferred_binds_.push_back(checkpoint->payload);
+    channel_.AppendCommandComplete(*bound.statement, session_.ExecuteDeferred(*bound.portal));
+    return;
+  }
+  FinishDeferredStatements();
   channel_.SetRowLayout(*bound.statement, bound.result_formats);
   channel_.AppendCommandComplete(*bound.statement, session_.Execute(*bound.portal, std::max(row_limit, 0)));
+}
+
+bool QueryProcessor::IsNextMessageRewindable() const {
+  const std::optional<Message> message = channel_.PeekMessage();
+  if (!message) return false;
+  if (message->type == FrontendMessage::kBind) return IsForUnnamedPortal(*message);
+  return message->type == FrontendMessage::kDescribe || message->type == FrontendMessage::kExecute;
+}
+
+void QueryProcessor::FinishDeferredStatements() {
+  bind_checkpoint_.reset();
+  if (deferred_binds_.empty()) return;
+  session_.AcquireDeferredLocks([this](size_t index) {
+    RecordProbe("server.deferred_statement_repeated");
+    FieldReader fields(deferred_binds_[index]);
+    fields.ReadString();
+    const std::string_view statement_name = fields.ReadString();
+    const StatementPointer& statement = FindStatement(statement_name);
+    session_.Bind(*retry_portal_, statement);
+    ReadParameters(fields, statement_name, statement->GetParameterTypes(), retry_portal_->GetParameters());
+    session_.ExecuteDeferred(*retry_portal_);
+  });
+  deferred_binds_.clear();
+  // Outside a block, the statements' tags also wait for what has been observed just now.
+  if (session_.GetTransactionStatus() == sql::TransactionStatus::kIdle) channel_.HoldForObservations();
+}
+
+bool QueryProcessor::UndoDeferredStatements() {
+  if (deferred_binds_.empty()) return false;
+  session_.UndoDeferredStatements();
+  channel_.Rewind(deferral_checkpoint_);
+  deferred_binds_.clear();
+  bind_checkpoint_.reset();
+  prefetched_bind_count_ = 0;
+  return true;
 }
 
 void QueryProcessor::HandleClose(FieldReader& fields) {

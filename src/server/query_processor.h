@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,6 +19,10 @@ namespace hexad::server {
 
 // The simple and extended query protocols on one session. In the steady state, Bind, Describe, Execute and Sync on
 // the unnamed portal allocate nothing.
+//
+// Single-row writes that are followed by more buffered statements run with their locks deferred (engine/transaction.h).
+// Their output stays unflushed until the locks are taken. If anything but one written row comes of any of them, they
+// are undone, and their messages are handled again in the ordinary way.
 class QueryProcessor {
  public:
   QueryProcessor(sql::Session& session, ClientChannel& channel, const FrontendOptions& options)
@@ -59,6 +64,13 @@ class QueryProcessor {
   void FinishQueryCycle();
   void PrefetchBufferedBinds(const BoundPortal& current);
 
+  // Whether the next message can be received and handled with no effect that UndoDeferredStatements leaves.
+  [[nodiscard]] bool IsNextMessageRewindable() const;
+  // Takes the locks of the deferred statements, if any. No earlier message can be rewound afterwards.
+  void FinishDeferredStatements();
+  // Returns false if there were none.
+  bool UndoDeferredStatements();
+
   // Reads the parameter formats and values of a Bind message.
   void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
                       std::span<sql::Value> values);
@@ -83,6 +95,15 @@ class QueryProcessor {
   // How many of the next Bind messages PrefetchBufferedBinds has seen.
   size_t prefetched_bind_count_ = 0;
   std::vector<sql::Value> prefetch_parameters_;
+
+  // Precedes the Bind message of the unnamed portal, until that is executed or cannot be rewound.
+  std::optional<ClientChannel::Checkpoint> bind_checkpoint_;
+  // Precedes the first deferred statement.
+  ClientChannel::Checkpoint deferral_checkpoint_;
+  // The payloads of the deferred statements' Bind messages.
+  std::vector<std::string_view> deferred_binds_;
+  // For running a deferred statement again.
+  std::unique_ptr<sql::Portal> retry_portal_ = session_.CreatePortal();
 };
 
 }  // namespace hexad::server

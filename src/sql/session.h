@@ -109,6 +109,13 @@ class Session {
   // an error leaves the session unchanged. Give at most 64 hints at a time, in the order of execution.
   virtual void Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) = 0;
 
+  // Deferred locking, as in engine::Transaction. TryDefer returns true if the portal's next execution takes no locks.
+  // That, and the repetition of a stale statement, use ExecuteDeferred, which throws 40001 unless it writes one row.
+  virtual bool TryDefer(const Portal& portal) = 0;
+  virtual ExecutionResult ExecuteDeferred(Portal& portal) = 0;
+  virtual void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) = 0;
+  virtual void UndoDeferredStatements() = 0;
+
   // At Sync, and before the last tag of a simple query: commits the implicit transaction, if one is open.
   virtual void CommitImplicitTransaction() = 0;
   // After any error: rolls back an implicit transaction, or marks a transaction block as failed.

@@ -62,6 +62,12 @@ bool TableWriter::CanChangeEntries(const Index& index) const {
          });
 }
 
+bool TableWriter::CanDeferLocks() const {
+  return !can_change_key_ && std::ranges::none_of(assignments_, CallsVolatileFunction, &Assignment::value) &&
+         std::ranges::none_of(checks_, CallsVolatileFunction, &Check::condition) &&
+         std::ranges::none_of(changed_indexes_, &Index::is_unique, &ChangedIndex::index);
+}
+
 void TableWriter::ValidateRow(std::span<const Value> row) {
   const Value* value = row.data();
   for (const Column& column : table_.columns) {

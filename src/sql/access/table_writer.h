@@ -29,6 +29,8 @@ class TableWriter {
   [[nodiscard]] const std::string& GetLastKey() const { return key_; }
   // Whether UpdateRow can move a row's entry in `index`.
   [[nodiscard]] bool CanChangeEntries(const Index& index) const;
+  // True if no expression is volatile, and UpdateRow locks no key of its own.
+  [[nodiscard]] bool CanDeferLocks() const;
 
  private:
   struct ChangedIndex {

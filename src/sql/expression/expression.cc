@@ -267,6 +267,11 @@ bool ContainsKind(const Expression& expression, ExpressionKind kind) {
          std::ranges::any_of(expression.operands, [kind](const auto& operand) { return ContainsKind(operand, kind); });
 }
 
+bool CallsVolatileFunction(const Expression& expression) {
+  return (expression.kind == kFunction && GetFunction(expression.detail).is_volatile) ||
+         std::ranges::any_of(expression.operands, CallsVolatileFunction);
+}
+
 bool IsRowIndependent(const Expression& expression) {
   if (expression.kind == kColumn || expression.kind == kAggregate) return false;
   if (expression.kind == kFunction && GetFunction(expression.detail).is_volatile) return false;

@@ -101,6 +101,7 @@ void FoldConstants(Expression& expression, ExecutionContext& context);
 void FoldConstants(std::optional<Expression>& expression, ExecutionContext& context);
 
 bool ContainsKind(const Expression& expression, ExpressionKind kind);
+bool CallsVolatileFunction(const Expression& expression);
 // Whether the value is the same for all rows of one execution.
 bool IsRowIndependent(const Expression& expression);
 bool AreExpressionsEqual(const Expression& left, const Expression& right);

@@ -178,6 +178,28 @@ class SqlSession final : public Session {
     }
   }
 
+  bool TryDefer(const Portal& base_portal) override {
+    const auto& portal = static_cast<const SessionPortal&>(base_portal);
+    if (portal.GetState() != SessionPortal::State::kBound || !CanDeferLocks(portal)) return false;
+    block_.EnsureStarted();
+    return settings_.GetTransactionModes().isolation == engine::Isolation::kReadCommitted &&
+           settings_.GetValues().lock_timeout == Duration::zero() && transaction_->TryDeferStatement();
+  }
+
+  ExecutionResult ExecuteDeferred(Portal& portal) override {
+    const ExecutionResult result = Execute(portal, 0);
+    // The statement may have been planned again.
+    if (!result.command_tag.ends_with(" 1") || !CanDeferLocks(static_cast<SessionPortal&>(portal))) {
+      throw Error(sql_state::kSerializationFailure, "a deferred statement returned {}", result.command_tag);
+    }
+    return result;
+  }
+
+  void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override {
+    transaction_->AcquireDeferredLocks(run_statement);
+  }
+  void UndoDeferredStatements() override { transaction_->UndoDeferredStatements(); }
+
   void CommitImplicitTransaction() override {
     block_.CommitImplicit();
     PublishActivity(nullptr);
@@ -201,6 +223,11 @@ class SqlSession final : public Session {
   void Cancel() override { transaction_->Interrupt(); }
 
  private:
+  static bool CanDeferLocks(const SessionPortal& portal) {
+    const Plan* plan = static_cast<const SessionStatement&>(portal.GetStatement()).plan.get();
+    return plan != nullptr && plan->can_defer_locks;
+  }
+
   void PrefetchKey(const Plan& plan, const Index& index) {
     prefetch_key_.clear();
     for (size_t position = 0; position < index.columns.size(); ++position) {

@@ -66,6 +66,9 @@ class InsertPlan final : public WritePlan {
     for (Expression& value : values_.values) FoldConstants(value, context);
     FoldConstants(update_condition_, context);
     if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict.syntax->infer);
+    can_defer_locks = values_.row_count == 1 && conflict.syntax == nullptr && !returns_rows &&
+                      writer_.CanDeferLocks() && std::ranges::none_of(values_.values, CallsVolatileFunction) &&
+                      std::ranges::none_of(defaults_, CallsVolatileFunction, &Assignment::value);
   }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {

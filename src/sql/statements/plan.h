@@ -65,6 +65,8 @@ class Plan {
   std::vector<ResultColumn> result_columns;
   // FOR UPDATE NOWAIT.
   bool is_lock_wait_forbidden = false;
+  // It writes at most one row, whose key depends on no stored data, and it may run twice: see Session::TryDefer.
+  bool can_defer_locks = false;
   // The plan avoids indexes that were newer than one execution's snapshot, so the next execution plans again.
   bool is_temporary = false;
   // The stored table that the statement uses, if any.

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "absl/cleanup/cleanup.h"
 #include "sql/access/table_scanner.h"
 #include "sql/access/table_writer.h"
@@ -16,7 +18,14 @@ class UpdatePlan final : public WritePlan {
               {.filter = std::move(filter), .columns = ColumnSet(target.columns.size(), true), .locks_rows = true},
               context),
         scanner_(scan_, context),
-        moves_scanned_entries_(writer_.CanChangeEntries(*scan_.path.index)) {}
+        moves_scanned_entries_(writer_.CanChangeEntries(*scan_.path.index)) {
+    const AccessPath& path = scan_.path;
+    const bool has_one_key =
+        path.index == &target.primary_key && path.IsPointLookup() &&
+        std::ranges::all_of(path.equalities, [](const auto& values) { return values.size() == 1; });
+    can_defer_locks = has_one_key && !returns_rows && writer_.CanDeferLocks() && scan_.filter &&
+                      !CallsVolatileFunction(*scan_.filter);
+  }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     return scan_.FindKeyExpression(index, position);
