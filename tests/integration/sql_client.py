@@ -29,6 +29,7 @@ class SqlClient:
         self.connection.add_notice_handler(lambda notice: None)
         self.libpq = self.connection.pgconn
         self.statement_names = {}
+        self.pipeline_names = {}
 
     def __enter__(self):
         return self
@@ -95,6 +96,27 @@ class SqlClient:
         if response.sql_state is None:
             response.columns += [("$", oid, -1) for oid in types]
         return response
+
+    def prepare_for_pipelines(self, text):
+        if text not in self.pipeline_names:
+            self.pipeline_names[text] = f"pipelined_{len(self.pipeline_names)}".encode()
+            assert self.libpq.prepare(self.pipeline_names[text], text.encode()).status == pq.ExecStatus.COMMAND_OK
+
+    def execute_pipeline(self, statements):
+        """Sends (text, parameters) pairs and one Sync together. Returns the responses up to the first error."""
+        for text, _ in statements:
+            self.prepare_for_pipelines(text)
+        self.libpq.enter_pipeline_mode()
+        for text, parameters in statements:
+            self.libpq.send_query_prepared(self.pipeline_names[text], [str(value).encode() for value in parameters])
+        self.libpq.pipeline_sync()
+        self.flush_output()
+        results = []
+        while (result := self.libpq.get_result()) is None or result.status != pq.ExecStatus.PIPELINE_SYNC:
+            if result is not None and result.status != pq.ExecStatus.PIPELINE_ABORTED:
+                results.append(result)
+        self.libpq.exit_pipeline_mode()
+        return [self.convert_result(result) for result in results]
 
     def convert_result(self, result):
         rows, fields = range(result.ntuples), range(result.nfields)
