@@ -67,7 +67,7 @@ pid_t SpawnDetached(const CommandLine& command, const Path& log_file) {
   const std::string action = "open " + log_file.string();
   const FileDescriptor log =
       AdoptDescriptor(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode), action);
-  return SpawnProgram(command, log, POSIX_SPAWN_SETSID);
+  return SpawnProgram(command, log, POSIX_SPAWN_SETPGROUP);
 }
 
 void ReplaceProcess(const CommandLine& command, const std::vector<std::string>& environment) {

@@ -16,7 +16,9 @@ using CommandLine = std::vector<std::string>;
 // Waits for the program. If it fails, the error includes its output.
 void RunProgram(const CommandLine& command);
 
-// Starts the program in a session of its own, so that it outlives the terminal. Its output is appended to `log_file`.
+// Starts the program in a process group of its own, so that no signal from the terminal reaches it. Its output is
+// appended to `log_file`. It stays in the caller's session: Linux shares the processor equally among sessions, which
+// would give each of the writer's many threads a fraction of an idle replica's weight (journal/session_loops.md).
 pid_t SpawnDetached(const CommandLine& command, const Path& log_file);
 
 // execve, with exactly the "NAME=VALUE" entries of `environment`.
