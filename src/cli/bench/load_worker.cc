@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kStallCheckPeriod = 250ms;
 // Bounds how often threads write a host's shared response time.
 constexpr Duration kResponseTimeResolution = 10ms;
+// At high rates, operations start in groups, to save wake-ups. The delay counts in their latency.
+constexpr Duration kMinStartTimerInterval = 400us;
 constexpr int64_t kMaxBacklogStepCount = 10'000;
 
 }  // namespace
@@ -206,9 +208,9 @@ void LoadWorker::StartDueOperations() {
     }
     if (retry_times_.empty() && is_open_loop && next_start_time_ > now_) {
       if (start_timer_ == 0) {
-        start_timer_ = loop_.StartTimer(next_start_time_, [this] {
+        start_timer_ = loop_.StartTimer(std::max(next_start_time_, start_timer_time_ + kMinStartTimerInterval), [this] {
           start_timer_ = 0;
-          now_ = loop_.GetClock().GetTime();
+          now_ = start_timer_time_ = loop_.GetClock().GetTime();
           StartDueOperations();
         });
       }

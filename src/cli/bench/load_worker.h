@@ -102,6 +102,8 @@ class LoadWorker final : Pipeline::Observer {
   // The scheduled times of refused operations. Each is replaced by a new one, whose latency includes the failure.
   std::deque<TimePoint> retry_times_;
   EventLoop::TimerId start_timer_ = 0;
+  // When that timer last fired.
+  TimePoint start_timer_time_;
   EventLoop::TimerId stall_timer_ = 0;
 
   Statistics statistics_;
