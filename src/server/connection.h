@@ -68,6 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   // returned true between transactions: the caller then calls SetLoop without suspending first, and calls this again
   // on that loop. Needs a stack of sql::kSessionStackBytes. Suspends.
   bool ServeSession(absl::FunctionRef<bool()> should_move);
+  [[nodiscard]] bool HasUnsentOutput() const { return output_.GetUnsentBytes() > 0; }
   // From now on, only `loop` may use this connection.
   void SetLoop(EventLoop& loop) { loop_ = &loop; }
   // A session does not read while it runs a statement, so it would keep its locks until the statement ends. This ends

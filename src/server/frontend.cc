@@ -78,7 +78,8 @@ void Frontend::ServeConnection(std::unique_ptr<Stream> stream, const LoopBalance
 void Frontend::ServeSession(const std::shared_ptr<Connection>& connection, LoopBalancer::Placement placement) {
   boost::intrusive::list<Connection>& sessions = session_loops_[placement.loop_index].sessions;
   sessions.push_back(*connection);
-  const bool is_moving = connection->ServeSession([&] { return balancer_->UpdatePlacement(placement); });
+  const bool is_moving =
+      connection->ServeSession([&] { return balancer_->UpdatePlacement(placement, connection->HasUnsentOutput()); });
   sessions.erase(sessions.iterator_to(*connection));
   if (!is_moving) {
     balancer_->RemoveConnection(placement);

@@ -18,12 +18,13 @@ void LoopBalancer::RemoveConnection(const Placement& placement) {
   free_slots_.push(placement.slot);
 }
 
-bool LoopBalancer::UpdatePlacement(Placement& placement) {
+bool LoopBalancer::UpdatePlacement(Placement& placement, bool has_unsent_output) {
   const TimePoint now = loops_[placement.loop_index]->GetClock().GetTime();
   if (now - measurement_time_.load(std::memory_order_relaxed) >= kMeasurementPeriod) UpdateActiveCount(now);
+  int& home_count = placement.home_transaction_count;
   const bool is_frequent = now - std::exchange(placement.last_transaction_time, now) <= kMaxFrequentInterval;
-  placement.frequent_transaction_count =
-      is_frequent ? std::min(placement.frequent_transaction_count + 1, kMinFrequentTransactionCount) : 0;
+  home_count = std::max(home_count - 1, is_frequent ? 0 : kMinFrequentTransactionCount);
+  if (has_unsent_output) home_count = kTransactionCountAfterOverlap;
   const size_t index = ChooseLoopIndex(placement, now);
   return std::exchange(placement.loop_index, index) != index;
 }
@@ -31,9 +32,7 @@ bool LoopBalancer::UpdatePlacement(Placement& placement) {
 size_t LoopBalancer::ChooseLoopIndex(const Placement& placement, TimePoint now) const {
   const size_t home_index = placement.slot % loops_.size();
   const size_t shared_index = placement.slot % GetActiveCount();
-  if (shared_index == home_index || placement.frequent_transaction_count < kMinFrequentTransactionCount) {
-    return home_index;
-  }
+  if (shared_index == home_index || placement.home_transaction_count > 0) return home_index;
   return loops_[shared_index]->GetLoad(now).busy_period > kMaxBusyPeriod ? home_index : shared_index;
 }
 

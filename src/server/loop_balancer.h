@@ -19,17 +19,11 @@ namespace hexad::server {
 // loop is active, and the two coincide.
 class LoopBalancer {
  public:
-  // One connection's state, used only by that connection.
-  struct Placement {
-    size_t slot = 0;
-    size_t loop_index = 0;
-    TimePoint last_transaction_time;
-    int frequent_transaction_count = 0;
-  };
-
   // A session is frequent after this many consecutive transactions, each within the interval of the one before.
   static constexpr int kMinFrequentTransactionCount = 16;
   static constexpr Duration kMaxFrequentInterval = 200ms;
+  // A move first waits for held output, so a client that did not wait for its last reply stays home for this many.
+  static constexpr int kTransactionCountAfterOverlap = 1000;
   // The mean share of time for which the active loops should be busy.
   static constexpr double kTargetUtilization = 0.6;
   // One loop that is this busy activates all loops.
@@ -41,6 +35,15 @@ class LoopBalancer {
   // A session avoids a loop that has been busy for this long without a pause, as it is during a long statement.
   static constexpr Duration kMaxBusyPeriod = 2ms;
 
+  // One connection's state, used only by that connection.
+  struct Placement {
+    size_t slot = 0;
+    size_t loop_index = 0;
+    TimePoint last_transaction_time;
+    // How many more frequent transactions it runs on its home loop.
+    int home_transaction_count = kMinFrequentTransactionCount;
+  };
+
   explicit LoopBalancer(std::vector<EventLoop*> loops) : loops_(std::move(loops)), busy_times_(loops_.size()) {}
 
   // Takes the lowest free slot, so that the slots in use stay nearly consecutive, and starts on its home loop.
@@ -48,7 +51,7 @@ class LoopBalancer {
   void RemoveConnection(const Placement& placement);
 
   // Call when a transaction is about to start. Returns whether it changed `placement.loop_index`.
-  bool UpdatePlacement(Placement& placement);
+  bool UpdatePlacement(Placement& placement, bool has_unsent_output);
 
   [[nodiscard]] size_t GetActiveCount() const { return active_count_.load(std::memory_order_relaxed); }
 

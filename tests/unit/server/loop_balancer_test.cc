@@ -39,7 +39,7 @@ class LoopBalancerTest : public testing::Test {
   // For `duration`, each session runs one transaction of length `cost` in each `interval`. Returns their loops.
   std::vector<size_t> RunLoad(Duration duration, Duration interval, Duration cost) {
     for (const TimePoint end_time = clock_.now + duration; clock_.now < end_time; clock_.now += interval) {
-      for (LoopBalancer::Placement& placement : placements_) balancer_.UpdatePlacement(placement);
+      for (LoopBalancer::Placement& placement : placements_) balancer_.UpdatePlacement(placement, false);
       for (const LoopBalancer::Placement& placement : placements_) loops_[placement.loop_index].load.busy_time += cost;
     }
     std::vector<size_t> indexes(placements_.size());
@@ -77,6 +77,13 @@ TEST_F(LoopBalancerTest, SessionsAvoidALongStatement) {
 TEST_F(LoopBalancerTest, InfrequentSessionsRunOnTheirHomeLoops) {
   RunLoad(1s, 1ms, 10us);
   EXPECT_THAT(RunLoad(1min, 1s, 10us), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(LoopBalancerTest, ASessionWithOverlappingTransactionsStaysOnItsHomeLoop) {
+  RunLoad(1s, 1ms, 10us);
+  EXPECT_TRUE(balancer_.UpdatePlacement(placements_[1], /*has_unsent_output=*/true));
+  EXPECT_THAT(RunLoad(900ms, 1ms, 10us), ElementsAre(0, 1, 0, 0));
+  EXPECT_THAT(RunLoad(200ms, 1ms, 10us), ElementsAre(0, 0, 0, 0));
 }
 
 TEST_F(LoopBalancerTest, TheLowestFreeSlotIsReused) {

@@ -223,6 +223,7 @@ TEST(SessionMove, KeepsStatementsAndTheOrderOfAPipeline) {
     TestClient mover(environment);
     mover.LogIn();
     EXPECT_EQ(mover.Exchange(EncodeParse("s", "INSERT INTO t VALUES ($1) RETURNING k") + EncodeSync()), "1 Z:I");
+    for (int i = 0; i < kMovingTransactionCount; ++i) ASSERT_EQ(mover.RunQuery(""), "I Z:I");
     std::string pipeline;
     for (int key = 10; key < 10 + kMovingTransactionCount; ++key) {
       pipeline += EncodeBind("", "s", {std::to_string(key)}) + EncodeExecute() + EncodeSync();
