@@ -32,6 +32,9 @@ class Environment {
   // Keeps `loops` from sharing a core with each other, if there are enough cores. Only a hint.
   virtual void SeparateLoops(std::span<EventLoop* const> /*loops*/) {}
 
+  // Lets `loop` preempt other threads when it wakes, without raising its share of the CPU. Only a hint.
+  virtual void ShortenTimeSlice(EventLoop& /*loop*/) {}
+
   // Uniform, and not for secrets.
   virtual uint64_t DrawRandom() = 0;
 

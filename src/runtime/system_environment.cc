@@ -23,6 +23,7 @@
 #include "runtime/system/system_disk.h"
 #include "runtime/system/system_event_loop.h"
 #include "runtime/system/system_network.h"
+#include "runtime/system/time_slice.h"
 
 namespace hexad {
 namespace {
@@ -84,6 +85,8 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
   void SeparateLoops(std::span<EventLoop* const> loops) override { AssignDisjointCores(loops); }
+
+  void ShortenTimeSlice(EventLoop& loop) override { loop.Post(RequestShortTimeSlice); }
 
   uint64_t DrawRandom() override {
     thread_local std::mt19937_64 generator = [] {

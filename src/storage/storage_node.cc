@@ -33,6 +33,7 @@ class StorageNode::Components {
         peer_service_(*store_, memberships_, throttle_) {}
 
   absl::Status Start(const metadata::NodeView& view, bool is_disk_trusted) {
+    environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
     store_->Start();
     memberships_.Start(view, is_disk_trusted);
     materializer_.Start();
