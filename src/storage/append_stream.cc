@@ -14,14 +14,12 @@ constexpr int kOverloadPollsPerPeriod = 50;
 }  // namespace
 
 AppendStream::AppendStream(CopyStore& store, const StorageOptions& options, const Materializer& materializer,
-                           Gossip& gossip, MembershipFollower& memberships, TransferThrottle& throttle,
-                           Channel& channel)
+                           Gossip& gossip, MembershipFollower& memberships, Channel& channel)
     : store_(store),
       options_(options),
       materializer_(materializer),
       gossip_(gossip),
       memberships_(memberships),
-      throttle_(throttle),
       channel_(channel) {}
 
 absl::Status AppendStream::Serve(const pb::OpenAppendStream& request) {
@@ -81,7 +79,6 @@ absl::Status AppendStream::ProcessFrame(std::string_view payload) {
   if (materializer_.IsOverloaded()) {
     RecordProbe("storage.chunks_discarded");
   } else if (!frame.chunks.empty()) {
-    throttle_.RecordAppend();
     HEXAD_ASSIGN_OR_RETURN(const CopyStore::AppendResult result, store_.AppendChunks(frame.chunks));
     if (result.has_unknown_segment) memberships_.RequestRefresh();
     if (result.has_hole) gossip_.RepairIncompleteCopies();

@@ -8,7 +8,6 @@
 #include "storage/gossip.h"
 #include "storage/materializer.h"
 #include "storage/membership_follower.h"
-#include "storage/transfer_throttle.h"
 
 namespace hexad::storage {
 
@@ -17,7 +16,7 @@ namespace hexad::storage {
 class AppendStream {
  public:
   AppendStream(CopyStore& store, const StorageOptions& options, const Materializer& materializer, Gossip& gossip,
-               MembershipFollower& memberships, TransferThrottle& throttle, Channel& channel);
+               MembershipFollower& memberships, Channel& channel);
 
   // Suspends until the connection fails, a frame is malformed or the node enters a newer epoch.
   absl::Status Serve(const pb::OpenAppendStream& request);
@@ -44,7 +43,6 @@ class AppendStream {
   const Materializer& materializer_;
   Gossip& gossip_;
   MembershipFollower& memberships_;
-  TransferThrottle& throttle_;
   Channel& channel_;
 
   Epoch epoch_ = 0;

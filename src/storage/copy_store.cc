@@ -34,6 +34,10 @@ pb::CopyRecord DescribeCopy(const SegmentCopy& copy) {
   return record;
 }
 
+void AppendExtents(std::span<const ChunkLocation> chunks, std::vector<WalExtent>& extents) {
+  for (const ChunkLocation& chunk : chunks) extents.push_back({chunk.position, chunk.size});
+}
+
 // Restores the invariant of SegmentCopy::indexed_lsn after the chain has lost chunks at either end.
 void AlignRedoWithChain(SegmentCopy& copy) {
   if (copy.is_log_only) return;
@@ -151,6 +155,8 @@ bool CopyStore::BindToVolume(uint64_t volume_id) {
   return manifest_.volume_id() == volume_id;
 }
 
+bool CopyStore::IsVolumeCommitting() const { return durable_lsn_time_ > GetTime() - options_.maintenance_period; }
+
 pb::VolumeProgress CopyStore::GetProgress() const {
   pb::VolumeProgress progress;
   *progress.mutable_volume_epoch() = volume_epoch_;
@@ -184,7 +190,10 @@ void CopyStore::WaitUntilEpochIsDurable() {
 
 void CopyStore::AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point) {
   if (durable_lsn.GetEpoch() > GetEpoch()) return;
-  durable_lsn_ = std::max(durable_lsn_, durable_lsn);
+  if (durable_lsn > durable_lsn_) {
+    durable_lsn_ = durable_lsn;
+    durable_lsn_time_ = GetTime();
+  }
   min_read_point_ = std::max(min_read_point_, std::min(min_read_point, durable_lsn));
 }
 
@@ -350,12 +359,27 @@ uint64_t CopyStore::GetPageFileBytes() const {
   return total_bytes;
 }
 
-absl::StatusOr<std::vector<std::string>> CopyStore::ReadChunks(SegmentCopy& copy,
-                                                               std::span<const ChunkLocation> chunks) {
+CopyStore::ChunkContents CopyStore::ReadChunks(SegmentCopy& copy, std::span<const ChunkLocation> chunks) {
   std::vector<WalExtent> extents;
-  extents.reserve(chunks.size());
-  for (const ChunkLocation& chunk : chunks) extents.push_back({chunk.position, chunk.size});
+  AppendExtents(chunks, extents);
+  return VerifyChunks(copy, chunks, wal_.Read(extents));
+}
+
+std::vector<CopyStore::ChunkContents> CopyStore::ReadChunks(std::span<const CopyChunks> requests) {
+  std::vector<WalExtent> extents;
+  for (const CopyChunks& request : requests) AppendExtents(request.chunks, extents);
   std::vector<std::string> contents = wal_.Read(extents);
+  std::vector<ChunkContents> results;
+  auto begin = std::make_move_iterator(contents.begin());
+  for (const auto& [copy, chunks] : requests) {
+    results.push_back(VerifyChunks(*copy, chunks, {begin, begin + std::ssize(chunks)}));
+    begin += std::ssize(chunks);
+  }
+  return results;
+}
+
+CopyStore::ChunkContents CopyStore::VerifyChunks(SegmentCopy& copy, std::span<const ChunkLocation> chunks,
+                                                 std::vector<std::string> contents) {
   for (size_t index = 0; index < chunks.size(); ++index) {
     const ChunkLocation& chunk = chunks[index];
     if (contents[index].size() == chunk.size && ComputeChecksum(contents[index]) == chunk.checksum) continue;

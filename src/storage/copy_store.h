@@ -12,12 +12,19 @@
 
 namespace hexad::storage {
 
+struct CopyChunks {
+  CopyPointer copy;
+  std::vector<ChunkLocation> chunks;
+};
+
 // The node's durable state: its volume epoch and its copies, over the WAL and the manifest. Use it on the main loop.
 //
 // A change takes effect in memory and joins the WAL in one step that does not suspend, so replay repeats the same
 // sequence. In particular, a chunk is either before an epoch entry, and covered by that fence, or after it (I8).
 class CopyStore {
  public:
+  using ChunkContents = absl::StatusOr<std::vector<std::string>>;
+
   struct AppendResult {
     bool has_unknown_segment = false;
     bool has_hole = false;
@@ -31,6 +38,7 @@ class CopyStore {
   void Start();
 
   [[nodiscard]] Wal& GetWal() { return wal_; }
+  [[nodiscard]] const Wal& GetWal() const { return wal_; }
   [[nodiscard]] uint64_t GetIncarnation() const { return manifest_.incarnation(); }
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
@@ -39,6 +47,8 @@ class CopyStore {
   [[nodiscard]] const pb::VolumeEpoch& GetVolumeEpoch() const { return volume_epoch_; }
   [[nodiscard]] Lsn GetDurableLsn() const { return durable_lsn_; }
   [[nodiscard]] Lsn GetMinReadPoint() const { return min_read_point_; }
+  // True if VDL has advanced within the last maintenance period.
+  [[nodiscard]] bool IsVolumeCommitting() const;
   [[nodiscard]] pb::VolumeProgress GetProgress() const;
   // Applies the cuts of a newer epoch, and ignores an older one. Call WaitUntilEpochIsDurable before reporting.
   void EnterEpoch(const pb::VolumeEpoch& volume_epoch);
@@ -67,7 +77,9 @@ class CopyStore {
   // epoch. Does not suspend.
   absl::StatusOr<AppendResult> AppendChunks(std::string_view chunks);
   // Reads and verifies chunks. After DataLoss, the copy no longer lists the damaged chunk. Suspends if it must.
-  absl::StatusOr<std::vector<std::string>> ReadChunks(SegmentCopy& copy, std::span<const ChunkLocation> chunks);
+  ChunkContents ReadChunks(SegmentCopy& copy, std::span<const ChunkLocation> chunks);
+  // The same for several copies, in one pass over the WAL.
+  std::vector<ChunkContents> ReadChunks(std::span<const CopyChunks> requests);
   // Indexes a chunk from ReadChunks, unless it no longer follows the copy's `indexed_lsn`.
   void IndexChunk(SegmentCopy& copy, std::string_view encoded_chunk);
   [[nodiscard]] uint64_t GetIndexedBytes() const;
@@ -104,6 +116,8 @@ class CopyStore {
   // These take the chunk that DecodeChunk saw last.
   void LinkChunk(SegmentCopy& copy, Lsn previous, const ChunkLocation& location, bool has_memory);
   void IndexRecords(SegmentCopy& copy, const ChunkLocation& location);
+  ChunkContents VerifyChunks(SegmentCopy& copy, std::span<const ChunkLocation> chunks,
+                             std::vector<std::string> contents);
   void LogReadPoints();
   void AdvanceScls();
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
@@ -122,6 +136,7 @@ class CopyStore {
   pb::VolumeEpoch volume_epoch_;
   WalPosition epoch_position_ = 0;
   Lsn durable_lsn_;
+  TimePoint durable_lsn_time_ = TimePoint::min();
   Lsn min_read_point_;
   Lsn logged_durable_lsn_;
   RedoBlockPool block_pool_;

@@ -65,7 +65,12 @@ const pb::Copy* FindCopyOnNode(const QuorumRule& rule, const pb::Copy& other_cop
 
 Gossip::Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
                const Materializer& materializer)
-    : store_(store), options_(options), peers_(peers), transfer_(transfer), materializer_(materializer) {}
+    : store_(store),
+      options_(options),
+      peers_(peers),
+      transfer_(transfer),
+      materializer_(materializer),
+      throttle_(store, options) {}
 
 void Gossip::Start() {
   RepairIncompleteCopies();
@@ -313,6 +318,8 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded()) {
+    throttle_.WaitForBudget(options_.background_write_bytes);
+    request.set_yields_to_commits(store_.IsVolumeCommitting());
     const Lsn tail = copy.chain.GetTail();
     range.set_after_lsn(tail.GetValue());
     range.set_last_lsn(std::min(source.GetScl(), copy.chain.GetHoleEnd().value_or(Lsn::GetMax())).GetValue());

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/catch_up_throttle.h"
 #include "storage/copy_store.h"
 #include "storage/materializer.h"
 #include "storage/page_transfer.h"
@@ -59,6 +60,8 @@ class Gossip {
   PeerDirectory& peers_;
   PageTransfer& transfer_;
   const Materializer& materializer_;
+  // Separate from that of pages, so that a short hole does not wait behind a transfer.
+  CatchUpThrottle throttle_;
   std::map<std::string, Semaphore> connection_attempts_by_site_;
   size_t idle_period_count_ = 0;
   uint64_t fetched_bytes_ = 0;

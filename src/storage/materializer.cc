@@ -20,8 +20,6 @@ constexpr double kOverloadPressure = 1;
 // When other redo fills most of the memory, materialization starts at a lower pressure.
 constexpr double kFullMemoryRatio = 0.75;
 constexpr double kFullMemoryStartPressure = 0.05;
-// Materializable chunks are indexed up to this ratio of the memory, so that other redo cannot block them for good.
-constexpr double kMaxMemoryRatio = 1.125;
 
 // Redo is materialized at least this much faster than it arrives.
 constexpr double kMinSpeedRatio = 1.2;
@@ -65,7 +63,6 @@ void Materializer::Start() {
       Sleep(options_.maintenance_period);
     }
   });
-  Spawn([this] { IndexChunks(); });
   Spawn([this] { RunJobs(); });
 }
 
@@ -117,37 +114,6 @@ Duration Materializer::GetAcknowledgementDelay() const {
 }
 
 bool Materializer::IsOverloaded() const { return GetPressure() > kOverloadPressure; }
-
-void Materializer::IndexChunks() {
-  while (true) {
-    bool has_progress = false;
-    bool is_blocked = false;
-    for (const CopyPointer& copy : store_.ListCopies()) {
-      if (!copy->HasPages() || copy->indexed_lsn == copy->chain.GetTail()) continue;
-      (IndexNextChunks(*copy) ? has_progress : is_blocked) = true;
-    }
-    if (has_progress) continue;
-    // While memory is full, every append notifies the event.
-    if (is_blocked) Sleep(options_.maintenance_period / 10);
-    store_.GetUnindexedChunkEvent().Wait(is_blocked ? GetTime() + options_.maintenance_period : kNoDeadline);
-  }
-}
-
-bool Materializer::IndexNextChunks(SegmentCopy& copy) {
-  const uint64_t indexed_bytes = store_.GetIndexedBytes();
-  // A copy with no indexed redo always gets one batch. Other redo can overshoot the limit, and may stay until a
-  // recovery that this node, once overloaded, would block.
-  if (indexed_bytes >= options_.redo_memory_bytes * kMaxMemoryRatio && copy.indexed_bytes > 0) return false;
-  const Lsn last = indexed_bytes < options_.redo_memory_bytes ? Lsn::GetMax() : store_.GetMaterializableLsn(copy);
-  const std::vector<ChunkLocation> chunks =
-      copy.chain.ListChunks(copy.indexed_lsn, last, options_.max_fetch_bytes, options_.max_fetch_chunk_count);
-  if (chunks.empty()) return false;
-  RecordProbe("storage.indexed_from_wal");
-  const absl::StatusOr<std::vector<std::string>> contents = store_.ReadChunks(copy, chunks);
-  if (!contents.ok()) return false;
-  for (const std::string& chunk : *contents) store_.IndexChunk(copy, chunk);
-  return true;
-}
 
 void Materializer::RunJobs() {
   while (true) {

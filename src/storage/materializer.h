@@ -45,9 +45,6 @@ class Materializer {
   void MeasureRedoRate();
   [[nodiscard]] double GetPressure() const;
   void UpdatePageInterval();
-  // Indexes the chunks that are only in the WAL, as memory allows.
-  void IndexChunks();
-  bool IndexNextChunks(SegmentCopy& copy);
 
   void RunJobs();
   [[nodiscard]] Lsn GetTargetLsn(const SegmentCopy& copy) const;

@@ -49,6 +49,12 @@ std::vector<PageIndex> PageStore::ListPages(PageIndex begin, PageIndex end, Lsn 
   return pages;
 }
 
+uint64_t PageStore::GetImageBytes(std::span<const PageIndex> pages) const {
+  uint64_t total_bytes = 0;
+  for (const PageIndex page : pages) total_bytes += locations_[page].size;
+  return total_bytes;
+}
+
 void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obsolete_files) {
   const size_t slot_index = std::ranges::find(slots_, nullptr, &Slot::file) - slots_.begin();
   if (slot_index == slots_.size()) slots_.emplace_back();

@@ -29,6 +29,8 @@ class PageStore {
   [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages, ReadMode mode = ReadMode::kDirect) const;
   // The stored pages in [begin, end), except some whose LSN is at most `changed_after`.
   [[nodiscard]] std::vector<PageIndex> ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const;
+  // `pages` are stored.
+  [[nodiscard]] uint64_t GetImageBytes(std::span<const PageIndex> pages) const;
   // Above the index of every stored page.
   [[nodiscard]] PageIndex GetPageLimit() const { return locations_.size(); }
 

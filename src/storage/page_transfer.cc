@@ -23,7 +23,7 @@ struct PageTransfer::Job {
 };
 
 PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop,
-                           TransferThrottle& throttle)
+                           CatchUpThrottle& throttle)
     : store_(store), options_(options), background_loop_(background_loop), throttle_(throttle) {}
 
 bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
@@ -61,6 +61,8 @@ bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> so
 
 // Returns at the source's first failure, and leaves that stripe to the others.
 void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
+  // The size of a stripe is known only afterwards, so each is charged like the previous one.
+  uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
   while (job.copy.IsUsable() && (!job.stripes.empty() || job.running_count > 0)) {
     if (job.stripes.empty()) {
       job.stripe_condition.Wait();
@@ -69,22 +71,24 @@ void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
     const PageIndex first_page = job.stripes.front();
     job.stripes.pop_front();
     ++job.running_count;
-    const absl::Status status = FetchStripe(job, source, first_page);
+    throttle_.WaitForBudget(stripe_bytes);
+    const absl::StatusOr<uint64_t> received_bytes = FetchStripe(job, source, first_page);
     --job.running_count;
     job.stripe_condition.NotifyAll();
-    if (!status.ok()) {
+    if (!received_bytes.ok()) {
       spdlog::debug("segment {}: fetching pages from {} failed: {}", job.copy.segment,
-                    source.peer->page_client.GetAddress(), status.ToString());
+                    source.peer->page_client.GetAddress(), received_bytes.status().ToString());
       job.stripes.push_back(first_page);
       return;
     }
+    stripe_bytes = *received_bytes;
     pb::NodeStatus::Transfer& transfer = *job.copy.transfer;
     transfer.set_copied_bytes(
         std::min(transfer.total_bytes(), transfer.copied_bytes() + options_.transfer_page_count * kPageBytes));
   }
 }
 
-absl::Status PageTransfer::FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page) {
+absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page) {
   pb::FetchPagesRequest request;
   *request.mutable_copy() = CreateCopyReference(job.copy.segment, source.description.status().copy_id());
   request.set_changed_after(job.copy.chain.GetBase().GetValue());
@@ -110,8 +114,7 @@ absl::Status PageTransfer::FetchStripe(Job& job, const PeerCopy& source, PageInd
   HEXAD_RETURN_IF_ERROR(status);
   // The images may be newer than this node's minimum read point, but not than the source's.
   store_.AdoptProgress(progress);
-  throttle_.WaitForBudget(received_bytes);
-  return absl::OkStatus();
+  return received_bytes;
 }
 
 }  // namespace hexad::storage

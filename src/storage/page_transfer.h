@@ -2,9 +2,9 @@
 
 #include <span>
 
+#include "storage/catch_up_throttle.h"
 #include "storage/copy_store.h"
 #include "storage/peer_directory.h"
-#include "storage/transfer_throttle.h"
 
 namespace hexad::storage {
 
@@ -16,7 +16,7 @@ namespace hexad::storage {
 // ends at a base that they reach. Catching up therefore converges under any load.
 class PageTransfer {
  public:
-  PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop, TransferThrottle& throttle);
+  PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop, CatchUpThrottle& throttle);
 
   // Each source's base is above the copy's. Returns false if they all fail, or if the copy is busy. Suspends.
   bool TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
@@ -25,12 +25,13 @@ class PageTransfer {
   struct Job;
 
   void FetchStripes(Job& job, const PeerCopy& source);
-  absl::Status FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page);
+  // Returns the size of the images.
+  absl::StatusOr<uint64_t> FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page);
 
   CopyStore& store_;
   const StorageOptions& options_;
   EventLoop& background_loop_;
-  TransferThrottle& throttle_;
+  CatchUpThrottle& throttle_;
 };
 
 }  // namespace hexad::storage

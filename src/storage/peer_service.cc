@@ -18,7 +18,7 @@ absl::Status RefuseCopy(const pb::CopyReference& copy, Lsn lsn) {
 
 }  // namespace
 
-PeerService::PeerService(CopyStore& store, MembershipFollower& memberships, TransferThrottle& throttle)
+PeerService::PeerService(CopyStore& store, MembershipFollower& memberships, CatchUpThrottle& throttle)
     : store_(store), memberships_(memberships), throttle_(throttle) {}
 
 void PeerService::AddHandlers(RpcServer& server) {
@@ -63,19 +63,18 @@ absl::Status PeerService::HandleFetchPages(const pb::FetchPagesRequest& request,
   }
   const Lsn changed_after = Lsn::FromValue(request.changed_after());
   const PageIndex begin = request.first_page_index();
-  StoredImages stored =
-      copy->pages.ReadImages(copy->pages.ListPages(begin, begin + request.page_count(), changed_after));
+  // During the wait, these pages can only become newer, and any others change only above `min_base`.
+  const std::vector<PageIndex> pages = copy->pages.ListPages(begin, begin + request.page_count(), changed_after);
+  if (!pages.empty()) throttle_.WaitForBudget(copy->pages.GetImageBytes(pages));
+  StoredImages stored = copy->pages.ReadImages(pages);
   if (!stored.damaged_pages.empty()) {
     store_.ReportDamagedPages(*copy, stored.damaged_pages);
     return RefuseCopy(request.copy(), min_base);
   }
-  uint64_t total_bytes = 0;
   for (std::string& image : stored.images) {
-    total_bytes += image.size();
     if (GetPageImageHeader(image).lsn > changed_after) reply.add_images(std::move(image));
   }
   *reply.mutable_progress() = store_.GetProgress();
-  throttle_.WaitForBudget(total_bytes);
   return absl::OkStatus();
 }
 

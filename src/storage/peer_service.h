@@ -1,17 +1,17 @@
 #pragma once
 
 #include "protocol/rpc_server.h"
+#include "storage/catch_up_throttle.h"
 #include "storage/copy_store.h"
 #include "storage/membership_follower.h"
 #include "storage/peer.pb.h"
-#include "storage/transfer_throttle.h"
 
 namespace hexad::storage {
 
 // Serves the calls of storage/peer.proto.
 class PeerService {
  public:
-  PeerService(CopyStore& store, MembershipFollower& memberships, TransferThrottle& throttle);
+  PeerService(CopyStore& store, MembershipFollower& memberships, CatchUpThrottle& throttle);
 
   void AddHandlers(RpcServer& server);
 
@@ -22,7 +22,7 @@ class PeerService {
 
   CopyStore& store_;
   MembershipFollower& memberships_;
-  TransferThrottle& throttle_;
+  CatchUpThrottle& throttle_;
 };
 
 }  // namespace hexad::storage

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "protocol/relay_server.h"
+#include "runtime/fiber.h"
 #include "storage/append_stream.h"
+#include "storage/chunk_indexer.h"
 #include "storage/peer_service.h"
 #include "storage/scrubber.h"
 #include "storage/startup.h"
@@ -23,19 +25,21 @@ class StorageNode::Components {
         store_(std::move(store)),
         background_loop_(environment.CreateEventLoop("materializer")),
         peers_(environment.GetNetwork(), background_loop_),
-        throttle_(options),
+        page_throttle_(*store_, options, options.loaded_transfer_bytes_per_second),
+        indexer_(*store_, options),
         materializer_(*store_, options, background_loop_),
-        transfer_(*store_, options, background_loop_, throttle_),
+        transfer_(*store_, options, background_loop_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, materializer_),
         scrubber_(*store_, options, peers_),
         memberships_(cluster_store, *store_, options, peers_, gossip_),
         volume_service_(environment, *store_, options, materializer_, gossip_, memberships_),
-        peer_service_(*store_, memberships_, throttle_) {}
+        peer_service_(*store_, memberships_, page_throttle_) {}
 
   absl::Status Start(const metadata::NodeView& view, bool is_disk_trusted) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
     store_->Start();
     memberships_.Start(view, is_disk_trusted);
+    indexer_.Start();
     materializer_.Start();
     gossip_.Start();
     scrubber_.Start();
@@ -46,7 +50,7 @@ class StorageNode::Components {
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
-      return AppendStream(*store_, options_, materializer_, gossip_, memberships_, throttle_, channel).Serve(request);
+      return AppendStream(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
     });
     server_.HandleStreams<pb::OpenRelay>([this](const pb::OpenRelay& request, Channel& channel) {
       return ServeRelay(environment_.GetNetwork(), request, channel);
@@ -104,7 +108,8 @@ class StorageNode::Components {
   std::unique_ptr<CopyStore> store_;
   EventLoop& background_loop_;
   PeerDirectory peers_;
-  TransferThrottle throttle_;
+  CatchUpThrottle page_throttle_;
+  ChunkIndexer indexer_;
   Materializer materializer_;
   PageTransfer transfer_;
   Gossip gossip_;

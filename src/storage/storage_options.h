@@ -35,7 +35,7 @@ struct StorageOptions {
   // New WAL files are zero-filled no faster than this, and only until they are needed. See journal/wal_latency.md.
   uint64_t wal_fill_bytes_per_second = uint64_t{2} << 20;
   // One WAL write takes no further entry beyond this size. Appends wait while four times as much is not durable.
-  size_t max_wal_group_bytes = size_t{4} << 20;
+  size_t max_wal_group_bytes = size_t{1} << 20;
   // The newest part of the WAL is kept for lagging peers, even if it is materialized.
   uint64_t retained_wal_bytes = uint64_t{256} << 20;
 
@@ -71,11 +71,13 @@ struct StorageOptions {
   // Bound one read of chunks from the WAL.
   size_t max_fetch_bytes = size_t{2} << 20;
   size_t max_fetch_chunk_count = 1024;
+  // While the volume is committing, a peer fetches only this many, or `background_write_bytes`: each is one disk read.
+  size_t loaded_fetch_chunk_count = 16;
 
   // A page transfer keeps this many requests, of this many pages each, outstanding at every source.
-  size_t transfer_requests_per_peer = 3;
-  size_t transfer_page_count = 128;
-  // Caps the pages that the node sends and receives while it is taking commits. Otherwise there is no cap.
+  size_t transfer_requests_per_peer = 4;
+  size_t transfer_page_count = 64;
+  // Caps the pages that the node sends and receives while the volume is committing. Otherwise there is no cap.
   uint64_t loaded_transfer_bytes_per_second = uint64_t{200} << 20;
 
   // Pages in one DigestPagesReply.

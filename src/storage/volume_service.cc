@@ -73,6 +73,9 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
 }
 
 absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, pb::ReadTailReply& reply) {
+  const size_t max_bytes = request.yields_to_commits() ? options_.background_write_bytes : options_.max_fetch_bytes;
+  const size_t max_count =
+      request.yields_to_commits() ? options_.loaded_fetch_chunk_count : options_.max_fetch_chunk_count;
   std::string& output = *reply.mutable_chunks();
   for (const pb::ReadTailRequest::Range& range : request.ranges()) {
     HEXAD_RETURN_IF_ERROR(CheckEpoch(request.epoch()));
@@ -85,11 +88,10 @@ absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, p
       return MakeError(absl::StatusCode::kOutOfRange, "chunks from {} to {} were requested, but the copy has {} to {}",
                        after, last, copy->chain.GetStart(), copy->chain.GetScl());
     }
-    const std::vector<ChunkLocation> chunks =
-        copy->chain.ListChunks(after, last, options_.max_fetch_bytes - output.size(), options_.max_fetch_chunk_count);
+    const std::vector<ChunkLocation> chunks = copy->chain.ListChunks(after, last, max_bytes - output.size(), max_count);
     HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> contents, store_.ReadChunks(*copy, chunks));
     for (const std::string& chunk : contents) output += chunk;
-    if (output.size() >= options_.max_fetch_bytes || chunks.size() == options_.max_fetch_chunk_count) break;
+    if (output.size() >= max_bytes || chunks.size() == max_count) break;
   }
   return CheckEpoch(request.epoch());
 }

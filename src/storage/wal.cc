@@ -14,6 +14,9 @@ constexpr size_t kMaxBufferedGroups = 4;
 constexpr uint64_t kFileSizeDivisor = 4;
 // Zero-filling of the next file ends when this fraction of the current one is left, so that it is ready in time.
 constexpr uint64_t kFileReserveDivisor = 8;
+constexpr int kLatencySampleCount = 8;
+// A longer write, such as one during which the process was paused, says nothing about the next.
+constexpr Duration kMaxLatencySample = 10ms;
 
 }  // namespace
 
@@ -184,6 +187,7 @@ void Wal::WriteGroups() {
     WalFile& file = files_.at(GetWalFile(group.GetPosition()));
     const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
     const absl::Status status = file.file->WriteDurably({GetWalOffset(group.GetPosition()), group.GetBytes()});
+    write_latency_ += (std::min(GetTime() - *start_time, kMaxLatencySample) - write_latency_) / kLatencySampleCount;
     request_start_times_.erase(start_time);
     if (!status.ok()) ExitOnDiskError(environment_, status, GetWalFileName(file.number));
 

@@ -66,6 +66,8 @@ class Wal {
   [[nodiscard]] WalFileNumber FindFileWithin(uint64_t bytes) const;
   [[nodiscard]] uint64_t GetFileBytes() const;
   [[nodiscard]] uint64_t GetSyncCount() const { return sync_count_; }
+  // A moving average.
+  [[nodiscard]] Duration GetWriteLatency() const { return write_latency_; }
 
  private:
   struct WalFile {
@@ -106,6 +108,7 @@ class Wal {
   ConditionVariable durable_condition_;
   bool is_stopped_ = false;
   uint64_t sync_count_ = 0;
+  Duration write_latency_{};
   // Of the reads and the write that are in flight, oldest first.
   std::list<TimePoint> request_start_times_;
 };

@@ -32,6 +32,23 @@ TEST_F(GossipTest, FillsAHoleAsSoonAsItIsSeen) {
   });
 }
 
+TEST_F(GossipTest, ThrottlesALongHoleOnlyWhileVdlAdvances) {
+  GetOptions().gossip_period = 1h;
+  GetOptions().retained_wal_bytes = 16 << 20;
+  RunTest([&] {
+    for (const bool is_committing : {false, true}) {
+      CommitChunks(kOtherVoters, 100);
+      // Node 0 learns the VDL from this frame, and the hole from the next.
+      SendChunks({0}, "");
+      if (!is_committing) Sleep(2 * GetOptions().maintenance_period);
+      SendChunks(kVoters, GetModel().CreateChunk(5, kPageCount));
+      ASSERT_TRUE(WaitUntilLevel(0));
+      EXPECT_EQ(GetProbeCount("storage.catch_up_throttled") > 0, is_committing);
+      EXPECT_TRUE(HasPages(0));
+    }
+  });
+}
+
 TEST_F(GossipTest, FindsAMissingTailWithNoWriter) {
   RunTest([&] {
     CommitChunks({1, 2, 3, 4}, 5);
