@@ -55,7 +55,7 @@ struct DiskSpace {
   uint64_t available_bytes;
 };
 
-// The process's data directory, which is flat. Every operation suspends. Creations, renames and removals are
+// The process's data directory, which is flat. Every operation may suspend. Creations, renames and removals are
 // durable only after SyncDirectory.
 class Disk {
  public:

@@ -327,6 +327,7 @@ absl::StatusOr<ChunkLocation> CopyStore::DecodeChunk(const Chunk& chunk) {
 void CopyStore::LinkChunk(SegmentCopy& copy, Lsn previous, const ChunkLocation& location, bool has_memory) {
   const bool extends_chain = previous == copy.chain.GetTail();
   copy.chain.AddChunk(previous, location);
+  new_chunk_event_.Notify();
   if (!extends_chain || copy.is_log_only) return;
   if (has_memory && previous == copy.indexed_lsn) IndexRecords(copy, location);
   if (copy.indexed_lsn < copy.chain.GetTail()) unindexed_chunk_event_.Notify();
@@ -420,6 +421,7 @@ void CopyStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> files, 
   copy.chain.AdvanceBase(copy.manifest_base);
   AlignRedoWithChain(copy);
   AdvanceScls();
+  new_chunk_event_.Notify();
   unindexed_chunk_event_.Notify();
 }
 

@@ -84,6 +84,8 @@ class CopyStore {
   void IndexChunk(SegmentCopy& copy, std::string_view encoded_chunk);
   [[nodiscard]] uint64_t GetIndexedBytes() const;
   [[nodiscard]] RedoBlockPool& GetBlockPool() { return block_pool_; }
+  // Notified when a copy gains a chunk, or its chain may have.
+  [[nodiscard]] Event& GetNewChunkEvent() { return new_chunk_event_; }
   // Notified when a chain gains a chunk that is not indexed.
   [[nodiscard]] Event& GetUnindexedChunkEvent() { return unindexed_chunk_event_; }
 
@@ -142,6 +144,7 @@ class CopyStore {
   RedoBlockPool block_pool_;
   std::map<SegmentId, CopyPointer> copies_;
   ConditionVariable change_condition_;
+  Event new_chunk_event_;
   Event unindexed_chunk_event_;
 
   std::string decompression_buffer_;

@@ -25,6 +25,12 @@ constexpr double kFullMemoryStartPressure = 0.05;
 constexpr double kMinSpeedRatio = 1.2;
 constexpr double kRateSmoothing = 0.1;
 
+// Bound the redo memory that is faulted in ahead of need.
+constexpr size_t kMaxReserveBytes = size_t{64} << 20;
+constexpr size_t kReserveDivisor = 8;
+// A node with no redo waits this many further maintenance periods, or until a chunk arrives.
+constexpr int kIdleSlowdown = 20;
+
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
 constexpr size_t kPrefetchDistance = 8;
@@ -54,16 +60,23 @@ Materializer::Materializer(CopyStore& store, const StorageOptions& options, Even
     : store_(store), options_(options), background_loop_(background_loop) {}
 
 void Materializer::Start() {
-  Spawn([this] {
-    while (true) {
-      MeasureRedoRate();
-      MeasureBacklog();
-      store_.GetBlockPool().AdjustReserve(background_loop_);
-      measurement_event_.Notify();
-      Sleep(options_.maintenance_period);
-    }
-  });
+  Spawn([this] { RunMaintenance(); });
   Spawn([this] { RunJobs(); });
+}
+
+void Materializer::RunMaintenance() {
+  RedoBlockPool& pool = store_.GetBlockPool();
+  while (true) {
+    MeasureRedoRate();
+    MeasureBacklog();
+    pool.AdjustReserve(background_loop_, std::min(kMaxReserveBytes, options_.redo_memory_bytes / kReserveDivisor));
+    measurement_event_.Notify();
+    // These wake-ups would be a large part of an idle node's cost.
+    if (is_idle_ && backlog_.total_bytes == 0 && pool.GetPooledBytes() == 0) {
+      store_.GetNewChunkEvent().Wait(GetTime() + kIdleSlowdown * options_.maintenance_period);
+    }
+    Sleep(options_.maintenance_period);
+  }
 }
 
 void Materializer::MeasureBacklog() {

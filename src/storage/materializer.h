@@ -41,6 +41,7 @@ class Materializer {
   // Changes the images of pages[first_index] and onward. Appends the pages for which that fails to `damaged_pages`.
   using TransformImages = std::function<void(size_t first_index, StoredImages& batch)>;
 
+  void RunMaintenance();
   void MeasureBacklog();
   void MeasureRedoRate();
   [[nodiscard]] double GetPressure() const;

@@ -68,25 +68,29 @@ void RedoSnapshot::PrefetchRecord(RedoAddress address) const {
   __builtin_prefetch(record + kHeaderBytes + kCacheLineBytes / 2);
 }
 
+// Reads the records twice, which costs less than the first touch of a list of their pages.
 PageRecords RedoSnapshot::GroupByPage(Lsn after, RedoAddress end) const {
-  std::vector<std::pair<PageIndex, RedoAddress>> records;
+  const auto visit_records = [&](const auto& visit) {
+    for (RedoAddress address = 1; address < end; address = GetNextRecord(address, end)) {
+      const Header header = GetHeader(address);
+      if (header.lsn > after) visit(header.page, address);
+    }
+  };
   // The record count of each page, and later the offset of its next record.
   std::vector<uint32_t> counters;
-  for (RedoAddress address = 1; address < end; address = GetNextRecord(address, end)) {
-    const Header header = GetHeader(address);
-    if (header.lsn <= after) continue;
-    if (header.page >= counters.size()) counters.resize(header.page + size_t{1});
-    ++counters[header.page];
-    records.emplace_back(header.page, address);
-  }
-  PageRecords grouped{.offsets = {0}, .records = std::vector<RedoAddress>(records.size())};
+  visit_records([&](PageIndex page, RedoAddress) {
+    if (page >= counters.size()) counters.resize(page + size_t{1});
+    ++counters[page];
+  });
+  PageRecords grouped{.offsets = {0}};
   for (PageIndex page = 0; page < counters.size(); ++page) {
     if (counters[page] == 0) continue;
     const uint32_t offset = grouped.offsets.back();
     grouped.pages.push_back(page);
     grouped.offsets.push_back(offset + std::exchange(counters[page], offset));
   }
-  for (const auto& [page, address] : records) grouped.records[counters[page]++] = address;
+  grouped.records.resize(grouped.offsets.back());
+  visit_records([&](PageIndex page, RedoAddress address) { grouped.records[counters[page]++] = address; });
   return grouped;
 }
 
@@ -114,7 +118,7 @@ void RedoIndex::AddBlock(RedoBlockPool& pool) {
   auto blocks = std::make_shared<RedoSnapshot::Blocks>(*snapshot_.blocks_);
   if (!blocks->empty()) std::memset(snapshot_.GetPointer(end_), 0, kHeaderBytes);
   end_ = GetBlockAddress(blocks->size());
-  blocks->push_back(pool.AllocateBlock(/*prefers_huge_page=*/!blocks->empty()));
+  blocks->push_back(pool.AllocateBlock(/*is_first_block=*/blocks->empty()));
   snapshot_.blocks_ = std::move(blocks);
 }
 

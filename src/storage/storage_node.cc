@@ -97,6 +97,8 @@ class StorageNode::Components {
     sink.AddGauge("hexad_storage_page_file_bytes", "Size of the page files.", store_->GetPageFileBytes());
     sink.AddGauge("hexad_storage_backlog_bytes", "Redo that is not yet materialized.", backlog.total_bytes);
     sink.AddGauge("hexad_storage_redo_memory_bytes", "Backlog that is held in memory.", store_->GetIndexedBytes());
+    sink.AddGauge("hexad_storage_redo_pool_bytes", "Memory for redo, used or free.",
+                  store_->GetBlockPool().GetPooledBytes());
     sink.AddGauge("hexad_storage_held_bytes", "Backlog held by the minimum read point.", backlog.held_bytes);
     sink.AddGauge("hexad_storage_acknowledgement_delay_seconds", "Backpressure applied to the writer.",
                   std::chrono::duration<double>(materializer_.GetAcknowledgementDelay()).count());

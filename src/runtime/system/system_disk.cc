@@ -125,12 +125,11 @@ class SystemDisk final : public Disk {
     return pool_.RunFunction([&] { return CheckResult(fsync(directory_.GetNumber()), "sync", ""); });
   }
 
+  // A local file system answers from memory, so this needs no thread of the pool.
   absl::StatusOr<DiskSpace> GetSpace() override {
-    return pool_.RunFunction([&]() -> absl::StatusOr<DiskSpace> {
-      struct statvfs space{};
-      HEXAD_RETURN_IF_ERROR(CheckResult(fstatvfs(directory_.GetNumber(), &space), "get the free space of", ""));
-      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
-    });
+    struct statvfs space{};
+    HEXAD_RETURN_IF_ERROR(CheckResult(fstatvfs(directory_.GetNumber(), &space), "get the free space of", ""));
+    return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
   }
 
  private:

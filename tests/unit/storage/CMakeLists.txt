@@ -1,5 +1,6 @@
 hexad_add_test(storage_test
-  SOURCES file_remover_test.cc gossip_test.cc redo_index_test.cc storage_node_test.cc test_cluster.cc wal_test.cc
+  SOURCES file_remover_test.cc gossip_test.cc redo_block_pool_test.cc redo_index_test.cc storage_node_test.cc
+          test_cluster.cc wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)
 
 find_package(benchmark REQUIRED)
