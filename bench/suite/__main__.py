@@ -29,6 +29,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "ledger": peer_scenarios.measure_ledger,
     "stall": fault_scenarios.measure_stalled_node,
     "site": fault_scenarios.measure_site_outage,
+    "return": fault_scenarios.measure_site_return,
     "repair": fault_scenarios.measure_repair,
     "hot": throughput_scenarios.measure_hot_account,
     "redo": throughput_scenarios.measure_redo,

@@ -1,7 +1,9 @@
 """Scenarios in which processes stall, fail or change role under load."""
 
 import itertools
+import statistics
 import threading
+import time
 from collections.abc import Callable, Iterator
 
 from harness import Cluster
@@ -14,10 +16,28 @@ STALL_DURATION_S = 3
 MAX_REPAIR_DURATION_S = 120
 # Longer than the controller's site_outage_delay, and than a failover.
 MIN_FAULT_DURATION_S = 10
+# The peers keep the log of a shorter outage by default, so the site would return without a page transfer.
+MIN_UNSCALED_OUTAGE_DURATION_S = 120
 
 
 def get_writer_site(cluster: Cluster) -> str:
     return str(cluster.get_process_config(cluster.wait_for_writer())["site"])
+
+
+def select_remote_site(cluster: Cluster) -> str:
+    return "b" if get_writer_site(cluster) == "c" else "c"
+
+
+def wait_until_caught_up(cluster: Cluster, end_event: threading.Event) -> bool:
+    """Waits until each full copy has what any copy had at the previous poll. Returns False if `end_event` is set."""
+    highest_scls: list[int] = []
+    while not end_event.wait(0.5):
+        segments = cluster.get_status()["segments"]
+        scls = [[int(copy["scl"]) for copy in segment["copies"] if not copy["log_only"]] for segment in segments]
+        if highest_scls and all(min(copy_scls) >= highest for copy_scls, highest in zip(scls, highest_scls)):
+            return True
+        highest_scls = [max(copy_scls) for copy_scls in scls]
+    return False
 
 
 def measure_stalled_node(context: Context) -> Iterator[Result]:
@@ -40,7 +60,7 @@ def measure_stalled_node(context: Context) -> Iterator[Result]:
 def measure_site_outage(context: Context) -> Iterator[Result]:
     """--rate with every process of a site other than the writer's killed during the warm-up."""
     with context.start_cluster() as cluster:
-        site = "b" if get_writer_site(cluster) == "c" else "c"
+        site = select_remote_site(cluster)
 
         def kill_site(_: threading.Event) -> bool:
             cluster.kill_processes(*cluster.list_names(site=site))
@@ -49,6 +69,33 @@ def measure_site_outage(context: Context) -> Iterator[Result]:
         duration_s = max(context.duration_s, MIN_FAULT_DURATION_S)
         flags = {"rate": context.target_rate, "duration": duration_s, "read_dsn": list_replica_dsns(cluster, site)}
         yield run_generator(context, cluster, "site down", kill_site, **flags)
+
+
+def measure_site_return(context: Context) -> Iterator[Result]:
+    """A third of --rate while a site is paused for --duration, and until it has caught up."""
+    outage_s = max(context.duration_s, 2 * MIN_FAULT_DURATION_S)
+    scaled_settings = {"storage.max_redo_age": f"{outage_s * 2 // 3}s", "storage.retained_wal_size": "32MiB"}
+    with context.start_cluster(scaled_settings if outage_s < MIN_UNSCALED_OUTAGE_DURATION_S else {}) as cluster:
+        site = select_remote_site(cluster)
+        catch_up_durations_s = []
+
+        def pause_site(end_event: threading.Event) -> bool:
+            cluster.pause_processes(*cluster.list_names(site=site))
+            end_event.wait(outage_s)
+            cluster.resume_processes(*cluster.list_names(site=site))
+            return_time = time.monotonic()
+            if wait_until_caught_up(cluster, end_event):
+                catch_up_durations_s.append(time.monotonic() - return_time)
+            return True
+
+        duration_s = outage_s + MAX_REPAIR_DURATION_S
+        flags = {"rate": context.moderate_rate, "duration": duration_s, "read_dsn": list_replica_dsns(cluster, site)}
+        result = run_generator(context, cluster, "site returns", pause_site, warmup=1, **flags)
+    p99s_ms = [second["p99_ms"] for second in result.figures["series"]]
+    result.note = f"p99 by second: median {statistics.median(p99s_ms[:outage_s]):.1f} in the outage, "
+    result.note += f"worst {max(p99s_ms[outage_s:], default=0):.0f} after, "
+    result.note += f"caught up in {catch_up_durations_s[0]:.1f} s" if catch_up_durations_s else "UNFINISHED"
+    yield result
 
 
 def measure_repair(context: Context) -> Iterator[Result]:
