@@ -11,6 +11,7 @@
 
 #include "engine/layout.h"
 #include "engine/per_loop.h"
+#include "runtime/processor.h"
 
 namespace hexad::engine {
 
@@ -19,13 +20,12 @@ struct Frame;
 
 // Prefetches a page's header and about a hundred slots.
 inline void PrefetchSlots(const Page& page) {
-  for (size_t line = 0; line < 7; ++line)
-    __builtin_prefetch(reinterpret_cast<const char*>(&page) + line * kCacheLineBytes);
+  for (size_t line = 0; line < 7; ++line) PrefetchLine(reinterpret_cast<const char*>(&page) + line * kCacheLineBytes);
 }
 
 // Prefetches a typical row.
 inline void PrefetchCell(const char* cell) {
-  for (size_t line = 0; line < 3; ++line) __builtin_prefetch(cell + line * kCacheLineBytes, 1);
+  for (size_t line = 0; line < 3; ++line) PrefetchLine(cell + line * kCacheLineBytes);
 }
 
 // Roughly where a typical row will be placed.

@@ -8,6 +8,7 @@
 #include "engine/page_table.h"
 #include "engine/snapshot_manager.h"
 #include "runtime/environment.h"
+#include "runtime/processor.h"
 
 namespace hexad::engine {
 
@@ -26,8 +27,8 @@ class FramePool {
   // Brings a frame, which may be null, and its page's header into the processor's cache, to be written.
   void PrefetchFrame(const Frame* frame) const {
     if (frame == nullptr) return;
-    __builtin_prefetch(frame, 1);
-    __builtin_prefetch(&GetPage(*frame), 1);
+    PrefetchLine(frame);
+    PrefetchLine(&GetPage(*frame));
   }
   PageTable& GetTable() { return table_; }
   ReaderSlots& GetReaderSlots() { return reader_slots_; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "runtime/processor.h"
+
 namespace hexad::engine {
 namespace {
 
@@ -68,7 +70,7 @@ std::string_view BuildInnerCell(Arena& arena, std::string_view key, PageId child
 
 void CellSearch::PrefetchPivots(const Page& node) const {
   for (size_t way = 1; way < kWayCount && !IsFinished(); ++way) {
-    __builtin_prefetch(GetCell(node, GetPivot(begin_, end_, way)).data());
+    PrefetchLine(GetCell(node, GetPivot(begin_, end_, way)).data());
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "engine/frame.h"
 #include "engine/mapped_array.h"
+#include "runtime/processor.h"
 
 namespace hexad::engine {
 
@@ -28,7 +29,7 @@ class PageTable {
         bucket_mask_(std::bit_ceil(frame_count / 3 + 1) - 1),
         buckets_(bucket_mask_ + 1) {}
 
-  void PrefetchBucket(PageId page_id) const { __builtin_prefetch(&buckets_[HashPageId(page_id) & bucket_mask_]); }
+  void PrefetchBucket(PageId page_id) const { PrefetchLine(&buckets_[HashPageId(page_id) & bucket_mask_]); }
 
   // Prefetches the page's frame and its first slots, if its bucket is already in the processor's cache.
   void PrefetchFrame(PageId page_id) const {
@@ -36,7 +37,7 @@ class PageTable {
     for (const auto& slot : buckets_[hash & bucket_mask_].entries) {
       const uint64_t entry = slot.load(std::memory_order_relaxed);
       if ((entry & kTagMask) != GetTag(hash)) continue;
-      __builtin_prefetch(&frames_[entry & ~kTagMask], 1);
+      PrefetchLine(&frames_[entry & ~kTagMask]);
       PrefetchSlots(pages_[entry & ~kTagMask]);
     }
   }

@@ -8,6 +8,7 @@
 #include "engine/lock_holder_table.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/processor.h"
 
 namespace hexad::engine {
 namespace {
@@ -130,7 +131,7 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
   return now;
 }
 
-void RowLocks::PrefetchLock(uint64_t hash) const { __builtin_prefetch(&GetShard(hash), 1); }
+void RowLocks::PrefetchLock(uint64_t hash) const { PrefetchLine(&GetShard(hash)); }
 
 RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits,
                                             WakeupHandler handle_wakeup) {

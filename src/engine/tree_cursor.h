@@ -6,6 +6,7 @@
 
 #include "engine/maintenance_queue.h"
 #include "engine/snapshot_reader.h"
+#include "runtime/processor.h"
 
 namespace hexad::engine {
 
@@ -25,7 +26,7 @@ class TreeCursor {
       if (!ReadNextLeaf()) return false;
     }
     for (size_t line = 0; line < kPrefetchedLinesPerEntry && prefetch_begin_ < prefetch_end_; ++line) {
-      __builtin_prefetch(std::exchange(prefetch_begin_, prefetch_begin_ + kCacheLineBytes));
+      PrefetchLine(std::exchange(prefetch_begin_, prefetch_begin_ + kCacheLineBytes));
     }
     const LeafEntry entry = ParseLeafCell(GetCell(leaf_, is_reverse_ ? --end_index_ : begin_index_++));
     // Field by field: GCC copies a whole view through the stack, and stalls on store forwarding.

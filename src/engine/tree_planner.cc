@@ -4,6 +4,7 @@
 
 #include "engine/overflow.h"
 #include "runtime/probe.h"
+#include "runtime/processor.h"
 
 namespace hexad::engine {
 namespace {
@@ -54,9 +55,9 @@ void TreePlanner::DescribeLeaves(std::span<const TreeWrite> writes) {
     if (index + kPrefetchDistance < writes.size()) {
       const TreeWrite& later_write = writes[index + kPrefetchDistance];
       pool_->GetFrames().PrefetchFrame(later_write.hint.frame);
-      __builtin_prefetch(later_write.key.data());
-      __builtin_prefetch(later_write.value.data());
-      __builtin_prefetch(later_write.value.data() + later_write.value.size());
+      PrefetchLine(later_write.key.data());
+      PrefetchLine(later_write.value.data());
+      PrefetchLine(later_write.value.data() + later_write.value.size());
     }
     const TreeWrite& tree_write = writes[index];
     Frame& next_leaf = LatchLeaf(tree_write, leaf);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/error.h"
+#include "runtime/processor.h"
 
 namespace hexad::engine {
 namespace {
@@ -144,7 +145,7 @@ void WriteSet::HashRows() {
   }
   for (uint32_t index = std::exchange(hashed_row_count_, rows_.size()); index < rows_.size(); ++index) {
     if (index + kPrefetchDistance < rows_.size()) {
-      __builtin_prefetch(&slots_[rows_[index + kPrefetchDistance].hash & (slots_.size() - 1)], 1);
+      PrefetchLine(&slots_[rows_[index + kPrefetchDistance].hash & (slots_.size() - 1)]);
     }
     const Row& row = rows_[index];
     FindSlot(row.tree, row.key, row.hash) = {index, static_cast<uint32_t>(row.hash)};

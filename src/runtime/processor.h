@@ -11,4 +11,11 @@ inline void RelaxProcessor() {
 #endif
 }
 
+// Starts loading the cache line at `address`, which need not be valid.
+inline void PrefetchLine(const void* address) {
+  __builtin_prefetch(address);
+  // GCC finds a function that only prefetches free of side effects, and deletes the calls to it.
+  asm volatile("");
+}
+
 }  // namespace hexad

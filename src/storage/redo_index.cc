@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "runtime/processor.h"
+
 namespace hexad::storage {
 
 // Precedes a record's operations. A header with no LSN ends a block.
@@ -64,8 +66,8 @@ RedoAddress RedoSnapshot::GetNextRecord(RedoAddress address, RedoAddress end) co
 
 void RedoSnapshot::PrefetchRecord(RedoAddress address) const {
   const char* record = GetPointer(address);
-  __builtin_prefetch(record);
-  __builtin_prefetch(record + kHeaderBytes + kCacheLineBytes / 2);
+  PrefetchLine(record);
+  PrefetchLine(record + kHeaderBytes + kCacheLineBytes / 2);
 }
 
 // Reads the records twice, which costs less than the first touch of a list of their pages.
@@ -99,7 +101,7 @@ size_t RedoIndex::GetRecordBytes(const RedoRecord& record) { return CountUnits(r
 void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& pool) {
   for (const RedoRecord& record : records) {
     if (record.page.index >= last_records_.size()) last_records_.resize(record.page.index + size_t{1});
-    __builtin_prefetch(&last_records_[record.page.index]);
+    PrefetchLine(&last_records_[record.page.index]);
   }
   for (const RedoRecord& record : records) {
     const RedoAddress unit_count = CountUnits(record.operations.size());
