@@ -1,8 +1,10 @@
 """The command line, local clusters, deployments from a cluster file, and the installed files."""
 
 import contextlib
+import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 
@@ -53,6 +55,14 @@ def test_up_reports_process_that_cannot_start(create_cluster):
         result = cluster.run_command("local", "up", check=False)
     assert "storage-b2 has exited" in result.stderr and "Address already in use" in result.stderr
     assert not any(map(cluster.get_pid, cluster.list_names()))
+
+
+def test_processes_survive_hangup(create_cluster):
+    cluster = create_cluster()
+    for name in cluster.list_names():
+        os.kill(cluster.get_pid(name), signal.SIGHUP)
+    cluster.run_command("status", "--wait", DEFAULT_TIMEOUT_S)
+    cluster.check_processes()
 
 
 def test_wiped_cluster_starts_empty(create_cluster):

@@ -1,6 +1,7 @@
 // The long-running processes. Their components are never destroyed (runtime/environment.h).
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <memory>
 
 #include "cli/admin/switchover.h"
@@ -146,6 +147,9 @@ void HandOverWriterRole(ClusterClient& client, const ProcessConfig& process) {
 }
 
 [[noreturn]] void RunProcess(ProcessKind kind, const ProcessDirectory& directory) {
+  // The kernel sends it to a process that is paused when its parent, such as `hexad local start`, exits. etcd inherits
+  // the disposition.
+  std::signal(SIGHUP, SIG_IGN);
   const Path file = directory.GetConfigFile();
   const ClusterConfig config = ParseClusterConfig(ParseToml(ReadFile(file), file), DetectMachineResources());
   const ProcessConfig* process = config.FindProcess(config.own_name);
