@@ -115,11 +115,13 @@ class SqlWorkloads:
         parameters = conninfo_to_dict(self.dsn)
         command = ["sysbench", workload, "--db-driver=pgsql", "--auto_inc=off", f"--table-size={self.row_count}"]
         command += [f"--pgsql-{name}={parameters.get(name, '')}" for name in ("host", "port", "user", "password")]
-        command += [f"--pgsql-db={parameters['dbname']}", f"--threads={client_count}", f"--time={self.duration_s}"]
-        output = run_program(*command, "--rand-type=uniform", "run")
+        command += [f"--pgsql-db={parameters['dbname']}", f"--threads={client_count}", f"--time={self.duration_s + 1}"]
+        output = run_program(*command, "--rand-type=uniform", "--report-interval=1", "run")
         row_count = self.fetch_row("SELECT count(*) FROM sbtest1")[0]
         check_answer(f"the row count after {workload}", row_count, self.row_count)
-        return parse_number(r"transactions: +(\d+)", output), parse_number(r"transactions: .*\(([\d.]+)", output)
+        # sysbench's own total includes each thread's JIT compilation and shutdown, which dominate a short run.
+        rates = [float(rate) for rate in re.findall(r"tps: ([\d.]+)", output)]
+        return parse_number(r"transactions: +(\d+)", output), statistics.mean(rates[1:])
 
     def run_tpcb(self, client_count: int) -> tuple[float, float]:
         initial_count = self.fetch_row("SELECT count(*) FROM pgbench_history")[0]
