@@ -1,9 +1,10 @@
 #include "engine/entry_sorter.h"
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cstring>
+
+#include "engine/key_order.h"
 
 namespace hexad::engine {
 namespace {
@@ -34,13 +35,13 @@ size_t GetEntrySize(const char* entry) {
 // Every buffer of entries ends with a word of padding, so this load stays inside it.
 EntrySorter::SortItem EntrySorter::SortItem::FromEntry(const char* entry) {
   const std::string_view key = GetEntryKey(entry);
-  const uint64_t word = boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()));
+  const uint64_t word = LoadOrderedWord(key.data());
   return {key.size() < sizeof(word) ? word & ~(UINT64_MAX >> 8 * key.size()) : word, entry};
 }
 
 bool EntrySorter::SortItem::operator<(const SortItem& other) const {
   if (key_prefix == other.key_prefix) [[unlikely]] {
-    return GetEntryKey(entry) < GetEntryKey(other.entry);
+    return CompareKeys(GetEntryKey(entry), GetEntryKey(other.entry)) < 0;
   }
   return key_prefix < other.key_prefix;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/key_order.h"
 #include "runtime/processor.h"
 
 namespace hexad::engine {
@@ -28,27 +29,6 @@ std::string_view BuildCell(Arena& arena, std::string_view key, bool is_overflow,
   end = std::copy(first_field.begin(), first_field.end(), end);
   std::copy(second_field.begin(), second_field.end(), end);
   return {cell, size};
-}
-
-uint64_t LoadWord(const char* bytes) {
-  uint64_t word = 0;
-  std::memcpy(&word, bytes, sizeof(word));
-  return word;
-}
-
-// memcmp order. Keys are short, so a call to memcmp costs more than the comparison.
-int CompareKeys(std::string_view left, std::string_view right) {
-  const size_t common_size = std::min(left.size(), right.size());
-  size_t offset = 0;
-  for (; offset + sizeof(uint64_t) <= common_size; offset += sizeof(uint64_t)) {
-    const uint64_t left_word = LoadWord(left.data() + offset);
-    const uint64_t right_word = LoadWord(right.data() + offset);
-    if (left_word != right_word) return __builtin_bswap64(left_word) < __builtin_bswap64(right_word) ? -1 : 1;
-  }
-  for (; offset < common_size; ++offset) {
-    if (left[offset] != right[offset]) return static_cast<uint8_t>(left[offset]) - static_cast<uint8_t>(right[offset]);
-  }
-  return static_cast<int>(left.size()) - static_cast<int>(right.size());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/key_order.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
@@ -30,7 +31,7 @@ void Prewriter::PrewriteRuns(absl::FunctionRef<PageId(TreeId)> get_root) {
       run.root = get_root(run.tree);
       run.graft.first_key = GetWrittenKey(run.pending_writes.front());
     }
-    if (IsGap(run.root, run.graft.first_key, GetWrittenKey(run.pending_writes.back()))) {
+    if (IsGap(run.root, run.graft.first_key, run.last_key)) {
       LoadPendingWrites(run);
     } else {
       CloseRun(run);
@@ -86,13 +87,12 @@ void Prewriter::ExtendRun(uint32_t write_index) {
   const bool is_first = run == runs_.end();
   if (is_first) run = runs_.insert(run, {.tree = row.tree, .is_open = row.tree > kCatalogTree});
   if (!run->is_open) return;
-  const bool is_ascending =
-      is_first ||
-      row.key > (run->pending_writes.empty() ? run->graft.last_key : GetWrittenKey(run->pending_writes.back()));
   // The write has been overwritten or discarded.
   if (row.last_write != write_index) return CloseRun(*run);
+  const bool is_ascending = is_first || CompareKeys(row.key, run->last_key) > 0;
   // A graft could not give overflow pages the record by which the verifier knows that they have moved.
   if (!is_ascending || write.is_erase || !FitsInLeaf(row.key, write.value)) return CloseRun(*run);
+  run->last_key = row.key;
   run->pending_writes.push_back(write_index);
   run->pending_bytes += GetStoredLeafBytes(row.key, write.value);
 }
@@ -121,7 +121,7 @@ void Prewriter::LoadPendingWrites(Run& run) {
     DiscardRun(run);
     throw;
   }
-  run.graft.last_key = GetWrittenKey(run.pending_writes.back());
+  run.graft.last_key = run.last_key;
   run.write_end = run.pending_writes.back() + 1;
   run.pending_writes.clear();
   run.pending_bytes = 0;

@@ -49,6 +49,7 @@ class Prewriter {
     PageId root;
     // A closed run takes no more writes.
     bool is_open = true;
+    std::string_view last_key;
     // The indexes of the writes that are not in the private tree yet.
     std::vector<uint32_t> pending_writes;
     size_t pending_bytes = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/error.h"
+#include "engine/key_order.h"
 #include "runtime/processor.h"
 
 namespace hexad::engine {
@@ -155,9 +156,9 @@ void WriteSet::HashRows() {
 bool WriteSet::FollowsAllKeys(TreeId tree, std::string_view key) {
   for (; bounded_row_count_ < rows_.size(); ++bounded_row_count_) {
     const Row& row = rows_[bounded_row_count_];
-    if (std::string& bound = key_bounds_[row.tree]; row.key > bound) bound = row.key;
+    if (std::string& bound = key_bounds_[row.tree]; CompareKeys(row.key, bound) > 0) bound = row.key;
   }
-  return key > key_bounds_[tree];
+  return CompareKeys(key, key_bounds_[tree]) > 0;
 }
 
 void WriteSet::AddBytes(size_t byte_count) {

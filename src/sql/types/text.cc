@@ -16,14 +16,19 @@ bool StartsCharacter(char byte) { return !U8_IS_TRAIL(byte); }
 
 // Returns how many leading bytes are known to be ASCII and not zero, examining eight at a time.
 size_t SkipAsciiWords(std::string_view text) {
-  constexpr uint64_t kLowBits = 0x0101010101010101;
-  constexpr uint64_t kHighBits = 0x8080808080808080;
-  size_t offset = 0;
-  for (uint64_t word = 0; offset + sizeof(word) <= text.size(); offset += sizeof(word)) {
+  const auto is_ascii_word = [text](size_t offset) {
+    constexpr uint64_t kLowBits = 0x0101010101010101;
+    constexpr uint64_t kHighBits = 0x8080808080808080;
+    uint64_t word = 0;
     std::memcpy(&word, text.data() + offset, sizeof(word));
-    if (((word | (word - kLowBits)) & kHighBits) != 0) break;
-  }
-  return offset;
+    return ((word | (word - kLowBits)) & kHighBits) == 0;
+  };
+  if (text.size() < sizeof(uint64_t)) return 0;
+  // The last word overlaps the one before it.
+  const size_t last_offset = text.size() - sizeof(uint64_t);
+  size_t offset = 0;
+  while (offset < last_offset && is_ascii_word(offset)) offset += sizeof(uint64_t);
+  return offset >= last_offset && is_ascii_word(last_offset) ? text.size() : offset;
 }
 
 void AppendHex(std::string_view bytes, std::string& output) {
