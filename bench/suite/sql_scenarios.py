@@ -5,7 +5,7 @@ import random
 import re
 import statistics
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -21,7 +21,11 @@ from .results import Result, format_number
 WORKLOADS = "copy index-build full-scan point-read key-range index-range sysbench-wo sysbench-rw pgbench".split()
 SMALL_ROW_COUNT = 100_000
 ROWS_PER_PGBENCH_SCALE = 100_000
-WRITE_CLIENT_COUNTS = (16, 96, 384)
+# Each database gets the better of two client counts. pgbench's few branch rows limit it to fewer clients.
+SYSBENCH_CLIENT_COUNTS = (64, 256)
+PGBENCH_CLIENT_COUNTS = (16, 96)
+# Until then, sysbench's threads are still compiling their Lua script.
+SYSBENCH_WARMUP_S = 3
 READ_CLIENT_COUNT = 32
 RANGE_ROW_COUNT = 100
 FULL_SCAN_COUNT = 5
@@ -115,13 +119,13 @@ class SqlWorkloads:
         parameters = conninfo_to_dict(self.dsn)
         command = ["sysbench", workload, "--db-driver=pgsql", "--auto_inc=off", f"--table-size={self.row_count}"]
         command += [f"--pgsql-{name}={parameters.get(name, '')}" for name in ("host", "port", "user", "password")]
-        command += [f"--pgsql-db={parameters['dbname']}", f"--threads={client_count}", f"--time={self.duration_s + 1}"]
+        command += [f"--pgsql-db={parameters['dbname']}", f"--threads={client_count}"]
+        command += [f"--time={SYSBENCH_WARMUP_S + self.duration_s}"]
         output = run_program(*command, "--rand-type=uniform", "--report-interval=1", "run")
         row_count = self.fetch_row("SELECT count(*) FROM sbtest1")[0]
         check_answer(f"the row count after {workload}", row_count, self.row_count)
-        # sysbench's own total includes each thread's JIT compilation and shutdown, which dominate a short run.
         rates = [float(rate) for rate in re.findall(r"tps: ([\d.]+)", output)]
-        return parse_number(r"transactions: +(\d+)", output), statistics.mean(rates[1:])
+        return parse_number(r"transactions: +(\d+)", output), statistics.mean(rates[SYSBENCH_WARMUP_S:])
 
     def run_tpcb(self, client_count: int) -> tuple[float, float]:
         initial_count = self.fetch_row("SELECT count(*) FROM pgbench_history")[0]
@@ -132,13 +136,16 @@ class SqlWorkloads:
             check_answer(f"sum({column})", self.fetch_row(f"SELECT sum({column}) FROM pgbench_{table}")[0], delta)
         return transaction_count, rate
 
-    def measure_writes(self, run_clients: Callable[[int], tuple[float, float]]) -> Measurement:
-        measurements = [self.measure_operations(lambda: run_clients(count)) for count in WRITE_CLIENT_COUNTS]
+    def measure_writes(self, run_clients: Callable[[int], tuple[float, float]], counts: Sequence[int]) -> Measurement:
+        measurements = [self.measure_operations(lambda: run_clients(count)) for count in counts]
         return max(measurements, key=lambda measurement: measurement.rate)
+
+    def measure_sysbench(self, workload: str) -> Measurement:
+        return self.measure_writes(lambda count: self.run_sysbench(workload, count), SYSBENCH_CLIENT_COUNTS)
 
     def measure_tpcb(self) -> Measurement:
         run_program("pgbench", "-i", "-q", "-s", max(1, self.row_count // ROWS_PER_PGBENCH_SCALE), self.dsn)
-        return self.measure_writes(self.run_tpcb)
+        return self.measure_writes(self.run_tpcb, PGBENCH_CLIENT_COUNTS)
 
     def measure_workloads(self, rows_path: Path) -> dict[str, Measurement]:
         """Runs the selected workloads, after `copy` and `index-build`, which create their table."""
@@ -147,8 +154,8 @@ class SqlWorkloads:
             "point-read": lambda: self.measure_reads(POINT_READ_SCRIPT),
             "key-range": lambda: self.measure_reads(RANGE_SCAN_SCRIPT.replace("COLUMN", "id")),
             "index-range": lambda: self.measure_reads(RANGE_SCAN_SCRIPT.replace("COLUMN", "k")),
-            "sysbench-wo": lambda: self.measure_writes(lambda count: self.run_sysbench("oltp_write_only", count)),
-            "sysbench-rw": lambda: self.measure_writes(lambda count: self.run_sysbench("oltp_read_write", count)),
+            "sysbench-wo": lambda: self.measure_sysbench("oltp_write_only"),
+            "sysbench-rw": lambda: self.measure_sysbench("oltp_read_write"),
             "pgbench": self.measure_tpcb,
         }
         with self.connection:

@@ -23,6 +23,10 @@ class LockHolderTable {
     return slot.holder == nullptr ? nullptr : &slot.holder;
   }
 
+  void PrefetchSlot(uint64_t hash) const {
+    if (size_ > 0) __builtin_prefetch(&slots_[hash & (capacity_ - 1)], 1);
+  }
+
   // Returns the lock's holder, or else gives it to `owner` and returns null.
   LockOwner* TryAddHolder(uint64_t hash, LockOwner& owner) {
     if (LockOwner** const holder = FindHolder(hash)) return *holder;

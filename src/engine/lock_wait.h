@@ -15,6 +15,11 @@
 
 namespace hexad::engine {
 
+struct TreeLock {
+  TreeId tree;
+  TreeLockMode mode;
+};
+
 // A session, as the locks see it.
 struct LockOwner : boost::intrusive::list_base_hook<> {
   explicit LockOwner(SessionId session_id) : session(session_id) {}
@@ -38,7 +43,7 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
 
   // For tree locks. Only the owner changes `shared_trees`, and it does so under `shared_trees_lock`.
   SpinLock shared_trees_lock;
-  std::vector<TreeId> shared_trees;
+  std::vector<TreeLock> shared_trees;
 };
 
 // Wakes sessions when it is destroyed, which must be before its fiber suspends. Waking an idle loop is a system call,

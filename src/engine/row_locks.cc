@@ -133,6 +133,12 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
 
 void RowLocks::PrefetchLock(uint64_t hash) const { PrefetchLine(&GetShard(hash)); }
 
+void RowLocks::PrefetchHolder(uint64_t hash) const {
+  Shard& shard = GetShard(hash);
+  const std::scoped_lock lock(shard.lock);
+  shard.holders.PrefetchSlot(hash);
+}
+
 RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits,
                                             WakeupHandler handle_wakeup) {
   if (const std::optional<Acquisition> acquisition = TryAcquireLock(owner, hash)) return *acquisition;

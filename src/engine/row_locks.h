@@ -55,6 +55,8 @@ class RowLocks {
   TimePoint BeginTransaction(LockOwner& owner, LoopIndex loop);
 
   void PrefetchLock(uint64_t hash) const;
+  // Reads the shard, to prefetch the slot that a lock takes when the shard holds many.
+  void PrefetchHolder(uint64_t hash) const;
   // Suspends, and throws as LockWaiter does.
   Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
   // Absent if AcquireLock would wait.

@@ -11,7 +11,9 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
-constexpr size_t kLockPrefetchDistance = 8;
+constexpr size_t kLockPrefetchDistance = 16;
+// With this many locks, most of them are outside their shard's cache line.
+constexpr size_t kBulkLockCount = 32768;
 
 // CheckForInterrupt reads the clock less often while calls come quickly.
 constexpr uint32_t kInitialCallsPerClockCheck = 4;
@@ -21,6 +23,11 @@ constexpr Duration kMaxRunDuration = 250us;
 constexpr uint32_t kStatementsPerYield = 128;
 
 bool Contains(const std::vector<TreeId>& trees, TreeId tree) { return std::ranges::find(trees, tree) != trees.end(); }
+
+bool Covers(const std::vector<TreeLock>& held_locks, TreeLock lock) {
+  return std::ranges::any_of(held_locks,
+                             [lock](TreeLock held) { return held.tree == lock.tree && held.mode >= lock.mode; });
+}
 
 bool ReadOwnWrite(const WriteSet::Write& write, std::string& value) {
   if (!write.is_erase) value = write.value;
@@ -135,6 +142,8 @@ bool SessionTransaction::LockAndGetIfPresent(TreeId tree, std::string_view key, 
   return (write_set_.FindWrite(row) != nullptr || MayBeCommitted(row)) && LockAndGetRow(row, value);
 }
 
+void SessionTransaction::LockKey(TreeId tree, std::string_view key) { LockRow(AddRowToLock(tree, key)); }
+
 bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
   if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
     LockRow(row);
@@ -246,14 +255,12 @@ void SessionTransaction::UndoDeferredStatements() {
 }
 
 void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
-  if (!is_writer_ || Contains(exclusive_trees_, tree)) return;
+  const TreeLock lock{tree, mode};
+  if (!is_writer_ || Covers(owner_.shared_trees, lock) || Covers(exclusive_trees_, lock)) return;
   const LockWaitLimits limits{context_.deadline, lock_timeout_};
-  if (mode == TreeLockMode::kShared) {
-    if (!Contains(owner_.shared_trees, tree)) engine_.tree_locks.AcquireShared(owner_, tree, limits);
-    return;
-  }
-  engine_.tree_locks.AcquireExclusive(owner_, tree, limits);
-  exclusive_trees_.push_back(tree);
+  if (mode <= TreeLockMode::kShared) return engine_.tree_locks.AcquireShared(owner_, lock, limits);
+  engine_.tree_locks.AcquireExclusive(owner_, lock, limits);
+  exclusive_trees_.push_back(lock);
   RecordObservation(engine_.snapshots.GetLastCommitLsn());
   statement_snapshot_.Release();
 }
@@ -468,7 +475,11 @@ WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uin
 
 WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view key) {
   const uint64_t hash = HashKey(tree, key);
-  engine_.row_locks.PrefetchLock(hash);
+  if (locked_rows_.size() < kBulkLockCount) {
+    engine_.row_locks.PrefetchLock(hash);
+  } else {
+    engine_.row_locks.PrefetchHolder(hash);
+  }
   const size_t row_count = write_set_.GetRows().size();
   WriteSet::Row& row = AddRow(tree, key, hash);
   if (deferred_.IsDeferring() && write_set_.GetRows().size() == row_count && !deferred_.MayLockAgain(row)) {
@@ -479,7 +490,8 @@ WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view ke
 
 void SessionTransaction::LockRow(WriteSet::Row& row) {
   if (deferred_.IsDeferring() || row.is_locked) return;
-  if (Contains(exclusive_trees_, row.tree) || FindCreatedTree(row.tree) != nullptr) return;
+  if (Covers(exclusive_trees_, {row.tree, TreeLockMode::kWriteExclusive}) || FindCreatedTree(row.tree) != nullptr)
+    return;
   AcquireRowLock(row, {context_.deadline, lock_timeout_});
 }
 
@@ -609,6 +621,9 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
   // Oldest first, since those have had the longest time to collect waiters.
   const std::span<WriteSet::Row> rows = write_set_.GetRows();
   for (size_t index = savepoint.locked_row_count; index < locked_rows_.size(); ++index) {
+    if (index + kBulkLockCount < locked_rows_.size()) {
+      engine_.row_locks.PrefetchHolder(rows[locked_rows_[index + kLockPrefetchDistance / 2]].hash);
+    }
     if (index + kLockPrefetchDistance < locked_rows_.size()) {
       engine_.row_locks.PrefetchLock(rows[locked_rows_[index + kLockPrefetchDistance]].hash);
     }

@@ -34,6 +34,7 @@ class SessionTransaction final : public Transaction {
 
   bool LockAndGet(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) override;
+  void LockKey(TreeId tree, std::string_view key) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
   void Put(TreeId tree, std::string_view key, std::string_view value) override;
   void PutNew(TreeId tree, std::string_view key, std::string_view value) override;
@@ -142,7 +143,7 @@ class SessionTransaction final : public Transaction {
   Prewriter prewriter_{engine_, context_, reader_, write_set_};
   // Indexes of rows in `write_set_`.
   std::vector<uint32_t> locked_rows_;
-  std::vector<TreeId> exclusive_trees_;
+  std::vector<TreeLock> exclusive_trees_;
   std::vector<TreeLocation> created_trees_;
   std::vector<TreeId> dropped_trees_;
   std::vector<Savepoint> savepoints_;

@@ -25,7 +25,16 @@ inline constexpr size_t kMaxKeyBytes = 2600;
 inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
 
 enum class Isolation { kReadCommitted, kRepeatableRead };
-enum class TreeLockMode { kShared, kExclusive };
+// Each mode also grants what the earlier ones do.
+enum class TreeLockMode {
+  // For reading. Conflicts only with kExclusive.
+  kRead,
+  // For writing and locking rows. Conflicts with the two modes below.
+  kShared,
+  // Keeps the tree's contents unchanged while others read them. Conflicts with all modes but kRead.
+  kWriteExclusive,
+  kExclusive,
+};
 
 struct KeyRange {
   // Inclusive.
@@ -101,6 +110,9 @@ class Transaction {
   // not be locked, so another transaction's uncommitted insertion causes no wait. For kReadCommitted.
   virtual bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) = 0;
 
+  // Locks `key` until the transaction ends, and neither reads nor checks it. Not for a deferred statement.
+  virtual void LockKey(TreeId tree, std::string_view key) = 0;
+
   // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes.
   virtual bool Insert(TreeId tree, std::string_view key, std::string_view value) = 0;
 
@@ -125,9 +137,10 @@ class Transaction {
   // Rolls back to before the first deferred statement. The transaction defers no more statements.
   virtual void UndoDeferredStatements() = 0;
 
-  // Held until the transaction ends, with deadlock detection. An uncontended kShared lock touches no shared cache
-  // line. On a replica it does nothing: snapshots keep dropped trees readable. After kExclusive, the next
-  // kReadCommitted snapshot includes every commit so far, durable or not. A writer locks each tree that may be dropped.
+  // Held until the transaction ends, with deadlock detection. An uncontended kRead or kShared lock touches no shared
+  // cache line. On a replica it does nothing: snapshots keep dropped trees readable. After either exclusive mode, the
+  // next kReadCommitted snapshot includes every commit so far, durable or not. A writer locks each tree that may be
+  // dropped.
   virtual void LockTree(TreeId tree, TreeLockMode mode) = 0;
 
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.

@@ -1,18 +1,27 @@
 #include "engine/tree_locks.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace hexad::engine {
 namespace {
 
-void AddSharedTree(LockOwner& owner, TreeId tree) {
-  const std::scoped_lock lock(owner.shared_trees_lock);
-  owner.shared_trees.push_back(tree);
+bool IsExclusive(TreeLock lock) { return lock.mode >= TreeLockMode::kWriteExclusive; }
+
+bool AreConflicting(TreeLock left, TreeLock right) {
+  const auto [weaker, stronger] = std::minmax(left.mode, right.mode);
+  return left.tree == right.tree && (stronger == TreeLockMode::kExclusive ||
+                                     (stronger == TreeLockMode::kWriteExclusive && weaker != TreeLockMode::kRead));
 }
 
-bool HoldsSharedLock(LockOwner& owner, TreeId tree) {
-  const std::scoped_lock lock(owner.shared_trees_lock);
-  return std::ranges::find(owner.shared_trees, tree) != owner.shared_trees.end();
+void AddSharedTree(LockOwner& owner, TreeLock lock) {
+  const std::scoped_lock list_lock(owner.shared_trees_lock);
+  owner.shared_trees.push_back(lock);
+}
+
+bool HoldsConflictingSharedLock(LockOwner& owner, TreeLock lock) {
+  const std::scoped_lock list_lock(owner.shared_trees_lock);
+  return std::ranges::any_of(owner.shared_trees, [lock](TreeLock held) { return AreConflicting(held, lock); });
 }
 
 }  // namespace
@@ -27,32 +36,30 @@ void TreeLocks::RemoveOwner(LockOwner& owner) {
   owners_.erase(owners_.iterator_to(owner));
 }
 
-void TreeLocks::AcquireShared(LockOwner& owner, TreeId tree, const LockWaitLimits& limits) {
+void TreeLocks::AcquireShared(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits) {
   // An exclusive request raises the count and then takes each owner's lock, so one of the two sees the other.
-  AddSharedTree(owner, tree);
-  if (GetExclusiveCount(tree) == 0) [[likely]] {
+  AddSharedTree(owner, lock);
+  if (GetExclusiveCount(lock.tree) == 0) [[likely]] {
     return;
   }
   ReleaseLastShared(owner);
-  std::unique_lock lock(mutex_);
-  const auto request = queue_.insert(queue_.end(), {&owner, tree, TreeLockMode::kShared});
-  WaitForTurn(lock, request, limits);
-  AddSharedTree(owner, tree);
+  std::unique_lock queue_lock(mutex_);
+  const auto request = AddRequest(owner, lock);
+  WaitForTurn(queue_lock, request, limits);
+  AddSharedTree(owner, lock);
   queue_.erase(request);
 }
 
-void TreeLocks::AcquireExclusive(LockOwner& owner, TreeId tree, const LockWaitLimits& limits) {
-  std::unique_lock lock(mutex_);
-  ++GetExclusiveCount(tree);
-  // An upgrade goes first, because the exclusive requests in the queue are waiting for its shared lock.
-  const auto position = HoldsSharedLock(owner, tree) ? queue_.begin() : queue_.end();
-  const auto request = queue_.insert(position, {&owner, tree, TreeLockMode::kExclusive});
-  WaitForTurn(lock, request, limits);
+void TreeLocks::AcquireExclusive(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits) {
+  std::unique_lock queue_lock(mutex_);
+  ++GetExclusiveCount(lock.tree);
+  const auto request = AddRequest(owner, lock);
+  WaitForTurn(queue_lock, request, limits);
   request->is_granted = true;
 }
 
 void TreeLocks::ReleaseLastShared(LockOwner& owner) {
-  const TreeId tree = owner.shared_trees.back();
+  const TreeId tree = owner.shared_trees.back().tree;
   {
     const std::scoped_lock lock(owner.shared_trees_lock);
     owner.shared_trees.pop_back();
@@ -63,13 +70,15 @@ void TreeLocks::ReleaseLastShared(LockOwner& owner) {
   }
 }
 
-void TreeLocks::ReleaseExclusive(LockOwner& owner, TreeId tree) {
-  const std::scoped_lock lock(mutex_);
-  RemoveRequest(std::ranges::find_if(
-      queue_, [&](const Request& request) { return request.owner == &owner && request.tree == tree; }));
+void TreeLocks::ReleaseExclusive(LockOwner& owner, TreeLock lock) {
+  const std::scoped_lock queue_lock(mutex_);
+  RemoveRequest(std::ranges::find_if(queue_, [&](const Request& request) {
+    return request.owner == &owner && request.lock.tree == lock.tree && request.lock.mode == lock.mode;
+  }));
 }
 
-void TreeLocks::WaitForTurn(std::unique_lock<std::mutex>& lock, Queue::iterator request, const LockWaitLimits& limits) {
+void TreeLocks::WaitForTurn(std::unique_lock<std::mutex>& queue_lock, Queue::iterator request,
+                            const LockWaitLimits& limits) {
   const auto is_blocked = [&] {
     std::vector<Blocker> blockers;
     ListBlockers(request, 1, blockers);
@@ -81,7 +90,7 @@ void TreeLocks::WaitForTurn(std::unique_lock<std::mutex>& lock, Queue::iterator 
   };
   // The waiter leaves the graph without `mutex_`, so the request is checked once more after that.
   while (is_blocked()) {
-    lock.unlock();
+    queue_lock.unlock();
     try {
       LockWaiter waiter(graph_, *request->owner, limits, list_blockers);
       for (bool should_wait = true; should_wait;) {
@@ -90,41 +99,56 @@ void TreeLocks::WaitForTurn(std::unique_lock<std::mutex>& lock, Queue::iterator 
         should_wait = is_blocked();
       }
     } catch (...) {
-      lock.lock();
+      queue_lock.lock();
       RemoveRequest(request);
       throw;
     }
-    lock.lock();
+    queue_lock.lock();
   }
 }
 
-void TreeLocks::ListBlockers(Queue::iterator request, size_t max_count, std::vector<Blocker>& blockers) {
-  const bool is_exclusive = request->mode == TreeLockMode::kExclusive;
-  const auto add_blocker = [&](const LockOwner& owner) { blockers.push_back({&owner, owner.session}); };
-  for (auto other = queue_.begin(); other != request && blockers.size() < max_count; ++other) {
-    if (other->tree == request->tree && (is_exclusive || other->mode == TreeLockMode::kExclusive)) {
-      add_blocker(*other->owner);
+// An upgrade goes before the requests that are waiting for the lock that its owner already holds.
+TreeLocks::Queue::iterator TreeLocks::AddRequest(LockOwner& owner, TreeLock lock) {
+  std::optional<TreeLock> own_exclusive_lock;
+  auto position = queue_.begin();
+  for (; position != queue_.end(); ++position) {
+    if (position->lock.tree != lock.tree) continue;
+    if (position->owner == &owner) {
+      own_exclusive_lock = position->lock;
+    } else if ((own_exclusive_lock && AreConflicting(*own_exclusive_lock, position->lock)) ||
+               (IsExclusive(position->lock) && HoldsConflictingSharedLock(owner, position->lock))) {
+      break;
     }
   }
-  for (auto owner = owners_.begin(); is_exclusive && owner != owners_.end() && blockers.size() < max_count; ++owner) {
-    if (&*owner != request->owner && HoldsSharedLock(*owner, request->tree)) add_blocker(*owner);
+  return queue_.insert(position, {&owner, lock});
+}
+
+void TreeLocks::ListBlockers(Queue::iterator request, size_t max_count, std::vector<Blocker>& blockers) {
+  const auto add_blocker = [&](const LockOwner& owner) {
+    if (&owner != request->owner) blockers.push_back({&owner, owner.session});
+  };
+  for (auto other = queue_.begin(); other != request && blockers.size() < max_count; ++other) {
+    if (AreConflicting(other->lock, request->lock)) add_blocker(*other->owner);
+  }
+  if (!IsExclusive(request->lock)) return;
+  for (auto owner = owners_.begin(); owner != owners_.end() && blockers.size() < max_count; ++owner) {
+    if (HoldsConflictingSharedLock(*owner, request->lock)) add_blocker(*owner);
   }
 }
 
 void TreeLocks::RemoveRequest(Queue::iterator request) {
-  const TreeId tree = request->tree;
-  if (request->mode == TreeLockMode::kExclusive) --GetExclusiveCount(tree);
+  const TreeId tree = request->lock.tree;
+  if (IsExclusive(request->lock)) --GetExclusiveCount(tree);
   queue_.erase(request);
   WakeWaiters(tree, true);
 }
 
-// Wakes the requests up to the first exclusive one. The later ones are still behind that.
+// Wakes the requests up to the first kExclusive one. The later ones are still behind that.
 void TreeLocks::WakeWaiters(TreeId tree, bool wakes_shared) {
   for (const Request& request : queue_) {
-    if (request.tree != tree) continue;
-    const bool is_exclusive = request.mode == TreeLockMode::kExclusive;
-    if (is_exclusive ? !request.is_granted : wakes_shared) request.owner->wakeup.Notify();
-    if (is_exclusive) return;
+    if (request.lock.tree != tree) continue;
+    if (IsExclusive(request.lock) ? !request.is_granted : wakes_shared) request.owner->wakeup.Notify();
+    if (request.lock.mode == TreeLockMode::kExclusive) return;
   }
 }
 

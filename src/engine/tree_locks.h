@@ -22,29 +22,30 @@ class TreeLocks {
   void AddOwner(LockOwner& owner);
   void RemoveOwner(LockOwner& owner);
 
-  // Both suspend, and throw as LockWaiter does. The owner holds no lock on `tree` of the same or a stronger mode.
-  void AcquireShared(LockOwner& owner, TreeId tree, const LockWaitLimits& limits);
-  void AcquireExclusive(LockOwner& owner, TreeId tree, const LockWaitLimits& limits);
+  // Both suspend, and throw as LockWaiter does. The owner holds no lock on the tree of the same or a stronger mode.
+  // The first is for kRead and kShared, and the second for the other modes.
+  void AcquireShared(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits);
+  void AcquireExclusive(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits);
 
   // Releases the last of `owner.shared_trees`.
   void ReleaseLastShared(LockOwner& owner);
-  void ReleaseExclusive(LockOwner& owner, TreeId tree);
+  void ReleaseExclusive(LockOwner& owner, TreeLock lock);
 
  private:
   // An exclusive request stays in the queue while it is held.
   struct Request {
     LockOwner* owner;
-    TreeId tree;
-    TreeLockMode mode;
+    TreeLock lock;
     bool is_granted = false;
   };
   using Queue = std::list<Request>;
 
   std::atomic<uint32_t>& GetExclusiveCount(TreeId tree) { return exclusive_counts_[tree % exclusive_counts_.size()]; }
-  // Returns with `lock` held and nothing blocking `request`. If it throws, the request has been removed.
-  void WaitForTurn(std::unique_lock<std::mutex>& lock, Queue::iterator request, const LockWaitLimits& limits);
+  // Returns with `queue_lock` held and nothing blocking `request`. If it throws, the request has been removed.
+  void WaitForTurn(std::unique_lock<std::mutex>& queue_lock, Queue::iterator request, const LockWaitLimits& limits);
 
   // The methods below need `mutex_`.
+  Queue::iterator AddRequest(LockOwner& owner, TreeLock lock);
   void ListBlockers(Queue::iterator request, size_t max_count, std::vector<Blocker>& blockers);
   void RemoveRequest(Queue::iterator request);
   void WakeWaiters(TreeId tree, bool wakes_shared);

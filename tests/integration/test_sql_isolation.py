@@ -98,6 +98,19 @@ CASES = {
     **build_conflict_cases("upsert_by_index", upsert_row(3, "tag"), upsert_row(4, "tag")),
     **build_conflict_cases("idempotent_insert", *["INSERT INTO items VALUES (3, 30) ON CONFLICT DO NOTHING"] * 2),
     **build_conflict_cases("index_build", "INSERT INTO items VALUES (3, 10)", "CREATE UNIQUE INDEX ON items (value)"),
+    **build_conflict_cases("write_during_index_build", "CREATE UNIQUE INDEX ON items (value)", write_row(1, 12)),
+    "read_during_index_build": [
+        (1, read_row(1)), (0, "CREATE UNIQUE INDEX ON items (tag, value)"), (2, READ_ALL), (0, "COMMIT"),
+        (1, "SELECT id FROM items WHERE tag = 'a' AND value = 10"),
+    ],
+    "write_after_index_build": [
+        (1, read_row(1)), (0, write_row(2, 21)), (0, "CREATE UNIQUE INDEX ON items (value)"), (0, "COMMIT"),
+        (1, "DELETE FROM items WHERE value = 10"), (1, "INSERT INTO items VALUES (3, 10)"), (1, READ_ALL),
+        (1, "SAVEPOINT s"), (1, write_row(3, 21)), (1, "ROLLBACK TO s"), (1, "COMMIT"),
+    ],
+    "reader_writes_before_waiting_drop": [
+        (0, read_row(1)), (1, "DROP INDEX items_value_idx"), (0, write_row(1, 11)), (0, "COMMIT"), (1, "COMMIT"),
+    ],
     **build_conflict_cases("drop_table", "DROP TABLE items; CREATE TABLE items (id int, value int)", read_row(1)),
 }
 # Here Hexad's REPEATABLE READ answers 40001, as docs/sql.md says, where PostgreSQL's leaves its snapshot.

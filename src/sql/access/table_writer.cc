@@ -164,7 +164,12 @@ void TableWriter::InsertEntry(const Index& index, std::span<const Value> row) {
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
   // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
-  if (entry.CanConflict()) context_.transaction.LockAndGet(index.tree, entry.key, discarded_value_);
+  if (entry.CanConflict() && context_.isolation == engine::Isolation::kRepeatableRead) {
+    // The row has passed the check against the snapshot. Its entry would fail it if the index is newer.
+    context_.transaction.LockKey(index.tree, entry.key);
+  } else if (entry.CanConflict()) {
+    context_.transaction.LockAndGet(index.tree, entry.key, discarded_value_);
+  }
   context_.transaction.Erase(index.tree, entry.key);
 }
 

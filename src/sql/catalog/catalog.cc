@@ -60,6 +60,7 @@ void SessionCatalog::LoadCatalog(uint64_t version) {
   }
   catalog_ = std::move(catalog);
   version_ = version;
+  checked_tables_.clear();
 }
 
 size_t SessionCatalog::CountIndexesInSnapshot(const Table& table) {

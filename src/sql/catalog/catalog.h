@@ -83,8 +83,7 @@ class SessionCatalog {
   // Null if it must be loaded again.
   std::shared_ptr<const Catalog> catalog_;
   bool has_own_changes_ = false;
-  // The tables, by their row trees, that passed CheckSnapshotCoversTable in this transaction. The shared lock keeps
-  // other transactions from changing them.
+  // The tables of `catalog_`, by their row trees, whose indexes this transaction has all found in its snapshot.
   std::vector<engine::TreeId> checked_tables_;
 };
 

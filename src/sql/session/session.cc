@@ -317,18 +317,19 @@ class SqlSession final : public Session {
         first_plan.is_lock_wait_forbidden ? kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
     block_.BeginEngineStatement(first_plan.statement_class, first_plan.tag, lock_timeout);
     if (first_plan.table == nullptr) return;
+    const bool is_read = first_plan.statement_class == StatementClass::kRead;
     while (true) {
-      transaction_->LockTree(statement.plan->table->primary_key.tree, engine::TreeLockMode::kShared);
+      transaction_->LockTree(statement.plan->table->primary_key.tree,
+                             is_read ? engine::TreeLockMode::kRead : engine::TreeLockMode::kShared);
       if (statement.plan->catalog == catalog_.GetCurrent() && !statement.plan->is_temporary) break;
       PlanStatementAgain(statement);
     }
     if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
   }
 
-  // A write cannot avoid them, because it has to maintain them.
+  // A write still maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
   void AvoidIndexesNewerThanSnapshot(SessionStatement& statement) {
     const Table& table = *statement.plan->table;
-    if (statement.plan->statement_class == StatementClass::kWrite) return catalog_.CheckSnapshotCoversTable(table);
     const size_t index_count = catalog_.CountIndexesInSnapshot(table);
     if (index_count == table.indexes.size()) return;
     context_.max_usable_index_count = index_count;

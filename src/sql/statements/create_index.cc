@@ -13,7 +13,7 @@ void ExecuteCreateIndex(Binder& binder, const ast::CreateIndex& statement) {
   CheckIndexColumnCount(statement.n_index_params);
 
   ExecutionContext& context = binder.GetContext();
-  Table table = LockExistingTable(context, *statement.relation);
+  Table table = LockExistingTable(context, *statement.relation, engine::TreeLockMode::kWriteExclusive);
   Index index{.name = statement.idxname, .is_unique = statement.unique != 0};
   // ASC, DESC and NULLS FIRST change no result: every index is stored ascending and read in either direction.
   for (const ast::Node* node : HEXAD_AST_LIST(statement, index_params)) {

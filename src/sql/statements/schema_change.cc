@@ -13,7 +13,7 @@ namespace {
 using TableFinder = const Table* (Catalog::*)(std::string_view) const;
 
 std::optional<Table> LockTableByName(ExecutionContext& context, std::string_view name, TableFinder find_table,
-                                     std::string_view relation_kind) {
+                                     std::string_view relation_kind, engine::TreeLockMode mode) {
   // While the lock is awaited, the table may be dropped or get other trees.
   for (std::optional<engine::TreeId> locked_tree;;) {
     const Catalog& catalog = *context.catalog.GetCurrent();
@@ -24,7 +24,7 @@ std::optional<Table> LockTableByName(ExecutionContext& context, std::string_view
     }
     if (table->primary_key.tree == locked_tree) return *table;
     locked_tree = table->primary_key.tree;
-    context.transaction.LockTree(*locked_tree, engine::TreeLockMode::kExclusive);
+    context.transaction.LockTree(*locked_tree, mode);
     BeginLatestSnapshot(context);
   }
 }
@@ -100,16 +100,16 @@ void BeginLatestSnapshot(ExecutionContext& context) {
                                      context.settings.GetValues().lock_timeout);
 }
 
-std::optional<Table> LockTable(ExecutionContext& context, std::string_view name) {
-  return LockTableByName(context, name, &Catalog::FindTable, "a table");
+std::optional<Table> LockTable(ExecutionContext& context, std::string_view name, engine::TreeLockMode mode) {
+  return LockTableByName(context, name, &Catalog::FindTable, "a table", mode);
 }
 
 std::optional<Table> LockTableOfIndex(ExecutionContext& context, std::string_view index_name) {
-  return LockTableByName(context, index_name, &Catalog::FindTableOfIndex, "an index");
+  return LockTableByName(context, index_name, &Catalog::FindTableOfIndex, "an index", engine::TreeLockMode::kExclusive);
 }
 
-Table LockExistingTable(ExecutionContext& context, const ast::Relation& relation) {
-  std::optional<Table> table = LockTable(context, GetUserRelationName(relation, sql_state::kInvalidSchemaName));
+Table LockExistingTable(ExecutionContext& context, const ast::Relation& relation, engine::TreeLockMode mode) {
+  std::optional<Table> table = LockTable(context, GetUserRelationName(relation, sql_state::kInvalidSchemaName), mode);
   if (!table) throw Error(sql_state::kUndefinedTable, R"(relation "{}" does not exist)", relation.relname);
   return std::move(*table);
 }

@@ -21,12 +21,14 @@ void ExecuteTruncate(ExecutionContext& context, const ast::Truncate& statement);
 // Starts a new snapshot, which includes every commit to the tables that the transaction has locked exclusively.
 void BeginLatestSnapshot(ExecutionContext& context);
 
-// Locks a table exclusively, and returns its definition as of then. Returns std::nullopt if nothing has that name, and
-// throws 42809 if a relation of the other kind has.
-std::optional<Table> LockTable(ExecutionContext& context, std::string_view name);
+// Locks a table in an exclusive mode, and returns its definition as of then. Returns std::nullopt if nothing has that
+// name, and throws 42809 if a relation of the other kind has.
+std::optional<Table> LockTable(ExecutionContext& context, std::string_view name,
+                               engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
 std::optional<Table> LockTableOfIndex(ExecutionContext& context, std::string_view index_name);
 // Throws 42P01 if there is no such table.
-Table LockExistingTable(ExecutionContext& context, const ast::Relation& relation);
+Table LockExistingTable(ExecutionContext& context, const ast::Relation& relation,
+                        engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
 
 // Reserves the name of a new relation. If it is taken, throws 42P07, or with `if_not_exists` returns false.
 bool ReserveRelationName(ExecutionContext& context, std::string_view name, bool if_not_exists = false);

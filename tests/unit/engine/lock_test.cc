@@ -181,6 +181,34 @@ TEST_F(LockTest, DeadlockOfRowAndTreeLocksHasOneVictim) {
   });
 }
 
+TEST_F(LockTest, WriteExclusiveLockAdmitsOnlyReaders) {
+  RunTest([&] {
+    const auto reader = writer->Begin();
+    const auto builder = writer->Begin();
+    const auto late = writer->Begin();
+    reader->LockTree(tree, TreeLockMode::kRead);
+    builder->LockTree(tree, TreeLockMode::kWriteExclusive);
+    BackgroundCall late_call([&] { late->LockTree(tree, TreeLockMode::kShared); });
+    writer->Begin()->LockTree(tree, TreeLockMode::kRead);
+
+    // The upgrade waits for the reader, and not for the writer that is waiting for its owner.
+    const size_t savepoint = builder->CreateSavepoint();
+    BackgroundCall upgrade([&] { builder->LockTree(tree, TreeLockMode::kExclusive); });
+    Sleep(1s);
+    EXPECT_FALSE(upgrade.IsFinished());
+    reader->Rollback();
+    EXPECT_EQ(upgrade.WaitForSqlState(), "00000");
+
+    BackgroundCall read_call([&] { reader->LockTree(tree, TreeLockMode::kRead); });
+    EXPECT_FALSE(read_call.IsFinished());
+    builder->RollbackToSavepoint(savepoint);
+    EXPECT_EQ(read_call.WaitForSqlState(), "00000");
+    EXPECT_FALSE(late_call.IsFinished());
+    builder->Rollback();
+    EXPECT_EQ(late_call.WaitForSqlState(), "00000");
+  });
+}
+
 TEST_F(LockTest, TreeLocksAreGrantedInOrderExceptForUpgrades) {
   RunTest([&] {
     const auto first = writer->Begin();

@@ -92,7 +92,10 @@ TEST(SchemaTest, RepeatableReadAvoidsAnIndexNewerThanItsSnapshot) {
     EXPECT_EQ(reader.Query("SELECT max(x) FROM a"), "2");
     // The transaction's own version of the catalog entry lists the new index too.
     EXPECT_EQ(reader.Query("SAVEPOINT s; DROP INDEX old_index; SELECT x FROM a WHERE x = 1"), "1");
-    EXPECT_EQ(reader.Query("INSERT INTO a VALUES (3)"), "40001");
+    // Writes maintain the new index, and it enforces uniqueness.
+    EXPECT_EQ(reader.Query("UPDATE a SET x = 3 WHERE x = 1; INSERT INTO a VALUES (1); SELECT sum(x) FROM a"), "6");
+    EXPECT_EQ(reader.Query("SAVEPOINT t; INSERT INTO a VALUES (3)"), "23505");
+    EXPECT_EQ(reader.Query("ROLLBACK TO t; DELETE FROM a WHERE x = 2"), "40001");
     reader.Query("ROLLBACK");
     EXPECT_EQ(reader.Execute(*reader.Bind(statement)), "1");
   });
