@@ -41,7 +41,7 @@ EntrySorter::SortItem EntrySorter::SortItem::FromEntry(const char* entry) {
 
 bool EntrySorter::SortItem::operator<(const SortItem& other) const {
   if (key_prefix == other.key_prefix) [[unlikely]] {
-    return CompareKeys(GetEntryKey(entry), GetEntryKey(other.entry)) < 0;
+    return GetEntryKey(entry) < GetEntryKey(other.entry);
   }
   return key_prefix < other.key_prefix;
 }

@@ -5,6 +5,8 @@
 #include <memory>
 #include <utility>
 
+#include "runtime/processor.h"
+
 namespace hexad::engine {
 
 struct LockOwner;
@@ -24,7 +26,7 @@ class LockHolderTable {
   }
 
   void PrefetchSlot(uint64_t hash) const {
-    if (size_ > 0) __builtin_prefetch(&slots_[hash & (capacity_ - 1)], 1);
+    if (size_ > 0) PrefetchLine(&slots_[hash & (capacity_ - 1)]);
   }
 
   // Returns the lock's holder, or else gives it to `owner` and returns null.

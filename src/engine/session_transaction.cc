@@ -11,7 +11,7 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
-constexpr size_t kLockPrefetchDistance = 16;
+constexpr size_t kLockPrefetchDistance = 8;
 // With this many locks, most of them are outside their shard's cache line.
 constexpr size_t kBulkLockCount = 32768;
 
@@ -105,6 +105,10 @@ void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, bool wil
   const uint64_t hash = HashKey(tree, key);
   if (is_writer_) engine_.row_locks.PrefetchLock(hash);
   prefetcher_.AddKey(context_.loop, tree, *root, key, hash, will_lock);
+}
+
+void SessionTransaction::PrefetchLock(TreeId tree, std::string_view key) {
+  if (locked_rows_.size() >= kBulkLockCount) engine_.row_locks.PrefetchHolder(HashKey(tree, key));
 }
 
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
@@ -475,11 +479,7 @@ WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uin
 
 WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view key) {
   const uint64_t hash = HashKey(tree, key);
-  if (locked_rows_.size() < kBulkLockCount) {
-    engine_.row_locks.PrefetchLock(hash);
-  } else {
-    engine_.row_locks.PrefetchHolder(hash);
-  }
+  engine_.row_locks.PrefetchLock(hash);
   const size_t row_count = write_set_.GetRows().size();
   WriteSet::Row& row = AddRow(tree, key, hash);
   if (deferred_.IsDeferring() && write_set_.GetRows().size() == row_count && !deferred_.MayLockAgain(row)) {
@@ -621,9 +621,6 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
   // Oldest first, since those have had the longest time to collect waiters.
   const std::span<WriteSet::Row> rows = write_set_.GetRows();
   for (size_t index = savepoint.locked_row_count; index < locked_rows_.size(); ++index) {
-    if (index + kBulkLockCount < locked_rows_.size()) {
-      engine_.row_locks.PrefetchHolder(rows[locked_rows_[index + kLockPrefetchDistance / 2]].hash);
-    }
     if (index + kLockPrefetchDistance < locked_rows_.size()) {
       engine_.row_locks.PrefetchLock(rows[locked_rows_[index + kLockPrefetchDistance]].hash);
     }

@@ -89,6 +89,8 @@ class Transaction {
   // The same, for a key that will be locked. If it is present and locked, the wait may come before the transaction's
   // first row lock instead of after it.
   virtual void PrefetchForUpdate(TreeId tree, std::string_view key) = 0;
+  // For a bulk statement, about one row before it locks `key`. Prefetches only the lock. Never suspends or throws.
+  virtual void PrefetchLock(TreeId tree, std::string_view key) = 0;
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
   virtual bool ExistsAtSnapshot(TreeId tree) = 0;

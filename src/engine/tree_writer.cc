@@ -4,7 +4,6 @@
 #include <array>
 #include <vector>
 
-#include "engine/key_order.h"
 #include "engine/write_set.h"
 #include "runtime/fiber.h"
 
@@ -16,7 +15,7 @@ constexpr size_t kSearchesPerYield = 1024;
 constexpr size_t kEstimatedOverheadBytes = 16;
 
 bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
-  return left.tree != right.tree ? left.tree < right.tree : CompareKeys(left.key, right.key) < 0;
+  return left.tree != right.tree ? left.tree < right.tree : left.key < right.key;
 }
 
 // Sorts a large batch by small records that hold the start of each key, instead of chasing pointers to the keys.

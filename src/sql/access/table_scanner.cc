@@ -182,8 +182,9 @@ bool TableScanner::ReadRow() {
   if (plan_.table.generate_rows != nullptr) return ReadViewRow();
   for (std::string_view key, value; ReadEntry(key, value);) {
     if (IsByPrimaryKey() || is_index_bypassed_) {
-      key_ = key;
-      stored_value_ = value;
+      // Field by field, as in TreeCursor::ReadNext.
+      key_ = {key.data(), key.size()};
+      stored_value_ = {value.data(), value.size()};
       plan_.codec.DecodeRow(key, value, row_);
     } else {
       ReadIndexedRow(key, value);

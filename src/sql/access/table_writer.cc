@@ -91,6 +91,12 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
   }
 }
 
+void TableWriter::AnnounceRow(std::span<const Value> row) {
+  if (!table_.HasPrimaryKey()) return;
+  EncodeIndexColumns(table_, table_.primary_key, row, entry_.key);
+  context_.transaction.PrefetchLock(table_.primary_key.tree, entry_.key);
+}
+
 void TableWriter::InsertRow(std::span<const Value> row) {
   codec_.EncodeStoredValue(row, stored_value_);
   if (table_.HasPrimaryKey()) {

@@ -18,6 +18,8 @@ class TableWriter {
 
   // Checks the NOT NULL and CHECK constraints.
   void ValidateRow(std::span<const Value> row);
+  // Hints that `row` will be inserted after one more row. Throws what InsertRow would for its key.
+  void AnnounceRow(std::span<const Value> row);
   // `row` has been validated.
   void InsertRow(std::span<const Value> row);
   // For these two, the transaction holds the lock of `key`, and `row` starts with its latest contents. UpdateRow

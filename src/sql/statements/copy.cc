@@ -117,28 +117,57 @@ class CopyFromPlan final : public WritePlan {
         defaults_(GetOmittedDefaults(target, columns_, context)),
         options_(std::move(options)),
         writer_(target, context),
-        row_(target.columns.size()) {}
+        row_(target.columns.size()),
+        previous_row_(row_) {}
 
  private:
   void WriteRows() override {
     Client& client = GetContext().client;
     client.BeginCopyIn(columns_.size());
     CopyReader reader(options_.format, [&client] { return client.ReceiveCopyData(); });
+    if (options_.has_header) ReadHeader(reader);
+    // Each row is inserted once the next has been decoded, which hides the cache miss of that row's lock.
+    for (bool has_row = ReadRow(reader); has_row;) {
+      const uint64_t line_number = reader.GetLineNumber();
+      std::swap(row_, previous_row_);
+      has_row = ReadRow(reader);
+      try {
+        writer_.InsertRow(previous_row_);
+        OnRowWritten(previous_row_);
+      } catch (Error& error) {
+        AppendLineNumber(error, line_number);
+        throw;
+      }
+    }
+  }
+
+  void ReadHeader(CopyReader& reader) {
     try {
-      if (options_.has_header) {
-        const auto header = reader.ReadRow();
-        if (options_.checks_header) CheckHeader(header.value_or(std::span<const CopyField>()));
-      }
-      while (const auto fields = reader.ReadRow()) {
-        DecodeFields(*fields);
-        writer_.ValidateRow(row_);
-        writer_.InsertRow(row_);
-        OnRowWritten(row_);
-      }
+      const auto header = reader.ReadRow();
+      if (options_.checks_header) CheckHeader(header.value_or(std::span<const CopyField>()));
     } catch (Error& error) {
-      AppendDetail(error, fmt::format("COPY {}, line {}.", table->name, reader.GetLineNumber()));
+      AppendLineNumber(error, reader.GetLineNumber());
       throw;
     }
+  }
+
+  // Reads and validates `row_`. Returns false at the end of the input.
+  bool ReadRow(CopyReader& reader) {
+    try {
+      const auto fields = reader.ReadRow();
+      if (!fields) return false;
+      DecodeFields(*fields);
+      writer_.ValidateRow(row_);
+      writer_.AnnounceRow(row_);
+      return true;
+    } catch (Error& error) {
+      AppendLineNumber(error, reader.GetLineNumber());
+      throw;
+    }
+  }
+
+  void AppendLineNumber(Error& error, uint64_t line_number) const {
+    AppendDetail(error, fmt::format("COPY {}, line {}.", table->name, line_number));
   }
 
   void CheckHeader(std::span<const CopyField> fields) const {
@@ -198,6 +227,7 @@ class CopyFromPlan final : public WritePlan {
   CopyOptions options_;
   TableWriter writer_;
   Row row_;
+  Row previous_row_;
 };
 
 class CopyToPlan final : public Plan {
