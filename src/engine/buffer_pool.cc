@@ -15,9 +15,11 @@ namespace {
 constexpr size_t kUndoShareDivisor = 16;
 constexpr size_t kMinFrameCount = 32;
 constexpr size_t kMaxPrefetchCount = 4096;
-// Waits for a latch or a frame poll with these periods; both are rare.
+// Waits for a latch or a frame poll with these periods.
 constexpr Duration kLatchPollPeriod = 50us;
+constexpr Duration kMaxLatchPollPeriod = 400us;
 constexpr Duration kFramePollPeriod = 1ms;
+constexpr uint32_t kYieldsBeforeSleep = 2;
 
 size_t CountFrames(size_t cache_bytes) {
   return std::max(kMinFrameCount, (cache_bytes - cache_bytes / kUndoShareDivisor) / (sizeof(Page) + sizeof(Frame)));
@@ -46,11 +48,9 @@ void FiberBackoff::Wait() {
 }
 
 void FiberBackoff::Suspend() {
-  if (++suspension_count_ <= 4) {
-    Yield();
-  } else {
-    Sleep(kLatchPollPeriod);
-  }
+  if (++suspension_count_ <= kYieldsBeforeSleep) return Yield();
+  // A large commit holds its latches for milliseconds, and hundreds of sessions may be waiting.
+  Sleep(std::min(kLatchPollPeriod * (suspension_count_ - kYieldsBeforeSleep), kMaxLatchPollPeriod));
 }
 
 BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const EngineOptions& options,

@@ -80,7 +80,7 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
       spare_page_count_ + std::min(plan.added_bytes / kEstimatedBytesPerNewPage, pool_.GetFrames().GetFrameCount() / 4);
 
   std::unique_lock pinning_lock(pinning_mutex_, std::defer_lock);
-  PageLoader loader(pool_, loop);
+  PageLoader loader(pool_, loop, large_commit_mutex_);
   size_t required_page_count = 0;
   size_t failure_count = 0;
   for (FiberBackoff backoff;;) {
@@ -100,6 +100,7 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
       failure = RunAttempt(*state.write, plan, commit_lsn);
       if (!failure) return commit_lsn;
     }
+    loader.EndAttempt();
 
     if (failure->is_contended) {
       backoff.Suspend();

@@ -13,7 +13,8 @@ namespace hexad::engine {
 // them evicted, the commit pins them as well.
 class PageLoader {
  public:
-  PageLoader(BufferPool& pool, LoopIndex loop) : pool_(pool), context_{.loop = loop} {}
+  PageLoader(BufferPool& pool, LoopIndex loop, FiberMutex& large_commit_mutex)
+      : pool_(pool), context_{.loop = loop}, large_commit_lock_(large_commit_mutex, std::defer_lock) {}
   PageLoader(const PageLoader&) = delete;
   PageLoader& operator=(const PageLoader&) = delete;
   ~PageLoader();
@@ -24,12 +25,19 @@ class PageLoader {
 
   // Suspends.
   void LoadPage(PageId page_id);
+  // For a commit that latches many pages: suspends until no other such attempt is running. Otherwise it would wait
+  // for that one's latches while it holds its own and blocks its loop.
+  void WaitForLargeCommits() { large_commit_lock_.lock(); }
+  void EndAttempt() {
+    if (large_commit_lock_) large_commit_lock_.unlock();
+  }
   // Throws 54000 if the pinned pages and `new_page_count` more would take too much of the cache.
   void CheckPageLimit(size_t new_page_count) const;
 
  private:
   BufferPool& pool_;
   CallContext context_;
+  std::unique_lock<FiberMutex> large_commit_lock_;
   bool is_pinning_ = false;
   absl::flat_hash_set<Frame*> pinned_frames_;
 };
@@ -77,6 +85,8 @@ class Committer {
   PerLoop<LoopState> states_;
   // Only its holder pins pages or waits for frames, so commits cannot deadlock over the cache.
   FiberMutex pinning_mutex_;
+  // Follows `pinning_mutex_`.
+  FiberMutex large_commit_mutex_;
 };
 
 // Throws 57P03 unless `admission`, the volume's answer to a write, is OK.

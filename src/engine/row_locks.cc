@@ -20,7 +20,7 @@ constexpr size_t kMaxShardCount = 8192;
 constexpr Duration kShortHoldDuration = 200us;
 constexpr Duration kMaxSpinDuration = 100us;
 // A transaction that arrives when this many are spinning suspends at once. More would add no throughput.
-constexpr uint8_t kMaxArrivalSpinnerCount = 2;
+constexpr uint8_t kTargetSpinnerCount = 2;
 // Spinning reads the clock this seldom.
 constexpr size_t kPausesPerSpin = 128;
 // The first waiter is handed the lock after this many wake-ups, but a queue does that only once per period.
@@ -176,8 +176,8 @@ RowLocks::Releaser::~Releaser() {
   for (const uint64_t hash : hashes_) {
     Shard& shard = locks_.GetShard(hash);
     const std::scoped_lock lock(shard.lock);
-    // A wake-up takes longer than a short hold, so the number of woken waiters grows until one is always spinning.
-    for (size_t count = was_short_hold && shard.spinner_count == 0 ? 2 : 1; count > 0; --count) {
+    // A wake-up takes longer than a short hold, so the number of woken waiters grows until some are always spinning.
+    for (size_t count = was_short_hold && shard.spinner_count < kTargetSpinnerCount ? 2 : 1; count > 0; --count) {
       if (QueueEntry* const entry = shard.FindFirstWaiter(hash)) locks_.WakeWaiter(shard, *entry, wakeups_);
     }
   }
@@ -220,7 +220,7 @@ void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits
       break;
     }
     const bool may_spin =
-        was_spinning || entry.wake_count > 0 || owner.is_blocking || shard.spinner_count < kMaxArrivalSpinnerCount;
+        was_spinning || entry.wake_count > 0 || owner.is_blocking || shard.spinner_count < kTargetSpinnerCount;
     if (may_spin && !entry.is_linked() && now < spin_deadline && ShouldSpin(owner, *holder, now)) {
       is_spinning = true;
       ++shard.spinner_count;

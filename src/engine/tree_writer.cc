@@ -11,6 +11,8 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kSearchesPerYield = 1024;
+constexpr size_t kRefreshesPerYield = 2048;
+constexpr size_t kMinLargeCommitLeafCount = 256;
 // The redo of a write, beyond a new entry's key and value.
 constexpr size_t kEstimatedOverheadBytes = 16;
 
@@ -48,6 +50,13 @@ void SortWrites(std::span<TreeWrite> writes) {
   std::ranges::copy(sorted_writes, writes.begin());
 }
 
+size_t CountLeaves(std::span<const TreeWrite> writes) {
+  size_t leaf_count = 0;
+  const Frame* leaf = nullptr;
+  for (const TreeWrite& write : writes) leaf_count += std::exchange(leaf, write.hint.frame) != write.hint.frame ? 1 : 0;
+  return leaf_count;
+}
+
 }  // namespace
 
 Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
@@ -60,7 +69,14 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
       added_bytes += write.graft->leaves.size() * (write.key.size() + kEstimatedOverheadBytes);
   }
   LoopState& state = states_[loop];
-  const auto load_pages = [&](PageLoader& loader) { LocateLeaves(writes, loader); };
+  const auto load_pages = [&](PageLoader& loader) {
+    LocateLeaves(writes, loader);
+    if (writes.size() < kMinLargeCommitLeafCount || CountLeaves(writes) < kMinLargeCommitLeafCount) return;
+    loader.WaitForLargeCommits();
+    // The commit that went first has split some of the leaves.
+    LocateLeaves(writes, loader);
+    RefreshHints(writes, loop);
+  };
   const auto describe_changes = [&](AtomicWrite& write) {
     write.ReserveRedo(added_bytes + writes.size() * kEstimatedOverheadBytes);
     describe_more(write);
@@ -117,6 +133,28 @@ void TreeWriter::LoadGraftedLeaves(const Graft& graft, PageLoader& loader) {
   for (size_t index = 0; index < page_ids.size(); ++index) {
     read_ahead.PrefetchAfter(page_ids, index);
     loader.LoadPage(page_ids[index]);
+  }
+}
+
+void TreeWriter::RefreshHints(std::span<TreeWrite> writes, LoopIndex loop) {
+  constexpr size_t kPrefetchDistance = 8;
+  FramePool& frames = pool_.GetFrames();
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (index % kRefreshesPerYield == 0) Yield();
+    if (index + kPrefetchDistance < writes.size()) {
+      const TreeWrite& later_write = writes[index + kPrefetchDistance];
+      frames.PrefetchFrame(later_write.hint.frame);
+      PrefetchSlots(frames.GetPage(*later_write.hint.frame));
+      __builtin_prefetch(later_write.key.data());
+      PrefetchCell(later_write.value.data());
+    }
+    TreeWrite& write = writes[index];
+    if (!write.hint.IsValid()) continue;
+    const SharedLatch leaf = pool_.TryLatchShared(*write.hint.frame, write.hint.frame->GetPageId(), loop);
+    if (!leaf || !write.hint.IsValid()) continue;
+    write.hint = LeafHint(leaf, write.hint.FindPosition(leaf.GetFrame(), write.key));
+    const CellPosition position = write.hint.position;
+    PrefetchCell(position.is_match ? GetCell(leaf.GetPage(), position.index).data() : PredictNextCell(leaf.GetPage()));
   }
 }
 

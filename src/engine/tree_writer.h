@@ -31,6 +31,8 @@ class TreeWriter {
   // Gives each write a hint, loading pages in parallel where it can.
   void LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader);
   void LoadGraftedLeaves(const Graft& graft, PageLoader& loader);
+  // Repeats the searches within changed leaves, and takes the processor cache misses, before any leaf is latched.
+  void RefreshHints(std::span<TreeWrite> writes, LoopIndex loop);
   void PinPath(const TreeWrite& write, PageLoader& loader);
 
   LoopRegistry& loops_;
