@@ -16,10 +16,10 @@ namespace {
 
 constexpr Duration kStatusRefreshTimeout = 1s;
 
-std::vector<EventLoop*> CreateNetworkLoops(Environment& environment, size_t count) {
+std::vector<EventLoop*> CreateLoops(Environment& environment, std::string_view name, size_t count) {
   std::vector<EventLoop*> loops(count);
   for (size_t index = 0; index < count; ++index)
-    loops[index] = &environment.CreateEventLoop(fmt::format("volume-{}", index));
+    loops[index] = &environment.CreateEventLoop(fmt::format("{}-{}", name, index));
   return loops;
 }
 
@@ -30,11 +30,12 @@ class ClusterVolume final : public Volume {
  public:
   ClusterVolume(Environment& environment, metadata::ClusterStore& store, const VolumeOptions& options)
       : state_{environment, store, options,
-               Topology(environment.GetNetwork(), CreateNetworkLoops(environment, options.network_thread_count),
-                        options.relay_groups_per_site),
+               Topology(environment.GetNetwork(), CreateLoops(environment, "volume", options.network_thread_count),
+                        CreateLoops(environment, "read", options.read_thread_count), options.relay_groups_per_site),
                MetadataPoller(store, options.metadata_poll_period,
                               [this](const metadata::VolumeView& view) { HandleView(view); })} {
-    HEXAD_CHECK(options.network_thread_count > 0 && options.lease_duration < options.lease_wait);
+    HEXAD_CHECK(options.network_thread_count > 0 && options.read_thread_count > 0 &&
+                options.lease_duration < options.lease_wait);
   }
 
   void Start(VolumeListener& listener) override {

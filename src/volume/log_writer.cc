@@ -5,6 +5,7 @@
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/spinning_lock.h"
 
 namespace hexad::volume {
 namespace {
@@ -264,7 +265,7 @@ void LogWriter::ResendIfStuck(TimePoint now) {
 }
 
 MemberSet LogWriter::GetMembersAt(const Route& route, Lsn lsn) const {
-  const std::scoped_lock lock(mutex_);
+  const std::unique_lock lock = LockWithSpinning(mutex_);
   return tracker_.GetMembersAt(route, lsn);
 }
 

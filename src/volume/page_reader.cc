@@ -7,6 +7,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/spinning_lock.h"
 
 namespace hexad::volume {
 namespace {
@@ -67,7 +68,7 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
   const auto round = std::make_shared<Round>();
   MemberSet candidates = route.rule.GetVoters() & route.rule.GetFullCopies();
   TimePoint hedge_time = TimePoint::min();
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = LockWithSpinning(mutex_);
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead, kMaxHedgeBudget);
   while (round->page_bytes.empty()) {
     const TimePoint now = GetTime();
@@ -97,13 +98,13 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
         ++GetLoad(*route.nodes[member]).outstanding_count;
         lock.unlock();
         StartRequest(round, route, member, request, now + kRequestTimeout);
-        lock.lock();
+        lock = LockWithSpinning(mutex_);
         continue;
       }
     }
     lock.unlock();
     round->request_ended.Wait(std::min(deadline, is_overdue ? now + kMaxRetryDelay : hedge_time));
-    lock.lock();
+    lock = LockWithSpinning(mutex_);
     if (GetTime() >= deadline) hedge_time = TimePoint();
   }
   lock.unlock();
@@ -128,7 +129,7 @@ void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& 
         if (absl::IsFailedPrecondition(status)) SendVolumeEpoch(node);
 
         const TimePoint now = GetTime();
-        std::unique_lock lock(mutex_);
+        std::unique_lock lock = LockWithSpinning(mutex_);
         NodeLoad& load = GetLoad(node);
         if ((round->overdue & GetMemberBit(member)) != 0) --load.overdue_count;
         RecordOutcome(load, status, now - start_time, now);

@@ -1,7 +1,7 @@
 #include "volume/redo_buffer.h"
 
 #include "runtime/check.h"
-#include "runtime/processor.h"
+#include "runtime/spinning_lock.h"
 
 namespace hexad::volume {
 namespace {
@@ -9,16 +9,6 @@ namespace {
 // At least the encoded size of a record's header.
 constexpr size_t kRecordOverheadBytes = 16;
 constexpr size_t kMaxRetainedBytes = size_t{8} << 20;
-constexpr int kLockAttemptCount = 200;
-
-// The lock is held for about 100 ns, by callers that hold page latches, so sleeping on it would stall other commits.
-std::unique_lock<std::mutex> LockWithSpinning(std::mutex& mutex) {
-  for (int attempt = 0; attempt < kLockAttemptCount; ++attempt) {
-    if (mutex.try_lock()) return {mutex, std::adopt_lock};
-    RelaxProcessor();
-  }
-  return std::unique_lock(mutex);
-}
 
 template <typename Integer>
 void AddUnderLock(std::atomic<Integer>& counter, uint64_t amount) {

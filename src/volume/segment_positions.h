@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/page.h"
+#include "runtime/spinning_lock.h"
 
 namespace hexad::volume {
 
@@ -27,7 +28,7 @@ class SegmentPositions {
   }
 
   [[nodiscard]] Lsn GetPosition(SegmentId segment) const {
-    const std::scoped_lock lock(mutex_);
+    const std::unique_lock lock = LockWithSpinning(mutex_);
     return segment < positions_.size() ? positions_[segment] : Lsn();
   }
 

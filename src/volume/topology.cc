@@ -3,18 +3,19 @@
 #include <algorithm>
 
 #include "protocol/relay_format.h"
+#include "runtime/spinning_lock.h"
 
 namespace hexad::volume {
 
 std::shared_ptr<RpcClient> Node::GetClient() const {
-  const std::scoped_lock lock(mutex_);
+  const std::unique_lock lock = LockWithSpinning(mutex_);
   return client_;
 }
 
 void Node::SetAddress(Network& network, const std::string& address) {
   const std::scoped_lock lock(mutex_);
   if (client_ == nullptr || client_->GetAddress() != address) {
-    client_ = std::make_shared<RpcClient>(network, loop, address);
+    client_ = std::make_shared<RpcClient>(network, call_loop_, address);
   }
 }
 
@@ -27,9 +28,10 @@ Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
                                                           GroupIndexes{relay_groups_.size(), least_loaded_index})
                                              .first->second;
   ++loop_node_counts_[loop_index];
-  Node& node =
-      nodes_by_name_.try_emplace(name, nodes_.size(), name, site, group_index, loop_index, *network_loops_[loop_index])
-          .first->second;
+  Node& node = nodes_by_name_
+                   .try_emplace(name, nodes_.size(), name, site, group_index, loop_index, *network_loops_[loop_index],
+                                *call_loops_[nodes_.size() % call_loops_.size()])
+                   .first->second;
   // A membership may name a node whose record was removed. Connections to the empty address fail.
   node.SetAddress(network_, "");
   nodes_.push_back(&node);
@@ -65,7 +67,7 @@ std::vector<RoutePointer> Topology::ListRoutes() const {
 }
 
 RoutePointer Topology::FindRoute(SegmentId segment) const {
-  const std::scoped_lock lock(mutex_);
+  const std::unique_lock lock = LockWithSpinning(mutex_);
   return segment < routes_.size() ? routes_[segment] : nullptr;
 }
 

@@ -16,13 +16,15 @@ namespace hexad::volume {
 // A storage node, as a server reaches it. Never destroyed. Thread-safe.
 class Node {
  public:
-  Node(size_t index, std::string name, std::string site, size_t relay_group_index, size_t loop_index, EventLoop& loop)
+  Node(size_t index, std::string name, std::string site, size_t relay_group_index, size_t loop_index, EventLoop& loop,
+       EventLoop& call_loop)
       : index(index),
         name(std::move(name)),
         site(std::move(site)),
         relay_group_index(relay_group_index),
         loop_index(loop_index),
-        loop(loop) {}
+        loop(loop),
+        call_loop_(call_loop) {}
 
   // Its address may change when it restarts, so get the client for each call.
   [[nodiscard]] std::shared_ptr<RpcClient> GetClient() const;
@@ -34,11 +36,13 @@ class Node {
   const std::string site;
   // Numbered likewise.
   const size_t relay_group_index;
-  // The network loop that carries the traffic of the node, and of the rest of its relay group.
+  // The network loop that carries the redo of the node, and of the rest of its relay group.
   const size_t loop_index;
   EventLoop& loop;
 
  private:
+  // Runs the client, so that page reads do not delay redo.
+  EventLoop& call_loop_;
   mutable std::mutex mutex_;
   std::shared_ptr<RpcClient> client_;
 };
@@ -57,9 +61,11 @@ using RoutePointer = std::shared_ptr<const Route>;
 // The nodes and memberships that this server has adopted. Thread-safe.
 class Topology {
  public:
-  Topology(Network& network, std::vector<EventLoop*> network_loops, size_t relay_groups_per_site)
+  Topology(Network& network, std::vector<EventLoop*> network_loops, std::vector<EventLoop*> call_loops,
+           size_t relay_groups_per_site)
       : network_(network),
         network_loops_(std::move(network_loops)),
+        call_loops_(std::move(call_loops)),
         relay_groups_per_site_(relay_groups_per_site),
         loop_node_counts_(network_loops_.size()) {}
 
@@ -83,6 +89,7 @@ class Topology {
 
   Network& network_;
   const std::vector<EventLoop*> network_loops_;
+  const std::vector<EventLoop*> call_loops_;
   const size_t relay_groups_per_site_;
   mutable std::mutex mutex_;
   std::map<std::string, Node> nodes_by_name_;

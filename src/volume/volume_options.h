@@ -18,8 +18,9 @@ struct VolumeOptions {
   // Exactly one server has this set: it becomes the first writer of a new volume, and goes first after a cold start.
   bool is_preferred_writer = false;
 
-  // Threads that send redo and read pages. Storage nodes are divided among them.
+  // Threads that send redo, and threads that read pages. Storage nodes are divided among those of each kind.
   size_t network_thread_count = 2;
+  size_t read_thread_count = 2;
 
   // The writer trusts its lease for `lease_duration` from the start of a renewal. A successor waits for
   // `lease_wait`, which must be longer by more than the clocks' rates can differ.

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "runtime/check.h"
+#include "runtime/spinning_lock.h"
 
 namespace hexad {
 namespace {
@@ -53,7 +54,7 @@ void SystemEventLoop::Post(Task task) {
     local_tasks_.push_back(std::move(task));
     return;
   }
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = LockWithSpinning(mutex_);
   remote_tasks_.push_back(std::move(task));
   has_remote_tasks_.store(true, std::memory_order_relaxed);
   const bool was_sleeping = std::exchange(sleeping_, false);
@@ -107,7 +108,7 @@ void SystemEventLoop::RunForever() {
     }
 
     if (has_remote_tasks_.load(std::memory_order_relaxed)) {
-      const std::scoped_lock lock(mutex_);
+      const std::unique_lock lock = LockWithSpinning(mutex_);
       running_tasks_.swap(remote_tasks_);
       has_remote_tasks_.store(false, std::memory_order_relaxed);
     }

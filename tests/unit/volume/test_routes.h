@@ -17,9 +17,10 @@ class TestRoutes {
   static constexpr std::initializer_list<int> kSixCopies = {0, 1, 4, 5, 8, 9};
 
   TestRoutes() {
+    EventLoop& loop = simulator_.GetTestMachine().GetMainLoop();
     for (size_t index = 0; index < kNodeCount; ++index) {
       nodes_.emplace_back(index, fmt::format("node{}", index), std::string(1, static_cast<char>('a' + index / 4)),
-                          index, 0, simulator_.GetTestMachine().GetMainLoop());
+                          index, 0, loop, loop);
     }
   }
 
