@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kUndoShareDivisor = 16;
 constexpr size_t kMinFrameCount = 32;
 constexpr size_t kMaxPrefetchCount = 4096;
+// Loads from a stalled segment must not hold up those from the others for long.
+constexpr Duration kMaxCapacityWaitDuration = 500ms;
 // Waits for a latch or a frame poll with these periods.
 constexpr Duration kLatchPollPeriod = 50us;
 constexpr Duration kMaxLatchPollPeriod = 400us;
@@ -62,6 +64,7 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       loops_(loops),
       frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
+      max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 8)),
       undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor) {}
 
 bool BufferPool::TryLatchExclusive(Frame& frame, PageId page_id) {
@@ -103,17 +106,37 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
 }
 
 void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
-  if (FindFrame(page_id) != nullptr || prefetch_count_ >= std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 8)) {
-    return;
-  }
+  if (FindFrame(page_id) != nullptr || prefetch_count_ >= max_prefetch_count_) return;
   Frame* const frame = frames_.TryAllocateFrame();
   if (frame == nullptr || !BeginLoad(*frame, page_id, loop)) return;
   ++prefetch_count_;
   Spawn([this, frame, access] {
     // Whoever needs the page repeats the read and reports its error.
     FinishLoad(*frame, GetReadDeadline(kNoDeadline), access).IgnoreError();
-    --prefetch_count_;
+    EndPrefetch();
   });
+}
+
+void BufferPool::WaitForPrefetchCapacity(const CallContext& context) {
+  if (HasPrefetchCapacity()) return;
+  std::unique_lock lock(capacity_mutex_);
+  ++capacity_waiter_count_;
+  if (!HasPrefetchCapacity()) {
+    RecordProbe("engine.prefetch_waits");
+    capacity_available_.Wait(lock, std::min(context.deadline, GetTime() + kMaxCapacityWaitDuration));
+  }
+  --capacity_waiter_count_;
+}
+
+void BufferPool::EndPrefetch() {
+  const size_t remaining_count = --prefetch_count_;
+  if (capacity_waiter_count_ == 0 || !HasPrefetchCapacity()) return;
+  const std::scoped_lock lock(capacity_mutex_);
+  if (remaining_count == 0) {
+    capacity_available_.NotifyAll();
+  } else {
+    capacity_available_.NotifyOne();
+  }
 }
 
 void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result) {

@@ -64,6 +64,9 @@ class BufferPool {
   void LoadPage(PageId page_id, const CallContext& context, Access access = Access::kNormal);
   // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
   void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
+  // Suspends, for a bounded time, until PrefetchPage will accept a transaction's pages. Under overload, transactions
+  // thus load all their pages at once, in turn. Loading them one by one takes so long that the first are evicted.
+  void WaitForPrefetchCapacity(const CallContext& context);
   // Counts the loads that `loop` has started.
   uint64_t GetLoadCount(LoopIndex loop) { return states_[loop].load_count.GetValue(); }
 
@@ -104,6 +107,9 @@ class BufferPool {
   };
 
   LoadShard& GetShard(PageId page_id) { return shards_[HashPageId(page_id) % shards_.size()]; }
+  // Half of the maximum is left for those who do not wait, and for waiters that have been woken.
+  [[nodiscard]] bool HasPrefetchCapacity() const { return 2 * prefetch_count_ < max_prefetch_count_; }
+  void EndPrefetch();
   Frame& AllocateFrame(const CallContext& context);
   // Returns false, having freed `frame`, if the page is already cached or loading.
   bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop);
@@ -121,10 +127,14 @@ class BufferPool {
   LoopRegistry& loops_;
   FramePool frames_;
   const size_t read_ahead_count_;
+  const size_t max_prefetch_count_;
   UndoLog undo_log_;
   PerLoop<LoopState> states_;
   std::array<LoadShard, 64> shards_;
   std::atomic<size_t> prefetch_count_ = 0;
+  std::atomic<size_t> capacity_waiter_count_ = 0;
+  std::mutex capacity_mutex_;
+  ConditionVariable capacity_available_;
 };
 
 // Keeps a window of loads in progress ahead of a reader that goes through a list of pages in order.

@@ -1,11 +1,16 @@
 #include "engine/key_prefetcher.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace hexad::engine {
 namespace {
 
 constexpr size_t kMaxBatchKeyCount = 128;
 // A replica's pages may be at different log positions, so their pointers can form a cycle.
 constexpr size_t kMaxStepCount = 64;
+// One for each level of a tall tree. In a tiny cache, the pages of one round may displace each other.
+constexpr size_t kMaxLoadRoundCount = 5;
 
 }  // namespace
 
@@ -50,14 +55,38 @@ void KeyPrefetcher::PrefetchLeaves() {
   }
 }
 
-void KeyPrefetcher::RunDescents(LoopIndex loop) {
+void KeyPrefetcher::StartDescents(LoopIndex loop) {
+  if (RunDescents(loop)) PrefetchMissingPages(loop);
+}
+
+void KeyPrefetcher::CompleteDescents(const CallContext& context) {
+  for (size_t round = 0; round < kMaxLoadRoundCount && RunDescents(context.loop); ++round) {
+    pool_.WaitForPrefetchCapacity(context);
+    PrefetchMissingPages(context.loop);
+    // In reverse, because loads tend to finish in order, and the fiber then suspends less often.
+    for (Descent& descent : std::views::reverse(descents_)) {
+      if (descent.stage != Stage::kMissing) continue;
+      pool_.LoadPage(descent.page_id, context);
+      // If the load has failed, the key's statement repeats it and reports the error.
+      descent.stage = pool_.FindFrame(descent.page_id) != nullptr ? Stage::kEnterNode : Stage::kFinished;
+    }
+  }
+}
+
+void KeyPrefetcher::PrefetchMissingPages(LoopIndex loop) {
+  for (const Descent& descent : descents_) {
+    if (descent.stage == Stage::kMissing) pool_.PrefetchPage(descent.page_id, loop);
+  }
+}
+
+bool KeyPrefetcher::RunDescents(LoopIndex loop) {
   is_resolved_ = true;
   // Only on the writer does a validated descent prove that it has found the key's leaf.
   const bool keeps_hints = snapshots_.IsWriter();
   bool has_progressed = true;
   for (size_t step = 0; step < kMaxStepCount && std::exchange(has_progressed, false); ++step) {
     for (Descent& descent : descents_) {
-      if (descent.stage == Stage::kFinished) continue;
+      if (descent.stage == Stage::kFinished || descent.stage == Stage::kMissing) continue;
       has_progressed = true;
       if (descent.stage == Stage::kPrefetchFrame) {
         pool_.GetFrames().GetTable().PrefetchFrame(descent.page_id);
@@ -68,14 +97,12 @@ void KeyPrefetcher::RunDescents(LoopIndex loop) {
     }
   }
   if (!keeps_hints) next_hint_index_ = descents_.size();
+  return std::ranges::find(descents_, Stage::kMissing, &Descent::stage) != descents_.end();
 }
 
 KeyPrefetcher::Stage KeyPrefetcher::EnterNode(Descent& descent, LoopIndex loop) {
   Frame* const frame = pool_.FindFrame(descent.page_id);
-  if (frame == nullptr) {
-    pool_.PrefetchPage(descent.page_id, loop);
-    return Stage::kFinished;
-  }
+  if (frame == nullptr || frame->is_loading) return Stage::kMissing;
   const SharedLatch latch = pool_.TryLatchShared(*frame, descent.page_id, loop);
   if (!latch || (descent.frame != nullptr && descent.frame->GetLatchVersion() != descent.version)) {
     return Stage::kFinished;

@@ -14,7 +14,7 @@
 
 namespace hexad::engine {
 
-// For one fiber. Everything here is a hint: a descent that meets any difficulty is abandoned. Nothing suspends.
+// For one fiber. Everything here is a hint: a descent that meets any difficulty is abandoned.
 class KeyPrefetcher {
  public:
   KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots) : pool_(pool), snapshots_(snapshots) {}
@@ -22,9 +22,14 @@ class KeyPrefetcher {
   // Forgets the keys of earlier batches.
   void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, bool will_lock);
 
-  // Ends the batch, and runs its descents.
+  // Ends the batch, runs its descents, and starts loading the pages at which they stop. Never suspends.
   void ResolveKeys(LoopIndex loop) {
-    if (!is_resolved_) RunDescents(loop);
+    if (!is_resolved_) StartDescents(loop);
+  }
+  // The same, for keys that will all be used. Suspends until the descents have reached their leaves, and throws as
+  // BufferPool::LoadPage does.
+  void ResolveKeysAndLoadPages(const CallContext& context) {
+    if (!is_resolved_) CompleteDescents(context);
   }
 
   // Keys are expected in the order in which they were added. Returns an invalid hint if there is none.
@@ -36,7 +41,7 @@ class KeyPrefetcher {
   void PrefetchLeaves();
 
  private:
-  enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kFinished };
+  enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kMissing, kFinished };
 
   struct Descent {
     TreeId tree = 0;
@@ -54,7 +59,11 @@ class KeyPrefetcher {
     const char* cell = nullptr;
   };
 
-  void RunDescents(LoopIndex loop);
+  void StartDescents(LoopIndex loop);
+  void CompleteDescents(const CallContext& context);
+  // Returns true if a descent has stopped at a page that is not cached.
+  bool RunDescents(LoopIndex loop);
+  void PrefetchMissingPages(LoopIndex loop);
   // Both return the next stage.
   Stage EnterNode(Descent& descent, LoopIndex loop);
   Stage SearchNode(Descent& descent, LoopIndex loop);

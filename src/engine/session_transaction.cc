@@ -511,7 +511,7 @@ void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bo
 }
 
 void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
-  prefetcher_.ResolveKeys(context_.loop);
+  prefetcher_.ResolveKeysAndLoadPages(context_);
   if (!deferred_.IsDeferring()) {
     // With one lock to take, there is no chain of waits to avoid.
     if (const auto hashes = prefetcher_.TakeLockHashes(); hashes.size() > 1 && locked_rows_.empty()) {

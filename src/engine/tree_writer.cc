@@ -145,7 +145,7 @@ void TreeWriter::RefreshHints(std::span<TreeWrite> writes, LoopIndex loop) {
       const TreeWrite& later_write = writes[index + kPrefetchDistance];
       frames.PrefetchFrame(later_write.hint.frame);
       PrefetchSlots(frames.GetPage(*later_write.hint.frame));
-      __builtin_prefetch(later_write.key.data());
+      PrefetchLine(later_write.key.data());
       PrefetchCell(later_write.value.data());
     }
     TreeWrite& write = writes[index];
