@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/check.h"
+
 namespace hexad {
 
 bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
@@ -14,6 +16,28 @@ bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
 
 Lsn GetOpenedLsn(const pb::VolumeEpoch& volume_epoch) {
   return volume_epoch.cuts().empty() ? Lsn() : Lsn(volume_epoch.cuts().rbegin()->opened_epoch(), 0);
+}
+
+void PruneCuts(size_t kept_count, pb::VolumeEpoch& volume_epoch) {
+  const int pruned_count = volume_epoch.cuts_size() - static_cast<int>(kept_count);
+  HEXAD_CHECK(kept_count > 0 && pruned_count > 0);
+  volume_epoch.set_pruned_epoch(volume_epoch.cuts(pruned_count - 1).opened_epoch());
+  volume_epoch.mutable_cuts()->DeleteSubrange(0, pruned_count);
+}
+
+bool CanEnterEpoch(Epoch current, const pb::VolumeEpoch& next) {
+  // A node in epoch 0 has never held a record.
+  return current == 0 || current >= next.pruned_epoch();
+}
+
+pb::VolumeEpoch MergeCuts(const pb::VolumeEpoch& current, const pb::VolumeEpoch& next) {
+  if (current.epoch() == 0) return next;
+  pb::VolumeEpoch merged = current;
+  merged.set_epoch(next.epoch());
+  for (const pb::Cut& cut : next.cuts()) {
+    if (cut.opened_epoch() > current.epoch()) *merged.add_cuts() = cut;
+  }
+  return merged;
 }
 
 }  // namespace hexad

@@ -12,4 +12,13 @@ bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn);
 // void is durable.
 Lsn GetOpenedLsn(const pb::VolumeEpoch& volume_epoch);
 
+// Omits all but the newest `kept_count` cuts, which must be at least 1 and less than their number.
+void PruneCuts(size_t kept_count, pb::VolumeEpoch& volume_epoch);
+
+// False if `next` omits a cut that a node in epoch `current` has not applied, and that may void a record on it.
+bool CanEnterEpoch(Epoch current, const pb::VolumeEpoch& next);
+
+// Returns `next`, with the cuts that it omits and `current` has. A node keeps them for the void chunks in its WAL.
+pb::VolumeEpoch MergeCuts(const pb::VolumeEpoch& current, const pb::VolumeEpoch& next);
+
 }  // namespace hexad

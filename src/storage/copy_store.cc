@@ -167,9 +167,14 @@ pb::VolumeProgress CopyStore::GetProgress() const {
 
 void CopyStore::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
   if (volume_epoch.epoch() <= GetEpoch()) return;
-  ApplyEpoch(volume_epoch);
+  if (!CanEnterEpoch(GetEpoch(), volume_epoch)) {
+    // The next start discards the directory.
+    environment_.RestartProcess(fmt::format("the node is in epoch {}, and the cuts up to epoch {} have been pruned",
+                                            GetEpoch(), volume_epoch.pruned_epoch()));
+  }
+  ApplyEpoch(MergeCuts(volume_epoch_, volume_epoch));
   LogReadPoints();
-  wal_.Append(WalEntryType::kVolumeEpoch, volume_epoch.SerializeAsString());
+  wal_.Append(WalEntryType::kVolumeEpoch, volume_epoch_.SerializeAsString());
   epoch_position_ = wal_.GetAppendPosition();
 }
 

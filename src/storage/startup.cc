@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/manifest.h"
@@ -63,7 +64,8 @@ absl::Status CheckOwnership(const absl::StatusOr<pb::Manifest>& manifest, bool h
 // Returns DataLoss if the directory lacks anything that the node is known to have stored.
 absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(Environment& environment, const StorageOptions& options,
                                                         absl::StatusOr<pb::Manifest> manifest,
-                                                        const metadata::NodeRegistration& registration) {
+                                                        const metadata::NodeRegistration& registration,
+                                                        const metadata::NodeView& view) {
   if (!manifest.ok()) return absl::DataLossError(manifest.status().message());
   if (!registration.node || registration.node->incarnation() != manifest->incarnation()) {
     return absl::DataLossError("its incarnation is not the one in etcd");
@@ -75,6 +77,11 @@ absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(Environment& environment
     RecordProbe("storage.disk_rolled_back");
     return MakeError(absl::StatusCode::kDataLoss, "the WAL ends at position {:#x}, but had reached {:#x}",
                      store->GetWal().GetDurablePosition(), known.position());
+  }
+  if (view.volume && !CanEnterEpoch(store->GetEpoch(), view.volume->volume_epoch())) {
+    RecordProbe("storage.behind_pruned_cuts");
+    return MakeError(absl::StatusCode::kDataLoss, "it is in epoch {}, and the cuts up to epoch {} have been pruned",
+                     store->GetEpoch(), view.volume->volume_epoch().pruned_epoch());
   }
   return store;
 }
@@ -140,10 +147,11 @@ absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, met
       options, [&](TimePoint deadline) { return cluster_store.ReadNodeRegistration(options.name, deadline); });
   const bool has_page_files =
       std::ranges::any_of(names, [](const std::string& name) { return name.starts_with(kPageFilePrefix); });
-  HEXAD_RETURN_IF_ERROR(CheckOwnership(manifest, has_page_files, registration.node.has_value(),
-                                       ReadView(cluster_store, options, 0), options));
+  const metadata::NodeView first_view = ReadView(cluster_store, options, 0);
+  HEXAD_RETURN_IF_ERROR(CheckOwnership(manifest, has_page_files, registration.node.has_value(), first_view, options));
 
-  absl::StatusOr<std::unique_ptr<CopyStore>> store = RecoverStore(environment, options, manifest, registration);
+  absl::StatusOr<std::unique_ptr<CopyStore>> store =
+      RecoverStore(environment, options, manifest, registration, first_view);
   if (!absl::IsDataLoss(store.status())) HEXAD_RETURN_IF_ERROR(store.status());
 
   pb::NodeRecord node;

@@ -34,10 +34,9 @@ class NodeSurvey {
   }
 
   // Suspends until more calls have ended, and keeps the replies that `accept` returns true for. Returns false at
-  // once if no call is pending.
-  bool CollectReplies(const std::function<bool(const Reply&)>& accept) {
-    if (pending_count_ == 0) return false;
-    inbox_->reply_added.Wait();
+  // once if no call is pending, and at `wait_deadline`.
+  bool CollectReplies(const std::function<bool(const Reply&)>& accept, TimePoint wait_deadline = kNoDeadline) {
+    if (pending_count_ == 0 || !inbox_->reply_added.Wait(wait_deadline)) return false;
     std::unique_lock lock(inbox_->mutex);
     const std::vector<std::optional<Reply>> replies = std::exchange(inbox_->replies, {});
     lock.unlock();

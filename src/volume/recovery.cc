@@ -17,6 +17,7 @@ constexpr Duration kTailReadTimeout = 10s;
 constexpr size_t kConcurrentTailReadCount = 64;
 constexpr Duration kGossipPollInterval = 5ms;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kLateFenceTimeout = 200ms;
 
 // One attempt at finding a cut whose records all have a write quorum. Nothing is published, so after a failure
 // another attempt may choose another cut in the same epoch.
@@ -41,6 +42,11 @@ class RecoveryAttempt {
     pb::Cut& published_cut = *log.volume_epoch.add_cuts();
     published_cut.set_opened_epoch(log.volume_epoch.epoch());
     published_cut.set_last_lsn(cut.GetValue());
+    if (const size_t max_count = state_.options.max_cut_count;
+        std::cmp_greater(log.volume_epoch.cuts_size(), max_count) && HasFencedEveryCopy()) {
+      RecordProbe("recovery.pruned_cuts");
+      PruneCuts(max_count / 2, log.volume_epoch);
+    }
     if (cut > durable_lsn_) RecordProbe("recovery.kept_tail");
     return log;
   }
@@ -65,6 +71,17 @@ class RecoveryAttempt {
       }
     }
     return absl::OkStatus();
+  }
+
+  // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums.
+  bool HasFencedEveryCopy() {
+    const TimePoint deadline = GetTime() + kLateFenceTimeout;
+    while (fences_.CollectReplies([](const pb::FenceReply&) { return true; }, deadline)) {
+    }
+    return std::ranges::all_of(routes_, [this](const RoutePointer& route) {
+      return std::ranges::all_of(route->rule.GetMembers(),
+                                 [this](const pb::Copy& copy) { return fences_.FindStatus(copy) != nullptr; });
+    });
   }
 
   // Reads each segment's chunks above `durable_lsn_` from the copy that has the most.

@@ -30,6 +30,9 @@ struct VolumeOptions {
   // How often etcd is read for memberships, the lease and switchover requests.
   Duration metadata_poll_period = 100ms;
 
+  // A recovery that finds more cuts in etcd keeps the newest half of this many, provided that every copy answers.
+  size_t max_cut_count = 1024;
+
   // An idle stream carries a frame this often.
   Duration heartbeat_period = 200ms;
   // A node that leaves a frame unanswered for this long is unreachable (I12). The extended timeout applies to full

@@ -118,6 +118,32 @@ TEST(FencingHazardTest, CancelledTailReturnsAfterTwoRecoveries) {
   });
 }
 
+TEST(FencingHazardTest, CutsArePrunedOnlyOnceEveryCopyHasAppliedThem) {
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.volume.max_cut_count = 2;
+  RunScenario(configuration, [](Scenario& scenario) {
+    const auto replace_writer = [&] {
+      Machine& writer = scenario.WaitForWriter();
+      writer.CutPower();
+      scenario.WaitForWriter(&writer);
+      writer.Restart();
+      return scenario.ReadVolume().volume->volume_epoch().cuts_size();
+    };
+    const Machines holders = scenario.GetMachines({"a0"});
+    scenario.CutTailHeldBy(holders);
+    EXPECT_EQ(replace_writer(), 3);
+    EXPECT_EQ(replace_writer(), 4);
+    scenario.SetIsolated(holders, false);
+    Sleep(1s);
+    EXPECT_EQ(replace_writer(), 1);
+
+    // Its WAL still has the cancelled tail, whose cut etcd no longer lists.
+    holders.front()->Restart();
+    Sleep(1s);
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.disk_discarded"), 0);
+  });
+}
+
 TEST(FencingHazardTest, StaleCopiesRestartFirst) {
   RunScenario(CreateConfiguration(), [](Scenario& scenario) {
     scenario.CommitOnFirstFourNodesAndStop();

@@ -50,9 +50,8 @@ Machine& SimulatedCluster::AddMachine(const std::string& name, size_t site_index
 }
 
 void SimulatedCluster::HandleExit(const Machine& machine, std::string_view reason, bool is_restart) {
-  // A deposed writer restarts by design.
-  HEXAD_CHECK(restarts_.contains(machine.name) || (is_restart && std::ranges::count(servers_, &machine) > 0),
-              "{} exited unexpectedly: {}", machine.name, reason);
+  // A deposed writer restarts by design, and so does a node that is behind the pruned cuts.
+  HEXAD_CHECK(restarts_.contains(machine.name) || is_restart, "{} exited unexpectedly: {}", machine.name, reason);
   if (!is_restart) {
     simulator_.GetScheduler().ScheduleAfter(kRestartDelay, restarts_[machine.name]);
   }

@@ -1,5 +1,7 @@
 // hexad_site_outage: measures the share of time with commits blocked in a large cluster that has lost a site, while
 // nodes stall at random. See journal/site_outage.md.
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <set>
@@ -18,6 +20,7 @@ constexpr Duration kCommitPeriod = 100ms;
 // Far above the latency of a commit that no stall affects.
 constexpr Duration kBlockedLatency = 50ms;
 constexpr Duration kCommitTimeout = 5min;
+constexpr size_t kWalFileBytes = size_t{256} << 10;
 
 struct Arguments {
   uint64_t seed = 1;
@@ -29,6 +32,7 @@ struct Arguments {
   double mean_stalled_count = 1;
   int settling_seconds = 60;
   int measured_seconds = 600;
+  bool lists_blocked_commits = false;
   bool is_verbose = false;
 };
 
@@ -78,6 +82,11 @@ class SiteOutageExperiment {
     configuration.node_counts.fill(arguments.nodes_per_site);
     configuration.simulator.is_verbose = arguments.is_verbose;
     configuration.simulator.fiber_timeout = 24h;
+    // The simulated disks are in memory, so a long run needs short WALs.
+    configuration.storage.min_wal_file_bytes = configuration.storage.max_wal_file_bytes = kWalFileBytes;
+    configuration.storage.max_wal_group_bytes = kWalFileBytes / 4;
+    configuration.storage.retained_wal_bytes = kWalFileBytes;
+    configuration.storage.max_recycled_wal_files = 1;
     configuration.controller.servers = {{"writer", "a", "writer:1"}};
     configuration.controller.initial_segment_count = arguments.segment_count;
     configuration.controller.repair.extra_voters_per_site = arguments.extra_voters_per_site;
@@ -154,7 +163,13 @@ class SiteOutageExperiment {
           volume_->WaitUntilDurable(volume_->Append(BuildTransaction()), GetTime() + kCommitTimeout);
       HEXAD_CHECK(status.ok(), "{}", GetMessage(status));
       const Duration latency = GetTime() - commit_start_time;
-      blocked_time += latency > kBlockedLatency ? latency : Duration();
+      if (latency > kBlockedLatency) {
+        blocked_time += latency;
+        if (arguments_.lists_blocked_commits) {
+          fmt::print("a commit took {:.3f} s; stalled or just resumed: {}\n", ConvertToSeconds(latency),
+                     fmt::join(affected_nodes_, " "));
+        }
+      }
       max_latency = std::max(max_latency, latency);
       SleepUntil(commit_start_time + kCommitPeriod);
     }
@@ -198,6 +213,7 @@ int main(int argc, char** argv) {
   app.add_option("--settling-seconds", arguments.settling_seconds, "Virtual time after the outage, reported separately")
       ->check(CLI::PositiveNumber);
   app.add_option("--seconds", arguments.measured_seconds, "Virtual time to measure")->check(CLI::PositiveNumber);
+  app.add_flag("--list-blocked", arguments.lists_blocked_commits, "Print each blocked commit");
   app.add_flag("--verbose", arguments.is_verbose, "Write the log to stderr");
   CLI11_PARSE(app, argc, argv);
   hexad::simulation::SiteOutageExperiment(arguments).Run();

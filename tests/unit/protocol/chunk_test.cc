@@ -67,5 +67,28 @@ TEST(CutsTest, VoidsOnlyRecordsBetweenACutAndItsEpoch) {
   EXPECT_EQ(GetOpenedLsn(volume_epoch), Lsn(7, 0));
 }
 
+TEST(CutsTest, NodeKeepsPrunedCutsAndCannotSkipThem) {
+  pb::VolumeEpoch node_epoch;
+  pb::VolumeEpoch published;
+  for (const Epoch opened_epoch : {2, 4, 6, 8}) {
+    node_epoch = published;
+    published.set_epoch(opened_epoch);
+    pb::Cut& cut = *published.add_cuts();
+    cut.set_opened_epoch(opened_epoch);
+    cut.set_last_lsn(Lsn(opened_epoch - 2, 10).GetValue());
+  }
+  PruneCuts(1, published);
+  EXPECT_EQ(GetOpenedLsn(published), Lsn(8, 0));
+  EXPECT_TRUE(CanEnterEpoch(0, published));
+  EXPECT_FALSE(CanEnterEpoch(5, published));
+  ASSERT_TRUE(CanEnterEpoch(node_epoch.epoch(), published));
+  const pb::VolumeEpoch merged = MergeCuts(node_epoch, published);
+  EXPECT_EQ(merged.epoch(), 8);
+  for (const Epoch epoch : {2, 4, 6}) {
+    EXPECT_FALSE(IsVoid(merged, Lsn(epoch, 10)));
+    EXPECT_TRUE(IsVoid(merged, Lsn(epoch, 11)));
+  }
+}
+
 }  // namespace
 }  // namespace hexad
