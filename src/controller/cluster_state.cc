@@ -42,6 +42,7 @@ Segment::Segment(pb::Membership new_membership, TimePoint now)
       membership_since(now) {}
 
 absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint now) {
+  snapshot_revision_ = 0;
   for (const pb::NodeRecord& record : view.nodes) {
     ApplyNodeRecord(record, view.revision, now);
   }
@@ -53,7 +54,7 @@ absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint
     ApplyVolume(*view.volume, view.volume_revision);
   }
   requested_segment_count_ = view.lease.requested_segment_count();
-  revision_ = view.revision;
+  revision_ = snapshot_revision_ = view.revision;
   return absl::OkStatus();
 }
 
@@ -66,6 +67,30 @@ void ClusterState::ApplyUpdate(const metadata::ControllerUpdate& update, metadat
     // A node can serve its copies only once it has seen the volume.
     RequireRevisionEverywhere(revision);
   }
+  // Its comparisons show that no other controller has changed a membership, and no server the volume.
+  if (update.volume_revision) {
+    snapshot_revision_ = revision;
+  }
+}
+
+std::optional<pb::NodeSnapshot> ClusterState::BuildSnapshot(const Node& node) const {
+  if (!volume_ || snapshot_revision_ == 0) {
+    return std::nullopt;
+  }
+  pb::NodeSnapshot snapshot;
+  snapshot.set_node(node.record.name());
+  snapshot.set_revision(snapshot_revision_);
+  *snapshot.mutable_volume() = *volume_;
+  std::set<std::string_view> names = {node.record.name()};
+  for (const SegmentId segment : node.segments) {
+    *snapshot.add_memberships() = segments_[segment].membership;
+    for (const pb::Copy& copy : segments_[segment].rule.GetMembers()) {
+      if (names.insert(copy.node()).second) {
+        *snapshot.add_peers() = nodes_.at(copy.node()).record;
+      }
+    }
+  }
+  return snapshot;
 }
 
 void ClusterState::ApplyNodeRecord(const pb::NodeRecord& record, metadata::Revision revision, TimePoint now) {
@@ -80,7 +105,8 @@ void ClusterState::ApplyNodeRecord(const pb::NodeRecord& record, metadata::Revis
     UpdateSiteLiveness(record.site(), now);
   }
   if (previous.address() != record.address()) {
-    RequireRevisionEverywhere(revision);
+    // A snapshot at the revision of this controller's last update may have had the previous address.
+    RequireRevisionEverywhere(std::max(revision, membership_revision_ + 1));
   }
 }
 
@@ -105,18 +131,25 @@ absl::Status ClusterState::ValidateMembership(const pb::Membership& membership) 
 }
 
 void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::Revision revision, TimePoint now) {
-  const auto require_revision = [&](const Segment& segment) {
+  const SegmentId id = membership.segment();
+  const auto update_nodes = [&](const Segment& segment, bool are_members) {
+    membership_revision_ = std::max(membership_revision_, revision);
     for (const pb::Copy& copy : segment.rule.GetMembers()) {
-      nodes_.at(copy.node()).membership_revision = membership_revision_ = revision;
+      Node& node = nodes_.at(copy.node());
+      node.membership_revision = membership_revision_;
+      if (are_members) {
+        node.segments.insert(id);
+      } else {
+        node.segments.erase(id);
+      }
     }
   };
-  const SegmentId id = membership.segment();
   if (id == segments_.size()) {
-    require_revision(segments_.emplace_back(membership, now));
+    update_nodes(segments_.emplace_back(membership, now), /*are_members=*/true);
   } else if (membership.epoch() > segments_[id].membership.epoch()) {
-    require_revision(segments_[id]);
+    update_nodes(segments_[id], /*are_members=*/false);
     segments_[id] = Segment(membership, now);
-    require_revision(segments_[id]);
+    update_nodes(segments_[id], /*are_members=*/true);
   }
   if (volume_sites_.empty()) {
     std::set<std::string> sites;

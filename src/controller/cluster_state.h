@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ struct Node {
   pb::NodeRecord record;
   // At least the revision of the last change to the node's memberships or to its peers' addresses.
   metadata::Revision membership_revision = 0;
+  // Those whose membership names the node.
+  std::set<SegmentId> segments;
 
   Liveness liveness = Liveness::kUnknown;
   // When it last went up or down. A change between silent and refusing does not count.
@@ -99,6 +102,9 @@ class ClusterState {
   void RecordFailure(const std::string& node, Liveness liveness, TimePoint now);
 
   [[nodiscard]] metadata::Revision GetRevision() const { return revision_; }
+  // The node's part of etcd's state, at the last revision for which the volume and every membership are known. Nothing
+  // before the volume exists.
+  [[nodiscard]] std::optional<pb::NodeSnapshot> BuildSnapshot(const Node& node) const;
   // The highest Node::membership_revision.
   [[nodiscard]] metadata::Revision GetMembershipRevision() const { return membership_revision_; }
   [[nodiscard]] const std::optional<pb::VolumeRecord>& GetVolume() const { return volume_; }
@@ -125,6 +131,8 @@ class ClusterState {
 
   metadata::Revision revision_ = 0;
   metadata::Revision membership_revision_ = 0;
+  // At which etcd held exactly `volume_` and the memberships of `segments_`; 0 after a view that was rejected.
+  metadata::Revision snapshot_revision_ = 0;
   std::optional<pb::VolumeRecord> volume_;
   metadata::Revision volume_revision_ = 0;
   uint32_t requested_segment_count_ = 0;

@@ -91,7 +91,7 @@ struct ControllerOptions {
   Duration node_timeout = 2s;
   Duration server_poll_period = 1s;
   // How long nodes are left to a membership's previous epoch while the writer reads the new one.
-  Duration writer_refresh_timeout = 200ms;
+  Duration writer_refresh_timeout = 1s;
   // Changes in progress advance on events. Everything else is planned this often.
   Duration planning_period = 250ms;
   // Samples of throughput and latency that the status page shows, one per `server_poll_period`.

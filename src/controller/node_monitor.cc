@@ -10,6 +10,8 @@ namespace {
 // A node that a change has awaited for some time is polled again after this fraction of that time, so fast polling
 // lengthens a change by at most that fraction and costs O(log time) requests.
 constexpr int kBackoffDivisor = 4;
+// Bounds a request's size. A node with more segments has few peers, and reads etcd itself.
+constexpr size_t kMaxSnapshotSegmentCount = 2048;
 
 }  // namespace
 
@@ -75,6 +77,11 @@ void NodeMonitor::RunRequestedPolls(Link& link) {
     }
     pb::NodeStatusRequest request;
     request.set_min_revision(std::max(link.announced_revision, state_.GetVolumeRevision()));
+    if (link.node.status.revision() < request.min_revision() && link.node.segments.size() <= kMaxSnapshotSegmentCount) {
+      if (const std::optional<pb::NodeSnapshot> snapshot = state_.BuildSnapshot(link.node)) {
+        request.set_snapshot(snapshot->SerializeAsString());
+      }
+    }
     request.mutable_gossip_segments()->Add(link.gossip_segments.begin(), link.gossip_segments.end());
     link.gossip_segments.clear();
     link.is_awaited = false;

@@ -16,7 +16,7 @@ namespace hexad::controller {
 
 // Polls the storage nodes, and records their replies and failures in ClusterState. Used on the controller's loop only.
 //
-// Each node has two fibers. Only the periodic poll can declare it down: the other one asks it to read etcd, so its
+// Each node has two fibers. Only the periodic poll can declare it down: the other one may make it read etcd, so its
 // failure or delay may be etcd's.
 class NodeMonitor {
  public:

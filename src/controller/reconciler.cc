@@ -159,6 +159,7 @@ absl::Status Reconciler::CommitMemberships(std::vector<pb::Membership> membershi
   if (is_large_round) {
     spdlog::info("updating the memberships of {} segments", memberships.size());
   }
+  TimePoint announcement_time = GetTime() + options_.node_poll_period;
   for (size_t first = 0; first < memberships.size(); first += options_.max_batch_size) {
     const auto batch =
         std::span(memberships).subspan(first, std::min(options_.max_batch_size, memberships.size() - first));
@@ -174,6 +175,11 @@ absl::Status Reconciler::CommitMemberships(std::vector<pb::Membership> membershi
     for (const pb::Membership& membership : batch) {
       LogMembership(is_large_round ? spdlog::level::debug : spdlog::level::info, membership);
       pending_segments_.insert(membership.segment());
+    }
+    // Otherwise the nodes would get chunks for copies that they do not know of, and all read etcd.
+    if (GetTime() >= announcement_time) {
+      AnnounceMemberships();
+      announcement_time = GetTime() + options_.node_poll_period;
     }
   }
   return absl::OkStatus();

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "protocol/channel.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -19,12 +20,13 @@ void MembershipFollower::Start(const metadata::NodeView& view, bool is_disk_trus
   Spawn([this] {
     while (true) {
       refresh_event_.Wait();
-      {
+      const metadata::Revision old_revision = revision_;
+      Sleep(options_.announcement_timeout);
+      if (revision_ == old_revision) {
         const std::scoped_lock lock(refresh_mutex_);
         // The cause of the request will recur if it still matters.
         ReadAndInstallView().IgnoreError();
       }
-      Sleep(options_.metadata_retry_delay);
     }
   });
 }
@@ -38,6 +40,21 @@ absl::Status MembershipFollower::WaitForRevision(metadata::Revision min_revision
   if (revision_ >= min_revision) return absl::OkStatus();
   return MakeError(absl::StatusCode::kUnavailable, "the node has etcd revision {}, below min_revision {}", revision_,
                    min_revision);
+}
+
+absl::Status MembershipFollower::InstallSnapshot(std::string_view encoded) {
+  pb::NodeSnapshot snapshot;
+  HEXAD_RETURN_IF_ERROR(ParseMessage(encoded, snapshot));
+  const std::scoped_lock lock(refresh_mutex_);
+  // Another node may have had this address.
+  if (snapshot.node() != options_.name || snapshot.revision() <= revision_) return absl::OkStatus();
+  RecordProbe("storage.snapshot_installed");
+  InstallView({snapshot.revision(),
+               snapshot.volume(),
+               {snapshot.memberships().begin(), snapshot.memberships().end()},
+               {snapshot.peers().begin(), snapshot.peers().end()}},
+              true);
+  return absl::OkStatus();
 }
 
 absl::Status MembershipFollower::ReadAndInstallView() {

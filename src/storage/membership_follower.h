@@ -7,8 +7,8 @@
 
 namespace hexad::storage {
 
-// Creates and deletes the node's copies as etcd says. It reads etcd only when there is a reason to, and no message
-// from another process can change a membership. Use it on the main loop.
+// Creates and deletes the node's copies as etcd says. It installs whole states of etcd in the order of their
+// revisions, whether it has read them or the controller has. Use it on the main loop.
 class MembershipFollower {
  public:
   MembershipFollower(metadata::ClusterStore& cluster_store, CopyStore& store, const StorageOptions& options,
@@ -20,7 +20,9 @@ class MembershipFollower {
 
   // Suspends until the installed view has at least this revision.
   absl::Status WaitForRevision(metadata::Revision min_revision);
-  // Has etcd read soon, but at a bounded rate. Does not suspend.
+  // Installs an encoded pb::NodeSnapshot, unless it is older than the installed view or for another node. Suspends.
+  absl::Status InstallSnapshot(std::string_view encoded);
+  // Has etcd read after `announcement_timeout`, unless a newer view arrives first. Does not suspend.
   void RequestRefresh() { refresh_event_.Notify(); }
   [[nodiscard]] metadata::Revision GetRevision() const { return revision_; }
 

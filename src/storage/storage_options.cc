@@ -58,6 +58,7 @@ StorageOptions CreateSmallStorageOptions() {
   options.transfer_page_count = 8;
   options.digest_page_count = 16;
   options.disk_stall_timeout = 500ms;
+  options.announcement_timeout = 100ms;
   return options;
 }
 

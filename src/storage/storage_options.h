@@ -88,7 +88,8 @@ struct StorageOptions {
   Duration disk_stall_timeout = 2s;
 
   Duration metadata_timeout = 2s;
-  // The shortest interval between etcd reads that the controller did not request.
+  // A node that is asked for a copy that it lacks gives the controller this long to announce it, and then reads etcd.
+  Duration announcement_timeout = 2s;
   Duration metadata_retry_delay = 100ms;
 };
 

@@ -163,6 +163,7 @@ absl::Status VolumeService::HandleDigestPages(const pb::DigestPagesRequest& requ
 
 absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& request, pb::NodeStatus& reply) {
   HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
+  if (!request.snapshot().empty()) HEXAD_RETURN_IF_ERROR(memberships_.InstallSnapshot(request.snapshot()));
   HEXAD_RETURN_IF_ERROR(memberships_.WaitForRevision(request.min_revision()));
   for (const SegmentId segment : request.gossip_segments()) {
     const auto entry = store_.GetCopies().find(segment);

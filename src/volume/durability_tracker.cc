@@ -112,6 +112,22 @@ MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
   return ~GetMembersAt(segments_[segment], Lsn());
 }
 
+std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
+  std::set<size_t> node_indexes;
+  for (const Segment& segment : segments_) {
+    if (segment.pending.empty()) continue;
+    const Lsn end = segment.pending.back()->batch->end;
+    for (size_t index = 0; index < segment.counted.size(); ++index) {
+      const Acknowledgement& counted = segment.counted[index];
+      const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);
+      if ((deferred == segment.deferred.end() ? counted : *deferred).scl < end) {
+        node_indexes.insert(segment.route->nodes[index]->index);
+      }
+    }
+  }
+  return node_indexes;
+}
+
 void DurabilityTracker::CollectMissingChunks(const Node& node, std::string& output) const {
   for (const PendingBatch& pending : batches_) {
     for (const Batch::ChunkLocation& chunk : pending.batch->chunks) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,8 @@ class DurabilityTracker {
   // The members that have reported an unknown SCL.
   [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
 
+  // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index.
+  [[nodiscard]] std::set<size_t> ListLaggingNodes() const;
   // Appends, in LSN order, the chunks of untaken batches that `node` should hold and has not acknowledged.
   void CollectMissingChunks(const Node& node, std::string& output) const;
 

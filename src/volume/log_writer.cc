@@ -258,9 +258,10 @@ void LogWriter::ResendIfStuck(TimePoint now) {
   }
   RecordProbe("volume.resend");
   last_resend_time_ = now;
-  for (const Node* node : state_.topology.ListNodes()) {
-    if (node->index < streams_.size())
-      node->loop.Post([stream = streams_[node->index].get()] { stream->ResendIfIdle(); });
+  // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes.
+  const std::vector<Node*> nodes = state_.topology.ListNodes();
+  for (const size_t index : tracker_.ListLaggingNodes()) {
+    nodes[index]->loop.Post([stream = streams_[index].get()] { stream->ResendIfIdle(); });
   }
 }
 

@@ -95,6 +95,16 @@ TEST(AvailabilityTest, LogOnlyVotersHideStallButNotLossOfFullCopy) {
   });
 }
 
+TEST(AvailabilityTest, LogOnlyVotersJoinWithoutNodesReadingEtcd) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
+    for (const Machine* node : scenario.GetNodes()) etcd.BlockHost(*node);
+    Scenario::CutPower(scenario.ListMachinesInSite("c"));
+    scenario.WaitForLogOnlyVoters();
+    for (const Machine* node : scenario.GetNodes()) etcd.UnblockHost(*node);
+  });
+}
+
 TEST(AvailabilityTest, CommitsOnLogOnlyVotersSurviveLossOfAnotherSite) {
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
     Scenario::CutPower(scenario.ListMachinesInSite("c"));

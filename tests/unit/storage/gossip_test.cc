@@ -280,5 +280,24 @@ TEST_F(GossipTest, ScrubberRepairsAPageThatNobodyReads) {
   });
 }
 
+TEST(MembershipSnapshotTest, OnlyNewerSnapshotForThisNodeDeletesCopy) {
+  TestCluster cluster;
+  cluster.RunTest([&] {
+    const int64_t revision = cluster.GetNodeStatus(0).revision();
+    const auto send_empty_snapshot = [&](const std::string& node, int64_t snapshot_revision) {
+      pb::NodeSnapshot snapshot;
+      snapshot.set_node(node);
+      snapshot.set_revision(snapshot_revision);
+      *snapshot.mutable_volume() = cluster.GetVolume();
+      pb::NodeStatusRequest request;
+      request.set_snapshot(snapshot.SerializeAsString());
+      return cluster.Call<pb::NodeStatus>(0, request).value().copies_size();
+    };
+    EXPECT_EQ(send_empty_snapshot(cluster.GetMachine(0).name, revision), 1);
+    EXPECT_EQ(send_empty_snapshot(cluster.GetMachine(1).name, revision + 1), 1);
+    EXPECT_EQ(send_empty_snapshot(cluster.GetMachine(0).name, revision + 1), 0);
+  });
+}
+
 }  // namespace
 }  // namespace hexad::storage

@@ -35,6 +35,7 @@ class TestCluster {
   simulation::Machine& GetMachine(size_t node) { return *nodes_[node].machine; }
   StorageOptions& GetOptions() { return options_; }
   LogModel& GetModel() { return model_; }
+  const pb::VolumeRecord& GetVolume() { return volume_; }
   const pb::VolumeEpoch& GetVolumeEpoch() { return volume_.volume_epoch(); }
 
   // Returns the result of StorageNode::Start.

@@ -82,5 +82,15 @@ TEST_F(DurabilityTrackerTest, CollectsOnlyTheChunksThatANodeLacks) {
   EXPECT_EQ(other_chunks, "");
 }
 
+TEST_F(DurabilityTrackerTest, OnlyNodesThatOweChunkWithoutQuorumAreLagging) {
+  AddBatch(1, 0);
+  AddBatch(2, 1);
+  Acknowledge({0, 1, 4, 5}, 1, 2);
+  Acknowledge({0, 8}, 0, 1);
+  // Node 9 has the chunk, although its acknowledgement does not count yet.
+  Acknowledge({9}, 0, 1, /*membership_epoch=*/2);
+  EXPECT_EQ(tracker_.ListLaggingNodes(), (std::set<size_t>{1, 4, 5}));
+}
+
 }  // namespace
 }  // namespace hexad::volume

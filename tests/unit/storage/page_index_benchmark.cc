@@ -25,7 +25,7 @@ double GetResidentBytes() {
 void MeasureIndexes(Environment& environment) {
   const StorageOptions options;
   const auto pages_per_file = static_cast<PageIndex>(options.max_page_file_bytes / kPageBytes);
-  PageFile file{.file = environment.GetDisk().OpenFile("pages", OpenMode::kCreate).value()};
+  PageFile file{.file = environment.GetDisk().OpenFile("pages", FileMode::kDirect).value()};
   std::deque<PageStore> stores;
   for (SegmentId segment = 0; segment < kCopyCount; ++segment)
     stores.emplace_back(environment, options, segment, segment);
