@@ -21,9 +21,15 @@ constexpr double kOverloadPressure = 1;
 constexpr double kFullMemoryRatio = 0.75;
 constexpr double kFullMemoryStartPressure = 0.05;
 
+// Each node lowers the thresholds at which materialization starts by up to this fraction. The nodes of one machine
+// receive the same load, and would otherwise all run the expensive start of a job at the same time.
+constexpr double kMaxThresholdJitter = 0.2;
+
 // Redo is materialized at least this much faster than it arrives.
 constexpr double kMinSpeedRatio = 1.2;
 constexpr double kRateSmoothing = 0.1;
+// Sorting a copy's records is paced too. The nodes of one machine start together, and would take a core each.
+constexpr Duration kMaxSortPause = 2ms;
 
 // Bound the redo memory that is faulted in ahead of need.
 constexpr size_t kMaxReserveBytes = size_t{64} << 20;
@@ -93,7 +99,7 @@ void Materializer::MeasureBacklog() {
       backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
     }
   }
-  UpdatePageInterval();
+  UpdatePace();
 }
 
 void Materializer::MeasureRedoRate() {
@@ -104,12 +110,14 @@ void Materializer::MeasureRedoRate() {
   is_idle_ = rate == 0;
 }
 
-void Materializer::UpdatePageInterval() {
+void Materializer::UpdatePace() {
   const double fill_ratio = static_cast<double>(backlog_.total_bytes) / static_cast<double>(options_.redo_memory_bytes);
-  const double slack = std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
+  const double slack =
+      is_idle_ ? 0 : std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
   const double pages_per_second = std::max(static_cast<double>(options_.min_pages_per_second),
                                            kMinSpeedRatio * redo_bytes_per_second_ / redo_bytes_per_page_);
-  page_interval_ = is_idle_ ? 0ns : std::chrono::duration_cast<Duration>(1s * slack / pages_per_second);
+  page_interval_ = std::chrono::duration_cast<Duration>(1s * slack / pages_per_second);
+  sort_pause_ = std::chrono::duration_cast<Duration>(kMaxSortPause * slack);
 }
 
 double Materializer::GetPressure() const {
@@ -149,8 +157,11 @@ Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
 
 CopyPointer Materializer::SelectCopyToMaterialize() const {
   const bool is_memory_full = backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
-  const bool needs_memory = GetPressure() > (is_memory_full ? kFullMemoryStartPressure : kStartPressure);
-  const WalFileNumber first_replay_file = store_.GetWal().FindFileWithin(options_.max_replay_bytes);
+  const double threshold_ratio = 1 - kMaxThresholdJitter * static_cast<uint8_t>(store_.GetIncarnation()) / UINT8_MAX;
+  const bool needs_memory =
+      GetPressure() > threshold_ratio * (is_memory_full ? kFullMemoryStartPressure : kStartPressure);
+  const WalFileNumber first_replay_file =
+      store_.GetWal().FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes));
   CopyPointer selected;
   uint64_t selected_bytes = 0;
   for (const auto& [segment, copy] : store_.GetCopies()) {
@@ -159,7 +170,7 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
     const Lsn target = GetTargetLsn(*copy);
     const WalFileNumber oldest_file = chain.GetOldestFile(chain.GetBase());
     if (oldest_file < first_replay_file && chain.GetOldestFile(target) > oldest_file) return copy;
-    const bool is_old = GetTime() - copy->materialization_time > options_.max_redo_age;
+    const bool is_old = GetTime() - copy->materialization_time > threshold_ratio * options_.max_redo_age;
     const uint64_t bytes = chain.GetRedoBytes(chain.GetBase(), target);
     if ((needs_memory || is_old) && bytes > selected_bytes) {
       selected = copy;
@@ -179,9 +190,9 @@ void Materializer::MaterializeCopy(SegmentCopy& copy) {
   copy.materialization_time = GetTime();
 
   PageRecords grouped;
-  RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end); });
+  RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end, [&] { Sleep(sort_pause_); }); });
   redo_bytes_per_page_ = redo_bytes / static_cast<double>(grouped.pages.size());
-  UpdatePageInterval();
+  UpdatePace();
   RewritePages(copy, grouped.pages, target, [&](size_t first_index, StoredImages& batch) {
     for (size_t index = 0; index < batch.images.size(); ++index) {
       if (!ApplyRecords(copy.segment, redo, grouped, first_index + index, batch.images[index])) {

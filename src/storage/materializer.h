@@ -45,7 +45,7 @@ class Materializer {
   void MeasureBacklog();
   void MeasureRedoRate();
   [[nodiscard]] double GetPressure() const;
-  void UpdatePageInterval();
+  void UpdatePace();
 
   void RunJobs();
   [[nodiscard]] Lsn GetTargetLsn(const SegmentCopy& copy) const;
@@ -68,6 +68,7 @@ class Materializer {
   double redo_bytes_per_page_ = kPageBytes;
   // Read by the background loop.
   std::atomic<Duration> page_interval_{};
+  std::atomic<Duration> sort_pause_{};
   Event measurement_event_;
 };
 

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "protocol/redo_operations.h"
 #include "runtime/processor.h"
 
 namespace hexad::storage {
@@ -25,6 +26,9 @@ constexpr size_t kHeaderBytes = 24;
 constexpr size_t kBlockBytes = RedoBlockPool::kBlockBytes;
 constexpr RedoAddress kBlockUnits = kBlockBytes / kUnitBytes;
 constexpr size_t kCacheLineBytes = 64;
+// About half a millisecond of sorting.
+constexpr size_t kBlocksPerPause = 8;
+constexpr size_t kScanAheadBytes = 2048;
 static_assert(kBlockBytes > kMaxRedoOperationBytes + 2 * kHeaderBytes);
 
 constexpr RedoAddress CountUnits(size_t operation_bytes) {
@@ -71,28 +75,48 @@ void RedoSnapshot::PrefetchRecord(RedoAddress address) const {
 }
 
 // Reads the records twice, which costs less than the first touch of a list of their pages.
-PageRecords RedoSnapshot::GroupByPage(Lsn after, RedoAddress end) const {
+PageRecords RedoSnapshot::GroupByPage(Lsn after, RedoAddress end, absl::FunctionRef<void()> pause) const {
   const auto visit_records = [&](const auto& visit) {
-    for (RedoAddress address = 1; address < end; address = GetNextRecord(address, end)) {
-      const Header header = GetHeader(address);
-      if (header.lsn > after) visit(header.page, address);
+    for (size_t block_index = 0; GetBlockAddress(block_index) < end; ++block_index) {
+      if (block_index % kBlocksPerPause == kBlocksPerPause - 1) pause();
+      const char* record = (*blocks_)[block_index].get();
+      for (RedoAddress address = GetBlockAddress(block_index); address < end;) {
+        // Each record's address depends on the previous header, so the CPU cannot run ahead by itself.
+        PrefetchLine(record + kScanAheadBytes);
+        Header header;
+        std::memcpy(&header, record, sizeof header);
+        if (header.lsn == Lsn()) break;
+        if (header.lsn > after)
+          visit(header.page, address, std::string_view(record + kHeaderBytes, header.operation_bytes));
+        address += CountUnits(header.operation_bytes);
+        record += CountUnits(header.operation_bytes) * kUnitBytes;
+      }
     }
   };
-  // The record count of each page, and later the offset of its next record.
-  std::vector<uint32_t> counters;
-  visit_records([&](PageIndex page, RedoAddress) {
-    if (page >= counters.size()) counters.resize(page + size_t{1});
-    ++counters[page];
+  struct Bucket {
+    // The page's record count, and later the offset of its next record.
+    uint32_t counter = 0;
+    RedoAddress last_initialization = 0;
+  };
+  std::vector<Bucket> buckets;
+  visit_records([&](PageIndex page, RedoAddress address, std::string_view operations) {
+    if (page >= buckets.size()) buckets.resize(page + size_t{1});
+    Bucket& bucket = buckets[page];
+    if (InitializesPage(operations)) bucket = {0, address};
+    ++bucket.counter;
   });
   PageRecords grouped{.offsets = {0}};
-  for (PageIndex page = 0; page < counters.size(); ++page) {
-    if (counters[page] == 0) continue;
+  for (PageIndex page = 0; page < buckets.size(); ++page) {
+    if (buckets[page].counter == 0) continue;
     const uint32_t offset = grouped.offsets.back();
     grouped.pages.push_back(page);
-    grouped.offsets.push_back(offset + std::exchange(counters[page], offset));
+    grouped.offsets.push_back(offset + std::exchange(buckets[page].counter, offset));
   }
   grouped.records.resize(grouped.offsets.back());
-  visit_records([&](PageIndex page, RedoAddress address) { grouped.records[counters[page]++] = address; });
+  visit_records([&](PageIndex page, RedoAddress address, std::string_view) {
+    Bucket& bucket = buckets[page];
+    if (address >= bucket.last_initialization) grouped.records[bucket.counter++] = address;
+  });
   return grouped;
 }
 
@@ -110,6 +134,7 @@ void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& p
     const RedoSnapshot::Header header{record.lsn, record.page.index, previous == 0 ? 0 : end_ - previous,
                                       static_cast<uint32_t>(record.operations.size()), record.page_version};
     char* target = snapshot_.GetPointer(end_);
+    PrefetchLine(target + kScanAheadBytes);
     std::memcpy(target, &header, sizeof header);
     std::ranges::copy(record.operations, target + sizeof header);
     end_ += unit_count;

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "protocol/redo_record.h"
 #include "storage/redo_block_pool.h"
 
@@ -31,8 +32,9 @@ class RedoSnapshot {
   // The previous record of the same page, or 0.
   [[nodiscard]] RedoAddress GetPreviousRecord(RedoAddress address) const;
   void PrefetchRecord(RedoAddress address) const;
-  // Sorts the records above `after` that precede `end`, in linear time.
-  [[nodiscard]] PageRecords GroupByPage(Lsn after, RedoAddress end) const;
+  // Sorts the records above `after` that precede `end`, in linear time. Omits those that a later initialization of
+  // their page supersedes. Calls `pause`, which may suspend, after every few MiB.
+  [[nodiscard]] PageRecords GroupByPage(Lsn after, RedoAddress end, absl::FunctionRef<void()> pause = [] {}) const;
 
  private:
   friend class RedoIndex;

@@ -13,7 +13,7 @@ namespace hexad::storage {
 // Generates segment 0's chunks, and keeps the pages that they must produce. Copy it to keep a version.
 class LogModel {
  public:
-  // Overwrites random bytes of random pages below `page_count`.
+  // Overwrites random bytes of random pages below `page_count`, and sometimes initializes the page first.
   std::string CreateChunk(size_t record_count, PageIndex page_count) {
     ChunkBuilder builder;
     const Lsn previous = tail_;
@@ -22,6 +22,7 @@ class LogModel {
       std::string bytes(1 + random_() % 64, '\0');
       for (char& byte : bytes) byte = static_cast<char>(random_());
       std::string operations;
+      if (random_() % 32 == 0) AppendInitialize(operations);
       AppendWriteBytes(operations, random_() % (kPagePayloadBytes - bytes.size()), bytes);
       Page& page = pages_[index];
       tail_ = last_lsn_ = last_lsn_ + 1;

@@ -7,6 +7,8 @@
 #include <random>
 #include <string>
 
+#include "protocol/redo_operations.h"
+
 namespace hexad::storage {
 namespace {
 
@@ -22,6 +24,15 @@ History GetModelHistory(const std::deque<ModelRecord>& records, Lsn last) {
   History history;
   for (const ModelRecord& record : records) {
     if (record.lsn <= last) history[record.page].emplace_back(record.lsn.GetValue(), record.operations);
+  }
+  return history;
+}
+
+History RemoveSupersededRecords(History history) {
+  for (auto& [page, records] : history) {
+    const auto initialization =
+        std::find_if(records.rbegin(), records.rend(), [](const auto& entry) { return InitializesPage(entry.second); });
+    if (initialization != records.rend()) records.erase(records.begin(), std::prev(initialization.base()));
   }
   return history;
 }
@@ -72,14 +83,18 @@ TEST(RedoIndexTest, AgreesWithAListOfRecords) {
     } else {
       last_lsn = last_lsn + 1;
       const size_t size = random() % (choice % 4 == 0 ? 50 : kMaxRedoOperationBytes + 1);
-      const ModelRecord& record = records.emplace_back(
-          ModelRecord{last_lsn, static_cast<PageIndex>(random() % 10), std::string(size, static_cast<char>(step))});
+      std::string operations;
+      if (random() % 8 == 0) AppendInitialize(operations);
+      operations.resize(size, static_cast<char>(step));
+      const ModelRecord& record =
+          records.emplace_back(ModelRecord{last_lsn, static_cast<PageIndex>(random() % 10), std::move(operations)});
       index.AddRecords({{RedoRecord{.lsn = record.lsn, .page = {0, record.page}, .operations = record.operations}}},
                        pool);
     }
     const Lsn last = draw_lsn();
     ASSERT_TRUE(FollowLinks(index, base, last) == GetModelHistory(records, last)) << "step " << step;
-    ASSERT_TRUE(GroupByPage(index, base, last) == GetModelHistory(records, last)) << "step " << step;
+    ASSERT_TRUE(GroupByPage(index, base, last) == RemoveSupersededRecords(GetModelHistory(records, last)))
+        << "step " << step;
   }
 }
 
