@@ -35,7 +35,7 @@ size_t GetEntrySize(const char* entry) {
 // Every buffer of entries ends with a word of padding, so this load stays inside it.
 EntrySorter::SortItem EntrySorter::SortItem::FromEntry(const char* entry) {
   const std::string_view key = GetEntryKey(entry);
-  const uint64_t word = LoadOrderedWord(key.data());
+  const uint64_t word = LoadOrderedWord(entry + sizeof(EntryHeader));
   return {key.size() < sizeof(word) ? word & ~(UINT64_MAX >> 8 * key.size()) : word, entry};
 }
 

@@ -11,6 +11,11 @@ namespace {
 // A shorter run would overlap too little replication to pay for its private tree.
 constexpr size_t kMinBatchesPerRun = 4;
 
+// A graft could not give overflow pages the record by which the verifier knows that they have moved.
+bool CanPrewrite(TreeId tree, std::string_view key, std::string_view value, bool is_erase) {
+  return tree > kCatalogTree && !is_erase && FitsInLeaf(key, value);
+}
+
 }  // namespace
 
 Prewriter::Prewriter(Components& engine, const CallContext& context, SnapshotReader& reader, const WriteSet& write_set)
@@ -63,6 +68,18 @@ void Prewriter::AddGrafts(std::vector<TreeWrite>& writes) {
   }
 }
 
+bool Prewriter::PrewriteRemainder(std::span<TreeWrite> writes) {
+  if (write_set_.GetPosition().total_bytes < min_run_bytes_) return false;
+  SortWrites(writes);
+  bool has_new_run = false;
+  for (auto begin = writes.begin(); begin != writes.end();) {
+    const auto end = std::ranges::upper_bound(begin, writes.end(), begin->tree, {}, &TreeWrite::tree);
+    has_new_run |= TryLoadSortedWrites({begin, end});
+    begin = end;
+  }
+  return has_new_run;
+}
+
 void Prewriter::DiscardRun(TreeId tree) {
   if (const auto run = std::ranges::find(runs_, tree, &Run::tree); run != runs_.end()) DiscardRun(*run);
 }
@@ -85,13 +102,12 @@ void Prewriter::ExtendRun(uint32_t write_index) {
   const WriteSet::Row& row = write_set_.GetRow(write);
   auto run = std::ranges::find(runs_, row.tree, &Run::tree);
   const bool is_first = run == runs_.end();
-  if (is_first) run = runs_.insert(run, {.tree = row.tree, .is_open = row.tree > kCatalogTree});
+  if (is_first) run = runs_.insert(run, {.tree = row.tree});
   if (!run->is_open) return;
   // The write has been overwritten or discarded.
   if (row.last_write != write_index) return CloseRun(*run);
   const bool is_ascending = is_first || CompareKeys(row.key, run->last_key) > 0;
-  // A graft could not give overflow pages the record by which the verifier knows that they have moved.
-  if (!is_ascending || write.is_erase || !FitsInLeaf(row.key, write.value)) return CloseRun(*run);
+  if (!is_ascending || !CanPrewrite(row.tree, row.key, write.value, write.is_erase)) return CloseRun(*run);
   run->last_key = row.key;
   run->pending_writes.push_back(write_index);
   run->pending_bytes += GetStoredLeafBytes(row.key, write.value);
@@ -109,9 +125,7 @@ bool Prewriter::IsGap(PageId root, std::string_view first_key, std::string_view 
 
 void Prewriter::LoadPendingWrites(Run& run) {
   try {
-    if (run.loader == nullptr) {
-      run.loader = std::make_unique<TreeLoader>(engine_, context_, engine_.directory.CreateTree(context_.loop));
-    }
+    if (run.loader == nullptr) run.loader = CreateLoader();
     for (const uint32_t index : run.pending_writes) {
       run.loader->AddEntry(GetWrittenKey(index), write_set_.GetWrite(index).value);
     }
@@ -125,6 +139,33 @@ void Prewriter::LoadPendingWrites(Run& run) {
   run.write_end = run.pending_writes.back() + 1;
   run.pending_writes.clear();
   run.pending_bytes = 0;
+}
+
+bool Prewriter::TryLoadSortedWrites(std::span<const TreeWrite> writes) {
+  const TreeWrite& first = writes.front();
+  size_t byte_count = 0;
+  for (const TreeWrite& write : writes) {
+    if (write.graft != nullptr || !CanPrewrite(write.tree, write.key, write.value, write.is_erase)) return false;
+    byte_count += GetStoredLeafBytes(write.key, write.value);
+  }
+  if (byte_count < min_run_bytes_ || !IsGap(first.root, first.key, writes.back().key)) return false;
+
+  RecordProbe("engine.sorted_writes_prewritten");
+  std::erase_if(runs_, [&](const Run& run) { return run.tree == first.tree; });
+  runs_.push_back({.tree = first.tree,
+                   .root = first.root,
+                   .is_open = false,
+                   .loader = CreateLoader(),
+                   .write_end = write_set_.GetWriteCount(),
+                   .graft = {first.key, writes.back().key}});
+  TreeLoader& loader = *runs_.back().loader;
+  for (const TreeWrite& write : writes) loader.AddEntry(write.key, write.value);
+  loader.Flush();
+  return true;
+}
+
+std::unique_ptr<TreeLoader> Prewriter::CreateLoader() {
+  return std::make_unique<TreeLoader>(engine_, context_, engine_.directory.CreateTree(context_.loop));
 }
 
 bool Prewriter::IsOverwritten(const Run& run) const {

@@ -3,11 +3,13 @@
 // A run is a transaction's first writes to one tree, for as long as their keys ascend. Once it is large, it is copied
 // to a private tree, batch by batch. The commit then grafts that tree's leaves into the real one, instead of logging
 // the entries itself. The write set keeps every entry, so reads, locks and savepoints are as without this, and a run
-// can be discarded at any time. See journal/bulk_load.md.
+// can be discarded at any time. Insertions in any other order become a run at the commit, once they are sorted. See
+// journal/bulk_load.md.
 #pragma once
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,7 +34,10 @@ class Prewriter {
 
   // For the commit. Appends a graft to `writes` for each run that no later write has touched. May suspend.
   void AddGrafts(std::vector<TreeWrite>& writes);
-  // Whether one of those grafts holds the row's last write.
+  // For the commit, after AddGrafts. Turns into a run each tree's writes that are many and all fall into one gap.
+  // Returns true if there is a new run, and `writes` must then be listed again. May reorder them, suspend and throw.
+  bool PrewriteRemainder(std::span<TreeWrite> writes);
+  // Whether a graft holds the row's last write.
   [[nodiscard]] bool IsGrafted(const WriteSet::Row& row) const {
     return std::ranges::any_of(runs_,
                                [&](const Run& run) { return run.tree == row.tree && row.last_write < run.write_end; });
@@ -65,6 +70,8 @@ class Prewriter {
   // True if the committed tree has no key in the range, and one leaf covers all of it. The commit checks this again.
   bool IsGap(PageId root, std::string_view first_key, std::string_view last_key);
   void LoadPendingWrites(Run& run);
+  bool TryLoadSortedWrites(std::span<const TreeWrite> writes);
+  std::unique_ptr<TreeLoader> CreateLoader();
   [[nodiscard]] bool IsOverwritten(const Run& run) const;
   void ListPages(PageId page_id, Graft& graft);
   static void CloseRun(Run& run);

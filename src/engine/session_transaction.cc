@@ -578,8 +578,9 @@ Lsn SessionTransaction::CommitWrites() {
   // The last statement's deadline does not apply to the commit.
   context_.deadline = kNoDeadline;
   for (const TreeId tree : dropped_trees_) prewriter_.DiscardRun(tree);
-  while (true) {
-    const bool is_schema_change = ListTreeWrites();
+  const bool is_schema_change = ListTreeWrites();
+  if (prewriter_.PrewriteRemainder(tree_writes_)) ListTreeWrites();
+  for (;; ListTreeWrites()) {
     try {
       return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
         if (is_schema_change) write.MarkSchemaChange();

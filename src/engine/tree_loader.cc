@@ -28,6 +28,7 @@ void TreeLoader::AddEntry(std::string_view key, std::string_view value) {
 
 void TreeLoader::Flush() {
   if (batch_.empty()) return;
+  Yield();
   WaitForOlderBatches();
   // Every key belongs at the end of the last leaf, so one descent locates them all.
   SharedLatch leaf = LatchNodeShared(engine_.pool, context_, location_.root, batch_.front().key);

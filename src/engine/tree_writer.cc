@@ -20,6 +20,8 @@ bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
   return left.tree != right.tree ? left.tree < right.tree : left.key < right.key;
 }
 
+}  // namespace
+
 // Sorts a large batch by small records that hold the start of each key, instead of chasing pointers to the keys.
 void SortWrites(std::span<TreeWrite> writes) {
   constexpr size_t kMaxDirectSortCount = 256;
@@ -56,8 +58,6 @@ size_t CountLeaves(std::span<const TreeWrite> writes) {
   for (const TreeWrite& write : writes) leaf_count += std::exchange(leaf, write.hint.frame) != write.hint.frame ? 1 : 0;
   return leaf_count;
 }
-
-}  // namespace
 
 Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
                              absl::FunctionRef<void(AtomicWrite&)> describe_more) {

@@ -8,6 +8,9 @@
 
 namespace hexad::engine {
 
+// By tree and key.
+void SortWrites(std::span<TreeWrite> writes);
+
 // Commits writes to trees. For the writer. Thread-safe.
 class TreeWriter {
  public:

@@ -51,7 +51,7 @@ std::string_view ConsumeBytes(std::string_view& input, size_t size) {
   if (size > input.size()) [[unlikely]] {
     ThrowCorruption();
   }
-  const std::string_view bytes(input.data(), size);
+  const std::string_view bytes = input.substr(0, size);
   input.remove_prefix(size);
   return bytes;
 }

@@ -70,6 +70,21 @@ TEST_F(BulkLoadTest, CommitGraftsARunBetweenTheEntriesOfALeaf) {
   });
 }
 
+TEST_F(BulkLoadTest, InsertionDuringTheCommitOfUnorderedInsertionsIsKept) {
+  RunTest([&] {
+    const auto transaction = writer->Begin();
+    for (uint64_t row = 0; row < kRowCount; ++row) transaction->Insert(tree, MakeKey(row * 7919 % kRowCount), kRow);
+    // The commit paces itself by durability, which keeps it running during the other transaction.
+    storage->SetDurabilityPaused(true);
+    BackgroundCall commit([&] { transaction->Commit(); });
+    EXPECT_FALSE(commit.IsFinished());
+    writer->Run([&](Transaction& other) { other.Insert(tree, MakeKey(5) + "x", "other"); });
+    storage->SetDurabilityPaused(false);
+    EXPECT_EQ(commit.WaitForSqlState(), sql_state::kSuccessfulCompletion);
+    ExpectEntryCount(kRowCount + 1);
+  });
+}
+
 TEST_F(BulkLoadTest, GraftIsInvisibleToAnOlderSnapshot) {
   RunTest([&] {
     const auto transaction = BeginRun();
