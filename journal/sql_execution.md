@@ -70,11 +70,44 @@ a single node with `fsync=off` and no parallel workers, so for writes it does mu
 | `COPY FROM` | 2,889 to 3,137 | 1,365 to 2,311 |
 | `CREATE INDEX` on the int | 1,719 to 1,824 | 714 to 942 |
 
-The profiles of the last two are in the engine's write set, row locks and commit. An index is built by buffered writes
-like any others; a sorted bulk load into an empty tree is the obvious next step.
+The last two led to [bulk_load.md](bulk_load.md).
+
+## Beside PostgreSQL with four of six, on a quiet machine
+
+The first ratios, from the overloaded machine, put point reads at 0.33 of PostgreSQL and ranges at 0.4. On a quiet one the
+same binary gave 2.1 for point reads, 2.4 for key ranges and 1.2 for index ranges, so none of them needed work.
+
+sysbench with 384 threads seemed slower than with 96, on both databases. Its per-second figures showed why: the client
+spends its first two or three seconds in LuaJIT's compiler. With 256 threads, `oltp_write_only` gave Hexad 16,000, 18,700
+and then a level 34,000 transactions/s, and PostgreSQL 13,000, 13,600, 15,600 and then 17,500. The benchmark now leaves
+those seconds out. Half of the writer's time in `oltp_read_write` is in the kernel, for 20 round trips a transaction.
+
+A full scan spent a fifth of its time on store-forwarding stalls, where GCC copied a `string_view` through the stack,
+and another fifth on waiting for the next leaf and its frame. Assigning the fields separately, prefetching four lines of
+the next leaf for each row, and decoding a row in one flattened function were not timed apart. Together they took a
+filtered scan from about 12 million rows/s to between 17 and 20 million, on a fast core.
+
+Simple queries were timed again, once each, with one client and TLS only on Hexad. Protobuf packing remains the cost of
+a new shape. Sharing one tree between `INSERT`s that differ only in their number of rows would remove the worst case.
+
+| Simple query, us | Hexad | PostgreSQL |
+|---|---|---|
+| Point read, same shape | 75 | 143 |
+| Point read, new shape | 139 | 115 |
+| `IN` list of 1 to 300 keys | 764 | 2,049 |
+| `INSERT` of about 1,000 rows, a new count each time | 12,400 | 7,600 |
+
+## CREATE INDEX beside readers
+
+A second lock name for readers would have needed no change to the tree locks. But a schema change then takes two locks,
+and deadlocks with a transaction that upgrades its own. So there are four modes, and as in PostgreSQL an upgrade goes
+before the waiters that its owner already blocks.
 
 ## REPEATABLE READ with several trees
 
 Two ways of reading trees from different moments together were found by reasoning, and both now fail with 40001. An index
 or a rebuilt table that is newer than the snapshot looks empty. And inserting a key that was deleted after the snapshot
 hides the old row in one tree, while the old row's entries in the other trees still lead to it.
+
+A write after an index build used to fail too, and need not. It does not read the new index, and any row that it may
+change is the same as at the snapshot, so the row's entries are the ones that the build made.
