@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string_view>
 
 #include "runtime/clock.h"
@@ -28,9 +27,6 @@ class Environment {
 
   // Starts a loop that runs until the process ends. `name` has at most 15 characters.
   virtual EventLoop& CreateEventLoop(std::string_view name) = 0;
-
-  // Keeps `loops` from sharing a core with each other, if there are enough cores. Only a hint.
-  virtual void SeparateLoops(std::span<EventLoop* const> /*loops*/) {}
 
   // Lets `loop` preempt other threads when it wakes, without raising its share of the CPU. Only a hint.
   virtual void ShortenTimeSlice(EventLoop& /*loop*/) {}

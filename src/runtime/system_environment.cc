@@ -19,7 +19,6 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
-#include "runtime/system/core_affinity.h"
 #include "runtime/system/system_disk.h"
 #include "runtime/system/system_event_loop.h"
 #include "runtime/system/system_network.h"
@@ -83,8 +82,6 @@ class LinuxEnvironment final : public SystemEnvironment {
     const std::scoped_lock lock(loops_mutex_);
     return loops_.emplace_back(std::string(name), can_spin_ ? options_.max_spin_duration : Duration::zero());
   }
-
-  void SeparateLoops(std::span<EventLoop* const> loops) override { AssignDisjointCores(loops); }
 
   void ShortenTimeSlice(EventLoop& loop) override { loop.Post(RequestShortTimeSlice); }
 

@@ -6,11 +6,6 @@
 #include "runtime/fiber.h"
 
 namespace hexad::server {
-namespace {
-
-constexpr Duration kRolePollPeriod = 500ms;
-
-}  // namespace
 
 Frontend::Frontend(Environment& environment, engine::Engine& engine, sql::Database& database, UserSource user_source,
                    FrontendOptions options)
@@ -33,12 +28,7 @@ absl::Status Frontend::Start() {
     loops.push_back(&added.loop);
     Spawn(added.loop, [this, &added] { CloseDisconnectedSessionsForever(added); });
   }
-  balancer_.emplace(loops);
-  // Only on the writer: where servers share a machine, a replica's loops must be free to avoid the writer's cores.
-  Spawn([this, loops = std::move(loops)] {
-    while (context_.engine.GetRole() != engine::Role::kWriter) Sleep(kRolePollPeriod);
-    environment_.SeparateLoops(loops);
-  });
+  balancer_.emplace(std::move(loops));
   environment_.GetMetrics().AddCollector([this](MetricSink& sink) { CollectMetrics(sink); });
   Spawn([this] { users_.RefreshForever(); });
   Spawn([this] { AcceptForever(); });
