@@ -19,6 +19,10 @@ from .results import Result, describe_usage
 ACCOUNT_COUNT = 1_000_000
 LIVE_ENTRY_COUNT = 5_000_000
 POLL_PERIOD_S = 0.01
+MIN_WARMUP_S = 2
+DURATION_TO_WARMUP_RATIO = 15
+# Used only while every connection is busy. Without it, 512 connections cap the rate whenever latency rises.
+OPEN_LOOP_PIPELINE_DEPTH = 4
 # pgbench counts the time in which it connects, which is seconds for hundreds of clients.
 MIN_SCRIPT_DURATION_S = 5
 
@@ -40,7 +44,8 @@ def run_generator(
         "rate": False,
         "connections": False,
         "threads": False,
-        "warmup": 2,
+        "pipeline_depth": OPEN_LOOP_PIPELINE_DEPTH if flags.get("rate") else False,
+        "warmup": max(MIN_WARMUP_S, context.duration_s // DURATION_TO_WARMUP_RATIO),
         "duration": context.duration_s,
         "accounts": context.scale_count(ACCOUNT_COUNT),
         "live_entries": context.scale_count(LIVE_ENTRY_COUNT),

@@ -7,6 +7,7 @@ import statistics
 import subprocess
 import time
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 from harness import Cluster
 
@@ -53,9 +54,13 @@ def wait_for_listener(process: subprocess.Popen[bytes], port: int) -> None:
 
 
 def measure_capacity(context: Context) -> Iterator[Result]:
-    """The Zipf ledger in a closed loop, with five replicas serving reads."""
+    """The Zipf ledger in a closed loop, with five replicas serving reads; then with 8 transactions per connection."""
     with context.start_cluster() as cluster:
-        yield run_generator(context, cluster, "capacity", read_dsn=list_replica_dsns(cluster))
+        read_dsns = list_replica_dsns(cluster)
+        yield run_generator(context, cluster, "capacity", read_dsn=read_dsns)
+        deep_flags: dict[str, Any] = {"connections": 256, "pipeline_depth": 8}
+        yield run_generator(context, cluster, "capacity 256x8", read_dsn=read_dsns, **deep_flags)
+        yield run_generator(context, cluster, "  without reads", **deep_flags)
 
 
 def measure_sweep(context: Context) -> Iterator[Result]:
