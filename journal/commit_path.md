@@ -106,9 +106,8 @@ transaction spent 10 ms outside the log. There were three separate causes.
    | A higher scheduler weight for the writer | 550; 984, against 689; 796. Replica read p99 rose to 0.2 to 1 s |
    | `SCHED_BATCH` for replicas and etcd | 832; 814, against 689; 796 |
 
-   Disjoint sets raised the replicas' read p99 from 11–16 to 26–42 ms, since their sets were the writer's. They now
-   apply only on the writer; that variant was not timed by itself. Partitioning the machine gains most, but any server
-   may become the writer, so it is left to the operator.
+   Disjoint sets raised the replicas' read p99 from 11–16 to 26–42 ms, since their sets were the writer's. The real
+   cause was found later, and pinning was removed ([session loops](session_loops.md)).
 
 What remains on one disk: while the WALs grow to their steady size, zero-filling them doubles the bytes written (up to
 785 MB/s, at 86% utilization), for about the first minute at this rate.
