@@ -42,6 +42,7 @@ void AppendExtents(std::span<const ChunkLocation> chunks, std::vector<WalExtent>
 void AlignRedoWithChain(SegmentCopy& copy) {
   if (copy.is_log_only) return;
   copy.indexed_lsn = std::clamp(copy.indexed_lsn, copy.chain.GetBase(), copy.chain.GetTail());
+  copy.built_pages.Clear();
   copy.redo.RemoveRecordsAbove(copy.indexed_lsn);
   copy.redo.ReleaseRecordsUpTo(copy.chain.GetBase());
   copy.indexed_bytes = copy.chain.GetRedoBytes(copy.chain.GetBase(), copy.indexed_lsn);

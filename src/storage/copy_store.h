@@ -37,6 +37,7 @@ class CopyStore {
   // Starts the WAL. Until then, only const methods may be called.
   void Start();
 
+  [[nodiscard]] const StorageOptions& GetOptions() const { return options_; }
   [[nodiscard]] Wal& GetWal() { return wal_; }
   [[nodiscard]] const Wal& GetWal() const { return wal_; }
   [[nodiscard]] uint64_t GetIncarnation() const { return manifest_.incarnation(); }

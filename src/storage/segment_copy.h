@@ -8,6 +8,7 @@
 #include "protocol/quorum.h"
 #include "protocol/storage.pb.h"
 #include "runtime/check.h"
+#include "storage/built_pages.h"
 #include "storage/chunk_chain.h"
 #include "storage/page_store.h"
 #include "storage/redo_index.h"
@@ -59,6 +60,7 @@ struct SegmentCopy {
   RedoIndex redo;
   Lsn indexed_lsn;
   uint64_t indexed_bytes = 0;
+  BuiltPages built_pages;
 
   PageStore pages;
   // What the next manifest records. The chain's base follows once that is durable.

@@ -51,6 +51,7 @@ StorageOptions CreateSmallStorageOptions() {
   options.background_write_bytes = size_t{16} << 10;
   options.truncation_step_bytes = size_t{16} << 10;
   options.batch_page_count = 4;
+  options.min_built_page_record_count = 2;
   options.min_garbage_bytes = size_t{4} << 10;
   options.max_fetch_bytes = size_t{16} << 10;
   options.max_fetch_chunk_count = 32;
