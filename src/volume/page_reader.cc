@@ -20,6 +20,8 @@ constexpr Duration kMaxHedgeDelay = 200ms;
 constexpr double kHedgeBudgetPerRead = 0.03;
 // Bounds both the budget and the debt.
 constexpr double kMaxHedgeBudget = 512;
+// A read keeps to the page's usual copy unless another is expected to be this many times as quick.
+constexpr int kAffinityCostFactor = 2;
 // Until a node has been measured.
 constexpr Duration kLocalLatency = 200us;
 constexpr Duration kRemoteLatency = 1ms;
@@ -27,12 +29,19 @@ constexpr Duration kRemoteLatency = 1ms;
 constexpr Duration kMinAvoidance = 2ms;
 constexpr int kMaxAvoidanceDoublings = 10;
 
+uint32_t HashPageAndMember(PageIndex page, size_t member) {
+  uint64_t hash = (uint64_t{page} << 8 | member) * 0x9e3779b97f4a7c15;
+  hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15;
+  return hash >> 32;
+}
+
 }  // namespace
 
 // Shared with the callbacks, which may run after the read has returned.
 struct PageReader::Round {
-  // The first valid reply. It is not written again, so the reader copies it without the mutex.
+  // The first valid reply. It is not written again once `has_page` is set, so the reader copies it without the mutex.
   std::string page_bytes;
+  std::atomic<bool> has_page = false;
   MemberSet outstanding = 0;
   MemberSet overdue = 0;
   absl::Status failure;
@@ -70,9 +79,10 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
   TimePoint hedge_time = TimePoint::min();
   std::unique_lock lock = LockWithSpinning(mutex_);
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead, kMaxHedgeBudget);
-  while (round->page_bytes.empty()) {
+  while (!round->has_page) {
     const TimePoint now = GetTime();
     const bool is_overdue = now >= hedge_time;
+    std::optional<size_t> member;
     if (is_overdue) {
       for (MemberSet late = round->outstanding & ~round->overdue; late != 0; late &= late - 1) {
         RecordProbe("volume.hedged_read");
@@ -88,26 +98,24 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
         return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
       }
       if (candidates != 0) {
-        const size_t member = ChooseMember(route, candidates, preferred, now);
-        candidates &= ~GetMemberBit(member);
+        member = ChooseMember(route, request.page_index(), candidates, preferred, now);
+        candidates &= ~GetMemberBit(*member);
         if (round->outstanding != 0) hedge_budget_ = std::max(hedge_budget_ - 1, -kMaxHedgeBudget);
         // Each further hedge waits longer, so that a general slowdown does not multiply the requests.
         const int hedge_count = hedge_budget_ < 0 ? 2 : std::min(std::popcount(round->outstanding), 2);
         hedge_time = now + hedge_delay_ * (1 << 2 * hedge_count);
-        round->outstanding |= GetMemberBit(member);
-        ++GetLoad(*route.nodes[member]).outstanding_count;
-        lock.unlock();
-        StartRequest(round, route, member, request, now + kRequestTimeout);
-        lock = LockWithSpinning(mutex_);
-        continue;
+        round->outstanding |= GetMemberBit(*member);
+        ++GetLoad(*route.nodes[*member]).outstanding_count;
       }
     }
     lock.unlock();
-    round->request_ended.Wait(std::min(deadline, is_overdue ? now + kMaxRetryDelay : hedge_time));
+    if (member) StartRequest(round, route, *member, request, now + kRequestTimeout);
+    round->request_ended.Wait(std::min(deadline, is_overdue && !member ? now + kMaxRetryDelay : hedge_time));
+    if (round->has_page) break;
     lock = LockWithSpinning(mutex_);
     if (GetTime() >= deadline) hedge_time = TimePoint();
   }
-  lock.unlock();
+  if (lock) lock.unlock();
   std::memcpy(&page, round->page_bytes.data(), kPageBytes);
   return absl::OkStatus();
 }
@@ -137,8 +145,9 @@ void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& 
         if (!status.ok()) {
           // A collected version stays collected, so that outcome ends the read unless another copy still has it.
           if (!absl::IsOutOfRange(round->failure)) round->failure = status;
-        } else if (round->page_bytes.empty()) {
+        } else if (!round->has_page) {
           round->page_bytes.swap(*reply.mutable_page());
+          round->has_page = true;
         }
         lock.unlock();
         round->request_ended.Notify();
@@ -161,16 +170,27 @@ PageReader::NodeLoad& PageReader::GetLoad(const Node& node) {
   return load;
 }
 
-size_t PageReader::ChooseMember(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now) {
-  size_t best_member = 0;
-  std::tuple<bool, bool, Duration> best_cost{true, true, Duration::max()};
+size_t PageReader::ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred,
+                                TimePoint now) {
+  // Whether the member is suspect, whether it may be behind, and its expected latency.
+  const auto get_cost = [&](size_t member) {
+    const NodeLoad& load = GetLoad(*route.nodes[member]);
+    return std::tuple(load.overdue_count > 0 || now < load.avoid_until, (preferred & GetMemberBit(member)) == 0,
+                      load.smoothed_latency * (1 + load.outstanding_count));
+  };
+  size_t best_member = std::countr_zero(candidates);
+  auto max_cost = get_cost(best_member);
+  for (MemberSet rest = candidates; rest != 0; rest &= rest - 1) {
+    max_cost = std::min(max_cost, get_cost(std::countr_zero(rest)));
+  }
+  std::get<Duration>(max_cost) *= kAffinityCostFactor;
+
+  // Rendezvous hashing, so that a page's second choice is stable too.
+  uint32_t best_hash = 0;
   for (; candidates != 0; candidates &= candidates - 1) {
     const auto member = static_cast<size_t>(std::countr_zero(candidates));
-    const NodeLoad& load = GetLoad(*route.nodes[member]);
-    const std::tuple cost{load.overdue_count > 0 || now < load.avoid_until, (preferred & GetMemberBit(member)) == 0,
-                          load.smoothed_latency * (1 + load.outstanding_count)};
-    if (cost < best_cost) {
-      best_cost = cost;
+    if (const uint32_t hash = HashPageAndMember(page, member); hash >= best_hash && get_cost(member) <= max_cost) {
+      best_hash = hash;
       best_member = member;
     }
   }

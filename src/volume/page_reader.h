@@ -10,7 +10,8 @@
 
 namespace hexad::volume {
 
-// Reads a page from one copy: the quickest that is likely to have it. It asks a second copy when the first refuses,
+// Reads a page from one copy: one of the quickest that are likely to have it, and if possible the same one each
+// time, so that the nodes do not all cache the same pages. It asks a second copy when the first refuses,
 // or is slower than 98% of recent reads. Latencies come in bursts that this estimate cannot follow, so while hedges
 // exceed their budget, a read waits much longer for its first copy. Thread-safe.
 class PageReader {
@@ -44,7 +45,7 @@ class PageReader {
 
   // These need `mutex_`.
   NodeLoad& GetLoad(const Node& node);
-  size_t ChooseMember(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now);
+  size_t ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred, TimePoint now);
   void RecordOutcome(NodeLoad& load, const absl::Status& status, Duration latency, TimePoint now);
 
   VolumeState& state_;
