@@ -23,8 +23,8 @@ CACHE_BYTES = 64 << 20
 ACCOUNTS_PER_CACHE_BYTE = 5 / 95
 ENTRIES_PER_CACHE_BYTE = 5 / 150
 ROWS_PER_COPY = 50_000
-# The pages of the transactions in flight must fit in the cache, or they are evicted before their commits.
-CACHE_BYTES_PER_CONNECTION = 512 << 10
+CACHE_CONNECTION_COUNT = 256
+PAGE_BYTES = 8192
 
 
 def run_best_ledger(context: Context, database: Cluster | Peer, name: str) -> Result:
@@ -99,13 +99,13 @@ def measure_small_cache(context: Context) -> Iterator[Result]:
         settings = ("--set", f"server.cache_size={cache_bytes >> 10}KiB", "--set", "storage.max_redo_age=60s")
         cluster.change_processes("local", "up", *settings)
         cluster.wait_until_healthy()
-        connection_count = min(cache_bytes // CACHE_BYTES_PER_CONNECTION, 512)
-        result = run_generator(context, cluster, "10x cache", None, connections=connection_count, **flags)
+        result = run_generator(context, cluster, "10x cache", None, connections=CACHE_CONNECTION_COUNT, **flags)
     figures = result.figures
     figures["disk_reads_per_s"] = measure_disk_read_rate(context)
-    disk_share = result.rate * figures["page_reads_per_row"] / figures["disk_reads_per_s"]
+    page_reads_per_s = result.rate * figures["page_reads_per_row"]
+    disk_share = page_reads_per_s / figures["disk_reads_per_s"]
     result.note = f"cache {format_bytes(cache_bytes)} writer {format_bytes(figures['writer_memory_bytes'])}, "
-    result.note += f"{figures['page_reads_per_row']:.2f} misses/row, "
+    result.note += f"{figures['page_reads_per_row']:.2f} misses/row, {page_reads_per_s * PAGE_BYTES / 1e6:.0f} MB/s, "
     result.note += f"{figures['page_read_requests'] / max(figures['page_reads'], 1):.3f} req/read, "
     result.note += f"{disk_share:.0%} of the disk's {format_number(figures['disk_reads_per_s'])} reads/s"
     if context.uses_peer:

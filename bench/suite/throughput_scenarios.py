@@ -140,18 +140,21 @@ def measure_settlement(context: Context) -> Iterator[Result]:
 
 
 def measure_connections(context: Context) -> Iterator[Result]:
-    """5,000 connections against the default 512 (target: 80% of the throughput)."""
+    """5,000 connections against the better of 512 and 2,048 (target: 80% of the throughput)."""
+    rates = []
     with context.start_cluster() as cluster:
-        yield (reference := run_generator(context, cluster, "512 conns", connections=512))
+        for count in (512, 2048):
+            yield (reference := run_generator(context, cluster, f"{count} conns", connections=count))
+            rates.append(reference.rate)
         result = run_generator(context, cluster, "5000 conns", connections=5000)
-    result.note = f"{result.rate / reference.rate:.0%}, writer {format_bytes(result.figures['writer_memory_bytes'])}"
+    result.note = f"{result.rate / max(rates):.0%}, writer {format_bytes(result.figures['writer_memory_bytes'])}"
     yield result
 
 
 def measure_overload(context: Context) -> Iterator[Result]:
-    """Twice the capacity offered, with 16 transactions in flight on each connection."""
+    """Twice the capacity offered. Both that and the capacity have 16 transactions in flight on each connection."""
     with context.start_cluster() as cluster:
-        reference = run_generator(context, cluster, "closed loop")
+        reference = run_generator(context, cluster, "closed loop", pipeline_depth=16)
     reference.note = f"writer {format_bytes(reference.figures['writer_memory_bytes'])}"
     yield reference
     with context.start_cluster() as cluster:

@@ -28,6 +28,11 @@ void PageLoader::LoadPage(PageId page_id) {
   }
 }
 
+void PageLoader::WaitForLargeCommits() {
+  RecordProbe("engine.large_commit");
+  large_commit_lock_.lock();
+}
+
 void PageLoader::CheckPageLimit(size_t new_page_count) const {
   const size_t max_page_count = pool_.GetFrames().GetFrameCount() * 3 / 4;
   if (pinned_frames_.size() + new_page_count > max_page_count) {

@@ -27,7 +27,7 @@ class PageLoader {
   void LoadPage(PageId page_id);
   // For a commit that latches many pages: suspends until no other such attempt is running. Otherwise it would wait
   // for that one's latches while it holds its own and blocks its loop.
-  void WaitForLargeCommits() { large_commit_lock_.lock(); }
+  void WaitForLargeCommits();
   void EndAttempt() {
     if (large_commit_lock_) large_commit_lock_.unlock();
   }

@@ -218,7 +218,7 @@ void SessionTransaction::AcquireDeferredLocks(absl::FunctionRef<void(size_t)> ru
     for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
       const WriteSet::Row& row = deferred_.GetRow(lock);
       engine_.row_locks.PrefetchLock(row.hash);
-      if (const WriteSet::Write* const write = write_set_.FindWrite(row)) PrefetchCell(write->value.data());
+      if (const WriteSet::Write* const write = write_set_.FindWrite(row)) PrefetchCell(write->value.begin());
     }
     RefreshDeferredReads(run_statement);
   };

@@ -146,7 +146,7 @@ void TreeWriter::RefreshHints(std::span<TreeWrite> writes, LoopIndex loop) {
       frames.PrefetchFrame(later_write.hint.frame);
       PrefetchSlots(frames.GetPage(*later_write.hint.frame));
       PrefetchLine(later_write.key.data());
-      PrefetchCell(later_write.value.data());
+      PrefetchCell(later_write.value.begin());
     }
     TreeWrite& write = writes[index];
     if (!write.hint.IsValid()) continue;

@@ -1,6 +1,8 @@
 // What the engine costs in pages, redo and page reads.
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "engine/layout.h"
 #include "protocol/redo_operations.h"
 #include "unit/engine/test_database.h"
@@ -269,6 +271,69 @@ TEST_F(SpaceTest, VerificationFindsALeakedPageAndMisorderedKeys) {
     AppendSpliceCell(operations, 0, 1, 1, "9");
     CorruptPage(kCatalogRootPage, operations);
     EXPECT_THAT(writer->engine->CheckContents().status().ToString(), HasSubstr("has keys out of order"));
+  });
+}
+
+// The transactions need more pages than the cache has, and each read takes long enough for others to be evicted.
+TEST_F(SpaceTest, ConcurrentTransactionsReadTheirAnnouncedPagesOnce) {
+  constexpr uint64_t kTransactionCount = 100;
+  constexpr uint64_t kKeysPerTransaction = 10;
+  constexpr uint64_t kKeyDistance = 100;
+  RunTest([&] {
+    LoadRows(tree, kTransactionCount * kKeysPerTransaction * kKeyDistance);
+    writer = &database->RestartWriter();
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(1), kRow); });
+    LockValue(*writer->Begin(), tree, MakeKey(1));
+    storage->SetReadHook([](PageId) {
+      Sleep(10ms);
+      return absl::OkStatus();
+    });
+    const auto update_rows = [&](uint64_t first_number) {
+      std::vector<std::string> keys;
+      for (uint64_t index = 0; index < kKeysPerTransaction; ++index) {
+        keys.push_back(MakeKey((first_number + index) * kKeyDistance));
+      }
+      writer->Run([&](Transaction& transaction) {
+        for (const std::string& key : keys) transaction.PrefetchForUpdate(tree, key);
+        for (const std::string& key : keys) transaction.Put(tree, key, *LockValue(transaction, tree, key));
+      });
+    };
+    const size_t read_count = CountPageReads([&] {
+      std::list<BackgroundCall> calls;
+      for (uint64_t index = 0; index < kTransactionCount; ++index) {
+        calls.emplace_back([&, index] { update_rows(index * kKeysPerTransaction); });
+      }
+      for (BackgroundCall& call : calls) EXPECT_EQ(call.WaitForSqlState(), "00000");
+    });
+    EXPECT_LT(read_count, kTransactionCount * kKeysPerTransaction * 21 / 20);
+    EXPECT_GT(simulator.GetProbeCount("engine.prefetch_waits"), 0);
+  });
+}
+
+TEST_F(SpaceTest, LargeCommitsTakeTurnsAndSurviveARefusal) {
+  constexpr uint64_t kRowCount = 30'000;
+  constexpr uint64_t kKeyDistance = 50;
+  options.cache_bytes = size_t{32} << 20;
+  RunTest([&] {
+    LoadRows(tree, kRowCount);
+    const auto insert_rows = [&](const std::string& suffix) {
+      writer->Run([&](Transaction& transaction) {
+        for (uint64_t number = 0; number < kRowCount; number += kKeyDistance) {
+          transaction.Insert(tree, MakeKey(number) + suffix, std::string(500, 'r'));
+        }
+      });
+    };
+    storage->SetWritesRefused(true);
+    EXPECT_EQ(GetSqlState([&] { insert_rows("refused"); }), "57P03");
+    storage->SetWritesRefused(false);
+
+    std::list<BackgroundCall> calls;
+    for (const char* suffix : {"a", "b", "c"}) calls.emplace_back([&, suffix] { insert_rows(suffix); });
+    for (BackgroundCall& call : calls) EXPECT_EQ(call.WaitForSqlState(), "00000");
+    // Each commit makes at least one attempt.
+    EXPECT_GE(simulator.GetProbeCount("engine.large_commit"), 4);
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree), kRowCount + 3 * kRowCount / kKeyDistance);
+    EXPECT_FALSE(writer->VerifyContents().empty());
   });
 }
 
