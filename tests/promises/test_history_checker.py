@@ -5,8 +5,10 @@ import pytest
 from promise_check.availability import check_availability, measure_pauses
 from promise_check.consistency import check_consistency
 from promise_check.history import (
+    BULK_STREAM,
     NO_TRANSACTION,
     STREAM_COUNT,
+    BulkRead,
     Expectation,
     Head,
     History,
@@ -20,6 +22,7 @@ from promise_check.history import (
 )
 
 ROW_COUNT = 2
+BULK_ROW_COUNT = 1000
 
 
 class HistoryBuilder:
@@ -58,6 +61,24 @@ class HistoryBuilder:
         self.change_write(second_id, invoked=self.history.transactions[first_id - 1].invoked)
         return first_id, second_id
 
+    def add_pipeline(self, *stream_lists):
+        """Its transactions are sent together, and return no heads."""
+        transaction_ids = [self.add_write(streams) for streams in stream_lists]
+        invoked = self.history.transactions[transaction_ids[0] - 1].invoked
+        for transaction_id in transaction_ids:
+            self.change_write(transaction_id, invoked=invoked, replaced_heads=[])
+        return transaction_ids
+
+    def add_bulk_write(self, outcome=Outcome.ACKNOWLEDGED, is_committed=True):
+        transaction_id = self.add_write([BULK_STREAM], outcome, is_committed)
+        self.change_write(transaction_id, bulk_row_count=BULK_ROW_COUNT)
+        return transaction_id
+
+    def add_bulk_read(self, row_counts, access_path="scan", excluded_ids=()):
+        read = self.add_read("replica", excluded_ids)
+        last_id = read.heads[BULK_STREAM].last_id
+        self.history.bulk_reads.append(BulkRead(read.server, read.completed, access_path, last_id, row_counts))
+
     def change_write(self, transaction_id, **fields):
         self.history.transactions[transaction_id - 1] = self.history.transactions[transaction_id - 1]._replace(**fields)
 
@@ -90,7 +111,9 @@ def get_kinds(history):
 def builder():
     """A correct history, with every outcome, concurrent writes and a lagging replica."""
     builder = HistoryBuilder()
-    builder.add_read("replica")
+    builder.add_bulk_read({})
+    builder.add_pipeline([5, 6], [5])
+    builder.add_bulk_read({builder.add_bulk_write(): BULK_ROW_COUNT})
     builder.add_write([0, 1])
     builder.add_write([1], Outcome.REFUSED, is_committed=False, sqlstate="57P03")
     builder.add_write([1, 2], Outcome.UNKNOWN)
@@ -248,6 +271,74 @@ def test_rejects_read_of_transaction_that_is_later_lost(builder):
     builder.remove_commit(transaction_id)
     builder.add_write([3])
     assert builder.find_kinds() == {"lost_read"}
+
+
+def test_rejects_lost_commit_inside_pipeline(builder):
+    builder.remove_commit(builder.add_pipeline([3], [3], [3])[1])
+    assert builder.find_kinds() == {"lost"}
+
+
+def test_rejects_pipelined_update_that_overwrote_another(builder):
+    """Both computed the new head from the same version, and no result or read shows either position."""
+    first_id, _ = builder.add_pipeline([3], [3])
+    builder.streams[3].remove(first_id)
+    assert builder.find_kinds() == {"torn"}
+
+
+def test_rejects_pipelined_update_that_was_applied_twice(builder):
+    builder.streams[3] += builder.add_pipeline([3])
+    assert builder.find_kinds() == {"torn"}
+
+
+def test_rejects_pipelined_transactions_with_opposite_orders(builder):
+    first_id, second_id = builder.add_pipeline([3, 4], [3, 4])
+    builder.streams[4].reverse()
+    builder.add_read("replica", excluded_ids=[second_id])
+    assert "diverged" in builder.find_kinds()
+
+
+def test_rejects_pipelined_update_of_failed_transaction(builder):
+    transaction_id, _ = builder.add_pipeline([3], [3])
+    builder.change_write(transaction_id, outcome=Outcome.REFUSED)
+    builder.committed_ids.remove(transaction_id)
+    assert builder.find_kinds() == {"torn"}
+
+
+def test_rejects_deadlock_between_ordered_writers(builder):
+    builder.history.errors.append(ServerError("writer", 1, "40P01", "deadlock detected"))
+    assert builder.find_kinds() == {"unexpected_error"}
+
+
+@pytest.mark.parametrize("access_path", ["scan", "index", "delete"])
+@pytest.mark.parametrize("row_count", [0, BULK_ROW_COUNT - 1, BULK_ROW_COUNT + 10])
+def test_rejects_bulk_load_with_missing_or_rolled_back_rows(builder, access_path, row_count):
+    transaction_id = builder.add_bulk_write(Outcome.UNKNOWN)
+    builder.add_bulk_read({transaction_id: row_count} if row_count else {}, access_path)
+    assert builder.find_kinds() == {"torn"}
+
+
+@pytest.mark.parametrize("outcome, expected_kind", [(Outcome.REFUSED, "resurrected"), (Outcome.UNKNOWN, "torn")])
+def test_rejects_rows_of_uncommitted_bulk_load(builder, outcome, expected_kind):
+    committed_id = builder.add_bulk_write()
+    builder.add_bulk_read({committed_id: BULK_ROW_COUNT, builder.add_bulk_write(outcome, is_committed=False): 200})
+    assert builder.find_kinds() == {expected_kind}
+
+
+def test_rejects_bulk_load_that_is_visible_before_its_commit(builder):
+    first_id, second_id = builder.add_bulk_write(), builder.add_bulk_write()
+    builder.add_bulk_read({first_id: BULK_ROW_COUNT, second_id: BULK_ROW_COUNT}, excluded_ids=[second_id])
+    assert builder.find_kinds() == {"torn"}
+
+
+def test_rejects_index_with_entries_of_deleted_rows(builder):
+    first_id, second_id = builder.add_bulk_write(), builder.add_bulk_write()
+    builder.add_bulk_read({first_id: BULK_ROW_COUNT, second_id: BULK_ROW_COUNT}, "index")
+    assert builder.find_kinds() == {"torn"}
+
+
+def test_rejects_lost_bulk_load(builder):
+    builder.remove_commit(builder.add_bulk_write())
+    assert builder.find_kinds() == {"lost"}
 
 
 def test_rejects_unsent_transaction(builder):

@@ -17,7 +17,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from . import runs
 from .availability import check_availability, measure_pauses
 from .consistency import check_consistency
-from .history import History, load_history, save_history
+from .history import History, Outcome, load_history, save_history
 
 _MAX_EXAMPLES_PER_KIND = 5
 
@@ -73,6 +73,10 @@ def report_verdict(history: History, figures: runs.Figures, label: str) -> bool:
         json.dumps(
             {
                 "transactions": Counter(transaction.outcome for transaction in history.transactions),
+                "acknowledged_by_style": Counter(
+                    item.style for item in history.transactions if item.outcome == Outcome.ACKNOWLEDGED
+                ),
+                "bulk_reads": Counter(read.access_path for read in history.bulk_reads),
                 "reads": Counter("writer" if read.is_writer else "replica" for read in history.reads),
                 "errors": Counter(error.sqlstate for error in history.errors),
                 "longest_pause_s": measure_pauses(history),

@@ -59,6 +59,7 @@ class ConsistencyChecker:
     def find_violations(self) -> Iterator[Violation]:
         yield from self._check_durability()
         yield from self._check_entries()
+        yield from self._check_bulk_reads()
         yield from self._collect_positions()
         yield from self._check_stream_lengths()
         yield from self._check_write_order()
@@ -88,6 +89,18 @@ class ConsistencyChecker:
                         "lost_read",
                         f"{describe_event(read)} has {describe_event(transaction)}, " "which the final state lacks",
                     )
+
+    def _check_bulk_reads(self) -> Iterator[Violation]:
+        """The other checks cover each read's `last_id`, which is also recorded as a head."""
+        refused_ids = {item.id for item in self._history.transactions if item.outcome == Outcome.REFUSED}
+        for read in self._history.bulk_reads:
+            transaction = self._transactions.get(read.last_id)
+            expected_counts = {transaction.id: transaction.bulk_row_count} if transaction else {}
+            detail = f"{read} differs from the expected row_counts {expected_counts}"
+            if not refused_ids.isdisjoint(read.row_counts):
+                yield Violation("P2", "resurrected", detail)
+            elif read.row_counts != expected_counts:
+                yield Violation("P3", "torn", detail)
 
     def _check_durability(self) -> Iterator[Violation]:
         acknowledged = [item for item in self._history.transactions if item.outcome == Outcome.ACKNOWLEDGED]

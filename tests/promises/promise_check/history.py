@@ -3,6 +3,9 @@
 The database holds STREAM_COUNT streams. A stream is a sequence of transaction ids, of which the database stores the
 length and the last id, redundantly in rows on different pages. A transaction appends its id to some streams and inserts
 entry rows. A read returns the heads of all streams from one snapshot, so it identifies a set of transactions.
+
+A transaction that appends to BULK_STREAM also replaces the contents of the bulk table. So that table holds exactly the
+rows of the stream's last transaction.
 """
 
 import enum
@@ -12,7 +15,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-STREAM_COUNT = 8
+STREAM_COUNT = 9
+LOCKED_STREAM = 7  # Its writers first lock another row. The streams before it have no special use.
+BULK_STREAM = 8
 NO_TRANSACTION = 0
 
 
@@ -38,6 +43,8 @@ class Transaction(NamedTuple):
     streams: list[int]
     row_count: int
     replaced_heads: list[Head]  # What the transaction's UPDATEs found, as far as their results arrived.
+    style: str = ""  # How it was sent; for the report only.
+    bulk_row_count: int = 0
 
 
 class Read(NamedTuple):
@@ -49,6 +56,14 @@ class Read(NamedTuple):
     row_counts: dict[int, int]  # Entry rows by transaction id, for the ids that the read looked up.
     awaited_id: int = NO_TRANSACTION  # The read followed hexad_wait_for_lsn for this commit.
     is_final: bool = False  # Taken after all other clients stopped; row_counts covers the whole table.
+
+
+class BulkRead(NamedTuple):
+    server: str
+    time: float
+    access_path: str  # For the report only.
+    last_id: int  # Of BULK_STREAM, in the same snapshot or under its head's lock.
+    row_counts: dict[int, int]  # All rows of the bulk table, by transaction id.
 
 
 class ServerError(NamedTuple):
@@ -84,6 +99,7 @@ class Violation(NamedTuple):
 class History:
     transactions: list[Transaction] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
+    bulk_reads: list[BulkRead] = field(default_factory=list)
     errors: list[ServerError] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
     violations: list[Violation] = field(default_factory=list)  # Those that are evident without the rest of the history.
@@ -101,6 +117,8 @@ def load_history(path: Path) -> History:
     history = History()
     with gzip.open(path, "rt") as lines:
         for fields in map(json.loads, lines):
+            if "row_counts" in fields:
+                fields["row_counts"] = {int(key): count for key, count in fields["row_counts"].items()}
             match fields.pop("section"):
                 case "transactions":
                     fields["outcome"] = Outcome(fields["outcome"])
@@ -108,8 +126,9 @@ def load_history(path: Path) -> History:
                     history.transactions.append(Transaction(**fields))
                 case "reads":
                     fields["heads"] = [Head(*head) for head in fields["heads"]]
-                    fields["row_counts"] = {int(key): count for key, count in fields["row_counts"].items()}
                     history.reads.append(Read(**fields))
+                case "bulk_reads":
+                    history.bulk_reads.append(BulkRead(**fields))
                 case "errors":
                     history.errors.append(ServerError(**fields))
                 case "expectations":

@@ -4,6 +4,7 @@ import enum
 import itertools
 import time
 from collections import Counter
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from . import statements
@@ -18,11 +19,30 @@ class WriteStyle(enum.Enum):
     REPEATABLE_READ = enum.auto()
     SAVEPOINT = enum.auto()
     ROLLBACK = enum.auto()
+    INDEX_BUILD = enum.auto()  # Of the bulk table's index, and no streams.
 
 
 class CommitToken(NamedTuple):
     transaction_id: int
     lsn: int
+
+
+@dataclass
+class PendingTransaction:
+    """A transaction whose outcome is not yet recorded. history.Transaction describes the fields."""
+
+    id: int
+    style: str
+    streams: list[int]
+    row_count: int
+    bulk_row_count: int = 0
+    returns_heads: bool = True
+    invoked: float = field(default_factory=time.monotonic)
+    replaced_heads: list[Head] = field(default_factory=list)
+
+
+def get_last_id(heads: list[Head], stream: int) -> int:
+    return next((head.last_id for head in heads if head.stream == stream), NO_TRANSACTION)
 
 
 def format_messages(style: WriteStyle, transaction_id: int, streams: list[int], row_count: int) -> list[str]:
@@ -42,6 +62,9 @@ def format_messages(style: WriteStyle, transaction_id: int, streams: list[int], 
             return [f"BEGIN; {insert}; SAVEPOINT s; {discarded}", "; ".join(["ROLLBACK TO s", *appends, "COMMIT"])]
         case WriteStyle.ROLLBACK:
             return ["; ".join(["BEGIN", insert, *appends]), "ROLLBACK"]
+        case WriteStyle.INDEX_BUILD:
+            drop_index = f"DROP INDEX IF EXISTS {statements.BULK_INDEX}"
+            return [drop_index, f"BEGIN; {insert}; {statements.CREATE_BULK_INDEX}", "COMMIT"]
 
 
 class Recorder:
@@ -54,48 +77,75 @@ class Recorder:
     def record_violation(self, promise: str, kind: str, detail: str) -> None:
         self.history.violations.append(Violation(promise, kind, f"at {time.monotonic():.3f}: {detail}"))
 
-    def run_transaction(
-        self, connection: Connection, style: WriteStyle, streams: list[int], row_count: int
+    def record_error(self, connection: Connection, reply: Reply) -> None:
+        if reply.sqlstate:
+            self.history.errors.append(ServerError(connection.server, time.monotonic(), reply.sqlstate, reply.message))
+
+    def execute(self, connection: Connection, message: str, copy_data: bytes = b"") -> Reply:
+        """After an error, leaves the connection idle or closed."""
+        reply = connection.execute(message, copy_data)
+        self.record_error(connection, reply)
+        if reply.message:
+            connection.roll_back()
+        return reply
+
+    def begin_transaction(self, style: str, streams: list[int], row_count: int) -> PendingTransaction:
+        return PendingTransaction(next(self._transaction_ids), style, streams, row_count)
+
+    def collect_heads(
+        self, connection: Connection, pending: PendingTransaction, reply: Reply, rows_per_result: int
+    ) -> None:
+        for rows in reply.results:
+            if rows and len(rows[0]) == len(Head._fields):
+                heads = self._parse_heads(connection, rows, rows_per_result)
+                pending.replaced_heads += [head for head in heads if head not in pending.replaced_heads]
+
+    def end_transaction(
+        self, connection: Connection, pending: PendingTransaction, last_reply: Reply, is_commit_sent: bool
     ) -> Transaction:
-        transaction_id = next(self._transaction_ids)
-        messages = format_messages(style, transaction_id, streams, row_count)
-        replaced_heads: list[Head] = []
-        outcome = Outcome.REFUSED
-        invoked = time.monotonic()
-        for message in messages:
-            reply = self._execute(connection, message)
-            for rows in reply.results:
-                if rows and len(rows[0]) == len(Head._fields):
-                    heads = self._parse_heads(connection, rows, statements.ROWS_PER_HEAD)
-                    replaced_heads += [head for head in heads if head not in replaced_heads]
-            if message is messages[-1] and style != WriteStyle.ROLLBACK:
-                if not reply.message:
-                    outcome = Outcome.ACKNOWLEDGED
-                elif reply.is_connection_lost or reply.sqlstate.startswith("08"):
-                    outcome = Outcome.UNKNOWN
-            if reply.message:
-                break
+        if is_commit_sent and not last_reply.message:
+            outcome = Outcome.ACKNOWLEDGED
+        elif is_commit_sent and (last_reply.is_connection_lost or last_reply.sqlstate.startswith("08")):
+            outcome = Outcome.UNKNOWN
+        else:
+            outcome = Outcome.REFUSED
         transaction = Transaction(
-            transaction_id,
+            pending.id,
             connection.server,
-            invoked,
+            pending.invoked,
             time.monotonic(),
             outcome,
-            reply.sqlstate,
-            streams,
-            row_count,
-            replaced_heads,
+            last_reply.sqlstate,
+            pending.streams,
+            pending.row_count,
+            pending.replaced_heads,
+            pending.style,
+            pending.bulk_row_count,
         )
         self.history.transactions.append(transaction)
         if outcome == Outcome.ACKNOWLEDGED:
             self.last_acknowledged = transaction
-            if [head.stream for head in replaced_heads] != streams:
+            if pending.returns_heads and [head.stream for head in pending.replaced_heads] != pending.streams:
                 self.record_violation("P3", "wrong_result", f"{transaction} did not replace one head in each stream")
         return transaction
 
+    def run_transaction(
+        self, connection: Connection, style: WriteStyle, streams: list[int], row_count: int
+    ) -> Transaction:
+        pending = self.begin_transaction(style.name.lower(), streams, row_count)
+        messages = format_messages(style, pending.id, streams, row_count)
+        pending.invoked = time.monotonic()
+        for message in messages:
+            reply = self.execute(connection, message)
+            self.collect_heads(connection, pending, reply, statements.ROWS_PER_HEAD)
+            if reply.message:
+                break
+        is_commit_sent = message is messages[-1] and style != WriteStyle.ROLLBACK
+        return self.end_transaction(connection, pending, reply, is_commit_sent)
+
     def fetch_token(self, connection: Connection, transaction: Transaction) -> CommitToken | None:
         """`transaction` must be the last one on `connection`, and acknowledged."""
-        reply = self._execute(connection, "SELECT hexad_last_commit_lsn()")
+        reply = self.execute(connection, "SELECT hexad_last_commit_lsn()")
         if reply.message:
             return None
         token = self.last_token = CommitToken(transaction.id, int(reply.results[0][0][0]))
@@ -118,23 +168,26 @@ class Recorder:
                 )
             )
 
+    def begin_snapshot(self, connection: Connection) -> Read | None:
+        """Leaves a REPEATABLE READ transaction open, and returns the read of its heads for the caller to record."""
+        invoked = time.monotonic()
+        heads = self._select_heads(connection, f"{statements.BEGIN_SNAPSHOT}; ")
+        return Read(connection.server, connection.is_writer, invoked, time.monotonic(), heads, {}) if heads else None
+
     def read_snapshot(self, connection: Connection, stream: int, hold_duration: float) -> None:
         """Reads the heads, and after `hold_duration` the heads again and the entries of `stream`'s last transaction."""
-        invoked = time.monotonic()
-        heads = self._select_heads(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; ")
-        if not heads:
+        if not (read := self.begin_snapshot(connection)):
             return
-        read = Read(connection.server, connection.is_writer, invoked, time.monotonic(), heads, {})
         time.sleep(hold_duration)
-        last_id = next((head.last_id for head in heads if head.stream == stream), NO_TRANSACTION)
-        reply = self._execute(
+        last_id = get_last_id(read.heads, stream)
+        reply = self.execute(
             connection, f"{statements.format_entry_lookup(last_id)}; {statements.SELECT_HEADS}; COMMIT"
         )
         if not reply.message:
             repeated_heads = self._parse_heads(connection, reply.results[1], statements.HEAD_ROW_COUNT)
             row_counts = {} if last_id == NO_TRANSACTION else {last_id: 0}
             read = read._replace(
-                heads=sorted({*heads, *repeated_heads}),
+                heads=sorted({*read.heads, *repeated_heads}),
                 row_counts=row_counts | self._count_entries(connection, reply.results[0]),
             )
         self.history.reads.append(read)
@@ -143,10 +196,9 @@ class Recorder:
         if not self._wait_for_token(connection, token):
             return False
         invoked = time.monotonic()
-        reply = self._execute(
+        reply = self.execute(
             connection,
-            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
-            f"{statements.SELECT_HEADS}; {statements.SELECT_ENTRIES}; "
+            f"{statements.BEGIN_SNAPSHOT}; {statements.SELECT_HEADS}; {statements.SELECT_ENTRIES}; "
             "SELECT count(*) FROM promise_entries WHERE transaction_id >= 0; COMMIT",
         )
         if reply.message:
@@ -173,20 +225,11 @@ class Recorder:
         )
         return True
 
-    def _execute(self, connection: Connection, message: str) -> Reply:
-        """After an error, leaves the connection idle or closed."""
-        reply = connection.execute(message)
-        if reply.sqlstate:
-            self.history.errors.append(ServerError(connection.server, time.monotonic(), reply.sqlstate, reply.message))
-        if reply.message and connection.is_in_transaction() and connection.execute("ROLLBACK").message:
-            connection.close()
-        return reply
-
     def _wait_for_token(self, connection: Connection, token: CommitToken | None) -> bool:
-        return not token or not self._execute(connection, f"SELECT hexad_wait_for_lsn({token.lsn})").message
+        return not token or not self.execute(connection, f"SELECT hexad_wait_for_lsn({token.lsn})").message
 
     def _select_heads(self, connection: Connection, prefix: str = "") -> list[Head]:
-        reply = self._execute(connection, prefix + statements.SELECT_HEADS)
+        reply = self.execute(connection, prefix + statements.SELECT_HEADS)
         return [] if reply.message else self._parse_heads(connection, reply.results[-1], statements.HEAD_ROW_COUNT)
 
     def _parse_heads(self, connection: Connection, rows: list[Row], expected_row_count: int) -> list[Head]:

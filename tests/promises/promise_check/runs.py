@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from . import audits, faults
+from . import audits, bulk, faults
 from .background_load import BackgroundLoad
 from .cluster import Cluster
 from .history import History
@@ -50,6 +50,7 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
         "--set=server.session_thread_count=": ["1", "3"],
         "--set=server.network_thread_count=": ["1", "2"],
         "--set=server.silence_timeout=": [f"{round(1500 * options.time_scale)}ms"],
+        "--set=server.min_relayed_node_count=": ["1", "100"],
     }
     if options.is_small:
         choices |= {"--nodes-per-site=": ["3"], "--replicas=": ["2"], "--segment-size=": ["10GiB"]}
@@ -112,9 +113,12 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
     cluster = Cluster(options.binary, output_directory / "cluster", options.time_scale)
     with ExitStack() as stack:
         stack.callback(cluster.shut_down)
-        cluster.create(draw_cluster_flags(random.Random(f"cluster/{seed}"), options) + ["--netns"] * has_namespaces)
+        flags = draw_cluster_flags(random.Random(f"cluster/{seed}"), options)
+        cluster.create(flags + ["--netns"] * has_namespaces)
         servers = cluster.select_names("server")
-        workload = Workload({server: cluster.get_dsn(server) for server in servers}, seed, options.time_scale)
+        dsns = {server: cluster.get_dsn(server) for server in servers}
+        is_small = options.is_small or "--cache-size=8MiB" in flags
+        workload = Workload(dsns, seed, options.time_scale, bulk.MIN_ROW_COUNT if is_small else bulk.MAX_ROW_COUNT)
         stack.callback(workload.stop_clients)
         operator = Operator(cluster, workload, options.time_scale)
         schedule = Schedule(operator, permitted_faults, seed)
@@ -149,7 +153,7 @@ def run_remote(
     dsns: dict[str, str], load_dsn: str, seed: int, duration: float, options: RunOptions, output_directory: Path
 ) -> tuple[History, Figures]:
     """Every server must be reachable at the start, and again within two minutes of the end of `duration`."""
-    workload = Workload(dsns, seed, options.time_scale)
+    workload = Workload(dsns, seed, options.time_scale, bulk.MAX_ROW_COUNT)
     figures: Figures = {}
     with ExitStack() as stack:
         stack.callback(workload.stop_clients)

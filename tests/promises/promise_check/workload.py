@@ -9,9 +9,9 @@ from collections.abc import Callable
 from contextlib import closing
 from typing import TypeVar
 
-from . import statements
+from . import bulk, pipelines, statements
 from .connection import Connection
-from .history import STREAM_COUNT, Outcome
+from .history import BULK_STREAM, STREAM_COUNT, Outcome, Transaction
 from .recorder import CommitToken, Recorder, WriteStyle
 
 Result = TypeVar("Result")
@@ -40,11 +40,12 @@ def wait_until(get_result: Callable[[], Result | None], timeout: float, descript
 
 
 class Workload:
-    def __init__(self, dsns: dict[str, str], seed: int, time_scale: float) -> None:
+    def __init__(self, dsns: dict[str, str], seed: int, time_scale: float, max_bulk_row_count: int) -> None:
         self.recorder = Recorder()
         self._dsns = dsns
         self._random = random.Random(f"workload/{seed}")
         self._time_scale = time_scale
+        self._max_bulk_row_count = max_bulk_row_count
         self._final_timeout = 120 * time_scale
         self._stop_event = threading.Event()
         self._threads: list[threading.Thread] = []
@@ -77,10 +78,16 @@ class Workload:
         self._start_client(None, self._write_probe, max_think_time=0.05, timeout=1)
         for max_think_time in [0.04] * 8 + [4.0] * 2:
             self._start_client(None, self._write_transaction, max_think_time, timeout=10)
+        for max_think_time in [0.06] * 4 + [4.0]:
+            self._start_client(None, self._write_pipeline, max_think_time, timeout=10)
+        for _ in range(2):
+            self._start_client(None, self._write_bulk, max_think_time=2, timeout=10)
+        self._start_client(None, self._build_index, max_think_time=4, timeout=10)
         for server in self._dsns:
             for max_think_time in (0.03, 4, 6, 8):
                 self._start_client(server, self._read_heads, max_think_time, timeout=15)
             self._start_client(server, self._read_snapshot, max_think_time=0.1, timeout=15)
+            self._start_client(server, self._read_bulk_table, max_think_time=4, timeout=15)
 
     def stop_clients(self) -> None:
         self._stop_event.set()
@@ -88,7 +95,7 @@ class Workload:
             thread.join()
 
     def commit_transaction(self) -> CommitToken:
-        """Appends to every stream, and retries with a new transaction until one is acknowledged."""
+        """Appends to every stream but BULK_STREAM, and retries with a new transaction until one is acknowledged."""
 
         def try_commit() -> CommitToken | None:
             connection = self._connect(None, self._final_timeout)
@@ -96,7 +103,7 @@ class Workload:
                 return None
             with closing(connection):
                 transaction = self.recorder.run_transaction(
-                    connection, WriteStyle.ONE_MESSAGE, list(range(STREAM_COUNT)), 1
+                    connection, WriteStyle.ONE_MESSAGE, list(range(BULK_STREAM)), 1
                 )
                 is_acknowledged = transaction.outcome == Outcome.ACKNOWLEDGED
                 return self.recorder.fetch_token(connection, transaction) if is_acknowledged else None
@@ -111,7 +118,8 @@ class Workload:
             if not connection:
                 return False
             with closing(connection):
-                return self.recorder.read_final_state(connection, token)
+                is_read = self.recorder.read_final_state(connection, token)
+                return is_read and bulk.read_table(self.recorder, connection, hold_duration=0)
 
         token = self.commit_transaction()
         for server in [*self._dsns, None]:
@@ -165,14 +173,33 @@ class Workload:
 
     def _write_transaction(self, connection: Connection, generator: random.Random) -> None:
         [style] = generator.choices(list(_WRITE_STYLE_WEIGHTS), list(_WRITE_STYLE_WEIGHTS.values()))
-        streams = sorted(generator.sample(range(STREAM_COUNT), generator.choice([1, 1, 2, 3])))
+        streams = sorted(generator.sample(range(BULK_STREAM), generator.choice([1, 1, 2, 3])))
         row_count = generator.randint(100, 1000) if generator.random() < 0.003 else generator.randint(1, 4)
         transaction = self.recorder.run_transaction(connection, style, streams, row_count)
+        self._follow_write(connection, transaction, generator)
+
+    def _write_pipeline(self, connection: Connection, generator: random.Random) -> None:
+        if transaction := pipelines.run_pipeline(self.recorder, connection, generator):
+            self._follow_write(connection, transaction, generator)
+
+    def _write_bulk(self, connection: Connection, generator: random.Random) -> None:
+        transaction = bulk.replace_table(self.recorder, connection, generator, self._max_bulk_row_count)
+        self._follow_write(connection, transaction, generator)
+
+    def _build_index(self, connection: Connection, generator: random.Random) -> None:
+        transaction = self.recorder.run_transaction(connection, WriteStyle.INDEX_BUILD, [], 1)
+        self._follow_write(connection, transaction, generator)
+
+    def _follow_write(self, connection: Connection, transaction: Transaction, generator: random.Random) -> None:
+        """Sometimes fetches the LSN of `transaction`, the last on `connection`, or disconnects if it failed."""
         if transaction.outcome == Outcome.ACKNOWLEDGED:
             if generator.random() < 0.3:
                 self.recorder.fetch_token(connection, transaction)
         elif transaction.sqlstate not in ("", "40001") and generator.random() < 0.05:
             connection.close()  # Most clients persist with a server that refuses, in case it later accepts wrongly.
+
+    def _read_bulk_table(self, connection: Connection, generator: random.Random) -> None:
+        bulk.read_table(self.recorder, connection, generator.choice([0, generator.uniform(0, 2)]))
 
     def _read_heads(self, connection: Connection, generator: random.Random) -> None:
         self.recorder.read_heads(connection)
