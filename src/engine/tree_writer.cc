@@ -20,6 +20,13 @@ bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
   return left.tree != right.tree ? left.tree < right.tree : left.key < right.key;
 }
 
+size_t CountLeaves(std::span<const TreeWrite> writes) {
+  size_t leaf_count = 0;
+  const Frame* leaf = nullptr;
+  for (const TreeWrite& write : writes) leaf_count += std::exchange(leaf, write.hint.frame) != write.hint.frame ? 1 : 0;
+  return leaf_count;
+}
+
 }  // namespace
 
 // Sorts a large batch by small records that hold the start of each key, instead of chasing pointers to the keys.
@@ -50,13 +57,6 @@ void SortWrites(std::span<TreeWrite> writes) {
   sorted_writes.reserve(writes.size());
   for (const SortKey& key : keys) sorted_writes.push_back(writes[key.index]);
   std::ranges::copy(sorted_writes, writes.begin());
-}
-
-size_t CountLeaves(std::span<const TreeWrite> writes) {
-  size_t leaf_count = 0;
-  const Frame* leaf = nullptr;
-  for (const TreeWrite& write : writes) leaf_count += std::exchange(leaf, write.hint.frame) != write.hint.frame ? 1 : 0;
-  return leaf_count;
 }
 
 Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,

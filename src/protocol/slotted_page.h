@@ -53,9 +53,6 @@ inline size_t GetUsedBytes(const Page& page) {
          LoadPayloadInteger<uint16_t>(page, 4);
 }
 
-// A cell fits if its size plus kSlotBytes is at most this.
-inline size_t GetFreeBytes(const Page& page) { return kSlottedCapacityBytes - GetUsedBytes(page); }
-
 // The functions below are safe on any payload. They return false if it is malformed, an argument is out of range or
 // the result does not fit. The mutators serve ApplyRedo; their views must not point into `page`.
 

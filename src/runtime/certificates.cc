@@ -137,11 +137,4 @@ absl::Status WriteCredentials(const Credentials& credentials, const std::string&
   return ReplaceFileDurably(certificate_file, credentials.certificate_pem, 0644);
 }
 
-absl::StatusOr<Credentials> ReadCredentials(const std::string& certificate_file, const std::string& key_file) {
-  Credentials credentials;
-  HEXAD_ASSIGN_OR_RETURN(credentials.certificate_pem, ReadWholeFile(certificate_file));
-  HEXAD_ASSIGN_OR_RETURN(credentials.key_pem, ReadWholeFile(key_file));
-  return credentials;
-}
-
 }  // namespace hexad

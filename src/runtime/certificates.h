@@ -29,6 +29,5 @@ absl::StatusOr<Credentials> IssueCertificate(const Credentials& authority, const
 // Replaces each file atomically and durably. `key_file` gets mode 0600.
 absl::Status WriteCredentials(const Credentials& credentials, const std::string& certificate_file,
                               const std::string& key_file);
-absl::StatusOr<Credentials> ReadCredentials(const std::string& certificate_file, const std::string& key_file);
 
 }  // namespace hexad

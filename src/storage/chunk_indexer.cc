@@ -8,7 +8,7 @@
 namespace hexad::storage {
 namespace {
 
-// Materializable chunks are indexed up to this ratio of the memory, so that other redo cannot block them for good.
+// Materializable chunks are indexed up to this ratio of the memory, so that other redo cannot starve them.
 constexpr double kMaxMemoryRatio = 1.125;
 // While commits wait behind the reads, a range is this many times `background_write_bytes`. The indexer must outrun
 // the arriving redo, so it is not throttled further.

@@ -67,7 +67,7 @@ struct StorageOptions {
   // A peer that does not answer a comparison within this time is unreachable (I6).
   Duration comparison_timeout = 1s;
   // Gossip opens at most this many connections to one site at a time. Without a limit, the TLS handshakes of a change
-  // to every segment time out and are repeated for ever. See journal/scale.md.
+  // to every segment time out and are repeated indefinitely. See journal/scale.md.
   size_t max_connection_attempts_per_site = 3;
   // For requests that return chunks or pages.
   Duration fetch_timeout = 3s;

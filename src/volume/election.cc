@@ -24,7 +24,7 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, Time
                               (view.lease.successor().empty() && view.volume->writer() != options.name);
     return is_successor || lease_age >= options.lease_wait / 2;
   }
-  // Only the lease's age is needed for safety. The rest avoids replacing a writer whose only trouble is etcd, and
+  // Only the lease's age is needed for safety. The rest avoids replacing a writer that has lost only etcd, and
   // lets the preferred server go first after a cold start.
   const bool goes_first = options.is_preferred_writer || last_commit_time != TimePoint();
   return lease_age >= options.lease_wait + (goes_first ? Duration::zero() : options.lease_wait / 2) &&

@@ -19,7 +19,7 @@ class LeaseKeeper {
   // Renews without waiting for the period to end.
   void RequestRenewal() { renewal_requested_.Notify(); }
 
-  // Stops trusting and renewing the lease, for good.
+  // Permanently stops trusting and renewing the lease.
   void Revoke() { is_revoked_ = true; }
   // Revokes, then tells `successor` that it need not wait. Suspends. If etcd fails, the lease just lapses.
   void Release(const std::string& successor);

@@ -206,7 +206,7 @@ void PageReader::RecordOutcome(NodeLoad& load, const absl::Status& status, Durat
     return;
   }
   load.consecutive_failure_count = 0;
-  // One stall must not rule a node out for good, since only requests update its estimate.
+  // One stall must not exclude a node permanently, since only requests update its estimate.
   load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
   // A step up that is 49 times the step down settles where 2% of the latencies are above the estimate.
   const Duration step = hedge_delay_ / 1024;

@@ -96,7 +96,7 @@ absl::Status RedoFollower::ApplyFrames(Channel& source, Channel& writer, Epoch e
 
 absl::Status RedoFollower::RelayRedo(const pb::OpenRelayedStream& request, Channel& channel) {
   // The writer may name a relay from a connection that it does not yet know to be dead. Two replicas that relayed to
-  // each other would exchange heartbeats for good.
+  // each other would exchange heartbeats indefinitely.
   if (is_relayed_) return absl::UnavailableError("this server receives its redo from a relay");
   return backlog_.SendRedo(channel, Lsn::FromValue(request.position()));
 }

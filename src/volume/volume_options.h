@@ -46,7 +46,7 @@ struct VolumeOptions {
   // The controller keeps a segment's copies in different groups only for the default.
   size_t relay_groups_per_site = kRelayGroupsPerSite;
 
-  // Hundreds of concurrent TLS handshakes would all exceed `silence_timeout`, and be repeated for ever.
+  // Hundreds of concurrent TLS handshakes would all exceed `silence_timeout`, and be repeated indefinitely.
   size_t max_connection_attempts_per_site = 32;
   // Every server keeps a connection to every node, so that recovery and page reads wait for no TLS handshake. It
   // refreshes them this often, which must be within RpcClient's idle timeout, one node in each interval.

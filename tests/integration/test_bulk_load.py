@@ -40,12 +40,15 @@ class BulkWorkload:
         batch = generator.randrange(1, 2**31)
         self.started_batches.append(batch)
         should_commit = generator.random() < 0.7
+        indexes = list(range(BATCH_ROW_COUNT))
+        if generator.random() < 0.3:
+            generator.shuffle(indexes)
         with connection.transaction(force_rollback=not should_commit):
             for is_kept in [False] * generator.randrange(2) + [True]:
                 with connection.transaction(force_rollback=not is_kept):
                     with connection.cursor().copy("COPY items FROM STDIN") as copy:
                         copy.write("".join(f"{batch}\t{2 * index}\t{batch * BATCH_ROW_COUNT + index}\t{'x' * 100}\n"
-                                           for index in range(BATCH_ROW_COUNT)))
+                                           for index in indexes))
             if generator.random() < 0.2:
                 connection.execute("UPDATE items SET padding = '' WHERE batch = %s AND number = 100", [batch])
         (self.committed_batches if should_commit else self.rolled_back_batches).add(batch)

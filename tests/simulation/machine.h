@@ -77,7 +77,7 @@ class Machine : public Host {
   ExitObserver exit_observer_;
 };
 
-// Suspends the calling fiber for good, which keeps its local variables alive.
+// Suspends the calling fiber permanently, which keeps its local variables alive.
 [[noreturn]] void SleepForever();
 
 }  // namespace hexad::simulation

@@ -78,7 +78,7 @@ void TransactionBlock::CommitImplicit() {
 void TransactionBlock::AbortStatement() {
   if (state_ == State::kFailed) return;
   const bool is_in_block = state_ == State::kInBlock;
-  // Locks are released now, not when the client gets round to ROLLBACK.
+  // Locks are released now, not when the client sends ROLLBACK.
   if (savepoints_.empty()) {
     EndTransaction(/*should_commit=*/false, /*is_chained=*/false);
   } else {

@@ -25,7 +25,7 @@ class FaultInjector {
   void EndFaults();
   // Takes the victim site down, with no other fault, until EndFaults.
   void StartSiteOutage();
-  // Powers off a victim node for good, if its site has enough others.
+  // Powers off a victim node permanently, if its site has enough others.
   void RetireVictimNode();
   // Call only when CheckRedundancy has passed since the last fault.
   void ChooseVictims();

@@ -31,13 +31,13 @@ TEST_F(CertificatesTest, KeyFileIsPrivateAndReadsBack) {
   using std::filesystem::perms;
   ASSERT_THAT(WriteCredentials(authority_, directory_ / "ca.pem", directory_ / "ca.key"), IsOk());
   EXPECT_EQ(std::filesystem::status(directory_ / "ca.key").permissions(), perms::owner_read | perms::owner_write);
-  EXPECT_EQ(GetValue(ReadCredentials(directory_ / "ca.pem", directory_ / "ca.key")).key_pem, authority_.key_pem);
+  EXPECT_EQ(GetValue(ReadWholeFile(directory_ / "ca.key")), authority_.key_pem);
 }
 
 TEST_F(CertificatesTest, CertificateAndKeyMayShareAFile) {
   SystemOptions options = WriteTlsFiles("node", authority_);
-  const Credentials credentials = GetValue(ReadCredentials(options.certificate_file, options.key_file));
-  ASSERT_THAT(ReplaceFileDurably(options.key_file, credentials.certificate_pem + credentials.key_pem, 0600), IsOk());
+  const std::string pem = GetValue(ReadWholeFile(options.certificate_file)) + GetValue(ReadWholeFile(options.key_file));
+  ASSERT_THAT(ReplaceFileDurably(options.key_file, pem, 0600), IsOk());
   options.certificate_file = options.key_file;
   EXPECT_THAT(CreateSystemEnvironment(options).status(), IsOk());
 }
