@@ -24,8 +24,29 @@ The measured latency includes the wait for the seal, so half of it keeps one bat
 On a saturated link each further batch only adds its own sending time. Below 24 nodes the old rule stays. A larger fixed
 `message_interval` was rejected, because it would delay commits on a fast network too.
 
-Not tried: a narrower stripe, and forwarding within each site. Forwarding would divide the writer's messages by up to
-200, at the price of another hop and a node whose stall delays others. It is the next thing to build for this network.
+No pacing rule helps while a batch costs 600 messages, so [relays](append_relays.md) came next. A narrower stripe was
+not tried.
+
+## Latency on 12 machines
+
+The 8-core writer, at 250,000 row changes/s, in runs of 8 or 9 s around commit dda95e5. A user-space tunnel carries
+all traffic, and its busiest thread used 0.75 to 0.83 of a core at 35,000 packets/s each way. Only 5,400 of the packets
+that the writer sent were append messages; most others were replies to clients. Under that load, `select 1` took 3 to
+7 ms at p50 and 9 to 27 ms at p99, so the client's round trip is about a third of a commit.
+
+| Tried | p50 and p99, in ms | Conclusion |
+|---|---|---|
+| 128 connections, 32 transactions deep | 20 and 47 | |
+| 12 connections, 512 deep | 16 and 44 | |
+| 6 connections, 1,024 deep | 15 and 28 | Fewer connections need fewer packets |
+| Reno instead of BBR, at 128 and at 12 connections | 25 and 61; 19 and 42 | No gain |
+| Default scheduling of the session threads (two runs) | 13 and 26; 17 and 45 | The spread between equal runs hides any effect |
+| A time slice of 20 ms for them (two runs) | 16 and 46; 19 and 41 | No gain |
+| `SCHED_IDLE` for them | 17 and 40 | The network threads' run-queue wait fell from 0.3 to 0.12 s/s, and latency did not |
+
+The floor's p99 at 16 MB/s per copy was 10 to 18 ms in four runs, and 155 ms in a fifth. At 49 MB/s it was 19 to 39 ms,
+and at 65 MB/s the floor was overloaded. A test of longer batch intervals was void, because the writer had moved to a
+smaller machine.
 
 ## TLS handshakes
 
@@ -46,7 +67,18 @@ connections in advance.
 While the log-only voters joined, the packed nodes paused commits for up to 1.7 s, and separate machines for 0.23 s.
 
 When a partition took several seconds to reach all of a site's nodes, the controller began about 500 repairs before it
-saw that the whole site was down. It abandoned them within 3 s. That is wasted work, and is not fixed.
+saw that the whole site was down. It abandoned them within 3 s. Since 6af7480, a segment that has lost both
+copies in one site waits while further nodes of that site fail.
+
+## A site down under load
+
+With 600 packed nodes at 100,000 row changes/s, the log-only voters never finished joining. It had worked at 20,000/s.
+Commit b433360 removed two causes, which were not measured apart:
+
+- After each round of changes, 400 nodes each reread 100 memberships, which overloaded etcd. The controller now attaches
+  each node's memberships to its poll.
+- While commits were stuck, the writer visited every pending chunk once for each node, and held its lock for about a
+  second. It now does so only for the nodes that lag.
 
 ## Idle cost
 
