@@ -68,6 +68,7 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
                        page_id.index, GetMessage(status));
     }
     RecordProbe("volume.read_retry");
+    request.mutable_version()->set_is_retry(true);
     Sleep(retry_delay);
   }
 }

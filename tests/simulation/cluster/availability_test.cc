@@ -1,6 +1,8 @@
 // When writes must continue, and when they must be refused (P2, I9 and I12).
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "simulation/cluster/scripted_scenario.h"
 
 namespace hexad::simulation {
@@ -14,6 +16,16 @@ ClusterConfiguration CreateConfiguration(size_t nodes_per_site) {
 }
 
 uint32_t GetEpoch(Scenario& scenario) { return scenario.ReadVolume().volume->volume_epoch().epoch(); }
+
+// Those of segment 0's voters.
+Machines ListNodesWithFullCopies(Scenario& scenario, const std::set<std::string>& sites) {
+  Machines nodes;
+  const pb::Membership membership = scenario.ReadVolume().memberships.at(0);
+  for (const pb::Copy& copy : membership.voters()) {
+    if (sites.contains(copy.site()) && !copy.log_only()) nodes.push_back(&scenario.GetMachine(copy.node()));
+  }
+  return nodes;
+}
 
 TEST(AvailabilityTest, CommitsAndReadsContinueWithoutEtcd) {
   RunScenario(CreateConfiguration(2), [](Scenario& scenario) {
@@ -110,13 +122,7 @@ TEST(AvailabilityTest, CommitsOnLogOnlyVotersSurviveLossOfAnotherSite) {
     Scenario::CutPower(scenario.ListMachinesInSite("c"));
     scenario.WaitForLogOnlyVoters();
     // In site b, only the log-only voters of segment 0 get the last commits.
-    Machines full_nodes;
-    const pb::Membership membership = scenario.ReadVolume().memberships.at(0);
-    for (const pb::Copy& copy : membership.voters()) {
-      if (copy.site() == "b" && !copy.log_only()) {
-        full_nodes.push_back(&scenario.GetMachine(copy.node()));
-      }
-    }
+    const Machines full_nodes = ListNodesWithFullCopies(scenario, {"b"});
     scenario.SetIsolated(full_nodes, true);
     scenario.ExpectUninterruptedCommits(200ms);
     Scenario::CutPower(scenario.ListMachinesInSite("a"));
@@ -126,6 +132,27 @@ TEST(AvailabilityTest, CommitsOnLogOnlyVotersSurviveLossOfAnotherSite) {
     scenario.SetIsolated(full_nodes, false);
     Scenario::StartStoppedMachines(scenario.ListMachinesInSite("c"));
     scenario.WaitForWriter();
+  });
+}
+
+TEST(AvailabilityTest, ReadMakesFullCopiesFetchTailThatOnlyLogOnlyVotersHold) {
+  ClusterConfiguration configuration = CreateConfiguration(4);
+  configuration.controller.initial_segment_count = 1;
+  // A node with many copies takes this long to compare a given one with a given peer.
+  configuration.storage.gossip_period = 20s;
+  RunScenario(configuration, [](Scenario& scenario) {
+    Scenario::CutPower(scenario.ListMachinesInSite("c"));
+    scenario.WaitForLogOnlyVoters();
+    Scenario::CutPower(scenario.GetControllers());
+    Machine& writer = scenario.WaitForWriter();
+    const Machines full_nodes = ListNodesWithFullCopies(scenario, {"a", "b"});
+    // The last records reach the four log-only voters, which are a write quorum, and no full copy.
+    scenario.StartBurst();
+    scenario.SetLinksBlocked({&writer}, full_nodes, true);
+    scenario.ExpectNoCommit(100ms);
+    writer.CutPower();
+    // Only a full copy can serve the pages that the new writer needs.
+    scenario.GetOperator().RequireCommit(5s);
   });
 }
 
