@@ -61,6 +61,44 @@ and none of these calls back. A node's background loop reads a page table only u
 through a snapshot. No request was found that fails a `HEXAD_CHECK`. Peers are trusted beyond that: any holder of a
 cluster certificate can raise a node's epoch or its VDL.
 
+## Second review
+
+Another model, which also wrote none of the code, checked the argument for log-only voters again, and read what was
+added between commits 6d599a6 and 5826ba2. For each mechanism it tried to construct a history that loses an acknowledged
+commit, acknowledges on fewer than four copies or two sites, or returns a wrong answer. It found none, and one outage
+that the promises rule out. This too is reading, plus simulator tests, and not a proof.
+
+| | Defect | Effect | Test |
+|---|---|---|---|
+| 10 | Recovery keeps a tail that is on any write quorum, which may be four log-only voters. The full copies then had no hole to notice | The new writer opened, but no copy served the tail's pages until the periodic comparison reached that segment. Transactions that needed them failed meanwhile | `ReadMakesFullCopiesFetchTailThatOnlyLogOnlyVotersHold`, seen to fail without the fix |
+
+Requiring two full copies in step 4 of recovery would have fixed only that history: the same wait follows the loss of
+the two full copies that hold an acknowledged commit. Instead, a read that no copy served marks its retry, and a copy
+that is behind then starts a gossip round.
+
+| Mechanism | History tried | Why it fails |
+|---|---|---|
+| Log-only voters | A commit on two full and two log-only copies loses the full copies' site and one log-only copy | The other log-only copy holds it, and its start is on four full copies, two of which survive. A read quorum must include it |
+| | A log-only copy skips past the highest VDL that recovery heard | Its node adopts the peer's VDL first, and saves both in one manifest. If it skips after the fence, the tail read is refused and recovery starts again |
+| Relays | The relay's own acknowledgement counts for a node behind it, or a stream reaches the wrong node | An acknowledgement counts only for the copy id in it (I10), and the relay does not parse streams |
+| | A stalled relay delivers an acknowledgement from before a rollback | The writer drops a relay after 0.5 s of silence and discards its streams' acknowledgements, within the 1.7 s that I6 assumes |
+| | A stalled relay delivers a deposed writer's frames after the fence | The node checks the stream's epoch for each frame |
+| | A live relay hides a dead node, so that writes are not refused | Only the node's own replies end its silence. The relay's heartbeats belong to no stream |
+| Pruned cuts | A copy that missed a pruned cut keeps a void chunk | Pruning needs a fence reply from every member, learners too, and a reply follows the durable application of every earlier cut. Any other node that is behind `pruned_epoch` discards its disk |
+| | WAL replay revives a void chunk after its cut was pruned | A node logs and keeps its own cuts, merged with the new ones |
+| Memberships from the controller | A deposed or delayed controller sends an old state with a new revision | The revision is that of an atomic read, or of an update that compared both the controller key and the volume key. After a failed update the controller reads its key first and the memberships second |
+| | A snapshot recreates, as merged, a copy that a rollback removed | A node's first view always comes from etcd, and later ones need a higher revision |
+| Deferred row locks | Another commit changes the row between the unlocked read and the lock | Every change, split, graft or eviction of the leaf raises its frame's latch version before the row lock is released. The version is compared under the lock |
+| | A tag, a zero count or a constraint error from a stale read reaches the client | Nothing is flushed before the locks are held, and any outcome but one written row rewinds the messages |
+| | A repeated `UPDATE` leaves its first run's index entries | All writes of the statement are discarded. Statements that change a key or a unique index are not deferred |
+| Prewritten leaves | Another transaction inserts into the gap before the graft, or holds a position in the replaced leaf | The commit checks the gap under the leaf's latch, and otherwise logs ordinary writes. Freeing the leaf invalidates every position in it |
+| | A savepoint, a later write or a repeated statement makes the private tree stale | Each discards the run. The write set still has every entry |
+| | A crash leaks or exposes the private tree | It is listed as dropped until the grafting commit erases that entry, and a new writer lists dropped trees before it admits a transaction |
+| Built pages | A kept page includes a record that is later cut, or lacks one below a new base | Each change of the base and each cut clears them, and a read that overlapped one saves nothing |
+
+The simulator's random seeds use relays and prune cuts in half of their runs each, and check every acknowledged commit
+against the bytes that the disks synced.
+
 ## Open
 
 - No tool salvages the directories that fix 8 keeps. The first nodes to start may still erase theirs, while the others
@@ -68,6 +106,6 @@ cluster certificate can raise a node's epoch or its VDL.
 - A stall of page file I/O alone, with a working WAL, is not detected. Readers hedge around it.
 - Two log-only voters that are both behind the retained log block repair in a site with no other spare node.
 - A full copy that lacks only the tail of an idle segment finds that out by the periodic comparison, which asks one peer
-  a second. With 40 copies on a node that can take minutes, unless a write or a membership change comes first.
-- The list of cuts grows by about 15 bytes per recovery, is sent with every comparison, and is never pruned. It would
-  reach etcd's default request limit of 1.5 MiB after roughly 100,000 recoveries (calculated, not measured).
+  a second. With 40 copies on a node that can take minutes, unless a write, a membership change or a retried read comes
+  first.
+- Cuts are pruned only in etcd. A node's own list grows by about 15 bytes per recovery, and is sent with every comparison.

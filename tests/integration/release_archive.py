@@ -1,10 +1,10 @@
-"""Archives of a cluster's disks, as a release wrote them. test_upgrade.py opens each with the current build.
+"""Archives of a cluster's disks, as earlier builds wrote them. test_upgrade.py opens each with the current build.
 
-To add the archive of a release:
+0.1.0-prerelease.tar.xz was written by commit 6d599a6. Never write an archive again. To add that of a release:
 
     HEXAD_BINARY=PATH /usr/bin/python3 tests/integration/release_archive.py tests/integration/releases/VERSION.tar.xz
 
-An archive holds cluster.toml, each process's data directory, and the results that the release gave for some queries.
+An archive holds cluster.toml, each process's data directory, and the results that its build gave for some queries.
 It holds no keys or certificates.
 """
 

@@ -1,4 +1,4 @@
-"""The current build opens the cluster file, the storage nodes' disks and the etcd state of each earlier release."""
+"""The current build opens the cluster file, the storage nodes' disks and the etcd state of earlier builds."""
 
 import re
 from pathlib import Path
@@ -21,7 +21,7 @@ def stopped_cluster(tmp_path):
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name.removesuffix(".tar.xz"))
-def test_data_of_earlier_release_opens(stopped_cluster, archive):
+def test_data_of_earlier_build_opens(stopped_cluster, archive):
     cluster = stopped_cluster
     expected_results = extract_archive(archive, cluster.directory)
     queries = list(expected_results)
