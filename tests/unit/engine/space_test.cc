@@ -290,6 +290,7 @@ TEST_F(SpaceTest, ConcurrentTransactionsReadTheirAnnouncedPagesOnce) {
     });
     const auto update_rows = [&](uint64_t first_number) {
       std::vector<std::string> keys;
+      keys.reserve(kKeysPerTransaction);
       for (uint64_t index = 0; index < kKeysPerTransaction; ++index) {
         keys.push_back(MakeKey((first_number + index) * kKeyDistance));
       }
