@@ -1,4 +1,4 @@
-// Where things are in a volume. Every page starts with the slotted-page header, and a page that was never written is
+// The layout of a volume. Every page starts with the slotted-page header, and a page that was never written is
 // a valid empty leaf and a valid empty bitmap, so a new volume needs only its format marker.
 #pragma once
 

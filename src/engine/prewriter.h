@@ -42,7 +42,7 @@ class Prewriter {
     return std::ranges::any_of(runs_,
                                [&](const Run& run) { return run.tree == row.tree && row.last_write < run.write_end; });
   }
-  // Gives up the run of `tree`, if any, so that its entries are committed as ordinary writes.
+  // Discards the run of `tree`, if any, so that its entries are committed as ordinary writes.
   void DiscardRun(TreeId tree);
 
   // Ends the transaction. Unless `is_committed`, the private trees are freed in the background.

@@ -15,13 +15,6 @@ constexpr size_t kLockPrefetchDistance = 8;
 // With this many locks, most of them are outside their shard's cache line.
 constexpr size_t kBulkLockCount = 32768;
 
-// CheckForInterrupt reads the clock less often while calls come quickly.
-constexpr uint32_t kInitialCallsPerClockCheck = 4;
-constexpr uint32_t kMaxCallsPerClockCheck = 64;
-constexpr Duration kMaxRunDuration = 250us;
-// A long pipelined transaction yields between statements, since each of them is too short to yield by itself.
-constexpr uint32_t kStatementsPerYield = 128;
-
 bool Contains(const std::vector<TreeId>& trees, TreeId tree) { return std::ranges::find(trees, tree) != trees.end(); }
 
 bool Covers(const std::vector<TreeLock>& held_locks, TreeLock lock) {
@@ -72,8 +65,7 @@ void SessionTransaction::Begin() {
   if (std::exchange(event_loop_, EventLoop::GetCurrent()) != EventLoop::GetCurrent()) {
     context_.loop = engine_.loops.GetCurrentIndex();
   }
-  last_yield_time_ = engine_.row_locks.BeginTransaction(owner_, context_.loop);
-  statement_count_ = 0;
+  pacer_.BeginTransaction(engine_.row_locks.BeginTransaction(owner_, context_.loop));
   BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
 }
 
@@ -83,14 +75,13 @@ void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline,
   statement_snapshot_.Release();
   if (isolation == Isolation::kRepeatableRead) GetStatementSnapshot();
   ResumeStatement(deadline);
-  if (++statement_count_ % kStatementsPerYield == 0) Yield();
+  pacer_.CountStatement();
 }
 
 void SessionTransaction::ResumeStatement(TimePoint deadline) {
   context_.deadline = deadline;
   owner_.is_interrupted.store(false, std::memory_order_relaxed);
-  calls_per_clock_check_ = kInitialCallsPerClockCheck;
-  calls_until_clock_check_ = kInitialCallsPerClockCheck;
+  pacer_.ResumeStatement();
 }
 
 void SessionTransaction::CheckWriteAvailability() {
@@ -405,7 +396,7 @@ void SessionTransaction::DiscardObservations(const OutputBarrier& retained) {
 
 void SessionTransaction::CheckForInterrupt() {
   if (owner_.is_interrupted.load(std::memory_order_relaxed)) ThrowInterruption();
-  if (calls_until_clock_check_-- <= 1) CheckClock();
+  pacer_.CountStep(context_.deadline);
 }
 
 void SessionTransaction::Interrupt() {
@@ -638,22 +629,6 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
     engine_.maintenance.AddDroppedTree(created_trees_.back().tree);
   }
   dropped_trees_.resize(savepoint.dropped_tree_count);
-}
-
-void SessionTransaction::CheckClock() {
-  const TimePoint now = GetTime();
-  if (now >= context_.deadline) ThrowStatementTimeout();
-  const bool is_first_check = calls_per_clock_check_ == kInitialCallsPerClockCheck;
-  const bool is_slow = !is_first_check && now - last_clock_check_time_ > kMaxRunDuration;
-  calls_per_clock_check_ = is_slow ? 1 : std::min(2 * calls_per_clock_check_, kMaxCallsPerClockCheck);
-  calls_until_clock_check_ = calls_per_clock_check_;
-  last_clock_check_time_ = now;
-  // A short statement never yields, as it may hold the lock of a hot row.
-  if (!is_first_check && now - last_yield_time_ > kMaxRunDuration) {
-    Yield();
-    last_yield_time_ = GetTime();
-    last_clock_check_time_ = last_yield_time_;
-  }
 }
 
 }  // namespace hexad::engine

@@ -11,6 +11,7 @@
 #include "engine/prewriter.h"
 #include "engine/transaction_cursor.h"
 #include "engine/write_set.h"
+#include "engine/yield_pacer.h"
 
 namespace hexad::engine {
 
@@ -121,7 +122,6 @@ class SessionTransaction final : public Transaction {
   void RecordCommitInUnchangedRowLocks(Lsn commit_lsn);
   // Releases the locks, and discards the trees, that are newer than `savepoint`.
   void ReleaseAfter(const Savepoint& savepoint);
-  void CheckClock();
 
   Components& engine_;
   LockOwner owner_;
@@ -157,11 +157,7 @@ class SessionTransaction final : public Transaction {
   Isolation isolation_ = Isolation::kReadCommitted;
   Duration lock_timeout_{};
   Snapshot statement_snapshot_;
-  uint32_t calls_per_clock_check_ = 0;
-  uint32_t calls_until_clock_check_ = 0;
-  TimePoint last_clock_check_time_;
-  TimePoint last_yield_time_;
-  uint32_t statement_count_ = 0;
+  YieldPacer pacer_;
 };
 
 }  // namespace hexad::engine

@@ -11,6 +11,7 @@ hexad_add_library(sql
     catalog/table.cc
     copy_format.cc
     expression/binder.cc
+    expression/binder_functions.cc
     expression/binder_operators.cc
     expression/coercion.cc
     expression/expression.cc
@@ -26,6 +27,7 @@ hexad_add_library(sql
     session/transaction_block.cc
     statements/alter_table.cc
     statements/copy.cc
+    statements/copy_options.cc
     statements/create_index.cc
     statements/create_table.cc
     statements/delete.cc

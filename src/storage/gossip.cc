@@ -163,10 +163,11 @@ void Gossip::RunRounds(SegmentCopy& copy) {
     copy.is_gossip_requested = false;
     const Lsn old_tail = copy.chain.GetTail();
     const bool was_blocked = copy.chain.GetHoleEnd().has_value();
-    const bool is_level = RunRound(copy);
-    if (is_level && !copy.is_gossip_requested && !IsIncomplete(copy)) return;
+    const bool is_caught_up = RunRound(copy);
+    if (is_caught_up && !copy.is_gossip_requested && !IsIncomplete(copy)) return;
     // Without a hole, the tail also advances through the writer's chunks, which says nothing about the round.
-    if (copy.chain.GetTail() > old_tail && (was_blocked || !is_level)) retry_delay = options_.min_gossip_retry_delay;
+    if (copy.chain.GetTail() > old_tail && (was_blocked || !is_caught_up))
+      retry_delay = options_.min_gossip_retry_delay;
     Sleep(retry_delay);
     retry_delay = std::min(2 * retry_delay, options_.max_gossip_retry_delay);
   }

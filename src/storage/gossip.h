@@ -14,7 +14,7 @@
 
 namespace hexad::storage {
 
-// Brings copies level with their peers: fills holes and missing tails, completes learners, merges restarted copies
+// Synchronizes copies with their peers: fills holes and missing tails, completes learners, merges restarted copies
 // (I6), and advances the base of log-only copies. Use it on the main loop.
 //
 // A copy that needs any of this runs rounds in a fiber of its own. A round compares it with every peer, and pulls

@@ -99,7 +99,4 @@ struct StorageOptions {
 // Returns InvalidArgument, naming the first option that is out of range.
 absl::Status ValidateOptions(const StorageOptions& options);
 
-// Tiny files, buffers and periods, so that a short test reaches every path.
-StorageOptions CreateSmallStorageOptions();
-
 }  // namespace hexad::storage

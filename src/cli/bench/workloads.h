@@ -54,7 +54,7 @@ class Workload {
   virtual ~Workload() = default;
 
   [[nodiscard]] virtual std::span<const StatementDefinition> GetDefinitions() const = 0;
-  // Leaves `scheduled_time` to the caller, who must pass the operation to RecordOutcome eventually.
+  // Leaves `scheduled_time` to the caller, who must pass the operation to RecordOutcome later.
   virtual Operation CreateOperation() = 0;
   [[nodiscard]] virtual const StatementDefinition& GetDefinition(const Operation& operation, uint32_t index) const = 0;
   virtual void BindParameters(const Operation& operation, uint32_t index, BoundStatement& statement) = 0;

@@ -98,10 +98,12 @@ class Binder {
   Expression BindBooleanExpression(const ast::BooleanExpression& expression);
   Expression BindCase(const ast::Case& expression);
   Expression BindCoalesce(ast::List arguments);
+  void ExpandStar(const ast::ColumnReference& reference, OutputList& outputs);
+
+  // In binder_functions.cc.
   Expression BindFunctionCall(const ast::FunctionCall& call);
   Expression BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& call);
   Expression BindValueFunction(const ast::ValueFunction& function);
-  void ExpandStar(const ast::ColumnReference& reference, OutputList& outputs);
 
   // In binder_operators.cc.
   Expression BindOperation(const ast::Operation& operation);
@@ -123,5 +125,7 @@ class Binder {
 
 // The column's DEFAULT, or NULL.
 Expression GetDefaultValue(const Column& column);
+// Such as "current_date". Throws 0A000 for an unsupported one.
+std::string_view GetValueFunctionKeyword(const ast::ValueFunction& function);
 
 }  // namespace hexad::sql

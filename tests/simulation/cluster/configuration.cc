@@ -1,5 +1,7 @@
 #include "simulation/cluster/configuration.h"
 
+#include "simulation/small_storage_options.h"
+
 namespace hexad::simulation {
 namespace {
 

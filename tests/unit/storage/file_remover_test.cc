@@ -6,6 +6,7 @@
 #include <set>
 
 #include "simulation/simulator.h"
+#include "simulation/small_storage_options.h"
 #include "storage/disk_io.h"
 
 namespace hexad::storage {

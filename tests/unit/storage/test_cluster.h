@@ -11,6 +11,7 @@
 #include "protocol/rpc_client.h"
 #include "protocol/storage.pb.h"
 #include "simulation/simulator.h"
+#include "simulation/small_storage_options.h"
 #include "storage/storage_node.h"
 #include "unit/storage/log_model.h"
 

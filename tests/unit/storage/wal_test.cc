@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/simulator.h"
+#include "simulation/small_storage_options.h"
 
 namespace hexad::storage {
 namespace {
