@@ -29,7 +29,8 @@ DEFAULT_SETTINGS = {
 }
 
 
-def run_hexad(*arguments, check=True, input_text="", timeout_s=600, binary=BINARY):
+def run_hexad(*arguments: object, check: bool = True, input_text: str = "", timeout_s: float = 600,
+              binary: Path = BINARY) -> subprocess.CompletedProcess[str]:
     """Runs the binary and returns its CompletedProcess. With `check`, a failure fails the test with its output."""
     command = [str(binary), *map(str, arguments)]
     result = subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=timeout_s)
@@ -49,8 +50,8 @@ class Cluster:
         self.directory = Path(directory)
         self.flags = DEFAULT_FLAGS | flags
         self.settings = DEFAULT_SETTINGS | (settings or {})
-        self.allowed_log_patterns = []
-        self.expected_names = set()
+        self.allowed_log_patterns: list[str] = []
+        self.expected_names: set[str] = set()
         self.last_change_time = time.monotonic()
         # Replaces the connect_timeout of `dsn`, which is short so that a client skips a server that is paused.
         self.connect_timeout_s: int | None = None
@@ -61,7 +62,7 @@ class Cluster:
 
     def bring_up(self, *extra_arguments: object) -> None:
         """Creates or restarts the cluster, and waits until it is healthy."""
-        arguments = []
+        arguments: list[object] = []
         if not (self.directory / "cluster.toml").exists():
             for name, value in self.flags.items():
                 flag = "--" + name.replace("_", "-")
@@ -101,10 +102,10 @@ class Cluster:
     def resume_processes(self, *targets: str) -> None:
         self.run_command("local", "resume", *targets)
 
-    def partition_site(self, site):
+    def partition_site(self, site: str) -> None:
         self.run_command("local", "partition", site)
 
-    def heal_partitions(self):
+    def heal_partitions(self) -> None:
         self.run_command("local", "heal")
 
     @property
@@ -119,12 +120,12 @@ class Cluster:
         dsn = self.run_command("local", "dsn", *arguments).stdout.strip()
         return dsn if self.connect_timeout_s is None else f"{dsn} connect_timeout={self.connect_timeout_s}"
 
-    def open_connection(self, server=None, **options):
+    def open_connection(self, server: str | None = None, **options: Any) -> psycopg.Connection[Any]:
         """Returns an autocommit psycopg connection to the writer, or to `server`."""
-        defaults = {"autocommit": True, "connect_timeout": DEFAULT_TIMEOUT_S}
+        defaults: dict[str, Any] = {"autocommit": True, "connect_timeout": DEFAULT_TIMEOUT_S}
         return psycopg.connect(self.get_server_dsn(server) if server else self.dsn, **defaults | options)
 
-    def read_config(self):
+    def read_config(self) -> dict[str, Any]:
         return tomllib.loads((self.directory / "cluster.toml").read_text())
 
     def list_names(self, kind: str | None = None, site: str | None = None) -> list[str]:
@@ -148,12 +149,12 @@ class Cluster:
         has_exited = fields[0] == "Z" and fields[17] == "1"
         return int(pid) if fields[19] == start_time and not has_exited else None
 
-    def get_resident_bytes(self, name, counter="RssAnon"):
+    def get_resident_bytes(self, name: str, counter: str = "RssAnon") -> int:
         """Returns a memory counter of /proc/PID/status, by default the anonymous resident memory."""
         status = Path(f"/proc/{self.get_pid(name)}/status").read_text()
-        return int(re.search(rf"{counter}:\s+(\d+) kB", status)[1]) << 10
+        return int(re.findall(rf"{counter}:\s+(\d+) kB", status)[0]) << 10
 
-    def read_log(self, name):
+    def read_log(self, name: str) -> str:
         return (self.directory / name / "log").read_text(errors="replace")
 
     def fetch_metrics(self, name: str) -> str:
@@ -175,14 +176,14 @@ class Cluster:
             lambda status: status["writer"] and status["controller"] == status["active_controller"],
             "the writer and the active controller reply")
 
-    def list_copy_nodes(self, segment_id, site=None):
+    def list_copy_nodes(self, segment_id: int, site: str | None = None) -> list[str]:
         """Returns the nodes that hold the segment's full copies."""
         copies = self.get_complete_status()["segments"][segment_id]["copies"]
         return [copy["node"] for copy in copies if not copy["log_only"] and site in (None, copy["site"])]
 
     def wait_for_status(self, predicate: Callable[[Any], object], description: str) -> Any:
         """Returns the first status that satisfies `predicate`."""
-        def get_matching_status():
+        def get_matching_status() -> dict[str, Any] | None:
             self.check_processes()
             status = self.get_status()
             return status if predicate(status) else None
@@ -200,7 +201,7 @@ class Cluster:
 
     def wait_until_healthy(self) -> dict[str, Any]:
         """Waits for a writer, six ready copies of every segment, and every running process to take part."""
-        def is_healthy(status):
+        def is_healthy(status: dict[str, Any]) -> bool:
             running_servers = [server for server in status["servers"] if self.get_pid(server["name"])]
             return (
                 status["is_writable"]
@@ -220,20 +221,20 @@ class Cluster:
             lambda status: status["nodes"] and not any(node["backlog_bytes"] for node in status["nodes"]),
             "no node has a redo backlog")
 
-    def verify_copies(self):
+    def verify_copies(self) -> str:
         """Waits until the cluster is healthy, and runs `hexad verify`."""
         self.wait_until_healthy()
         return self.run_command("verify").stdout
 
-    def allow_log_pattern(self, pattern):
+    def allow_log_pattern(self, pattern: str) -> None:
         """Accepts log lines that would otherwise fail the test."""
         self.allowed_log_patterns.append(pattern)
 
-    def check_processes(self):
+    def check_processes(self) -> None:
         for name in sorted(self.expected_names):
             assert self.get_pid(name), f"{name} has crashed:\n{self.read_log(name)[-3000:]}"
 
-    def check_logs(self):
+    def check_logs(self) -> None:
         for log_file in sorted(self.directory.glob("*/log")):
             for line in log_file.read_text(errors="replace").splitlines():
                 is_allowed = any(re.search(pattern, line) for pattern in self.allowed_log_patterns)

@@ -40,23 +40,24 @@ class Load:
         self.reader = threading.Thread(target=self.read_progress, daemon=True)
         self.reader.start()
 
-    def read_progress(self):
+    def read_progress(self) -> None:
+        assert self.process.stderr is not None
         for line in self.process.stderr:
             self.progress_lines.append(line)
             if match := PROGRESS_PATTERN.search(line):
                 self.rates.append(int(match[1]))
 
-    def wait_for_commits(self, second_count=1):
+    def wait_for_commits(self, second_count: int = 1) -> None:
         """Waits until commits were acknowledged in `second_count` one-second intervals that began after this call."""
         first_index = len(self.rates) + 1
 
-        def has_progressed():
+        def has_progressed() -> bool:
             assert self.process.poll() is None, "the load has ended:\n" + "".join(self.progress_lines[-30:])
             return sum(rate > 0 for rate in self.rates[first_index:]) >= second_count
 
         wait_until(has_progressed, "commits are acknowledged", DEFAULT_TIMEOUT_S + second_count)
 
-    def finish_and_verify(self):
+    def finish_and_verify(self) -> dict[str, Any]:
         """Ends the load, fails unless the tables match its record, and returns the benchmark's result."""
         self.process.send_signal(signal.SIGINT)
         result = self.wait_for_result()
@@ -65,6 +66,7 @@ class Load:
 
     def wait_for_result(self) -> dict[str, Any]:
         """Like finish_and_verify, but lets the load run for its duration."""
+        assert self.process.stdout is not None
         output = self.process.stdout.read()
         self.reader.join()
         assert self.process.wait() == 0, "hexad bench failed:\n" + "".join(self.progress_lines[-30:])
@@ -72,7 +74,7 @@ class Load:
         assert result["verified"] and result["acknowledged"] > 0
         return result
 
-    def finish_without_failures(self):
+    def finish_without_failures(self) -> dict[str, Any]:
         """Like finish_and_verify, and also requires that every transaction that was sent committed."""
         result = self.finish_and_verify()
         failures = {key: result[key] for key in ("refused", "unknown", "lost_connections", "errors") if result[key]}

@@ -18,17 +18,17 @@ timezone = 'UTC'
 class Postgres:
     """A private PostgreSQL 15 with the C locale, as a reference for Hexad's behaviour."""
 
-    def __init__(self):
+    def __init__(self) -> None:
         # PostgreSQL refuses to run as root, and pytest's temporary directory is closed to other users.
         self.owner = "postgres" if os.geteuid() == 0 else None
         self.directory = Path(tempfile.mkdtemp(prefix="hexad-postgres-"))
-        self.dsn = None
+        self.dsn = ""
 
-    def run_program(self, name, *arguments, check=True):
-        command = [BINARY_DIRECTORY / name, "-D", self.directory, *arguments]
+    def run_program(self, name: str, *arguments: str | Path, check: bool = True) -> None:
+        command: list[str | Path] = [BINARY_DIRECTORY / name, "-D", self.directory, *arguments]
         subprocess.run(command, user=self.owner, cwd="/", stdout=subprocess.DEVNULL, check=check)
 
-    def start_server(self):
+    def start_server(self) -> None:
         if self.owner:
             shutil.chown(self.directory, self.owner)
         self.run_program("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "--encoding=UTF8")
@@ -42,6 +42,6 @@ class Postgres:
             self.run_program("pg_ctl", "--wait", "--log", self.directory / "log", "--options", f"-p {port}", "start")
         self.dsn = f"host=127.0.0.1 port={port} user=postgres dbname=postgres"
 
-    def destroy_server(self):
+    def destroy_server(self) -> None:
         self.run_program("pg_ctl", "--mode=immediate", "stop", check=False)
         shutil.rmtree(self.directory)
