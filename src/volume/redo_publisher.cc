@@ -5,8 +5,16 @@
 #include <algorithm>
 
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::volume {
+namespace {
+
+// In silence timeouts. The first is longer than an attachment to an unreachable relay lasts.
+constexpr int kMinRelayRetryDelay = 4;
+constexpr int kMaxRelayRetryDelay = 512;
+
+}  // namespace
 
 void RedoPublisher::AddBatch(const BatchPointer& batch) {
   const std::scoped_lock lock(mutex_);
@@ -21,7 +29,7 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
     spdlog::info("replica {:?} attached at LSN {}", request.replica(), position);
     const size_t fiber_count = attachment.relay_address().empty() ? 2 : 1;
     RunConcurrently(fiber_count, fiber_count, [&](size_t index) {
-      status.Update(index == 0 ? ReceiveReports(channel, request.replica()) : backlog_.SendRedo(channel, position));
+      status.Update(index == 0 ? ReceiveReports(channel, request) : backlog_.SendRedo(channel, position));
       channel.Close();
     });
   }
@@ -45,27 +53,51 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
       (backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn).GetValue());
   for (const Lsn lsn : state_.segment_positions.ListPositions()) attachment.add_segment_lsns(lsn.GetValue());
 
-  const auto relay = std::ranges::find_if(relays_, [&request](const pb::OpenRedoStream* other) {
-    return other->site() == request.site() && other->replica() != request.replica();
-  });
-  if (request.accepts_relay() && relay != relays_.end()) {
-    attachment.set_relay_address((*relay)->relay_address());
+  if (const pb::OpenRedoStream* relay = FindRelay(request); request.accepts_relay() && relay != nullptr) {
+    attachment.set_relay_address(relay->relay_address());
   } else if (!request.relay_address().empty()) {
     relays_.push_back(&request);
   }
   return attachment;
 }
 
-absl::Status RedoPublisher::ReceiveReports(Channel& channel, const std::string& name) {
+const pb::OpenRedoStream* RedoPublisher::FindRelay(const pb::OpenRedoStream& request) const {
+  for (const pb::OpenRedoStream* other : relays_) {
+    if (other == &request) break;
+    if (other->site() == request.site() && other->replica() != request.replica()) return other;
+  }
+  return nullptr;
+}
+
+bool RedoPublisher::ShouldRetryRelay(const pb::OpenRedoStream& request, Duration stream_age, Replica& replica) const {
+  if (request.relay_address().empty() ||
+      stream_age < state_.options.silence_timeout * (kMinRelayRetryDelay << replica.relay_retry_count)) {
+    return false;
+  }
+  if (request.accepts_relay()) {
+    replica.relay_retry_count = 0;
+    return false;
+  }
+  if (FindRelay(request) == nullptr) return false;
+  if (kMinRelayRetryDelay << replica.relay_retry_count < kMaxRelayRetryDelay) ++replica.relay_retry_count;
+  return true;
+}
+
+absl::Status RedoPublisher::ReceiveReports(Channel& channel, const pb::OpenRedoStream& request) {
+  const TimePoint start_time = GetTime();
   pb::ReplicaReport report;
   while (true) {
     HEXAD_RETURN_IF_ERROR(channel.ReceiveMessage(report, GetTime() + 2 * state_.options.silence_timeout));
     const TimePoint now = GetTime();
     const std::scoped_lock lock(mutex_);
-    Replica& replica = replicas_[name];
+    Replica& replica = replicas_[request.replica()];
     replica.position = Lsn::FromValue(report.position());
     replica.oldest_snapshot = Lsn::FromValue(report.oldest_snapshot());
     replica.report_time = now;
+    if (ShouldRetryRelay(request, now - start_time, replica)) {
+      RecordProbe("replica.retried_relay");
+      return absl::AbortedError("it returns to the relay of its site");
+    }
     if (report.previous_position() == report.position()) continue;
     if (const auto complete_time = backlog_.FindArrivalTime(Lsn::FromValue(report.previous_position()))) {
       replica.lags.RecordLatency(now, now - *complete_time);

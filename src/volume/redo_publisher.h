@@ -39,10 +39,17 @@ class RedoPublisher {
     Lsn oldest_snapshot;
     TimePoint report_time;
     LatencyWindow lags;
+    // Consecutive returns to a relay that did not last. Each doubles the delay before the next.
+    int relay_retry_count = 0;
   };
 
   pb::ReplicaAttachment AttachReplica(const pb::OpenRedoStream& request);
-  absl::Status ReceiveReports(Channel& channel, const std::string& name);
+  // The oldest direct stream to another replica of the site, unless the stream of `request` is older. May be null.
+  [[nodiscard]] const pb::OpenRedoStream* FindRelay(const pb::OpenRedoStream& request) const;
+  // True if a replica that fell back to a direct stream should attach again. Otherwise one burst of redo would leave
+  // the writer with a stream to every replica. Updates `replica.relay_retry_count`.
+  bool ShouldRetryRelay(const pb::OpenRedoStream& request, Duration stream_age, Replica& replica) const;
+  absl::Status ReceiveReports(Channel& channel, const pb::OpenRedoStream& request);
   [[nodiscard]] bool IsRecent(const Replica& replica, TimePoint now) const;
 
   VolumeState& state_;
