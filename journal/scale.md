@@ -44,7 +44,7 @@ that the writer sent were append messages; most others were replies to clients. 
 | A time slice of 20 ms for them (two runs) | 16 and 46; 19 and 41 | No gain |
 | `SCHED_IDLE` for them | 17 and 40 | The network threads' run-queue wait fell from 0.3 to 0.12 s/s, and latency did not |
 
-The floor's p99 at 16 MB/s per copy was 10 to 18 ms in four runs, and 155 ms in a fifth. At 49 MB/s it was 19 to 39 ms,
+The floor's p99 at 16 MB/s per copy was 10 to 18 ms in four runs, and about 160 ms in two others. At 49 MB/s it was 19 to 39 ms,
 and at 65 MB/s the floor was overloaded. A test of longer batch intervals was void, because the writer had moved to a
 smaller machine.
 

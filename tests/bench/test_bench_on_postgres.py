@@ -126,6 +126,7 @@ def test_workload_modes_verify(primary):
     for arguments in (
         ["--interactive", "--hot-account", "--fixed-memo", "--idempotency-index"],
         ["--skip-load", "--pipeline-depth", "8", "--live-entries", "100", "--distribution", "uniform"],
+        ["--pipeline-depth", "8", "--send-interval", "2000"],
     ):
         with BenchRun(primary.dsn, *arguments) as run:
             run.wait_for_progress()

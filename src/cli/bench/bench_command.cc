@@ -38,6 +38,11 @@ void AddClientOptions(CLI::App& command, BenchOptions& options) {
           ->check(CLI::Range(1, 1024));
   command.add_flag("--interactive", options.interactive, "One round trip per statement")->excludes(depth);
   command
+      .add_option("--send-interval", options.send_interval_microseconds,
+                  "Microseconds for which a connection's transactions are combined into one packet. The delay counts "
+                  "in their latency")
+      ->check(CLI::Range(0, 100'000));
+  command
       .add_option("--stall-timeout", options.stall_timeout_seconds,
                   "Reconnect after a server is silent this many seconds")
       ->check(CLI::Range(1, kMaxSeconds));

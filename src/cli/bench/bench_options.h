@@ -23,6 +23,7 @@ struct BenchOptions {
   size_t thread_count = 1;
   size_t pipeline_depth = 1;
   bool interactive = false;
+  int send_interval_microseconds = 0;  // Zero: each request is sent at once.
   int stall_timeout_seconds = 5;
   int recovery_timeout_seconds = 60;
 

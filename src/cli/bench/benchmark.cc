@@ -81,7 +81,8 @@ class LoadRun {
                 {.connection_count = connection_count,
                  .pipeline_depth = options.pipeline_depth,
                  .statements_per_sync = options.interactive ? 1 : kMaxStatementsPerSync,
-                 .rows_per_second = options.row_changes_per_second * share});
+                 .rows_per_second = options.row_changes_per_second * share,
+                 .send_interval = std::chrono::microseconds(options.send_interval_microseconds)});
     }
     if (options.batch_row_count > 0) {
       const uint64_t max_entry_count = deletes_entries ? options.batch_row_count : kUnlimitedEntryCount;

@@ -1,5 +1,7 @@
 #include "cli/bench/load_worker.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -18,6 +20,12 @@ constexpr Duration kResponseTimeResolution = 10ms;
 constexpr Duration kMinStartTimerInterval = 400us;
 constexpr int64_t kMaxBacklogStepCount = 10'000;
 
+// A failure only leaves the requests uncombined, as on a Unix socket.
+void EnableTcpOption(int socket, int option) {
+  const int is_enabled = 1;
+  setsockopt(socket, IPPROTO_TCP, option, &is_enabled, sizeof is_enabled);
+}
+
 }  // namespace
 
 LoadWorker::LoadWorker(const LoadWorkerOptions& options, std::unique_ptr<Workload> workload, Connector& connector,
@@ -34,6 +42,9 @@ LoadWorker::LoadWorker(const LoadWorkerOptions& options, std::unique_ptr<Workloa
       RequestConnection(slots_.emplace_back(*this));
     }
     AbandonStalledConnections();
+    if (options_.send_interval > 0ns) {
+      SendCorkedRequests();
+    }
   });
 }
 
@@ -87,6 +98,7 @@ ViolationLog LoadWorker::CloseConnections() {
     is_closed_ = true;
     loop_.CancelTimer(start_timer_);
     loop_.CancelTimer(stall_timer_);
+    loop_.CancelTimer(send_timer_);
     for (Slot& slot : slots_) {
       CloseConnection(slot);
     }
@@ -153,6 +165,9 @@ void LoadWorker::RequestConnection(Slot& slot) {
     loop_.Post([this, &slot, connection = std::move(connection), host_index]() mutable {
       if (is_closed_) {
         return;
+      }
+      if (options_.send_interval > 0ns) {
+        EnableTcpOption(PQsocket(connection.get()), TCP_CORK);
       }
       slot.host_index = host_index;
       slot.last_progress_time = loop_.GetClock().GetTime();
@@ -262,6 +277,16 @@ void LoadWorker::AbandonStalledConnections() {
     }
   }
   stall_timer_ = loop_.StartTimer(now_ + kStallCheckPeriod, [this] { AbandonStalledConnections(); });
+}
+
+void LoadWorker::SendCorkedRequests() {
+  for (const Slot& slot : slots_) {
+    // Setting TCP_NODELAY sends the pending output, and leaves TCP_CORK set.
+    if (slot.pipeline.has_value() && slot.pipeline->IsAwaitingResults()) {
+      EnableTcpOption(slot.pipeline->GetSocket(), TCP_NODELAY);
+    }
+  }
+  send_timer_ = loop_.StartTimer(loop_.GetClock().GetTime() + options_.send_interval, [this] { SendCorkedRequests(); });
 }
 
 }  // namespace hexad::cli

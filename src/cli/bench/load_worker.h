@@ -22,6 +22,9 @@ struct LoadWorkerOptions {
   double rows_per_second = 0;
   // Otherwise the intervals are exponentially distributed.
   bool has_fixed_intervals = false;
+  // If positive, requests wait in the socket and leave this often. That helps where the network limits the packet
+  // rate, and elsewhere only adds latency, so it is off by default (journal/scale.md).
+  Duration send_interval{};
   // A connection is abandoned when it and its host have been silent for this long.
   Duration stall_timeout;
   uint64_t seed = 0;
@@ -81,6 +84,7 @@ class LoadWorker final : Pipeline::Observer {
   void AdvanceSchedule(uint32_t row_count);
   void CountBacklog(Duration backlog);
   void AbandonStalledConnections();
+  void SendCorkedRequests();
 
   const LoadWorkerOptions options_;
   const std::unique_ptr<Workload> workload_;
@@ -105,6 +109,7 @@ class LoadWorker final : Pipeline::Observer {
   // When that timer last fired.
   TimePoint start_timer_time_;
   EventLoop::TimerId stall_timer_ = 0;
+  EventLoop::TimerId send_timer_ = 0;
 
   Statistics statistics_;
   ViolationLog violations_;
