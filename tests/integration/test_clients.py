@@ -2,6 +2,7 @@
 
 import datetime
 import re
+import select
 import subprocess
 import threading
 import uuid
@@ -14,7 +15,7 @@ import psycopg2.extras
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT_S, wait_until
 
 JDBC_DRIVER = "/usr/share/java/postgresql.jar"
 ALL_TYPES_COLUMNS = """(k int PRIMARY KEY, small smallint, large bigint, amount numeric(20, 4), flag boolean, note text,
@@ -76,6 +77,26 @@ def test_libpq_uses_tls_with_channel_binding(cluster):
         cluster.open_connection(sslmode="disable", channel_binding="disable")
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         cluster.open_connection(password="wrong")
+
+
+def test_asynchronous_libpq_receives_large_results(cluster, connection):
+    """A client that waits on the socket hangs if libpq leaves the end of a TLS record inside OpenSSL."""
+    connection.execute("CREATE TABLE t (k int PRIMARY KEY, v text)")
+    connection.cursor().executemany("INSERT INTO t VALUES (%s, %s)", [(key, "x" * 7000) for key in range(40)])
+    dsn = cluster.dsn
+    for row_count in range(1, 41):
+        # A new connection has a small input buffer.
+        with psycopg.connect(dsn) as client:
+            libpq = client.pgconn
+            libpq.send_query(f"SELECT * FROM t WHERE k < {row_count}".encode())
+            row_counts = []
+            while libpq.transaction_status == psycopg.pq.TransactionStatus.ACTIVE:
+                if libpq.is_busy():
+                    assert select.select([libpq.socket], [], [], DEFAULT_TIMEOUT_S)[0], f"{row_count} rows hang"
+                    libpq.consume_input()
+                elif result := libpq.get_result():
+                    row_counts.append(result.ntuples)
+            assert row_counts == [row_count]
 
 
 def test_libpq_routes_by_role(cluster, connection):

@@ -1,7 +1,5 @@
 #include "cli/bench/pipeline.h"
 
-#include <openssl/ssl.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -21,12 +19,6 @@ bool RequiresAnotherServer(std::string_view sql_state) {
 bool IsFatal(const PGresult& result) {
   const char* severity = PQresultErrorField(&result, PG_DIAG_SEVERITY_NONLOCALIZED);
   return severity != nullptr && std::string_view(severity) != "ERROR";
-}
-
-// libpq can leave decrypted bytes in OpenSSL, which epoll does not see.
-bool HasDecryptedInput(PGconn& connection) {
-  const auto* session = static_cast<const SSL*>(PQsslStruct(&connection, "OpenSSL"));
-  return session != nullptr && SSL_pending(session) > 0;
 }
 
 }  // namespace
@@ -110,19 +102,16 @@ void Pipeline::HandleSocketEvent() {
   if (has_unsent_bytes_) {
     FlushOutput();
   }
-  do {
-    const bool is_connected = PQconsumeInput(connection_.get()) == 1;
-    // A null result separates statements. Two in a row mean that libpq expects nothing more.
-    for (int null_count = 0;
-         null_count < 2 && !is_broken_ && IsAwaitingResults() && PQisBusy(connection_.get()) == 0;) {
-      const PostgresResult result(PQgetResult(connection_.get()));
-      null_count = result == nullptr ? null_count + 1 : 0;
-      if (result != nullptr) {
-        HandleResult(*result);
-      }
+  const bool is_connected = PQconsumeInput(connection_.get()) == 1;
+  // A null result separates statements. Two in a row mean that libpq expects nothing more.
+  for (int null_count = 0; null_count < 2 && !is_broken_ && IsAwaitingResults() && PQisBusy(connection_.get()) == 0;) {
+    const PostgresResult result(PQgetResult(connection_.get()));
+    null_count = result == nullptr ? null_count + 1 : 0;
+    if (result != nullptr) {
+      HandleResult(*result);
     }
-    is_broken_ |= !is_connected;
-  } while (!is_broken_ && HasDecryptedInput(*connection_));
+  }
+  is_broken_ |= !is_connected;
 }
 
 void Pipeline::HandleResult(PGresult& result) {

@@ -99,7 +99,9 @@ absl::StatusOr<OpenSslPointer<SSL>> TlsContext::CreateSession(TlsRole role) {
   OpenSslPointer<SSL> session(SSL_new(context_.get()));
   lock.unlock();
   HEXAD_CHECK(session != nullptr, "{}", TakeOpenSslError());
-  if (role != TlsRole::kPublicServer) {
+  if (role == TlsRole::kPublicServer) {
+    SSL_set_max_send_fragment(session.get(), kMaxPublicRecordBytes);
+  } else {
     SSL_set_verify(session.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_set_default_read_buffer_len(session.get(), kPeerReadBufferBytes);
     // A storage node has hundreds of idle peers.

@@ -19,6 +19,10 @@ enum class TlsRole {
   kPublicServer,  // Requests no certificate from its client.
 };
 
+// The largest record that a kPublicServer sends, as in PostgreSQL. libpq reads into as little as 8 KiB, and would leave
+// the rest of a larger record inside OpenSSL, while an asynchronous client waits on the socket indefinitely.
+inline constexpr size_t kMaxPublicRecordBytes = size_t{8} << 10;
+
 // The process's current certificate, key and certificate authority. Thread-safe.
 class TlsContext {
  public:

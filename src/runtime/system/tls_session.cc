@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/check.h"
+#include "runtime/system/tls_context.h"
 
 namespace hexad {
 namespace {
@@ -131,7 +132,8 @@ absl::Status TlsSession::Write(std::string_view data, TimePoint deadline) {
       SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     }
     const std::string_view batch = data.substr(0, kMaxBatchBytes);
-    const size_t record_count = batch.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+    // An upper bound: the other roles send records of twice that size.
+    const size_t record_count = batch.size() / kMaxPublicRecordBytes + 1;
     record_count_with_key_ += record_count;
     output_.reserve(output_.size() + batch.size() + record_count * SSL3_RT_MAX_ENCRYPTED_OVERHEAD);
     size_t size = 0;
