@@ -1,6 +1,7 @@
 """Lost, stalled and slow storage nodes and sites, under load."""
 
 import os
+import re
 
 import psycopg
 import pytest
@@ -44,6 +45,29 @@ def test_paused_node_fills_its_holes(create_cluster, start_load):
     wait_until_copies_catch_up(cluster)
     load.finish_without_failures()
     assert "hexad_storage_gossip_bytes_total 0\n" not in cluster.fetch_metrics("storage-a1")
+    cluster.verify_copies()
+
+
+def test_failed_relays_fail_no_commit(create_cluster, start_load):
+    # By the hashes of their names, storage-a1 and storage-a4 are a relay group, and so are storage-c1 and storage-c2.
+    cluster = create_cluster(nodes_per_site=4, settings={"server.min_relayed_node_count": 1})
+    load = start_load(cluster.dsn)
+
+    def interrupt_group(names, inject_fault, end_fault):
+        """Returns True if the writer has lost the group's relay. On a slow machine it may not have had one yet."""
+        inject_fault(*names)
+        load.wait_for_commits(2)
+        end_fault(*names)
+        cluster.wait_until_healthy()
+        wait_until_copies_catch_up(cluster)
+        ports = "|".join(str(cluster.get_process_config(name)["port"]) for name in names)
+        return re.search(rf"lost the relay \S+:({ports}):", cluster.read_log("server-a1")) is not None
+
+    wait_until(lambda: interrupt_group(["storage-a1", "storage-a4"], cluster.pause_processes, cluster.resume_processes),
+               "a paused relay is replaced")
+    wait_until(lambda: interrupt_group(["storage-c1", "storage-c2"], cluster.kill_processes, cluster.start_processes),
+               "a killed relay is replaced")
+    load.finish_without_failures()
     cluster.verify_copies()
 
 
