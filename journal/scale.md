@@ -48,6 +48,27 @@ The floor's p99 at 16 MB/s per copy was 10 to 18 ms in four runs, and about 160 
 and at 65 MB/s the floor was overloaded. A test of longer batch intervals was void, because the writer had moved to a
 smaller machine.
 
+## 750,000 row changes/s on 12 machines
+
+Runs of 9 to 16 s with deletes, around commit 5826ba2. The rate was held, with a p99 of 240 to 970 ms, and two things
+were wasting the writer's link.
+
+- **A packet for each transaction.** libpq 15 flushes at every pipeline sync, so the writer's machine received 54,000 to
+  65,000 packets/s. Nagle's algorithm cut that to 9,500, and p99 to 151 ms, but it costs a round trip: at 250,000/s, p50
+  rose from 10 to 14 ms. `hexad bench --send-interval` corks the sockets instead, and bounds the delay. With 2 ms, p99 was
+  196 ms in a run that was still draining its start; with 4 ms, 302 ms. The peak was 881,000/s, against 697,000 without
+  it, though with other connection counts.
+- **Five replica streams instead of three.** Loading the tables dropped a site's relay, its other replica attached
+  directly, and nothing ever undid that. At 250,000/s the writer's machine sent 188 MB/s, and 151 after those replicas
+  had been restarted. A replica now returns to its relay (03b306c).
+
+Giving the tunnel priority, with `nice 10` for the server, changed nothing in five alternating periods of 10 s.
+
+What remains is the link itself. Its queue raises the round trip from 3 ms to between 20 and 55 ms. BBR keeps a window
+of about 20 segments of 60 kB, which then allows 26 MB/s on one connection. A storage node's stream needs 16 MB/s and a
+replica's 32, so the replicas fall behind first. Each that falls 64 MiB behind loses its cache. A larger backlog would
+only postpone that; two connections for each replica might avoid it, and were not tried.
+
 ## TLS handshakes
 
 A handshake costs each side a few milliseconds, and every connection attempt had a timeout and a retry. With enough

@@ -45,6 +45,14 @@ nodes share a segment, and drew 70 days of stalls against it, adding 0.5 s to ea
 blocked: one event in seven hours, of 4.5 s on average. One window of 600 s in 40 exceeds 0.1%. Two events in one window,
 as in seed 2, should be far rarer than that; I found no mechanism other than chance.
 
+### 32 seeds
+
+On commit 5826ba2, with the default voters, seeds 1 to 31 and 101 ran for 600 s each. 31 had no blocked commit. Seed 26
+had one, of 5.0 s, while five nodes, three of them in one site, were stalled or had just resumed.
+That is **0.026%** of the 19,200 s. One event cannot
+give a precise rate, but it agrees with the model's 0.025%. The first 60 s were blocked for 0 to 9.6% (mean 4.2%). An
+earlier, interrupted run of 127 seeds had a mean of 4.9% for that minute, and a worst case of 28%.
+
 ## Choice
 
 Two log-only voters in each surviving site. One extra voter is not enough, since two stalled nodes of a site usually
