@@ -9,6 +9,7 @@ from promise_check.history import (
     NO_TRANSACTION,
     STREAM_COUNT,
     BulkRead,
+    Conflict,
     Expectation,
     Head,
     History,
@@ -65,8 +66,8 @@ class HistoryBuilder:
         """Its transactions are sent together, and return no heads."""
         transaction_ids = [self.add_write(streams) for streams in stream_lists]
         invoked = self.history.transactions[transaction_ids[0] - 1].invoked
-        for transaction_id in transaction_ids:
-            self.change_write(transaction_id, invoked=invoked, replaced_heads=[])
+        for predecessor_id, transaction_id in zip([NO_TRANSACTION, *transaction_ids], transaction_ids):
+            self.change_write(transaction_id, invoked=invoked, replaced_heads=[], predecessor_id=predecessor_id)
         return transaction_ids
 
     def add_bulk_write(self, outcome=Outcome.ACKNOWLEDGED, is_committed=True):
@@ -78,6 +79,9 @@ class HistoryBuilder:
         read = self.add_read("replica", excluded_ids)
         last_id = read.heads[BULK_STREAM].last_id
         self.history.bulk_reads.append(BulkRead(read.server, read.completed, access_path, last_id, row_counts))
+
+    def add_conflict(self, transaction_id):
+        self.history.conflicts.append(Conflict("writer", self.advance_time()[1], transaction_id))
 
     def change_write(self, transaction_id, **fields):
         self.history.transactions[transaction_id - 1] = self.history.transactions[transaction_id - 1]._replace(**fields)
@@ -116,7 +120,7 @@ def builder():
     builder.add_bulk_read({builder.add_bulk_write(): BULK_ROW_COUNT})
     builder.add_write([0, 1])
     builder.add_write([1], Outcome.REFUSED, is_committed=False, sqlstate="57P03")
-    builder.add_write([1, 2], Outcome.UNKNOWN)
+    builder.add_conflict(builder.add_write([1, 2], Outcome.UNKNOWN))
     builder.add_write([0], Outcome.UNKNOWN, is_committed=False)
     builder.add_write([])
     first_id, second_id = builder.add_concurrent_writes([0], [2])
@@ -302,6 +306,24 @@ def test_rejects_pipelined_update_of_failed_transaction(builder):
     builder.change_write(transaction_id, outcome=Outcome.REFUSED)
     builder.committed_ids.remove(transaction_id)
     assert builder.find_kinds() == {"torn"}
+
+
+def test_rejects_snapshot_with_only_later_transaction_of_pipeline(builder):
+    first_id, _ = builder.add_pipeline([3], [4])
+    builder.add_read("replica", excluded_ids=[first_id])
+    assert builder.find_kinds() == {"reordered"}
+
+
+def test_rejects_pipeline_that_appended_in_reverse_order(builder):
+    first_id, second_id = builder.add_pipeline([3], [3])
+    builder.streams[3].reverse()
+    builder.change_write(first_id, replaced_heads=[Head(3, 1, second_id)])
+    assert builder.find_kinds() == {"reordered"}
+
+
+def test_rejects_unique_violation_against_transaction_that_is_later_lost(builder):
+    builder.add_conflict(builder.add_write([0], Outcome.UNKNOWN, is_committed=False))
+    assert builder.find_kinds() == {"lost_read"}
 
 
 def test_rejects_deadlock_between_ordered_writers(builder):

@@ -77,6 +77,7 @@ def report_verdict(history: History, figures: runs.Figures, label: str) -> bool:
                     item.style for item in history.transactions if item.outcome == Outcome.ACKNOWLEDGED
                 ),
                 "bulk_reads": Counter(read.access_path for read in history.bulk_reads),
+                "conflicts": len(history.conflicts),
                 "reads": Counter("writer" if read.is_writer else "replica" for read in history.reads),
                 "errors": Counter(error.sqlstate for error in history.errors),
                 "longest_pause_s": measure_pauses(history),

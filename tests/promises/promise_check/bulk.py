@@ -11,9 +11,11 @@ from .history import BULK_STREAM, BulkRead, Transaction
 from .recorder import Recorder, get_last_id
 
 # With MIN_ROW_COUNT, the rows exceed the 2 MiB from which insertions take the bulk path, and their index entries
-# exceed one commit of 512 KiB. Half of an 8 MiB cache admits such a transaction; MAX_ROW_COUNT needs 32 MiB.
+# exceed one commit of 512 KiB.
 MIN_ROW_COUNT = 1000
 MAX_ROW_COUNT = 3000
+# A commit may change three quarters of the cache, 90 pages per MiB. Replacing a row changes up to 1.3 pages.
+MAX_ROWS_PER_CACHE_MIB = 64
 _TAG_SIZE = 540
 _PAYLOAD_SIZE = 1700
 _ROWS_PER_INSERT = 400
@@ -27,6 +29,7 @@ class BulkStyle(enum.Enum):
     UNORDERED_COPY = enum.auto()
     LARGE_INSERT = enum.auto()
     TRUNCATE_AND_COPY = enum.auto()
+    RECREATE = enum.auto()  # Drops and creates the table, and builds the index over the uncommitted rows.
     PARTIAL_ROLLBACK = enum.auto()  # Rolls back to a savepoint within the rows.
     ROLLBACK = enum.auto()
 
@@ -61,6 +64,12 @@ def draw_load(
             return [format_insert(transaction_id, group) for group in groups], row_count
         case BulkStyle.TRUNCATE_AND_COPY:
             return [("TRUNCATE promise_bulk", b""), format_copy(transaction_id, parts)], row_count
+        case BulkStyle.RECREATE:
+            return [
+                (f"DROP TABLE promise_bulk; {statements.CREATE_BULK_TABLE}", b""),
+                format_copy(transaction_id, parts),
+                (statements.CREATE_BULK_INDEX, b""),
+            ], row_count
         case BulkStyle.PARTIAL_ROLLBACK:
             kept_count = generator.choice([generator.randrange(1, row_count), row_count - 10])
             return [
@@ -80,7 +89,7 @@ def replace_table(
     """
     style = generator.choice(list(BulkStyle))
     pending = recorder.begin_transaction(f"bulk_{style.name.lower()}", [BULK_STREAM], 1)
-    row_count = generator.randint(MIN_ROW_COUNT, max_row_count)
+    row_count = generator.randint(min(MIN_ROW_COUNT, max_row_count), max_row_count)
     load, pending.bulk_row_count = draw_load(style, pending.id, row_count, generator)
     for message, copy_data in [(f"BEGIN; {statements.format_insert(pending.id, [0])}", b""), *load]:
         if (reply := recorder.execute(connection, message, copy_data)).message:
@@ -94,7 +103,7 @@ def replace_table(
     recorder.collect_heads(connection, pending, reply, statements.ROWS_PER_HEAD)
     if reply.message:
         return recorder.end_transaction(connection, pending, reply, is_commit_sent=False)
-    if style != BulkStyle.TRUNCATE_AND_COPY:
+    if style not in (BulkStyle.TRUNCATE_AND_COPY, BulkStyle.RECREATE):
         record_rows(recorder, connection, "delete", get_last_id(pending.replaced_heads, BULK_STREAM), reply.results[1])
     is_commit_sent = style != BulkStyle.ROLLBACK
     reply = recorder.execute(connection, "COMMIT" if is_commit_sent else "ROLLBACK")

@@ -60,6 +60,7 @@ class ConsistencyChecker:
         yield from self._check_durability()
         yield from self._check_entries()
         yield from self._check_bulk_reads()
+        yield from self._check_conflicts()
         yield from self._collect_positions()
         yield from self._check_stream_lengths()
         yield from self._check_write_order()
@@ -101,6 +102,11 @@ class ConsistencyChecker:
                 yield Violation("P2", "resurrected", detail)
             elif read.row_counts != expected_counts:
                 yield Violation("P3", "torn", detail)
+
+    def _check_conflicts(self) -> Iterator[Violation]:
+        for conflict in self._history.conflicts:
+            if conflict.transaction_id not in self._final_read.row_counts:
+                yield Violation("P3", "lost_read", f"{conflict} revealed a transaction that the final state lacks")
 
     def _check_durability(self) -> Iterator[Violation]:
         acknowledged = [item for item in self._history.transactions if item.outcome == Outcome.ACKNOWLEDGED]
@@ -155,8 +161,8 @@ class ConsistencyChecker:
                 )
 
     def _check_write_order(self) -> Iterator[Violation]:
-        """Requires each append to follow those acknowledged before it, and all streams to fit one serial order."""
-        predecessors: dict[int, list[int]] = defaultdict(list)
+        """Requires each append to follow those acknowledged before it, and streams and pipelines to fit one order."""
+        predecessors = {transaction.id: [transaction.predecessor_id] for transaction in self._committed}
         acknowledged = []
         for stream in range(STREAM_COUNT):
             appends = [
@@ -170,7 +176,7 @@ class ConsistencyChecker:
         try:
             graphlib.TopologicalSorter(predecessors).prepare()
         except graphlib.CycleError as error:
-            yield Violation("P3", "reordered", f"the streams order these transactions in a cycle: {error.args[1][:20]}")
+            yield Violation("P3", "reordered", f"these transactions are ordered in a cycle: {error.args[1][:20]}")
         for transaction in self._history.transactions:
             for head in transaction.replaced_heads:
                 if missed := acknowledged[head.stream].find_higher(head.length, transaction.invoked):
@@ -217,7 +223,10 @@ class ConsistencyChecker:
         ranked = [(rank, self._transactions[transaction_id]) for transaction_id, rank in ranks.items()]
         acknowledged = RunningMaximum(item for item in ranked if item[1].outcome == Outcome.ACKNOWLEDGED)
         for rank, transaction in ranked:
-            if missed := acknowledged.find_higher(rank, transaction.invoked):
+            missed = acknowledged.find_higher(rank, transaction.invoked)
+            if ranks.get(transaction.predecessor_id, 0) > rank:
+                missed = self._transactions[transaction.predecessor_id]
+            if missed:
                 yield Violation(
                     "P3",
                     "reordered",

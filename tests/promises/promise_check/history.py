@@ -45,6 +45,7 @@ class Transaction(NamedTuple):
     replaced_heads: list[Head]  # What the transaction's UPDATEs found, as far as their results arrived.
     style: str = ""  # How it was sent; for the report only.
     bulk_row_count: int = 0
+    predecessor_id: int = NO_TRANSACTION  # The transaction before it in the same pipeline.
 
 
 class Read(NamedTuple):
@@ -64,6 +65,14 @@ class BulkRead(NamedTuple):
     access_path: str  # For the report only.
     last_id: int  # Of BULK_STREAM, in the same snapshot or under its head's lock.
     row_counts: dict[int, int]  # All rows of the bulk table, by transaction id.
+
+
+class Conflict(NamedTuple):
+    """A unique violation, which reveals that the transaction that inserts the same key has committed."""
+
+    server: str
+    time: float
+    transaction_id: int
 
 
 class ServerError(NamedTuple):
@@ -100,6 +109,7 @@ class History:
     transactions: list[Transaction] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     bulk_reads: list[BulkRead] = field(default_factory=list)
+    conflicts: list[Conflict] = field(default_factory=list)
     errors: list[ServerError] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
     violations: list[Violation] = field(default_factory=list)  # Those that are evident without the rest of the history.
@@ -129,6 +139,8 @@ def load_history(path: Path) -> History:
                     history.reads.append(Read(**fields))
                 case "bulk_reads":
                     history.bulk_reads.append(BulkRead(**fields))
+                case "conflicts":
+                    history.conflicts.append(Conflict(**fields))
                 case "errors":
                     history.errors.append(ServerError(**fields))
                 case "expectations":

@@ -1,5 +1,6 @@
 """Pipelined transactions of prepared single-row statements, on the heads that the other writers also update."""
 
+import itertools
 import random
 import time
 
@@ -36,6 +37,8 @@ def run_pipeline(recorder: Recorder, connection: Connection, generator: random.R
     Only the last has BEGIN and COMMIT, because a failed transaction block would also fail those that follow it.
     """
     drawn = [draw_transaction(recorder, generator) for _ in range(generator.choice([1, 1, 2, 4, 8]))]
+    for (earlier, _), (later, _) in itertools.pairwise(drawn):
+        later.predecessor_id = earlier.id
     pipeline = [calls for _, calls in drawn]
     if generator.random() < 0.7:
         pipeline[-1] = [Call("BEGIN"), *pipeline[-1], Call("COMMIT")]

@@ -9,7 +9,9 @@ from typing import NamedTuple
 
 from . import statements
 from .connection import Connection, Reply, Row
-from .history import NO_TRANSACTION, Head, History, Outcome, Read, ServerError, Transaction, Violation
+from .history import NO_TRANSACTION, Conflict, Head, History, Outcome, Read, ServerError, Transaction, Violation
+
+_UNIQUE_VIOLATION = "23505"
 
 
 class WriteStyle(enum.Enum):
@@ -36,6 +38,7 @@ class PendingTransaction:
     streams: list[int]
     row_count: int
     bulk_row_count: int = 0
+    predecessor_id: int = NO_TRANSACTION
     returns_heads: bool = True
     invoked: float = field(default_factory=time.monotonic)
     replaced_heads: list[Head] = field(default_factory=list)
@@ -72,6 +75,7 @@ class Recorder:
         self.history = History()
         self.last_acknowledged: Transaction | None = None
         self.last_token: CommitToken | None = None
+        self.last_started_id = NO_TRANSACTION
         self._transaction_ids = itertools.count(NO_TRANSACTION + 1)
 
     def record_violation(self, promise: str, kind: str, detail: str) -> None:
@@ -90,7 +94,9 @@ class Recorder:
         return reply
 
     def begin_transaction(self, style: str, streams: list[int], row_count: int) -> PendingTransaction:
-        return PendingTransaction(next(self._transaction_ids), style, streams, row_count)
+        pending = PendingTransaction(next(self._transaction_ids), style, streams, row_count)
+        self.last_started_id = pending.id
+        return pending
 
     def collect_heads(
         self, connection: Connection, pending: PendingTransaction, reply: Reply, rows_per_result: int
@@ -121,6 +127,7 @@ class Recorder:
             pending.replaced_heads,
             pending.style,
             pending.bulk_row_count,
+            pending.predecessor_id,
         )
         self.history.transactions.append(transaction)
         if outcome == Outcome.ACKNOWLEDGED:
@@ -142,6 +149,19 @@ class Recorder:
                 break
         is_commit_sent = message is messages[-1] and style != WriteStyle.ROLLBACK
         return self.end_transaction(connection, pending, reply, is_commit_sent)
+
+    def insert_duplicate(self, connection: Connection, transaction_id: int) -> Reply:
+        """Inserts the first entry of `transaction_id` again, and rolls back.
+
+        If that transaction holds the key's lock, the insertion fails at its commit, before the commit is durable.
+        """
+        reply = connection.execute(f"BEGIN; {statements.format_insert(transaction_id, [0])}; ROLLBACK")
+        if reply.sqlstate == _UNIQUE_VIOLATION:
+            self.history.conflicts.append(Conflict(connection.server, time.monotonic(), transaction_id))
+        else:
+            self.record_error(connection, reply)
+        connection.roll_back()
+        return reply
 
     def fetch_token(self, connection: Connection, transaction: Transaction) -> CommitToken | None:
         """`transaction` must be the last one on `connection`, and acknowledged."""

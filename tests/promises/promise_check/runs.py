@@ -38,7 +38,7 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
         "--nodes-per-site=": ["3", "4", "4"],
         "--replicas=": ["3", "5"],
         "--segment-size=": ["4MiB", "16MiB", "10GiB"],
-        "--cache-size=": ["8MiB", "32MiB", "256MiB"],
+        "--cache-size=": ["8MiB", "16MiB", "32MiB", "256MiB"],
         "--set=storage.redo_memory=": ["16MiB", "64MiB", "256MiB"],
         "--set=storage.max_redo_age=": ["1s", "5s", "60s"],
         "--set=storage.retained_wal_size=": ["4MiB", "256MiB"],
@@ -51,7 +51,11 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
         "--set=server.network_thread_count=": ["1", "2"],
         "--set=server.silence_timeout=": [f"{round(1500 * options.time_scale)}ms"],
         "--set=server.min_relayed_node_count=": ["1", "100"],
+        "--set=storage.use_page_cache=": ["true", "true", "false"],
     }
+    if generator.random() < 0.25:
+        # With fewer nodes, almost every relay group has one member.
+        choices |= {"--nodes-per-site=": ["8"], "--set=server.min_relayed_node_count=": ["1"]}
     if options.is_small:
         choices |= {"--nodes-per-site=": ["3"], "--replicas=": ["2"], "--segment-size=": ["10GiB"]}
         choices |= {"--set=server.session_thread_count=": ["2"], "--set=server.network_thread_count=": ["1"]}
@@ -60,10 +64,18 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
     return flags + ([f"--base-port={options.base_port}"] if options.base_port else [])
 
 
+def get_max_bulk_row_count(cluster_flags: list[str], options: RunOptions) -> int:
+    [cache_flag] = [flag for flag in cluster_flags if flag.startswith("--cache-size=")]
+    cache_size_mib = int(cache_flag.removeprefix("--cache-size=").removesuffix("MiB"))
+    max_row_count = bulk.MIN_ROW_COUNT if options.is_small else bulk.MAX_ROW_COUNT
+    return min(max_row_count, cache_size_mib * bulk.MAX_ROWS_PER_CACHE_MIB)
+
+
 def draw_load_flags(generator: random.Random, options: RunOptions) -> list[str]:
     variants: list[list[str]] = [
         [],
         ["--pipeline-depth=4"],
+        ["--pipeline-depth=32"],
         ["--interactive"],
         ["--idempotency-index"],
         ["--hot-account"],
@@ -117,8 +129,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
         cluster.create(flags + ["--netns"] * has_namespaces)
         servers = cluster.select_names("server")
         dsns = {server: cluster.get_dsn(server) for server in servers}
-        is_small = options.is_small or "--cache-size=8MiB" in flags
-        workload = Workload(dsns, seed, options.time_scale, bulk.MIN_ROW_COUNT if is_small else bulk.MAX_ROW_COUNT)
+        workload = Workload(dsns, seed, options.time_scale, get_max_bulk_row_count(flags, options))
         stack.callback(workload.stop_clients)
         operator = Operator(cluster, workload, options.time_scale)
         schedule = Schedule(operator, permitted_faults, seed)

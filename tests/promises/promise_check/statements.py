@@ -21,6 +21,10 @@ SELECT_REPLACED_HEAD_ROW = f"SELECT {_REPLACED_HEAD} FROM promise_heads WHERE id
 
 BULK_COLUMNS = "transaction_id, part, tag, payload"
 BULK_INDEX = "promise_bulk_by_tag"
+CREATE_BULK_TABLE = (
+    "CREATE TABLE promise_bulk (shard int, transaction_id bigint, part int, tag text NOT NULL, payload text NOT NULL, "
+    "PRIMARY KEY (shard, transaction_id, part))"
+)
 CREATE_BULK_INDEX = f"CREATE INDEX IF NOT EXISTS {BULK_INDEX} ON promise_bulk (tag)"
 
 _HEAD_PADDING_SIZE = 1500  # Spreads a head's rows over different pages.
@@ -52,8 +56,7 @@ def format_schema() -> str:
         CREATE TABLE promise_entries (shard int, transaction_id bigint, part int, payload text NOT NULL,
                                       PRIMARY KEY (shard, transaction_id, part));
         CREATE INDEX promise_entries_by_transaction ON promise_entries (transaction_id);
-        CREATE TABLE promise_bulk (shard int, transaction_id bigint, part int, tag text NOT NULL, payload text NOT NULL,
-                                   PRIMARY KEY (shard, transaction_id, part));
+        {CREATE_BULK_TABLE};
         {CREATE_BULK_INDEX};
         INSERT INTO promise_heads VALUES {heads}"""
 

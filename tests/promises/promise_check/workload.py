@@ -1,6 +1,7 @@
 """The recording clients. They need only a connection string for each server."""
 
 import functools
+import os
 import random
 import threading
 import time
@@ -17,6 +18,7 @@ from .recorder import CommitToken, Recorder, WriteStyle
 Result = TypeVar("Result")
 Operation = Callable[[Connection, random.Random], None]
 
+_READ_ONLY_TRANSACTION = "25006"
 _WRITE_STYLE_WEIGHTS = {
     WriteStyle.ONE_MESSAGE: 12,
     WriteStyle.INTERACTIVE: 3,
@@ -49,6 +51,8 @@ class Workload:
         self._final_timeout = 120 * time_scale
         self._stop_event = threading.Event()
         self._threads: list[threading.Thread] = []
+        # Every libpq call releases the GIL. Passing it between cores would cost three quarters of the clients' rate.
+        self._client_core = random.choice(sorted(os.sched_getaffinity(0)))
 
     def create_tables(self) -> None:
         """Returns once every server shows the tables."""
@@ -83,6 +87,8 @@ class Workload:
         for _ in range(2):
             self._start_client(None, self._write_bulk, max_think_time=2, timeout=10)
         self._start_client(None, self._build_index, max_think_time=4, timeout=10)
+        for _ in range(2):
+            self._start_client(None, self._insert_duplicate, max_think_time=0.02, timeout=10)
         for server in self._dsns:
             for max_think_time in (0.03, 4, 6, 8):
                 self._start_client(server, self._read_heads, max_think_time, timeout=15)
@@ -153,6 +159,7 @@ class Workload:
 
         def run_client() -> None:
             try:
+                os.sched_setaffinity(0, {self._client_core})  # Of this thread only.
                 while not self._stop_event.wait(0.1):
                     if connection := self._connect(server, timeout * self._time_scale):
                         with closing(connection):
@@ -184,18 +191,29 @@ class Workload:
 
     def _write_bulk(self, connection: Connection, generator: random.Random) -> None:
         transaction = bulk.replace_table(self.recorder, connection, generator, self._max_bulk_row_count)
-        self._follow_write(connection, transaction, generator)
+        self._follow_write(connection, transaction, generator, disconnect_probability=0.5)
 
     def _build_index(self, connection: Connection, generator: random.Random) -> None:
         transaction = self.recorder.run_transaction(connection, WriteStyle.INDEX_BUILD, [], 1)
-        self._follow_write(connection, transaction, generator)
+        self._follow_write(connection, transaction, generator, disconnect_probability=0.5)
 
-    def _follow_write(self, connection: Connection, transaction: Transaction, generator: random.Random) -> None:
+    def _insert_duplicate(self, connection: Connection, generator: random.Random) -> None:
+        reply = self.recorder.insert_duplicate(connection, self.recorder.last_started_id)
+        if reply.sqlstate == _READ_ONLY_TRANSACTION:
+            connection.close()
+
+    def _follow_write(
+        self,
+        connection: Connection,
+        transaction: Transaction,
+        generator: random.Random,
+        disconnect_probability: float = 0.05,
+    ) -> None:
         """Sometimes fetches the LSN of `transaction`, the last on `connection`, or disconnects if it failed."""
         if transaction.outcome == Outcome.ACKNOWLEDGED:
             if generator.random() < 0.3:
                 self.recorder.fetch_token(connection, transaction)
-        elif transaction.sqlstate not in ("", "40001") and generator.random() < 0.05:
+        elif transaction.sqlstate not in ("", "40001") and generator.random() < disconnect_probability:
             connection.close()  # Most clients persist with a server that refuses, in case it later accepts wrongly.
 
     def _read_bulk_table(self, connection: Connection, generator: random.Random) -> None:
