@@ -22,11 +22,13 @@ TransactionCursor::TransactionCursor(const Source& source, const Snapshot& snaps
 }
 
 bool TransactionCursor::ReadNext(std::string_view& key, std::string_view& value) {
-  // Without own writes left, nothing has to be merged.
-  if (!has_own_ && is_committed_consumed_) {
-    transaction_.CheckForInterrupt();
-    return committed_ && committed_->ReadNext(key, value);
-  }
+  if (has_own_ || !is_committed_consumed_) return ReadMergedEntry(key, value);
+  transaction_.CheckForInterrupt();
+  return committed_ && committed_->ReadNext(key, value);
+}
+
+// Not inlined, so that a scan without own writes does not pay for this stack frame.
+[[gnu::noinline]] bool TransactionCursor::ReadMergedEntry(std::string_view& key, std::string_view& value) {
   while (true) {
     transaction_.CheckForInterrupt();
     if (is_committed_consumed_) {

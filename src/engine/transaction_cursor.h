@@ -33,6 +33,7 @@ class TransactionCursor final : public Cursor {
   bool ReadNext(std::string_view& key, std::string_view& value) override;
 
  private:
+  bool ReadMergedEntry(std::string_view& key, std::string_view& value);
   // Moves to the next own write in the range, if any.
   void AdvanceOwnWrite();
 

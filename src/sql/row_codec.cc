@@ -161,6 +161,9 @@ void AppendVarint(uint64_t value, std::string& row) {
 uint64_t ConsumeVarint(std::string_view& row) {
   const uint8_t header = ConsumeByte(row);
   if (header < 0x80) return header;
+  // Branches on the commonest sizes let the processor predict where the next column starts.
+  if (header < 0xc0) return ConsumeSuffix(row, header & 0x3f, 1);
+  if (header < 0xe0) return ConsumeSuffix(row, header & 0x1f, 2);
   const int size = std::countl_one(header);
   return ConsumeSuffix(row, header & 0x7f >> size, size >= 7 ? 8 : size);
 }
@@ -188,6 +191,36 @@ Numeric ConsumeRowNumeric(std::string_view& row) {
   const __int128 coefficient =
       header % 2 == 0 ? __int128{low} : __int128{ConsumeRowInteger(row)} << 64 | static_cast<uint64_t>(low);
   return {coefficient, static_cast<int32_t>(header / 2)};
+}
+
+void ReadField(RowEncoding encoding, std::string_view& row, Value& value) {
+  if (ConsumeCharacter(row, kRowNull)) {
+    value = std::monostate();
+  } else if (encoding == RowEncoding::kInteger) {
+    value = ConsumeRowInteger(row);
+  } else if (encoding == RowEncoding::kNumeric) {
+    value = ConsumeRowNumeric(row);
+  } else {
+    const std::string_view stored_bytes = ConsumeBytes(row, ConsumeVarint(row));
+    const uint64_t padding_size = encoding == RowEncoding::kPaddedString ? ConsumeVarint(row) : 0;
+    if (padding_size > kMaxValueBytes) ThrowCorruption();
+    // Consecutive rows often have values of one size, and then the string is only overwritten.
+    if (!std::holds_alternative<std::string>(value)) value.emplace<std::string>();
+    auto& bytes = std::get<std::string>(value);
+    if (bytes.size() != stored_bytes.size() + padding_size) bytes.resize(stored_bytes.size() + padding_size);
+    std::fill_n(std::copy_n(stored_bytes.data(), stored_bytes.size(), bytes.data()), padding_size, ' ');
+  }
+}
+
+void SkipField(RowEncoding encoding, std::string_view& row) {
+  if (ConsumeCharacter(row, kRowNull)) return;
+  if (encoding == RowEncoding::kNumeric) {
+    ConsumeRowNumeric(row);
+    return;
+  }
+  const uint64_t header = ConsumeVarint(row);
+  if (encoding != RowEncoding::kInteger) ConsumeBytes(row, header);
+  if (encoding == RowEncoding::kPaddedString) ConsumeVarint(row);
 }
 
 }  // namespace
@@ -235,44 +268,24 @@ void AppendRowColumn(TypeId type, const Value& value, std::string& row) {
   if (type == TypeId::kChar) AppendVarint(bytes.size() - stored_bytes.size(), row);
 }
 
-void ReadRowColumn(TypeId type, std::string_view& row, Value& value) {
-  if (ConsumeCharacter(row, kRowNull)) {
-    value = std::monostate();
-  } else if (type == TypeId::kNumeric) {
-    value = ConsumeRowNumeric(row);
-  } else if (!IsString(type)) {
-    value = ConsumeRowInteger(row);
-  } else {
-    const std::string_view stored_bytes = ConsumeBytes(row, ConsumeVarint(row));
-    const uint64_t padding_size = type == TypeId::kChar ? ConsumeVarint(row) : 0;
-    if (padding_size > kMaxValueBytes) ThrowCorruption();
-    // Consecutive rows often have values of one size, and then the string is only overwritten.
-    if (!std::holds_alternative<std::string>(value)) value.emplace<std::string>();
-    auto& bytes = std::get<std::string>(value);
-    if (bytes.size() != stored_bytes.size() + padding_size) bytes.resize(stored_bytes.size() + padding_size);
-    std::fill(std::copy_n(stored_bytes.data(), stored_bytes.size(), bytes.data()), bytes.data() + bytes.size(), ' ');
-  }
+RowEncoding GetRowEncoding(TypeId type) {
+  if (type == TypeId::kNumeric) return RowEncoding::kNumeric;
+  if (type == TypeId::kChar) return RowEncoding::kPaddedString;
+  return IsString(type) ? RowEncoding::kString : RowEncoding::kInteger;
 }
 
-void SkipRowColumn(TypeId type, std::string_view& row) {
-  if (ConsumeCharacter(row, kRowNull)) return;
-  if (type == TypeId::kNumeric) {
-    ConsumeRowNumeric(row);
-    return;
-  }
-  const uint64_t header = ConsumeVarint(row);
-  if (IsString(type)) ConsumeBytes(row, header);
-  if (type == TypeId::kChar) ConsumeVarint(row);
-}
+void ReadRowColumn(TypeId type, std::string_view& row, Value& value) { ReadField(GetRowEncoding(type), row, value); }
+
+void SkipRowColumn(TypeId type, std::string_view& row) { SkipField(GetRowEncoding(type), row); }
 
 // Flattened, so that the position in `row` stays in registers.
 [[gnu::flatten]] void ReadRowColumns(std::span<const StoredField> fields, std::string_view row,
                                      std::span<Value> values) {
   for (const StoredField& field : fields) {
     if (field.is_needed) {
-      ReadRowColumn(field.type, row, values[field.column]);
+      ReadField(field.encoding, row, values[field.column]);
     } else {
-      SkipRowColumn(field.type, row);
+      SkipField(field.encoding, row);
     }
   }
 }

@@ -23,10 +23,14 @@ void AppendRowColumn(TypeId type, const Value& value, std::string& row);
 void ReadRowColumn(TypeId type, std::string_view& row, Value& value);
 void SkipRowColumn(TypeId type, std::string_view& row);
 
+enum class RowEncoding : uint8_t { kInteger, kNumeric, kString, kPaddedString };
+RowEncoding GetRowEncoding(TypeId type);
+
 struct StoredField {
   size_t column;
   TypeId type;
   bool is_needed;
+  RowEncoding encoding = GetRowEncoding(type);
 };
 // Reads the first columns of `row`, and sets `values[field.column]` for each one that is needed.
 void ReadRowColumns(std::span<const StoredField> fields, std::string_view row, std::span<Value> values);

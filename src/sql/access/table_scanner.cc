@@ -46,13 +46,14 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
 void TableScanner::Open() {
   next_prefix_ = prefix_count_ = 0;
   next_entry_ = entry_count_ = 0;
-  is_index_bypassed_ = false;
+  reads_table_ = IsByPrimaryKey();
   const AccessPath& path = plan_.path;
   if (plan_.table.generate_rows != nullptr) {
     view_rows_ = plan_.table.generate_rows(context_);
     std::ranges::reverse(view_rows_);
     return;
   }
+  row_filter_ = &path.residual_filter;
   if (plan_.filter && plan_.filter->kind == ExpressionKind::kConstant && !IsTrue(plan_.filter->value)) return;
   if (path.has_range &&
       !(EncodeBound(path.lower_bound, /*is_upper=*/false, start_suffix_) &&
@@ -70,7 +71,8 @@ void TableScanner::BypassIndexIfUnselective() {
     fraction += context_.transaction.EstimateRangeFraction(plan_.path.index->tree, MakeRange(prefix));
   }
   if (fraction * kScannedRowsPerLookup < 1) return;
-  is_index_bypassed_ = true;
+  reads_table_ = true;
+  row_filter_ = &plan_.filter;
   prefix_count_ = 0;
   cursor_ = context_.transaction.Scan(plan_.table.primary_key.tree, {}, /*is_reverse=*/false);
 }
@@ -170,28 +172,25 @@ void TableScanner::ReadIndexedRow(std::string_view index_key, std::string_view i
 }
 
 bool TableScanner::ReadViewRow() {
-  while (!view_rows_.empty()) {
-    row_ = std::move(view_rows_.back());
-    view_rows_.pop_back();
-    if (IsSatisfied(plan_.filter, row_, context_)) return true;
-  }
-  return false;
+  if (view_rows_.empty()) return false;
+  row_ = std::move(view_rows_.back());
+  view_rows_.pop_back();
+  return true;
 }
 
-bool TableScanner::ReadRow() {
+bool TableScanner::ReadRowOfAnySource() {
   if (plan_.table.generate_rows != nullptr) return ReadViewRow();
-  for (std::string_view key, value; ReadEntry(key, value);) {
-    if (IsByPrimaryKey() || is_index_bypassed_) {
-      // Field by field, as in TreeCursor::ReadNext.
-      key_ = {key.data(), key.size()};
-      stored_value_ = {value.data(), value.size()};
-      plan_.codec.DecodeRow(key, value, row_);
-    } else {
-      ReadIndexedRow(key, value);
-    }
-    if (IsSatisfied(is_index_bypassed_ ? plan_.filter : plan_.path.residual_filter, row_, context_)) return true;
+  std::string_view key;
+  std::string_view value;
+  if (!ReadEntry(key, value)) return false;
+  if (reads_table_) {
+    key_ = key;
+    stored_value_ = value;
+    plan_.codec.DecodeRow(key, value, row_);
+  } else {
+    ReadIndexedRow(key, value);
   }
-  return false;
+  return true;
 }
 
 bool TableScanner::ReadLockedRow() {

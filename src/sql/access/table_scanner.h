@@ -57,7 +57,12 @@ class TableScanner {
   }
 
   // Moves to the next row that satisfies the filter at the snapshot.
-  bool ReadRow();
+  bool ReadRow() {
+    while (ReadUnfilteredRow()) {
+      if (IsSatisfied(*row_filter_, row_, context_)) return true;
+    }
+    return false;
+  }
   // Moves to the next such row whose latest version, once locked, still satisfies the filter.
   bool ReadLockedRow();
   // Locks the row with `key` and moves to its latest version. Returns false if it is gone or fails the filter.
@@ -72,7 +77,14 @@ class TableScanner {
 
  private:
   [[nodiscard]] bool IsByPrimaryKey() const { return plan_.path.index == &plan_.table.primary_key; }
-  [[nodiscard]] bool LooksUpRows() const { return !IsByPrimaryKey() && !is_index_bypassed_ && !plan_.is_index_only; }
+  [[nodiscard]] bool LooksUpRows() const { return !reads_table_ && !plan_.is_index_only; }
+  // Inline for the rows of an open range of the table, which are most rows that are read.
+  bool ReadUnfilteredRow() {
+    if (cursor_ == nullptr || !reads_table_ || !cursor_->ReadNext(key_, stored_value_)) return ReadRowOfAnySource();
+    plan_.codec.DecodeRow(key_, stored_value_, row_);
+    return true;
+  }
+  bool ReadRowOfAnySource();
   void ComputePrefixes();
   void BypassIndexIfUnselective();
   bool EncodeBound(const std::optional<RangeBound>& bound, bool is_upper, std::string& suffix);
@@ -100,8 +112,10 @@ class TableScanner {
   std::vector<IndexEntry> entries_;
   size_t entry_count_ = 0;
   size_t next_entry_ = 0;
-  // If set, `cursor_` is on the whole table.
-  bool is_index_bypassed_ = false;
+  // The entries are the table's own: the path uses the primary key, or this execution bypasses its index.
+  bool reads_table_ = false;
+  // The part of the filter that this execution's ranges do not ensure.
+  const std::optional<Expression>* row_filter_ = &plan_.filter;
   // The remaining rows of a system view, in reverse.
   std::vector<Row> view_rows_;
 

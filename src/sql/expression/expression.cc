@@ -7,6 +7,7 @@
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
+#include "sql/types/conversion.h"
 
 namespace hexad::sql {
 namespace {
@@ -39,22 +40,23 @@ void AccountForResult(const Expression& expression, size_t old_capacity, Executi
   }
 }
 
-bool MatchesComparison(Comparison comparison, std::strong_ordering order) {
-  switch (comparison) {
-    case Comparison::kEqual:
-      return std::is_eq(order);
-    case Comparison::kNotEqual:
-      return std::is_neq(order);
-    case Comparison::kLess:
-      return std::is_lt(order);
-    case Comparison::kLessOrEqual:
-      return std::is_lteq(order);
-    case Comparison::kGreater:
-      return std::is_gt(order);
-    case Comparison::kGreaterOrEqual:
-      return std::is_gteq(order);
+inline bool AreNonNullEqual(TypeId type, const Value& left, const Value& right) {
+  const auto* left_text = std::get_if<std::string>(&left);
+  if (left_text == nullptr) return std::is_eq(CompareNonNull(type, left, right));
+  // Strings of different sizes need no comparison of their bytes.
+  const auto& right_text = std::get<std::string>(right);
+  return type == TypeId::kChar ? TrimPadding(*left_text) == TrimPadding(right_text) : *left_text == right_text;
+}
+
+inline bool MatchesComparison(const Expression& expression, const Value& left, const Value& right) {
+  const auto comparison = static_cast<Comparison>(expression.detail);
+  const TypeId type = expression.operands[0].type.id;
+  if (comparison == Comparison::kEqual || comparison == Comparison::kNotEqual) {
+    return AreNonNullEqual(type, left, right) == (comparison == Comparison::kEqual);
   }
-  return false;
+  const std::strong_ordering order = CompareNonNull(type, left, right);
+  if (std::is_eq(order)) return comparison == Comparison::kLessOrEqual || comparison == Comparison::kGreaterOrEqual;
+  return std::is_lt(order) == (comparison == Comparison::kLess || comparison == Comparison::kLessOrEqual);
 }
 
 // A date plus or minus days, or the days between two dates.
@@ -75,10 +77,7 @@ const Value& EvaluateBinaryOperator(const Expression& expression, std::span<cons
   const Value& left = EvaluateExpression(expression.operands[0], row, context);
   const Value& right = EvaluateExpression(expression.operands[1], row, context);
   if (IsNull(left) || IsNull(right)) return kNull;
-  if (expression.kind == kComparison) {
-    const std::strong_ordering order = CompareNonNull(expression.operands[0].type.id, left, right);
-    return StoreBoolean(expression, MatchesComparison(static_cast<Comparison>(expression.detail), order));
-  }
+  if (expression.kind == kComparison) return StoreBoolean(expression, MatchesComparison(expression, left, right));
   const size_t old_capacity = GetStringCapacity(expression.value);
   Value& result = expression.value = left;
   if (expression.kind == kArithmetic) {
@@ -125,7 +124,7 @@ const Value& EvaluateIn(const Expression& expression, std::span<const Value> row
     const Value& right = EvaluateExpression(operand, row, context);
     if (IsNull(right)) {
       has_null = true;
-    } else if (std::is_eq(CompareNonNull(operand.type.id, left, right))) {
+    } else if (AreNonNullEqual(operand.type.id, left, right)) {
       return StoreBoolean(expression, true);
     }
   }
@@ -227,6 +226,19 @@ const Value& EvaluateOperator(const Expression& expression, std::span<const Valu
       HEXAD_CHECK(expression.kind == kAggregate);
       return row[expression.detail];
   }
+}
+
+// Most filters are comparisons joined by AND, which need no intermediate values. As in PostgreSQL, the first
+// condition that is not true ends the evaluation.
+bool IsSatisfied(const Expression& condition, std::span<const Value> row, ExecutionContext& context) {
+  if (condition.kind == kComparison) {
+    const Value& left = EvaluateExpression(condition.operands[0], row, context);
+    const Value& right = EvaluateExpression(condition.operands[1], row, context);
+    return !IsNull(left) && !IsNull(right) && MatchesComparison(condition, left, right);
+  }
+  if (condition.kind != kAnd) return IsTrue(EvaluateExpression(condition, row, context));
+  return std::ranges::all_of(condition.operands,
+                             [&](const Expression& operand) { return IsSatisfied(operand, row, context); });
 }
 
 void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,

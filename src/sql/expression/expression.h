@@ -79,10 +79,12 @@ inline const Value& EvaluateExpression(const Expression& expression, std::span<c
 inline bool IsTrue(const Value& value) { return !IsNull(value) && std::get<int64_t>(value) != 0; }
 inline bool IsFalse(const Value& value) { return !IsNull(value) && std::get<int64_t>(value) == 0; }
 
+// Whether `condition` is true, and neither false nor NULL.
+bool IsSatisfied(const Expression& condition, std::span<const Value> row, ExecutionContext& context);
 // An absent condition is satisfied.
 inline bool IsSatisfied(const std::optional<Expression>& condition, std::span<const Value> row,
                         ExecutionContext& context) {
-  return !condition || IsTrue(EvaluateExpression(*condition, row, context));
+  return !condition || IsSatisfied(*condition, row, context);
 }
 
 // Evaluates one expression for each value of `output`. Throws 54000 if they are too large together.

@@ -14,17 +14,15 @@ class Accumulator {
     if (aggregate.is_distinct) seen_values_.emplace(context, "an aggregate with DISTINCT");
   }
 
-  void AddRow(std::span<const Value> row) {
+  [[gnu::always_inline]] void AddRow(std::span<const Value> row) {
     const Value& value = EvaluateExpression(aggregate_.argument, row, context_);
     if (IsNull(value) || (seen_values_ && !IsNewValue(value))) return;
-    const bool is_first = value_count_++ == 0;
+    ++value_count_;
     if (aggregate_.kind == Aggregate::Kind::kCount) return;
     if (aggregate_.kind == Aggregate::Kind::kSum && std::holds_alternative<int64_t>(value)) {
       integer_sum_ += std::get<int64_t>(value);
-    } else if (aggregate_.kind == Aggregate::Kind::kSum && !is_first) {
-      ApplyArithmetic(ArithmeticOperator::kAdd, TypeId::kNumeric, result_, value);
-    } else if (is_first || IsNewExtreme(value)) {
-      result_ = value;
+    } else {
+      UpdateResult(value);
     }
   }
 
@@ -37,7 +35,17 @@ class Accumulator {
   }
 
  private:
-  bool IsNewValue(const Value& value) {
+  // These two are not inlined, so that AddRow is.
+  [[gnu::noinline]] void UpdateResult(const Value& value) {
+    const bool is_first = value_count_ == 1;
+    if (aggregate_.kind == Aggregate::Kind::kSum && !is_first) {
+      ApplyArithmetic(ArithmeticOperator::kAdd, TypeId::kNumeric, result_, value);
+    } else if (is_first || IsNewExtreme(value)) {
+      result_ = value;
+    }
+  }
+
+  [[gnu::noinline]] bool IsNewValue(const Value& value) {
     key_.clear();
     AppendKeyColumn(aggregate_.argument.type.id, value, key_);
     return seen_values_->AddKey(key_);

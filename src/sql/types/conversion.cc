@@ -22,8 +22,6 @@ std::string_view TrimSpaces(std::string_view text) {
   return text;
 }
 
-std::string_view TrimPadding(std::string_view text) { return text.substr(0, text.find_last_not_of(' ') + 1); }
-
 bool EqualsIgnoringCase(std::string_view left, std::string_view right) {
   return std::ranges::equal(left, right, {}, absl::ascii_tolower, absl::ascii_tolower);
 }

@@ -40,7 +40,10 @@ int GetHexDigitValue(char character);
 
 std::string_view TrimSpaces(std::string_view text);
 // Removes the blank padding of a char(n) value.
-std::string_view TrimPadding(std::string_view text);
+inline std::string_view TrimPadding(std::string_view text) {
+  while (text.ends_with(' ')) text.remove_suffix(1);
+  return text;
+}
 bool EqualsIgnoringCase(std::string_view left, std::string_view right);
 // Removes `character` from the front of `text`, if it is there.
 inline bool ConsumeCharacter(std::string_view& text, char character) {
