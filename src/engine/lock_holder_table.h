@@ -5,8 +5,6 @@
 #include <memory>
 #include <utility>
 
-#include "runtime/processor.h"
-
 namespace hexad::engine {
 
 struct LockOwner;
@@ -25,8 +23,9 @@ class LockHolderTable {
     return slot.holder == nullptr ? nullptr : &slot.holder;
   }
 
-  void PrefetchSlot(uint64_t hash) const {
-    if (size_ > 0) PrefetchLine(&slots_[hash & (capacity_ - 1)]);
+  // For a prefetch. Null while all entries are inline.
+  [[nodiscard]] const void* GetSlotAddress(uint64_t hash) const {
+    return size_ > 0 ? &slots_[hash & (capacity_ - 1)] : nullptr;
   }
 
   // Returns the lock's holder, or else gives it to `owner` and returns null.

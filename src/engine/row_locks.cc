@@ -133,10 +133,16 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
 
 void RowLocks::PrefetchLock(uint64_t hash) const { PrefetchLine(&GetShard(hash)); }
 
-void RowLocks::PrefetchHolder(uint64_t hash) const {
-  Shard& shard = GetShard(hash);
-  const std::scoped_lock lock(shard.lock);
-  shard.holders.PrefetchSlot(hash);
+void RowLocks::PrefetchHolders(const HashBatch& hashes) const {
+  for (const uint64_t hash : hashes) PrefetchLine(&GetShard(hash));
+  // In a pass of their own, because taking a shard's lock waits for the address translation of an earlier prefetch.
+  absl::InlinedVector<const void*, kBatchHashCount> slots;
+  for (const uint64_t hash : hashes) {
+    Shard& shard = GetShard(hash);
+    const std::scoped_lock lock(shard.lock);
+    if (const void* const slot = shard.holders.GetSlotAddress(hash)) slots.push_back(slot);
+  }
+  for (const void* const slot : slots) PrefetchLine(slot);
 }
 
 RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits,

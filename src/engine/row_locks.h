@@ -29,6 +29,9 @@ class RowLocks {
  public:
   enum class Acquisition { kAlreadyHeld, kAcquired };
 
+  static constexpr size_t kBatchHashCount = 32;
+  using HashBatch = absl::InlinedVector<uint64_t, kBatchHashCount>;
+
   // Frees locks at once, and wakes their waiters when it is destroyed, which must be before its fiber suspends. A
   // waiter that is spinning thus need not wait for the queue to be updated.
   class Releaser {
@@ -55,8 +58,8 @@ class RowLocks {
   TimePoint BeginTransaction(LockOwner& owner, LoopIndex loop);
 
   void PrefetchLock(uint64_t hash) const;
-  // Reads the shard, to prefetch the slot that a lock takes when the shard holds many.
-  void PrefetchHolder(uint64_t hash) const;
+  // Also prefetches the slots that the locks take when their shards hold many. The misses of a batch overlap.
+  void PrefetchHolders(const HashBatch& hashes) const;
   // Suspends, and throws as LockWaiter does.
   Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
   // Absent if AcquireLock would wait.

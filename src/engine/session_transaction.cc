@@ -1,6 +1,7 @@
 #include "engine/session_transaction.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "engine/entry_sorter.h"
 #include "engine/error.h"
@@ -98,8 +99,10 @@ void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, bool wil
   prefetcher_.AddKey(context_.loop, tree, *root, key, hash, will_lock);
 }
 
-void SessionTransaction::PrefetchLock(TreeId tree, std::string_view key) {
-  if (locked_rows_.size() >= kBulkLockCount) engine_.row_locks.PrefetchHolder(HashKey(tree, key));
+void SessionTransaction::PrefetchLocks(TreeId tree, std::span<const std::string> keys) {
+  RowLocks::HashBatch hashes;
+  for (const std::string& key : keys) hashes.push_back(HashKey(tree, key));
+  engine_.row_locks.PrefetchHolders(hashes);
 }
 
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
@@ -613,6 +616,13 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
   // Oldest first, since those have had the longest time to collect waiters.
   const std::span<WriteSet::Row> rows = write_set_.GetRows();
   for (size_t index = savepoint.locked_row_count; index < locked_rows_.size(); ++index) {
+    if (locked_rows_.size() >= kBulkLockCount && index % RowLocks::kBatchHashCount == 0) {
+      RowLocks::HashBatch hashes;
+      for (const uint32_t row : locked_rows_ | std::views::drop(index) | std::views::take(RowLocks::kBatchHashCount)) {
+        hashes.push_back(rows[row].hash);
+      }
+      engine_.row_locks.PrefetchHolders(hashes);
+    }
     if (index + kLockPrefetchDistance < locked_rows_.size()) {
       engine_.row_locks.PrefetchLock(rows[locked_rows_[index + kLockPrefetchDistance]].hash);
     }

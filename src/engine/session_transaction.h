@@ -28,7 +28,7 @@ class SessionTransaction final : public Transaction {
 
   void Prefetch(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, false); }
   void PrefetchForUpdate(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, true); }
-  void PrefetchLock(TreeId tree, std::string_view key) override;
+  void PrefetchLocks(TreeId tree, std::span<const std::string> keys) override;
   bool ExistsAtSnapshot(TreeId tree) override;
   double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
   bool Get(TreeId tree, std::string_view key, std::string& value) override;

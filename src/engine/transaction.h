@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -89,8 +90,8 @@ class Transaction {
   // The same, for a key that will be locked. If it is present and locked, the wait may come before the transaction's
   // first row lock instead of after it.
   virtual void PrefetchForUpdate(TreeId tree, std::string_view key) = 0;
-  // For a bulk statement, about one row before it locks `key`. Prefetches only the lock. Never suspends or throws.
-  virtual void PrefetchLock(TreeId tree, std::string_view key) = 0;
+  // For a bulk statement that is about to lock `keys`. Prefetches only the locks. Never suspends or throws.
+  virtual void PrefetchLocks(TreeId tree, std::span<const std::string> keys) = 0;
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
   virtual bool ExistsAtSnapshot(TreeId tree) = 0;

@@ -93,8 +93,13 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
 
 void TableWriter::AnnounceRow(std::span<const Value> row) {
   if (!table_.HasPrimaryKey()) return;
-  EncodeIndexColumns(table_, table_.primary_key, row, entry_.key);
-  context_.transaction.PrefetchLock(table_.primary_key.tree, entry_.key);
+  if (announced_key_count_ == announced_keys_.size()) announced_keys_.emplace_back();
+  EncodeIndexColumns(table_, table_.primary_key, row, announced_keys_[announced_key_count_++]);
+}
+
+void TableWriter::PrefetchLocks() {
+  const std::span keys(announced_keys_.data(), std::exchange(announced_key_count_, 0));
+  context_.transaction.PrefetchLocks(table_.primary_key.tree, keys);
 }
 
 void TableWriter::InsertRow(std::span<const Value> row) {

@@ -18,8 +18,9 @@ class TableWriter {
 
   // Checks the NOT NULL and CHECK constraints.
   void ValidateRow(std::span<const Value> row);
-  // Hints that `row` will be inserted after one more row. Throws what InsertRow would for its key.
+  // Hints that `row` will be inserted soon after the next PrefetchLocks. Throws what InsertRow would for its key.
   void AnnounceRow(std::span<const Value> row);
+  void PrefetchLocks();
   // `row` has been validated.
   void InsertRow(std::span<const Value> row);
   // For these two, the transaction holds the lock of `key`, and `row` starts with its latest contents. UpdateRow
@@ -57,6 +58,9 @@ class TableWriter {
   std::string stored_value_;
   std::string discarded_value_;
   IndexEntry entry_;
+  // Those below `announced_key_count_` await PrefetchLocks.
+  std::vector<std::string> announced_keys_;
+  size_t announced_key_count_ = 0;
 };
 
 // The 23505 error for the values that `row` has in the index's columns.

@@ -40,7 +40,7 @@ void AccountForResult(const Expression& expression, size_t old_capacity, Executi
   }
 }
 
-inline bool AreNonNullEqual(TypeId type, const Value& left, const Value& right) {
+[[gnu::always_inline]] inline bool AreNonNullEqual(TypeId type, const Value& left, const Value& right) {
   const auto* left_text = std::get_if<std::string>(&left);
   if (left_text == nullptr) return std::is_eq(CompareNonNull(type, left, right));
   // Strings of different sizes need no comparison of their bytes.
@@ -48,7 +48,7 @@ inline bool AreNonNullEqual(TypeId type, const Value& left, const Value& right) 
   return type == TypeId::kChar ? TrimPadding(*left_text) == TrimPadding(right_text) : *left_text == right_text;
 }
 
-inline bool MatchesComparison(const Expression& expression, const Value& left, const Value& right) {
+[[gnu::always_inline]] inline bool MatchesComparison(const Expression& expression, const Value& left, const Value& right) {
   const auto comparison = static_cast<Comparison>(expression.detail);
   const TypeId type = expression.operands[0].type.id;
   if (comparison == Comparison::kEqual || comparison == Comparison::kNotEqual) {

@@ -6,6 +6,17 @@ namespace hexad::sql {
 namespace {
 
 constexpr size_t kMaxQuotedFieldBytes = 100;
+// Rows are decoded a batch at a time, so that the cache misses of their locks overlap.
+constexpr size_t kMaxBatchRowCount = 32;
+constexpr size_t kMaxBatchBytes = size_t{64} << 10;
+
+size_t GetAllocatedStringBytes(const Row& row) {
+  size_t byte_count = 0;
+  for (const Value& value : row) {
+    if (const auto* bytes = std::get_if<std::string>(&value)) byte_count += bytes->capacity();
+  }
+  return byte_count;
+}
 
 void AppendDetail(Error& error, std::string_view sentence) {
   if (!error.detail.empty()) error.detail += ' ';
@@ -19,9 +30,7 @@ class CopyFromPlan final : public WritePlan {
         columns_(std::move(columns)),
         defaults_(GetOmittedDefaults(target, columns_, context)),
         options_(std::move(options)),
-        writer_(target, context),
-        row_(target.columns.size()),
-        previous_row_(row_) {}
+        writer_(target, context) {}
 
  private:
   void WriteRows() override {
@@ -29,18 +38,34 @@ class CopyFromPlan final : public WritePlan {
     client.BeginCopyIn(columns_.size());
     CopyReader reader(options_.format, [&client] { return client.ReceiveCopyData(); });
     if (options_.has_header) ReadHeader(reader);
-    // Each row is inserted once the next has been decoded, which hides the cache miss of that row's lock.
-    for (bool has_row = ReadRow(reader); has_row;) {
-      const uint64_t line_number = reader.GetLineNumber();
-      std::swap(row_, previous_row_);
-      has_row = ReadRow(reader);
-      try {
-        writer_.InsertRow(previous_row_);
-        OnRowWritten(previous_row_);
-      } catch (Error& error) {
-        AppendLineNumber(error, line_number);
-        throw;
+    std::vector<Row> batch;
+    for (bool has_input = true; has_input;) {
+      const uint64_t first_line_number = reader.GetLineNumber() + 1;
+      size_t row_count = 0;
+      size_t byte_count = 0;
+      while (row_count < kMaxBatchRowCount && byte_count < kMaxBatchBytes) {
+        if (row_count == batch.size()) batch.emplace_back(table->columns.size());
+        has_input = ReadRow(reader, batch[row_count]);
+        if (!has_input) break;
+        byte_count += GetAllocatedStringBytes(batch[row_count++]);
       }
+      InsertRows(std::span(batch).first(row_count), first_line_number);
+      // Otherwise every row of the batch could come to keep a large buffer.
+      if (byte_count >= kMaxBatchBytes) batch.resize(row_count - 1);
+    }
+  }
+
+  void InsertRows(std::span<const Row> rows, uint64_t line_number) {
+    writer_.PrefetchLocks();
+    try {
+      for (const Row& row : rows) {
+        writer_.InsertRow(row);
+        OnRowWritten(row);
+        ++line_number;
+      }
+    } catch (Error& error) {
+      AppendLineNumber(error, line_number);
+      throw;
     }
   }
 
@@ -54,14 +79,14 @@ class CopyFromPlan final : public WritePlan {
     }
   }
 
-  // Reads and validates `row_`. Returns false at the end of the input.
-  bool ReadRow(CopyReader& reader) {
+  // Reads and validates `row`. Returns false at the end of the input.
+  bool ReadRow(CopyReader& reader, Row& row) {
     try {
       const auto fields = reader.ReadRow();
       if (!fields) return false;
-      DecodeFields(*fields);
-      writer_.ValidateRow(row_);
-      writer_.AnnounceRow(row_);
+      DecodeFields(*fields, row);
+      writer_.ValidateRow(row);
+      writer_.AnnounceRow(row);
       return true;
     } catch (Error& error) {
       AppendLineNumber(error, reader.GetLineNumber());
@@ -87,13 +112,13 @@ class CopyFromPlan final : public WritePlan {
     }
   }
 
-  void DecodeFields(std::span<const CopyField> fields) {
+  void DecodeFields(std::span<const CopyField> fields, Row& row) {
     size_t index = 0;
     try {
       if (fields.size() > columns_.size()) {
         throw Error(sql_state::kBadCopyFileFormat, "extra data after last expected column");
       }
-      for (; index < fields.size(); ++index) DecodeField(fields[index], columns_[index]);
+      for (; index < fields.size(); ++index) DecodeField(fields[index], columns_[index], row);
       if (index < columns_.size()) {
         throw Error(sql_state::kBadCopyFileFormat, R"(missing data for column "{}")",
                     table->columns[columns_[index]].name);
@@ -102,11 +127,11 @@ class CopyFromPlan final : public WritePlan {
       AppendDetail(error, DescribeFailedField(fields, index));
       throw;
     }
-    for (const auto& [column, expression] : defaults_) row_[column] = EvaluateExpression(expression, {}, GetContext());
+    for (const auto& [column, expression] : defaults_) row[column] = EvaluateExpression(expression, {}, GetContext());
   }
 
-  void DecodeField(const CopyField& field, size_t column_index) {
-    Value& value = row_[column_index];
+  void DecodeField(const CopyField& field, size_t column_index, Row& row) {
+    Value& value = row[column_index];
     if (!field) {
       value = std::monostate();
       return;
@@ -129,8 +154,6 @@ class CopyFromPlan final : public WritePlan {
   std::vector<Assignment> defaults_;
   CopyOptions options_;
   TableWriter writer_;
-  Row row_;
-  Row previous_row_;
 };
 
 class CopyToPlan final : public Plan {
