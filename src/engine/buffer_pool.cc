@@ -64,7 +64,7 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       loops_(loops),
       frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
-      max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 8)),
+      max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 4)),
       undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor) {}
 
 bool BufferPool::TryLatchExclusive(Frame& frame, PageId page_id) {
