@@ -88,6 +88,29 @@ def test_copy_error_names_its_cause(connection, data, expected_detail):
     assert raised.value.diag.message_detail == expected_detail
 
 
+@pytest.mark.parametrize("data, expected_message", [
+    (b"k;v\n1;a\n", "Expected 2 fields separated by ',', got 1. COPY t, line 1."),
+    (b"", "the input is empty"),
+], ids=["other_delimiter", "empty_input"])
+def test_copy_header_error_names_its_cause(connection, data, expected_message):
+    connection.execute("CREATE TABLE t (k int, v text)")
+    with pytest.raises(psycopg.errors.BadCopyFileFormat) as raised:
+        with connection.cursor().copy("COPY t FROM STDIN (FORMAT csv, HEADER MATCH)") as copy:
+            copy.write(data)
+    assert expected_message in str(raised.value)
+
+
+@pytest.mark.parametrize("value_size", [1, 20_000, 100_000])
+def test_copy_error_names_its_line_in_any_batch(connection, value_size):
+    connection.execute("CREATE TABLE t (k int PRIMARY KEY, v text)")
+    for line_number in (2, 32, 33, 70):
+        keys = [*range(1, line_number), 1, 1000]
+        with pytest.raises(psycopg.errors.UniqueViolation) as raised:
+            with connection.cursor().copy("COPY t FROM STDIN CSV") as copy:
+                copy.write("".join(f"{key},{'x' * value_size}\n" for key in keys))
+        assert raised.value.diag.message_detail == f"Key (k)=(1) already exists. COPY t, line {line_number}."
+
+
 def test_oversized_message_ends_only_its_connection(cluster, connection):
     with pytest.raises(psycopg.OperationalError):
         cluster.open_connection().execute(b"DELETE FROM kept --" + b"x" * 65 * MIB)

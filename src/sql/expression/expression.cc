@@ -48,7 +48,8 @@ void AccountForResult(const Expression& expression, size_t old_capacity, Executi
   return type == TypeId::kChar ? TrimPadding(*left_text) == TrimPadding(right_text) : *left_text == right_text;
 }
 
-[[gnu::always_inline]] inline bool MatchesComparison(const Expression& expression, const Value& left, const Value& right) {
+[[gnu::always_inline]] inline bool MatchesComparison(const Expression& expression, const Value& left,
+                                                     const Value& right) {
   const auto comparison = static_cast<Comparison>(expression.detail);
   const TypeId type = expression.operands[0].type.id;
   if (comparison == Comparison::kEqual || comparison == Comparison::kNotEqual) {

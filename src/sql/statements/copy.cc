@@ -72,9 +72,12 @@ class CopyFromPlan final : public WritePlan {
   void ReadHeader(CopyReader& reader) {
     try {
       const auto header = reader.ReadRow();
-      if (options_.checks_header) CheckHeader(header.value_or(std::span<const CopyField>()));
+      if (!options_.checks_header) return;
+      if (!header)
+        throw Error(sql_state::kBadCopyFileFormat, "HEADER MATCH needs a header line, but the input is empty");
+      CheckHeader(*header);
     } catch (Error& error) {
-      AppendLineNumber(error, reader.GetLineNumber());
+      AppendLineNumber(error, 1);
       throw;
     }
   }
@@ -100,8 +103,9 @@ class CopyFromPlan final : public WritePlan {
 
   void CheckHeader(std::span<const CopyField> fields) const {
     if (fields.size() != columns_.size()) {
-      throw Error(sql_state::kBadCopyFileFormat, "wrong number of fields in header line: got {}, expected {}",
-                  fields.size(), columns_.size());
+      Error error(sql_state::kBadCopyFileFormat, "wrong number of fields in header line");
+      error.detail = DescribeFieldCount(fields);
+      throw std::move(error);
     }
     for (size_t index = 0; index < columns_.size(); ++index) {
       if (const std::string& name = table->columns[columns_[index]].name; fields[index] != name) {
@@ -145,6 +149,10 @@ class CopyFromPlan final : public WritePlan {
   [[nodiscard]] std::string DescribeFailedField(std::span<const CopyField> fields, size_t index) const {
     if (fields.size() == columns_.size())
       return fmt::format(R"(In column "{}".)", table->columns[columns_[index]].name);
+    return DescribeFieldCount(fields);
+  }
+
+  [[nodiscard]] std::string DescribeFieldCount(std::span<const CopyField> fields) const {
     if (fields.size() == 1 && fields[0].value_or(options_.format.null_text).empty()) return "The line is empty.";
     return fmt::format("Expected {} fields separated by {:?}, got {}.", columns_.size(), options_.format.delimiter,
                        fields.size());
