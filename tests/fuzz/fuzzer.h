@@ -1,4 +1,4 @@
-// Seeded mutation fuzzing. CTest makes a short run with seed 1. For a longer one, build with the asan preset and set
+// Seeded mutation fuzzing. CI makes a short run with seed 1, also with the asan preset. For a longer one, set
 // HEXAD_FUZZ_SEED, and HEXAD_FUZZ_SCALE to multiply the iteration counts.
 #pragma once
 
