@@ -47,9 +47,9 @@ The profile then showed a descent for every entry, although each batch had one h
 key and value bytes alone, which is half of what small entries need. So every batch failed, invalidated its hint, and ran
 again. Counting each cell's overhead gave 3.5 to 4.0 million rows/s, and 5.2 to 6.4 million on a fast core.
 
-## Row locks, the remaining bottleneck
+## Row locks
 
-The session's thread is saturated for the whole `COPY`, and the sealer's is two-thirds busy. Row locks take 28% of the
+The session's thread was saturated for the whole `COPY`, and the sealer's two-thirds busy. Row locks took 28% of the
 session: a million locks are 32 MB of small tables, so each is a TLB miss under nested paging.
 
 | Attempt | Result |
@@ -57,5 +57,11 @@ session: a million locks are 32 MB of small tables, so each is a TLB miss under 
 | Prefetch the slot just before the descent | No gain. GCC had deleted the prefetch, because its function had no other effect |
 | Decode one row ahead, and prefetch its slot | 568,000, 635,000 and 626,000 rows/s against 557,000, 611,000 and 523,000, with the inline key comparisons below. Most of the stall moved to the prefetch. Kept |
 | Compare keys inline instead of by `memcmp` | `memcmp` fell from 4.5% to under 2% of the session. In the sorter it showed no gain, and was taken out again |
+| Decode 32 rows ahead, prefetch their shards and then their slots in separate passes, and release in the same way | Half of the remaining stall was the shard's line, and a prefetch between two locked instructions overlaps with nothing. Row locks fell from 27% to 13% of the session. 580,000, 561,000 and 652,000 rows/s against 443,000, 597,000 and 545,000. Kept |
+| Huge pages for the whole heap | 294,000 and 423,000 rows/s against 364,000 and 441,000, in one noisy pair |
+| Implicit locks as in InnoDB: a later writer finds the key in the loader's run, and takes the lock on its behalf | Not built. It would remove the last 13%, and needs a change in every path that takes a lock |
 | Give adjacent keys one shard | Not built. The hottest accounts would share a cache line |
 | Lock the whole table while no other writer wants it, and take the row locks when one does | Not built. It removes the 28%, but the arriving writer waits about 0.4 s for each million rows |
+
+The session is still saturated, with a flat profile in which the kernel has 29%, for receiving and for page faults in the
+write set. The sealer's thread is now 85% busy, with LZ4 and with its share of the sends, so both must get faster together.

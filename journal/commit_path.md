@@ -114,10 +114,7 @@ What remains on one disk: while the WALs grow to their steady size, zero-filling
 
 ## Open
 
-- **One account in every transaction** (`--distribution single`) takes 10,000 to 19,000 updates/s, against a target of
-  50,000. The account is locked first, so the hold is the whole transaction: about 34 µs for 12 rows with 0.5 µs per
-  statement, presumably because a waiter's prefetched lines are gone by the time it runs. Reaching 20 µs probably needs the hot
-  update to run last, or at commit, when the whole transaction is already buffered.
+- **One account in every transaction** took 10,000 to 19,000 updates/s, until [locks were deferred](row_locks.md).
 - With more runnable threads than cores, a preempted holder stops a hot lock for milliseconds, and Zipf throughput falls
   to 200,000–400,000/s. Session threads need cores of their own.
 - The cost of applying redo on a replica was not measured.

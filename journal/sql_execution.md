@@ -87,6 +87,25 @@ and another fifth on waiting for the next leaf and its frame. Assigning the fiel
 the next leaf for each row, and decoding a row in one flattened function were not timed apart. Together they took a
 filtered scan from about 12 million rows/s to between 17 and 20 million, on a fast core.
 
+That left a scan of 1,000,000 rows at 0.72 of PostgreSQL, which uses three processes for it. The profile was flat, with
+about ten calls for each row. These were removed together: the scanner's and the accumulator's common cases are inline, a
+filter of comparisons and `AND` builds no boolean values, strings of different sizes are unequal without `memcmp`, and each
+column's encoding is looked up once for the plan. Two clusters ran side by side, and each query alternated 15 times:
+
+| Least, median and greatest time, ms | Before | After |
+|---|---|---|
+| `count(*), sum(k) WHERE pad <> ''` | 75, 89, 116 | 32, 60, 77 |
+| `count(*)` | 28, 42, 48 | 27, 34, 52 |
+| `max(pad) WHERE k > 5 AND k % 3 = 1` | 52, 98, 122 | 51, 89, 116 |
+
+The floor for one core is the 27 ms of `count(*)`. Two further steps were not built. Returning a leaf's entries in one call would
+check for cancellation less often. A parallel aggregate needs a transaction and a copy of the plan on each thread.
+
+In sysbench the client uses more CPU than the writer, and a fifth of its share is TLS, which the peer does not have. A fifth of
+the writer's samples are in waking the client's threads. In `oltp_read_write`, eight of a local cluster's twelve session threads are saturated
+while a fifth of the cores are idle. With 20 threads, `oltp_write_only` gave 28,100 and 32,700
+transactions/s against 26,700 and 28,600, and `oltp_read_write` 12,800 against 9,300 and 11,400.
+
 Simple queries were timed again, once each, with one client and TLS only on Hexad. Protobuf packing remains the cost of
 a new shape. Sharing one tree between `INSERT`s that differ only in their number of rows would remove the worst case.
 
