@@ -36,6 +36,9 @@ and each of those stalled the device for 5 ms.
   from 256 MiB on.
 - The throttle can lengthen a catch-up under load; by how much was not recorded. The throttle is off while VDL stands still,
   because commits may then be waiting for that very node.
+- A throttled request fetches at most 16 chunks, and a learner replays a segment's whole log if a peer still has it. In
+  one promise check on an overloaded machine, learners of 5 MB segments took 15 to 30 s instead of 0.5 s, with no page
+  transfer. The throttle is the likely cause; that was not confirmed.
 - Kernels before Linux 6.12 ignore the time slice.
 
 ## What did not help
