@@ -72,6 +72,26 @@ once the mean latency passes 7.2 ms, so a slow second became a queue that took m
 withholding two cores, one transaction per connection fell 4 s behind, while 1,024 connections held the rate at a p99 of
 40 ms. The suite's fixed-rate runs now allow four per connection.
 
+### The number of connections
+
+A packet costs about 20 µs at each end, with TLS and a cold cache, and 512 connections send one for each transaction.
+Fewer connections carry several transactions in a packet. Each row is three alternated runs of 5 or 6 s at 750,000/s on
+disk, in two series on different hosts. "Steal" is the cores that the host withheld, which confounds p99.
+
+| Connections, depth and other flags | Busy cores | Median of each second's p99, in ms | Steal |
+|---|---|---|---|
+| 512 x 4 | 21.9; 21.1 | 23.7; 16.6 | 1.3; 1.4 |
+| 512 x 4, uniform keys | 21.1 | 12.9 | 0.4 |
+| 128 x 16 | 21.1 | 15.0 | 0.4 |
+| 48 x 32 | 19.8 | 12.9 | 0.9 |
+| 24 x 64 | 19.0 | 10.1 | 0.4 |
+| 24 x 64, `--send-interval 700 --threads 4` | 17.8 | 10.2 | 0.6 |
+| 12 x 128, `--threads 4 --read-connections 4` | 18.2 | 12.2 | 0.2 |
+| 12 x 128, `--send-interval 700 --threads 4 --read-connections 2` | 18.0 | 8.9 | 0.4 |
+
+This is a property of the client and no gain of the server, so `scripts/bench` keeps 512 connections as its default, and
+has the last row as `--pool`. It keeps 16 read connections, since two fell behind on a busy host.
+
 ## Tried, with no gain
 
 Each was toggled at 750,000/s.
@@ -82,6 +102,8 @@ Each was toggled at 750,000/s.
 | Session threads that poll for 500 µs | Three more cores, and no lower p99 |
 | No polling at all | 0.3 cores fewer, and a p99 lower by under 1 ms. Kept on, for a single client's latency |
 | The shortest time slice for the writer's threads | No difference beyond the noise |
+| `SCHED_IDLE`, or a 50 ms time slice, for the materializer and other background threads | Median p99 of 18 and 20 ms against 20, and 54 and 51 against 43 on a busier host |
+| `SCHED_IDLE` for etcd too | 17 against 20, and 50 against 43 |
 | A target utilization of 40% or 80% | The same |
 | Replica frames every 4 or 5 ms, instead of 2 | The same |
 
@@ -89,7 +111,8 @@ Each was toggled at 750,000/s.
 
 - The host's own load decides the tail. In six runs of a minute, the time that the virtual cores waited for the host was
   1 to 110 s, and the typical second's p99 followed it from 10 ms to 25 ms or more.
-- The nine etcd members use 0.9 cores, probably for the linearizable reads that servers and controllers make ten times a
-  second.
+- The nine etcd members use 0.9 to 1.3 cores even when idle, half of it in the kernel. The probable cause is the
+  linearizable reads that servers and controllers make ten times a second, each of which involves all members. A longer
+  period would lengthen a failover by as much, and was not tried.
 - pgbench prepares each line of each script separately, about 250 statements per connection with `ledger.py`, and their
   plans miss the processor's cache. That is roughly a quarter of the writer's time there. Sharing equal plans was not built.

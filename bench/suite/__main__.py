@@ -58,6 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="passed to `hexad local up`")
     add("--no-peer", action="store_true", help="do not run PostgreSQL")
     add("--peer-tls", action="store_true", help="run PostgreSQL with TLS, as Hexad always runs")
+    add("--pool", action="store_true", help="offer fixed rates on 12 pipelined connections instead of 512")
     add("--workload", action="append", choices=sql_scenarios.WORKLOADS, help="limits `sql` to this one; repeatable")
     add("--output", type=Path, default=REPOSITORY / "build/bench", help="gets results.json, latency.png and logs/")
     add("--data", type=Path, default=Path("/var/tmp"), help="a directory on the disk to measure (default /var/tmp)")
@@ -129,6 +130,7 @@ def main() -> int:
                       for key, value in (setting.split("=", 1) for setting in arguments.set)},
             uses_peer=not arguments.no_peer,
             uses_peer_tls=arguments.peer_tls,
+            uses_pool=arguments.pool,
             sql_workloads=arguments.workload or sql_scenarios.WORKLOADS,
             base_port=arguments.base_port,
             data_directory=Path(data_directory),

@@ -58,6 +58,7 @@ class Context:
     settings: dict[str, Any]
     uses_peer: bool
     uses_peer_tls: bool
+    uses_pool: bool
     sql_workloads: list[str]
     base_port: int
     data_directory: Path

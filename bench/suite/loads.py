@@ -20,9 +20,12 @@ ACCOUNT_COUNT = 1_000_000
 LIVE_ENTRY_COUNT = 5_000_000
 POLL_PERIOD_S = 0.01
 MIN_WARMUP_S = 2
-DURATION_TO_WARMUP_RATIO = 15
+# A new cluster's memory and WAL files grow for about a minute, which a run of five minutes then excludes.
+DURATION_TO_WARMUP_RATIO = 5
 # Used only while every connection is busy. Without it, 512 connections cap the rate whenever latency rises.
 OPEN_LOOP_PIPELINE_DEPTH = 4
+# A small connection pool whose transactions share packets, which saves about a sixth of the machine's CPU.
+POOL_FLAGS = {"connections": 12, "pipeline_depth": 128, "threads": 4, "send_interval": 700}
 # pgbench counts the time in which it connects, which is seconds for hundreds of clients.
 MIN_SCRIPT_DURATION_S = 5
 
@@ -40,6 +43,8 @@ def run_generator(
     context: Context, database: Cluster | Peer, label: str, fault: Fault | None = None, **flags: Any
 ) -> Result:
     """Runs `hexad bench` with `flags`: at capacity unless they have a `rate`, and with deletes that bound the data."""
+    if context.uses_pool and flags.get("rate"):
+        flags = POOL_FLAGS | flags
     flags = {
         "rate": False,
         "connections": False,

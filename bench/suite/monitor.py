@@ -36,6 +36,7 @@ class Sample:
 @dataclass
 class Usage:
     elapsed_s: float = 0
+    steal_s: float = 0  # Time for which a virtual machine's cores waited for its host.
     cpu_s: dict[str, float] = field(default_factory=lambda: defaultdict(float))  # By kind of process.
     counters: dict[str, float] = field(default_factory=lambda: defaultdict(float))  # Of the writer.
     writer_names: list[str] = field(default_factory=list)
@@ -60,6 +61,7 @@ class ClusterSampler:
         self.names = cluster.list_names()
         self.previous_values: dict[tuple[int, str], float] = {}
         self.start_time = time.monotonic()
+        self.initial_steal_s = psutil.cpu_times().steal
 
     def compute_increase(self, pid: int, name: str, value: float) -> float:
         increase = value - self.previous_values.get((pid, name), value)
@@ -68,6 +70,7 @@ class ClusterSampler:
 
     def take_sample(self) -> Sample:
         self.usage.elapsed_s = time.monotonic() - self.start_time
+        self.usage.steal_s = psutil.cpu_times().steal - self.initial_steal_s
         sample = Sample(round(self.usage.elapsed_s, 2))
         for name in self.names:
             # A scenario may kill the process at any time.

@@ -11,7 +11,7 @@ from typing import Any
 from .monitor import COPY_COUNT, Usage
 
 CPU_KINDS = ("writer", "replica", "storage", "generator")
-HEADER = ["", "rate/s", "p50", "p99", "p99.9", "pause", "cpu w/r/s/g", "redo", "lag", "reads/req"]
+HEADER = ["", "rate/s", "p50", "p99", "p99.9", "pause", "cpu w/r/s/g", "redo", "lag", "steal", "reads/req"]
 LEGEND = "times: ms; cpu: us/row in writer/replicas/storage/generator; redo: bytes/row/copy"
 
 
@@ -42,6 +42,7 @@ def describe_usage(usage: Usage, row_count: float) -> dict[str, Any]:
     lags = [sample.replica_lag_p99_ms for sample in usage.samples if sample.replica_lag_p99_ms is not None]
     return figures | {
         "redo_bytes_per_row_per_copy": usage.counters["redo_sent_bytes"] / COPY_COUNT / row_count,
+        "steal_cores": usage.steal_s / usage.elapsed_s,
         "page_reads": usage.counters["page_reads"],
         "page_read_requests": usage.counters["page_read_requests"],
         "page_reads_per_row": usage.counters["page_reads"] / row_count,
@@ -74,12 +75,13 @@ def format_bytes(byte_count: float | None) -> str:
 def format_cells(result: Result) -> list[str]:
     figures, cpu_us = result.figures, result.figures["cpu_us_per_row"]
     load_names = ("row_changes_per_s", "p50_ms", "p99_ms", "p999_ms", "longest_pause_ms")
+    usage_names = ("redo_bytes_per_row_per_copy", "replica_lag_p99_ms", "steal_cores")
     cpu_kinds = ("postgres",) if "postgres" in cpu_us else CPU_KINDS
     return [
         result.label,
         *(format_number(figures.get(name)) for name in load_names),
         "/".join(format_number(cpu_us.get(kind)) for kind in cpu_kinds),
-        *(format_number(figures.get(name)) for name in ("redo_bytes_per_row_per_copy", "replica_lag_p99_ms")),
+        *(format_number(figures.get(name)) for name in usage_names),
         "/".join(format_number(figures[name]) for name in ("page_reads", "page_read_requests"))
         if figures.get("page_read_requests")
         else "-",
