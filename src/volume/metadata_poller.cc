@@ -46,7 +46,8 @@ void MetadataPoller::PublishView(metadata::VolumeView view, bool follows_failure
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
   const bool is_first = view_->revision == 0;
-  const bool is_lease_new = is_first || view.lease_revision != view_->lease_revision;
+  // The preferred server's time to become the first writer starts with the volume's creation.
+  const bool is_lease_new = !view_->volume.has_value() || view.lease_revision != view_->lease_revision;
   // A read that took many periods also means that etcd was unavailable, to the writer too.
   const bool was_disconnected = is_first || follows_failure || now - view_->read_time > 10 * period_;
   view_ = std::make_shared<ObservedView>(ObservedView{std::move(view), now, is_lease_new ? now : view_->lease_seen_time,
