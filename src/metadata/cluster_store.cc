@@ -31,7 +31,8 @@ enum VolumeRead : size_t { kVolumeRead, kLeaseRead, kSwitchoverRead, kMarkerRead
 
 KeyValueTransaction BuildVolumeRead(Revision known_revision, const std::set<std::string>& prefixes) {
   KeyValueTransaction transaction{
-      .reads = {{kVolumeKey}, {kLeaseKey}, {kSwitchoverKey}, {kMarkerPrefix, true, known_revision + 1}}};
+      .reads = {{kVolumeKey}, {kLeaseKey}, {kSwitchoverKey}, {kMarkerPrefix, true, known_revision + 1}},
+      .is_large_scan = !prefixes.empty()};
   for (const std::string& prefix : prefixes) {
     transaction.reads.push_back({prefix, true, known_revision + 1});
   }

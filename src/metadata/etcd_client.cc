@@ -15,6 +15,8 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr size_t kMaxCheapOperationCount = 32;
+
 // The lowest key above every key with `prefix`. For etcd, "\0" stands for the end of the key space.
 std::string GetPrefixEnd(std::string prefix) {
   while (!prefix.empty() && prefix.back() == '\xff') {
@@ -124,6 +126,18 @@ bool IsAppliedAtMostOnce(const KeyValueTransaction& transaction) {
   });
 }
 
+absl::StatusOr<EtcdGateway::Reply> PostTransaction(EtcdGateway& gateway, const KeyValueTransaction& transaction,
+                                                   TimePoint deadline) {
+  const std::string path = "/v3/kv/txn";
+  if (!transaction.writes.empty() && !IsAppliedAtMostOnce(transaction)) {
+    return gateway.PostOnce(path, EncodeTransaction(transaction), deadline);
+  }
+  if (transaction.is_large_scan || transaction.reads.size() + transaction.writes.size() > kMaxCheapOperationCount) {
+    return gateway.PostExpensive(path, EncodeTransaction(transaction), deadline);
+  }
+  return gateway.PostWithFailover(path, EncodeTransaction(transaction), deadline);
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(Environment& environment, EtcdClientOptions options)
@@ -132,18 +146,13 @@ EtcdClient::EtcdClient(Environment& environment, EtcdClientOptions options)
 EtcdClient::~EtcdClient() = default;
 
 absl::StatusOr<KeyValueResult> EtcdClient::Execute(const KeyValueTransaction& transaction, TimePoint deadline) {
-  const std::string path = "/v3/kv/txn";
-  const bool has_writes = !transaction.writes.empty();
-  const absl::StatusOr<EtcdGateway::Reply> reply =
-      !has_writes || IsAppliedAtMostOnce(transaction)
-          ? gateway_->PostWithFailover(path, EncodeTransaction(transaction), deadline)
-          : gateway_->PostOnce(path, EncodeTransaction(transaction), deadline);
+  const absl::StatusOr<EtcdGateway::Reply> reply = PostTransaction(*gateway_, transaction, deadline);
   HEXAD_ASSIGN_OR_RETURN(KeyValueResult result, DecodeReply(reply, DecodeResult));
   if (result.reads.size() != transaction.reads.size()) {
     return MakeError(absl::StatusCode::kInternal, "etcd answered {} of {} reads", result.reads.size(),
                      transaction.reads.size());
   }
-  if (has_writes && !result.comparisons_held && reply->may_be_duplicate) {
+  if (!transaction.writes.empty() && !result.comparisons_held && reply->may_be_duplicate) {
     RecordProbe("metadata.etcd_ambiguous_comparison");
     return absl::UnknownError("a comparison failed, possibly because another etcd member applied the same transaction");
   }

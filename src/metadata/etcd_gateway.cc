@@ -60,7 +60,7 @@ HttpRequest BuildRequest(const std::string& path, std::string body) {
 
 }  // namespace
 
-// Shared by the fibers of one PostWithFailover, which are all on one loop.
+// Shared by the fibers of one PostWithHedging, which are all on one loop.
 struct EtcdGateway::Call {
   HttpRequest request;
   std::optional<std::string> reply_body;
@@ -80,14 +80,25 @@ EtcdGateway::EtcdGateway(Environment& environment, EtcdClientOptions options)
 
 absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostWithFailover(const std::string& path, std::string body,
                                                                  TimePoint deadline) {
+  return PostWithHedging(BuildRequest(path, std::move(body)), options_.hedge_delay, deadline);
+}
+
+absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostExpensive(const std::string& path, std::string body,
+                                                              TimePoint deadline) {
+  HEXAD_RETURN_IF_ERROR(FindLiveMember(deadline).status());
+  return PostWithHedging(BuildRequest(path, std::move(body)), options_.expensive_hedge_delay, deadline);
+}
+
+absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostWithHedging(HttpRequest request, Duration hedge_delay,
+                                                                TimePoint deadline) {
   if (clients_.empty()) {
     return absl::InvalidArgumentError("no etcd endpoint is configured");
   }
   const auto call = std::make_shared<Call>();
-  call->request = BuildRequest(path, std::move(body));
+  call->request = std::move(request);
   call->is_pending.resize(clients_.size());
   const std::vector<size_t> members = RankMembers();
-  Duration hedge_delay = options_.hedge_delay;
+  const Duration max_hedge_delay = std::max(hedge_delay, options_.max_hedge_delay);
 
   for (size_t turn = 0; clock_.GetTime() < deadline; ++turn) {
     const size_t member = members[turn % members.size()];
@@ -95,7 +106,7 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostWithFailover(const std::stri
       StartAttempt(call, member, deadline);
       if (!call->attempt_ended.Wait(std::min(deadline, clock_.GetTime() + hedge_delay))) {
         RecordProbe("metadata.etcd_hedge");
-        hedge_delay = std::min(2 * hedge_delay, options_.max_hedge_delay);
+        hedge_delay = std::min(2 * hedge_delay, max_hedge_delay);
       }
     }
     if (!call->reply_body && (turn + 1) % members.size() == 0) {
@@ -126,20 +137,22 @@ void EtcdGateway::StartAttempt(const std::shared_ptr<Call>& call, size_t member,
   });
 }
 
-absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostOnce(const std::string& path, std::string body,
-                                                         TimePoint deadline) {
+absl::StatusOr<size_t> EtcdGateway::FindLiveMember(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   if (clock_.GetTime() >= trusted_until_) {
     lock.unlock();
     HEXAD_RETURN_IF_ERROR(PostWithFailover(kProbePath, kProbeBody, deadline).status());
     lock.lock();
   }
-  const size_t member = preferred_member_;
-  lock.unlock();
+  return preferred_member_;
+}
 
+absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostOnce(const std::string& path, std::string body,
+                                                         TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const size_t member, FindLiveMember(deadline));
   absl::StatusOr<std::string> reply_body = PostToMember(member, BuildRequest(path, std::move(body)), deadline);
   if (!reply_body.ok()) {
-    lock.lock();
+    const std::scoped_lock lock(mutex_);
     trusted_until_ = TimePoint::min();
     return reply_body.status();
   }

@@ -25,12 +25,17 @@ class EtcdGateway : public std::enable_shared_from_this<EtcdGateway> {
 
   // Posts to one member after another, without abandoning the slow ones, and returns the first reply. Suspends.
   absl::StatusOr<Reply> PostWithFailover(const std::string& path, std::string body, TimePoint deadline);
+  // The same, but first finds a member that is up, and then waits for `expensive_hedge_delay`. Suspends.
+  absl::StatusOr<Reply> PostExpensive(const std::string& path, std::string body, TimePoint deadline);
   // Posts once, to a member that has just replied. Suspends.
   absl::StatusOr<Reply> PostOnce(const std::string& path, std::string body, TimePoint deadline);
 
  private:
   struct Call;
 
+  absl::StatusOr<Reply> PostWithHedging(HttpRequest request, Duration hedge_delay, TimePoint deadline);
+  // Returns the preferred member, after a probe unless it has just replied.
+  absl::StatusOr<size_t> FindLiveMember(TimePoint deadline);
   absl::StatusOr<std::string> PostToMember(size_t member, const HttpRequest& request, TimePoint deadline);
   void StartAttempt(const std::shared_ptr<Call>& call, size_t member, TimePoint deadline);
   std::vector<size_t> RankMembers();

@@ -40,6 +40,8 @@ struct KeyValueTransaction {
   std::vector<Comparison> comparisons;
   std::vector<Write> writes;
   std::vector<Read> reads;
+  // A hint that the reads may visit thousands of keys, so that a slow reply does not indicate a failed member.
+  bool is_large_scan = false;
 };
 
 struct KeyValueResult {

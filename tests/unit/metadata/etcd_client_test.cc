@@ -10,6 +10,7 @@
 #include <csignal>
 #include <deque>
 
+#include "runtime/probe.h"
 #include "unit/runtime/test_support.h"
 
 namespace hexad::metadata {
@@ -78,8 +79,8 @@ class EtcdClientTest : public RuntimeTest {
     return "http://" + members_[index].peer_port.GetAddress();
   }
 
-  std::unique_ptr<EtcdClient> CreateClient(size_t own_member) {
-    EtcdClientOptions options{.site = std::to_string(own_member)};
+  std::unique_ptr<EtcdClient> CreateClient(size_t own_member, EtcdClientOptions options = {}) {
+    options.site = std::to_string(own_member);
     for (size_t index = 0; index < members_.size(); ++index) {
       options.endpoints.push_back({members_[index].client_port.GetAddress(), std::to_string(index)});
     }
@@ -169,6 +170,34 @@ TEST_F(EtcdClientTest, FailsOverPastPausedAndDeadMembers) {
     members_[1].Kill();
     EXPECT_THAT(client->Execute({.reads = {{"counter"}}}, GetTime() + 500ms).status(),
                 HasError(absl::StatusCode::kDeadlineExceeded, "etcd is unavailable"));
+  });
+}
+
+TEST_F(EtcdClientTest, ExpensiveTransactionStartsAtLiveMemberAndIsNotHedgedEarly) {
+  StartMembers(3);
+  environment_.RunFiber([&] {
+    const EtcdClientOptions options{.expensive_hedge_delay = 1h, .trust_duration = 1h};
+    const KeyValueTransaction scan{.reads = {{"p/", true}}, .is_large_scan = true};
+    const KeyValueTransaction point_reads{.reads = std::vector<KeyValueTransaction::Read>(100, {"counter"})};
+    const auto trusting_client = CreateClient(0, options);
+    ReadCounter(*trusting_client);
+    members_[0].SendSignal(SIGSTOP);
+    for (const KeyValueTransaction& transaction : {scan, point_reads}) {
+      EXPECT_THAT(CreateClient(0, options)->Execute(transaction, GetTestDeadline()).status(), IsOk());
+    }
+
+    members_[1].SendSignal(SIGSTOP);
+    members_[2].SendSignal(SIGSTOP);
+    static int unanswered_attempt_count;
+    probe_observer = [](const char* name) {
+      unanswered_attempt_count += name == std::string_view("metadata.etcd_hedge") ? 1 : 0;
+    };
+    for (const KeyValueTransaction& transaction : {scan, point_reads}) {
+      unanswered_attempt_count = 0;
+      EXPECT_FALSE(trusting_client->Execute(transaction, GetTime() + 2 * options.hedge_delay).ok());
+      EXPECT_LE(unanswered_attempt_count, 1);
+    }
+    probe_observer = nullptr;
   });
 }
 
