@@ -23,3 +23,12 @@ groups, so that a stalled relay delays one copy. [docs/protocol.md](../docs/prot
 
 The 575 ms were not the relays' fault. Moving a session to another loop waits for its held output, which takes a whole
 commit on this network, and pipelining sessions moved 32,000 times in a minute. They no longer move (656b210).
+
+## Result
+
+[docs/scale.md](../docs/scale.md) has the figures on 6b0815d: a peak of 575,000 row changes/s, and a p99 of 73 to 97 ms
+at 100,000/s. They are not the relays' gain alone. The earlier figures came from 600 machines and these from 60, and the
+load generator and the server changed too. No alternating comparison with `min_relayed_node_count` has been recorded.
+
+The cost is CPU. Each node still gets a frame and sends a reply for each batch, and batches are five times as frequent,
+so the writer needs 23 µs per row change at 100,000/s, against 16 with 12 nodes. Without relays, both were 14.

@@ -44,9 +44,9 @@ that the writer sent were append messages; most others were replies to clients. 
 | A time slice of 20 ms for them (two runs) | 16 and 46; 19 and 41 | No gain |
 | `SCHED_IDLE` for them | 17 and 40 | The network threads' run-queue wait fell from 0.3 to 0.12 s/s, and latency did not |
 
-The floor's p99 at 16 MB/s per copy was 10 to 18 ms in four runs, and about 160 ms in two others. At 49 MB/s it was 19 to 39 ms,
-and at 65 MB/s the floor was overloaded. A test of longer batch intervals was void, because the writer had moved to a
-smaller machine.
+The floor's p99 at 16 MB/s per copy was 10 to 18 ms in four runs, and about 160 ms in two others. At 49 MB/s it was 19
+to 39 ms, and at 65 MB/s the floor was overloaded. A test of longer batch intervals was void, because the writer had
+moved to a smaller machine.
 
 ## 750,000 row changes/s on 12 machines
 
@@ -55,9 +55,9 @@ were wasting the writer's link.
 
 - **A packet for each transaction.** libpq 15 flushes at every pipeline sync, so the writer's machine received 54,000 to
   65,000 packets/s. Nagle's algorithm cut that to 9,500, and p99 to 151 ms, but it costs a round trip: at 250,000/s, p50
-  rose from 10 to 14 ms. `hexad bench --send-interval` corks the sockets instead, and bounds the delay. With 2 ms, p99 was
-  196 ms in a run that was still draining its start; with 4 ms, 302 ms. The peak was 881,000/s, against 697,000 without
-  it, though with other connection counts.
+  rose from 10 to 14 ms. `hexad bench --send-interval` corks the sockets instead, and bounds the delay. With 2 ms, p99
+  was 196 ms in a run that was still draining its start; with 4 ms, 302 ms. The peak was 881,000/s, against 697,000
+  without it, though with other connection counts.
 - **Five replica streams instead of three.** Loading the tables dropped a site's relay, its other replica attached
   directly, and nothing ever undid that. At 250,000/s the writer's machine sent 188 MB/s, and 151 after those replicas
   had been restarted. A replica now returns to its relay (03b306c).
@@ -101,6 +101,27 @@ Commit b433360 removed two causes, which were not measured apart:
 - While commits were stuck, the writer visited every pending chunk once for each node, and held its lock for about a
   second. It now does so only for the nodes that lag.
 
+Both fixes held at 50,000 row changes/s (6b0815d): the voters had joined 33 s after the cut. But from 10 s until then
+the writer saw nodes and relays time out, up to 29 nodes in a second, and it refused writes for most of that time. The
+storage machines are presumably saturated by the new copies' handshakes; I took no profile. Pacing the joins would trade
+this pause against a longer exposure to stalls, and was not tried.
+
+## Hedged etcd requests
+
+With three etcd members and a controller on each 3-core machine, the first start of 600 nodes took 95 s. I suspected the
+nodes' registrations, and was about to add backoff there, but all 600 had registered within 16 s. etcd's slow requests
+were nearly all reads that begin with the volume record, as the servers' and controllers' scans of 4,000 memberships do.
+Such a scan outlasts the hedge delay of 250 ms on a healthy member, so each went to several members, which made all of
+them slower. The controller's batches of 256 memberships were duplicated too, and lost the comparison to their own
+duplicates.
+
+An expensive request now starts at a member that has just answered, and is hedged after 3 s (5ede107). The first start
+then took 42 s. That is one run of each. The servers still logged timeouts, so etcd remains the bottleneck.
+
+In the slow start, a 3-core replica became the first writer, because the preferred server's 20 s had been counted from
+before the volume existed (fixed in 39d3ce7). That writer peaked at 213,000 row changes/s, with a p99 of 129 and 145 ms
+at 100,000/s.
+
 ## Idle cost
 
 The periodic comparison takes another peer each second. With 200 peers, the connection had always been closed by the
@@ -113,8 +134,8 @@ that finds nothing, comparisons are now ten times rarer.
 | After (ten nodes, a minute after load) | 0.3 to 0.9% | 44 to 63 MB | 39 to 75 |
 
 The remaining wakeups are the writer's heartbeat (5/s), three controllers' polls (6/s, each with a thread handoff for
-`statvfs`), maintenance (10/s) and the scrubber. Releasing OpenSSL's buffers on idle connections had no visible effect on
-resident memory.
+`statvfs`), maintenance (10/s) and the scrubber. Releasing OpenSSL's buffers on idle connections had no visible effect
+on resident memory.
 
 ## Two timing bugs
 
@@ -132,6 +153,6 @@ After the last of four power losses, throughput stayed at 2,000 to 9,000 row cha
 where the first three had recovered in about 10 s. The cause was not found. That build did not yet prefetch the pages of
 pipelined transactions, and the test was not repeated with a cold cache afterwards.
 
-One failover run at 600 nodes failed its verification, with 19,521 violations. Those listed were entries that it had never
-sent: a second load generator had still been writing to the same tables. The failover runs before and after it, with one
-generator, were verified.
+One failover run at 600 nodes failed its verification, with 19,521 violations. Those listed were entries that it had
+never sent: a second load generator had still been writing to the same tables. The failover runs before and after it,
+with one generator, were verified.

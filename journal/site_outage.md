@@ -36,14 +36,14 @@ whereas 10 GiB segments would outlast the stall, so "no repair" is the real base
 fast as log-only ones here, whereas 4+4 would copy the 40 TB volume four times: over an hour at 100 MB/s for each of 400
 nodes (extrapolated), and the baseline applies meanwhile.
 
-Seed 2 misses the target, with 1.9 s blocked. Replaying its stalls against its placement shows two moments at which three
-of one segment's four voters in a site were stalled together, for 0.2 s and 0.8 s. The remaining 0.5 s or so of each is
-presumably the resumed node catching up.
+Seed 2 misses the target, with 1.9 s blocked. Replaying its stalls against its placement shows two moments at which
+three of one segment's four voters in a site were stalled together, for 0.2 s and 0.8 s. The remaining 0.5 s or so of
+each is presumably the resumed node catching up.
 
 600 s is too short to measure events this rare. So I took that run's placement, in which 1.2% of a site's triples of
 nodes share a segment, and drew 70 days of stalls against it, adding 0.5 s to each overlap. That model gives **0.018%**
-blocked: one event in seven hours, of 4.5 s on average. One window of 600 s in 40 exceeds 0.1%. Two events in one window,
-as in seed 2, should be far rarer than that; I found no mechanism other than chance.
+blocked: one event in seven hours, of 4.5 s on average. One window of 600 s in 40 exceeds 0.1%. Two events in one
+window, as in seed 2, should be far rarer than that; I found no mechanism other than chance.
 
 ### 32 seeds
 
@@ -52,6 +52,9 @@ had one, of 5.0 s, while five nodes, three of them in one site, were stalled or 
 That is **0.026%** of the 19,200 s. One event cannot
 give a precise rate, but it agrees with the model's 0.025%. The first 60 s were blocked for 0 to 9.6% (mean 4.2%). An
 earlier, interrupted run of 127 seeds had a mean of 4.9% for that minute, and a worst case of 28%.
+
+With real processes, [docs/scale.md](../docs/scale.md#a-site-down-while-nodes-stall) has 0.06% over 612 s. That is three
+gaps of about 120 ms, all within 100 s of the cut. Its stalls never overlap, so it does not test the rare case above.
 
 ## Choice
 

@@ -8,7 +8,7 @@ from matplotlib.figure import Figure
 PANELS = {
     "Peak row changes/s": {"peak_row_changes_per_s": "Hexad"},
     "Commit p99 at 100,000/s (ms)": {"p99_ms": "Hexad", "floor_p99_ms": "Floor"},
-    "Append messages/s at 100,000/s": {"messages_per_s": "Hexad"},
+    "Packets/s from the writer at 100,000/s": {"packets_per_s": "Hexad"},
     "Writer CPU per row change at 100,000/s (µs)": {"writer_cpu_us": "Hexad"},
 }
 
@@ -19,7 +19,7 @@ def plot_results(results_path: str, output_path: str) -> None:
     node_counts = [int(row["node_count"]) for row in rows]
     figure = Figure(figsize=(10, 6), layout="constrained")
     for panel_number, (title, columns) in enumerate(PANELS.items(), start=1):
-        axes = figure.add_subplot(2, 2, panel_number, title=title, xscale="log", xlabel="Storage machines")
+        axes = figure.add_subplot(2, 2, panel_number, title=title, xscale="log", xlabel="Storage nodes")
         for column, label in columns.items():
             axes.plot(node_counts, [float(row[column]) for row in rows], marker="o", label=label)
         axes.set_xticks(node_counts, [str(count) for count in node_counts])
