@@ -65,3 +65,5 @@ session: a million locks are 32 MB of small tables, so each is a TLB miss under 
 
 The session is still saturated, with a flat profile in which the kernel has 29%, for receiving and for page faults in the
 write set. The sealer's thread is now 85% busy, with LZ4 and with its share of the sends, so both must get faster together.
+Accordingly, the batched prefetches do not show beside PostgreSQL: 1.62 times its speed before, and 1.68 after, with ranges
+that overlap. The target of twice is missed.

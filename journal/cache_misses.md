@@ -4,7 +4,7 @@ The target is 250,000 row changes/s, or 70% of the disk's limit, with a unique i
 the writer's cache. `scripts/bench cache` gives the writer 64 MiB and 256 connections. A transfer updates uniformly chosen
 accounts and inserts an entry for each, so two rows touch three random leaves, and nine in ten of those are missing:
 1.36 page reads for each row change. No insertion can skip its read, because both keys are unique. The target therefore
-needs 340,000 reads/s, or 2.8 GB/s. The disk gives about 95,000, so the storage nodes' page cache must serve most.
+needs 340,000 reads/s, or 2.8 GB/s. The disks give 95,000 to 160,000, so the storage nodes' page cache must serve most.
 
 ## How each change was measured
 
@@ -66,6 +66,20 @@ because each 0.4 s started with warm caches on all copies.
 Copying the reply into the frame was 5% of the sessions' samples, all of it waiting for another core's cache lines.
 Letting the receiving thread write the frame removed those samples and gained nothing. The cost moved to that thread,
 and a read that gives up needed a protocol to take its buffer back.
+
+## Result
+
+`scripts/bench cache` at b0a705c, on otherwise idle 32-core machines:
+
+| Storage reads | Row changes/s | p99, ms | Reads for each row | Page traffic | Of the disk's reads/s |
+|---|---|---|---|---|---|
+| Through the page cache, four runs | 202,000; 184,000; 143,000; 200,000 | 21; 23; 31; 21 | 1.37 | 1.6 to 2.3 GB/s | 145% to 195% |
+| Direct (`storage.use_page_cache=false`), one run | 48,000 | 306 | 1.44 | 0.57 GB/s | 46% |
+| PostgreSQL with the same cache, beside the first run | 81,000 | 160 | | | |
+
+So 250,000/s is missed. The share of the disk is above 70% only because memory serves the reads, and with direct reads it
+is missed too; that case was not profiled. The 13% from the higher limit on loads cannot be seen here: a run before it, on
+another machine, gave 205,000/s.
 
 ## What remains
 

@@ -98,6 +98,7 @@ column's encoding is looked up once for the plan. Two clusters ran side by side,
 | `count(*)` | 28, 42, 48 | 27, 34, 52 |
 | `max(pad) WHERE k > 5 AND k % 3 = 1` | 52, 98, 122 | 51, 89, 116 |
 
+In `scripts/bench sql`, the scan went from 13.1 to 20.9 million rows/s, which is 1.31 times PostgreSQL.
 The floor for one core is the 27 ms of `count(*)`. Two further steps were not built. Returning a leaf's entries in one call would
 check for cancellation less often. A parallel aggregate needs a transaction and a copy of the plan on each thread.
 
