@@ -22,6 +22,11 @@ class Process(NamedTuple):
     port: int
 
 
+def read_stat_fields(task_directory: Path) -> list[str]:
+    """Returns the fields of a process's or thread's `stat` file, from its state on."""
+    return (task_directory / "stat").read_text().rpartition(")")[2].split()
+
+
 class Cluster:
     def __init__(self, binary: Path, directory: Path, time_scale: float) -> None:
         self.directory = directory
@@ -125,6 +130,19 @@ class Cluster:
         if not is_successful:
             logging.warning("%s failed: %s", action, output)
 
+    def wait_until_stopped(self, name: str) -> None:
+        """After a pause, a thread still completes its system call, which may create or delete a file."""
+
+        def is_stopped() -> bool:
+            if (process_id := self._find_process_id(name)) is None:
+                return True
+            try:
+                return all(read_stat_fields(task)[0] in "TZ" for task in Path(f"/proc/{process_id}/task").iterdir())
+            except (FileNotFoundError, ProcessLookupError):
+                return False
+
+        wait_until(is_stopped, self._command_timeout, f"every thread of {name} has stopped")
+
     def start_processes(self, names: Iterable[str]) -> None:
         """Returns once they exist. `hexad local start` waits on until they listen, which other faults may prevent."""
         self._detect_exits()
@@ -166,7 +184,7 @@ class Cluster:
     def _find_process_id(self, name: str) -> int | None:
         try:
             process_id, start_time = self._read_pid_file(name)
-            fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+            fields = read_stat_fields(Path(f"/proc/{process_id}"))
         except (FileNotFoundError, ProcessLookupError, ValueError):
             return None
         return int(process_id) if fields[0] != "Z" and fields[19] == start_time else None

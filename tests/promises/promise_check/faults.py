@@ -224,6 +224,7 @@ def roll_back_disk(episode: Episode, generator: random.Random) -> Steps:
     cluster, data = episode.cluster, episode.cluster.get_data_directory(node)
     snapshot = data.with_name("snapshot")
     cluster.apply_action("pause", [node])
+    cluster.wait_until_stopped(node)
     shutil.copytree(data, snapshot)
     cluster.apply_action("resume", [node])
     yield draw_duration(generator)
@@ -260,6 +261,7 @@ def corrupt_disk(episode: Episode, generator: random.Random) -> Steps:
     cluster = episode.cluster
     cluster.may_exit.add(node)
     cluster.apply_action(generator.choice(["kill", "pause"]), [node])
+    cluster.wait_until_stopped(node)
     paths = sorted(cluster.get_data_directory(node).glob(generator.choice(["wal-*", "pages-*", "pages-*", "*"])))
     for path in generator.sample(paths, min(len(paths), generator.choice([1, 3, 20]))):
         corrupt_file(path, generator)
