@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from .workload import CheckAborted, wait_until
 
 SITES = ["a", "b", "c"]
+SANITIZER_ENVIRONMENT = {"TSAN_OPTIONS": f'suppressions="{Path(__file__).with_name("tsan_suppressions.txt")}"'}
 
 
 class Process(NamedTuple):
@@ -68,7 +69,7 @@ class Cluster:
                 [self._binary, *arguments, "--dir", self.directory],
                 stdout=log,
                 stderr=log,
-                env=os.environ | (environment or {}),
+                env=SANITIZER_ENVIRONMENT | os.environ | (environment or {}),
             )
 
     def create(self, flags: list[str]) -> None:
