@@ -107,7 +107,10 @@ class Workload::Client {
   void HandleError(const engine::Error& error) {
     const std::string_view state = error.sql_state;
     spdlog::debug("client {}: {} {}", client_index_, state, error.what());
-    HEXAD_CHECK(std::ranges::count(kExpectedSqlStates, state) > 0, "unexpected error {}: {}", state, error.what());
+    const bool is_expected =
+        std::ranges::count(kExpectedSqlStates, state) > 0 ||
+        (state == "54000" && has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit);
+    HEXAD_CHECK(is_expected, "unexpected error {}: {}", state, error.what());
     counters_.refused_count += state == "57P03" ? 1 : 0;
     counters_.unknown_count += state == "08007" ? 1 : 0;
     counters_.expired_snapshot_count += state == "72000" ? 1 : 0;
@@ -118,6 +121,7 @@ class Workload::Client {
   }
 
   void BeginTransaction(Isolation isolation) {
+    has_replaced_scratch_tree_ = false;
     transaction_->Begin();
     transaction_->BeginStatement(isolation, GetTime() + options_.statement_timeout, {});
   }
@@ -145,6 +149,7 @@ class Workload::Client {
 
   // Frees many pages at once, in the background, for the other tree to reuse. CheckContents accounts for them.
   void ReplaceScratchTree(TransactionId id) {
+    has_replaced_scratch_tree_ = true;
     if (std::string value; transaction_->LockAndGet(engine::kCatalogTree, kScratchTreeKey, value)) {
       transaction_->LockTree(ParseNumber(value), engine::TreeLockMode::kExclusive);
       transaction_->DropTree(ParseNumber(value));
@@ -298,6 +303,8 @@ class Workload::Client {
   size_t server_index_;
   size_t client_index_;
   std::unique_ptr<engine::Transaction> transaction_;
+  // In the current transaction.
+  bool has_replaced_scratch_tree_ = false;
 };
 
 Workload::Workload(Scheduler& scheduler, metadata::ClusterStore& store, const WorkloadOptions& options,
