@@ -50,6 +50,7 @@ class Cluster:
                 text=True,
                 errors="replace",
                 timeout=self._command_timeout,
+                env=SANITIZER_ENVIRONMENT | os.environ,
             )
         except subprocess.TimeoutExpired as error:
             return False, str(error)
