@@ -140,9 +140,11 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.max_batch_bytes = random.DrawChoice({kKiB / 2, 16 * kKiB});
 
   configuration.engine.cache_bytes = random.DrawChoice({400 * kKiB, 1024 * kKiB, 4096 * kKiB});
-  // 24 rows with 1,000-byte keys and the transaction's other rows have taken 36 pages, and this cache permits 34.
-  configuration.workload.may_scratch_tree_exceed_page_limit =
-      configuration.engine.cache_bytes == 400 * kKiB && configuration.workload.rows_per_group == 24;
+  // This cache permits 34 pages, and the engine counts the unchanged parents of changed leaves too. A commit of 24 rows
+  // with 1,000-byte keys and the transaction's other rows can exceed that.
+  configuration.workload.may_scratch_tree_exceed_page_limit = configuration.engine.cache_bytes == 400 * kKiB &&
+                                                              configuration.workload.rows_per_group == 24 &&
+                                                              configuration.workload.key_padding_bytes == 1000;
   configuration.engine.extent_page_count = random.DrawChoice({1, 4});
 
   volume.min_relayed_node_count = random.DrawChoice({0, 100});

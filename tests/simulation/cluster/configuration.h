@@ -24,7 +24,7 @@ struct WorkloadOptions {
   size_t max_large_value_bytes = 10'000;
   // Of a row that is present. Erasures make nodes merge.
   double erase_probability = 0.2;
-  // Whether a transaction that replaces the scratch tree may change more pages than the cache permits (54000).
+  // Whether a transaction that replaces the scratch tree may need more pages than the cache permits (54000).
   bool may_scratch_tree_exceed_page_limit = false;
   size_t clients_per_server = 4;
   size_t loops_per_server = 2;

@@ -26,6 +26,7 @@ constexpr std::string_view kScratchTreeKey = "scratch";
 // role, a full cache, a volume that cannot grow, and an unknown outcome.
 constexpr auto kExpectedSqlStates =
     std::to_array<std::string_view>({"40P01", "72000", "57014", "57P03", "58030", "25006", "53200", "53100", "08007"});
+constexpr std::string_view kPageLimitMessagePrefix = "transaction changes more than";
 
 void Require(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
 
@@ -107,9 +108,11 @@ class Workload::Client {
   void HandleError(const engine::Error& error) {
     const std::string_view state = error.sql_state;
     spdlog::debug("client {}: {} {}", client_index_, state, error.what());
+    // The limits on keys, values and transaction memory have the same SQLSTATE.
+    const bool is_page_limit = state == "54000" && std::string_view(error.what()).starts_with(kPageLimitMessagePrefix);
     const bool is_expected =
         std::ranges::count(kExpectedSqlStates, state) > 0 ||
-        (state == "54000" && has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit);
+        (is_page_limit && has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit);
     HEXAD_CHECK(is_expected, "unexpected error {}: {}", state, error.what());
     counters_.refused_count += state == "57P03" ? 1 : 0;
     counters_.unknown_count += state == "08007" ? 1 : 0;
