@@ -189,4 +189,6 @@ class Cluster:
             fields = read_stat_fields(Path(f"/proc/{process_id}"))
         except (FileNotFoundError, ProcessLookupError, ValueError):
             return None
-        return int(process_id) if fields[0] != "Z" and fields[19] == start_time else None
+        # The main thread is a zombie while other threads exit, and `hexad local start` does nothing until they have.
+        has_exited = fields[0] == "Z" and fields[17] == "1"
+        return int(process_id) if not has_exited and fields[19] == start_time else None
