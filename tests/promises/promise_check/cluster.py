@@ -147,6 +147,10 @@ class Cluster:
 
     def start_processes(self, names: Iterable[str]) -> None:
         """Returns once they exist. `hexad local start` waits on until they listen, which other faults may prevent."""
+        names = list(names)
+        wait_until(
+            lambda: not any(map(self._is_exiting, names)), self._command_timeout, f"none of {names} is still exiting"
+        )
         self._detect_exits()
         old_pid_files = {name: self._read_pid_file(name) for name in names if not self.is_running(name)}
         if not old_pid_files:
@@ -182,6 +186,13 @@ class Cluster:
             return (self.directory / name / "pid").read_text().split()[:2]
         except FileNotFoundError:
             return []
+
+    def _is_exiting(self, name: str) -> bool:
+        process_id = self._find_process_id(name)
+        try:
+            return process_id is not None and read_stat_fields(Path(f"/proc/{process_id}"))[0] == "Z"
+        except (FileNotFoundError, ProcessLookupError):
+            return False
 
     def _find_process_id(self, name: str) -> int | None:
         try:
