@@ -10,7 +10,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # In dependency order: a layer uses only the layers before it.
-set(HEXAD_LAYERS runtime protocol metadata controller storage volume engine sql server cli)
+set(HEXAD_LAYERS runtime protocol rpc metadata controller storage volume engine sql server config daemon tools cli)
 foreach(layer IN LISTS HEXAD_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()
@@ -23,6 +23,8 @@ if(HEXAD_BUILD_TESTS)
   add_subdirectory(bench)
   add_subdirectory(examples/page_store)
   add_subdirectory(tests/simulation)
+  # The integration tests cover cli/.
+  list(REMOVE_ITEM HEXAD_LAYERS cli)
   foreach(layer IN LISTS HEXAD_LAYERS)
     add_subdirectory(tests/unit/${layer})
   endforeach()

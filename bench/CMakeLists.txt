@@ -1,2 +1,2 @@
 add_executable(runtime_benchmark runtime_benchmark.cc)
-target_link_libraries(runtime_benchmark PRIVATE hexad_cli_bench)
+target_link_libraries(runtime_benchmark PRIVATE hexad_bench)

@@ -6,17 +6,17 @@
 #include <filesystem>
 #include <functional>
 
-#include "cli/bench/statistics.h"
 #include "runtime/certificates.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
 #include "runtime/system_environment.h"
+#include "tools/bench/statistics.h"
 
 namespace hexad {
 namespace {
 
-using cli::LatencyHistogram;
+using bench::LatencyHistogram;
 
 struct BenchmarkOptions {
   std::filesystem::path directory;

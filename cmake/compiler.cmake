@@ -17,7 +17,8 @@ endif()
 
 find_program(HEXAD_CCACHE ccache)
 if(HEXAD_CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${HEXAD_CCACHE})
+  # Relative paths let the checkouts on one machine share their results.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${HEXAD_CCACHE})
 endif()
 find_program(HEXAD_MOLD mold)
 if(HEXAD_MOLD)

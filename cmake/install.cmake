@@ -19,15 +19,15 @@ endforeach()
 install(FILES packaging/systemd/hexad-etcd.target DESTINATION lib/systemd/system COMPONENT hexad)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/hexad)
-foreach(layer runtime protocol metadata volume)
+foreach(layer runtime protocol rpc metadata volume)
   set_target_properties(hexad_${layer} PROPERTIES EXPORT_NAME ${layer})
   target_compile_features(hexad_${layer} INTERFACE cxx_std_20)
   install(TARGETS hexad_${layer} EXPORT hexad COMPONENT library INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/hexad)
 endforeach()
-install(DIRECTORY src/runtime src/protocol src/metadata
+install(DIRECTORY src/runtime src/protocol src/rpc src/metadata
                   ${HEXAD_GENERATED_DIRECTORY}/protocol ${HEXAD_GENERATED_DIRECTORY}/metadata
         DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/hexad COMPONENT library
-        FILES_MATCHING PATTERN "*.h" PATTERN system EXCLUDE)
+        FILES_MATCHING PATTERN "*.h" PATTERN host EXCLUDE PATTERN system EXCLUDE)
 install(FILES src/volume/cluster_volume.h src/volume/volume.h src/volume/volume_options.h
         DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/hexad/volume COMPONENT library)
 install(EXPORT hexad NAMESPACE hexad:: FILE hexad-targets.cmake DESTINATION ${package_directory} COMPONENT library)

@@ -3,6 +3,7 @@
 clang-tidy spends most of its time matching library headers, once for each translation unit. Sources with the same
 compiler flags are therefore concatenated into batches. A source whose file-local names conflict with another's moves
 to a separate batch, and a source with a finding is analyzed again alone, so findings refer to the real file.
+A source that has passed is not analyzed again until it, a header that it includes, its flags or the checks change.
 See journal/test_time.md.
 """
 
@@ -11,8 +12,11 @@ import bisect
 import collections
 import concurrent.futures
 import dataclasses
+import functools
+import hashlib
 import itertools
 import json
+import os
 import re
 import shlex
 import subprocess
@@ -24,6 +28,7 @@ MAX_BATCH_SOURCE_COUNT = 16
 ERROR_LOCATION = re.compile(r"^(\S+):(\d+):\d+: (?:fatal )?error: ", re.MULTILINE)
 # clang-tidy requires at least one check. With this inexpensive one, a run costs little more than parsing.
 PARSE_ONLY_OPTION = "--checks=-*,modernize-use-override"
+CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "hexad" / "clang-tidy"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,14 +48,44 @@ class Result:
     failed_sources: list[Path]  # Empty if an error is in a header or has no location.
 
 
-def load_batches(build_directory: Path) -> list[Batch]:
-    """Returns the sources of compile_commands.json, other than generated ones, with the largest batch first."""
-    sources_by_flags = collections.defaultdict(list)
+@functools.cache
+def hash_file(path: str) -> bytes:
+    return hashlib.sha256(Path(path).read_bytes()).digest()
+
+
+def load_dependencies(build_directory: Path) -> dict[str, list[str]]:
+    """Returns, by the path of each object file, the paths of the files that the compiler read for it."""
+    output = subprocess.check_output(["ninja", "-C", build_directory, "-t", "deps"], text=True)
+    blocks = [block.splitlines() for block in output.split("\n\n") if block.strip()]
+    return {lines[0].split(":")[0]: [os.path.join(build_directory, line.strip()) for line in lines[1:]]
+            for lines in blocks}
+
+
+def load_unchecked_sources(build_directory: Path) -> dict[Path, tuple[tuple[str, ...], Path]]:
+    """Returns the compiler flags and the cache entry of each handwritten source whose cache entry does not exist."""
+    dependencies = load_dependencies(build_directory)
+    version = subprocess.check_output(["clang-tidy-19", "--version"])
+    sources = {}
     for entry in json.loads((build_directory / "compile_commands.json").read_text()):
         source = Path(entry["file"])
-        if not source.is_relative_to(build_directory):
-            arguments = shlex.split(entry["command"])
-            sources_by_flags[tuple(arguments[1:arguments.index("-o")])].append(source)
+        if source.is_relative_to(build_directory):
+            continue
+        arguments = shlex.split(entry["command"])
+        output_index = arguments.index("-o")
+        flags = tuple(arguments[1:output_index])
+        digest = hashlib.sha256(version + " ".join(flags).replace(str(Path.cwd()), "").encode())
+        for path in [".clang-tidy", str(source), *dependencies[arguments[output_index + 1]]]:
+            digest.update(hash_file(path))
+        if not (cache_entry := CACHE_DIRECTORY / digest.hexdigest()).exists():
+            sources[source] = (flags, cache_entry)
+    return sources
+
+
+def create_batches(build_directory: Path, flags_by_source: dict[Path, tuple[str, ...]]) -> list[Batch]:
+    """Returns the largest batch first."""
+    sources_by_flags = collections.defaultdict(list)
+    for source, flags in flags_by_source.items():
+        sources_by_flags[flags].append(source)
     batches = [
         Batch(build_directory, flags, sources[start:start + MAX_BATCH_SOURCE_COUNT])
         for flags, sources in sources_by_flags.items()
@@ -105,12 +140,20 @@ def main() -> int:
     parser.add_argument("build_directory", type=Path)
     parser.add_argument("--jobs", type=int, default=1)
     arguments = parser.parse_args()
+    build_directory = arguments.build_directory.resolve()
+    sources = load_unchecked_sources(build_directory)
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    findings = []
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
-        partitions = executor.map(separate_conflicts, load_batches(arguments.build_directory.resolve()))
+        flags_by_source = {source: flags for source, (flags, _) in sources.items()}
+        partitions = executor.map(separate_conflicts, create_batches(build_directory, flags_by_source))
         batches = list(itertools.chain.from_iterable(partitions))
-        findings = list(itertools.chain.from_iterable(executor.map(collect_findings, batches)))
-    source_count = sum(len(batch.sources) for batch in batches)
-    print(*findings, f"clang-tidy: {source_count} sources in {len(batches)} batches, {len(findings)} failed", sep="\n")
+        for batch, batch_findings in zip(batches, executor.map(collect_findings, batches)):
+            findings += batch_findings
+            if not batch_findings:
+                for source in batch.sources:
+                    sources[source][1].touch()
+    print(*findings, f"clang-tidy: {len(sources)} sources in {len(batches)} batches, {len(findings)} failed", sep="\n")
     return 1 if findings else 0
 
 

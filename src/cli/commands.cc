@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "cli/common/units.h"
+#include "runtime/host/units.h"
 
 namespace hexad::cli {
 
@@ -23,11 +23,6 @@ CLI::App& AddClientCommand(CLI::App& parent, const std::string& name, const std:
   return AddClusterCommand(parent, name, description, [action = std::move(action)](const ClusterDirectory& cluster) {
     RunClientAction(cluster, action);
   });
-}
-
-void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action) {
-  SystemEnvironment& environment = cluster.GetAdminDirectory().CreateEnvironment({.max_spin_duration = 0s});
-  environment.RunFiber([&] { action(cluster, *new ClusterClient(environment, cluster.GetConfig(), "")); });
 }
 
 CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description) {

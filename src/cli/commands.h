@@ -7,8 +7,8 @@
 #include <functional>
 #include <string>
 
-#include "cli/admin/cluster_client.h"
-#include "cli/config/cluster_directory.h"
+#include "config/cluster_directory.h"
+#include "daemon/admin/cluster_client.h"
 
 namespace hexad::cli {
 
@@ -24,7 +24,6 @@ void AddLocalCommands(CLI::App& app);
 void AddDsnCommand(CLI::App& parent);
 
 using ClusterAction = std::function<void(const ClusterDirectory&)>;
-using ClientAction = std::function<void(const ClusterDirectory&, ClusterClient&)>;
 
 // Adds a subcommand that loads the cluster named by --dir, and runs `action`.
 CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std::string& description,
@@ -32,7 +31,6 @@ CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std
 // The same, for an action that runs in a fiber and connects to the cluster as its operator.
 CLI::App& AddClientCommand(CLI::App& parent, const std::string& name, const std::string& description,
                            ClientAction action);
-void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action);
 
 // Adds a subcommand that only groups others.
 CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description);

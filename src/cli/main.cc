@@ -2,9 +2,9 @@
 
 #include <exception>
 
-#include "cli/bench/bench_command.h"
+#include "cli/bench_command.h"
 #include "cli/commands.h"
-#include "cli/common/command_error.h"
+#include "runtime/host/command_error.h"
 
 namespace hexad::cli {
 namespace {

@@ -3,8 +3,19 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS status_page.html)
 configure_file(status_page_html.h.in ${HEXAD_GENERATED_DIRECTORY}/controller/status_page_html.h @ONLY)
 
 hexad_add_library(controller
-  SOURCES cluster_state.cc cluster_status.cc controller.cc leadership.cc membership_change.cc node_monitor.cc
-          placement.cc reconciler.cc segment_health.cc segment_planner.cc server_monitor.cc status_page.cc
-          volume_planner.cc
+  SOURCES
+    cluster_state.cc
+    cluster_status.cc
+    controller.cc
+    leadership.cc
+    membership_change.cc
+    node_monitor.cc
+    placement.cc
+    reconciler.cc
+    segment_health.cc
+    segment_planner.cc
+    server_monitor.cc
+    status_page.cc
+    volume_planner.cc
   PROTOS controller.proto
   LIBRARIES hexad_metadata)

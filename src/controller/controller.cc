@@ -5,7 +5,7 @@
 #include "controller/cluster_status.h"
 #include "controller/reconciler.h"
 #include "controller/status_page.h"
-#include "protocol/rpc_server.h"
+#include "rpc/rpc_server.h"
 #include "runtime/fiber.h"
 
 namespace hexad::controller {

@@ -9,7 +9,7 @@
 #include "controller/cluster_state.h"
 #include "controller/controller_options.h"
 #include "controller/membership_change.h"
-#include "protocol/rpc_client.h"
+#include "rpc/rpc_client.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::controller {

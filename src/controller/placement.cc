@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "controller/segment_health.h"
-#include "protocol/relay_format.h"
+#include "rpc/relay_format.h"
 
 namespace hexad::controller {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "controller/cluster_state.h"
 #include "controller/controller_options.h"
-#include "protocol/rpc_client.h"
 #include "protocol/server.pb.h"
+#include "rpc/rpc_client.h"
 
 namespace hexad::controller {
 

@@ -1,8 +1,37 @@
 hexad_add_library(engine
-  SOURCES atomic_write.cc buffer_pool.cc committer.cc deferred_locks.cc engine.cc entry_sorter.cc frame_pool.cc
-          key_prefetcher.cc lock_reservation.cc lock_wait.cc maintenance_worker.cc node.cc node_edits.cc
-          node_merger.cc overflow.cc page_allocator.cc prewriter.cc row_locks.cc session_transaction.cc
-          snapshot_manager.cc snapshot_reader.cc stamp_reset_log.cc transaction_cursor.cc tree_cursor.cc
-          tree_directory.cc tree_loader.cc tree_locks.cc tree_planner.cc tree_search.cc tree_writer.cc undo_log.cc
-          verifier.cc write_set.cc yield_pacer.cc
+  SOURCES
+    engine.cc
+    btree/committer.cc
+    btree/node.cc
+    btree/node_edits.cc
+    btree/overflow.cc
+    btree/snapshot_reader.cc
+    btree/stamp_reset_log.cc
+    btree/tree_cursor.cc
+    btree/tree_directory.cc
+    btree/tree_planner.cc
+    btree/tree_search.cc
+    btree/tree_writer.cc
+    bulk/entry_sorter.cc
+    bulk/prewriter.cc
+    bulk/tree_loader.cc
+    cache/atomic_write.cc
+    cache/buffer_pool.cc
+    cache/frame_pool.cc
+    cache/page_allocator.cc
+    cache/snapshot_manager.cc
+    cache/undo_log.cc
+    locks/lock_reservation.cc
+    locks/lock_wait.cc
+    locks/row_locks.cc
+    locks/tree_locks.cc
+    maintenance/maintenance_worker.cc
+    maintenance/node_merger.cc
+    maintenance/verifier.cc
+    transaction/deferred_locks.cc
+    transaction/key_prefetcher.cc
+    transaction/session_transaction.cc
+    transaction/transaction_cursor.cc
+    transaction/write_set.cc
+    transaction/yield_pacer.cc
   LIBRARIES hexad_volume)

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "engine/error.h"
-#include "engine/maintenance_worker.h"
-#include "engine/session_transaction.h"
-#include "engine/verifier.h"
+#include "engine/maintenance/maintenance_worker.h"
+#include "engine/maintenance/verifier.h"
+#include "engine/transaction/session_transaction.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 

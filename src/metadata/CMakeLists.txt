@@ -1,5 +1,9 @@
 hexad_add_library(metadata
-  SOURCES cluster_store.cc etcd_client.cc etcd_gateway.cc node_records.cc
+  SOURCES
+    cluster_store.cc
+    etcd_client.cc
+    etcd_gateway.cc
+    node_records.cc
   PROTOS records.proto
-  LIBRARIES hexad_protocol)
+  LIBRARIES hexad_rpc)
 target_link_libraries(hexad_metadata PRIVATE nlohmann_json::nlohmann_json)

@@ -1,6 +1,18 @@
 find_package(ICU REQUIRED COMPONENTS uc)
 
 hexad_add_library(server
-  SOURCES client_channel.cc connection.cc frontend.cc handshake.cc loop_balancer.cc message_reader.cc message_writer.cc
-          output_queue.cc parameters.cc query_processor.cc scram.cc server.cc user_cache.cc
+  SOURCES
+    client_channel.cc
+    connection.cc
+    frontend.cc
+    handshake.cc
+    loop_balancer.cc
+    message_reader.cc
+    message_writer.cc
+    output_queue.cc
+    parameters.cc
+    query_processor.cc
+    scram.cc
+    server.cc
+    user_cache.cc
   LIBRARIES hexad_sql absl::cleanup absl::strings ICU::uc OpenSSL::Crypto)

@@ -1,7 +1,31 @@
 hexad_add_library(storage
-  SOURCES append_stream.cc catch_up_throttle.cc chunk_chain.cc chunk_indexer.cc copy_store.cc disk_io.cc file_remover.cc
-          gossip.cc manifest.cc materializer.cc membership_follower.cc page_file.cc page_image.cc page_reader.cc
-          page_store.cc page_transfer.cc peer_directory.cc peer_service.cc redo_block_pool.cc redo_index.cc scrubber.cc
-          startup.cc storage_node.cc storage_options.cc volume_service.cc wal.cc wal_format.cc
+  SOURCES
+    disk_io.cc
+    file_remover.cc
+    startup.cc
+    storage_node.cc
+    storage_options.cc
+    copy/chunk_chain.cc
+    copy/chunk_indexer.cc
+    copy/copy_store.cc
+    copy/manifest.cc
+    copy/membership_follower.cc
+    copy/redo_block_pool.cc
+    copy/redo_index.cc
+    pages/materializer.cc
+    pages/page_builder.cc
+    pages/page_file.cc
+    pages/page_image.cc
+    pages/page_store.cc
+    repair/catch_up_throttle.cc
+    repair/gossip.cc
+    repair/page_transfer.cc
+    repair/peer_directory.cc
+    repair/scrubber.cc
+    service/append_receiver.cc
+    service/peer_service.cc
+    service/volume_service.cc
+    wal/wal.cc
+    wal/wal_format.cc
   PROTOS manifest.proto peer.proto
   LIBRARIES hexad_metadata)

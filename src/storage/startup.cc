@@ -7,7 +7,7 @@
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
-#include "storage/manifest.h"
+#include "storage/copy/manifest.h"
 
 namespace hexad::storage {
 namespace {

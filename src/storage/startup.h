@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "metadata/cluster_store.h"
-#include "storage/copy_store.h"
+#include "storage/copy/copy_store.h"
 
 namespace hexad::storage {
 

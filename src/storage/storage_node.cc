@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "protocol/relay_server.h"
+#include "rpc/relay_server.h"
 #include "runtime/fiber.h"
-#include "storage/append_stream.h"
-#include "storage/chunk_indexer.h"
-#include "storage/peer_service.h"
-#include "storage/scrubber.h"
+#include "storage/copy/chunk_indexer.h"
+#include "storage/repair/scrubber.h"
+#include "storage/service/append_receiver.h"
+#include "storage/service/peer_service.h"
+#include "storage/service/volume_service.h"
 #include "storage/startup.h"
-#include "storage/volume_service.h"
 
 namespace hexad::storage {
 
@@ -50,7 +50,7 @@ class StorageNode::Components {
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
-      return AppendStream(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
+      return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
     });
     server_.HandleStreams<pb::OpenRelay>([this](const pb::OpenRelay& request, Channel& channel) {
       return ServeRelay(environment_.GetNetwork(), request, channel);

@@ -1,6 +1,25 @@
 hexad_add_library(volume
-  SOURCES append_stream.cc availability.cc cluster_volume.cc copy_verifier.cc durability_tracker.cc election.cc
-          lease_keeper.cc log_writer.cc lsn_watermark.cc metadata_poller.cc page_reader.cc read_point.cc recovery.cc
-          redo_backlog.cc redo_buffer.cc redo_follower.cc redo_publisher.cc relay_group.cc tail_analysis.cc topology.cc volume_metrics.cc
-          writer_term.cc
+  SOURCES
+    cluster_volume.cc
+    lsn_watermark.cc
+    metadata_poller.cc
+    topology.cc
+    volume_metrics.cc
+    failover/election.cc
+    failover/lease_keeper.cc
+    failover/recovery.cc
+    failover/tail_analysis.cc
+    failover/writer_term.cc
+    reader/copy_verifier.cc
+    reader/page_reader.cc
+    replica/redo_backlog.cc
+    replica/redo_follower.cc
+    replica/redo_publisher.cc
+    writer/append_stream.cc
+    writer/availability.cc
+    writer/durability_tracker.cc
+    writer/log_writer.cc
+    writer/read_point.cc
+    writer/redo_buffer.cc
+    writer/relay_group.cc
   LIBRARIES hexad_metadata)

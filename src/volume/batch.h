@@ -13,13 +13,13 @@ namespace hexad::volume {
 
 // A sealed range of the log: one chunk for each segment that it touches. Immutable once shared.
 struct Batch {
-  struct ChunkLocation {
+  struct ChunkRange {
     SegmentId segment;
     uint32_t offset;
     uint32_t size;
   };
 
-  [[nodiscard]] std::string_view GetChunk(const ChunkLocation& location) const {
+  [[nodiscard]] std::string_view GetChunk(const ChunkRange& location) const {
     return std::string_view(encoded_chunks).substr(location.offset, location.size);
   }
 
@@ -31,7 +31,7 @@ struct Batch {
   // What it counts for in RedoBuffer's limit.
   size_t record_bytes = 0;
   std::string encoded_chunks;
-  std::vector<ChunkLocation> chunks;
+  std::vector<ChunkRange> chunks;
 };
 
 using BatchPointer = std::shared_ptr<const Batch>;

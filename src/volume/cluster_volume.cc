@@ -3,13 +3,13 @@
 #include <atomic>
 #include <optional>
 
-#include "protocol/rpc_server.h"
+#include "rpc/rpc_server.h"
 #include "runtime/fiber.h"
-#include "volume/election.h"
-#include "volume/page_reader.h"
-#include "volume/redo_follower.h"
+#include "volume/failover/election.h"
+#include "volume/failover/writer_term.h"
+#include "volume/reader/page_reader.h"
+#include "volume/replica/redo_follower.h"
 #include "volume/volume_metrics.h"
-#include "volume/writer_term.h"
 
 namespace hexad::volume {
 namespace {

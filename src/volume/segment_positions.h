@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/page.h"
-#include "runtime/spinning_lock.h"
+#include "runtime/spin_lock.h"
 
 namespace hexad::volume {
 

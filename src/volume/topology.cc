@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/relay_format.h"
-#include "runtime/spinning_lock.h"
+#include "rpc/relay_format.h"
+#include "runtime/spin_lock.h"
 
 namespace hexad::volume {
 

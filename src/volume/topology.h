@@ -9,7 +9,7 @@
 #include "metadata/cluster_store.h"
 #include "protocol/page.h"
 #include "protocol/quorum.h"
-#include "protocol/rpc_client.h"
+#include "rpc/rpc_client.h"
 
 namespace hexad::volume {
 

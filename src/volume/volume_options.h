@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <string>
 
-#include "protocol/relay_format.h"
+#include "rpc/relay_format.h"
 #include "runtime/clock.h"
 
 namespace hexad::volume {

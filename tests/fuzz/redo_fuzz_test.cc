@@ -7,11 +7,11 @@
 
 #include "fuzz/fuzzer.h"
 #include "protocol/append_frame.h"
-#include "protocol/channel.h"
 #include "protocol/chunk.h"
 #include "protocol/encoding.h"
 #include "protocol/redo_operations.h"
 #include "protocol/slotted_page.h"
+#include "rpc/channel.h"
 
 namespace hexad {
 namespace {

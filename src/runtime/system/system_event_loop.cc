@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "runtime/check.h"
-#include "runtime/spinning_lock.h"
+#include "runtime/spin_lock.h"
 
 namespace hexad {
 namespace {

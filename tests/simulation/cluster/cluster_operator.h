@@ -6,9 +6,9 @@
 #include <set>
 #include <string>
 
-#include "protocol/rpc_client.h"
 #include "protocol/server.pb.h"
 #include "protocol/storage.pb.h"
+#include "rpc/rpc_client.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace hexad::simulation {

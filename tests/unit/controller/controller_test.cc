@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <random>
 
-#include "protocol/relay_format.h"
+#include "rpc/relay_format.h"
 #include "unit/controller/fake_cluster.h"
 
 namespace hexad::controller {

@@ -6,8 +6,8 @@
 
 #include "metadata/keys.h"
 #include "protocol/quorum.h"
-#include "protocol/rpc_client.h"
-#include "protocol/rpc_server.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
 
 namespace hexad::controller {
 namespace {

@@ -3,8 +3,15 @@ target_include_directories(hexad_memory_volume PUBLIC ${PROJECT_SOURCE_DIR}/test
 target_link_libraries(hexad_memory_volume PUBLIC hexad_protocol)
 
 hexad_add_test(engine_test
-  SOURCES bulk_load_test.cc lock_test.cc model_test.cc redo_operations_test.cc replica_test.cc space_test.cc stress_test.cc
-          test_database.cc transaction_test.cc
+  SOURCES
+    test_database.cc
+    bulk/bulk_load_test.cc
+    cache/replica_test.cc
+    locks/lock_test.cc
+    maintenance/space_test.cc
+    transaction/model_test.cc
+    transaction/stress_test.cc
+    transaction/transaction_test.cc
   LIBRARIES hexad_engine hexad_memory_volume hexad_simulation)
 
 add_executable(ledger_benchmark ledger_benchmark.cc)

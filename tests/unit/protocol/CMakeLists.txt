@@ -1,1 +1,6 @@
-hexad_add_test(protocol_test SOURCES chunk_test.cc quorum_test.cc rpc_test.cc LIBRARIES hexad_protocol hexad_simulation)
+hexad_add_test(protocol_test
+  SOURCES
+    chunk_test.cc
+    quorum_test.cc
+    redo_operations_test.cc
+  LIBRARIES hexad_protocol hexad_simulation)

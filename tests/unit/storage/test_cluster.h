@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "metadata/cluster_store.h"
-#include "protocol/rpc_client.h"
 #include "protocol/storage.pb.h"
+#include "rpc/rpc_client.h"
 #include "simulation/simulator.h"
 #include "simulation/small_storage_options.h"
 #include "storage/storage_node.h"

@@ -1,3 +1,7 @@
 hexad_add_test(volume_test
-  SOURCES availability_test.cc durability_tracker_test.cc read_point_test.cc tail_analysis_test.cc
+  SOURCES
+    failover/tail_analysis_test.cc
+    writer/availability_test.cc
+    writer/durability_tracker_test.cc
+    writer/read_point_test.cc
   LIBRARIES hexad_simulation hexad_volume)

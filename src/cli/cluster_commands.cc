@@ -1,0 +1,156 @@
+// Commands that concern the cluster as a whole.
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "daemon/admin/status_report.h"
+#include "daemon/admin/switchover.h"
+#include "protocol/lsn.h"
+#include "runtime/certificates.h"
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/progress.h"
+#include "runtime/synchronization.h"
+
+namespace hexad::cli {
+namespace {
+
+// Lets `hexad COMMAND PATH` stand for `hexad COMMAND --dir PATH`.
+void AcceptPositionalLocation(CLI::App& command) {
+  CLI::Option* directory_option = command.get_option("--dir");
+  const auto forward_location = [directory_option](const std::string& location) {
+    directory_option->clear();
+    directory_option->add_result(location)->run_callback();
+  };
+  command.add_option_function<std::string>("CLUSTER_FILE", forward_location, "The same as --dir");
+}
+
+void InitializeCluster(const ClusterDirectory& cluster) {
+  cluster.Initialize();
+  for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+  fmt::print("Copy each directory in {} to its host, and run the command there:\n",
+             cluster.GetFile().parent_path().string());
+  for (const ProcessConfig& process : cluster.GetConfig().processes) {
+    fmt::print("  {:15}  hexad {} --dir {}\n", process.host, GetKindName(process.kind), process.name);
+  }
+  fmt::print("Keep the directory admin secret and backed up. It holds the password of the user {}.\n",
+             kInitialUserName);
+}
+
+void AddStatusCommand(CLI::App& app) {
+  struct Options {
+    bool print_json = false;
+    bool list_all_nodes = false;
+    int wait_seconds = 0;
+  };
+  const auto options = std::make_shared<Options>();
+  const auto print_status = [options](const ClusterDirectory&, ClusterClient& client) {
+    const std::chrono::seconds timeout(options->wait_seconds);
+    const std::string problem = timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout) : "";
+    const StatusReport report = FetchStatusReport(client, /*include_segments=*/options->print_json);
+    fmt::print("{}", options->print_json ? ConvertStatusToJson(report).dump(2) + "\n"
+                                         : FormatStatusText(report, options->list_all_nodes));
+    if (!problem.empty()) throw CommandError("not healthy after {} s: {}", options->wait_seconds, problem);
+  };
+  CLI::App& command = AddClientCommand(app, "status", "Show the cluster's health", print_status);
+  command.add_flag("--json", options->print_json, "Print everything, each copy included, as JSON");
+  command.add_flag("--nodes", options->list_all_nodes, "List healthy storage nodes too");
+  command.add_option("--wait", options->wait_seconds, "First wait for full health, and fail if it takes longer")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(1, 86'400));
+  AcceptPositionalLocation(command);
+}
+
+void VerifyCluster(const ClusterDirectory&, ClusterClient& client) {
+  const ProcessConfig& writer = client.GetConfig().GetProcess(ProcessKind::kServer, client.FetchWriterStatus().name());
+  absl::StatusOr<pb::VerifyReply> result;
+  Event completion;
+  Spawn([&] {
+    // The duration grows with the volume. The connection fails by itself if the writer does.
+    result = client.GetRpcClient(writer).Call<pb::VerifyReply>(pb::VerifyRequest(), GetTime() + std::chrono::days(7));
+    completion.Notify();
+  });
+  for (ProgressReporter progress; !completion.Wait(GetTime() + 1s);) {
+    progress.Report(writer.name + " is comparing the copies and checking the B-trees");
+  }
+  if (absl::IsDataLoss(result.status())) throw CommandError("verification FAILED: {}", GetMessage(result.status()));
+  const pb::VerifyReply reply = GetValueOrThrow(std::move(result), "complete the verification");
+  std::string position = fmt::format("at LSN {}", Lsn::FromValue(reply.snapshot_lsn()));
+  if (reply.last_snapshot_lsn() > reply.snapshot_lsn()) {
+    position = fmt::format("at one LSN for each range of pages, from {} to {}", Lsn::FromValue(reply.snapshot_lsn()),
+                           Lsn::FromValue(reply.last_snapshot_lsn()));
+  }
+  fmt::print("OK: {} pages in {} segments are identical on all {} copies {}\n{}\n", reply.page_count(),
+             reply.segment_count(), reply.copy_count(), position, reply.engine_summary());
+}
+
+void SwitchOver(ClusterClient& client, const std::string& requested_name) {
+  const pb::ServerStatus writer = client.FetchWriterStatus();
+  std::optional<std::string> name = requested_name;
+  if (requested_name.empty()) {
+    WaitForPrecondition([&] {
+      name = ChooseSuccessor(client, writer);
+      return name ? "" : "no replica is attached to the writer " + writer.name();
+    });
+  }
+  const ProcessConfig& successor = client.GetConfig().GetProcess(ProcessKind::kServer, *name);
+  if (successor.name != writer.name()) {
+    WaitForPrecondition([&] {
+      const std::string role = client.FetchServerStatus(successor).role();
+      return role == "replica" ? "" : fmt::format("--to: expected a replica, but the role of {} is {}", *name, role);
+    });
+    SwitchWriter(client, writer, successor, GetTime() + 30s);
+  }
+  fmt::print("{} is the writer\n", successor.name);
+}
+
+void AddSwitchoverCommand(CLI::App& app) {
+  const auto successor = std::make_shared<std::string>();
+  AddClientCommand(app, "switchover", "Hand the writer role to a replica",
+                   [successor](const ClusterDirectory&, ClusterClient& client) { SwitchOver(client, *successor); })
+      .add_option("--to", *successor, "The new writer; by default a replica in the writer's site");
+}
+
+void AddCertificateCommands(CLI::App& app) {
+  const auto day_count = std::make_shared<int>(kDefaultCertificateValidity.count());
+  const auto renew_certificates = [day_count](const ClusterDirectory& cluster) {
+    cluster.RenewCertificates(std::chrono::days(*day_count));
+    fmt::print("Renewed {} certificates for {} days. A running process loads its new credentials.pem by itself{}.\n",
+               cluster.GetConfig().processes.size() + 1, *day_count,
+               cluster.GetConfig().is_local ? "" : ", once you have copied it to its host");
+  };
+  CLI::App& group = AddCommandGroup(app, "certificates", "Manage TLS certificates");
+  AddClusterCommand(group, "renew", "Issue a new key and certificate for every process", renew_certificates)
+      .add_option("--days", *day_count, "The validity")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 3650));
+}
+
+}  // namespace
+
+void AddDsnCommand(CLI::App& parent) {
+  const auto server_name = std::make_shared<std::string>();
+  const auto print_dsn = [server_name](const ClusterDirectory& cluster) {
+    const ProcessConfig* server =
+        server_name->empty() ? nullptr : &cluster.GetConfig().GetProcess(ProcessKind::kServer, *server_name);
+    fmt::print("{}\n", cluster.FormatDsn(server));
+  };
+  AddClusterCommand(parent, "dsn", "Print a libpq connection string, password included", print_dsn)
+      .add_option("--server", *server_name, "Connect to this server instead of finding the writer");
+}
+
+void AddClusterCommands(CLI::App& app) {
+  AcceptPositionalLocation(AddClusterCommand(
+      app, "init", "Generate certificates, passwords and a directory for each process from a cluster file",
+      InitializeCluster));
+  AddDsnCommand(app);
+  AddStatusCommand(app);
+  AcceptPositionalLocation(
+      AddClientCommand(app, "verify", "Compare every copy of every page, and check the B-trees", VerifyCluster));
+  AddSwitchoverCommand(app);
+  AddCertificateCommands(app);
+}
+
+}  // namespace hexad::cli

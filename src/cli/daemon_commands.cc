@@ -1,0 +1,28 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "daemon/daemon.h"
+
+namespace hexad::cli {
+namespace {
+
+void AddDaemonCommand(CLI::App& app, ProcessKind kind, const std::string& description) {
+  const auto directory = std::make_shared<std::string>();
+  app.add_subcommand(std::string(GetKindName(kind)), description)
+      ->group("Processes")
+      ->callback([kind, directory] { RunDaemon(kind, {std::filesystem::absolute(*directory)}); })
+      ->add_option("--dir", *directory, "The process's directory, written by `hexad init`")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+}
+
+}  // namespace
+
+void AddDaemonCommands(CLI::App& app) {
+  AddDaemonCommand(app, ProcessKind::kEtcd, "Run an etcd member");
+  AddDaemonCommand(app, ProcessKind::kStorage, "Run a storage node");
+  AddDaemonCommand(app, ProcessKind::kController, "Run a controller");
+  AddDaemonCommand(app, ProcessKind::kServer, "Run a database server");
+}
+
+}  // namespace hexad::cli

@@ -1,0 +1,149 @@
+// `hexad local`: a whole cluster on this machine, and faults to inject into it.
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <memory>
+
+#include "cli/commands.h"
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "tools/local/local_cluster.h"
+#include "tools/local/local_up.h"
+
+namespace hexad::cli {
+namespace {
+
+enum class TargetEffect { kFault, kRestore };
+using TargetAction = std::function<void(const LocalCluster&, const ProcessList&)>;
+
+// A paused or killed writer does not reply, but etcd still names it until another server takes over.
+std::string FindWriterName(const ClusterDirectory& cluster) {
+  std::string name;
+  RunClientAction(cluster, [&name](const ClusterDirectory&, ClusterClient& client) {
+    const absl::StatusOr<metadata::VolumeView> view = client.GetStore().ReadVolume(0, GetTime() + 2s);
+    const bool has_writer = view.ok() && view->volume && !view->volume->writer().empty();
+    name = has_writer ? view->volume->writer() : client.FetchWriterStatus().name();
+  });
+  return name;
+}
+
+// After `kill writer`, `start writer` means the same process, although another has taken over the role.
+std::string ResolveWriterTarget(const ClusterDirectory& cluster, TargetEffect effect) {
+  const Path file = cluster.GetFile().parent_path() / "faulted_writer.txt";
+  if (effect == TargetEffect::kRestore)
+    return std::filesystem::exists(file) ? ReadFirstLine(file) : FindWriterName(cluster);
+  std::string name = FindWriterName(cluster);
+  // Not synced, which would delay the fault.
+  std::ofstream(file) << name << '\n';
+  return name;
+}
+
+ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::string> targets, TargetEffect effect) {
+  if (std::ranges::count(targets, "writer") > 0)
+    std::ranges::replace(targets, "writer", ResolveWriterTarget(cluster, effect));
+  const auto is_match = [](const std::string& target, const ProcessConfig& process) {
+    return target == "all" || target == process.name || target == "site-" + process.site ||
+           target == GetKindName(process.kind);
+  };
+  const std::vector<ProcessConfig>& processes = cluster.GetConfig().processes;
+  for (const std::string& target : targets) {
+    if (std::ranges::none_of(processes, std::bind_front(is_match, target))) {
+      throw CommandError(
+          "TARGET: expected a process such as storage-a1, a kind such as etcd, a site such as site-a, writer or all; "
+          "got {:?}",
+          target);
+    }
+  }
+  ProcessList matches;
+  for (const ProcessConfig& process : processes) {
+    if (std::ranges::any_of(targets, [&](const std::string& target) { return is_match(target, process); })) {
+      matches.push_back(&process);
+    }
+  }
+  return matches;
+}
+
+void AddTargetCommand(CLI::App& group, const std::string& name, const std::string& description, TargetAction action,
+                      TargetEffect effect = TargetEffect::kFault) {
+  const auto targets = std::make_shared<std::vector<std::string>>();
+  AddClusterCommand(group, name, description,
+                    [targets, effect, action = std::move(action)](const ClusterDirectory& cluster) {
+                      action(LocalCluster(cluster), ResolveTargets(cluster, *targets, effect));
+                    })
+      .add_option("TARGET", *targets, "A process (storage-a1), a kind (etcd), a site (site-a), writer or all")
+      ->required();
+}
+
+void AddUpCommand(CLI::App& group) {
+  const auto options = std::make_shared<LocalUpOptions>();
+  CLI::App& up = *group.add_subcommand("up", "Create or restart a cluster, and wait until it accepts commits");
+  up.add_option("--dir", options->directory, "The cluster's directory")
+      ->type_name("PATH")
+      ->envname("HEXAD_DIR")
+      ->required();
+  up.add_option("--nodes-per-site", options->nodes_per_site, "Storage nodes in each site [4]")
+      ->check(CLI::Range(2, 1000));
+  up.add_option("--replicas", options->replica_count, "Servers besides the writer [5]")->check(CLI::Range(0, 15));
+  up.add_option("--segment-size", options->segment_size, "The size of a segment [10GiB]")->check(CreateSizeValidator());
+  up.add_option("--segments", options->initial_segment_count, "The initial segment count [the storage node count]")
+      ->check(CLI::Range(1, 65'536));
+  up.add_option("--cache-size", options->cache_size, "Each server's page cache [a share of the memory]")
+      ->check(CreateSizeValidator());
+  up.add_option("--base-port", options->base_port, "The first port, and server-a1's client port [any free range]")
+      ->check(CLI::Range(1024, 65'535));
+  up.add_flag("--netns", options->use_namespaces, "Give each site a network namespace, for `partition`; needs root");
+  up.add_flag("--no-servers", options->omit_servers, "Leave the volume to another engine, built on the library");
+  up.add_option("--set", options->settings, "Set a key of the cluster file, such as storage.redo_memory=64MiB")
+      ->type_name("TABLE.KEY=VALUE");
+  up.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the writer [300]")
+      ->check(CLI::PositiveNumber);
+  up.callback([options] { RunLocalUp(*options); });
+}
+
+SiteNetwork GetNetwork(const ClusterDirectory& cluster) {
+  const LocalCluster local_cluster(cluster);
+  if (!local_cluster.GetNetwork()) throw CommandError("partitions need a cluster that was created with --netns");
+  return *local_cluster.GetNetwork();
+}
+
+void AddPartitionCommands(CLI::App& group) {
+  const auto site = std::make_shared<std::string>();
+  const auto partition_site = [site](const ClusterDirectory& cluster) {
+    constexpr std::string_view kPrefix = "site-";
+    GetNetwork(cluster).PartitionSite(site->starts_with(kPrefix) ? site->substr(kPrefix.size()) : *site);
+  };
+  AddClusterCommand(group, "partition", "Drop a site's traffic with the other sites", partition_site)
+      .add_option("SITE", *site, "a, b or c")
+      ->required();
+  AddClusterCommand(group, "heal", "End every partition", [](const ClusterDirectory& cluster) {
+    if (const LocalCluster local_cluster(cluster); local_cluster.GetNetwork())
+      local_cluster.GetNetwork()->HealPartitions();
+  });
+}
+
+TargetAction CreateSignalAction(int signal_number) {
+  return [signal_number](const LocalCluster& cluster, const ProcessList& processes) {
+    cluster.SignalProcesses(processes, signal_number);
+  };
+}
+
+}  // namespace
+
+void AddLocalCommands(CLI::App& app) {
+  CLI::App& group = AddCommandGroup(app, "local", "Run a whole cluster on this machine");
+  AddUpCommand(group);
+  AddClusterCommand(group, "down", "Stop every process, and keep the data",
+                    [](const ClusterDirectory& cluster) { LocalCluster(cluster).ShutDown(); });
+  AddDsnCommand(group);
+  AddTargetCommand(group, "start", "Start processes that are not running", &LocalCluster::StartProcesses,
+                   TargetEffect::kRestore);
+  AddTargetCommand(group, "stop", "Stop processes cleanly (SIGTERM)", &LocalCluster::StopProcesses);
+  AddTargetCommand(group, "kill", "Kill processes (SIGKILL)", &LocalCluster::KillProcesses);
+  AddTargetCommand(group, "wipe", "Kill processes and delete their data", &LocalCluster::WipeProcesses);
+  AddTargetCommand(group, "pause", "Pause processes (SIGSTOP)", CreateSignalAction(SIGSTOP));
+  AddTargetCommand(group, "resume", "Resume paused processes (SIGCONT)", CreateSignalAction(SIGCONT),
+                   TargetEffect::kRestore);
+  AddPartitionCommands(group);
+}
+
+}  // namespace hexad::cli

@@ -1,0 +1,227 @@
+// `hexad node` and `hexad copy`: which storage nodes the cluster has, and which copies they hold.
+#include <algorithm>
+#include <functional>
+#include <memory>
+
+#include "cli/commands.h"
+#include "daemon/admin/status_report.h"
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/progress.h"
+#include "tools/local/local_cluster.h"
+#include "tools/local/local_layout.h"
+
+namespace hexad::cli {
+namespace {
+
+using Node = pb::ClusterStatus::Node;
+
+struct NodeOptions {
+  std::string name;
+  std::string new_name;
+  std::string site;
+  std::string host;
+  std::optional<uint16_t> port;
+  std::optional<uint16_t> metrics_port;
+  std::string directory;
+  bool cancel_drain = false;
+  bool accept_risk = false;
+  uint32_t segment = 0;
+};
+
+// Polls until `describe_wait` returns an empty string, and reports its other results as progress. The cluster does
+// the work, so interrupting the command loses nothing.
+void WaitForController(ClusterClient& client, bool include_segments,
+                       const std::function<std::string(const pb::ClusterStatus&)>& describe_wait) {
+  for (ProgressReporter progress;; Sleep(4 * kPollPeriod)) {
+    const std::optional<pb::ClusterStatus> status = client.FetchControllerStatus(include_segments);
+    const std::string message = status ? describe_wait(*status) : "no controller replies";
+    if (message.empty()) return;
+    progress.Report(status && !status->repairs().empty() ? message + "; " + DescribeRepairs(*status) : message);
+  }
+}
+
+const Node* FindNode(const pb::ClusterStatus& status, const std::string& name) {
+  const auto node = std::ranges::find(status.nodes(), name, &Node::name);
+  return node == status.nodes().end() ? nullptr : &*node;
+}
+
+ClusterDirectory AddNode(const ClusterDirectory& cluster, const std::string& name, const std::string& site,
+                         const NodeOptions& options) {
+  const ClusterConfig& config = cluster.GetConfig();
+  toml::table table = config.is_local ? CreateLocalNodeTable(config, site) : toml::table();
+  if (!config.is_local && options.host.empty()) throw CommandError("--host is required");
+  table.insert_or_assign("name", name);
+  table.insert_or_assign("site", site);
+  if (!options.host.empty()) table.insert_or_assign("host", options.host);
+  if (options.port) table.insert_or_assign("port", *options.port);
+  if (options.metrics_port) table.insert_or_assign("metrics_port", *options.metrics_port);
+  if (!options.directory.empty()) table.insert_or_assign("directory", options.directory);
+
+  ClusterDirectory extended_cluster = cluster.AddProcess(ProcessKind::kStorage, table);
+  extended_cluster.Initialize();
+  const ProcessConfig& node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, name);
+  if (config.is_local) {
+    LocalCluster(extended_cluster).StartProcesses({&node});
+    fmt::print("Started {}\n", name);
+  } else {
+    PrintStartInstruction(extended_cluster, node);
+  }
+  return extended_cluster;
+}
+
+// Empty if the node's site has enough other nodes to take its copies.
+std::string DescribeDrainProblem(ClusterClient& client, const ProcessConfig& node) {
+  const std::optional<pb::ClusterStatus> status = client.FetchControllerStatus(/*include_segments=*/false);
+  if (!status) return "no controller replies; see `hexad status`";
+  const auto remaining_count = std::ranges::count_if(status->nodes(), [&node](const Node& other) {
+    return other.site() == node.site && other.name() != node.name && other.state() == "up" && !other.is_draining();
+  });
+  if (remaining_count >= 2) return "";
+  return fmt::format("draining {} needs 2 other live nodes in site {}, which has {}: add a node first", node.name,
+                     node.site, remaining_count);
+}
+
+void DrainNode(ClusterClient& client, const ProcessConfig& node) {
+  WaitForPrecondition([&] { return DescribeDrainProblem(client, node); });
+  ThrowIfError(client.GetStore().SetNodeDraining(node.name, true, GetTime() + kRequestTimeout), "drain " + node.name);
+  WaitForController(client, /*include_segments=*/false, [&node](const pb::ClusterStatus& status) -> std::string {
+    const Node* state = FindNode(status, node.name);
+    if (state == nullptr || !state->is_draining()) return "waiting for the controller to begin the drain";
+    const uint32_t copy_count = state->full_copy_count() + state->log_only_copy_count();
+    return copy_count == 0 ? "" : fmt::format("{} still has {} copies", node.name, copy_count);
+  });
+  fmt::print("{} has no copies\n", node.name);
+}
+
+void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
+  const absl::Status status = client.GetStore().RemoveNode(node.name, GetTime() + kRequestTimeout);
+  if (!absl::IsNotFound(status)) ThrowIfError(status, "remove " + node.name);
+  if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&node});
+  cluster.RemoveProcess(node).Initialize();
+  fmt::print("Removed {}{}\n", node.name,
+             cluster.GetConfig().is_local ? "" : ". Stop its process and disable its unit.");
+}
+
+void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const NodeOptions& options) {
+  const ProcessConfig& old_node = cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.name);
+  // An interrupted replacement has already added the new node.
+  const ClusterDirectory extended_cluster = cluster.GetConfig().FindProcess(options.new_name) != nullptr
+                                                ? ClusterDirectory::Load(cluster.GetFile())
+                                                : AddNode(cluster, options.new_name, old_node.site, options);
+  const ProcessConfig& new_node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.new_name);
+  if (new_node.name == old_node.name || new_node.site != old_node.site) {
+    throw CommandError("NEW_NAME: expected another node in site {}, got {}", old_node.site, new_node.name);
+  }
+  WaitForController(client, /*include_segments=*/false, [&new_node](const pb::ClusterStatus& status) {
+    const Node* state = FindNode(status, new_node.name);
+    return state != nullptr && state->state() == "up" ? "" : fmt::format("waiting for {} to start", new_node.name);
+  });
+  DrainNode(client, old_node);
+  RemoveNode(extended_cluster, client, old_node);
+}
+
+void VouchForNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node, bool accept_risk) {
+  if (!accept_risk) {
+    throw CommandError(
+        "vouching declares that the disk of {} has lost no synced write. If it was restored from a snapshot, or "
+        "ignored fsync, acknowledged commits may be lost permanently. To proceed, add --accept-risk-of-data-loss",
+        node.name);
+  }
+  ThrowIfError(client.GetStore().VouchForDisk(node.name, GetTime() + kRequestTimeout), "vouch for " + node.name);
+  if (!cluster.GetConfig().is_local) {
+    fmt::print("Now restart {}. Its copies then count in read quorums.\n", node.name);
+    return;
+  }
+  const LocalCluster local_cluster(cluster);
+  local_cluster.StopProcesses({&node});
+  local_cluster.StartProcesses({&node});
+  fmt::print("Restarted {}. Its copies now count in read quorums.\n", node.name);
+}
+
+uint64_t RequestCopyReplacement(ClusterClient& client, const pb::ReplaceCopyRequest& request) {
+  absl::Status error = absl::UnavailableError("no controller is active");
+  for (const TimePoint deadline = GetTime() + kRequestTimeout; GetTime() < deadline; Sleep(kPollPeriod)) {
+    const std::optional<pb::ClusterStatus> status = client.FetchControllerStatus(/*include_segments=*/false);
+    const ProcessConfig* controller = status ? client.GetConfig().FindProcess(status->active_controller()) : nullptr;
+    if (controller == nullptr) continue;
+    const auto reply = client.GetRpcClient(*controller).Call<pb::ReplaceCopyReply>(request, deadline);
+    if (reply.ok()) return reply->copy_id();
+    error = reply.status();
+    if (!absl::IsUnavailable(error)) break;
+  }
+  throw CommandError("cannot replace the copy: {}", GetMessage(error));
+}
+
+void ReplaceCopy(ClusterClient& client, uint32_t segment_id, const std::string& node) {
+  pb::ReplaceCopyRequest request;
+  request.set_segment(segment_id);
+  request.set_node(node);
+  const uint64_t copy_id = RequestCopyReplacement(client, request);
+  WaitForController(client, /*include_segments=*/true, [&](const pb::ClusterStatus& status) {
+    const auto segment = std::ranges::find(status.segments(), segment_id, &pb::ClusterStatus::Segment::id);
+    const bool is_gone = segment != status.segments().end() &&
+                         std::ranges::count(segment->copies(), copy_id, &pb::ClusterStatus::Copy::id) == 0;
+    return is_gone ? "" : fmt::format("segment {} still has its copy on {}", segment_id, node);
+  });
+  fmt::print("Moved the copy of segment {} off {}\n", segment_id, node);
+}
+
+void AddAddressOptions(CLI::App& command, NodeOptions& options) {
+  command.add_option("--host", options.host, "The new node's host; not needed in a local cluster");
+  command.add_option("--port", options.port, "Its port");
+  command.add_option("--metrics-port", options.metrics_port, "Its metrics port");
+  command.add_option("--directory", options.directory, "Its data directory");
+}
+
+void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& options) {
+  const auto get_node = [options](const ClusterDirectory& cluster) -> const ProcessConfig& {
+    return cluster.GetConfig().GetProcess(ProcessKind::kStorage, options->name);
+  };
+  CLI::App& add = AddClusterCommand(
+      group, "add", "Add a node to the cluster file; copies move to it once it runs",
+      [options](const ClusterDirectory& cluster) { AddNode(cluster, options->name, options->site, *options); });
+  CLI::App& drain = AddClientCommand(
+      group, "drain", "Move every copy off a node", [=](const ClusterDirectory& cluster, ClusterClient& client) {
+        const ProcessConfig& node = get_node(cluster);
+        if (!options->cancel_drain) return DrainNode(client, node);
+        ThrowIfError(client.GetStore().SetNodeDraining(node.name, false, GetTime() + kRequestTimeout),
+                     "cancel the drain");
+      });
+  CLI::App& remove = AddClientCommand(
+      group, "remove", "Remove a drained node from etcd and from the cluster file",
+      [=](const ClusterDirectory& cluster, ClusterClient& client) { RemoveNode(cluster, client, get_node(cluster)); });
+  CLI::App& replace = AddClientCommand(
+      group, "replace", "Add a node, then drain and remove an old one",
+      [=](const ClusterDirectory& cluster, ClusterClient& client) { ReplaceNode(cluster, client, *options); });
+  CLI::App& vouch = AddClientCommand(group, "vouch", "Declare that a restarted node's disk was not rolled back",
+                                     [=](const ClusterDirectory& cluster, ClusterClient& client) {
+                                       VouchForNode(cluster, client, get_node(cluster), options->accept_risk);
+                                     });
+  for (CLI::App* command : {&add, &drain, &remove, &replace, &vouch}) {
+    command->add_option("NAME", options->name, "The storage node")->required();
+  }
+  add.add_option("--site", options->site, "The new node's site")->required();
+  AddAddressOptions(add, *options);
+  drain.add_flag("--cancel", options->cancel_drain, "Let the node receive copies again");
+  replace.add_option("NEW_NAME", options->new_name, "The node that replaces it, in the same site")->required();
+  AddAddressOptions(replace, *options);
+  vouch.add_flag("--accept-risk-of-data-loss", options->accept_risk, "Required");
+}
+
+}  // namespace
+
+void AddNodeCommands(CLI::App& app) {
+  const auto options = std::make_shared<NodeOptions>();
+  AddNodeSubcommands(AddCommandGroup(app, "node", "Manage storage nodes"), options);
+
+  CLI::App& replace_copy = AddClientCommand(AddCommandGroup(app, "copy", "Manage copies of segments"), "replace",
+                                            "Move one copy to another node of its site",
+                                            [options](const ClusterDirectory&, ClusterClient& client) {
+                                              ReplaceCopy(client, options->segment, options->name);
+                                            });
+  replace_copy.add_option("SEGMENT", options->segment, "The segment's id")->required();
+  replace_copy.add_option("NODE", options->name, "The storage node that has the copy")->required();
+}
+
+}  // namespace hexad::cli

@@ -1,0 +1,87 @@
+#include <algorithm>
+#include <iostream>
+#include <memory>
+
+#include "cli/commands.h"
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "server/scram.h"
+
+namespace hexad::cli {
+namespace {
+
+constexpr size_t kMaxUserNameBytes = 63;
+
+struct UserOptions {
+  std::string name;
+  bool is_read_only = false;
+  bool read_password_from_stdin = false;
+};
+
+std::string ObtainPassword(const UserOptions& options) {
+  if (!options.read_password_from_stdin) return GeneratePassword();
+  std::string password;
+  std::getline(std::cin, password);
+  if (password.ends_with('\r')) password.pop_back();
+  if (password.empty()) throw CommandError("--password-stdin: the first line of the input is empty");
+  return password;
+}
+
+std::vector<pb::User> ListUsers(ClusterClient& client) {
+  return GetValueOrThrow(client.GetStore().ListUsers(GetTime() + kRequestTimeout), "read the users from etcd");
+}
+
+void CreateUser(ClusterClient& client, const UserOptions& options) {
+  const auto is_control_character = [](unsigned char character) { return std::iscntrl(character) != 0; };
+  if (options.name.empty() || options.name.size() > kMaxUserNameBytes ||
+      std::ranges::any_of(options.name, is_control_character)) {
+    throw CommandError("NAME: expected 1 to {} bytes without control characters, got {:?}", kMaxUserNameBytes,
+                       options.name);
+  }
+  const std::string password = ObtainPassword(options);
+  pb::User user;
+  user.set_name(options.name);
+  user.set_scram_verifier(server::CreateScramVerifier(password));
+  user.set_is_read_only(options.is_read_only);
+  ThrowIfError(client.GetStore().CreateUser(user, GetTime() + kRequestTimeout), "create the user " + options.name);
+  if (!options.read_password_from_stdin) fmt::print("{}\n", password);
+}
+
+void ChangePassword(const ClusterDirectory& cluster, ClusterClient& client, const UserOptions& options) {
+  std::vector<pb::User> users = ListUsers(client);
+  const auto user = std::ranges::find(users, options.name, &pb::User::name);
+  if (user == users.end()) throw CommandError("there is no user {:?}", options.name);
+  const std::string password = ObtainPassword(options);
+  user->set_scram_verifier(server::CreateScramVerifier(password));
+  ThrowIfError(client.GetStore().SaveUser(*user, GetTime() + kRequestTimeout), "save the password in etcd");
+  if (options.name == kInitialUserName) WriteFile(cluster.GetPasswordFile(), password + "\n", kSecretFileMode);
+  if (!options.read_password_from_stdin) fmt::print("{}\n", password);
+}
+
+void PrintUsers(const ClusterDirectory&, ClusterClient& client) {
+  for (const pb::User& user : ListUsers(client)) {
+    fmt::print("{}\t{}\n", user.name(), user.is_read_only() ? "read-only" : "read-write");
+  }
+}
+
+}  // namespace
+
+void AddUserCommands(CLI::App& app) {
+  const auto options = std::make_shared<UserOptions>();
+  CLI::App& group = AddCommandGroup(app, "user", "Manage database users");
+  CLI::App& create =
+      AddClientCommand(group, "create", "Create a user, and print the generated password",
+                       [options](const ClusterDirectory&, ClusterClient& client) { CreateUser(client, *options); });
+  create.add_flag("--read-only", options->is_read_only, "Refuse the user's writes");
+  CLI::App& password = AddClientCommand(
+      group, "password", "Change a user's password, and print the generated one",
+      [options](const ClusterDirectory& cluster, ClusterClient& client) { ChangePassword(cluster, client, *options); });
+  for (CLI::App* command : {&create, &password}) {
+    command->add_option("NAME", options->name, "The user")->required();
+    command->add_flag("--password-stdin", options->read_password_from_stdin,
+                      "Read the password instead of generating one");
+  }
+  AddClientCommand(group, "list", "List the users", PrintUsers);
+}
+
+}  // namespace hexad::cli

@@ -1,0 +1,10 @@
+find_package(tomlplusplus REQUIRED)
+
+hexad_add_library(config
+  SOURCES
+    cluster_config.cc
+    cluster_directory.cc
+    process_config_reader.cc
+    process_directory.cc
+    table_reader.cc
+  LIBRARIES hexad_controller hexad_server hexad_storage tomlplusplus::tomlplusplus)

@@ -1,0 +1,200 @@
+#include "config/cluster_config.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "config/process_config_reader.h"
+#include "config/table_reader.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/units.h"
+
+namespace hexad {
+namespace {
+
+constexpr size_t kSiteCount = 3;
+
+void ReadFormatVersion(TableReader& root) {
+  int version = kConfigFormatVersion;
+  root.ReadInteger("format_version", version, 1, INT32_MAX);
+  if (version > kConfigFormatVersion) {
+    root.RejectKey("format_version", fmt::format("version {} needs a newer hexad; this one reads version {}", version,
+                                                 kConfigFormatVersion));
+  }
+}
+
+void ReadVolumeTable(TableReader volume, ClusterConfig& config) {
+  volume.ReadSize("segment_size", config.segment_bytes, kMebibyte, 64 * kGibibyte);
+  // Decimal sizes are rarely multiples of the page size.
+  config.segment_bytes -= config.segment_bytes % kPageBytes;
+  volume.ReadInteger("initial_segment_count", config.initial_segment_count, 1, 65'536);
+  volume.RejectUnknownKeys();
+}
+
+void ReadLocalTable(TableReader local, ClusterConfig& config) {
+  config.is_local = local.HasTable();
+  int subnet_index = -1;
+  local.ReadInteger("subnet_index", subnet_index, 0, kLocalSubnetCount - 1);
+  if (subnet_index >= 0) config.subnet_index = subnet_index;
+  local.RejectUnknownKeys();
+}
+
+size_t CountInSite(const ClusterConfig& config, ProcessKind kind, const std::string& site) {
+  return std::ranges::count(config.ListProcesses(kind), site, &ProcessConfig::site);
+}
+
+void ValidateUniqueness(const ClusterConfig& config) {
+  std::map<std::string, std::string> owners;
+  for (const ProcessConfig& process : config.processes) {
+    const auto claim_resource = [&](const std::string& resource, std::string_view key) {
+      const std::string owner = fmt::format("{} of {}", key, process.name);
+      const auto [entry, is_new] = owners.emplace(resource, owner);
+      if (!is_new) throw CommandError("{}: {} is also the {}", owner, resource, entry->second);
+    };
+    claim_resource(fmt::format("'{}'", process.name), "name");
+    claim_resource(process.GetAddress(), "port");
+    claim_resource(FormatAddress(process.host, process.metrics_port), "metrics_port");
+    if (process.service_port != 0) {
+      claim_resource(FormatAddress(process.host, process.service_port), GetServicePortKey(process.kind));
+    }
+    if (process.data_directory.is_absolute()) {
+      claim_resource(fmt::format("{}:{}", process.host, (process.data_directory / "").lexically_normal().string()),
+                     "directory");
+    }
+  }
+}
+
+bool IsLoopbackHost(const std::string& host) {
+  return host.starts_with("127.") || host == "localhost" || host == "::1";
+}
+
+void ValidateReachability(const ClusterConfig& config) {
+  const auto loopback_process = std::ranges::find_if(config.processes, IsLoopbackHost, &ProcessConfig::host);
+  const auto remote_process = std::ranges::find_if_not(config.processes, IsLoopbackHost, &ProcessConfig::host);
+  if (loopback_process != config.processes.end() && remote_process != config.processes.end()) {
+    throw CommandError("host of {}: {} (on {}) cannot reach the loopback address {}", loopback_process->name,
+                       remote_process->name, remote_process->host, loopback_process->host);
+  }
+}
+
+}  // namespace
+
+std::string_view GetKindName(ProcessKind kind) {
+  constexpr std::array<std::string_view, kProcessKinds.size()> kNames = {"etcd", "storage", "controller", "server"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
+std::string FormatAddress(std::string_view host, uint16_t port) {
+  const bool is_ipv6 = host.find(':') != std::string_view::npos;
+  return is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
+ProcessList ClusterConfig::ListProcesses(ProcessKind kind) const {
+  ProcessList matches;
+  for (const ProcessConfig& process : processes) {
+    if (process.kind == kind) matches.push_back(&process);
+  }
+  return matches;
+}
+
+const ProcessConfig* ClusterConfig::FindProcess(std::string_view name) const {
+  const auto process = std::ranges::find(processes, name, &ProcessConfig::name);
+  return process == processes.end() ? nullptr : &*process;
+}
+
+const ProcessConfig& ClusterConfig::GetProcess(ProcessKind kind, std::string_view name) const {
+  const ProcessConfig* process = FindProcess(name);
+  if (process == nullptr || process->kind != kind) {
+    throw CommandError("the cluster file has no [[{}]] table with name '{}'", GetKindName(kind), name);
+  }
+  return *process;
+}
+
+std::vector<std::string> ClusterConfig::ListSites() const {
+  std::set<std::string> sites;
+  for (const ProcessConfig& process : processes) sites.insert(process.site);
+  return {sites.begin(), sites.end()};
+}
+
+toml::table ParseToml(std::string_view text, const Path& file) {
+  try {
+    return toml::parse(text, file.string());
+  } catch (const toml::parse_error& error) {
+    throw CommandError("{}:{}:{}: {}", file.string(), error.source().begin.line, error.source().begin.column,
+                       error.description());
+  }
+}
+
+std::string FormatToml(const toml::table& document) {
+  std::ostringstream text;
+  text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+ClusterConfig ParseClusterConfig(const toml::table& document, const MachineResources& machine) {
+  ClusterConfig config;
+  TableReader root(&document, "");
+  ReadFormatVersion(root);
+  root.ReadString("process", config.own_name);
+  ReadVolumeTable(root.ReadTable("volume"), config);
+  ReadLocalTable(root.ReadTable("local"), config);
+
+  TableReader defaults = root.ReadTable("defaults");
+  for (const ProcessKind kind : kProcessKinds) {
+    const TableReader kind_defaults = defaults.ReadTable(GetKindName(kind));
+    for (TableReader& table : root.ReadTableArray(GetKindName(kind))) {
+      table.AddDefaults(kind_defaults);
+      config.processes.push_back(ReadProcessConfig(kind, table, machine));
+    }
+  }
+  defaults.RejectUnknownKeys();
+  root.RejectUnknownKeys();
+
+  if (config.initial_segment_count == 0) {
+    config.initial_segment_count = config.ListProcesses(ProcessKind::kStorage).size();
+  }
+  return config;
+}
+
+void ValidateTopology(const ClusterConfig& config) {
+  for (const ProcessKind kind : kProcessKinds) {
+    if (config.ListProcesses(kind).empty()) {
+      throw CommandError("{0}: the cluster needs at least one [[{0}]] table", GetKindName(kind));
+    }
+  }
+  const std::vector<std::string> sites = config.ListSites();
+  if (sites.size() != kSiteCount) {
+    throw CommandError("site: expected {} sites, got {} ({})", kSiteCount, sites.size(), fmt::join(sites, ", "));
+  }
+  for (const std::string& site : sites) {
+    if (const size_t node_count = CountInSite(config, ProcessKind::kStorage, site); node_count < 2) {
+      throw CommandError("storage: each site needs at least 2 storage nodes, and site {} has {}", site, node_count);
+    }
+  }
+  ValidateUniqueness(config);
+  ValidateReachability(config);
+}
+
+std::vector<std::string> ListRedundancyWarnings(const ClusterConfig& config) {
+  std::vector<std::string> warnings;
+  for (const std::string& site : config.ListSites()) {
+    if (CountInSite(config, ProcessKind::kStorage, site) < 3) {
+      warnings.push_back(fmt::format("site {} has no third storage node on which to rebuild a lost copy", site));
+    }
+    for (const ProcessKind kind : {ProcessKind::kEtcd, ProcessKind::kController, ProcessKind::kServer}) {
+      const size_t total_count = config.ListProcesses(kind).size();
+      const size_t required_count = kind == ProcessKind::kEtcd ? total_count / 2 + 1 : 1;
+      if (total_count - CountInSite(config, kind, site) <= required_count) {
+        warnings.push_back(
+            fmt::format("too few [[{}]] processes would survive the loss of site {} and one more machine",
+                        GetKindName(kind), site));
+      }
+    }
+  }
+  return warnings;
+}
+
+}  // namespace hexad

@@ -1,0 +1,217 @@
+#include "config/cluster_directory.h"
+
+#include <fmt/ranges.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <future>
+
+#include "runtime/certificates.h"
+#include "runtime/host/command_error.h"
+#include "server/scram.h"
+
+namespace hexad {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Each file costs two fsyncs, which the file system merges when they are concurrent.
+void ForEachProcessInParallel(const ClusterConfig& config, const std::function<void(const ProcessConfig&)>& body) {
+  constexpr size_t kThreadCount = 16;
+  std::vector<std::future<void>> results;
+  results.reserve(kThreadCount);
+  for (size_t first_index = 0; first_index < kThreadCount; ++first_index) {
+    results.push_back(std::async(std::launch::async, [&, first_index] {
+      for (size_t index = first_index; index < config.processes.size(); index += kThreadCount) {
+        body(config.processes[index]);
+      }
+    }));
+  }
+  for (std::future<void>& result : results) result.get();
+}
+
+bool HasCertificateForHost(const Path& file, const std::string& host) {
+  const std::string pem = TryReadFile(file).value_or("");
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(pem.data(), std::ssize(pem)), BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  return certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+                         X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1);
+}
+
+std::string QuoteDsnValue(std::string value) {
+  if (value.find_first_of(" \t\n'\\") == std::string::npos) return value;
+  boost::replace_all(value, "\\", "\\\\");
+  boost::replace_all(value, "'", "\\'");
+  return "'" + value + "'";
+}
+
+}  // namespace
+
+std::string GeneratePassword() {
+  std::array<unsigned char, 16> bytes;
+  if (RAND_bytes(bytes.data(), bytes.size()) != 1) throw CommandError("cannot generate a password: RAND_bytes failed");
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+ClusterDirectory::ClusterDirectory(const Path& file, std::string text)
+    : file_(fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename()),
+      text_(std::move(text)),
+      document_(ParseToml(text_, file)),
+      config_(ParseClusterConfig(document_, DetectMachineResources())),
+      admin_{file_.parent_path() / "admin"} {
+  if (!config_.own_name.empty()) throw CommandError("{} is a process file, not the cluster file", file.string());
+  try {
+    ValidateTopology(config_);
+  } catch (const CommandError& error) {
+    throw CommandError("{}: {}", file.string(), error.what());
+  }
+}
+
+ClusterDirectory ClusterDirectory::Load(const Path& location) {
+  const Path file = fs::is_directory(location) ? location / kClusterFileName : location;
+  return {file, ReadFile(file)};
+}
+
+ClusterDirectory ClusterDirectory::Save(const Path& file, std::string text) {
+  ClusterDirectory cluster(file, std::move(text));
+  WriteFile(file, cluster.text_);
+  return cluster;
+}
+
+ProcessDirectory ClusterDirectory::GetProcessDirectory(const ProcessConfig& process) const {
+  return {file_.parent_path() / process.name};
+}
+
+ProcessDirectory ClusterDirectory::GetAdminDirectory() const {
+  if (!fs::exists(admin_.GetCaFile())) {
+    throw CommandError("{} is missing: run `hexad init {}` first", admin_.GetCaFile().string(), file_.string());
+  }
+  return admin_;
+}
+
+void ClusterDirectory::CreateSecrets() const {
+  for (const ProcessConfig& process : config_.processes) {
+    if (const Path ca_file = GetProcessDirectory(process).GetCaFile(); fs::exists(ca_file)) {
+      throw CommandError("{} exists but {} does not: restore the admin directory of this cluster", ca_file.string(),
+                         admin_.GetCaFile().string());
+    }
+  }
+  const Credentials authority =
+      GetValueOrThrow(GenerateCertificateAuthority("Hexad cluster CA"), "generate the certificate authority");
+  WriteFile(GetAuthorityFile(), authority.key_pem, kSecretFileMode);
+  WriteFile(GetPasswordFile(), GeneratePassword() + "\n", kSecretFileMode);
+  WriteFile(admin_.GetStatusPasswordFile(), GeneratePassword() + "\n", kSecretFileMode);
+  PermitEtcdBootstrap();
+  // Last, because it marks the secrets as complete.
+  WriteFile(admin_.GetCaFile(), authority.certificate_pem);
+}
+
+void ClusterDirectory::PermitEtcdBootstrap() const {
+  ForEachProcessInParallel(config_, [this](const ProcessConfig& process) {
+    if (process.kind != ProcessKind::kEtcd) return;
+    fs::create_directories(GetProcessDirectory(process).path);
+    WriteFile(GetProcessDirectory(process).GetBootstrapFile(), "");
+  });
+}
+
+void ClusterDirectory::Initialize() const {
+  fs::create_directories(admin_.path);
+  const DirectoryLock lock(admin_.path);
+  if (!fs::exists(admin_.GetCaFile())) CreateSecrets();
+  if (!fs::exists(admin_.GetCredentialsFile())) IssueCredentials(nullptr, kDefaultCertificateValidity);
+  ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
+}
+
+void ClusterDirectory::InitializeProcess(const ProcessConfig& process) const {
+  const ProcessDirectory directory = GetProcessDirectory(process);
+  fs::create_directories(directory.path);
+  WriteFile(directory.GetConfigFile(), FormatProcessFile(process));
+  WriteFile(directory.GetCaFile(), ReadFile(admin_.GetCaFile()));
+  if (!HasCertificateForHost(directory.GetCredentialsFile(), process.host)) {
+    IssueCredentials(&process, kDefaultCertificateValidity);
+  }
+  if (process.kind == ProcessKind::kController) {
+    WriteFile(directory.GetStatusPasswordFile(), ReadFile(admin_.GetStatusPasswordFile()), kSecretFileMode);
+    WriteFile(directory.GetInitialVerifierFile(), server::CreateScramVerifier(ReadFirstLine(GetPasswordFile())) + "\n",
+              kSecretFileMode);
+  }
+}
+
+// A null `process` stands for the operator.
+void ClusterDirectory::IssueCredentials(const ProcessConfig* process, std::chrono::seconds validity) const {
+  const Credentials authority{ReadFile(GetAdminDirectory().GetCaFile()), ReadFile(GetAuthorityFile())};
+  const Credentials credentials =
+      GetValueOrThrow(process == nullptr ? IssueCertificate(authority, "admin", {}, validity)
+                                         : IssueCertificate(authority, process->name, {process->host}, validity),
+                      "issue a certificate");
+  WriteFile((process == nullptr ? admin_ : GetProcessDirectory(*process)).GetCredentialsFile(),
+            credentials.certificate_pem + credentials.key_pem, kSecretFileMode);
+}
+
+void ClusterDirectory::RenewCertificates(std::chrono::seconds validity) const {
+  IssueCredentials(nullptr, validity);
+  ForEachProcessInParallel(config_, [&](const ProcessConfig& process) {
+    if (!fs::exists(GetProcessDirectory(process).GetConfigFile())) InitializeProcess(process);
+    IssueCredentials(&process, validity);
+  });
+}
+
+const toml::table& ClusterDirectory::GetTable(const ProcessConfig& process) const {
+  const ProcessList siblings = config_.ListProcesses(process.kind);
+  const size_t index = std::ranges::find(siblings, process.name, &ProcessConfig::name) - siblings.begin();
+  return *document_[GetKindName(process.kind)][index].as_table();
+}
+
+std::string ClusterDirectory::FormatProcessFile(const ProcessConfig& process) const {
+  // Only controllers list the storage nodes, so the other files do not grow with the fleet.
+  const std::string_view storage_key = GetKindName(ProcessKind::kStorage);
+  toml::table document{{"format_version", kConfigFormatVersion}, {"process", process.name}};
+  for (const auto& [key, node] : document_) {
+    if (key != storage_key || process.kind == ProcessKind::kController) document.insert(key, node);
+  }
+  if (process.kind == ProcessKind::kStorage) document.insert(storage_key, toml::array{GetTable(process)});
+  return "# Generated by `hexad init`. To change it, edit the cluster file and run that again.\n" +
+         FormatToml(document);
+}
+
+ClusterDirectory ClusterDirectory::AddProcess(ProcessKind kind, const toml::table& table) const {
+  return Save(file_, fmt::format("{}\n[[{}]]\n{}", text_, GetKindName(kind), FormatToml(table)));
+}
+
+ClusterDirectory ClusterDirectory::RemoveProcess(const ProcessConfig& process) const {
+  const toml::table& table = GetTable(process);
+  const size_t first_line = table.source().begin.line;
+  size_t last_line = first_line;
+  for (const auto& [key, node] : table) last_line = std::max<size_t>(last_line, node.source().end.line);
+
+  std::vector<std::string> lines;
+  boost::split(lines, text_, boost::is_any_of("\n"));
+  lines.erase(lines.begin() + (first_line - 1), lines.begin() + last_line);
+  std::string text = boost::join(lines, "\n");
+  if (ClusterDirectory(file_, text).config_.processes.size() + 1 != config_.processes.size()) {
+    throw CommandError("{}:{}: {} shares a line with another process; remove it by hand", file_.string(), first_line,
+                       process.name);
+  }
+  return Save(file_, std::move(text));
+}
+
+std::string ClusterDirectory::FormatDsn(const ProcessConfig* server) const {
+  std::vector<std::string_view> hosts;
+  std::vector<uint16_t> ports;
+  for (const ProcessConfig* listed : server ? ProcessList{server} : config_.ListProcesses(ProcessKind::kServer)) {
+    hosts.push_back(listed->host);
+    ports.push_back(listed->service_port);
+  }
+  // With sslrootcert, sslmode=require verifies the server's certificate wherever that file exists.
+  const std::string ca_file = QuoteDsnValue(GetAdminDirectory().GetCaFile());
+  return fmt::format(
+      "host={} port={} user={} password={} dbname=hexad sslmode=require sslrootcert={} connect_timeout=2{}",
+      fmt::join(hosts, ","), fmt::join(ports, ","), kInitialUserName, QuoteDsnValue(ReadFirstLine(GetPasswordFile())),
+      ca_file, server ? "" : " target_session_attrs=read-write");
+}
+
+}  // namespace hexad

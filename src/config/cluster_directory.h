@@ -1,0 +1,72 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <chrono>
+#include <string>
+#include <string_view>
+
+#include "config/cluster_config.h"
+#include "config/process_directory.h"
+
+namespace hexad {
+
+inline constexpr std::string_view kClusterFileName = "cluster.toml";
+inline constexpr std::string_view kInitialUserName = "hexad";
+
+// Returns 32 hexadecimal digits from a cryptographic generator.
+std::string GeneratePassword();
+
+// A cluster file and what `hexad init` generates beside it:
+//
+//   admin/   the certificate authority's key, the operator's certificate, and the passwords
+//   NAME/    a ProcessDirectory for each process
+//
+// Every method throws CommandError.
+class ClusterDirectory {
+ public:
+  // `location` is a cluster file, or a directory that holds cluster.toml.
+  static ClusterDirectory Load(const Path& location);
+  // Writes `text` to `file` only if it is a valid cluster file.
+  static ClusterDirectory Save(const Path& file, std::string text);
+
+  [[nodiscard]] const Path& GetFile() const { return file_; }
+  [[nodiscard]] const ClusterConfig& GetConfig() const { return config_; }
+  [[nodiscard]] const toml::table& GetDocument() const { return document_; }
+  [[nodiscard]] ProcessDirectory GetProcessDirectory(const ProcessConfig& process) const;
+  // Throws unless Initialize has run.
+  [[nodiscard]] ProcessDirectory GetAdminDirectory() const;
+  // Holds the password of the user kInitialUserName.
+  [[nodiscard]] Path GetPasswordFile() const { return admin_.path / "password"; }
+
+  // Creates what is missing and updates every process file. Keeps existing secrets, so it is safe to repeat.
+  void Initialize() const;
+  void InitializeProcess(const ProcessConfig& process) const;
+  // Lets the etcd members found a new etcd cluster. Only for a cluster that has no data.
+  void PermitEtcdBootstrap() const;
+  void RenewCertificates(std::chrono::seconds validity) const;
+
+  // Each returns the edited cluster, after saving its file. Comments and formatting are kept.
+  [[nodiscard]] ClusterDirectory AddProcess(ProcessKind kind, const toml::table& table) const;
+  [[nodiscard]] ClusterDirectory RemoveProcess(const ProcessConfig& process) const;
+
+  // A libpq connection string for `server`, or else one that finds the writer among all servers.
+  [[nodiscard]] std::string FormatDsn(const ProcessConfig* server = nullptr) const;
+
+ private:
+  ClusterDirectory(const Path& file, std::string text);
+
+  [[nodiscard]] Path GetAuthorityFile() const { return admin_.path / "ca.key"; }
+  void CreateSecrets() const;
+  void IssueCredentials(const ProcessConfig* process, std::chrono::seconds validity) const;
+  [[nodiscard]] const toml::table& GetTable(const ProcessConfig& process) const;
+  [[nodiscard]] std::string FormatProcessFile(const ProcessConfig& process) const;
+
+  Path file_;
+  std::string text_;
+  toml::table document_;
+  ClusterConfig config_;
+  ProcessDirectory admin_;
+};
+
+}  // namespace hexad

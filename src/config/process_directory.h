@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "config/cluster_config.h"
+#include "runtime/host/files.h"
+
+namespace hexad {
+
+// The files that `hexad init` writes for one process. The directory is all that the process's machine needs.
+struct ProcessDirectory {
+  // The part of the cluster file that concerns the process.
+  [[nodiscard]] Path GetConfigFile() const { return path / "process.toml"; }
+  [[nodiscard]] Path GetCaFile() const { return path / "ca.crt"; }
+  // The certificate and its key share a file, so that one rename renews both.
+  [[nodiscard]] Path GetCredentialsFile() const { return path / "credentials.pem"; }
+  // Controllers only: the SCRAM verifier of the first user, and the password of the status page.
+  [[nodiscard]] Path GetInitialVerifierFile() const { return path / "initial_verifier"; }
+  [[nodiscard]] Path GetStatusPasswordFile() const { return path / "status_password"; }
+  // etcd members only: permits one start as a founding member of a new etcd cluster.
+  [[nodiscard]] Path GetBootstrapFile() const { return path / "bootstrap"; }
+  [[nodiscard]] Path GetDataDirectory(const ProcessConfig& process) const { return path / process.data_directory; }
+
+  // Eight hexadecimal digits, derived from the certificate authority.
+  [[nodiscard]] std::string ReadClusterId() const;
+
+  // Returns an environment that authenticates with this directory's certificate.
+  [[nodiscard]] SystemEnvironment& CreateEnvironment(SystemOptions options = {}) const;
+
+  Path path;
+};
+
+}  // namespace hexad

@@ -1,0 +1,148 @@
+#include "daemon/admin/cluster_client.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <tuple>
+
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/progress.h"
+#include "runtime/http.h"
+#include "runtime/synchronization.h"
+
+namespace hexad {
+namespace {
+
+// A paused or unreachable process delays a status query by this much.
+constexpr Duration kStatusTimeout = 2s;
+
+metadata::EtcdClientOptions CreateEtcdOptions(const ClusterConfig& config, const std::string& site) {
+  metadata::EtcdClientOptions options{.site = site};
+  for (const ProcessConfig* member : config.ListProcesses(ProcessKind::kEtcd)) {
+    if (member->name != config.own_name) options.endpoints.push_back({member->GetAddress(), member->site});
+  }
+  return options;
+}
+
+bool IsAuthoritative(const pb::ClusterStatus& status) {
+  return status.etcd_error().empty() && status.controller() == status.active_controller();
+}
+
+auto RankStatus(const pb::ClusterStatus& status) {
+  const auto live_node_count = std::ranges::count(status.nodes(), "up", &pb::ClusterStatus::Node::state);
+  return std::tuple(status.etcd_error().empty(), IsAuthoritative(status), live_node_count);
+}
+
+bool IsEtcdMemberHealthy(Network& network, const ProcessConfig& member) {
+  HttpClient client(network, member.GetAddress());
+  const absl::StatusOr<HttpResponse> response =
+      client.SendRequest({"POST", "/v3/maintenance/status", "application/json", "{}"}, GetTime() + kStatusTimeout);
+  // The gateway omits fields whose value is zero.
+  return response.ok() && nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false).contains("leader");
+}
+
+}  // namespace
+
+ClusterClient::ClusterClient(SystemEnvironment& environment, ClusterConfig config, const std::string& site)
+    : environment_(environment),
+      config_(std::move(config)),
+      etcd_(environment, CreateEtcdOptions(config_, site)),
+      store_(etcd_) {}
+
+RpcClient& ClusterClient::GetRpcClient(const ProcessConfig& process) {
+  std::unique_ptr<RpcClient>& client = rpc_clients_[process.name];
+  if (!client) {
+    client = std::make_unique<RpcClient>(environment_.GetNetwork(), environment_.GetMainLoop(), process.GetAddress());
+  }
+  return *client;
+}
+
+pb::ServerStatus ClusterClient::FetchServerStatus(const ProcessConfig& server) {
+  pb::ServerStatus down;
+  down.set_name(server.name);
+  down.set_site(server.site);
+  down.set_role("down");
+  return GetRpcClient(server)
+      .Call<pb::ServerStatus>(pb::ServerStatusRequest(), GetTime() + kStatusTimeout)
+      .value_or(down);
+}
+
+std::vector<pb::ServerStatus> ClusterClient::FetchServerStatuses() {
+  const ProcessList servers = config_.ListProcesses(ProcessKind::kServer);
+  std::vector<pb::ServerStatus> statuses(servers.size());
+  RunConcurrently(servers.size(), servers.size(),
+                  [&](size_t index) { statuses[index] = FetchServerStatus(*servers[index]); });
+  return statuses;
+}
+
+pb::ServerStatus ClusterClient::FetchWriterStatus() {
+  std::vector<pb::ServerStatus> statuses;
+  WaitForPrecondition([&] {
+    statuses = FetchServerStatuses();
+    return FindWriter(statuses) == nullptr ? "no server is the writer; see `hexad status`" : "";
+  });
+  return *FindWriter(statuses);
+}
+
+std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool include_segments) {
+  // Shared, because calls to silent controllers outlive this function.
+  struct Replies {
+    std::optional<pb::ClusterStatus> best;
+    size_t count = 0;
+    Event arrival;
+  };
+  const auto replies = std::make_shared<Replies>();
+  pb::ClusterStatusRequest request;
+  request.set_omit_segments(!include_segments);
+  const ProcessList controllers = config_.ListProcesses(ProcessKind::kController);
+  for (const ProcessConfig* controller : controllers) {
+    Spawn([&client = GetRpcClient(*controller), request, replies] {
+      absl::StatusOr<pb::ClusterStatus> status = client.Call<pb::ClusterStatus>(request, GetTime() + kStatusTimeout);
+      if (status.ok() && (!replies->best || RankStatus(*status) > RankStatus(*replies->best))) {
+        replies->best = *std::move(status);
+      }
+      ++replies->count;
+      replies->arrival.Notify();
+    });
+  }
+  while (replies->count < controllers.size() && !(replies->best && IsAuthoritative(*replies->best))) {
+    replies->arrival.Wait();
+  }
+  return replies->best;
+}
+
+std::vector<std::string> ClusterClient::ListUnhealthyEtcdMembers() {
+  const ProcessList members = config_.ListProcesses(ProcessKind::kEtcd);
+  std::vector<std::string> names;
+  RunConcurrently(members.size(), members.size(), [&](size_t index) {
+    if (!IsEtcdMemberHealthy(environment_.GetNetwork(), *members[index])) names.push_back(members[index]->name);
+  });
+  std::ranges::sort(names);
+  return names;
+}
+
+void WaitForPrecondition(const std::function<std::string()>& describe_problem) {
+  const TimePoint deadline = GetTime() + kRequestTimeout;
+  for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
+    const std::string problem = describe_problem();
+    if (problem.empty()) return;
+    if (GetTime() >= deadline) throw CommandError("{}", problem);
+    progress.Report(problem);
+  }
+}
+
+const pb::ServerStatus* FindWriter(const std::vector<pb::ServerStatus>& statuses) {
+  uint32_t newest_epoch = 0;
+  for (const pb::ServerStatus& status : statuses) newest_epoch = std::max(newest_epoch, status.epoch());
+  const auto writer = std::ranges::find_if(statuses, [newest_epoch](const pb::ServerStatus& status) {
+    return status.role() == "writer" && status.epoch() == newest_epoch;
+  });
+  return writer == statuses.end() ? nullptr : &*writer;
+}
+
+void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action) {
+  SystemEnvironment& environment = cluster.GetAdminDirectory().CreateEnvironment({.max_spin_duration = 0s});
+  environment.RunFiber([&] { action(cluster, *new ClusterClient(environment, cluster.GetConfig(), "")); });
+}
+
+}  // namespace hexad

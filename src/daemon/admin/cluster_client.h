@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_directory.h"
+#include "controller/controller.pb.h"
+#include "metadata/cluster_store.h"
+#include "metadata/etcd_client.h"
+#include "protocol/server.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace hexad {
+
+// Bounds one request of a command to etcd or to a controller.
+inline constexpr Duration kRequestTimeout = 10s;
+// How often a waiting command polls.
+inline constexpr Duration kPollPeriod = 50ms;
+
+// Connections to a cluster's processes. Use it from fibers of one loop, and keep it until the process ends.
+class ClusterClient {
+ public:
+  // `site` selects the etcd members that are tried first. May be empty.
+  ClusterClient(SystemEnvironment& environment, ClusterConfig config, const std::string& site);
+
+  [[nodiscard]] const ClusterConfig& GetConfig() const { return config_; }
+  metadata::EtcdClient& GetEtcd() { return etcd_; }
+  metadata::ClusterStore& GetStore() { return store_; }
+  RpcClient& GetRpcClient(const ProcessConfig& process);
+
+  // The methods below suspend.
+
+  // The role is "down" if the server does not reply.
+  pb::ServerStatus FetchServerStatus(const ProcessConfig& server);
+  // One status for each server, in the cluster file's order.
+  std::vector<pb::ServerStatus> FetchServerStatuses();
+  // Throws if no server is the writer within kRequestTimeout.
+  pb::ServerStatus FetchWriterStatus();
+
+  // The active controller's view or, failing that, the view with the most live nodes. Absent if none replies.
+  std::optional<pb::ClusterStatus> FetchControllerStatus(bool include_segments);
+
+  // The names of the etcd members that do not reply, or that have no leader.
+  std::vector<std::string> ListUnhealthyEtcdMembers();
+
+ private:
+  SystemEnvironment& environment_;
+  const ClusterConfig config_;
+  metadata::EtcdClient etcd_;
+  metadata::ClusterStore store_;
+  std::map<std::string, std::unique_ptr<RpcClient>> rpc_clients_;
+};
+
+// Suspends until `describe_problem` returns an empty string, and throws its result if that takes over kRequestTimeout.
+// For a precondition that an election, a starting process or one slow reply can briefly violate.
+void WaitForPrecondition(const std::function<std::string()>& describe_problem);
+
+// Returns the writer, or null. A server that was cut off may still claim the role, but in an older epoch.
+const pb::ServerStatus* FindWriter(const std::vector<pb::ServerStatus>& statuses);
+
+using ClientAction = std::function<void(const ClusterDirectory&, ClusterClient&)>;
+
+// Runs `action` in a fiber, connected to `cluster` as its operator.
+void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action);
+
+}  // namespace hexad

@@ -1,0 +1,154 @@
+#include "daemon/admin/status_report.h"
+
+#include <google/protobuf/reflection.h>
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "controller/cluster_state.h"
+#include "runtime/fiber.h"
+#include "runtime/host/progress.h"
+
+namespace hexad {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+nlohmann::json ConvertMessage(const Message& message);
+
+template <typename Value>
+nlohmann::json ConvertScalarField(const Message& message, const FieldDescriptor& field,
+                                  Value (google::protobuf::Reflection::*get_value)(const Message&,
+                                                                                   const FieldDescriptor*) const) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  if (!field.is_repeated()) return (reflection.*get_value)(message, &field);
+  nlohmann::json values = nlohmann::json::array();
+  for (const Value& value : reflection.GetRepeatedFieldRef<Value>(message, &field)) values.push_back(value);
+  return values;
+}
+
+nlohmann::json ConvertField(const Message& message, const FieldDescriptor& field) {
+  using google::protobuf::Reflection;
+  switch (field.cpp_type()) {
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return ConvertScalarField(message, field, &Reflection::GetBool);
+    case FieldDescriptor::CPPTYPE_INT64:
+      return ConvertScalarField(message, field, &Reflection::GetInt64);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return ConvertScalarField(message, field, &Reflection::GetUInt32);
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return ConvertScalarField(message, field, &Reflection::GetUInt64);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return ConvertScalarField(message, field, &Reflection::GetDouble);
+    case FieldDescriptor::CPPTYPE_STRING:
+      return ConvertScalarField(message, field, &Reflection::GetString);
+    default:
+      HEXAD_CHECK(field.cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE, "unsupported type of {}", field.full_name());
+  }
+  const Reflection& reflection = *message.GetReflection();
+  if (!field.is_repeated()) return ConvertMessage(reflection.GetMessage(message, &field));
+  nlohmann::json elements = nlohmann::json::array();
+  for (int index = 0; index < reflection.FieldSize(message, &field); ++index) {
+    elements.push_back(ConvertMessage(reflection.GetRepeatedMessage(message, &field, index)));
+  }
+  return elements;
+}
+
+// Unlike protobuf's own JSON mapping, this writes 64-bit integers as numbers.
+nlohmann::json ConvertMessage(const Message& message) {
+  nlohmann::json object = nlohmann::json::object();
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const FieldDescriptor& field = *message.GetDescriptor()->field(index);
+    object[field.name()] = ConvertField(message, field);
+  }
+  return object;
+}
+
+// A controller lists a removed node as unregistered until it restarts with a new process file.
+void DropRemovedNodes(const ClusterConfig& config, pb::ClusterStatus& cluster) {
+  const auto is_removed = [&config](const pb::ClusterStatus::Node& node) {
+    return node.state() == "unregistered" && config.FindProcess(node.name()) == nullptr;
+  };
+  auto& nodes = *cluster.mutable_nodes();
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removed), nodes.end());
+}
+
+}  // namespace
+
+std::string StatusReport::GetWriteRefusal() const {
+  if (const pb::ServerStatus* writer = FindWriter(servers)) return writer->write_refusal();
+  if (cluster && cluster->blocked_segments_size() > 0) return cluster->write_refusal();
+  if (unhealthy_etcd_members.size() * 2 >= etcd_member_count)
+    return "no server is the writer, and etcd has no majority";
+  if (cluster && !cluster->has_volume()) return "the volume has not been created yet";
+  return "no server is the writer";
+}
+
+std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> max_report_age) const {
+  if (std::string refusal = GetWriteRefusal(); !refusal.empty()) return refusal;
+  if (!unhealthy_etcd_members.empty()) return fmt::format("{} is not healthy", unhealthy_etcd_members.front());
+  const pb::ServerStatus& writer = *FindWriter(servers);
+  for (const pb::ServerStatus& server : servers) {
+    if (&server == &writer) continue;
+    if (server.role() != "replica") return fmt::format("the role of {} is {}", server.name(), server.role());
+    if (std::ranges::count(writer.replicas(), server.name(), &pb::ServerStatus::Replica::name) == 0) {
+      return fmt::format("{} is not attached to the writer", server.name());
+    }
+  }
+  if (!cluster || cluster->controller() != cluster->active_controller()) return "no active controller replies";
+  for (const pb::ClusterStatus::Node& node : cluster->nodes()) {
+    if (node.state() != "up") return fmt::format("the state of {} is {}", node.name(), node.state());
+  }
+  if (cluster->min_live_copies() < controller::kCopiesPerSegment) {
+    return fmt::format("a segment has {} live copies", cluster->min_live_copies());
+  }
+  if (cluster->volume_epoch() != writer.epoch() || cluster->node_report_age_seconds() > max_report_age.count()) {
+    return "the controller's view is not current";
+  }
+  return "";
+}
+
+StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
+  StatusReport report{.etcd_member_count = client.GetConfig().ListProcesses(ProcessKind::kEtcd).size()};
+  const std::array<std::function<void()>, 3> queries = {
+      [&] { report.servers = client.FetchServerStatuses(); },
+      [&] { report.cluster = client.FetchControllerStatus(include_segments); },
+      [&] { report.unhealthy_etcd_members = client.ListUnhealthyEtcdMembers(); },
+  };
+  RunConcurrently(queries.size(), queries.size(), [&](size_t index) { queries[index](); });
+  if (report.cluster) DropRemovedNodes(client.GetConfig(), *report.cluster);
+  return report;
+}
+
+std::string WaitUntilHealthy(ClusterClient& client, TimePoint start_time, TimePoint deadline,
+                             const std::function<void()>& handle_problem) {
+  for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
+    const Duration max_report_age = GetTime() - start_time;
+    std::string problem = FetchStatusReport(client, /*include_segments=*/false).DescribeHealthProblem(max_report_age);
+    if (!problem.empty()) handle_problem();
+    if (problem.empty() || GetTime() >= deadline) return problem;
+    progress.Report(problem);
+  }
+}
+
+nlohmann::json ConvertStatusToJson(const StatusReport& report) {
+  nlohmann::json json = ConvertMessage(report.cluster.value_or(pb::ClusterStatus()));
+  if (!report.cluster) json["controller"] = json["min_live_copies"] = nullptr;
+
+  json["servers"] = nlohmann::json::array();
+  for (const pb::ServerStatus& server : report.servers) json["servers"].push_back(ConvertMessage(server));
+  const pb::ServerStatus* writer = FindWriter(report.servers);
+  json["writer"] = writer ? nlohmann::json(writer->name()) : nlohmann::json();
+  const nlohmann::json writer_json = ConvertMessage(writer ? *writer : pb::ServerStatus());
+  for (const char* key : {"redo_bytes_sent", "page_reads", "page_read_requests", "durable_lsn"}) {
+    json[key] = writer_json[key];
+  }
+  json["write_refusal"] = report.GetWriteRefusal();
+  json["is_writable"] = report.GetWriteRefusal().empty();
+  json["unhealthy_etcd_members"] = report.unhealthy_etcd_members;
+  return json;
+}
+
+}  // namespace hexad

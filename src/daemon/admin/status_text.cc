@@ -1,0 +1,171 @@
+// The text form of a StatusReport.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "daemon/admin/status_report.h"
+#include "protocol/lsn.h"
+#include "runtime/host/units.h"
+
+namespace hexad {
+namespace {
+
+using Row = std::vector<std::string>;
+
+// Pads each cell but a row's last to the width of its column.
+std::string FormatTable(const std::vector<Row>& rows) {
+  std::vector<size_t> widths;
+  for (const Row& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column)
+      text += fmt::format("{:{}}  ", row[column], widths[column]);
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+template <typename Range>
+std::string FormatShortList(const Range& values) {
+  constexpr ptrdiff_t kMaxListedCount = 12;
+  const ptrdiff_t listed_count = std::min<ptrdiff_t>(std::ssize(values), kMaxListedCount);
+  const ptrdiff_t omitted_count = std::ssize(values) - listed_count;
+  return fmt::format("{}{}", fmt::join(values.begin(), values.begin() + listed_count, ", "),
+                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
+}
+
+std::string FormatLsn(uint64_t value) { return fmt::format("{}", Lsn::FromValue(value)); }
+
+std::string FormatSeconds(double seconds) {
+  return FormatDuration(std::chrono::ceil<std::chrono::seconds>(std::chrono::duration<double>(seconds)));
+}
+
+void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
+  const pb::ServerStatus* writer = FindWriter(report.servers);
+  const std::string refusal = report.GetWriteRefusal();
+  rows.push_back({"Writes", refusal.empty() ? "accepted" : "REFUSED: " + refusal});
+  if (report.cluster && report.cluster->blocked_segments_size() > 0) {
+    rows.push_back({"Blocked segments", FormatShortList(report.cluster->blocked_segments())});
+    rows.push_back({"Blocking nodes", FormatShortList(report.cluster->blocking_nodes())});
+  } else if (writer && writer->blocked_segments_size() > 0) {
+    rows.push_back({"Blocked segments", FormatShortList(writer->blocked_segments())});
+    rows.push_back({"Blocking nodes", FormatShortList(writer->unreachable_nodes())});
+  }
+  if (writer == nullptr) return;
+  rows.push_back({"Writer", fmt::format("{}, epoch {}{}", writer->name(), writer->epoch(),
+                                        writer->has_lease() ? "" : ", WITHOUT A LEASE")});
+  rows.push_back({"Log", fmt::format("last {}, complete (VCL) {}, durable (VDL) {}, minimum read point {}",
+                                     FormatLsn(writer->last_lsn()), FormatLsn(writer->complete_lsn()),
+                                     FormatLsn(writer->durable_lsn()), FormatLsn(writer->min_read_point()))});
+  const std::string rate = report.cluster ? fmt::format("{:.0f}/s, ", report.cluster->transactions_per_s()) : "";
+  rows.push_back(
+      {"Commits", fmt::format("{}p50 {:.1f} ms, p99 {:.1f} ms, {} awaiting a quorum", rate, writer->commit_p50_ms(),
+                              writer->commit_p99_ms(), FormatSize(writer->undurable_bytes()))});
+}
+
+void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
+  Row counts;
+  for (int copy_count = cluster.segments_by_live_copies_size() - 1; copy_count >= 0; --copy_count) {
+    if (const uint32_t segment_count = cluster.segments_by_live_copies(copy_count)) {
+      counts.push_back(fmt::format("{} with {} live copies", segment_count, copy_count));
+    }
+  }
+  if (cluster.log_only_copy_count() > 0)
+    counts.push_back(fmt::format("{} log-only copies", cluster.log_only_copy_count()));
+  rows.push_back({"Segments", counts.empty() ? "none" : fmt::format("{}", fmt::join(counts, ", "))});
+
+  Row sites;
+  for (const pb::ClusterStatus::Site& site : cluster.sites()) {
+    sites.push_back(fmt::format("{} {}/{}", site.name(), site.live_node_count(), site.node_count()));
+  }
+  rows.push_back({"Nodes up", fmt::format("{}", fmt::join(sites, ", "))});
+
+  uint64_t stored_bytes = 0;
+  uint64_t backlog_bytes = 0;
+  for (const pb::ClusterStatus::Node& node : cluster.nodes()) {
+    stored_bytes += node.stored_bytes();
+    backlog_bytes += node.backlog_bytes();
+  }
+  rows.push_back(
+      {"Storage", fmt::format("{} stored, {} of redo backlog", FormatSize(stored_bytes), FormatSize(backlog_bytes))});
+  rows.push_back({"Repair", cluster.repairs().empty() ? "none" : DescribeRepairs(cluster)});
+  rows.push_back({"Controller", cluster.active_controller().empty() ? "NONE ACTIVE" : cluster.active_controller()});
+}
+
+std::string DescribeEtcd(const StatusReport& report) {
+  const std::vector<std::string>& unhealthy = report.unhealthy_etcd_members;
+  return fmt::format("{}/{} members healthy{}", report.etcd_member_count - unhealthy.size(), report.etcd_member_count,
+                     unhealthy.empty() ? "" : "; not " + FormatShortList(unhealthy));
+}
+
+std::string FormatServers(const StatusReport& report) {
+  const pb::ServerStatus* writer = FindWriter(report.servers);
+  std::vector<Row> rows{{"SERVER", "SITE", "ROLE", "POSITION", "LAG P99"}};
+  for (const pb::ServerStatus& server : report.servers) {
+    Row& row = rows.emplace_back(Row{server.name(), server.site(), server.role()});
+    if (server.role() != "down") row.push_back(FormatLsn(server.durable_lsn()));
+    if (server.role() != "replica" || writer == nullptr) continue;
+    const auto replica = std::ranges::find(writer->replicas(), server.name(), &pb::ServerStatus::Replica::name);
+    row.push_back(replica == writer->replicas().end() ? "detached" : fmt::format("{:.1f} ms", replica->lag_p99_ms()));
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatNodes(const pb::ClusterStatus& cluster, bool list_all_nodes) {
+  constexpr size_t kMaxListedCount = 20;
+  std::vector<Row> rows{{"NODE", "SITE", "STATE", "COPIES", "STORED", "BACKLOG", "AVAILABLE"}};
+  size_t omitted_count = 0;
+  for (const pb::ClusterStatus::Node& node : cluster.nodes()) {
+    const bool is_low_on_space = node.available_bytes() < node.capacity_bytes() / 10;
+    if (!list_all_nodes && node.state() == "up" && !node.is_draining() && !is_low_on_space) continue;
+    if (!list_all_nodes && rows.size() > kMaxListedCount) {
+      ++omitted_count;
+      continue;
+    }
+    const std::string state = node.state() +
+                              (node.down_seconds() > 0 ? " for " + FormatSeconds(node.down_seconds()) : "") +
+                              (node.is_draining() ? ", draining" : "");
+    rows.push_back({node.name(), node.site(), state, std::to_string(node.full_copy_count()),
+                    FormatSize(node.stored_bytes()), FormatSize(node.backlog_bytes()),
+                    FormatSize(node.available_bytes())});
+  }
+  if (rows.size() == 1) return "";
+  return "\n" + FormatTable(rows) + (omitted_count > 0 ? fmt::format("and {} more; see --nodes\n", omitted_count) : "");
+}
+
+}  // namespace
+
+std::string DescribeRepairs(const pb::ClusterStatus& cluster) {
+  if (cluster.repairs().empty()) return "";
+  uint64_t copied_bytes = 0;
+  uint64_t total_bytes = 0;
+  double remaining_seconds = -1;
+  for (const pb::ClusterStatus::Repair& repair : cluster.repairs()) {
+    copied_bytes += repair.copied_bytes();
+    total_bytes += repair.total_bytes();
+    remaining_seconds = std::max(remaining_seconds, repair.remaining_seconds());
+  }
+  return fmt::format("{} {} being built, {} of {}{}", cluster.repairs_size(),
+                     cluster.repairs_size() == 1 ? "copy" : "copies", FormatSize(copied_bytes), FormatSize(total_bytes),
+                     remaining_seconds > 0 ? fmt::format(", about {} left", FormatSeconds(remaining_seconds)) : "");
+}
+
+std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
+  std::vector<Row> summary;
+  AddWriteRows(report, summary);
+  if (report.cluster) {
+    AddStorageRows(*report.cluster, summary);
+  } else {
+    summary.push_back({"Controller", "NONE REPLIES: no repairs run, and the state of the segments is unknown"});
+  }
+  summary.push_back({"etcd", DescribeEtcd(report)});
+  return FormatTable(summary) + "\n" + FormatServers(report) +
+         (report.cluster ? FormatNodes(*report.cluster, list_all_nodes) : "");
+}
+
+}  // namespace hexad

@@ -1,0 +1,34 @@
+#include "daemon/admin/switchover.h"
+
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/progress.h"
+
+namespace hexad {
+
+std::optional<std::string> ChooseSuccessor(ClusterClient& client, const pb::ServerStatus& writer) {
+  std::optional<std::string> successor;
+  for (const pb::ServerStatus& status : client.FetchServerStatuses()) {
+    if (status.role() != "replica" || status.epoch() != writer.epoch()) continue;
+    if (status.site() == writer.site()) return status.name();
+    if (!successor) successor = status.name();
+  }
+  return successor;
+}
+
+void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const ProcessConfig& successor,
+                  TimePoint deadline) {
+  pb::SwitchoverRequest request;
+  request.set_epoch(writer.epoch());
+  request.set_successor(successor.name);
+  ThrowIfError(client.GetStore().RequestSwitchover(request, deadline), "request the switchover in etcd");
+
+  for (ProgressReporter progress;; Sleep(kPollPeriod)) {
+    const std::string role = client.FetchServerStatus(successor).role();
+    if (role == "writer") return;
+    if (GetTime() >= deadline) throw CommandError("switchover timed out: the role of {} is {}", successor.name, role);
+    progress.Report(fmt::format("the role of {} is {}", successor.name, role));
+  }
+}
+
+}  // namespace hexad

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "daemon/admin/cluster_client.h"
+
+namespace hexad {
+
+// Returns a replica that is attached to `writer`, preferably in its site. Suspends.
+std::optional<std::string> ChooseSuccessor(ClusterClient& client, const pb::ServerStatus& writer);
+
+// Asks `writer` to hand over, and suspends until `successor` is the writer. Throws if `deadline` passes first.
+void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const ProcessConfig& successor,
+                  TimePoint deadline);
+
+}  // namespace hexad

@@ -1,0 +1,172 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <memory>
+
+#include "controller/controller.h"
+#include "daemon/admin/cluster_client.h"
+#include "daemon/admin/switchover.h"
+#include "daemon/etcd_member.h"
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/machine.h"
+#include "runtime/http.h"
+#include "server/server.h"
+#include "storage/storage_node.h"
+
+namespace hexad {
+namespace {
+
+constexpr Duration kShutdownTimeout = 10s;
+
+// What every kind of Hexad process has.
+class Daemon {
+ public:
+  Daemon(const ProcessDirectory& directory, const ClusterConfig& config, const ProcessConfig& process)
+      : process_(process), environment_(CreateEnvironment(directory, process)) {
+    environment_.RunFiber([&] { client_ = std::make_unique<ClusterClient>(environment_, config, process.site); });
+  }
+
+  ClusterClient& GetClient() { return *client_; }
+
+  // Constructs a component in a fiber on the main loop.
+  template <typename Component, typename Options>
+  Component& CreateComponent(Options options) {
+    Component* component = nullptr;
+    environment_.RunFiber([&] { component = new Component(environment_, client_->GetStore(), std::move(options)); });
+    return *component;
+  }
+
+  // Runs `start`, serves metrics, and runs `shutdown` on SIGTERM or SIGINT.
+  [[noreturn]] void Run(absl::AnyInvocable<absl::Status()> start, Task shutdown) {
+    const auto start_or_exit = [&] {
+      absl::Status status = StartMetricsServer();
+      if (status.ok()) status = start();
+      if (!status.ok()) environment_.ExitProcess(fmt::format("cannot start {}: {}", process_.name, GetMessage(status)));
+    };
+    spdlog::info("starting {} in site {} on {} (hexad {})", process_.name, process_.site, process_.GetAddress(),
+                 HEXAD_VERSION);
+    environment_.RunUntilSignal(start_or_exit, std::move(shutdown), kShutdownTimeout);
+    spdlog::info("{} has stopped", process_.name);
+    EndProcess(EXIT_SUCCESS);
+  }
+
+ private:
+  static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory, const ProcessConfig& process) {
+    SystemOptions options = process.system;
+    if (process.kind == ProcessKind::kStorage) options.data_directory = directory.GetDataDirectory(process);
+    return directory.CreateEnvironment(options);
+  }
+
+  absl::Status StartMetricsServer() {
+    MetricRegistry& metrics = environment_.GetMetrics();
+    metrics.AddCollector([this](MetricSink& sink) {
+      sink.AddGauge("hexad_process_info", "Identifies the process; always 1.", 1,
+                    {{"name", process_.name}, {"site", process_.site}, {"version", HEXAD_VERSION}});
+      const ProcessUsage usage = MeasureProcessUsage();
+      sink.AddCounter("process_cpu_seconds_total", "User and system CPU time.", usage.cpu_seconds);
+      sink.AddGauge("process_resident_memory_bytes", "Resident memory.", static_cast<double>(usage.resident_bytes));
+    });
+    HEXAD_ASSIGN_OR_RETURN(auto listener,
+                           environment_.GetNetwork().Listen(process_.GetMetricsAddress(), Security::kNone));
+    StartHttpServer(std::move(listener), [&metrics](const HttpRequest& request) -> HttpResponse {
+      if (request.target.substr(0, request.target.find('?')) != "/metrics") {
+        return {.status_code = 404, .body = "This port serves only /metrics.\n"};
+      }
+      return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = metrics.RenderMetrics()};
+    });
+    return absl::OkStatus();
+  }
+
+  const ProcessConfig& process_;
+  SystemEnvironment& environment_;
+  std::unique_ptr<ClusterClient> client_;
+};
+
+[[noreturn]] void RunStorageNode(Daemon& daemon, const ProcessConfig& process) {
+  auto& node = daemon.CreateComponent<storage::StorageNode>(process.storage);
+  daemon.Run([&node] { return node.Start(); }, [&node] { node.Shutdown(); });
+}
+
+// Every controller tries at every start. The creation is conditional, so it never reverts a password change.
+void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_verifier) {
+  pb::User user;
+  user.set_name(std::string(kInitialUserName));
+  user.set_scram_verifier(scram_verifier);
+  while (true) {
+    const absl::Status status = store.CreateUser(user, GetTime() + kRequestTimeout);
+    if (status.ok() || absl::IsAlreadyExists(status)) return;
+    Sleep(kPollPeriod);
+  }
+}
+
+[[noreturn]] void RunController(Daemon& daemon, const ProcessDirectory& directory, const ProcessConfig& process) {
+  const ClusterConfig& config = daemon.GetClient().GetConfig();
+  controller::ControllerOptions options = process.controller;
+  options.http_password = ReadFirstLine(directory.GetStatusPasswordFile());
+  options.pages_per_segment = config.segment_bytes / kPageBytes;
+  options.initial_segment_count = config.initial_segment_count;
+  for (const ProcessConfig* node : config.ListProcesses(ProcessKind::kStorage))
+    options.storage_nodes.push_back(node->name);
+  for (const ProcessConfig* server : config.ListProcesses(ProcessKind::kServer)) {
+    options.servers.push_back({server->name, server->site, server->GetAddress()});
+  }
+  const std::string scram_verifier = ReadFirstLine(directory.GetInitialVerifierFile());
+
+  auto& controller = daemon.CreateComponent<controller::Controller>(std::move(options));
+  const auto start = [&] {
+    HEXAD_RETURN_IF_ERROR(controller.Start());
+    CreateInitialUser(daemon.GetClient().GetStore(), scram_verifier);
+    return absl::OkStatus();
+  };
+  daemon.Run(start, [] {});
+}
+
+// Without a switchover, commits would pause until the lease has expired.
+void HandOverWriterRole(ClusterClient& client, const ProcessConfig& process) {
+  const pb::ServerStatus status = client.FetchServerStatus(process);
+  if (status.role() != "writer") return;
+  const std::optional<std::string> successor = ChooseSuccessor(client, status);
+  if (!successor) return;
+  spdlog::info("handing the writer role to {} before stopping", *successor);
+  try {
+    SwitchWriter(client, status, client.GetConfig().GetProcess(ProcessKind::kServer, *successor),
+                 GetTime() + kShutdownTimeout / 2);
+  } catch (const CommandError& error) {
+    spdlog::warn("stopping without a switchover: {}", error.what());
+  }
+}
+
+[[noreturn]] void RunServer(Daemon& daemon, const ProcessConfig& process) {
+  server::ServerOptions options = process.server;
+  options.volume.is_preferred_writer =
+      daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kServer).front()->name == process.name;
+  auto& server = daemon.CreateComponent<server::Server>(std::move(options));
+  daemon.Run([&server] { return server.Start(); }, [&] { HandOverWriterRole(daemon.GetClient(), process); });
+}
+
+}  // namespace
+
+void RunDaemon(ProcessKind kind, const ProcessDirectory& directory) {
+  // The kernel sends it to a process that is paused when its parent, such as `hexad local start`, exits. etcd inherits
+  // the disposition.
+  std::signal(SIGHUP, SIG_IGN);
+  const Path file = directory.GetConfigFile();
+  const ClusterConfig config = ParseClusterConfig(ParseToml(ReadFile(file), file), DetectMachineResources());
+  const ProcessConfig* process = config.FindProcess(config.own_name);
+  if (process == nullptr || process->kind != kind) {
+    throw CommandError("--dir: {} configures '{}', which is not a [[{}]] process", file.string(), config.own_name,
+                       GetKindName(kind));
+  }
+  ThrowIfError(ConfigureLogging(process->log_level), "configure logging");
+  if (kind == ProcessKind::kEtcd) RunEtcdMember(directory, config, *process);
+
+  Daemon daemon(directory, config, *process);
+  if (kind == ProcessKind::kStorage) RunStorageNode(daemon, *process);
+  if (kind == ProcessKind::kController) RunController(daemon, directory, *process);
+  RunServer(daemon, *process);
+}
+
+}  // namespace hexad

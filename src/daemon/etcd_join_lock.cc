@@ -1,0 +1,47 @@
+#include "daemon/etcd_join_lock.h"
+
+#include <algorithm>
+
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+
+namespace hexad {
+namespace {
+
+// The value is "NAME ID": the holder, and the identity that it replaces (0 if it had none).
+constexpr const char* kLockKey = "/hexad/etcd_join_lock";
+constexpr Duration kHoldTimeout = 15s;
+constexpr Duration kPollPeriod = 100ms;
+
+std::string FormatHolder(const std::string& name, uint64_t old_id) { return fmt::format("{} {}", name, old_id); }
+
+}  // namespace
+
+absl::Status AcquireJoinLock(metadata::EtcdClient& etcd, const std::string& member_name, Duration request_timeout) {
+  metadata::Revision seen_revision = 0;
+  for (TimePoint seen_time;; Sleep(kPollPeriod)) {
+    HEXAD_ASSIGN_OR_RETURN(const auto read, etcd.Execute({.reads = {{.key = kLockKey}}}, GetTime() + request_timeout));
+    HEXAD_ASSIGN_OR_RETURN(const auto members, etcd.ListMembers(GetTime() + request_timeout));
+    const metadata::KeyValue lock = read.reads[0].empty() ? metadata::KeyValue() : read.reads[0][0];
+    if (std::exchange(seen_revision, lock.modified_revision) != lock.modified_revision) seen_time = GetTime();
+
+    // etcd lists a member's name only once that member has started.
+    const auto find_started_id = [&](const std::string& name) {
+      const auto member = std::ranges::find(members, name, &metadata::EtcdMember::name);
+      return member == members.end() ? uint64_t{0} : member->id;
+    };
+    const std::string holder = lock.value.substr(0, lock.value.find(' '));
+    const uint64_t holder_id = find_started_id(holder);
+    const bool has_holder_joined = holder_id != 0 && FormatHolder(holder, holder_id) != lock.value;
+    if (!holder.empty() && holder != member_name && !has_holder_joined && GetTime() < seen_time + kHoldTimeout)
+      continue;
+
+    const metadata::KeyValueTransaction claim{
+        .comparisons = {{kLockKey, lock.modified_revision}},
+        .writes = {{.key = kLockKey, .value = FormatHolder(member_name, find_started_id(member_name))}}};
+    HEXAD_ASSIGN_OR_RETURN(const auto result, etcd.Execute(claim, GetTime() + request_timeout));
+    if (result.comparisons_held) return absl::OkStatus();
+  }
+}
+
+}  // namespace hexad

@@ -1,0 +1,179 @@
+#include "engine/btree/committer.h"
+
+#include <algorithm>
+
+#include "engine/error.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kMaxUnpinnedFailureCount = 3;
+// New pages start partly full.
+constexpr size_t kEstimatedBytesPerNewPage = kPageBytes * 3 / 4;
+constexpr Duration kReservePollPeriod = 1ms;
+
+}  // namespace
+
+PageLoader::~PageLoader() {
+  for (Frame* const frame : pinned_frames_) --frame->pin_count;
+}
+
+void PageLoader::LoadPage(PageId page_id) {
+  const SharedLatch latch = pool_.LatchShared(page_id, context_);
+  if (is_pinning_ && pinned_frames_.insert(&latch.GetFrame()).second) {
+    ++latch.GetFrame().pin_count;
+    CheckPageLimit(0);
+  }
+}
+
+void PageLoader::WaitForLargeCommits() {
+  RecordProbe("engine.large_commit");
+  large_commit_lock_.lock();
+}
+
+void PageLoader::CheckPageLimit(size_t new_page_count) const {
+  const size_t max_page_count = pool_.GetFrames().GetFrameCount() * 3 / 4;
+  if (pinned_frames_.size() + new_page_count > max_page_count) {
+    throw Error(sql_state::kProgramLimitExceeded,
+                "transaction changes more than {} pages, the limit for this cache size", max_page_count);
+  }
+}
+
+// Keeps the loop's other commits from trimming the reserve that this one is filling.
+class Committer::ReserveClaim {
+ public:
+  ReserveClaim(Committer& committer, LoopState& state, size_t page_count)
+      : committer_(committer), state_(state), page_count_(page_count) {
+    state_.claimed_page_count += page_count_;
+  }
+  ReserveClaim(const ReserveClaim&) = delete;
+  ReserveClaim& operator=(const ReserveClaim&) = delete;
+  ~ReserveClaim() {
+    state_.claimed_page_count -= page_count_;
+    committer_.TrimReserve(state_);
+  }
+
+ private:
+  Committer& committer_;
+  LoopState& state_;
+  size_t page_count_;
+};
+
+void ThrowIfRefused(const absl::Status& admission) {
+  if (admission.ok()) return;
+  throw Error(sql_state::kCannotConnectNow, "the write was refused and rolled back: {}", GetMessage(admission));
+}
+
+Committer::Committer(Environment& environment, volume::Volume& volume, const EngineOptions& options,
+                     SnapshotManager& snapshots, BufferPool& pool, PageAllocator& allocator)
+    : environment_(environment),
+      volume_(volume),
+      options_(options),
+      snapshots_(snapshots),
+      pool_(pool),
+      allocator_(allocator),
+      spare_page_count_(std::min<size_t>(pool.GetFrames().GetFrameCount() / 256, 8)) {}
+
+Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
+  LoopState& state = states_[loop];
+  if (state.write == nullptr) state.write = std::make_unique<AtomicWrite>(volume_, snapshots_, pool_, allocator_, loop);
+  PageReserve& reserve = state.write->GetReserve();
+  const TimePoint deadline = environment_.GetClock().GetTime() + options_.commit_timeout;
+  const size_t estimated_page_count =
+      spare_page_count_ + std::min(plan.added_bytes / kEstimatedBytesPerNewPage, pool_.GetFrames().GetFrameCount() / 4);
+
+  std::unique_lock pinning_lock(pinning_mutex_, std::defer_lock);
+  PageLoader loader(pool_, loop, large_commit_mutex_);
+  size_t required_page_count = 0;
+  size_t failure_count = 0;
+  for (FiberBackoff backoff;;) {
+    plan.load_pages(loader);
+    std::optional<AttemptFailure> failure;
+    {
+      const size_t page_count =
+          loader.IsPinning() ? required_page_count : std::max(estimated_page_count, required_page_count);
+      const ReserveClaim claim(*this, state, page_count);
+      FillReserve(reserve, page_count, loader.GetContext());
+      if (loader.IsPinning()) {
+        loader.CheckPageLimit(required_page_count);
+        WaitForReserve(reserve, required_page_count, loader.GetContext(), deadline);
+      }
+      ThrowIfRefused(volume_.AdmitWrite(deadline));
+      Lsn commit_lsn;
+      failure = RunAttempt(*state.write, plan, commit_lsn);
+      if (!failure) return commit_lsn;
+    }
+    loader.EndAttempt();
+
+    if (failure->is_contended) {
+      backoff.Suspend();
+      continue;
+    }
+    RecordProbe("engine.commit_restarted");
+    required_page_count = std::max(required_page_count, failure->required_page_count);
+    loader.CheckPageLimit(required_page_count);
+    if (++failure_count == kMaxUnpinnedFailureCount) {
+      RecordProbe("engine.commit_pins_pages");
+      pinning_lock.lock();
+      loader.StartPinning();
+    }
+    for (const PageId page_id : failure->missing_pages) pool_.PrefetchPage(page_id, loop);
+    for (const PageId page_id : failure->missing_pages) loader.LoadPage(page_id);
+  }
+}
+
+std::optional<AttemptFailure> Committer::RunAttempt(AtomicWrite& write, const CommitPlan& plan, Lsn& commit_lsn) {
+  try {
+    plan.describe_changes(write);
+    commit_lsn = write.Publish();
+    return std::nullopt;
+  } catch (AttemptFailure& failure) {
+    write.Abandon();
+    return std::move(failure);
+  } catch (const Error&) {
+    write.Abandon();
+    throw;
+  }
+}
+
+// Takes what is available without waiting for the volume to grow or for pages to become durable.
+void Committer::FillReserve(PageReserve& reserve, size_t page_count, const CallContext& context) {
+  while (reserve.page_ids.size() < page_count && allocator_.ReserveExtent(reserve.page_ids, context)) {
+  }
+  while (reserve.frames.size() < page_count) {
+    Frame* const frame = pool_.GetFrames().TryAllocateFrame();
+    if (frame == nullptr) return;
+    reserve.frames.push_back(frame);
+  }
+}
+
+void Committer::WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context,
+                               TimePoint deadline) {
+  while (std::min(reserve.page_ids.size(), reserve.frames.size()) < page_count) {
+    if (GetTime() >= deadline) {
+      if (reserve.page_ids.size() >= page_count) ThrowCacheExhausted();
+      throw Error(sql_state::kDiskFull,
+                  "the volume is full: its {} segments have no free page, and no segment was added",
+                  volume_.GetSegmentCount());
+    }
+    Sleep(kReservePollPeriod);
+    FillReserve(reserve, page_count, context);
+  }
+}
+
+void Committer::TrimReserve(LoopState& state) {
+  PageReserve& reserve = state.write->GetReserve();
+  const size_t kept_count = spare_page_count_ + state.claimed_page_count;
+  for (; reserve.frames.size() > kept_count; reserve.frames.pop_back()) {
+    pool_.GetFrames().FreeFrame(*reserve.frames.back());
+  }
+  if (const size_t kept_id_count = kept_count + options_.extent_page_count; reserve.page_ids.size() > kept_id_count) {
+    std::ranges::sort(reserve.page_ids);
+    allocator_.ReturnPages(std::span(reserve.page_ids).subspan(kept_id_count));
+    reserve.page_ids.resize(kept_id_count);
+  }
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/functional/function_ref.h"
+#include "engine/cache/atomic_write.h"
+
+namespace hexad::engine {
+
+// Loads the pages that a commit needs. Normally that is enough, since they were just used. If attempts keep finding
+// them evicted, the commit pins them as well.
+class PageLoader {
+ public:
+  PageLoader(BufferPool& pool, LoopIndex loop, FiberMutex& large_commit_mutex)
+      : pool_(pool), context_{.loop = loop}, large_commit_lock_(large_commit_mutex, std::defer_lock) {}
+  PageLoader(const PageLoader&) = delete;
+  PageLoader& operator=(const PageLoader&) = delete;
+  ~PageLoader();
+
+  [[nodiscard]] const CallContext& GetContext() const { return context_; }
+  [[nodiscard]] bool IsPinning() const { return is_pinning_; }
+  void StartPinning() { is_pinning_ = true; }
+
+  // Suspends.
+  void LoadPage(PageId page_id);
+  // For a commit that latches many pages: suspends until no other such attempt is running. Otherwise it would wait
+  // for that one's latches while it holds its own and blocks its loop.
+  void WaitForLargeCommits();
+  void EndAttempt() {
+    if (large_commit_lock_) large_commit_lock_.unlock();
+  }
+  // Throws 54000 if the pinned pages and `new_page_count` more would take too much of the cache.
+  void CheckPageLimit(size_t new_page_count) const;
+
+ private:
+  BufferPool& pool_;
+  CallContext context_;
+  std::unique_lock<FiberMutex> large_commit_lock_;
+  bool is_pinning_ = false;
+  absl::flat_hash_set<Frame*> pinned_frames_;
+};
+
+struct CommitPlan {
+  // Runs before each attempt, with no latch held, and may suspend.
+  absl::FunctionRef<void(PageLoader&)> load_pages;
+  // Describes the changes. It must not suspend, and must be repeatable.
+  absl::FunctionRef<void(AtomicWrite&)> describe_changes;
+  // Roughly how many bytes the commit adds to the database.
+  size_t added_bytes = 0;
+};
+
+// Runs attempts of a commit until one succeeds, and does all the waiting between them. Thread-safe.
+class Committer {
+ public:
+  Committer(Environment& environment, volume::Volume& volume, const EngineOptions& options, SnapshotManager& snapshots,
+            BufferPool& pool, PageAllocator& allocator);
+
+  // Returns the commit's last LSN, or Lsn() if it changed nothing. If it throws, nothing has changed.
+  Lsn Commit(LoopIndex loop, const CommitPlan& plan);
+
+ private:
+  struct LoopState {
+    std::unique_ptr<AtomicWrite> write;
+    // How many reserved pages the loop's suspended commits are about to use.
+    size_t claimed_page_count = 0;
+  };
+  class ReserveClaim;
+
+  // Returns the failure, if any.
+  std::optional<AttemptFailure> RunAttempt(AtomicWrite& write, const CommitPlan& plan, Lsn& commit_lsn);
+  void FillReserve(PageReserve& reserve, size_t page_count, const CallContext& context);
+  void WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context, TimePoint deadline);
+  void TrimReserve(LoopState& state);
+
+  Environment& environment_;
+  volume::Volume& volume_;
+  const EngineOptions& options_;
+  SnapshotManager& snapshots_;
+  BufferPool& pool_;
+  PageAllocator& allocator_;
+  // Enough for the splits of a small commit.
+  const size_t spare_page_count_;
+  PerLoop<LoopState> states_;
+  // Only its holder pins pages or waits for frames, so commits cannot deadlock over the cache.
+  FiberMutex pinning_mutex_;
+  // Follows `pinning_mutex_`.
+  FiberMutex large_commit_mutex_;
+};
+
+// Throws 57P03 unless `admission`, the volume's answer to a write, is OK.
+void ThrowIfRefused(const absl::Status& admission);
+
+}  // namespace hexad::engine

@@ -1,0 +1,108 @@
+#include "engine/btree/snapshot_reader.h"
+
+#include <algorithm>
+
+namespace hexad::engine {
+
+PageView SnapshotReader::ReadPage(PageId page_id, Lsn snapshot) {
+  if (use_count_ > 0) {
+    for (OldVersion& version : old_versions_) {
+      if (version.page_id != page_id || version.snapshot != snapshot) continue;
+      version.last_use = ++use_count_;
+      return {{}, *version.page};
+    }
+  }
+  SharedLatch latch = pool_.LatchShared(page_id, context_);
+  if (const Page& page = latch.GetPage(); page.lsn <= snapshot) return {std::move(latch), page};
+
+  OldVersion& version = *std::ranges::min_element(old_versions_, {}, &OldVersion::last_use);
+  if (version.page == nullptr) version.page = std::make_unique_for_overwrite<Page>();
+  version.last_use = ++use_count_;
+  // The entry names no page until the read has succeeded.
+  version.page_id = kReservedPage;
+  pool_.ReadOldVersion(latch, snapshot, context_, *version.page);
+  version.page_id = page_id;
+  version.snapshot = snapshot;
+  return {{}, *version.page};
+}
+
+void SnapshotReader::CopyPage(PageId page_id, Lsn snapshot, Access access, Page& result) {
+  SharedLatch latch = pool_.LatchShared(page_id, context_, access);
+  if (latch.GetPage().lsn <= snapshot) {
+    result = latch.GetPage();
+  } else {
+    pool_.ReadOldVersion(latch, snapshot, context_, result);
+  }
+}
+
+PageView SnapshotReader::ReadLeaf(PageId root, std::string_view key, Lsn snapshot) {
+  for (PageId page_id = root;;) {
+    PageView view = ReadPage(page_id, snapshot);
+    if (GetLevel(view.page) == 0) return view;
+    page_id = GetChild(view.page, FindChildIndex(view.page, key));
+  }
+}
+
+PageView SnapshotReader::ReadHintedLeaf(PageId root, std::string_view key, Lsn snapshot, const LeafHint& hint) {
+  if (hint.IsValid()) {
+    // A leaf gets a record whenever it takes over keys, so one without a later record covered `key` at the snapshot.
+    SharedLatch latch = pool_.TryLatchShared(*hint.frame, hint.frame->GetPageId(), context_.loop);
+    if (latch && hint.IsValid() && latch.GetPage().lsn <= snapshot) return {std::move(latch), *hint.frame->page};
+  }
+  return ReadLeaf(root, key, snapshot);
+}
+
+bool SnapshotReader::ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value,
+                               const LeafHint& hint) {
+  PageView leaf = ReadHintedLeaf(root, key, snapshot, hint);
+  const CellPosition position =
+      leaf.latch ? hint.FindPosition(leaf.latch.GetFrame(), key) : SearchCells(leaf.page, key);
+  if (!position.is_match) return false;
+  const LeafEntry entry = ParseLeafCell(GetCell(leaf.page, position.index));
+  value = entry.value;
+  leaf.latch.Release();
+  if (entry.is_overflow) ExpandReference(snapshot, value);
+  return true;
+}
+
+double SnapshotReader::EstimateRangeFraction(PageId root, const KeyRange& range, Lsn snapshot) {
+  const double start_position = EstimateLeafPosition(root, range.start, snapshot);
+  return std::max(0.0, EstimateLeafPosition(root, range.end, snapshot) - start_position);
+}
+
+double SnapshotReader::EstimateLeafPosition(PageId root, std::optional<std::string_view> key, Lsn snapshot) {
+  double position = 0;
+  double child_share = 1;
+  for (PageId page_id = root;;) {
+    const PageView view = ReadPage(page_id, snapshot);
+    if (GetLevel(view.page) == 0) return position;
+    const size_t index = key ? FindChildIndex(view.page, *key) : GetCellCount(view.page) - 1;
+    child_share /= static_cast<double>(GetCellCount(view.page));
+    position += child_share * static_cast<double>(index);
+    if (GetLevel(view.page) == 1) return position;
+    page_id = GetChild(view.page, index);
+  }
+}
+
+OverflowPages SnapshotReader::ListOverflowPages(std::string_view reference, Lsn snapshot) {
+  return ParseOverflowReference(
+      reference, [&](PageId page_id, std::string& data) { data += GetRawData(ReadPage(page_id, snapshot).page); });
+}
+
+void SnapshotReader::ExpandReference(Lsn snapshot, std::string& value) {
+  const OverflowPages pages = ListOverflowPages(value, snapshot);
+  value.clear();
+  value.reserve(pages.data_pages.size() * kRawDataBytes);
+  ReadAhead read_ahead(pool_, context_.loop, Access::kNormal);
+  for (size_t index = 0; index < pages.data_pages.size(); ++index) {
+    read_ahead.PrefetchAfter(pages.data_pages, index);
+    value += GetRawData(ReadPage(pages.data_pages[index], snapshot).page);
+  }
+  value.resize(pages.value_bytes);
+}
+
+void SnapshotReader::DiscardOldVersions() {
+  if (std::exchange(use_count_, 0) > 0) old_versions_ = {};
+}
+
+}  // namespace hexad::engine

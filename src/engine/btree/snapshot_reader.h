@@ -1,0 +1,74 @@
+// Reads pages and entries as of a snapshot, on the writer and on replicas alike.
+//
+// The pages of one snapshot form a consistent tree whatever has happened to them since (splits, merges, reuse), so a
+// descent needs no validation and holds one latch at a time.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "engine/btree/node.h"
+#include "engine/btree/overflow.h"
+#include "engine/btree/tree_search.h"
+#include "engine/cache/buffer_pool.h"
+
+namespace hexad::engine {
+
+// As a snapshot: whatever the page holds now. For pages that the caller knows no commit can change.
+inline constexpr Lsn kCurrentVersion = Lsn::GetMax();
+
+// The holder must not suspend or read another page.
+struct PageView {
+  // Empty if `page` is a private copy.
+  SharedLatch latch;
+  const Page& page;
+};
+
+// For one fiber, which holds the snapshots that it passes. Methods may suspend and throw Error.
+class SnapshotReader {
+ public:
+  SnapshotReader(BufferPool& pool, const CallContext& context) : pool_(pool), context_(context) {}
+
+  BufferPool& GetPool() { return pool_; }
+  [[nodiscard]] LoopIndex GetLoop() const { return context_.loop; }
+
+  PageView ReadPage(PageId page_id, Lsn snapshot);
+  void CopyPage(PageId page_id, Lsn snapshot, Access access, Page& result);
+
+  // The leaf that covers `key`.
+  PageView ReadLeaf(PageId root, std::string_view key, Lsn snapshot);
+  // A valid `hint` saves the descent, unless its leaf has changed since the snapshot.
+  bool ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value, const LeafHint& hint = {});
+  // As Transaction::EstimateRangeFraction.
+  double EstimateRangeFraction(PageId root, const KeyRange& range, Lsn snapshot);
+  OverflowPages ListOverflowPages(std::string_view reference, Lsn snapshot);
+  // Replaces an overflow reference with the value that it refers to.
+  void ExpandReference(Lsn snapshot, std::string& value);
+
+  // Frees the copies of old page versions.
+  void DiscardOldVersions();
+
+ private:
+  struct OldVersion {
+    PageId page_id;
+    Lsn snapshot;
+    uint64_t last_use = 0;
+    std::unique_ptr<Page> page;
+  };
+
+  PageView ReadHintedLeaf(PageId root, std::string_view key, Lsn snapshot, const LeafHint& hint);
+  // The share of the leaves that precede the one that covers `key`, or the last one if `key` is absent.
+  double EstimateLeafPosition(PageId root, std::optional<std::string_view> key, Lsn snapshot);
+
+  BufferPool& pool_;
+  const CallContext& context_;
+  // Repeated descents at an old snapshot would otherwise rebuild the same inner nodes.
+  std::array<OldVersion, 8> old_versions_;
+  // Zero while `old_versions_` is empty.
+  uint64_t use_count_ = 0;
+};
+
+}  // namespace hexad::engine

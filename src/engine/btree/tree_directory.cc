@@ -1,0 +1,115 @@
+#include "engine/btree/tree_directory.h"
+
+#include "engine/btree/tree_cursor.h"
+#include "protocol/redo_operations.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr std::string_view kIdCounterKey = "i";
+constexpr uint64_t kIdsPerReservation = uint64_t{1} << 16;
+
+// Big-endian, so that keys sort by tree id.
+std::string EncodeNumber(uint64_t number) {
+  number = __builtin_bswap64(number);
+  return {reinterpret_cast<const char*>(&number), sizeof(number)};
+}
+
+uint64_t DecodeNumber(std::string_view bytes) {
+  uint64_t number = 0;
+  bytes.copy(reinterpret_cast<char*>(&number), sizeof(number));
+  return __builtin_bswap64(number);
+}
+
+std::optional<PageId> ReadRoot(SnapshotReader& reader, TreeState state, TreeId tree, Lsn snapshot) {
+  std::string value;
+  if (!reader.ReadEntry(kDirectoryRootPage, EncodeDirectoryKey(state, tree), snapshot, value)) return std::nullopt;
+  return DecodePageId(value);
+}
+
+}  // namespace
+
+std::string EncodeDirectoryKey(TreeState state, TreeId tree) { return static_cast<char>(state) + EncodeNumber(tree); }
+
+std::optional<PageId> TreeDirectory::FindRoot(SnapshotReader& reader, TreeId tree, Lsn snapshot) {
+  RootCache& cache = caches_[reader.GetLoop()];
+  if (tree <= kCatalogTree || snapshot >= cache.schema_lsn) {
+    if (const std::optional<PageId> root = FindCachedRoot(reader.GetLoop(), tree)) return root;
+  }
+  const std::optional<PageId> root = ReadRoot(reader, TreeState::kLive, tree, snapshot);
+  if (const Lsn schema_lsn = snapshots_.GetSchemaLsn(); root && snapshot >= schema_lsn) {
+    if (std::exchange(cache.schema_lsn, schema_lsn) != schema_lsn) cache.roots.clear();
+    cache.roots.emplace(tree, *root);
+  }
+  return root;
+}
+
+std::vector<TreeLocation> TreeDirectory::ListTrees(SnapshotReader& reader, TreeState state, Lsn snapshot) {
+  const KeyRange range{EncodeDirectoryKey(state, 0), EncodeDirectoryKey(state, UINT64_MAX)};
+  TreeCursor cursor(reader, kDirectoryTree, kDirectoryRootPage, snapshot, range, false);
+  std::vector<TreeLocation> trees;
+  for (std::string_view key, value; cursor.ReadNext(key, value);) {
+    trees.push_back({DecodeNumber(key.substr(1)), DecodePageId(value)});
+  }
+  return trees;
+}
+
+void TreeDirectory::OpenForWriting(SnapshotReader& reader, Lsn snapshot) {
+  std::string value;
+  const bool has_counter = reader.ReadEntry(kDirectoryRootPage, kIdCounterKey, snapshot, value);
+  next_id_ = has_counter ? DecodeNumber(value) : kCatalogTree + 1;
+  reserved_id_end_ = next_id_.load();
+}
+
+std::optional<PageId> TreeDirectory::FindLatestRoot(SnapshotReader& reader, TreeId tree) {
+  if (const std::optional<PageId> root = FindCachedRoot(reader.GetLoop(), tree)) return root;
+  Snapshot snapshot(snapshots_);
+  snapshot.Acquire(reader.GetLoop(), snapshots_.GetSchemaLsn());
+  return FindRoot(reader, tree, snapshot.GetLsn());
+}
+
+std::optional<PageId> TreeDirectory::FindDroppedRoot(SnapshotReader& reader, TreeId tree) {
+  Snapshot snapshot(snapshots_);
+  snapshot.Acquire(reader.GetLoop(), snapshots_.GetLastCommitLsn());
+  return ReadRoot(reader, TreeState::kDropped, tree, snapshot.GetLsn());
+}
+
+// A reservation precedes, in the log, every commit that uses its ids. If a crash loses it, those are lost too.
+uint64_t TreeDirectory::GenerateUniqueId(LoopIndex loop) {
+  const uint64_t id = next_id_++;
+  while (id >= reserved_id_end_) {
+    const std::scoped_lock lock(reservation_mutex_);
+    if (id < reserved_id_end_) break;
+    const uint64_t new_end = id + kIdsPerReservation;
+    const std::string value = EncodeNumber(new_end);
+    CommitEntry(loop, {.key = kIdCounterKey, .value = value}, [](AtomicWrite&) {});
+    reserved_id_end_ = new_end;
+  }
+  return id;
+}
+
+TreeLocation TreeDirectory::CreateTree(LoopIndex loop) {
+  TreeLocation location{.tree = GenerateUniqueId(loop)};
+  const std::string key = EncodeDirectoryKey(TreeState::kDropped, location.tree);
+  std::string operations;
+  AppendInitialize(operations);
+  // The value is a view of `location.root`, which each attempt sets.
+  CommitEntry(loop, {.key = key, .value = EncodePageId(location.root)},
+              [&](AtomicWrite& write) { location.root = write.CreatePage(operations); });
+  return location;
+}
+
+void TreeDirectory::RemoveDroppedTree(LoopIndex loop, TreeId tree, std::span<const PageId> pages) {
+  const std::string key = EncodeDirectoryKey(TreeState::kDropped, tree);
+  CommitEntry(loop, {.key = key, .is_erase = true}, [&](AtomicWrite& write) {
+    for (const PageId page_id : pages) write.FreePage(page_id);
+  });
+}
+
+void TreeDirectory::CommitEntry(LoopIndex loop, TreeWrite write, absl::FunctionRef<void(AtomicWrite&)> describe_more) {
+  write.tree = kDirectoryTree;
+  write.root = kDirectoryRootPage;
+  writer_.CommitWrites(loop, {&write, 1}, describe_more);
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,71 @@
+#include "engine/btree/tree_search.h"
+
+namespace hexad::engine {
+
+using Outcome = NodeSearch::Outcome;
+
+NodeSearch SearchNode(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key, size_t level,
+                      const Frame* held_frame) {
+  NodeSearch search{.page_id = root};
+  for (bool is_at_level = false;;) {
+    search.frame = pool.FindFrame(search.page_id);
+    if (search.frame == nullptr || search.frame->is_loading) {
+      search.outcome = Outcome::kMissing;
+      return search;
+    }
+    // The held frame is met above `level` only through a stale pointer, and then it counts as contended.
+    if (is_at_level || (search.frame == held_frame && search.parent == nullptr)) break;
+    const SharedLatch latch = pool.TryLatchShared(*search.frame, search.page_id, loop);
+    if (!latch || (search.parent != nullptr && search.parent->GetLatchVersion() != search.parent_version)) {
+      return search;
+    }
+    const Page& node = latch.GetPage();
+    if (GetLevel(node) == level) break;
+    HEXAD_CHECK(GetLevel(node) > level && GetCellCount(node) > 0);
+    is_at_level = GetLevel(node) == level + 1;
+    search.parent = search.frame;
+    search.parent_page_id = search.page_id;
+    search.parent_version = latch.GetVersion();
+    search.page_id = GetChild(node, FindChildIndex(node, key));
+  }
+  search.outcome = Outcome::kFound;
+  return search;
+}
+
+SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
+                            size_t level) {
+  return LatchNodeShared(pool, context, root, key, level, SearchNode(pool, context.loop, root, key, level));
+}
+
+SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
+                            size_t level, NodeSearch search) {
+  for (FiberBackoff spin_wait;; search = SearchNode(pool, context.loop, root, key, level)) {
+    if (search.outcome == Outcome::kMissing) {
+      pool.LoadPage(search.page_id, context);
+      continue;
+    }
+    if (search.outcome == Outcome::kFound) {
+      SharedLatch latch = pool.TryLatchShared(*search.frame, search.page_id, context.loop);
+      if (latch && search.IsStillValid(level)) return latch;
+    }
+    spin_wait.Wait();
+  }
+}
+
+Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std::string_view key, size_t level,
+                          Frame* held_frame) {
+  for (SpinWait spin_wait;; write.WaitForLatch(spin_wait)) {
+    const NodeSearch search = SearchNode(pool, write.GetLoop(), root, key, level, held_frame);
+    if (search.outcome == Outcome::kMissing) AtomicWrite::FailWithMiss(search.page_id);
+    if (search.outcome == Outcome::kContended) continue;
+    if (search.frame == held_frame) return *held_frame;
+    if (!pool.TryLatchExclusive(*search.frame, search.page_id)) continue;
+    if (search.IsStillValid(level)) {
+      write.AdoptLatch(*search.frame);
+      return *search.frame;
+    }
+    search.frame->UnlatchExclusive();
+  }
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,175 @@
+#include "engine/btree/tree_writer.h"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "engine/transaction/write_set.h"
+#include "runtime/fiber.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kSearchesPerYield = 1024;
+constexpr size_t kRefreshesPerYield = 2048;
+constexpr size_t kMinLargeCommitLeafCount = 256;
+// The redo of a write, beyond a new entry's key and value.
+constexpr size_t kEstimatedOverheadBytes = 16;
+
+bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
+  return left.tree != right.tree ? left.tree < right.tree : left.key < right.key;
+}
+
+size_t CountLeaves(std::span<const TreeWrite> writes) {
+  size_t leaf_count = 0;
+  const Frame* leaf = nullptr;
+  for (const TreeWrite& write : writes) leaf_count += std::exchange(leaf, write.hint.frame) != write.hint.frame ? 1 : 0;
+  return leaf_count;
+}
+
+}  // namespace
+
+// Sorts a large batch by small records that hold the start of each key, instead of chasing pointers to the keys.
+void SortWrites(std::span<TreeWrite> writes) {
+  constexpr size_t kMaxDirectSortCount = 256;
+  if (std::ranges::is_sorted(writes, IsOrderedBefore)) return;
+  if (writes.size() <= kMaxDirectSortCount) {
+    std::ranges::sort(writes, IsOrderedBefore);
+    return;
+  }
+  struct SortKey {
+    // The tree, then the key's first bytes as big-endian words, padded with zeros.
+    std::array<uint64_t, 3> prefix;
+    size_t index;
+  };
+  std::vector<SortKey> keys;
+  keys.reserve(writes.size());
+  for (const TreeWrite& write : writes) {
+    std::array<uint64_t, 2> words{};
+    write.key.copy(reinterpret_cast<char*>(words.data()), sizeof(words));
+    keys.push_back({{write.tree, __builtin_bswap64(words[0]), __builtin_bswap64(words[1])}, keys.size()});
+  }
+  std::ranges::sort(keys, [&](const SortKey& left, const SortKey& right) {
+    const auto order = left.prefix <=> right.prefix;
+    return order != 0 ? order < 0 : writes[left.index].key < writes[right.index].key;
+  });
+  std::vector<TreeWrite> sorted_writes;
+  sorted_writes.reserve(writes.size());
+  for (const SortKey& key : keys) sorted_writes.push_back(writes[key.index]);
+  std::ranges::copy(sorted_writes, writes.begin());
+}
+
+Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
+                             absl::FunctionRef<void(AtomicWrite&)> describe_more) {
+  SortWrites(writes);
+  size_t added_bytes = 0;
+  for (const TreeWrite& write : writes) {
+    if (!write.is_erase && !write.hint.position.is_match) added_bytes += GetStoredLeafBytes(write.key, write.value);
+    if (write.graft != nullptr)
+      added_bytes += write.graft->leaves.size() * (write.key.size() + kEstimatedOverheadBytes);
+  }
+  LoopState& state = states_[loop];
+  const auto load_pages = [&](PageLoader& loader) {
+    LocateLeaves(writes, loader);
+    if (writes.size() < kMinLargeCommitLeafCount || CountLeaves(writes) < kMinLargeCommitLeafCount) return;
+    loader.WaitForLargeCommits();
+    // The commit that went first has split some of the leaves.
+    LocateLeaves(writes, loader);
+    RefreshHints(writes, loop);
+  };
+  const auto describe_changes = [&](AtomicWrite& write) {
+    write.ReserveRedo(added_bytes + writes.size() * kEstimatedOverheadBytes);
+    describe_more(write);
+    state.planner.DescribeWrites(pool_, write, writes);
+  };
+  const Lsn commit_lsn = committer_.Commit(loop, {load_pages, describe_changes, added_bytes});
+  for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
+  for (const TreeWrite* const write : state.planner.GetStampResets()) {
+    stamp_resets_.AddReset(HashKey(write->tree, write->key), commit_lsn);
+  }
+  state.commit_count.Add(1);
+  state.write_count.Add(writes.size());
+  return commit_lsn;
+}
+
+void TreeWriter::CollectMetrics(MetricSink& sink) {
+  sink.AddCounter("hexad_engine_commits_total", "Commits that wrote to trees.",
+                  states_.SumCounters(loops_, &LoopState::commit_count));
+  sink.AddCounter("hexad_engine_entry_writes_total", "Committed changes to rows and index entries.",
+                  states_.SumCounters(loops_, &LoopState::write_count));
+}
+
+void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
+  const CallContext& context = loader.GetContext();
+  size_t prefetch_end = 0;
+  size_t search_count = 0;
+  bool has_missed = false;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    TreeWrite& write = writes[index];
+    if (write.graft != nullptr) LoadGraftedLeaves(*write.graft, loader);
+    if (write.hint.IsValid() && !loader.IsPinning()) continue;
+    if (++search_count % kSearchesPerYield == 0) Yield();
+    if (has_missed) {
+      const size_t window_end = std::min(writes.size(), index + 1 + pool_.GetReadAheadCount());
+      for (prefetch_end = std::max(prefetch_end, index); prefetch_end < window_end; ++prefetch_end) {
+        const TreeWrite& later_write = writes[prefetch_end];
+        if (later_write.hint.IsValid()) continue;
+        const NodeSearch search = SearchNode(pool_, context.loop, later_write.root, later_write.key, 0);
+        if (search.outcome == NodeSearch::Outcome::kMissing) pool_.PrefetchPage(search.page_id, context.loop);
+      }
+    }
+    const uint64_t load_count = pool_.GetLoadCount(context.loop);
+    if (loader.IsPinning()) PinPath(write, loader);
+    const SharedLatch leaf = LatchNodeShared(pool_, context, write.root, write.key);
+    write.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), write.key));
+    has_missed |= pool_.GetLoadCount(context.loop) != load_count;
+  }
+}
+
+void TreeWriter::LoadGraftedLeaves(const Graft& graft, PageLoader& loader) {
+  std::vector<PageId> page_ids(graft.leaves.size());
+  std::ranges::transform(graft.leaves, page_ids.begin(), &Graft::Leaf::page_id);
+  ReadAhead read_ahead(pool_, loader.GetContext().loop, Access::kNormal);
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    read_ahead.PrefetchAfter(page_ids, index);
+    loader.LoadPage(page_ids[index]);
+  }
+}
+
+void TreeWriter::RefreshHints(std::span<TreeWrite> writes, LoopIndex loop) {
+  constexpr size_t kPrefetchDistance = 8;
+  FramePool& frames = pool_.GetFrames();
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (index % kRefreshesPerYield == 0) Yield();
+    if (index + kPrefetchDistance < writes.size()) {
+      const TreeWrite& later_write = writes[index + kPrefetchDistance];
+      frames.PrefetchFrame(later_write.hint.frame);
+      PrefetchSlots(frames.GetPage(*later_write.hint.frame));
+      PrefetchLine(later_write.key.data());
+      PrefetchCell(later_write.value.begin());
+    }
+    TreeWrite& write = writes[index];
+    if (!write.hint.IsValid()) continue;
+    const SharedLatch leaf = pool_.TryLatchShared(*write.hint.frame, write.hint.frame->GetPageId(), loop);
+    if (!leaf || !write.hint.IsValid()) continue;
+    write.hint = LeafHint(leaf, write.hint.FindPosition(leaf.GetFrame(), write.key));
+    const CellPosition position = write.hint.position;
+    PrefetchCell(position.is_match ? GetCell(leaf.GetPage(), position.index).data() : PredictNextCell(leaf.GetPage()));
+  }
+}
+
+// Pins the leaf, and the parent that its split would need.
+void TreeWriter::PinPath(const TreeWrite& write, PageLoader& loader) {
+  for (FiberBackoff backoff;;) {
+    const NodeSearch search = SearchNode(pool_, loader.GetContext().loop, write.root, write.key, 0);
+    if (search.outcome == NodeSearch::Outcome::kContended) {
+      backoff.Wait();
+      continue;
+    }
+    if (search.parent != nullptr) loader.LoadPage(search.parent_page_id);
+    loader.LoadPage(search.page_id);
+    if (search.outcome == NodeSearch::Outcome::kFound) return;
+  }
+}
+
+}  // namespace hexad::engine

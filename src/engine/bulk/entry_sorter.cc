@@ -1,0 +1,110 @@
+#include "engine/bulk/entry_sorter.h"
+
+#include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <cstring>
+
+#include "engine/btree/key_order.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kChunkBytes = size_t{512} << 10;
+
+// An encoded entry is this header, the key and the value.
+struct [[gnu::packed]] EntryHeader {
+  uint16_t key_size;
+  uint32_t value_size;
+};
+
+EntryHeader LoadHeader(const char* entry) {
+  EntryHeader header{};
+  std::memcpy(&header, entry, sizeof(header));
+  return header;
+}
+
+std::string_view GetEntryKey(const char* entry) { return {entry + sizeof(EntryHeader), LoadHeader(entry).key_size}; }
+
+size_t GetEntrySize(const char* entry) {
+  const EntryHeader header = LoadHeader(entry);
+  return sizeof(header) + header.key_size + header.value_size;
+}
+
+}  // namespace
+
+// Every buffer of entries ends with a word of padding, so this load stays inside it.
+EntrySorter::SortItem EntrySorter::SortItem::FromEntry(const char* entry) {
+  const std::string_view key = GetEntryKey(entry);
+  const uint64_t word = LoadOrderedWord(entry + sizeof(EntryHeader));
+  return {key.size() < sizeof(word) ? word & ~(UINT64_MAX >> 8 * key.size()) : word, entry};
+}
+
+bool EntrySorter::SortItem::operator<(const SortItem& other) const {
+  if (key_prefix == other.key_prefix) [[unlikely]] {
+    return GetEntryKey(entry) < GetEntryKey(other.entry);
+  }
+  return key_prefix < other.key_prefix;
+}
+
+void EntrySorter::AddEntry(std::string_view key, std::string_view value) {
+  total_bytes_ += sizeof(EntryHeader) + key.size() + value.size();
+  if (total_bytes_ > max_bytes_) {
+    throw Error(sql_state::kProgramLimitExceeded, "index is too large to build: its entries exceed {} bytes",
+                max_bytes_);
+  }
+  charge_.SetBytes(total_bytes_);
+  const EntryHeader header{static_cast<uint16_t>(key.size()), static_cast<uint32_t>(value.size())};
+  unsorted_entries_.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(key).append(value);
+  if (unsorted_entries_.size() >= kChunkBytes) SortChunk();
+}
+
+void EntrySorter::StartMerge() {
+  if (!unsorted_entries_.empty()) SortChunk();
+  // A sorted array is a heap.
+  std::ranges::sort(heap_, [](const ChunkReader& left, const ChunkReader& right) { return left.next < right.next; });
+}
+
+bool EntrySorter::ReadNext(std::string_view& key, std::string_view& value) {
+  if (heap_.empty()) return false;
+  ChunkReader& top = heap_.front();
+  key = GetEntryKey(top.next.entry);
+  value = {key.end(), LoadHeader(top.next.entry).value_size};
+  if (value.end() != top.end) {
+    top.next = SortItem::FromEntry(value.end());
+  } else {
+    top = heap_.back();
+    heap_.pop_back();
+  }
+  if (!heap_.empty()) SiftDown();
+  return true;
+}
+
+void EntrySorter::SortChunk() {
+  const size_t byte_count = unsorted_entries_.size();
+  unsorted_entries_.append(sizeof(uint64_t), '\0');
+  items_.clear();
+  for (size_t offset = 0; offset < byte_count; offset += GetEntrySize(&unsorted_entries_[offset])) {
+    items_.push_back(SortItem::FromEntry(&unsorted_entries_[offset]));
+  }
+  boost::sort::pdqsort_branchless(items_.begin(), items_.end());
+
+  char* const begin = sorted_chunks_.emplace_back(unsorted_entries_.size()).data();
+  char* end = begin;
+  for (const SortItem& item : items_) end = std::copy_n(item.entry, GetEntrySize(item.entry), end);
+  heap_.push_back({SortItem::FromEntry(begin), end});
+  unsorted_entries_.clear();
+}
+
+void EntrySorter::SiftDown() {
+  const ChunkReader moved = heap_.front();
+  size_t index = 0;
+  for (size_t child = 1; child < heap_.size(); child = 2 * index + 1) {
+    if (child + 1 < heap_.size()) child += static_cast<size_t>(heap_[child + 1].next < heap_[child].next);
+    if (!(heap_[child].next < moved.next)) break;
+    heap_[index] = heap_[child];
+    index = child;
+  }
+  heap_[index] = moved;
+}
+
+}  // namespace hexad::engine

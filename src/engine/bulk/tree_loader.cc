@@ -1,0 +1,49 @@
+#include "engine/bulk/tree_loader.h"
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+
+namespace hexad::engine {
+namespace {
+
+// A batch's pages cannot be evicted until it is durable.
+constexpr size_t kMinBatchesPerCache = 64;
+// Enough to keep storage busy. Every later commit in the log waits for these.
+constexpr size_t kMaxUndurableBatchCount = 24;
+// The wait only paces the load. If storage has stalled, the commit's admission reports that.
+constexpr Duration kMaxPacingDuration = 100ms;
+
+}  // namespace
+
+size_t TreeLoader::GetBatchBytes(const EngineOptions& options) {
+  return std::min(options.bulk_batch_bytes, options.cache_bytes / kMinBatchesPerCache);
+}
+
+void TreeLoader::AddEntry(std::string_view key, std::string_view value) {
+  batch_.push_back({location_.tree, location_.root, key, value});
+  batch_bytes_ += GetStoredLeafBytes(key, value);
+  if (batch_bytes_ >= max_batch_bytes_) Flush();
+}
+
+void TreeLoader::Flush() {
+  if (batch_.empty()) return;
+  Yield();
+  WaitForOlderBatches();
+  // Every key belongs at the end of the last leaf, so one descent locates them all.
+  SharedLatch leaf = LatchNodeShared(engine_.pool, context_, location_.root, batch_.front().key);
+  const LeafHint hint(leaf, {.index = static_cast<uint16_t>(GetCellCount(leaf.GetPage()))});
+  leaf.Release();
+  for (TreeWrite& write : batch_) write.hint = hint;
+  commit_lsns_.push_back(engine_.writer.CommitWrites(context_.loop, batch_, [](AtomicWrite&) {}));
+  batch_.clear();
+  batch_bytes_ = 0;
+}
+
+void TreeLoader::WaitForOlderBatches() {
+  if (commit_lsns_.size() < kMaxUndurableBatchCount) return;
+  engine_.volume.WaitUntilDurable(commit_lsns_.front(), GetTime() + kMaxPacingDuration).IgnoreError();
+  commit_lsns_.pop_front();
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,305 @@
+#include "engine/cache/buffer_pool.h"
+
+#include <algorithm>
+
+#include "engine/error.h"
+#include "engine/sql_state.h"
+#include "protocol/redo_operations.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::engine {
+namespace {
+
+// Before-images get this fraction of the cache.
+constexpr size_t kUndoShareDivisor = 16;
+constexpr size_t kMinFrameCount = 32;
+constexpr size_t kMaxPrefetchCount = 4096;
+// Loads from a stalled segment must not hold up those from the others for long.
+constexpr Duration kMaxCapacityWaitDuration = 500ms;
+// Waits for a latch or a frame poll with these periods.
+constexpr Duration kLatchPollPeriod = 50us;
+constexpr Duration kMaxLatchPollPeriod = 400us;
+constexpr Duration kFramePollPeriod = 1ms;
+constexpr uint32_t kYieldsBeforeSleep = 2;
+
+size_t CountFrames(size_t cache_bytes) {
+  return std::max(kMinFrameCount, (cache_bytes - cache_bytes / kUndoShareDivisor) / (sizeof(Page) + sizeof(Frame)));
+}
+
+[[noreturn]] void ThrowReadError(const absl::Status& status, PageId page_id, const CallContext& context) {
+  if (GetTime() >= context.deadline) ThrowStatementTimeout();
+  if (absl::IsOutOfRange(status)) {
+    throw Error(sql_state::kSnapshotTooOld, "snapshot too old: {}", GetMessage(status));
+  }
+  throw Error(absl::IsAborted(status) ? sql_state::kCannotConnectNow : sql_state::kIoError,
+              "cannot read page {} of segment {}: {}", page_id.index, page_id.segment, GetMessage(status));
+}
+
+// A cached page that disagrees with the log cannot be served, and a restart reloads it from the volume.
+void CheckRedoStatus(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
+
+}  // namespace
+
+void FiberBackoff::Wait() {
+  if (spin_.IsSpinExhausted()) {
+    Suspend();
+  } else {
+    spin_.Pause();
+  }
+}
+
+void FiberBackoff::Suspend() {
+  if (++suspension_count_ <= kYieldsBeforeSleep) return Yield();
+  // A large commit holds its latches for milliseconds, and hundreds of sessions may be waiting.
+  Sleep(std::min(kLatchPollPeriod * (suspension_count_ - kYieldsBeforeSleep), kMaxLatchPollPeriod));
+}
+
+BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const EngineOptions& options,
+                       SnapshotManager& snapshots, LoopRegistry& loops)
+    : environment_(environment),
+      volume_(volume),
+      read_timeout_(options.page_read_timeout),
+      snapshots_(snapshots),
+      loops_(loops),
+      frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
+      read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
+      max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 4)),
+      undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor) {}
+
+bool BufferPool::TryLatchExclusive(Frame& frame, PageId page_id) {
+  if (!frame.TryLatchExclusive(frames_.GetReaderSlots())) return false;
+  if (frame.GetPageId() == page_id) return true;
+  frame.UnlatchExclusive();
+  return false;
+}
+
+SharedLatch BufferPool::LatchShared(PageId page_id, const CallContext& context, Access access) {
+  for (FiberBackoff backoff;;) {
+    Frame* const frame = FindFrame(page_id);
+    if (frame == nullptr || frame->is_loading) {
+      LoadPage(page_id, context, access);
+    } else if (SharedLatch latch = TryLatchShared(*frame, page_id, context.loop, access)) {
+      return latch;
+    } else {
+      backoff.Wait();
+    }
+  }
+}
+
+void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access access) {
+  if (FindFrame(page_id) == nullptr) {
+    Frame& frame = AllocateFrame(context);
+    if (BeginLoad(frame, page_id, context.loop)) {
+      const absl::Status status = FinishLoad(frame, GetReadDeadline(context.deadline), access);
+      if (!status.ok()) ThrowReadError(status, page_id, context);
+      return;
+    }
+  }
+  LoadShard& shard = GetShard(page_id);
+  std::unique_lock lock(shard.mutex);
+  const auto entry = shard.loads.find(page_id);
+  if (entry == shard.loads.end()) return;
+  for (const std::shared_ptr<Load> load = entry->second; !load->is_finished;) {
+    if (!load->finished.Wait(lock, context.deadline)) ThrowStatementTimeout();
+  }
+}
+
+void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
+  if (FindFrame(page_id) != nullptr || prefetch_count_ >= max_prefetch_count_) return;
+  Frame* const frame = frames_.TryAllocateFrame();
+  if (frame == nullptr || !BeginLoad(*frame, page_id, loop)) return;
+  ++prefetch_count_;
+  Spawn([this, frame, access] {
+    // Whoever needs the page repeats the read and reports its error.
+    FinishLoad(*frame, GetReadDeadline(kNoDeadline), access).IgnoreError();
+    EndPrefetch();
+  });
+}
+
+void BufferPool::WaitForPrefetchCapacity(const CallContext& context) {
+  if (HasPrefetchCapacity()) return;
+  std::unique_lock lock(capacity_mutex_);
+  ++capacity_waiter_count_;
+  if (!HasPrefetchCapacity()) {
+    RecordProbe("engine.prefetch_waits");
+    capacity_available_.Wait(lock, std::min(context.deadline, GetTime() + kMaxCapacityWaitDuration));
+  }
+  --capacity_waiter_count_;
+}
+
+void BufferPool::EndPrefetch() {
+  const size_t remaining_count = --prefetch_count_;
+  if (capacity_waiter_count_ == 0 || !HasPrefetchCapacity()) return;
+  const std::scoped_lock lock(capacity_mutex_);
+  if (remaining_count == 0) {
+    capacity_available_.NotifyAll();
+  } else {
+    capacity_available_.NotifyOne();
+  }
+}
+
+void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result) {
+  const PageId page_id = latch.GetFrame().GetPageId();
+  const bool is_rolled_back =
+      undo_log_.RollBackPage(context.loop, latch.GetPage(), latch.GetFrame().undo_chain, snapshot, result);
+  latch.Release();
+  if (is_rolled_back) {
+    states_[context.loop].rollback_count.Add(1);
+    return;
+  }
+  RecordProbe("engine.old_version_read");
+  states_[context.loop].old_version_read_count.Add(1);
+  const absl::Status status = volume_.ReadPage(page_id, snapshot, result, GetReadDeadline(context.deadline));
+  if (!status.ok()) ThrowReadError(status, page_id, context);
+}
+
+bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {
+  const std::scoped_lock lock(GetShard(page_id).mutex);
+  if (FindFrame(page_id) != nullptr) return false;
+  frames_.GetTable().InsertFrame(frame, page_id);
+  return true;
+}
+
+void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop) {
+  frame.commit_lsn.store(commit_lsn, std::memory_order_release);
+  if (InitializesPage(record.operations)) {
+    // Snapshots that still see the page's previous use read it from the volume.
+    CheckRedoStatus(ApplyRedo(record, *frame.page));
+    frame.undo_chain = nullptr;
+    ++frame.structure_version;
+    return;
+  }
+  std::string& undo_operations = states_[loop].undo_operations;
+  undo_operations.clear();
+  const Lsn previous_lsn = frame.page->lsn;
+  CheckRedoStatus(ApplyRedoInvertibly(record, *frame.page, undo_operations));
+  frame.undo_chain = undo_log_.AppendEntry(loop, record.lsn, previous_lsn, frame.undo_chain, undo_operations);
+}
+
+void BufferPool::ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn position, LoopIndex loop) {
+  // The cost of a record is its cache misses, so the table, the frame and the page are prefetched in stages.
+  constexpr size_t kStageDistance = 4;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (index + 2 * kStageDistance < records.size()) {
+      frames_.GetTable().PrefetchBucket(records[index + 2 * kStageDistance].page);
+    }
+    if (index + kStageDistance < records.size()) frames_.GetTable().PrefetchFrame(records[index + kStageDistance].page);
+    ApplyReplicaRecord(records[index], position, loop);
+  }
+}
+
+void BufferPool::DiscardAllPages() {
+  for (size_t index = 0; index < frames_.GetInitializedFrameCount(); ++index) {
+    Frame& frame = frames_.GetFrame(index);
+    for (FiberBackoff backoff;; backoff.Wait()) {
+      const PageId page_id = frame.GetPageId();
+      if (page_id == kReservedPage || UpdateLoad(page_id, [](Load& load) { load.is_stale = true; })) break;
+      if (TryLatchExclusive(frame, page_id)) {
+        frames_.FreeFrame(frame);
+        break;
+      }
+    }
+  }
+}
+
+void BufferPool::CollectMetrics(MetricSink& sink) {
+  sink.AddCounter("hexad_engine_page_loads_total", "Pages read into the cache.",
+                  states_.SumCounters(loops_, &LoopState::load_count));
+  sink.AddCounter("hexad_engine_page_rollbacks_total", "Old page versions built from before-images.",
+                  states_.SumCounters(loops_, &LoopState::rollback_count));
+  sink.AddCounter("hexad_engine_old_version_reads_total", "Old page versions read from the volume.",
+                  states_.SumCounters(loops_, &LoopState::old_version_read_count));
+  sink.AddGauge("hexad_engine_cache_bytes", "Memory that the page cache has touched.",
+                static_cast<double>(frames_.GetInitializedFrameCount() * sizeof(Page)));
+  sink.AddGauge("hexad_engine_undo_bytes", "Memory that holds before-images.",
+                static_cast<double>(undo_log_.GetAllocatedBytes()));
+}
+
+Frame& BufferPool::AllocateFrame(const CallContext& context) {
+  const TimePoint deadline = GetReadDeadline(context.deadline);
+  while (true) {
+    if (Frame* const frame = frames_.TryAllocateFrame()) return *frame;
+    RecordProbe("engine.cache_exhausted");
+    if (GetTime() >= context.deadline) ThrowStatementTimeout();
+    if (GetTime() >= deadline) ThrowCacheExhausted();
+    Sleep(kFramePollPeriod);
+  }
+}
+
+bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop) {
+  LoadShard& shard = GetShard(page_id);
+  const std::scoped_lock lock(shard.mutex);
+  if (FindFrame(page_id) != nullptr) {
+    frames_.FreeFrame(frame);
+    return false;
+  }
+  frame.is_loading = true;
+  frames_.GetTable().InsertFrame(frame, page_id);
+  shard.loads.emplace(page_id, std::make_shared<Load>());
+  states_[loop].load_count.Add(1);
+  return true;
+}
+
+absl::Status BufferPool::FinishLoad(Frame& frame, TimePoint deadline, Access access) {
+  const PageId page_id = frame.GetPageId();
+  // The position is read after the frame entered the table. So a replica's record for this page is either at or
+  // below the position, or finds the load and is queued in it. On the writer no commit changes a loading page.
+  absl::Status status = volume_.ReadPage(page_id, snapshots_.GetLoadLsn(), *frame.page, deadline);
+
+  LoadShard& shard = GetShard(page_id);
+  const std::scoped_lock lock(shard.mutex);
+  const std::shared_ptr<Load> load = std::move(shard.loads.extract(page_id).mapped());
+  frame.is_loading = false;
+  if (!status.ok() || load->is_stale) {
+    RecordProbe("engine.load_discarded");
+    frames_.FreeFrame(frame);
+  } else {
+    for (auto& [record, operations] : load->pending_records) {
+      record.operations = operations;
+      if (record.lsn > frame.page->lsn) CheckRedoStatus(ApplyRedo(record, *frame.page));
+    }
+    if (access == Access::kScan) {
+      frames_.AddScannedFrame(frame);
+    } else {
+      frame.RaiseUsage(Frame::kLeafUsage);
+    }
+    frame.UnlatchExclusive();
+  }
+  load->is_finished = true;
+  load->finished.NotifyAll();
+  return load->is_stale ? absl::OkStatus() : status;
+}
+
+void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop) {
+  for (FiberBackoff backoff;; backoff.Wait()) {
+    Frame* const frame = FindFrame(record.page);
+    if (frame == nullptr) return;
+    if (TryLatchExclusive(*frame, record.page)) {
+      // A page that was loaded during this delivery already has the record.
+      if (record.lsn > frame->page->lsn) ApplyRecord(*frame, record, position, loop);
+      frame->UnlatchExclusive();
+      return;
+    }
+    if (UpdateLoad(record.page, [&](Load& load) { load.pending_records.emplace_back(record, record.operations); })) {
+      RecordProbe("engine.redo_during_load");
+      return;
+    }
+  }
+}
+
+template <typename Update>
+bool BufferPool::UpdateLoad(PageId page_id, const Update& update) {
+  LoadShard& shard = GetShard(page_id);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.loads.find(page_id);
+  if (entry == shard.loads.end()) return false;
+  update(*entry->second);
+  return true;
+}
+
+TimePoint BufferPool::GetReadDeadline(TimePoint statement_deadline) const {
+  return std::min(statement_deadline, environment_.GetClock().GetTime() + read_timeout_);
+}
+
+}  // namespace hexad::engine

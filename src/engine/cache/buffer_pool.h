@@ -1,0 +1,159 @@
+// The page cache. It holds the newest version of each page, never writes one back, and loads each at most once at a
+// time. On a replica it also applies the redo stream.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "engine/cache/frame_pool.h"
+#include "engine/cache/undo_log.h"
+#include "engine/engine.h"
+#include "runtime/synchronization.h"
+
+namespace hexad::engine {
+
+enum class Access {
+  kNormal,
+  kScan,  // Does not count as a use, so the page leaves the cache early unless something else touches it.
+};
+
+// Paces the retries of a fiber that holds no latch: it spins at first, and then suspends.
+class FiberBackoff {
+ public:
+  void Wait();
+  void Suspend();
+
+ private:
+  SpinWait spin_;
+  uint32_t suspension_count_ = 0;
+};
+
+// Thread-safe. Methods that take a CallContext may suspend and throw Error.
+class BufferPool {
+ public:
+  BufferPool(Environment& environment, volume::Volume& volume, const EngineOptions& options, SnapshotManager& snapshots,
+             LoopRegistry& loops);
+
+  FramePool& GetFrames() { return frames_; }
+  // How many pages a reader should load ahead of need.
+  [[nodiscard]] size_t GetReadAheadCount() const { return read_ahead_count_; }
+
+  Frame* FindFrame(PageId page_id) { return frames_.GetTable().FindFrame(page_id); }
+
+  SharedLatch TryLatchShared(Frame& frame, PageId page_id, LoopIndex loop, Access access = Access::kNormal) {
+    SharedLatch latch(frame, page_id, frames_.GetReaderSlots().GetSlot(loop));
+    if (latch && access == Access::kNormal) {
+      frame.RaiseUsage(GetLevel(*frame.page) > 0 ? Frame::kInnerUsage : Frame::kLeafUsage);
+    }
+    return latch;
+  }
+
+  // Fails if the frame is latched exclusively or does not hold `page_id`.
+  bool TryLatchExclusive(Frame& frame, PageId page_id);
+
+  // Loads the page if necessary.
+  SharedLatch LatchShared(PageId page_id, const CallContext& context, Access access = Access::kNormal);
+
+  // Loads the page, or waits for the load in progress. The page may be evicted again at any time.
+  void LoadPage(PageId page_id, const CallContext& context, Access access = Access::kNormal);
+  // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
+  void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
+  // Suspends, for a bounded time, until PrefetchPage will accept a transaction's pages. Under overload, transactions
+  // thus load all their pages at once, in turn. Loading them one by one takes so long that the first are evicted.
+  void WaitForPrefetchCapacity(const CallContext& context);
+  // Counts the loads that `loop` has started.
+  uint64_t GetLoadCount(LoopIndex loop) { return states_[loop].load_count.GetValue(); }
+
+  // Sets `result` to the page in `latch` as of `snapshot`: from the undo log, or else from the volume.
+  // Releases `latch`.
+  void ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result);
+
+  // Makes the unused frame `frame` the cache's entry for `page_id`, unless it has one.
+  bool TryInsertFrame(Frame& frame, PageId page_id);
+
+  // Applies a record of the transaction that ends at `commit_lsn`. The caller holds the frame's latch exclusively.
+  void ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop);
+
+  // For a replica, whose load position the caller has already advanced to `position`. Both may suspend.
+  void ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn position, LoopIndex loop);
+  void DiscardAllPages();
+
+  void CollectMetrics(MetricSink& sink);
+
+ private:
+  struct Load {
+    ConditionVariable finished;
+    bool is_finished = false;
+    // A replica has skipped records since the load began.
+    bool is_stale = false;
+    // The records for the page that a replica has received since the load began, with their operations.
+    std::vector<std::pair<RedoRecord, std::string>> pending_records;
+  };
+  struct alignas(kCacheLineBytes) LoadShard {
+    std::mutex mutex;
+    absl::flat_hash_map<PageId, std::shared_ptr<Load>> loads;
+  };
+  struct LoopState {
+    std::string undo_operations;
+    LoopCounter load_count;
+    LoopCounter rollback_count;
+    LoopCounter old_version_read_count;
+  };
+
+  LoadShard& GetShard(PageId page_id) { return shards_[HashPageId(page_id) % shards_.size()]; }
+  // Half of the maximum is left for those who do not wait, and for waiters that have been woken.
+  [[nodiscard]] bool HasPrefetchCapacity() const { return 2 * prefetch_count_ < max_prefetch_count_; }
+  void EndPrefetch();
+  Frame& AllocateFrame(const CallContext& context);
+  // Returns false, having freed `frame`, if the page is already cached or loading.
+  bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop);
+  absl::Status FinishLoad(Frame& frame, TimePoint deadline, Access access);
+  void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
+  // Calls `update` on the load of `page_id` under its mutex, if that is in progress.
+  template <typename Update>
+  bool UpdateLoad(PageId page_id, const Update& update);
+  [[nodiscard]] TimePoint GetReadDeadline(TimePoint statement_deadline) const;
+
+  Environment& environment_;
+  volume::Volume& volume_;
+  const Duration read_timeout_;
+  SnapshotManager& snapshots_;
+  LoopRegistry& loops_;
+  FramePool frames_;
+  const size_t read_ahead_count_;
+  const size_t max_prefetch_count_;
+  UndoLog undo_log_;
+  PerLoop<LoopState> states_;
+  std::array<LoadShard, 64> shards_;
+  std::atomic<size_t> prefetch_count_ = 0;
+  std::atomic<size_t> capacity_waiter_count_ = 0;
+  std::mutex capacity_mutex_;
+  ConditionVariable capacity_available_;
+};
+
+// Keeps a window of loads in progress ahead of a reader that goes through a list of pages in order.
+class ReadAhead {
+ public:
+  ReadAhead(BufferPool& pool, LoopIndex loop, Access access) : pool_(pool), loop_(loop), access_(access) {}
+
+  // Call before reading `pages[index]`. Index 0 starts a new list.
+  void PrefetchAfter(std::span<const PageId> pages, size_t index) {
+    const size_t window_end = std::min(pages.size(), index + 1 + pool_.GetReadAheadCount());
+    if (index == 0 || next_index_ <= index) next_index_ = index + 1;
+    for (; next_index_ < window_end; ++next_index_) pool_.PrefetchPage(pages[next_index_], loop_, access_);
+  }
+
+ private:
+  BufferPool& pool_;
+  LoopIndex loop_;
+  Access access_;
+  size_t next_index_ = 0;
+};
+
+}  // namespace hexad::engine

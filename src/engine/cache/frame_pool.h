@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <vector>
+
+#include "engine/cache/page_table.h"
+#include "engine/cache/snapshot_manager.h"
+#include "runtime/environment.h"
+#include "runtime/processor.h"
+
+namespace hexad::engine {
+
+// The cache's memory and its replacement policy: a clock, plus a queue of pages that only scans have touched. Those
+// leave first, so a scan of any size displaces a bounded share of the cache. Thread-safe. Nothing here suspends.
+class FramePool {
+ public:
+  FramePool(Environment& environment, size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops);
+
+  [[nodiscard]] size_t GetFrameCount() const { return frame_count_; }
+  // Frames from this index on have never been used.
+  [[nodiscard]] size_t GetInitializedFrameCount() const { return initialized_frame_count_; }
+  Frame& GetFrame(size_t index) { return frames_[index]; }
+  // The same as `*frame.page`, without reading the frame.
+  [[nodiscard]] const Page& GetPage(const Frame& frame) const { return pages_[frames_.GetIndex(frame)]; }
+  // Brings a frame, which may be null, and its page's header into the processor's cache, to be written.
+  void PrefetchFrame(const Frame* frame) const {
+    if (frame == nullptr) return;
+    PrefetchLine(frame);
+    PrefetchLine(&GetPage(*frame));
+  }
+  PageTable& GetTable() { return table_; }
+  ReaderSlots& GetReaderSlots() { return reader_slots_; }
+
+  // Returns a frame that holds no page, or null if every page is pinned, latched or not yet durable.
+  Frame* TryAllocateFrame();
+  // The caller holds the frame's latch exclusively. Its page, if any, leaves the cache.
+  void FreeFrame(Frame& frame);
+  void AddScannedFrame(Frame& frame);
+
+ private:
+  Frame* PopFreeFrame();
+  // Both need `lock_`.
+  Frame& InitializeFrame();
+  [[nodiscard]] bool ShouldPrefault() const;
+  void PrefaultFrames();
+  Frame* PopScannedFrame();
+  bool TryEvictPage(Frame& frame);
+  void RemovePage(Frame& frame);
+
+  const size_t frame_count_;
+  SnapshotManager& snapshots_;
+  MappedArray<Frame> frames_;
+  MappedArray<Page> pages_;
+  PageTable table_;
+  ReaderSlots reader_slots_;
+  // Null for a small cache.
+  EventLoop* const prefault_loop_;
+
+  alignas(kCacheLineBytes) std::atomic<size_t> clock_hand_ = 0;
+  std::atomic<size_t> initialized_frame_count_ = 0;
+  SpinLock lock_;
+  bool is_prefaulting_ = false;
+  std::vector<Frame*> free_frames_;
+  std::deque<Frame*> scanned_frames_;
+};
+
+}  // namespace hexad::engine

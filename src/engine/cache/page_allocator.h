@@ -1,0 +1,77 @@
+// Hands out free pages.
+//
+// The bitmaps in the volume are the truth, and a commit flips the bits of the pages that it allocates or frees. This
+// class only reserves, in memory, pages whose bits are clear, so a crash leaks nothing. It prefers freed pages to
+// unused ones, and takes unused ones from `stripe_width` segments in turn.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "engine/cache/buffer_pool.h"
+
+namespace hexad::engine {
+
+// For the writer. Thread-safe.
+class PageAllocator {
+ public:
+  PageAllocator(volume::Volume& volume, const EngineOptions& options, BufferPool& pool)
+      : volume_(volume), options_(options), pool_(pool) {}
+
+  // Considers only the newest segments, so that opening takes the same time for any volume. Call once, first.
+  void Open();
+  // Reads one bitmap of the segments that existed at Open, to find their free pages. Returns false if none is left.
+  bool DiscoverFreePages(const CallContext& context);
+
+  // Adds up to one extent of pages to `pages`, in descending order. Returns false if the volume has to grow first.
+  bool ReserveExtent(std::vector<PageId>& pages, const CallContext& context);
+
+  // Takes back reserved pages, and pages that a commit has freed while it still holds their bitmaps' latches.
+  // Never suspends.
+  void ReturnPages(std::span<const PageId> pages);
+
+ private:
+  // The current stripe and the headroom after it.
+  static constexpr uint32_t kOpenedStripeCount = 4;
+
+  struct PageRun {
+    PageId first;
+    uint32_t count;
+  };
+  struct Segment {
+    // The free pages of the groups before this one are known.
+    uint32_t read_group_count = 0;
+    // The last group that was read had never been used, so neither have the later ones.
+    bool has_unused_group = false;
+    std::deque<PageRun> unused_runs;
+  };
+
+  void ReadBitmap(PageGroup group, const CallContext& context);
+
+  // The methods below need `mutex_`.
+  void AddNewSegments();
+  void RequestGrowth();
+  void AddFreedPage(PageId page);
+  void TakePages(std::deque<PageRun>& runs, std::vector<PageId>& pages) const;
+  [[nodiscard]] bool IsExhausted(const Segment& segment) const;
+  [[nodiscard]] uint64_t CountUnusedPages(const Segment& segment) const;
+
+  volume::Volume& volume_;
+  const EngineOptions& options_;
+  BufferPool& pool_;
+  volume::VolumeGeometry geometry_;
+
+  std::mutex mutex_;
+  std::deque<Segment> segments_;
+  // The segments that may have unused pages. The first `stripe_width` of them are the current stripe.
+  std::vector<SegmentId> open_segments_;
+  size_t extent_count_ = 0;
+  std::deque<PageRun> freed_runs_;
+  SegmentId discovery_segment_ = 0;
+  SegmentId discovery_end_segment_ = 0;
+};
+
+}  // namespace hexad::engine

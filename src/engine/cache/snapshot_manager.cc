@@ -1,0 +1,58 @@
+#include "engine/cache/snapshot_manager.h"
+
+#include <algorithm>
+
+namespace hexad::engine {
+
+void Snapshot::Acquire(LoopIndex loop, Lsn minimum) {
+  Release();
+  loop_ = loop;
+  auto& state = manager_.states_[loop];
+  // Reading the position under the lock makes GetOldestLsn see either this snapshot or an earlier position.
+  const std::scoped_lock lock(state.lock);
+  lsn_ = std::max(minimum, manager_.GetVisibleLsn());
+  state.snapshots.push_back(*this);
+  is_held_ = true;
+}
+
+void Snapshot::AcquireSame(const Snapshot& other) {
+  Release();
+  loop_ = other.loop_;
+  auto& state = manager_.states_[loop_];
+  const std::scoped_lock lock(state.lock);
+  lsn_ = other.lsn_;
+  state.snapshots.push_back(*this);
+  is_held_ = true;
+}
+
+void Snapshot::Release() {
+  if (!is_held_) return;
+  auto& state = manager_.states_[loop_];
+  const std::scoped_lock lock(state.lock);
+  state.snapshots.erase(state.snapshots.iterator_to(*this));
+  is_held_ = false;
+}
+
+Lsn SnapshotManager::GetVisibleLsn() const {
+  const Lsn replica_lsn = replica_lsn_.load();
+  return IsWriter() ? std::max(replica_lsn, volume_.GetDurableLsn()) : replica_lsn;
+}
+
+Lsn SnapshotManager::GetOldestLsn() {
+  Lsn oldest = GetVisibleLsn();
+  for (LoopIndex loop = 0; loop < loops_.GetCount(); ++loop) {
+    const std::scoped_lock lock(states_[loop].lock);
+    for (const Snapshot& snapshot : states_[loop].snapshots) oldest = std::min(oldest, snapshot.GetLsn());
+  }
+  return oldest;
+}
+
+Lsn SnapshotManager::GetLastCommitLsn() {
+  Lsn last_commit;
+  for (LoopIndex loop = 0; loop < loops_.GetCount(); ++loop) {
+    last_commit = std::max(last_commit, states_[loop].last_commit.load());
+  }
+  return last_commit;
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,78 @@
+#include "engine/locks/lock_wait.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_set.h"
+#include "engine/error.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::engine {
+
+std::vector<LockWait> WaitGraph::ListWaits() {
+  std::vector<LockWait> waits;
+  std::vector<Blocker> blockers;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [owner, list_blockers] : waits_) {
+    blockers.clear();
+    list_blockers(blockers);
+    for (const Blocker& blocker : blockers) waits.push_back({owner->session, blocker.session});
+  }
+  const auto get_pair = [](const LockWait& wait) { return std::pair(wait.waiter, wait.holder); };
+  std::ranges::sort(waits, {}, get_pair);
+  waits.erase(std::ranges::unique(waits, {}, get_pair).begin(), waits.end());
+  return waits;
+}
+
+void WaitGraph::AddWait(const LockOwner& owner, BlockerLister list_blockers) {
+  std::vector<Blocker> unvisited;
+  absl::flat_hash_set<const LockOwner*> visited;
+  const std::scoped_lock lock(mutex_);
+  list_blockers(unvisited);
+  while (!unvisited.empty()) {
+    const Blocker blocker = unvisited.back();
+    unvisited.pop_back();
+    if (blocker.owner == &owner) {
+      RecordProbe("engine.deadlock");
+      ++deadlock_count_;
+      throw Error(sql_state::kDeadlockDetected, "deadlock detected");
+    }
+    const auto wait = waits_.find(blocker.owner);
+    if (wait != waits_.end() && visited.insert(blocker.owner).second) wait->second(unvisited);
+  }
+  waits_.emplace(&owner, list_blockers);
+}
+
+void WaitGraph::RemoveWait(const LockOwner& owner) {
+  const std::scoped_lock lock(mutex_);
+  waits_.erase(&owner);
+}
+
+LockWaiter::LockWaiter(WaitGraph& graph, LockOwner& owner, const LockWaitLimits& limits, BlockerLister list_blockers)
+    : graph_(graph),
+      owner_(owner),
+      list_blockers_(list_blockers),
+      start_time_(GetTime()),
+      detection_time_(limits.is_speculative ? kNoDeadline : start_time_ + graph.deadlock_timeout_),
+      statement_deadline_(limits.statement_deadline),
+      lock_deadline_(limits.lock_timeout > Duration::zero() ? start_time_ + limits.lock_timeout : kNoDeadline) {}
+
+LockWaiter::~LockWaiter() {
+  if (is_in_graph_) graph_.RemoveWait(owner_);
+}
+
+void LockWaiter::Suspend() {
+  const TimePoint now = GetTime();
+  if (owner_.is_interrupted) ThrowInterruption();
+  if (now >= statement_deadline_) ThrowStatementTimeout();
+  if (now >= lock_deadline_) throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+  if (!is_in_graph_ && now >= detection_time_) {
+    graph_.AddWait(owner_, list_blockers_);
+    is_in_graph_ = true;
+  }
+  if (!std::exchange(has_suspended_, true)) ++graph_.wait_count_;
+  owner_.running_until.store(TimePoint(), std::memory_order_relaxed);
+  owner_.wakeup.Wait(std::min({statement_deadline_, lock_deadline_, is_in_graph_ ? kNoDeadline : detection_time_}));
+}
+
+}  // namespace hexad::engine

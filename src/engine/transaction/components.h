@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "engine/btree/tree_directory.h"
+#include "engine/locks/row_locks.h"
+#include "engine/locks/tree_locks.h"
+#include "engine/memory_quota.h"
+
+namespace hexad::engine {
+
+// The parts of one engine, each after those that it uses.
+struct Components {
+  Components(Environment& process_environment, volume::Volume& engine_volume, const EngineOptions& engine_options,
+             std::function<void()> start_maintenance)
+      : environment(process_environment),
+        volume(engine_volume),
+        options(engine_options),
+        maintenance(std::move(start_maintenance)) {}
+
+  Environment& environment;
+  volume::Volume& volume;
+  const EngineOptions options;
+  std::atomic<Role> role = Role::kStarting;
+
+  LoopRegistry loops;
+  SnapshotManager snapshots{volume, loops};
+  BufferPool pool{environment, volume, options, snapshots, loops};
+  PageAllocator allocator{volume, options, pool};
+  Committer committer{environment, volume, options, snapshots, pool, allocator};
+  MaintenanceQueue maintenance;
+  StampResetLog stamp_resets{snapshots, options.cache_bytes};
+  TreeWriter writer{loops, pool, committer, maintenance, stamp_resets};
+  TreeDirectory directory{snapshots, writer};
+
+  WaitGraph wait_graph{options.deadlock_timeout};
+  RowLocks row_locks{environment, wait_graph, options.cache_bytes};
+  TreeLocks tree_locks{wait_graph};
+  MemoryQuota write_set_quota{options.total_transaction_bytes, "total_transaction_memory"};
+};
+
+}  // namespace hexad::engine

@@ -1,0 +1,139 @@
+#include "engine/transaction/key_prefetcher.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kMaxBatchKeyCount = 128;
+// A replica's pages may be at different log positions, so their pointers can form a cycle.
+constexpr size_t kMaxStepCount = 64;
+// One for each level of a tall tree. In a tiny cache, the pages of one round may displace each other.
+constexpr size_t kMaxLoadRoundCount = 5;
+
+}  // namespace
+
+void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash,
+                           bool will_lock) {
+  if (descents_.size() == kMaxBatchKeyCount) ResolveKeys(loop);
+  if (std::exchange(is_resolved_, false)) {
+    descents_.clear();
+    keys_.Clear();
+    next_hint_index_ = 0;
+  }
+  descents_.push_back(
+      {.tree = tree, .key = keys_.CopyBytes(key), .hash = hash, .will_lock = will_lock, .page_id = root});
+  has_lock_hashes_ |= will_lock;
+}
+
+absl::InlinedVector<uint64_t, 32> KeyPrefetcher::TakeLockHashes() {
+  absl::InlinedVector<uint64_t, 32> hashes;
+  if (!std::exchange(has_lock_hashes_, false)) return hashes;
+  for (const Descent& descent : descents_) {
+    if (descent.will_lock && descent.hint.position.is_match) hashes.push_back(descent.hash);
+  }
+  return hashes;
+}
+
+LeafHint KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t hash) {
+  for (size_t index = next_hint_index_; index < descents_.size(); ++index) {
+    const Descent& descent = descents_[index];
+    if (descent.hash != hash || descent.tree != tree || descent.key != key) continue;
+    next_hint_index_ = index + 1;
+    return descent.hint;
+  }
+  return {};
+}
+
+void KeyPrefetcher::PrefetchLeaves() {
+  for (const Descent& descent : descents_) {
+    if (descent.cell == nullptr) continue;
+    pool_.GetFrames().PrefetchFrame(descent.frame);
+    PrefetchCell(descent.cell);
+    if (!descent.hint.position.is_match) PrefetchSlots(pool_.GetFrames().GetPage(*descent.frame));
+  }
+}
+
+void KeyPrefetcher::StartDescents(LoopIndex loop) {
+  if (RunDescents(loop)) PrefetchMissingPages(loop);
+}
+
+void KeyPrefetcher::CompleteDescents(const CallContext& context) {
+  for (size_t round = 0; round < kMaxLoadRoundCount && RunDescents(context.loop); ++round) {
+    pool_.WaitForPrefetchCapacity(context);
+    PrefetchMissingPages(context.loop);
+    // In reverse, because loads tend to finish in order, and the fiber then suspends less often.
+    for (Descent& descent : std::views::reverse(descents_)) {
+      if (descent.stage != Stage::kMissing) continue;
+      pool_.LoadPage(descent.page_id, context);
+      // If the load has failed, the key's statement repeats it and reports the error.
+      descent.stage = pool_.FindFrame(descent.page_id) != nullptr ? Stage::kEnterNode : Stage::kFinished;
+    }
+  }
+}
+
+void KeyPrefetcher::PrefetchMissingPages(LoopIndex loop) {
+  for (const Descent& descent : descents_) {
+    if (descent.stage == Stage::kMissing) pool_.PrefetchPage(descent.page_id, loop);
+  }
+}
+
+bool KeyPrefetcher::RunDescents(LoopIndex loop) {
+  is_resolved_ = true;
+  // Only on the writer does a validated descent prove that it has found the key's leaf.
+  const bool keeps_hints = snapshots_.IsWriter();
+  bool has_progressed = true;
+  for (size_t step = 0; step < kMaxStepCount && std::exchange(has_progressed, false); ++step) {
+    for (Descent& descent : descents_) {
+      if (descent.stage == Stage::kFinished || descent.stage == Stage::kMissing) continue;
+      has_progressed = true;
+      if (descent.stage == Stage::kPrefetchFrame) {
+        pool_.GetFrames().GetTable().PrefetchFrame(descent.page_id);
+        descent.stage = Stage::kEnterNode;
+      } else {
+        descent.stage = descent.stage == Stage::kEnterNode ? EnterNode(descent, loop) : SearchNode(descent, loop);
+      }
+    }
+  }
+  if (!keeps_hints) next_hint_index_ = descents_.size();
+  return std::ranges::find(descents_, Stage::kMissing, &Descent::stage) != descents_.end();
+}
+
+KeyPrefetcher::Stage KeyPrefetcher::EnterNode(Descent& descent, LoopIndex loop) {
+  Frame* const frame = pool_.FindFrame(descent.page_id);
+  if (frame == nullptr || frame->is_loading) return Stage::kMissing;
+  const SharedLatch latch = pool_.TryLatchShared(*frame, descent.page_id, loop);
+  if (!latch || (descent.frame != nullptr && descent.frame->GetLatchVersion() != descent.version)) {
+    return Stage::kFinished;
+  }
+  descent.frame = frame;
+  descent.version = latch.GetVersion();
+  descent.search = CellSearch(latch.GetPage());
+  descent.search.PrefetchPivots(latch.GetPage());
+  return Stage::kSearchNode;
+}
+
+KeyPrefetcher::Stage KeyPrefetcher::SearchNode(Descent& descent, LoopIndex loop) {
+  const SharedLatch latch = pool_.TryLatchShared(*descent.frame, descent.page_id, loop);
+  if (!latch || latch.GetVersion() != descent.version) return Stage::kFinished;
+  const Page& node = latch.GetPage();
+  descent.search.NarrowRange(node, descent.key);
+  if (!descent.search.IsFinished()) {
+    descent.search.PrefetchPivots(node);
+    return Stage::kSearchNode;
+  }
+  const CellPosition position = descent.search.GetPosition();
+  if (GetLevel(node) == 0) {
+    descent.hint = LeafHint(latch, position);
+    descent.cell = position.is_match ? GetCell(node, position.index).data() : PredictNextCell(node);
+    PrefetchCell(descent.cell);
+    return Stage::kFinished;
+  }
+  if (GetCellCount(node) == 0) return Stage::kFinished;
+  descent.page_id = GetChild(node, position.GetChildIndex());
+  pool_.GetFrames().GetTable().PrefetchBucket(descent.page_id);
+  return Stage::kPrefetchFrame;
+}
+
+}  // namespace hexad::engine

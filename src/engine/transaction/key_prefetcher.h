@@ -1,0 +1,80 @@
+// Looks up the keys that a session has announced, all at once.
+//
+// A descent is a chain of about ten dependent processor cache misses. Here each key's descent is a state machine that
+// issues a prefetch and gives way to the next key, so the misses of different keys overlap, as do the loads of pages
+// that are not cached. It also moves that work to before the transaction takes its first lock.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "engine/btree/tree_search.h"
+#include "runtime/arena.h"
+
+namespace hexad::engine {
+
+// For one fiber. Everything here is a hint: a descent that meets any difficulty is abandoned.
+class KeyPrefetcher {
+ public:
+  KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots) : pool_(pool), snapshots_(snapshots) {}
+
+  // Forgets the keys of earlier batches.
+  void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, bool will_lock);
+
+  // Ends the batch, runs its descents, and starts loading the pages at which they stop. Never suspends.
+  void ResolveKeys(LoopIndex loop) {
+    if (!is_resolved_) StartDescents(loop);
+  }
+  // The same, for keys that will all be used. Suspends until the descents have reached their leaves, and throws as
+  // BufferPool::LoadPage does.
+  void ResolveKeysAndLoadPages(const CallContext& context) {
+    if (!is_resolved_) CompleteDescents(context);
+  }
+
+  // Keys are expected in the order in which they were added. Returns an invalid hint if there is none.
+  LeafHint TakeHint(TreeId tree, std::string_view key, uint64_t hash);
+
+  // The hashes of the batch's keys that are present and will be locked. Empty after the batch's first call.
+  absl::InlinedVector<uint64_t, 32> TakeLockHashes();
+  // Prefetches the batch's leaves again, after a wait has pushed them out of the processor's cache.
+  void PrefetchLeaves();
+
+ private:
+  enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kMissing, kFinished };
+
+  struct Descent {
+    TreeId tree = 0;
+    std::string_view key;
+    uint64_t hash = 0;
+    bool will_lock = false;
+    Stage stage = Stage::kEnterNode;
+    PageId page_id;
+    // The current node, or its parent until kEnterNode has run, with the latch version at which it was read.
+    Frame* frame = nullptr;
+    uint64_t version = 0;
+    CellSearch search;
+    LeafHint hint;
+    // The key's cell, or the space that its insertion will take.
+    const char* cell = nullptr;
+  };
+
+  void StartDescents(LoopIndex loop);
+  void CompleteDescents(const CallContext& context);
+  // Returns true if a descent has stopped at a page that is not cached.
+  bool RunDescents(LoopIndex loop);
+  void PrefetchMissingPages(LoopIndex loop);
+  // Both return the next stage.
+  Stage EnterNode(Descent& descent, LoopIndex loop);
+  Stage SearchNode(Descent& descent, LoopIndex loop);
+
+  BufferPool& pool_;
+  const SnapshotManager& snapshots_;
+  Arena keys_;
+  std::vector<Descent> descents_;
+  bool is_resolved_ = true;
+  bool has_lock_hashes_ = false;
+  size_t next_hint_index_ = 0;
+};
+
+}  // namespace hexad::engine

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/bulk/prewriter.h"
+#include "engine/locks/lock_reservation.h"
+#include "engine/transaction/components.h"
+#include "engine/transaction/deferred_locks.h"
+#include "engine/transaction/key_prefetcher.h"
+#include "engine/transaction/transaction_cursor.h"
+#include "engine/transaction/write_set.h"
+#include "engine/transaction/yield_pacer.h"
+
+namespace hexad::engine {
+
+// The implementation of Transaction.
+class SessionTransaction final : public Transaction {
+ public:
+  SessionTransaction(Components& engine, SessionId session);
+  ~SessionTransaction() override;
+
+  void Begin() override;
+  void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) override;
+  void ResumeStatement(TimePoint deadline) override;
+  void CheckWriteAvailability() override;
+
+  void Prefetch(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, false); }
+  void PrefetchForUpdate(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, true); }
+  void PrefetchLocks(TreeId tree, std::span<const std::string> keys) override;
+  bool ExistsAtSnapshot(TreeId tree) override;
+  double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
+  bool Get(TreeId tree, std::string_view key, std::string& value) override;
+  std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) override;
+
+  bool LockAndGet(TreeId tree, std::string_view key, std::string& value) override;
+  bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) override;
+  void LockKey(TreeId tree, std::string_view key) override;
+  bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
+  void Put(TreeId tree, std::string_view key, std::string_view value) override;
+  void PutNew(TreeId tree, std::string_view key, std::string_view value) override;
+  void Erase(TreeId tree, std::string_view key) override;
+
+  bool TryDeferStatement() override;
+  void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override;
+  void UndoDeferredStatements() override;
+
+  void LockTree(TreeId tree, TreeLockMode mode) override;
+  TreeId CreateTree() override;
+  void DropTree(TreeId tree) override;
+  std::optional<std::string> LoadTree(TreeId tree, Cursor& source) override;
+  uint64_t GetCatalogVersion() override;
+  std::unique_ptr<Cursor> ScanCatalog() override;
+  uint64_t GenerateUniqueId() override;
+
+  size_t CreateSavepoint() override;
+  void RollbackToSavepoint(size_t savepoint) override;
+  void ReleaseSavepoint(size_t savepoint) override;
+  Lsn Commit() override;
+  void Rollback() override;
+
+  OutputBarrier TakeOutputBarrier() override;
+  [[nodiscard]] OutputBarrier GetObservations() const override { return {observed_lsn_, needs_leadership_}; }
+  [[nodiscard]] Lsn GetObservedCatalogLsn() const override;
+  void DiscardObservations(const OutputBarrier& retained) override;
+  void CheckForInterrupt() override;
+  void Interrupt() override;
+
+ private:
+  struct Savepoint {
+    WriteSet::Position writes;
+    size_t locked_row_count = 0;
+    size_t shared_tree_count = 0;
+    size_t exclusive_tree_count = 0;
+    size_t created_tree_count = 0;
+    size_t dropped_tree_count = 0;
+  };
+
+  [[nodiscard]] Savepoint GetPosition() const;
+
+  // Raises the output barrier, and the session's later snapshots, to `lsn`.
+  void RecordObservation(Lsn lsn);
+  void AcquireSnapshot(Snapshot& snapshot);
+  const Snapshot& GetStatementSnapshot();
+  std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range, bool is_reverse);
+
+  [[nodiscard]] const TreeLocation* FindCreatedTree(TreeId tree) const;
+  // Absent if the tree does not exist at `snapshot`. A tree that this transaction created is read as it is now.
+  std::optional<TreeVersion> FindTreeVersion(TreeId tree, const Snapshot& snapshot);
+  // Throws 42P01 if the tree does not exist.
+  PageId GetLatestRoot(TreeId tree);
+
+  void CheckWritable() const;
+  void CheckKeyIsWritable(std::string_view key) const;
+  WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
+  // Adds the row of a key that is about to be locked.
+  WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
+  // Does nothing while locks are deferred.
+  void LockRow(WriteSet::Row& row);
+  void AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits);
+  bool LockAndGetRow(WriteSet::Row& row, std::string& value);
+  void AnnounceKey(TreeId tree, std::string_view key, bool will_lock);
+  // Reads again what may have changed since the deferred statements read it.
+  void RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement);
+  // May suspend, before the transaction's first row lock.
+  void TakePrefetchedHint(WriteSet::Row& row);
+  // Takes no lock, and sets the row's hint. Only false is certain: the row is absent from the latest committed state.
+  bool MayBeCommitted(WriteSet::Row& row);
+  // Locks the row, latches its leaf in the latest committed state, and sets its hint.
+  SharedLatch LockRowAndLatchLeaf(WriteSet::Row& row);
+  // Both lock the row. The first returns no latch if the row's hint fails.
+  SharedLatch LockAndLatchByHint(WriteSet::Row& row);
+  SharedLatch LockAndLatchByDescent(WriteSet::Row& row);
+  void AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase);
+  // Throws 40001 unless the row's cell at the snapshot is `latest_cell`, which is empty for an absent row.
+  void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
+
+  Lsn CommitWrites();
+  // Fills `tree_writes_`. Returns true if they change the catalog or the set of trees.
+  bool ListTreeWrites();
+  void RecordCommitInUnchangedRowLocks(Lsn commit_lsn);
+  // Releases the locks, and discards the trees, that are newer than `savepoint`.
+  void ReleaseAfter(const Savepoint& savepoint);
+
+  Components& engine_;
+  LockOwner owner_;
+  CallContext context_;
+  const EventLoop* event_loop_ = nullptr;
+  SnapshotReader reader_;
+  KeyPrefetcher prefetcher_;
+  LockReservation reservation_;
+
+  // For the whole session.
+  Lsn observed_lsn_;
+  Lsn last_commit_lsn_;
+  // The session has read as the writer since it last saw a valid lease or committed.
+  bool needs_leadership_ = false;
+
+  // For the transaction.
+  bool is_writer_ = false;
+  Snapshot transaction_snapshot_;
+  WriteSet write_set_;
+  Prewriter prewriter_{engine_, context_, reader_, write_set_};
+  // Indexes of rows in `write_set_`.
+  std::vector<uint32_t> locked_rows_;
+  std::vector<TreeLock> exclusive_trees_;
+  std::vector<TreeLocation> created_trees_;
+  std::vector<TreeId> dropped_trees_;
+  std::vector<Savepoint> savepoints_;
+  std::vector<TreeWrite> tree_writes_;
+  DeferredLocks deferred_;
+  // The state before the first deferred statement.
+  Savepoint deferral_start_;
+
+  // For the statement.
+  Isolation isolation_ = Isolation::kReadCommitted;
+  Duration lock_timeout_{};
+  Snapshot statement_snapshot_;
+  YieldPacer pacer_;
+};
+
+}  // namespace hexad::engine

@@ -1,0 +1,179 @@
+#include "engine/transaction/write_set.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "engine/btree/key_order.h"
+#include "engine/error.h"
+#include "runtime/processor.h"
+
+namespace hexad::engine {
+namespace {
+
+constexpr size_t kInitialSlotCount = 64;
+constexpr size_t kMaxRetainedBytes = size_t{16} << 10;
+// From this size on, a probe of the hash table misses the processor's cache, and growing a vector faults pages in.
+constexpr size_t kLargeRowCount = 16384;
+constexpr size_t kLargeGrowthFactor = 8;
+
+// Capacity that is never touched costs only address space.
+template <typename Element>
+void AppendElement(std::vector<Element>& elements, const Element& element) {
+  if (elements.size() == elements.capacity() && elements.size() >= kLargeRowCount) [[unlikely]] {
+    elements.reserve(kLargeGrowthFactor * elements.size());
+  }
+  elements.push_back(element);
+}
+
+}  // namespace
+
+uint64_t HashKey(TreeId tree, std::string_view key) {
+  uint64_t hash = MixBits(MixBits(tree) + key.size());
+  uint64_t word = 0;
+  for (; key.size() >= sizeof(word); key.remove_prefix(sizeof(word))) {
+    std::memcpy(&word, key.data(), sizeof(word));
+    hash = MixBits(MixBits(hash ^ word));
+  }
+  word = 0;
+  for (const char byte : key) word = word << 8 | static_cast<uint8_t>(byte);
+  return MixBits(MixBits(hash ^ word));
+}
+
+WriteSet::Row* WriteSet::FindRow(TreeId tree, std::string_view key, uint64_t hash) {
+  if (rows_.empty()) return nullptr;
+  if (hashed_row_count_ < rows_.size()) HashRows();
+  const uint32_t index = FindSlot(tree, key, hash).row;
+  return index == kNone ? nullptr : &rows_[index];
+}
+
+WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash) {
+  if (rows_.size() >= kLargeRowCount && FollowsAllKeys(tree, key)) return AddNewRow(tree, key, hash);
+  if (hashed_row_count_ < rows_.size() || 2 * rows_.size() >= slots_.size()) HashRows();
+  Slot& slot = FindSlot(tree, key, hash);
+  if (slot.row == kNone) {
+    AddNewRow(tree, key, hash);
+    slot = {static_cast<uint32_t>(hashed_row_count_++), static_cast<uint32_t>(hash)};
+  }
+  return rows_[slot.row];
+}
+
+WriteSet::Row& WriteSet::AddNewRow(TreeId tree, std::string_view key, uint64_t hash) {
+  AddBytes(sizeof(Row) + key.size());
+  AppendElement(rows_, {tree, arena_.CopyBytes(key), hash});
+  return rows_.back();
+}
+
+void WriteSet::AddWrite(Row& row, std::string_view value, bool is_erase) {
+  AddBytes(sizeof(Write) + value.size());
+  AppendElement(writes_,
+                {arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write, is_erase});
+  row.last_write = writes_.size() - 1;
+}
+
+void WriteSet::DiscardWrites(size_t begin, size_t end) {
+  for (size_t index = end; index-- > begin;) rows_[writes_[index].row].last_write = writes_[index].previous_write;
+}
+
+const WriteSet::Write* WriteSet::FindWrite(const Row& row, size_t write_count) const {
+  uint32_t index = row.last_write;
+  while (index != kNone && index >= write_count) index = writes_[index].previous_write;
+  return index == kNone ? nullptr : &writes_[index];
+}
+
+const WriteSet::Row* WriteSet::FindNextRow(TreeId tree, std::string_view key, bool is_inclusive) {
+  OrderRows();
+  const TreeKey bound(tree, key);
+  const auto entry = is_inclusive ? ordered_rows_.lower_bound(bound) : ordered_rows_.upper_bound(bound);
+  return entry == ordered_rows_.end() || entry->first.first != tree ? nullptr : &rows_[entry->second];
+}
+
+const WriteSet::Row* WriteSet::FindPreviousRow(TreeId tree, std::optional<std::string_view> key) {
+  OrderRows();
+  auto entry = ordered_rows_.lower_bound(key ? TreeKey(tree, *key) : TreeKey(tree + 1, ""));
+  if (entry == ordered_rows_.begin()) return nullptr;
+  --entry;
+  return entry->first.first == tree ? &rows_[entry->second] : nullptr;
+}
+
+void WriteSet::Truncate(const Position& position) {
+  for (; writes_.size() > position.write_count; writes_.pop_back()) {
+    rows_[writes_.back().row].last_write = writes_.back().previous_write;
+  }
+  for (; rows_.size() > position.row_count; rows_.pop_back()) {
+    const Row& row = rows_.back();
+    if (hashed_row_count_ == rows_.size()) {
+      FindSlot(row.tree, row.key, row.hash) = {};
+      --hashed_row_count_;
+    }
+    if (ordered_rows_.size() == rows_.size()) ordered_rows_.erase({row.tree, row.key});
+  }
+  bounded_row_count_ = std::min(bounded_row_count_, rows_.size());
+  total_bytes_ = position.total_bytes;
+  charge_.SetBytes(total_bytes_);
+  arena_.Truncate(position.arena);
+}
+
+void WriteSet::Clear() {
+  if (rows_.empty()) return;
+  ClearAndShrink(rows_, kMaxRetainedBytes);
+  ClearAndShrink(writes_, kMaxRetainedBytes);
+  ClearAndShrink(slots_, kMaxRetainedBytes);
+  hashed_row_count_ = 0;
+  if (!key_bounds_.empty()) key_bounds_.clear();
+  bounded_row_count_ = 0;
+  ordered_rows_.clear();
+  total_bytes_ = 0;
+  charge_.SetBytes(0);
+  arena_.Clear();
+}
+
+WriteSet::Slot& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t hash) {
+  for (size_t probe = hash;; ++probe) {
+    Slot& slot = slots_[probe & (slots_.size() - 1)];
+    if (slot.row == kNone) return slot;
+    if (slot.tag == static_cast<uint32_t>(hash) && rows_[slot.row].tree == tree && rows_[slot.row].key == key)
+      return slot;
+  }
+}
+
+void WriteSet::HashRows() {
+  constexpr size_t kPrefetchDistance = 16;
+  if (2 * rows_.size() >= slots_.size()) {
+    slots_.assign(std::max(kInitialSlotCount, std::bit_ceil(4 * rows_.size() + 1)), {});
+    hashed_row_count_ = 0;
+  }
+  for (uint32_t index = std::exchange(hashed_row_count_, rows_.size()); index < rows_.size(); ++index) {
+    if (index + kPrefetchDistance < rows_.size()) {
+      PrefetchLine(&slots_[rows_[index + kPrefetchDistance].hash & (slots_.size() - 1)]);
+    }
+    const Row& row = rows_[index];
+    FindSlot(row.tree, row.key, row.hash) = {index, static_cast<uint32_t>(row.hash)};
+  }
+}
+
+bool WriteSet::FollowsAllKeys(TreeId tree, std::string_view key) {
+  for (; bounded_row_count_ < rows_.size(); ++bounded_row_count_) {
+    const Row& row = rows_[bounded_row_count_];
+    if (std::string& bound = key_bounds_[row.tree]; CompareKeys(row.key, bound) > 0) bound = row.key;
+  }
+  return CompareKeys(key, key_bounds_[tree]) > 0;
+}
+
+void WriteSet::AddBytes(size_t byte_count) {
+  if (total_bytes_ + byte_count > max_bytes_) {
+    throw Error(sql_state::kProgramLimitExceeded, "transaction is too large: its writes and locks exceed {} bytes",
+                max_bytes_);
+  }
+  charge_.SetBytes(total_bytes_ + byte_count);
+  total_bytes_ += byte_count;
+}
+
+void WriteSet::OrderRows() {
+  for (size_t index = ordered_rows_.size(); index < rows_.size(); ++index) {
+    ordered_rows_.emplace(TreeKey(rows_[index].tree, rows_[index].key), index);
+  }
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,10 @@
+hexad_add_library(rpc
+  SOURCES
+    channel.cc
+    relay_client.cc
+    relay_format.cc
+    relay_server.cc
+    rpc_client.cc
+    rpc_format.cc
+    rpc_server.cc
+  LIBRARIES hexad_protocol)

@@ -1,0 +1,183 @@
+#include "rpc/rpc_client.h"
+
+#include <algorithm>
+
+#include "absl/container/btree_map.h"
+#include "rpc/rpc_format.h"
+#include "runtime/fiber.h"
+#include "runtime/synchronization.h"
+
+namespace hexad {
+namespace {
+
+constexpr Duration kConnectTimeout = 2s;
+// A call that times out on a connection silent for this long closes it, so that the next call does not wait for
+// TCP's retransmission backoff after a partition heals.
+constexpr Duration kSilenceTimeout = 1s;
+constexpr Duration kIdleTimeout = 120s;
+
+}  // namespace
+
+// Everything but the constant members is used on `loop` only. Fibers and timers keep the state alive.
+class RpcClient::State : public std::enable_shared_from_this<State> {
+ public:
+  State(Network& network, EventLoop& loop, std::string address)
+      : loop(loop), address(std::move(address)), network_(network) {}
+
+  void StartCall(std::string type_name, std::string body, TimePoint deadline, Callback callback) {
+    const uint64_t call_id = ++last_call_id_;
+    if (calls_.empty() && !is_awaiting_reply_) silent_since_ = GetTime();
+    is_awaiting_reply_ = true;
+    const EventLoop::TimerId timer =
+        loop.StartTimer(deadline, [self = shared_from_this(), call_id] { self->ExpireCall(call_id); });
+    const Call& call =
+        calls_.emplace(call_id, Call{std::move(type_name), std::move(body), std::move(callback), timer}).first->second;
+    if (channel_ != nullptr) {
+      SendRequest(call_id, call);
+    } else if (!is_connecting_) {
+      is_connecting_ = true;
+      Spawn(loop, [self = shared_from_this()] { self->RunConnection(); });
+    }
+  }
+
+  void Close() {
+    is_closed_ = true;
+    Disconnect(absl::UnavailableError("the client was closed"));
+  }
+
+  EventLoop& loop;
+  const std::string address;
+
+ private:
+  struct Call {
+    std::string type_name;
+    std::string body;
+    Callback callback;
+    EventLoop::TimerId timer;
+  };
+
+  void RunConnection() {
+    absl::StatusOr<std::unique_ptr<Stream>> stream = network_.Connect(address, GetTime() + kConnectTimeout);
+    is_connecting_ = false;
+    if (is_closed_) return;
+    if (!stream.ok()) return Disconnect(stream.status());
+    const auto channel = std::make_shared<Channel>(*std::move(stream));
+    channel_ = channel;
+    is_flushing_ = false;
+    silent_since_ = GetTime();
+    QueueGreeting(*channel);
+    for (const auto& [call_id, call] : calls_) SendRequest(call_id, call);
+    StartFlush();
+    const absl::Status status = ReceiveReplies(*channel);
+    if (channel_ == channel) Disconnect(status);
+  }
+
+  absl::Status ReceiveReplies(Channel& channel) {
+    while (true) {
+      absl::StatusOr<RpcReply> reply = ReceiveReply(channel, GetTime() + kIdleTimeout);
+      if (absl::IsDeadlineExceeded(reply.status()) && !calls_.empty()) continue;
+      if (!reply.ok()) {
+        return MakeError(absl::StatusCode::kUnavailable, "lost the connection to {}: {}", address,
+                         GetMessage(reply.status()));
+      }
+      if (reply->call_id == kConnectionCallId && !reply->body.ok()) return reply->body.status();
+      is_awaiting_reply_ = false;
+      silent_since_ = GetTime();
+      FinishCall(reply->call_id, std::move(reply->body));
+    }
+  }
+
+  void SendRequest(uint64_t call_id, const Call& call) {
+    QueueRequest({call_id, call.type_name, call.body}, *channel_);
+    StartFlush();
+  }
+
+  void StartFlush() {
+    if (std::exchange(is_flushing_, true)) return;
+    Spawn(loop, [self = shared_from_this(), channel = channel_] {
+      // On failure the receiving fiber sees the closed channel, and fails the calls.
+      if (!channel->Flush(kNoDeadline).ok()) channel->Close();
+      if (self->channel_ == channel) self->is_flushing_ = false;
+    });
+  }
+
+  void FinishCall(uint64_t call_id, absl::StatusOr<std::string_view> reply) {
+    auto node = calls_.extract(call_id);
+    if (node.empty()) return;
+    loop.CancelTimer(node.mapped().timer);
+    node.mapped().callback(std::move(reply));
+  }
+
+  void ExpireCall(uint64_t call_id) {
+    const absl::Status status = MakeError(absl::StatusCode::kDeadlineExceeded, "{} did not reply in time", address);
+    FinishCall(call_id, status);
+    if (channel_ != nullptr && GetTime() - silent_since_ >= kSilenceTimeout) Disconnect(status);
+  }
+
+  void Disconnect(const absl::Status& status) {
+    if (channel_ != nullptr) std::exchange(channel_, nullptr)->Close();
+    is_awaiting_reply_ = false;
+    for (auto& [call_id, call] : std::exchange(calls_, {})) {
+      loop.CancelTimer(call.timer);
+      call.callback(status);
+    }
+  }
+
+  Network& network_;
+  std::shared_ptr<Channel> channel_;
+  absl::btree_map<uint64_t, Call> calls_;
+  uint64_t last_call_id_ = kConnectionCallId;
+  TimePoint silent_since_;
+  // A request was sent after the last reply; it may since have expired.
+  bool is_awaiting_reply_ = false;
+  bool is_connecting_ = false;
+  bool is_flushing_ = false;
+  bool is_closed_ = false;
+};
+
+RpcClient::RpcClient(Network& network, EventLoop& loop, std::string address)
+    : state_(std::make_shared<State>(network, loop, std::move(address))) {}
+
+RpcClient::~RpcClient() {
+  state_->loop.Post([state = state_] { state->Close(); });
+}
+
+const std::string& RpcClient::GetAddress() const { return state_->address; }
+
+void RpcClient::StartCall(const google::protobuf::MessageLite& request, TimePoint deadline, Callback callback) {
+  state_->loop.Post([state = state_, type_name = request.GetTypeName(), body = request.SerializeAsString(), deadline,
+                     callback = std::move(callback)]() mutable {
+    state->StartCall(std::move(type_name), std::move(body), deadline, std::move(callback));
+  });
+}
+
+absl::Status RpcClient::CallInto(const google::protobuf::MessageLite& request, TimePoint deadline,
+                                 google::protobuf::MessageLite& reply) {
+  absl::Status status;
+  Event finished;
+  StartCall(request, deadline, [&](const absl::StatusOr<std::string_view>& body) {
+    status = body.ok() ? ParseMessage(*body, reply) : body.status();
+    finished.Notify();
+  });
+  finished.Wait();
+  return status;
+}
+
+absl::StatusOr<std::unique_ptr<Channel>> OpenStream(Network& network, const std::string& address,
+                                                    const google::protobuf::MessageLite& request, TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, network.Connect(address, deadline));
+  return OpenStream(std::move(stream), request, deadline);
+}
+
+absl::StatusOr<std::unique_ptr<Channel>> OpenStream(std::unique_ptr<Stream> stream,
+                                                    const google::protobuf::MessageLite& request, TimePoint deadline) {
+  auto channel = std::make_unique<Channel>(std::move(stream));
+  QueueGreeting(*channel);
+  QueueRequest({kConnectionCallId, request.GetTypeName(), request.SerializeAsString()}, *channel);
+  HEXAD_RETURN_IF_ERROR(channel->Flush(deadline));
+  HEXAD_ASSIGN_OR_RETURN(const RpcReply reply, ReceiveReply(*channel, deadline));
+  HEXAD_RETURN_IF_ERROR(reply.body.status());
+  return channel;
+}
+
+}  // namespace hexad

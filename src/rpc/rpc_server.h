@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "rpc/channel.h"
+#include "runtime/check.h"
+#include "runtime/environment.h"
+
+namespace hexad {
+
+// Serves RpcClient calls and streams over mutual TLS. A request's protobuf type name selects its handler.
+// Handlers run in fibers on the loop that called Listen, concurrently. It must live until the process ends.
+class RpcServer {
+ public:
+  template <typename Request, typename Reply>
+  void HandleCalls(std::function<absl::Status(const Request&, Reply&)> handler) {
+    call_handlers_[Request().GetTypeName()] = [handler = std::move(handler)](std::string_view body,
+                                                                             std::string& reply_body) {
+      Request request;
+      HEXAD_RETURN_IF_ERROR(ParseMessage(body, request));
+      Reply reply;
+      HEXAD_RETURN_IF_ERROR(handler(request, reply));
+      reply.AppendToString(&reply_body);
+      return absl::OkStatus();
+    };
+  }
+
+  // The handler owns the connection, which closes when it returns.
+  template <typename Request>
+  void HandleStreams(std::function<absl::Status(const Request&, Channel&)> handler) {
+    stream_handlers_[Request().GetTypeName()] = [handler = std::move(handler)](std::string_view body,
+                                                                               Channel& channel) {
+      Request request;
+      HEXAD_RETURN_IF_ERROR(ParseMessage(body, request));
+      return handler(request, channel);
+    };
+  }
+
+  // Call from a fiber, after adding the handlers. Returns once the address is bound.
+  absl::Status Listen(Network& network, const std::string& address);
+
+ private:
+  class Connection;
+
+  std::map<std::string, std::function<absl::Status(std::string_view, std::string&)>, std::less<>> call_handlers_;
+  std::map<std::string, std::function<absl::Status(std::string_view, Channel&)>, std::less<>> stream_handlers_;
+};
+
+}  // namespace hexad

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace hexad {
+
+struct MachineResources {
+  size_t core_count = 0;
+  uint64_t memory_bytes = 0;
+};
+
+// What this process may use, given its CPU affinity and the limits of its control group (cgroup v2).
+MachineResources DetectMachineResources();
+
+struct ProcessUsage {
+  double cpu_seconds = 0;
+  uint64_t resident_bytes = 0;
+};
+
+// What this process has used, over all its threads.
+ProcessUsage MeasureProcessUsage();
+
+}  // namespace hexad

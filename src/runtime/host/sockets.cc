@@ -1,0 +1,55 @@
+#include "runtime/host/sockets.h"
+
+#include <netdb.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+
+#include "runtime/host/command_error.h"
+#include "runtime/host/files.h"
+
+namespace hexad {
+namespace {
+
+using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+AddressList ResolveAddress(const std::string& host, uint16_t port) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* addresses = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &addresses)) {
+    throw CommandError("cannot resolve the host {}: {}", host, gai_strerror(error));
+  }
+  return {addresses, freeaddrinfo};
+}
+
+FileDescriptor CreateSocket(const addrinfo& address) {
+  return AdoptDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "create a socket");
+}
+
+}  // namespace
+
+std::string ResolveHost(const std::string& host) {
+  const AddressList address = ResolveAddress(host, 0);
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(address->ai_addr, address->ai_addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  return text.data();
+}
+
+bool IsPortFree(const std::string& host, uint16_t port) {
+  const AddressList address = ResolveAddress(host, port);
+  const FileDescriptor socket = CreateSocket(*address);
+  const int enabled = 1;
+  setsockopt(socket.GetNumber(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  return bind(socket.GetNumber(), address->ai_addr, address->ai_addrlen) == 0;
+}
+
+bool IsPortListening(const std::string& host, uint16_t port) {
+  const AddressList address = ResolveAddress(host, port);
+  const FileDescriptor socket = CreateSocket(*address);
+  const timeval timeout{.tv_sec = 1};
+  setsockopt(socket.GetNumber(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
+  return connect(socket.GetNumber(), address->ai_addr, address->ai_addrlen) == 0;
+}
+
+}  // namespace hexad

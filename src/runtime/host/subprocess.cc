@@ -1,0 +1,82 @@
+#include "runtime/host/subprocess.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <csignal>
+
+#include "runtime/host/command_error.h"
+
+namespace hexad {
+namespace {
+
+std::vector<char*> CreatePointerArray(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// The child inherits no other descriptor, and no blocked or ignored signal.
+pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, int16_t extra_flags) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output.GetNumber(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output.GetNumber(), STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | extra_flags);
+
+  pid_t pid = 0;
+  const int error =
+      posix_spawnp(&pid, command[0].c_str(), &actions, &attributes, CreatePointerArray(command).data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) ThrowSystemError("run " + command[0], error);
+  return pid;
+}
+
+}  // namespace
+
+void RunProgram(const CommandLine& command) {
+  const FileDescriptor output = AdoptDescriptor(memfd_create("output", MFD_CLOEXEC), "create a memory file");
+  const pid_t pid = SpawnProgram(command, output, 0);
+  int wait_status = 0;
+  if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0) ThrowSystemError("wait for " + command[0]);
+  if (wait_status != 0) {
+    throw CommandError("`{}` failed: {}", fmt::join(command, " "),
+                       boost::trim_copy(ReadFile(fmt::format("/proc/self/fd/{}", output.GetNumber()))));
+  }
+}
+
+pid_t SpawnDetached(const CommandLine& command, const Path& log_file) {
+  const std::string action = "open " + log_file.string();
+  const FileDescriptor log =
+      AdoptDescriptor(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode), action);
+  return SpawnProgram(command, log, POSIX_SPAWN_SETPGROUP);
+}
+
+void ReplaceProcess(const CommandLine& command, const std::vector<std::string>& environment) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  execvpe(command[0].c_str(), CreatePointerArray(command).data(), CreatePointerArray(environment).data());
+  ThrowSystemError("run " + command[0]);
+}
+
+}  // namespace hexad

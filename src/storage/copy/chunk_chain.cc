@@ -1,0 +1,112 @@
+#include "storage/copy/chunk_chain.h"
+
+#include <algorithm>
+
+namespace hexad::storage {
+
+std::optional<Lsn> ChunkChain::GetHoleEnd() const {
+  return detached_.empty() ? std::nullopt : std::optional(detached_.begin()->first);
+}
+
+void ChunkChain::AddChunk(Lsn previous, const ChunkLocation& chunk) {
+  if (previous == GetTail()) {
+    AppendLink(chunk);
+    AttachChunks();
+  } else {
+    detached_.emplace_hint(detached_.end(), previous, chunk);
+    oldest_detached_file_ = std::min(oldest_detached_file_, GetWalFile(chunk.position));
+  }
+}
+
+void ChunkChain::AppendLink(const ChunkLocation& chunk) {
+  const WalFileNumber file = GetWalFile(chunk.position);
+  for (auto link = links_.rbegin(); link != links_.rend() && link->oldest_file > file; ++link) link->oldest_file = file;
+  links_.push_back({chunk, (links_.empty() ? 0 : links_.back().total_redo_bytes) + chunk.redo_bytes, file});
+}
+
+void ChunkChain::AttachChunks() {
+  while (!detached_.empty() && detached_.begin()->first <= GetTail()) {
+    if (detached_.begin()->first == GetTail()) AppendLink(detached_.begin()->second);
+    detached_.erase(detached_.begin());
+  }
+  if (detached_.empty()) oldest_detached_file_ = UINT32_MAX;
+}
+
+void ChunkChain::AdvanceScl(WalPosition durable_position) {
+  while (durable_count_ < links_.size() && links_[durable_count_].chunk.position < durable_position) ++durable_count_;
+}
+
+void ChunkChain::AdvanceBase(Lsn base) {
+  base_ = std::max(base_, base);
+  if (base_ > GetTail()) {
+    links_.clear();
+    start_ = base_;
+    durable_count_ = 0;
+    AttachChunks();
+  }
+  durable_count_ = std::max(durable_count_, CountChunksUpTo(base_));
+}
+
+void ChunkChain::RemoveVoidChunks(absl::FunctionRef<bool(Lsn)> is_void) {
+  while (GetTail() > base_ && is_void(GetTail())) links_.pop_back();
+  durable_count_ = std::min(durable_count_, links_.size());
+  RemoveDetached([&](const ChunkLocation& chunk) { return is_void(chunk.end); });
+}
+
+void ChunkChain::TrimStart(WalFileNumber first_file) {
+  while (start_ < base_ && links_.front().oldest_file < first_file) {
+    start_ = links_.front().chunk.end;
+    links_.pop_front();
+    --durable_count_;
+  }
+}
+
+void ChunkChain::TrimDetached(WalFileNumber first_file) {
+  if (oldest_detached_file_ >= first_file) return;
+  RemoveDetached([&](const ChunkLocation& chunk) { return GetWalFile(chunk.position) < first_file; });
+}
+
+void ChunkChain::RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> should_remove) {
+  std::erase_if(detached_, [&](const auto& entry) { return should_remove(entry.second); });
+  oldest_detached_file_ = UINT32_MAX;
+  for (const auto& [previous, chunk] : detached_) {
+    oldest_detached_file_ = std::min(oldest_detached_file_, GetWalFile(chunk.position));
+  }
+}
+
+size_t ChunkChain::CountChunksUpTo(Lsn lsn) const {
+  if (lsn >= GetTail()) return links_.size();
+  return std::ranges::upper_bound(links_, lsn, {}, [](const Link& link) { return link.chunk.end; }) - links_.begin();
+}
+
+uint64_t ChunkChain::GetRedoBytes(Lsn after, Lsn last) const {
+  const size_t begin = CountChunksUpTo(after);
+  const size_t end = CountChunksUpTo(last);
+  if (begin >= end) return 0;
+  return links_[end - 1].total_redo_bytes - links_[begin].total_redo_bytes + links_[begin].chunk.redo_bytes;
+}
+
+void ChunkChain::VisitChunks(Lsn after, absl::FunctionRef<bool(const ChunkLocation&)> visit) const {
+  for (size_t index = CountChunksUpTo(after); index < links_.size(); ++index) {
+    if (!visit(links_[index].chunk)) return;
+  }
+}
+
+std::vector<ChunkLocation> ChunkChain::ListChunks(Lsn after, Lsn last, size_t max_bytes, size_t max_count) const {
+  std::vector<ChunkLocation> chunks;
+  size_t total_bytes = 0;
+  VisitChunks(after, [&](const ChunkLocation& chunk) {
+    if (chunk.end > last) return false;
+    chunks.push_back(chunk);
+    total_bytes += chunk.size;
+    return total_bytes < max_bytes && chunks.size() < max_count;
+  });
+  return chunks;
+}
+
+WalFileNumber ChunkChain::GetOldestFile(Lsn after) const {
+  const size_t index = CountChunksUpTo(after);
+  return index < links_.size() ? links_[index].oldest_file : UINT32_MAX;
+}
+
+}  // namespace hexad::storage

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "protocol/page.h"
+#include "storage/wal/wal_format.h"
+
+namespace hexad::storage {
+
+// Describes a chunk whose bytes are in the WAL.
+struct ChunkLocation {
+  Lsn end;
+  WalPosition position = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+  // Bound the pages that it changes.
+  PageIndex min_page = 0;
+  PageIndex max_page = 0;
+  // The memory that its records take in a RedoIndex.
+  uint32_t redo_bytes = 0;
+};
+
+// One copy's chunks (I1): an unbroken chain, and the detached chunks beyond its first hole. Does no I/O.
+//
+//   start <= base <= SCL <= tail
+//
+// Chunks up to the base are no longer needed, and are kept only for lagging peers. Those above the SCL are not yet
+// durable. All four points are chunk ends, or Lsn().
+class ChunkChain {
+ public:
+  explicit ChunkChain(Lsn base = Lsn()) : start_(base), base_(base) {}
+
+  [[nodiscard]] Lsn GetStart() const { return start_; }
+  [[nodiscard]] Lsn GetBase() const { return base_; }
+  [[nodiscard]] Lsn GetScl() const { return GetEndOfFirst(durable_count_); }
+  [[nodiscard]] Lsn GetTail() const { return GetEndOfFirst(links_.size()); }
+  // The end of the first hole, if there are detached chunks.
+  [[nodiscard]] std::optional<Lsn> GetHoleEnd() const;
+
+  // True unless the chunk that follows `previous` is already here or below the base.
+  [[nodiscard]] bool IsMissing(Lsn previous) const { return previous >= GetTail() && !detached_.contains(previous); }
+  // Requires IsMissing(previous).
+  void AddChunk(Lsn previous, const ChunkLocation& chunk);
+  // Advances the SCL over the chunks that are durable in the WAL.
+  void AdvanceScl(WalPosition durable_position);
+  // Raises the base to a chunk end. If that is above the tail, the chain restarts there.
+  void AdvanceBase(Lsn base);
+  // Removes the chunks above the base whose end is void.
+  void RemoveVoidChunks(absl::FunctionRef<bool(Lsn)> is_void);
+  // Each forgets chunks that lie in WAL files below `first_file`: materialized ones, or detached ones.
+  void TrimStart(WalFileNumber first_file);
+  void TrimDetached(WalFileNumber first_file);
+
+  // The last chunk end at or below `lsn`, or the start.
+  [[nodiscard]] Lsn FindChunkEnd(Lsn lsn) const { return GetEndOfFirst(CountChunksUpTo(lsn)); }
+  // The sum of `redo_bytes` over the chain's chunks with after < end <= last.
+  [[nodiscard]] uint64_t GetRedoBytes(Lsn after, Lsn last) const;
+  // Visits the chain's chunks above `after`, in order, until `visit` returns false.
+  void VisitChunks(Lsn after, absl::FunctionRef<bool(const ChunkLocation&)> visit) const;
+  // The first of the chain's chunks with after < end <= last, within the limits but at least one if there is any.
+  [[nodiscard]] std::vector<ChunkLocation> ListChunks(Lsn after, Lsn last, size_t max_bytes, size_t max_count) const;
+  // The oldest WAL file that holds one of the chain's chunks above `after`, or a detached chunk. UINT32_MAX if none.
+  [[nodiscard]] WalFileNumber GetOldestFile(Lsn after) const;
+  [[nodiscard]] WalFileNumber GetOldestDetachedFile() const { return oldest_detached_file_; }
+
+ private:
+  struct Link {
+    ChunkLocation chunk;
+    // The sum of `redo_bytes` up to and including this chunk.
+    uint64_t total_redo_bytes;
+    // The oldest WAL file of this chunk and all later ones. Gossip logs chunks out of order.
+    WalFileNumber oldest_file;
+  };
+
+  [[nodiscard]] Lsn GetEndOfFirst(size_t count) const { return count == 0 ? start_ : links_[count - 1].chunk.end; }
+  [[nodiscard]] size_t CountChunksUpTo(Lsn lsn) const;
+  void AppendLink(const ChunkLocation& chunk);
+  void AttachChunks();
+  void RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> should_remove);
+
+  Lsn start_;
+  Lsn base_;
+  std::deque<Link> links_;
+  size_t durable_count_ = 0;
+  // By the end of the previous chunk.
+  std::map<Lsn, ChunkLocation> detached_;
+  // A lower bound, which RemoveDetached makes exact.
+  WalFileNumber oldest_detached_file_ = UINT32_MAX;
+};
+
+}  // namespace hexad::storage

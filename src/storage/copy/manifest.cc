@@ -1,0 +1,60 @@
+#include "storage/copy/manifest.h"
+
+#include <algorithm>
+#include <string>
+
+#include "protocol/checksum.h"
+#include "protocol/encoding.h"
+#include "rpc/channel.h"
+#include "runtime/check.h"
+
+namespace hexad::storage {
+namespace {
+
+constexpr std::string_view kTemporaryFileName = "manifest.new";
+// Covers the whole data directory.
+constexpr uint32_t kFormatVersion = 1;
+
+}  // namespace
+
+absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk) {
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListFiles());
+  if (std::ranges::find(names, kManifestFileName) == names.end()) return absl::NotFoundError("there is no manifest");
+  HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(kManifestFileName), FileMode::kBuffered));
+  HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  std::string contents(size, '\0');
+  HEXAD_RETURN_IF_ERROR(file->Read({{ReadRequest{0, contents}}}));
+
+  std::string_view bytes = contents;
+  uint32_t checksum = 0;
+  uint32_t format_version = 0;
+  if (!ConsumeFixed(bytes, checksum) || checksum != ComputeChecksum(bytes) || !ConsumeFixed(bytes, format_version)) {
+    return absl::DataLossError("the manifest has a wrong checksum");
+  }
+  if (format_version != kFormatVersion) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the data directory has format version {}, and this program supports only version {}",
+                     format_version, kFormatVersion);
+  }
+  pb::Manifest manifest;
+  if (!ParseMessage(bytes, manifest).ok()) return absl::DataLossError("the manifest is malformed");
+  return manifest;
+}
+
+absl::Status WriteManifest(Disk& disk, const pb::Manifest& manifest) {
+  std::string body;
+  AppendFixed(kFormatVersion, body);
+  manifest.AppendToString(&body);
+  std::string contents;
+  AppendFixed(ComputeChecksum(body), contents);
+  contents += body;
+
+  const std::string temporary_name(kTemporaryFileName);
+  HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(temporary_name, FileMode::kBuffered));
+  HEXAD_RETURN_IF_ERROR(file->Resize(contents.size()));
+  HEXAD_RETURN_IF_ERROR(file->WriteDurably({0, contents}));
+  HEXAD_RETURN_IF_ERROR(disk.RenameFile(temporary_name, std::string(kManifestFileName)));
+  return disk.SyncDirectory();
+}
+
+}  // namespace hexad::storage

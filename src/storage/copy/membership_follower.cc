@@ -1,0 +1,109 @@
+#include "storage/copy/membership_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "rpc/channel.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::storage {
+
+MembershipFollower::MembershipFollower(metadata::ClusterStore& cluster_store, CopyStore& store,
+                                       const StorageOptions& options, PeerDirectory& peers, Gossip& gossip)
+    : cluster_store_(cluster_store), store_(store), options_(options), peers_(peers), gossip_(gossip) {}
+
+void MembershipFollower::Start(const metadata::NodeView& view, bool is_disk_trusted) {
+  for (const auto& [segment, copy] : store_.GetCopies()) copy->is_merged = is_disk_trusted;
+  InstallView(view, is_disk_trusted);
+  Spawn([this] {
+    while (true) {
+      refresh_event_.Wait();
+      const metadata::Revision old_revision = revision_;
+      Sleep(options_.announcement_timeout);
+      if (revision_ == old_revision) {
+        const std::scoped_lock lock(refresh_mutex_);
+        // The cause of the request will recur if it still matters.
+        ReadAndInstallView().IgnoreError();
+      }
+    }
+  });
+}
+
+absl::Status MembershipFollower::WaitForRevision(metadata::Revision min_revision) {
+  if (revision_ >= min_revision) return absl::OkStatus();
+  const TimePoint deadline = GetTime() + options_.metadata_timeout;
+  const std::scoped_lock lock(refresh_mutex_);
+  // The deadline keeps requests from piling up at the mutex while etcd is down.
+  if (revision_ < min_revision && GetTime() < deadline) HEXAD_RETURN_IF_ERROR(ReadAndInstallView());
+  if (revision_ >= min_revision) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable, "the node has etcd revision {}, below min_revision {}", revision_,
+                   min_revision);
+}
+
+absl::Status MembershipFollower::InstallSnapshot(std::string_view encoded) {
+  pb::NodeSnapshot snapshot;
+  HEXAD_RETURN_IF_ERROR(ParseMessage(encoded, snapshot));
+  const std::scoped_lock lock(refresh_mutex_);
+  // Another node may have had this address.
+  if (snapshot.node() != options_.name || snapshot.revision() <= revision_) return absl::OkStatus();
+  RecordProbe("storage.snapshot_installed");
+  InstallView({snapshot.revision(),
+               snapshot.volume(),
+               {snapshot.memberships().begin(), snapshot.memberships().end()},
+               {snapshot.peers().begin(), snapshot.peers().end()}},
+              true);
+  return absl::OkStatus();
+}
+
+absl::Status MembershipFollower::ReadAndInstallView() {
+  HEXAD_ASSIGN_OR_RETURN(const metadata::NodeView view,
+                         cluster_store_.ReadNodeView(options_.name, GetTime() + options_.metadata_timeout));
+  // A copy that an earlier view of this process lacked has never acknowledged anything, so it has nothing to merge.
+  if (view.revision > revision_) InstallView(view, true);
+  return absl::OkStatus();
+}
+
+void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_new_copies_merged) {
+  if (view.volume) {
+    if (!store_.BindToVolume(view.volume->volume_id())) {
+      spdlog::error("ignoring etcd revision {}: it describes another volume than the data directory", view.revision);
+      return;
+    }
+    store_.EnterEpoch(view.volume->volume_epoch());
+  }
+  peers_.SetPeers(view.peers);
+
+  std::set<SegmentId> segments;
+  for (const pb::Membership& membership : view.memberships) {
+    QuorumRule rule(membership);
+    const auto member = std::ranges::find_if(rule.GetMembers(), [&](const pb::Copy& candidate) {
+      return candidate.node() == options_.name && candidate.incarnation() == store_.GetIncarnation();
+    });
+    if (member == rule.GetMembers().end()) continue;
+    segments.insert(membership.segment());
+    CopyPointer copy = store_.FindCopy(membership.segment(), member->id());
+    if (copy == nullptr) {
+      copy = store_.CreateCopy(membership.segment(), member->id(), member->log_only());
+      copy->is_merged = are_new_copies_merged;
+    }
+    // A learner that restarts may be promoted on its earlier report. It must then count as an unmerged voter: peers
+    // ignore a filling copy, so two of them could wait for each other.
+    const bool is_learner = (rule.GetVoters() & GetMemberBit(member - rule.GetMembers().begin())) == 0;
+    copy->is_filling = is_learner && (copy->is_filling || copy->membership_epoch == 0);
+    copy->membership_epoch = membership.epoch();
+    copy->rule = std::move(rule);
+  }
+  for (const CopyPointer& copy : store_.ListCopies()) {
+    if (segments.contains(copy->segment)) continue;
+    RecordProbe("storage.copy_removed");
+    spdlog::info("deleting copy {:016x} of segment {}, which is no longer a member", copy->id, copy->segment);
+    store_.RemoveCopy(copy->segment);
+  }
+  revision_ = view.revision;
+  store_.NotifyChange();
+  gossip_.RepairIncompleteCopies();
+}
+
+}  // namespace hexad::storage

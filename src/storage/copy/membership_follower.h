@@ -1,0 +1,43 @@
+#pragma once
+
+#include "metadata/cluster_store.h"
+#include "storage/copy/copy_store.h"
+#include "storage/repair/gossip.h"
+#include "storage/repair/peer_directory.h"
+
+namespace hexad::storage {
+
+// Creates and deletes the node's copies as etcd says. It installs whole states of etcd in the order of their
+// revisions, whether it has read them or the controller has. Use it on the main loop.
+class MembershipFollower {
+ public:
+  MembershipFollower(metadata::ClusterStore& cluster_store, CopyStore& store, const StorageOptions& options,
+                     PeerDirectory& peers, Gossip& gossip);
+
+  // Installs a view that was read after this process registered. `is_disk_trusted` says that the disk has lost
+  // nothing, so its copies need no merge. Suspends.
+  void Start(const metadata::NodeView& view, bool is_disk_trusted);
+
+  // Suspends until the installed view has at least this revision.
+  absl::Status WaitForRevision(metadata::Revision min_revision);
+  // Installs an encoded pb::NodeSnapshot, unless it is older than the installed view or for another node. Suspends.
+  absl::Status InstallSnapshot(std::string_view encoded);
+  // Has etcd read after `announcement_timeout`, unless a newer view arrives first. Does not suspend.
+  void RequestRefresh() { refresh_event_.Notify(); }
+  [[nodiscard]] metadata::Revision GetRevision() const { return revision_; }
+
+ private:
+  absl::Status ReadAndInstallView();
+  void InstallView(const metadata::NodeView& view, bool are_new_copies_merged);
+
+  metadata::ClusterStore& cluster_store_;
+  CopyStore& store_;
+  const StorageOptions& options_;
+  PeerDirectory& peers_;
+  Gossip& gossip_;
+  metadata::Revision revision_ = 0;
+  FiberMutex refresh_mutex_;
+  Event refresh_event_;
+};
+
+}  // namespace hexad::storage

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "protocol/redo_record.h"
+#include "storage/copy/redo_block_pool.h"
+
+namespace hexad::storage {
+
+// Names a record within one RedoSnapshot: its offset in units of 8 bytes, plus 1. Zero names none.
+using RedoAddress = uint32_t;
+
+// Records ordered by page, and within a page by LSN.
+struct PageRecords {
+  std::vector<PageIndex> pages;
+  // Where each page's records start in `records`, and then the size of that.
+  std::vector<uint32_t> offsets;
+  std::vector<RedoAddress> records;
+};
+
+// Keeps a RedoIndex's records readable, from any loop, while the index changes. Cheap to copy. Only records that
+// will never be cut may be read through it.
+class RedoSnapshot {
+ public:
+  // `page.segment` of the result is not set.
+  [[nodiscard]] RedoRecord GetRecord(RedoAddress address) const;
+  // The previous record of the same page, or 0.
+  [[nodiscard]] RedoAddress GetPreviousRecord(RedoAddress address) const;
+  void PrefetchRecord(RedoAddress address) const;
+  // Sorts the records above `after` that precede `end`, in linear time. Omits those that a later initialization of
+  // their page supersedes. Calls `pause`, which may suspend, after every few MiB.
+  [[nodiscard]] PageRecords GroupByPage(Lsn after, RedoAddress end, absl::FunctionRef<void()> pause = [] {}) const;
+
+ private:
+  friend class RedoIndex;
+  struct Header;
+  using Blocks = std::vector<std::shared_ptr<char[]>>;
+
+  [[nodiscard]] char* GetPointer(RedoAddress address) const;
+  [[nodiscard]] Header GetHeader(RedoAddress address) const;
+  // The record that follows `address` in LSN order, or `end`.
+  [[nodiscard]] RedoAddress GetNextRecord(RedoAddress address, RedoAddress end) const;
+
+  std::shared_ptr<const Blocks> blocks_ = std::make_shared<Blocks>();
+};
+
+// One copy's unmaterialized records, by page. Adding a record is one sequential write and one array update: records
+// are appended to large blocks, and each links to its page's previous one.
+class RedoIndex {
+ public:
+  // The memory that `record` takes.
+  static size_t GetRecordBytes(const RedoRecord& record);
+
+  // `records` are in LSN order, and follow those already added. `pool` must outlive the index and its snapshots.
+  void AddRecords(std::span<const RedoRecord> records, RedoBlockPool& pool);
+  void RemoveRecordsAbove(Lsn lsn);
+  // Frees whole blocks, so some records at or below `lsn` may remain.
+  void ReleaseRecordsUpTo(Lsn lsn);
+
+  // Addresses are valid for a snapshot that is taken before the next change.
+  [[nodiscard]] const RedoSnapshot& GetSnapshot() const { return snapshot_; }
+  // The last record of `page` at or below `lsn`, or 0.
+  [[nodiscard]] RedoAddress FindLastRecord(PageIndex page, Lsn lsn) const;
+  // The first record above `lsn`, or the address after the last record.
+  [[nodiscard]] RedoAddress FindEnd(Lsn lsn) const;
+  // Above the index of every page that has a record.
+  [[nodiscard]] PageIndex GetPageLimit() const { return last_records_.size(); }
+
+ private:
+  void AddBlock(RedoBlockPool& pool);
+
+  RedoSnapshot snapshot_;
+  RedoAddress end_ = 1;
+  // By page index.
+  std::vector<RedoAddress> last_records_;
+};
+
+}  // namespace hexad::storage

@@ -1,0 +1,246 @@
+#include "storage/pages/materializer.h"
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "storage/pages/page_builder.h"
+#include "storage/pages/page_image.h"
+
+namespace hexad::storage {
+namespace {
+
+// Pressure is the materializable backlog, as a fraction of the redo memory.
+constexpr double kStartPressure = 0.45;
+// Pacing ends here.
+constexpr double kUrgentPressure = 0.7;
+constexpr double kMinDelayPressure = 0.75;
+// No higher, because a read must scan the WAL for chunks that do not fit in memory.
+constexpr double kOverloadPressure = 1;
+// When other redo fills most of the memory, materialization starts at a lower pressure.
+constexpr double kFullMemoryRatio = 0.75;
+constexpr double kFullMemoryStartPressure = 0.05;
+
+// Each node lowers the thresholds at which materialization starts by up to this fraction. The nodes of one machine
+// receive the same load, and would otherwise all run the expensive start of a job at the same time.
+constexpr double kMaxThresholdJitter = 0.2;
+
+// Redo is materialized at least this much faster than it arrives.
+constexpr double kMinSpeedRatio = 1.2;
+constexpr double kRateSmoothing = 0.1;
+// Sorting a copy's records is paced too. The nodes of one machine start together, and would take a core each.
+constexpr Duration kMaxSortPause = 2ms;
+
+// Bound the redo memory that is faulted in ahead of need.
+constexpr size_t kMaxReserveBytes = size_t{64} << 20;
+constexpr size_t kReserveDivisor = 8;
+// A node with no redo waits this many further maintenance periods, or until a chunk arrives.
+constexpr int kIdleSlowdown = 20;
+
+// Enough to overlap reading, computing and writing.
+constexpr size_t kBatchConcurrency = 3;
+constexpr size_t kPrefetchDistance = 8;
+
+bool CanWritePages(const SegmentCopy& copy) {
+  return copy.HasPages() && !copy.is_writing_pages && copy.damaged_pages.empty();
+}
+
+// Replaces `image` with the result of applying the records of grouped.pages[index]. Returns false if that fails.
+bool ApplyRecords(SegmentId segment, const RedoSnapshot& redo, const PageRecords& grouped, size_t index,
+                  std::string& image) {
+  Page page;
+  if (!DecodePageImage(image, page)) return false;
+  for (size_t offset = grouped.offsets[index]; offset < grouped.offsets[index + 1]; ++offset) {
+    if (offset + kPrefetchDistance < grouped.records.size()) {
+      redo.PrefetchRecord(grouped.records[offset + kPrefetchDistance]);
+    }
+    if (!ApplyIfNewer(redo.GetRecord(grouped.records[offset]), page).ok()) return false;
+  }
+  EncodePageImage({segment, grouped.pages[index]}, page, image);
+  return true;
+}
+
+}  // namespace
+
+Materializer::Materializer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop)
+    : store_(store), options_(options), background_loop_(background_loop) {}
+
+void Materializer::Start() {
+  Spawn([this] { RunMaintenance(); });
+  Spawn([this] { RunJobs(); });
+}
+
+void Materializer::RunMaintenance() {
+  RedoBlockPool& pool = store_.GetBlockPool();
+  while (true) {
+    MeasureRedoRate();
+    MeasureBacklog();
+    pool.AdjustReserve(background_loop_, std::min(kMaxReserveBytes, options_.redo_memory_bytes / kReserveDivisor));
+    measurement_event_.Notify();
+    // These wake-ups would be a large part of an idle node's cost.
+    if (is_idle_ && backlog_.total_bytes == 0 && pool.GetPooledBytes() == 0) {
+      store_.GetNewChunkEvent().Wait(GetTime() + kIdleSlowdown * options_.maintenance_period);
+    }
+    Sleep(options_.maintenance_period);
+  }
+}
+
+void Materializer::MeasureBacklog() {
+  backlog_ = {};
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (!copy->HasPages()) continue;
+    const ChunkChain& chain = copy->chain;
+    const Lsn materializable_lsn = store_.GetMaterializableLsn(*copy);
+    if (materializable_lsn == chain.GetBase()) copy->materialization_time = GetTime();
+    backlog_.total_bytes += chain.GetRedoBytes(chain.GetBase(), chain.GetTail());
+    backlog_.held_bytes += chain.GetRedoBytes(materializable_lsn, std::min(chain.GetScl(), store_.GetDurableLsn()));
+    // A copy that waits for its peers must not make the node discard the chunks of the others.
+    if (copy->damaged_pages.empty() && !copy->transfer) {
+      backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
+    }
+  }
+  UpdatePace();
+}
+
+void Materializer::MeasureRedoRate() {
+  const uint64_t total_bytes = store_.GetReceivedRedoBytes();
+  const double rate =
+      (total_bytes - std::exchange(received_redo_bytes_, total_bytes)) / (options_.maintenance_period / 1.0s);
+  redo_bytes_per_second_ += kRateSmoothing * (rate - redo_bytes_per_second_);
+  is_idle_ = rate == 0;
+}
+
+void Materializer::UpdatePace() {
+  const double fill_ratio = static_cast<double>(backlog_.total_bytes) / static_cast<double>(options_.redo_memory_bytes);
+  const double slack =
+      is_idle_ ? 0 : std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
+  const double pages_per_second = std::max(static_cast<double>(options_.min_pages_per_second),
+                                           kMinSpeedRatio * redo_bytes_per_second_ / redo_bytes_per_page_);
+  page_interval_ = std::chrono::duration_cast<Duration>(1s * slack / pages_per_second);
+  sort_pause_ = std::chrono::duration_cast<Duration>(kMaxSortPause * slack);
+}
+
+double Materializer::GetPressure() const {
+  return static_cast<double>(backlog_.materializable_bytes) / static_cast<double>(options_.redo_memory_bytes);
+}
+
+uint32_t Materializer::GetHeldPercent() const {
+  return std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
+}
+
+Duration Materializer::GetAcknowledgementDelay() const {
+  const double ratio =
+      std::clamp((GetPressure() - kMinDelayPressure) / (kOverloadPressure - kMinDelayPressure), 0., 1.);
+  return std::chrono::duration_cast<Duration>(options_.max_acknowledgement_delay * ratio * ratio);
+}
+
+bool Materializer::IsOverloaded() const { return GetPressure() > kOverloadPressure; }
+
+void Materializer::RunJobs() {
+  while (true) {
+    MeasureBacklog();
+    const CopyPointer selected = SelectCopyToMaterialize();
+    if (selected != nullptr) MaterializeCopy(*selected);
+    // Cleaning alternates with materialization, so that disk use follows the live data even under overload.
+    const std::vector<CopyPointer> copies = store_.ListCopies();
+    const auto dirty = std::ranges::find_if(
+        copies, [](const CopyPointer& copy) { return CanWritePages(*copy) && copy->pages.NeedsCleaning(); });
+    if (dirty != copies.end()) CleanCopy(**dirty);
+    store_.ReleaseFiles();
+    if (selected == nullptr && dirty == copies.end()) measurement_event_.Wait();
+  }
+}
+
+Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
+  return std::min(copy.indexed_lsn, store_.GetMaterializableLsn(copy));
+}
+
+CopyPointer Materializer::SelectCopyToMaterialize() const {
+  const bool is_memory_full = backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
+  const double threshold_ratio = 1 - kMaxThresholdJitter * static_cast<uint8_t>(store_.GetIncarnation()) / UINT8_MAX;
+  const bool needs_memory =
+      GetPressure() > threshold_ratio * (is_memory_full ? kFullMemoryStartPressure : kStartPressure);
+  const WalFileNumber first_replay_file =
+      store_.GetWal().FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes));
+  CopyPointer selected;
+  uint64_t selected_bytes = 0;
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (!CanWritePages(*copy)) continue;
+    const ChunkChain& chain = copy->chain;
+    const Lsn target = GetTargetLsn(*copy);
+    const WalFileNumber oldest_file = chain.GetOldestFile(chain.GetBase());
+    if (oldest_file < first_replay_file && chain.GetOldestFile(target) > oldest_file) return copy;
+    const bool is_old = GetTime() - copy->materialization_time > threshold_ratio * options_.max_redo_age;
+    const uint64_t bytes = chain.GetRedoBytes(chain.GetBase(), target);
+    if ((needs_memory || is_old) && bytes > selected_bytes) {
+      selected = copy;
+      selected_bytes = bytes;
+    }
+  }
+  return selected;
+}
+
+void Materializer::MaterializeCopy(SegmentCopy& copy) {
+  const PageWriteLock lock(copy);
+  const Lsn base = copy.chain.GetBase();
+  const Lsn target = GetTargetLsn(copy);
+  const RedoSnapshot redo = copy.redo.GetSnapshot();
+  const RedoAddress end = copy.redo.FindEnd(target);
+  const auto redo_bytes = static_cast<double>(copy.chain.GetRedoBytes(base, target));
+  copy.materialization_time = GetTime();
+
+  PageRecords grouped;
+  RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end, [&] { Sleep(sort_pause_); }); });
+  redo_bytes_per_page_ = redo_bytes / static_cast<double>(grouped.pages.size());
+  UpdatePace();
+  RewritePages(copy, grouped.pages, target, [&](size_t first_index, StoredImages& batch) {
+    for (size_t index = 0; index < batch.images.size(); ++index) {
+      if (!ApplyRecords(copy.segment, redo, grouped, first_index + index, batch.images[index])) {
+        batch.damaged_pages.push_back(grouped.pages[first_index + index]);
+      }
+    }
+  });
+}
+
+void Materializer::CleanCopy(SegmentCopy& copy) {
+  RecordProbe("storage.pages_cleaned");
+  const PageWriteLock lock(copy);
+  std::vector<PageIndex> pages;
+  RunOnLoop(background_loop_, [&] { pages = copy.pages.ListPagesToClean(); });
+  RewritePages(copy, pages, copy.chain.GetBase(), [](size_t, StoredImages&) {});
+}
+
+void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base,
+                                const TransformImages& transform) {
+  std::vector<PageIndex> damaged_pages;
+  std::vector<PageFile> files;
+  RunOnLoop(background_loop_, [&] {
+    PageFileWriter writer = copy.pages.CreateWriter();
+    const size_t batch_size = options_.batch_page_count;
+    TimePoint next_start_time;
+    RunConcurrently((pages.size() + batch_size - 1) / batch_size, kBatchConcurrency, [&](size_t batch_index) {
+      const TimePoint start_time = std::max(next_start_time, GetTime());
+      next_start_time = start_time + page_interval_.load() * batch_size;
+      SleepUntil(start_time);
+      const size_t first_index = batch_index * batch_size;
+      StoredImages batch =
+          copy.pages.ReadImages(pages.subspan(first_index, std::min(batch_size, pages.size() - first_index)));
+      if (batch.damaged_pages.empty()) transform(first_index, batch);
+      damaged_pages.insert(damaged_pages.end(), batch.damaged_pages.begin(), batch.damaged_pages.end());
+      if (!damaged_pages.empty()) return;
+      for (const std::string& image : batch.images) writer.AddImage(image);
+    });
+    if (damaged_pages.empty()) {
+      files = writer.Finish();
+    } else {
+      writer.Discard();
+    }
+  });
+  if (damaged_pages.empty()) {
+    store_.CommitPages(copy, files, base);
+  } else {
+    store_.ReportDamagedPages(copy, damaged_pages);
+  }
+}
+
+}  // namespace hexad::storage

@@ -1,0 +1,116 @@
+#include "storage/pages/page_file.h"
+
+#include <cstring>
+#include <mutex>
+#include <utility>
+
+#include "protocol/checksum.h"
+#include "runtime/check.h"
+#include "runtime/synchronization.h"
+#include "storage/pages/page_image.h"
+
+namespace hexad::storage {
+
+static_assert(sizeof(PageFileEntry) == 16);
+
+std::string GetPageFileName(uint64_t copy_id, uint64_t number) {
+  return fmt::format("{}{:016x}-{:010}", kPageFilePrefix, copy_id, number);
+}
+
+absl::StatusOr<PageFile> LoadPageFile(Environment& environment, uint64_t copy_id, const pb::PageFileRecord& record) {
+  const std::string name = GetPageFileName(copy_id, record.number());
+  PageFile file{record, OpenDirectFile(environment, name), std::vector<PageFileEntry>(record.image_count())};
+  HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer index,
+                         ReadBlocks(*file.file, record.index_offset(), file.entries.size() * sizeof(PageFileEntry)));
+  if (ComputeChecksum({index.data(), index.size()}) != record.index_checksum()) {
+    return MakeError(absl::StatusCode::kDataLoss, "the index of {} has a wrong checksum", name);
+  }
+  std::memcpy(file.entries.data(), index.data(), index.size());
+  return file;
+}
+
+struct PageFileWriter::Output {
+  [[nodiscard]] uint64_t GetSize() const { return buffer_offset + buffer.size(); }
+
+  std::string name;
+  PageFile contents;
+  FiberMutex open_mutex;
+  // The bytes from `buffer_offset` on, which are not yet being written.
+  AlignedBuffer buffer{kPageFileFormatTag.data(), kPageFileFormatTag.size()};
+  uint64_t buffer_offset = 0;
+};
+
+PageFileWriter::PageFileWriter(Environment& environment, const StorageOptions& options, uint64_t copy_id,
+                               uint64_t first_number)
+    : environment_(environment), options_(options), copy_id_(copy_id), first_number_(first_number) {}
+
+PageFileWriter::~PageFileWriter() = default;
+
+void PageFileWriter::AddImage(std::string_view image) {
+  if (outputs_.empty() || outputs_.back()->GetSize() >= options_.max_page_file_bytes) {
+    const uint64_t number = first_number_ + outputs_.size();
+    Output& output = *outputs_.emplace_back(std::make_unique<Output>());
+    output.name = GetPageFileName(copy_id_, number);
+    output.contents.record.set_number(number);
+  }
+  Output& output = *outputs_.back();
+  const PageImageHeader header = GetPageImageHeader(image);
+  output.contents.entries.push_back({header.page_index, static_cast<uint32_t>(image.size()), header.lsn});
+  output.buffer.append(image.data(), image.size());
+  if (output.GetSize() >= options_.max_page_file_bytes) {
+    AppendIndex(output);
+    WriteBlocks(output);
+  } else if (output.buffer.size() >= options_.background_write_bytes) {
+    WriteBlocks(output);
+  }
+}
+
+void PageFileWriter::AppendIndex(Output& output) {
+  const std::vector<PageFileEntry>& entries = output.contents.entries;
+  const std::string_view index(reinterpret_cast<const char*>(entries.data()), entries.size() * sizeof(PageFileEntry));
+  output.buffer.resize(RoundUpToBlock(output.buffer.size()));
+  output.contents.record.set_index_offset(output.GetSize());
+  output.contents.record.set_image_count(entries.size());
+  output.contents.record.set_index_checksum(ComputeChecksum(index));
+  output.buffer.append(index.data(), index.size());
+  output.buffer.resize(RoundUpToBlock(output.buffer.size()));
+}
+
+// Takes the buffer's whole blocks before it suspends, so that other fibers can go on adding images.
+void PageFileWriter::WriteBlocks(Output& output) {
+  const AlignedBuffer blocks = std::exchange(output.buffer, {});
+  const size_t size = RoundDownToBlock(blocks.size());
+  if (output.contents.record.image_count() == 0) {
+    output.buffer.reserve(options_.background_write_bytes + kMaxPageImageBytes);
+  }
+  output.buffer.append(blocks, size);
+  const WriteRequest request{std::exchange(output.buffer_offset, output.buffer_offset + size), {blocks.data(), size}};
+  {
+    const std::scoped_lock lock(output.open_mutex);
+    if (output.contents.file == nullptr) output.contents.file = OpenDirectFile(environment_, output.name);
+  }
+  ExitOnDiskError(environment_, output.contents.file->Write({&request, 1}), output.name);
+}
+
+std::vector<PageFile> PageFileWriter::Finish() {
+  std::vector<PageFile> files;
+  for (const std::unique_ptr<Output>& output : std::exchange(outputs_, {})) {
+    if (output->contents.record.image_count() == 0) {
+      AppendIndex(*output);
+      WriteBlocks(*output);
+    }
+    ExitOnDiskError(environment_, output->contents.file->Sync(), output->name);
+    files.push_back(std::move(output->contents));
+  }
+  if (!files.empty()) ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
+  return files;
+}
+
+void PageFileWriter::Discard() {
+  for (const std::unique_ptr<Output>& output : std::exchange(outputs_, {})) {
+    if (output->contents.file == nullptr) continue;
+    ExitOnDiskError(environment_, environment_.GetDisk().RemoveFile(output->name), output->name);
+  }
+}
+
+}  // namespace hexad::storage

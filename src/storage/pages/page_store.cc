@@ -1,0 +1,148 @@
+#include "storage/pages/page_store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/pages/page_image.h"
+
+namespace hexad::storage {
+namespace {
+
+constexpr PageIndex kGroupPageCount = 16;
+// A file is small below this fraction of the maximum size. When there are too many, the smallest half are merged.
+constexpr size_t kSmallFileDivisor = 4;
+constexpr size_t kMaxSmallFileCount = 32;
+
+bool IsSmallFile(uint64_t image_bytes, const StorageOptions& options) {
+  return image_bytes < options.max_page_file_bytes / kSmallFileDivisor;
+}
+
+}  // namespace
+
+PageStore::PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id)
+    : environment_(environment), options_(options), segment_(segment), copy_id_(copy_id) {}
+
+StoredImages PageStore::ReadImages(std::span<const PageIndex> pages, ReadMode mode) const {
+  std::vector<Extent> extents(pages.size());
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (pages[index] >= locations_.size() || locations_[pages[index]].size == 0) continue;
+    const Location location = locations_[pages[index]];
+    extents[index] = {slots_[location.slot].file, location.slot, location.offset, location.size};
+  }
+  StoredImages stored{ReadExtents(extents, mode)};
+  for (size_t index = 0; index < pages.size(); ++index) {
+    std::string& image = stored.images[index];
+    if (extents[index].file != nullptr &&
+        (!IsValidPageImage(segment_, image) || GetPageImageHeader(image).page_index != pages[index])) {
+      image.clear();
+      stored.damaged_pages.push_back(pages[index]);
+    }
+  }
+  return stored;
+}
+
+std::vector<PageIndex> PageStore::ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const {
+  std::vector<PageIndex> pages;
+  for (PageIndex page = begin; page < std::min(end, GetPageLimit()); ++page) {
+    if (locations_[page].size > 0 && group_lsns_[page / kGroupPageCount] > changed_after) pages.push_back(page);
+  }
+  return pages;
+}
+
+uint64_t PageStore::GetImageBytes(std::span<const PageIndex> pages) const {
+  uint64_t total_bytes = 0;
+  for (const PageIndex page : pages) total_bytes += locations_[page].size;
+  return total_bytes;
+}
+
+void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obsolete_files) {
+  const size_t slot_index = std::ranges::find(slots_, nullptr, &Slot::file) - slots_.begin();
+  if (slot_index == slots_.size()) slots_.emplace_back();
+  Slot& slot = slots_[slot_index] = {file.record, file.file};
+  next_file_number_ = file.record.number() + 1;
+
+  for (const PageFileEntry& entry : file.entries) {
+    if (entry.page_index >= locations_.size()) {
+      locations_.resize(entry.page_index + size_t{1});
+      group_lsns_.resize(entry.page_index / kGroupPageCount + size_t{1});
+    }
+    Location& location = locations_[entry.page_index];
+    slots_[location.slot].live_bytes -= location.size;
+    location = {slot_index, kPageFileFormatTag.size() + slot.image_bytes, entry.image_bytes};
+    slot.image_bytes += entry.image_bytes;
+    slot.live_bytes += entry.image_bytes;
+    Lsn& group_lsn = group_lsns_[entry.page_index / kGroupPageCount];
+    group_lsn = std::max(group_lsn, entry.lsn);
+  }
+
+  stored_bytes_ = live_bytes_ = small_file_count_ = 0;
+  for (Slot& other : slots_) {
+    if (other.file == nullptr) continue;
+    if (other.live_bytes == 0) {
+      obsolete_files.push_back({GetPageFileName(copy_id_, other.record.number()), other.file});
+      other = {};
+      continue;
+    }
+    stored_bytes_ += other.image_bytes;
+    live_bytes_ += other.live_bytes;
+    small_file_count_ += IsSmallFile(other.image_bytes, options_) ? 1 : 0;
+  }
+}
+
+void PageStore::AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const {
+  for (const Slot& slot : slots_) {
+    if (slot.file != nullptr) obsolete_files.push_back({GetPageFileName(copy_id_, slot.record.number()), slot.file});
+  }
+}
+
+std::vector<size_t> PageStore::SelectFilesToClean() const {
+  const auto max_garbage_bytes =
+      std::max<uint64_t>(options_.min_garbage_bytes, static_cast<uint64_t>(options_.max_garbage_ratio * live_bytes_));
+  uint64_t garbage_bytes = stored_bytes_ - live_bytes_;
+  std::vector<size_t> candidates;
+  if (garbage_bytes <= max_garbage_bytes && small_file_count_ <= kMaxSmallFileCount) return candidates;
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].file != nullptr) candidates.push_back(index);
+  }
+
+  size_t count = 0;
+  if (garbage_bytes <= max_garbage_bytes) {
+    std::ranges::sort(candidates, {}, [&](size_t index) { return std::pair(slots_[index].image_bytes, index); });
+    count = kMaxSmallFileCount / 2;
+  } else {
+    // Greedy: the emptiest files free the most space for each byte that is copied.
+    std::ranges::sort(candidates, {}, [&](size_t index) {
+      const Slot& slot = slots_[index];
+      return std::pair(static_cast<double>(slot.live_bytes) / static_cast<double>(slot.image_bytes), index);
+    });
+    uint64_t copied_bytes = 0;
+    while (garbage_bytes > max_garbage_bytes * 3 / 4 && copied_bytes < options_.max_page_file_bytes) {
+      const Slot& slot = slots_[candidates[count++]];
+      garbage_bytes -= slot.image_bytes - slot.live_bytes;
+      copied_bytes += slot.live_bytes;
+    }
+  }
+  candidates.resize(count);
+  return candidates;
+}
+
+std::vector<PageIndex> PageStore::ListPagesToClean() const {
+  std::vector<bool> is_selected(slots_.size());
+  for (const size_t index : SelectFilesToClean()) is_selected[index] = true;
+  std::vector<PageIndex> pages;
+  for (PageIndex page = 0; page < GetPageLimit(); ++page) {
+    if (locations_[page].size > 0 && is_selected[locations_[page].slot]) pages.push_back(page);
+  }
+  return pages;
+}
+
+std::vector<pb::PageFileRecord> PageStore::ListFiles() const {
+  std::vector<pb::PageFileRecord> records;
+  for (const Slot& slot : slots_) {
+    if (slot.file != nullptr) records.push_back(slot.record);
+  }
+  std::ranges::sort(records, {}, &pb::PageFileRecord::number);
+  return records;
+}
+
+}  // namespace hexad::storage

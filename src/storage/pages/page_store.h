@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/file_remover.h"
+#include "storage/pages/page_file.h"
+
+namespace hexad::storage {
+
+struct StoredImages {
+  // One for each requested page; empty if the page was never written, or is damaged.
+  std::vector<std::string> images;
+  std::vector<PageIndex> damaged_pages;
+};
+
+// One copy's stored pages, log-structured: a write adds files, and a table of 8.5 bytes for each page locates its
+// newest image. No stored byte is overwritten, so a crash tears no page. See journal/page_store.md.
+//
+// Only the node's main loop changes it. Another loop may call const methods while nothing does.
+class PageStore {
+ public:
+  PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id);
+
+  // Suspends, after it has located the images.
+  [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages, ReadMode mode = ReadMode::kDirect) const;
+  // The stored pages in [begin, end), except some whose LSN is at most `changed_after`.
+  [[nodiscard]] std::vector<PageIndex> ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const;
+  // `pages` are stored.
+  [[nodiscard]] uint64_t GetImageBytes(std::span<const PageIndex> pages) const;
+  // Above the index of every stored page.
+  [[nodiscard]] PageIndex GetPageLimit() const { return locations_.size(); }
+
+  // At most one writer may exist, until its files are installed or discarded.
+  [[nodiscard]] PageFileWriter CreateWriter() const { return {environment_, options_, copy_id_, next_file_number_}; }
+  // Makes the file's images current. Appends the files that this leaves unused to `obsolete_files`.
+  void InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obsolete_files);
+  // Appends every file to `obsolete_files`. They stay readable as long as the store exists.
+  void AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const;
+
+  // True if there are too many dead images, or too many small files.
+  [[nodiscard]] bool NeedsCleaning() const { return !SelectFilesToClean().empty(); }
+  // The pages that must be written again to free the files that are most worth it.
+  [[nodiscard]] std::vector<PageIndex> ListPagesToClean() const;
+
+  // Oldest first.
+  [[nodiscard]] std::vector<pb::PageFileRecord> ListFiles() const;
+  [[nodiscard]] uint64_t GetStoredBytes() const { return stored_bytes_; }
+
+ private:
+  struct Location {
+    uint64_t slot : 20 = 0;
+    uint64_t offset : 30 = 0;
+    // 0 for a page that was never written.
+    uint64_t size : 14 = 0;
+  };
+
+  // Unused if `file` is null.
+  struct Slot {
+    pb::PageFileRecord record;
+    std::shared_ptr<File> file;
+    uint64_t image_bytes = 0;
+    uint64_t live_bytes = 0;
+  };
+
+  [[nodiscard]] std::vector<size_t> SelectFilesToClean() const;
+
+  Environment& environment_;
+  const StorageOptions& options_;
+  const SegmentId segment_;
+  const uint64_t copy_id_;
+
+  // By page index.
+  std::vector<Location> locations_;
+  // The highest page LSN in each group of consecutive pages.
+  std::vector<Lsn> group_lsns_;
+  std::vector<Slot> slots_;
+  uint64_t next_file_number_ = 1;
+  uint64_t stored_bytes_ = 0;
+  uint64_t live_bytes_ = 0;
+  size_t small_file_count_ = 0;
+};
+
+}  // namespace hexad::storage

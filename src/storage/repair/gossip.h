@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/copy/copy_store.h"
+#include "storage/pages/materializer.h"
+#include "storage/repair/catch_up_throttle.h"
+#include "storage/repair/page_transfer.h"
+#include "storage/repair/peer_directory.h"
+
+namespace hexad::storage {
+
+// Synchronizes copies with their peers: fills holes and missing tails, completes learners, merges restarted copies
+// (I6), and advances the base of log-only copies. Use it on the main loop.
+//
+// A copy that needs any of this runs rounds in a fiber of its own. A round compares it with every peer, and pulls
+// what it lacks. Nothing is ever pushed. Otherwise, the node makes at most one request in each
+// gossip period.
+class Gossip {
+ public:
+  Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
+         const Materializer& materializer);
+
+  void Start();
+  // Starts a round now, or after the one that is running. Does not suspend.
+  void RequestRound(const CopyPointer& copy);
+  // Starts rounds for the copies that have a hole, are filling or are unmerged. Does not suspend.
+  void RepairIncompleteCopies();
+  // Returns to one comparison in each period. Call when the node may have missed chunks.
+  void ResetIdleTime() { idle_period_count_ = 0; }
+
+  [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
+
+ private:
+  void CompareWithNextPeer();
+  void TrimLogOnlyCopies();
+  void RunRounds(SegmentCopy& copy);
+  // Returns true if the copy has reached every peer that answered.
+  bool RunRound(SegmentCopy& copy);
+  // The usable copies of those `members` that answer, fastest first.
+  std::vector<PeerCopy> CompareWithPeers(const SegmentCopy& copy, const QuorumRule& rule, MemberSet members);
+  // May first wait for other connection attempts to `site`, and returns Cancelled if `is_needed` is false by then.
+  absl::StatusOr<pb::CompareCopiesReply> CompareWithPeer(Peer& peer, const std::string& site,
+                                                         const pb::CompareCopiesRequest& request,
+                                                         const bool& is_needed);
+  // `rule` is that of `membership_epoch`.
+  void AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint32_t membership_epoch,
+                          std::span<const PeerCopy> peers);
+  // Extends the chain from the peers' logs and, where those start too late, from their pages.
+  void CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
+  // Fails if a request to `source` does.
+  absl::Status FetchChunks(SegmentCopy& copy, const PeerCopy& source);
+
+  CopyStore& store_;
+  const StorageOptions& options_;
+  PeerDirectory& peers_;
+  PageTransfer& transfer_;
+  const Materializer& materializer_;
+  // Separate from that of pages, so that a short hole does not wait behind a transfer.
+  CatchUpThrottle throttle_;
+  std::map<std::string, Semaphore> connection_attempts_by_site_;
+  size_t idle_period_count_ = 0;
+  uint64_t fetched_bytes_ = 0;
+};
+
+}  // namespace hexad::storage

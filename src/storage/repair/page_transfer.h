@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+
+#include "storage/copy/copy_store.h"
+#include "storage/repair/catch_up_throttle.h"
+#include "storage/repair/peer_directory.h"
+
+namespace hexad::storage {
+
+// Brings a copy that is behind its peers' logs forward, by fetching the pages that changed since its base from all
+// of them in parallel. A learner is the case where the base is Lsn().
+//
+// The copy keeps its chain, its SCL and its state until the new base is durable, and meanwhile logs live chunks as
+// detached ones. If the peers collect the log between the new base and those chunks, a second, shorter transfer
+// ends at a base that they reach. Catching up therefore converges under any load.
+class PageTransfer {
+ public:
+  PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop, CatchUpThrottle& throttle);
+
+  // Each source's base is above the copy's. Returns false if they all fail, or if the copy is busy. Suspends.
+  bool TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
+
+ private:
+  struct Job;
+
+  void FetchStripes(Job& job, const PeerCopy& source);
+  // Returns the size of the images.
+  absl::StatusOr<uint64_t> FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page);
+
+  CopyStore& store_;
+  const StorageOptions& options_;
+  EventLoop& background_loop_;
+  CatchUpThrottle& throttle_;
+};
+
+}  // namespace hexad::storage

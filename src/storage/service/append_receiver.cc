@@ -1,0 +1,134 @@
+#include "storage/service/append_receiver.h"
+
+#include <algorithm>
+
+#include "protocol/append_frame.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::storage {
+namespace {
+
+constexpr int kOverloadPollsPerPeriod = 50;
+
+}  // namespace
+
+AppendReceiver::AppendReceiver(CopyStore& store, const StorageOptions& options, const Materializer& materializer,
+                               Gossip& gossip, MembershipFollower& memberships, Channel& channel)
+    : store_(store),
+      options_(options),
+      materializer_(materializer),
+      gossip_(gossip),
+      memberships_(memberships),
+      channel_(channel) {}
+
+absl::Status AppendReceiver::Serve(const pb::OpenAppendStream& request) {
+  epoch_ = request.volume_epoch().epoch();
+  store_.EnterEpoch(request.volume_epoch());
+  gossip_.ResetIdleTime();
+  // The first reply makes the node reachable (I12), which it must not become while its disk is stalled.
+  Wal& wal = store_.GetWal();
+  if (!wal.WaitUntilDurable(wal.GetAppendPosition(), GetTime() + options_.reply_timeout)) {
+    return absl::DeadlineExceededError("a WAL write did not complete within reply_timeout");
+  }
+
+  absl::Status receive_status;
+  Event receiver_finished;
+  Spawn([&] {
+    receive_status = ReceiveFrames();
+    is_receiving_ = false;
+    store_.NotifyChange();
+    receiver_finished.Notify();
+  });
+  const absl::Status send_status = SendReplies();
+  channel_.Close();
+  receiver_finished.Wait();
+  return send_status.ok() ? receive_status : send_status;
+}
+
+absl::Status AppendReceiver::ReceiveFrames() {
+  while (true) {
+    store_.GetWal().WaitForBufferSpace();
+    HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
+    WaitForOverloadToEnd();
+    // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
+    if (store_.GetEpoch() != epoch_) {
+      RecordProbe("storage.frame_fenced");
+      continue;
+    }
+    HEXAD_RETURN_IF_ERROR(ProcessFrame(payload));
+  }
+}
+
+// A jump of the minimum read point can overload the node for a few milliseconds. A chunk that is discarded then, and
+// that the quorum needs, would delay every commit until the writer resends it.
+void AppendReceiver::WaitForOverloadToEnd() {
+  if (materializer_.IsOverloaded()) {
+    overload_deadline_ = std::min(overload_deadline_, GetTime() + options_.max_acknowledgement_delay);
+  }
+  while (materializer_.IsOverloaded()) {
+    if (GetTime() >= overload_deadline_) return;
+    Sleep(options_.maintenance_period / kOverloadPollsPerPeriod);
+  }
+  overload_deadline_ = kNoDeadline;
+}
+
+absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
+  HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
+  store_.AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
+  if (materializer_.IsOverloaded()) {
+    RecordProbe("storage.chunks_discarded");
+  } else if (!frame.chunks.empty()) {
+    HEXAD_ASSIGN_OR_RETURN(const CopyStore::AppendResult result, store_.AppendChunks(frame.chunks));
+    if (result.has_unknown_segment) memberships_.RequestRefresh();
+    if (result.has_hole) gossip_.RepairIncompleteCopies();
+  }
+  const Wal& wal = store_.GetWal();
+  frame_positions_.push_back(wal.GetAppendPosition());
+  if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();
+  return absl::OkStatus();
+}
+
+absl::Status AppendReceiver::SendReplies() {
+  pb::AppendReply reply;
+  for (bool is_first = true; is_receiving_;) {
+    store_.WaitUntilEpochIsDurable();
+    reply.Clear();
+    if (is_first) reply.set_incarnation(store_.GetIncarnation());
+    if (!BuildReply(reply) && !is_first) {
+      if (is_receiving_) store_.WaitForChange();
+      continue;
+    }
+    if (const Duration delay = materializer_.GetAcknowledgementDelay(); delay > 0ns && !is_first) {
+      RecordProbe("storage.acknowledgement_delayed");
+      Sleep(delay);
+    }
+    is_first = false;
+    HEXAD_RETURN_IF_ERROR(channel_.SendMessage(reply, GetTime() + options_.reply_timeout));
+    if (reply.epoch() != epoch_) break;
+  }
+  return absl::OkStatus();
+}
+
+bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
+  reply.set_epoch(store_.GetEpoch());
+  if (store_.GetEpoch() != epoch_) return true;
+
+  const uint64_t old_frame_count = frame_count_;
+  while (!frame_positions_.empty() && frame_positions_.front() <= store_.GetWal().GetDurablePosition()) {
+    frame_positions_.pop_front();
+    ++frame_count_;
+  }
+  reply.set_frame_count(frame_count_);
+  reply.set_held_percent(materializer_.GetHeldPercent());
+
+  reported_copies_.resize(store_.GetCopies().size());
+  auto reported = reported_copies_.begin();
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    const CopySummary summary{copy->id, copy->membership_epoch, copy->chain.GetScl(), copy->GetState()};
+    if (std::exchange(*reported++, summary) != summary) copy->GetStatus(*reply.add_copies());
+  }
+  return frame_count_ > old_frame_count || !reply.copies().empty();
+}
+
+}  // namespace hexad::storage

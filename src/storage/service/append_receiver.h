@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "rpc/channel.h"
+#include "storage/copy/copy_store.h"
+#include "storage/copy/membership_follower.h"
+#include "storage/pages/materializer.h"
+#include "storage/repair/gossip.h"
+
+namespace hexad::storage {
+
+// One writer's connection. One fiber logs and indexes frames without waiting for the disk, and another acknowledges
+// them as the WAL becomes durable.
+class AppendReceiver {
+ public:
+  AppendReceiver(CopyStore& store, const StorageOptions& options, const Materializer& materializer, Gossip& gossip,
+                 MembershipFollower& memberships, Channel& channel);
+
+  // Suspends until the connection fails, a frame is malformed or the node enters a newer epoch.
+  absl::Status Serve(const pb::OpenAppendStream& request);
+
+ private:
+  struct CopySummary {
+    bool operator==(const CopySummary&) const = default;
+
+    uint64_t copy_id = 0;
+    uint32_t membership_epoch = 0;
+    Lsn scl;
+    pb::CopyState state = pb::COPY_FILLING;
+  };
+
+  absl::Status ReceiveFrames();
+  void WaitForOverloadToEnd();
+  absl::Status ProcessFrame(std::string_view payload);
+  absl::Status SendReplies();
+  // Returns false if nothing has changed since the last reply.
+  bool BuildReply(pb::AppendReply& reply);
+
+  CopyStore& store_;
+  const StorageOptions& options_;
+  const Materializer& materializer_;
+  Gossip& gossip_;
+  MembershipFollower& memberships_;
+  Channel& channel_;
+
+  Epoch epoch_ = 0;
+  // Until when frames wait for the current overload to end, instead of being discarded.
+  TimePoint overload_deadline_ = kNoDeadline;
+  bool is_receiving_ = true;
+  // For each frame that is not yet counted, the WAL position that must be durable first.
+  std::deque<WalPosition> frame_positions_;
+  uint64_t frame_count_ = 0;
+  // What the writer was last told, in the order of CopyStore::GetCopies.
+  std::vector<CopySummary> reported_copies_;
+};
+
+}  // namespace hexad::storage

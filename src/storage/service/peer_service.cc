@@ -1,0 +1,96 @@
+#include "storage/service/peer_service.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "storage/pages/page_builder.h"
+#include "storage/pages/page_image.h"
+
+namespace hexad::storage {
+namespace {
+
+constexpr uint32_t kMaxFetchPageCount = kMaxFrameBytes / 2 / kMaxPageImageBytes;
+
+absl::Status RefuseCopy(const pb::CopyReference& copy, Lsn lsn) {
+  return MakeError(absl::StatusCode::kUnavailable, "copy {:016x} of segment {} cannot supply pages as of {}",
+                   copy.copy_id(), copy.segment(), lsn);
+}
+
+}  // namespace
+
+PeerService::PeerService(CopyStore& store, MembershipFollower& memberships, CatchUpThrottle& throttle)
+    : store_(store), memberships_(memberships), throttle_(throttle) {}
+
+void PeerService::AddHandlers(RpcServer& server) {
+  server.HandleCalls<pb::CompareCopiesRequest, pb::CompareCopiesReply>(
+      std::bind_front(&PeerService::HandleCompareCopies, this));
+  server.HandleCalls<pb::FetchPagesRequest, pb::FetchPagesReply>(std::bind_front(&PeerService::HandleFetchPages, this));
+  server.HandleCalls<pb::FetchPageVersionRequest, pb::FetchPagesReply>(
+      std::bind_front(&PeerService::HandleFetchPageVersion, this));
+}
+
+absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& request, pb::CompareCopiesReply& reply) {
+  HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
+  store_.AdoptProgress(request.progress());
+  store_.WaitUntilEpochIsDurable();
+  *reply.mutable_progress() = store_.GetProgress();
+  for (const pb::CopyReference& reference : request.copies()) {
+    const CopyPointer copy = store_.FindCopy(reference.segment(), reference.copy_id());
+    if (copy == nullptr) {
+      memberships_.RequestRefresh();
+      continue;
+    }
+    const ChunkChain& chain = copy->chain;
+    pb::CopyDescription& description = *reply.add_copies();
+    copy->GetStatus(*description.mutable_status());
+    description.set_durable_scl(chain.FindChunkEnd(std::min(chain.GetScl(), store_.GetDurableLsn())).GetValue());
+    description.set_log_start(chain.GetStart().GetValue());
+    description.set_base_lsn(chain.GetBase().GetValue());
+    description.set_page_limit(copy->pages.GetPageLimit());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status PeerService::HandleFetchPages(const pb::FetchPagesRequest& request, pb::FetchPagesReply& reply) {
+  if (request.page_count() > kMaxFetchPageCount || request.first_page_index() >= kMaxSegmentPageCount) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "page_count {} or first_page_index {} is out of range",
+                     request.page_count(), request.first_page_index());
+  }
+  const Lsn min_base = Lsn::FromValue(request.min_base_lsn());
+  const CopyPointer copy = store_.FindCopy(request.copy().segment(), request.copy().copy_id());
+  if (copy == nullptr || !copy->HasPages() || copy->chain.GetBase() < min_base) {
+    return RefuseCopy(request.copy(), min_base);
+  }
+  const Lsn changed_after = Lsn::FromValue(request.changed_after());
+  const PageIndex begin = request.first_page_index();
+  // During the wait, these pages can only become newer, and any others change only above `min_base`.
+  const std::vector<PageIndex> pages = copy->pages.ListPages(begin, begin + request.page_count(), changed_after);
+  if (!pages.empty()) throttle_.WaitForBudget(copy->pages.GetImageBytes(pages));
+  StoredImages stored = copy->pages.ReadImages(pages);
+  if (!stored.damaged_pages.empty()) {
+    store_.ReportDamagedPages(*copy, stored.damaged_pages);
+    return RefuseCopy(request.copy(), min_base);
+  }
+  for (std::string& image : stored.images) {
+    if (GetPageImageHeader(image).lsn > changed_after) reply.add_images(std::move(image));
+  }
+  *reply.mutable_progress() = store_.GetProgress();
+  return absl::OkStatus();
+}
+
+absl::Status PeerService::HandleFetchPageVersion(const pb::FetchPageVersionRequest& request,
+                                                 pb::FetchPagesReply& reply) {
+  store_.AdoptProgress(request.progress());
+  const Lsn min_lsn = Lsn::FromValue(request.min_lsn());
+  const CopyPointer copy = store_.FindCopy(request.copy().segment(), request.copy().copy_id());
+  if (copy == nullptr || !copy->HasPages() || min_lsn > std::min(copy->chain.GetScl(), store_.GetDurableLsn())) {
+    return RefuseCopy(request.copy(), min_lsn);
+  }
+  const PageIndex page = request.page_index();
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadPages(store_, *copy, {&page, 1}, min_lsn));
+  EncodePageImage({copy->segment, page}, pages.front(), *reply.add_images());
+  *reply.mutable_progress() = store_.GetProgress();
+  return absl::OkStatus();
+}
+
+}  // namespace hexad::storage

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "rpc/rpc_server.h"
+#include "storage/copy/copy_store.h"
+#include "storage/copy/membership_follower.h"
+#include "storage/peer.pb.h"
+#include "storage/repair/catch_up_throttle.h"
+
+namespace hexad::storage {
+
+// Serves the calls of storage/peer.proto.
+class PeerService {
+ public:
+  PeerService(CopyStore& store, MembershipFollower& memberships, CatchUpThrottle& throttle);
+
+  void AddHandlers(RpcServer& server);
+
+ private:
+  absl::Status HandleCompareCopies(const pb::CompareCopiesRequest& request, pb::CompareCopiesReply& reply);
+  absl::Status HandleFetchPages(const pb::FetchPagesRequest& request, pb::FetchPagesReply& reply);
+  absl::Status HandleFetchPageVersion(const pb::FetchPageVersionRequest& request, pb::FetchPagesReply& reply);
+
+  CopyStore& store_;
+  MembershipFollower& memberships_;
+  CatchUpThrottle& throttle_;
+};
+
+}  // namespace hexad::storage

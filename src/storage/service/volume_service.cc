@@ -1,0 +1,191 @@
+#include "storage/service/volume_service.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+#include "protocol/checksum.h"
+#include "protocol/cuts.h"
+#include "runtime/fiber.h"
+#include "storage/pages/page_builder.h"
+
+namespace hexad::storage {
+namespace {
+
+std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
+
+// Above the index of every page that the copy has a record or an image of.
+PageIndex GetWrittenPageLimit(const SegmentCopy& copy) {
+  PageIndex limit = std::max(copy.pages.GetPageLimit(), copy.redo.GetPageLimit());
+  copy.chain.VisitChunks(copy.indexed_lsn, [&](const ChunkLocation& chunk) {
+    limit = std::max(limit, chunk.max_page + 1);
+    return true;
+  });
+  return limit;
+}
+
+}  // namespace
+
+VolumeService::VolumeService(Environment& environment, CopyStore& store, const StorageOptions& options,
+                             const Materializer& materializer, Gossip& gossip, MembershipFollower& memberships)
+    : environment_(environment),
+      store_(store),
+      options_(options),
+      materializer_(materializer),
+      gossip_(gossip),
+      memberships_(memberships) {}
+
+void VolumeService::AddHandlers(RpcServer& server) {
+  const auto add_handler =
+      [&]<typename Request, typename Reply>(absl::Status (VolumeService::*handler)(const Request&, Reply&)) {
+        server.HandleCalls<Request, Reply>(std::bind_front(handler, this));
+      };
+  add_handler(&VolumeService::HandleFence);
+  add_handler(&VolumeService::HandleReadTail);
+  add_handler(&VolumeService::HandleEnterEpoch);
+  add_handler(&VolumeService::HandleReadPage);
+  add_handler(&VolumeService::HandleDigestPages);
+  add_handler(&VolumeService::HandleNodeStatus);
+}
+
+absl::Status VolumeService::CheckEpoch(Epoch epoch) const {
+  if (epoch == store_.GetEpoch()) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kFailedPrecondition, "the request is for epoch {}, but node {} is in epoch {}",
+                   epoch, options_.name, store_.GetEpoch());
+}
+
+absl::StatusOr<CopyPointer> VolumeService::FindUsableCopy(SegmentId segment, uint64_t copy_id) {
+  CopyPointer copy = store_.FindCopy(segment, copy_id);
+  if (copy != nullptr && copy->IsUsable()) return copy;
+  if (copy == nullptr) memberships_.RequestRefresh();
+  return MakeError(absl::StatusCode::kUnavailable, "copy {:016x} of segment {} is {} on node {}", copy_id, segment,
+                   copy == nullptr ? "absent" : "corrupt", options_.name);
+}
+
+absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::FenceReply& reply) {
+  store_.EnterEpoch(request.volume_epoch());
+  HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
+  store_.WaitUntilEpochIsDurable();
+  HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
+  reply.set_durable_lsn(store_.GetDurableLsn().GetValue());
+  for (const auto& [segment, copy] : store_.GetCopies()) copy->GetStatus(*reply.add_copies());
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, pb::ReadTailReply& reply) {
+  const size_t max_bytes = request.yields_to_commits() ? options_.background_write_bytes : options_.max_fetch_bytes;
+  const size_t max_count =
+      request.yields_to_commits() ? options_.loaded_fetch_chunk_count : options_.max_fetch_chunk_count;
+  std::string& output = *reply.mutable_chunks();
+  for (const pb::ReadTailRequest::Range& range : request.ranges()) {
+    HEXAD_RETURN_IF_ERROR(CheckEpoch(request.epoch()));
+    HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindUsableCopy(range.segment(), range.copy_id()));
+    const Lsn after = Lsn::FromValue(range.after_lsn());
+    const Lsn last = Lsn::FromValue(range.last_lsn());
+    if (after >= last) continue;
+    // An incomplete answer would pass for the end of the log (I6).
+    if (after < copy->chain.GetStart() || last > copy->chain.GetScl()) {
+      return MakeError(absl::StatusCode::kOutOfRange, "chunks from {} to {} were requested, but the copy has {} to {}",
+                       after, last, copy->chain.GetStart(), copy->chain.GetScl());
+    }
+    const std::vector<ChunkLocation> chunks = copy->chain.ListChunks(after, last, max_bytes - output.size(), max_count);
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> contents, store_.ReadChunks(*copy, chunks));
+    for (const std::string& chunk : contents) output += chunk;
+    if (output.size() >= max_bytes || chunks.size() == max_count) break;
+  }
+  return CheckEpoch(request.epoch());
+}
+
+absl::Status VolumeService::HandleEnterEpoch(const pb::EnterEpochRequest& request, pb::EnterEpochReply& /*reply*/) {
+  store_.EnterEpoch(request.volume_epoch());
+  store_.WaitUntilEpochIsDurable();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion& version) {
+  const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn());
+  const Lsn required_scl = Lsn::FromValue(version.required_scl());
+  if (snapshot_lsn.GetEpoch() > store_.GetEpoch()) return CheckEpoch(snapshot_lsn.GetEpoch());
+  HEXAD_ASSIGN_OR_RETURN(CopyPointer copy, FindUsableCopy(version.segment(), version.copy_id()));
+  if (copy->is_log_only || copy->is_filling) {
+    return MakeError(absl::StatusCode::kUnavailable, "the copy of segment {} on node {} is {}", copy->segment,
+                     options_.name, copy->is_log_only ? "log-only" : "incomplete");
+  }
+  if (copy->chain.GetScl() < required_scl || IsVoid(store_.GetVolumeEpoch(), required_scl)) {
+    if (version.is_retry() && copy->chain.GetTail() < required_scl) gossip_.RequestRound(copy);
+    return MakeError(absl::StatusCode::kUnavailable, "required_scl {} of segment {} is void, or above the SCL {}",
+                     required_scl, copy->segment, copy->chain.GetScl());
+  }
+  return copy;
+}
+
+absl::StatusOr<std::vector<Page>> VolumeService::ReadVersion(const pb::SegmentVersion& version,
+                                                             std::span<const PageIndex> pages, ReadMode mode) {
+  HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(version));
+  const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn());
+  HEXAD_ASSIGN_OR_RETURN(std::vector<Page> results, ReadPages(store_, *copy, pages, snapshot_lsn, mode));
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (results[index].lsn <= snapshot_lsn) continue;
+    return MakeError(absl::StatusCode::kOutOfRange, "page {} of segment {} is stored at {}, above snapshot_lsn {}",
+                     pages[index], copy->segment, results[index].lsn, snapshot_lsn);
+  }
+  return results;
+}
+
+absl::Status VolumeService::HandleReadPage(const pb::ReadPageRequest& request, pb::ReadPageReply& reply) {
+  ++page_read_count_;
+  const PageIndex page = request.page_index();
+  const ReadMode mode = options_.use_page_cache ? ReadMode::kCached : ReadMode::kDirect;
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), {&page, 1}, mode));
+  reply.mutable_page()->assign(GetPageBytes(pages.front()));
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply) {
+  HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(request.version()));
+  const PageIndex page_limit = GetWrittenPageLimit(*copy);
+  std::vector<PageIndex> indexes;
+  for (PageIndex begin = request.first_page_index();
+       begin < page_limit && static_cast<size_t>(reply.digests_size()) < options_.digest_page_count;
+       begin += indexes.size()) {
+    indexes.resize(std::min<size_t>(options_.batch_page_count, page_limit - begin));
+    std::iota(indexes.begin(), indexes.end(), begin);
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), indexes, ReadMode::kDirect));
+    for (size_t index = 0; index < pages.size(); ++index) {
+      if (pages[index].lsn == Lsn()) continue;
+      reply.add_page_indexes(indexes[index]);
+      // Page::checksum and Page::reserved are always zero here.
+      reply.add_digests(ComputeChecksum(GetPageBytes(pages[index])));
+    }
+    Yield();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& request, pb::NodeStatus& reply) {
+  HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
+  if (!request.snapshot().empty()) HEXAD_RETURN_IF_ERROR(memberships_.InstallSnapshot(request.snapshot()));
+  HEXAD_RETURN_IF_ERROR(memberships_.WaitForRevision(request.min_revision()));
+  for (const SegmentId segment : request.gossip_segments()) {
+    const auto entry = store_.GetCopies().find(segment);
+    if (entry != store_.GetCopies().end()) gossip_.RequestRound(entry->second);
+  }
+  HEXAD_ASSIGN_OR_RETURN(const DiskSpace space, environment_.GetDisk().GetSpace());
+  reply.set_capacity_bytes(space.capacity_bytes);
+  reply.set_available_bytes(space.available_bytes);
+
+  store_.WaitUntilEpochIsDurable();
+  reply.set_incarnation(store_.GetIncarnation());
+  reply.set_wal_position(store_.GetWal().GetDurablePosition());
+  reply.set_epoch(store_.GetEpoch());
+  reply.set_revision(memberships_.GetRevision());
+  reply.set_backlog_bytes(materializer_.GetBacklog().total_bytes);
+  reply.set_stored_bytes(store_.GetPageFileBytes() + store_.GetWal().GetFileBytes());
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    copy->GetStatus(*reply.add_copies());
+    if (copy->transfer) *reply.add_transfers() = *copy->transfer;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace hexad::storage

@@ -1,0 +1,292 @@
+#include "storage/wal/wal.h"
+
+#include <algorithm>
+
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::storage {
+namespace {
+
+constexpr size_t kMaxBufferedGroups = 4;
+// A new file is this fraction of the WAL, so a small WAL stays small and a growing one rolls rarely.
+constexpr uint64_t kFileSizeDivisor = 4;
+// Zero-filling of the next file ends when this fraction of the current one is left, so that it is ready in time.
+constexpr uint64_t kFileReserveDivisor = 8;
+constexpr int kLatencySampleCount = 8;
+// A longer write, such as one during which the process was paused, says nothing about the next.
+constexpr Duration kMaxLatencySample = 10ms;
+
+}  // namespace
+
+Wal::Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation, FileRemover& file_remover)
+    : environment_(environment), options_(options), incarnation_(incarnation), file_remover_(file_remover) {}
+
+void Wal::Create(Environment& environment, const StorageOptions& options) {
+  CreateFile(environment, options, kFirstWalFile, options.min_wal_file_bytes, [](uint64_t) { return true; });
+  ExitOnDiskError(environment, environment.GetDisk().SyncDirectory(), "the data directory");
+}
+
+// Blocks that are only allocated also read as zeros, but the commit that first writes one must update the extent map.
+Wal::WalFile Wal::CreateFile(Environment& environment, const StorageOptions& options, WalFileNumber number,
+                             uint64_t size, absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget) {
+  const std::string name = GetWalFileName(number);
+  WalFile file{number, OpenDirectFile(environment, name), RoundUpToBlock(size)};
+  ExitOnDiskError(environment, file.file->Allocate(file.size), name);
+  const AlignedBuffer zeros(RoundDownToBlock(options.background_write_bytes), '\0');
+  for (uint64_t offset = 0; offset < file.size; offset += zeros.size()) {
+    const WriteRequest request{offset, std::span(zeros).first(std::min<uint64_t>(zeros.size(), file.size - offset))};
+    if (!wait_for_fill_budget(request.data.size())) {
+      RecordProbe("storage.wal_fill_abandoned");
+      break;
+    }
+    ExitOnDiskError(environment, file.file->Write({&request, 1}), name);
+  }
+  ExitOnDiskError(environment, file.file->Sync(), name);
+  return file;
+}
+
+absl::Status Wal::Recover(WalFileNumber first_file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry) {
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
+  for (const std::string& name : names) {
+    const std::optional<WalFileNumber> number = ParseWalFileName(name);
+    if (!number) continue;
+    std::shared_ptr<File> file = OpenDirectFile(environment_, name);
+    HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+    WalFile wal_file{*number, std::move(file), RoundUpToBlock(size)};
+    if (*number < first_file) {
+      released_files_.push_back(std::move(wal_file));
+    } else {
+      files_.emplace(*number, std::move(wal_file));
+    }
+  }
+  if (!files_.contains(first_file)) {
+    return MakeError(absl::StatusCode::kDataLoss, "{} is missing", GetWalFileName(first_file));
+  }
+
+  durable_position_ = MakeWalPosition(first_file, 0);
+  AlignedBuffer last_group;
+  for (const auto& [number, file] : files_) HEXAD_RETURN_IF_ERROR(ReplayFile(file, replay_entry, last_group));
+
+  const WalFileNumber last_file = GetWalFile(durable_position_);
+  while (files_.rbegin()->first > last_file) {
+    const std::string name = GetWalFileName(files_.extract(files_.rbegin()->first).key());
+    ExitOnDiskError(environment_, environment_.GetDisk().RemoveFile(name), name);
+  }
+  ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
+  // The previous process may have died before the last group's sync, or after it failed. In the second case another
+  // sync would prove nothing, so the group is written again.
+  if (!last_group.empty()) {
+    const WriteRequest request{GetWalOffset(durable_position_) - last_group.size(), last_group};
+    ExitOnDiskError(environment_, files_.at(last_file).file->WriteDurably(request), GetWalFileName(last_file));
+  }
+  return absl::OkStatus();
+}
+
+// Examines every block, because an intact group after a damaged one proves that the damage is not a torn write.
+absl::Status Wal::ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
+                             AlignedBuffer& last_group) {
+  HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer contents, ReadBlocks(*file.file, 0, file.size));
+  std::string_view last_group_bytes;
+  for (size_t offset = 0; offset < contents.size();) {
+    const std::string_view bytes(contents.data() + offset, contents.size() - offset);
+    const WalPosition position = MakeWalPosition(file.number, offset);
+    std::optional<WalGroup> group = ParseWalGroup(bytes, position, incarnation_);
+    if (!group) {
+      offset += kDiskBlockBytes;
+      continue;
+    }
+    if (position != durable_position_ && group->previous_end != durable_position_) {
+      RecordProbe("storage.wal_corrupt");
+      return MakeError(absl::StatusCode::kDataLoss, "the WAL is damaged between positions {:#x} and {:#x}",
+                       durable_position_, position);
+    }
+    while (!group->entries.empty()) {
+      HEXAD_ASSIGN_OR_RETURN(const WalEntry entry, ConsumeWalEntry(*group));
+      HEXAD_RETURN_IF_ERROR(replay_entry(entry));
+    }
+    last_group_bytes = bytes.substr(0, group->padded_bytes);
+    offset += group->padded_bytes;
+    durable_position_ = position + group->padded_bytes;
+  }
+  if (!last_group_bytes.empty()) last_group.assign(last_group_bytes.data(), last_group_bytes.size());
+  return absl::OkStatus();
+}
+
+void Wal::Start(std::function<void()> on_durable) {
+  on_durable_ = std::move(on_durable);
+  Spawn([this] { WriteGroups(); });
+  Spawn([this] { PrepareFiles(); });
+}
+
+void Wal::Stop() {
+  is_stopped_ = true;
+  if (!groups_.empty() && groups_.front().IsSealed()) WaitUntilDurable(groups_.front().GetPaddedEnd());
+}
+
+WalPosition Wal::Append(WalEntryType type, std::string_view payload) {
+  if (groups_.empty() || groups_.back().IsSealed() ||
+      groups_.back().GetBytes().size() >= options_.max_wal_group_bytes) {
+    OpenGroup();
+  }
+  return groups_.back().AddEntry(type, payload);
+}
+
+// If the next file is not ready, the current one grows: that makes commits slower, but does not stall them.
+void Wal::OpenGroup() {
+  const WalPosition previous_end = groups_.empty() ? durable_position_ : groups_.back().GetPaddedEnd();
+  WalPosition position = previous_end;
+  const uint64_t offset = GetWalOffset(position);
+  const uint64_t file_size = files_.rbegin()->second.size;
+  if (next_file_ && offset > 0 && offset + 2 * last_group_bytes_ >= file_size) {
+    position = MakeWalPosition(next_file_->number, 0);
+    files_.emplace(next_file_->number, *std::exchange(next_file_, std::nullopt));
+    is_file_nearly_full_ = false;
+    file_work_event_.Notify();
+  } else if (offset > INT32_MAX) {
+    environment_.ExitProcess("storage node stops: the disk did not complete the creation of the next WAL file");
+  } else if (offset > file_size - file_size / kFileReserveDivisor && !std::exchange(is_file_nearly_full_, true)) {
+    file_work_event_.Notify();
+  }
+  groups_.emplace_back(position, previous_end, std::move(spare_buffer_));
+  group_event_.Notify();
+}
+
+WalPosition Wal::GetAppendPosition() const {
+  return groups_.empty() ? durable_position_ : groups_.back().GetPosition() + groups_.back().GetBytes().size();
+}
+
+absl::Status Wal::CheckProgress() const {
+  const Duration duration = request_start_times_.empty() ? 0ns : GetTime() - request_start_times_.front();
+  if (duration <= options_.disk_stall_timeout) return absl::OkStatus();
+  RecordProbe("storage.disk_stalled");
+  return MakeError(absl::StatusCode::kDeadlineExceeded, "a WAL read or write on node {} has been in flight for {} ms",
+                   options_.name, duration / 1ms);
+}
+
+bool Wal::WaitUntilDurable(WalPosition position, TimePoint deadline) {
+  while (durable_position_ < position) {
+    if (!durable_condition_.Wait(deadline)) return false;
+  }
+  return true;
+}
+
+void Wal::WaitForBufferSpace() {
+  while (groups_.size() > kMaxBufferedGroups) durable_condition_.Wait();
+}
+
+void Wal::WriteGroups() {
+  while (!is_stopped_) {
+    if (groups_.empty()) {
+      group_event_.Wait();
+      continue;
+    }
+    WalGroupBuilder& group = groups_.front();
+    group.Seal(incarnation_);
+    WalFile& file = files_.at(GetWalFile(group.GetPosition()));
+    const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
+    const absl::Status status = file.file->WriteDurably({GetWalOffset(group.GetPosition()), group.GetBytes()});
+    write_latency_ += (std::min(GetTime() - *start_time, kMaxLatencySample) - write_latency_) / kLatencySampleCount;
+    request_start_times_.erase(start_time);
+    if (!status.ok()) ExitOnDiskError(environment_, status, GetWalFileName(file.number));
+
+    ++sync_count_;
+    durable_position_ = group.GetPaddedEnd();
+    file.size = std::max(file.size, GetWalOffset(durable_position_));
+    last_group_bytes_ = group.GetBytes().size();
+    spare_buffer_ = group.ReleaseBuffer();
+    groups_.pop_front();
+    on_durable_();
+    durable_condition_.NotifyAll();
+  }
+}
+
+void Wal::PrepareFiles() {
+  while (true) {
+    if (!next_file_) {
+      next_file_ = PrepareNextFile();
+    } else if (released_files_.size() > options_.max_recycled_wal_files) {
+      WalFile file = std::move(released_files_.front());
+      released_files_.pop_front();
+      file_remover_.RemoveFile({GetWalFileName(file.number), std::move(file.file)});
+    } else {
+      file_work_event_.Wait();
+    }
+  }
+}
+
+Wal::WalFile Wal::PrepareNextFile() {
+  const WalFileNumber number = files_.rbegin()->first + 1;
+  const uint64_t size =
+      std::clamp<uint64_t>(GetFileBytes() / kFileSizeDivisor, options_.min_wal_file_bytes, options_.max_wal_file_bytes);
+  WalFile file;
+  const auto recyclable =
+      std::ranges::find_if(released_files_, [&](const WalFile& released) { return 2 * released.size >= size; });
+  if (recyclable == released_files_.end()) {
+    file =
+        CreateFile(environment_, options_, number, size, [this](uint64_t bytes) { return WaitForFillBudget(bytes); });
+  } else {
+    RecordProbe("storage.wal_file_recycled");
+    file = std::move(*recyclable);
+    released_files_.erase(recyclable);
+    const std::string old_name = GetWalFileName(std::exchange(file.number, number));
+    ExitOnDiskError(environment_, environment_.GetDisk().RenameFile(old_name, GetWalFileName(number)), old_name);
+  }
+  ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
+  return file;
+}
+
+bool Wal::WaitForFillBudget(uint64_t bytes) {
+  const TimePoint deadline = GetTime() + Duration(1s) * bytes / options_.wal_fill_bytes_per_second;
+  while (!is_file_nearly_full_) {
+    if (!file_work_event_.Wait(deadline)) return true;
+  }
+  return false;
+}
+
+std::vector<std::string> Wal::Read(std::span<const WalExtent> extents) {
+  std::vector<Extent> file_extents(extents.size());
+  std::vector<std::pair<size_t, std::string>> buffered_payloads;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const auto [position, size] = extents[index];
+    if (position >= durable_position_) {
+      const WalGroupBuilder& group = *std::ranges::upper_bound(groups_, position, {}, &WalGroupBuilder::GetPaddedEnd);
+      buffered_payloads.emplace_back(index, group.GetBytes().substr(position - group.GetPosition(), size));
+    } else if (const auto file = files_.find(GetWalFile(position)); file != files_.end()) {
+      file_extents[index] = {file->second.file, file->first, GetWalOffset(position), size};
+    }
+  }
+  const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
+  std::vector<std::string> payloads = ReadExtents(file_extents);
+  request_start_times_.erase(start_time);
+  for (auto& [index, payload] : buffered_payloads) payloads[index] = std::move(payload);
+  return payloads;
+}
+
+void Wal::ReleaseFiles(WalFileNumber first_needed_file) {
+  const WalFileNumber first_kept_file = std::min(first_needed_file, FindFileWithin(options_.retained_wal_bytes));
+  while (GetFirstFile() < first_kept_file) {
+    released_files_.push_back(std::move(files_.extract(files_.begin()).mapped()));
+    file_work_event_.Notify();
+  }
+}
+
+WalFileNumber Wal::FindFileWithin(uint64_t bytes) const {
+  WalFileNumber oldest_file = files_.rbegin()->first;
+  uint64_t total_bytes = 0;
+  for (auto file = files_.rbegin(); file != files_.rend(); ++file) {
+    total_bytes += file->second.size;
+    if (total_bytes > bytes) break;
+    oldest_file = file->first;
+  }
+  return oldest_file;
+}
+
+uint64_t Wal::GetFileBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [number, file] : files_) total_bytes += file.size;
+  return total_bytes;
+}
+
+}  // namespace hexad::storage

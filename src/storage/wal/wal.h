@@ -1,0 +1,116 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "runtime/synchronization.h"
+#include "storage/file_remover.h"
+#include "storage/storage_options.h"
+#include "storage/wal/wal_format.h"
+
+namespace hexad::storage {
+
+struct WalExtent {
+  WalPosition position;
+  size_t size;
+};
+
+// The node's write-ahead log, with group commit. Use it on one loop.
+//
+// One write is in flight at a time, so only the last group can be torn. Files are recycled, or zero-filled ahead
+// of need, so that a commit changes no extent map. A WAL that grows faster than `wal_fill_bytes_per_second` uses
+// blocks that are only allocated: its groups are large, so the map costs less than writing every byte twice. A failed
+// write or sync ends the process.
+class Wal {
+ public:
+  Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation, FileRemover& file_remover);
+
+  // Creates an empty WAL in a directory that has none. Suspends.
+  static void Create(Environment& environment, const StorageOptions& options);
+
+  // Replays every entry from `first_file` on, and makes them durable. Returns DataLoss if a file is missing or a
+  // group other than the last is damaged. Suspends.
+  absl::Status Recover(WalFileNumber first_file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry);
+  // Starts writing, after Recover. `on_durable` runs whenever the durable position advances.
+  void Start(std::function<void()> on_durable);
+  // Suspends until the write in flight has finished. The durable position never advances again.
+  void Stop();
+
+  // Returns the position of the payload. Does not suspend.
+  WalPosition Append(WalEntryType type, std::string_view payload);
+  // The end of the last entry.
+  [[nodiscard]] WalPosition GetAppendPosition() const;
+  [[nodiscard]] WalPosition GetDurablePosition() const { return durable_position_; }
+  // DeadlineExceeded while a read or write has been in flight for over `disk_stall_timeout`. Requests that are answered
+  // from memory check this, or a node that can neither acknowledge nor supply a chunk would pass for healthy.
+  [[nodiscard]] absl::Status CheckProgress() const;
+  // These suspend if they must. The first returns false if `deadline` passes.
+  bool WaitUntilDurable(WalPosition position, TimePoint deadline = kNoDeadline);
+  void WaitForBufferSpace();
+
+  // Reads payloads, durable or not. The caller verifies them, as their file may be recycled meanwhile. Suspends
+  // unless all are still buffered.
+  std::vector<std::string> Read(std::span<const WalExtent> extents);
+
+  // Recycles the files below `first_needed_file`, except those kept for `retained_wal_bytes`.
+  void ReleaseFiles(WalFileNumber first_needed_file);
+  [[nodiscard]] WalFileNumber GetFirstFile() const { return files_.begin()->first; }
+  // The oldest file from which the WAL is at most `bytes` long, or the newest file.
+  [[nodiscard]] WalFileNumber FindFileWithin(uint64_t bytes) const;
+  [[nodiscard]] uint64_t GetFileBytes() const;
+  [[nodiscard]] uint64_t GetSyncCount() const { return sync_count_; }
+  // A moving average.
+  [[nodiscard]] Duration GetWriteLatency() const { return write_latency_; }
+
+ private:
+  struct WalFile {
+    WalFileNumber number;
+    std::shared_ptr<File> file;
+    uint64_t size;
+  };
+
+  // Calls `wait_for_fill_budget` with the size of each write of zeros, and stops writing them once it returns false.
+  static WalFile CreateFile(Environment& environment, const StorageOptions& options, WalFileNumber number,
+                            uint64_t size, absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget);
+  absl::Status ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
+                          AlignedBuffer& last_group);
+  void OpenGroup();
+  void WriteGroups();
+  void PrepareFiles();
+  WalFile PrepareNextFile();
+  bool WaitForFillBudget(uint64_t bytes);
+
+  Environment& environment_;
+  const StorageOptions& options_;
+  const uint64_t incarnation_;
+  FileRemover& file_remover_;
+  std::function<void()> on_durable_;
+
+  std::map<WalFileNumber, WalFile> files_;
+  std::optional<WalFile> next_file_;
+  bool is_file_nearly_full_ = false;
+  std::deque<WalFile> released_files_;
+  Event file_work_event_;
+
+  // The groups that are not yet durable. The first may be in flight; only the last takes entries.
+  std::deque<WalGroupBuilder> groups_;
+  AlignedBuffer spare_buffer_;
+  size_t last_group_bytes_ = 0;
+  Event group_event_;
+  WalPosition durable_position_ = 0;
+  ConditionVariable durable_condition_;
+  bool is_stopped_ = false;
+  uint64_t sync_count_ = 0;
+  Duration write_latency_{};
+  // Of the reads and the write that are in flight, oldest first.
+  std::list<TimePoint> request_start_times_;
+};
+
+}  // namespace hexad::storage

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "tools/bench/ledger.h"
+#include "tools/bench/violation_log.h"
+
+namespace hexad::bench {
+
+// The tables before the run. Rows are lines of COPY's text format, without the newline.
+struct LedgerBaseline {
+  void AddEntryRow(std::string_view row);
+  // Ignores an account beyond `balances`.
+  void AddAccountRow(std::string_view row);
+
+  std::vector<int64_t> balances;  // Indexed by account.
+  uint64_t account_count = 0;
+  int64_t max_transfer_id = 0;
+  uint64_t entry_count = 0;
+  uint64_t entry_checksum = 0;  // Independent of the rows' order.
+};
+
+struct Verdict {
+  ViolationLog violations;
+  uint64_t entry_count = 0;
+  uint64_t committed_unknown_count = 0;  // Transactions of unknown outcome that took effect.
+};
+
+// Compares one snapshot of the tables, in any row order, with the record of a run.
+class LedgerVerifier {
+ public:
+  LedgerVerifier(const Ledger& ledger, const LedgerBaseline& baseline, std::span<const StreamRecord> records);
+
+  void AddEntryRow(std::string_view row);
+  void AddAccountRow(std::string_view row) { found_.AddAccountRow(row); }
+  // Call once, after the last row.
+  Verdict ComputeVerdict();
+
+ private:
+  [[nodiscard]] uint32_t CountPresentEntries(TransferKey key) const;
+  // Returns whether the transfer's balance changes must be present.
+  bool CheckTransfer(TransferKey key, const Transfer& transfer);
+  void CheckUnknownDeletions(size_t stream_index);
+
+  const Ledger& ledger_;
+  const LedgerBaseline& baseline_;
+  const std::span<const StreamRecord> records_;
+
+  // The accounts, and the entries that precede the run.
+  LedgerBaseline found_;
+  // For each stream, indexed by sequence * GetMaxEntryCount + leg.
+  std::vector<std::vector<bool>> present_entries_;
+  Verdict verdict_;
+};
+
+}  // namespace hexad::bench

@@ -1,0 +1,179 @@
+#include "tools/local/local_cluster.h"
+
+#include <algorithm>
+#include <csignal>
+#include <functional>
+#include <thread>
+
+#include "daemon/etcd_member.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/progress.h"
+#include "runtime/host/sockets.h"
+
+namespace hexad {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A process that waits for etcd does not listen, so the wait for it is bounded and may fail.
+constexpr Duration kListenTimeout = 3s;
+constexpr Duration kEtcdRejoinTimeout = 30s;
+constexpr Duration kStopTimeout = 15s;
+constexpr Duration kKillTimeout = 120s;
+
+// Waits until `is_done` has held once for each process. Returns false after `timeout`.
+bool WaitForEachProcess(ProcessList pending, Duration timeout, std::string_view event,
+                        const std::function<bool(const ProcessConfig*)>& is_done) {
+  for (ProgressReporter progress;; std::this_thread::sleep_for(10ms)) {
+    std::erase_if(pending, is_done);
+    if (pending.empty()) return true;
+    if (progress.GetElapsedTime() > timeout) return false;
+    progress.Report(fmt::format("waiting for {}{} to {}", pending.front()->name,
+                                pending.size() > 1 ? fmt::format(" and {} more", pending.size() - 1) : "", event));
+  }
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const ClusterDirectory& cluster) : cluster_(cluster) {
+  const ClusterConfig& config = cluster.GetConfig();
+  if (!config.is_local) {
+    throw CommandError("{} has no [local] table, so `hexad local` does not manage it", cluster.GetFile().string());
+  }
+  if (config.subnet_index) {
+    network_.emplace(cluster.GetAdminDirectory().ReadClusterId(), *config.subnet_index, config.ListSites());
+  }
+}
+
+LocalProcess LocalCluster::GetProcess(const ProcessConfig& process) const {
+  return LocalProcess(cluster_.GetProcessDirectory(process).path);
+}
+
+ProcessList LocalCluster::ListAllProcesses() const {
+  ProcessList processes;
+  for (const ProcessConfig& process : cluster_.GetConfig().processes) processes.push_back(&process);
+  return processes;
+}
+
+ProcessList LocalCluster::ListRunningProcesses() const {
+  ProcessList processes = ListAllProcesses();
+  std::erase_if(processes, [this](const ProcessConfig* process) { return !GetProcess(*process).IsRunning(); });
+  return processes;
+}
+
+bool LocalCluster::IsEmptyCluster() const {
+  return std::ranges::all_of(cluster_.GetConfig().processes, [this](const ProcessConfig& process) {
+    const ProcessDirectory directory = cluster_.GetProcessDirectory(process);
+    const Path data_directory = directory.GetDataDirectory(process);
+    return !GetProcess(process).IsRunning() && (!fs::exists(data_directory) || fs::is_empty(data_directory));
+  });
+}
+
+bool LocalCluster::MustRejoinEtcd(const ProcessConfig& process) const {
+  const ProcessDirectory directory = cluster_.GetProcessDirectory(process);
+  return process.kind == ProcessKind::kEtcd && !HasEtcdData(directory, process) &&
+         !fs::exists(directory.GetBootstrapFile());
+}
+
+void LocalCluster::SpawnProcess(const ProcessConfig& process) const {
+  const ProcessDirectory directory = cluster_.GetProcessDirectory(process);
+  if (!fs::exists(directory.GetConfigFile())) cluster_.InitializeProcess(process);
+  const CommandLine command = {fs::read_symlink("/proc/self/exe"), std::string(GetKindName(process.kind)), "--dir",
+                               directory.path};
+  GetProcess(process).Start(network_ ? network_->WrapCommand(process.site, command) : command);
+}
+
+void LocalCluster::StartProcesses(const ProcessList& processes) const {
+  if (network_) network_->Create();
+  if (IsEmptyCluster()) cluster_.PermitEtcdBootstrap();
+  ProcessList started;
+  ProcessList rejoining_members;
+  for (const ProcessConfig* process : processes) {
+    if (GetProcess(*process).IsRunning()) continue;
+    if (MustRejoinEtcd(*process)) {
+      rejoining_members.push_back(process);
+    } else {
+      const bool is_first_founder =
+          started.empty() && fs::exists(cluster_.GetProcessDirectory(*process).GetBootstrapFile());
+      SpawnProcess(*process);
+      started.push_back(process);
+      // A founding member first queries its peers in turn, and waits a second for each that is doing the same.
+      if (is_first_founder) WaitUntilListening(started, kListenTimeout);
+    }
+  }
+  // One at a time, because etcd refuses to join if the member list changes meanwhile.
+  for (const ProcessConfig* member : rejoining_members) {
+    SpawnProcess(*member);
+    WaitUntilListening({member}, kEtcdRejoinTimeout);
+  }
+  WaitUntilListening(started, kListenTimeout);
+}
+
+void LocalCluster::WaitUntilListening(const ProcessList& processes, Duration timeout) const {
+  WaitForEachProcess(processes, timeout, "listen", [this](const ProcessConfig* process) {
+    CheckProcessesRunning({process});
+    // etcd opens its metrics port last, once it has joined.
+    return IsPortListening(process->host, process->kind == ProcessKind::kEtcd ? process->metrics_port : process->port);
+  });
+}
+
+void LocalCluster::CheckProcessesRunning(const ProcessList& processes) const {
+  for (const ProcessConfig* config : processes) {
+    if (const LocalProcess process = GetProcess(*config); !process.IsRunning()) {
+      throw CommandError("{} has exited. The end of {}:\n{}", config->name, process.GetLogFile().string(),
+                         process.ReadLogTail());
+    }
+  }
+}
+
+void LocalCluster::SignalProcesses(const ProcessList& processes, int signal_number) const {
+  for (const ProcessConfig* process : processes) GetProcess(*process).SendSignal(signal_number);
+}
+
+bool LocalCluster::WaitUntilExited(const ProcessList& processes, Duration timeout) const {
+  return WaitForEachProcess(processes, timeout, "exit",
+                            [this](const ProcessConfig* process) { return !GetProcess(*process).IsRunning(); });
+}
+
+void LocalCluster::KillProcesses(const ProcessList& processes) const {
+  SignalProcesses(processes, SIGKILL);
+  if (!WaitUntilExited(processes, kKillTimeout)) throw CommandError("a process has not exited after SIGKILL");
+}
+
+void LocalCluster::StopProcesses(const ProcessList& processes) const {
+  SignalProcesses(processes, SIGTERM);
+  SignalProcesses(processes, SIGCONT);
+  if (!WaitUntilExited(processes, kStopTimeout)) KillProcesses(processes);
+}
+
+void LocalCluster::WipeProcesses(const ProcessList& processes) const {
+  KillProcesses(processes);
+  for (const ProcessConfig* process : processes) {
+    // The directory itself stays, because it may be a mount point.
+    const Path data_directory = cluster_.GetProcessDirectory(*process).GetDataDirectory(*process);
+    if (!fs::exists(data_directory)) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(data_directory)) fs::remove_all(entry);
+  }
+}
+
+void LocalCluster::ShutDown() const {
+  const ClusterConfig& config = cluster_.GetConfig();
+  // Servers and controllers have nothing to save, and a switchover or a repair would be wasted.
+  KillProcesses(config.ListProcesses(ProcessKind::kServer));
+  KillProcesses(config.ListProcesses(ProcessKind::kController));
+
+  // Storage nodes record their clean shutdown in etcd, if it has a majority.
+  const ProcessList members = config.ListProcesses(ProcessKind::kEtcd);
+  const size_t running_member_count =
+      std::ranges::count(ListRunningProcesses(), ProcessKind::kEtcd, &ProcessConfig::kind);
+  if (running_member_count > members.size() / 2) {
+    if (network_) network_->HealPartitions();
+    SignalProcesses(members, SIGCONT);
+    StopProcesses(config.ListProcesses(ProcessKind::kStorage));
+  }
+  // etcd has synced what it acknowledged. On SIGTERM its leader would wait for a successor that is stopping too.
+  KillProcesses(ListAllProcesses());
+  if (network_) network_->Destroy();
+}
+
+}  // namespace hexad

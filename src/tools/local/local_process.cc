@@ -1,0 +1,69 @@
+#include "tools/local/local_process.h"
+
+#include <fmt/ranges.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+#include "runtime/host/command_error.h"
+
+namespace hexad {
+namespace {
+
+// Returns "PID START_TIME BOOT_ID", or nothing if the process has exited.
+std::optional<std::string> ReadProcessIdentity(pid_t pid) {
+  // Indexes after the command name, which may itself contain spaces and parentheses. See proc(5).
+  constexpr size_t kStateIndex = 0;
+  constexpr size_t kThreadCountIndex = 17;
+  constexpr size_t kStartTimeIndex = 19;
+  const std::string statistics = TryReadFile(fmt::format("/proc/{}/stat", pid)).value_or("");
+  std::istringstream input(statistics.substr(statistics.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(input), {});
+  if (fields.size() <= kStartTimeIndex) return std::nullopt;
+  // The main thread becomes a zombie while other threads still hold the process's sockets and locks.
+  if (fields[kStateIndex] == "Z" && fields[kThreadCountIndex] == "1") return std::nullopt;
+  return fmt::format("{} {} {}", pid, fields[kStartTimeIndex], ReadFile("/proc/sys/kernel/random/boot_id"));
+}
+
+}  // namespace
+
+std::optional<pid_t> LocalProcess::FindPid() const {
+  const std::string identity = TryReadFile(GetPidFile()).value_or("");
+  pid_t pid = 0;
+  if (std::istringstream(identity) >> pid && ReadProcessIdentity(pid) == identity) return pid;
+  return std::nullopt;
+}
+
+void LocalProcess::Start(const CommandLine& command) const {
+  const DirectoryLock lock(directory_);
+  if (IsRunning()) return;
+  const pid_t pid = SpawnDetached(command, GetLogFile());
+  // Not synced, because the process does not survive a power loss either.
+  if (!(std::ofstream(GetPidFile()) << ReadProcessIdentity(pid).value_or("") << std::flush)) {
+    kill(pid, SIGKILL);
+    throw CommandError("cannot write {}", GetPidFile().string());
+  }
+}
+
+void LocalProcess::SendSignal(int signal_number) const {
+  const std::optional<pid_t> pid = FindPid();
+  if (pid && kill(*pid, signal_number) != 0 && errno != ESRCH) {
+    ThrowSystemError("signal " + directory_.filename().string());
+  }
+}
+
+std::string LocalProcess::ReadLogTail() const {
+  constexpr size_t kLineCount = 10;
+  std::deque<std::string> lines;
+  std::ifstream log(GetLogFile());
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back("  " + line);
+    if (lines.size() > kLineCount) lines.pop_front();
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+}  // namespace hexad

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "runtime/host/files.h"
+#include "runtime/host/subprocess.h"
+
+namespace hexad {
+
+// A detached process, with its `pid` and `log` files in one directory. The pid file also records the boot and the
+// process's start time, so a recycled pid is never mistaken for it.
+class LocalProcess {
+ public:
+  explicit LocalProcess(Path directory) : directory_(std::move(directory)) {}
+
+  // Does nothing if the process is running.
+  void Start(const CommandLine& command) const;
+  // True also while it is paused, and until its last thread has exited.
+  [[nodiscard]] bool IsRunning() const { return FindPid().has_value(); }
+  // Does nothing unless it is running.
+  void SendSignal(int signal_number) const;
+
+  [[nodiscard]] Path GetLogFile() const { return directory_ / "log"; }
+  [[nodiscard]] std::string ReadLogTail() const;
+
+ private:
+  [[nodiscard]] Path GetPidFile() const { return directory_ / "pid"; }
+  [[nodiscard]] std::optional<pid_t> FindPid() const;
+
+  Path directory_;
+};
+
+}  // namespace hexad

@@ -1,0 +1,172 @@
+#include "tools/local/local_up.h"
+
+#include <libpq-fe.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <csignal>
+
+#include "daemon/admin/cluster_client.h"
+#include "daemon/admin/status_report.h"
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/progress.h"
+#include "runtime/host/units.h"
+#include "tools/local/local_cluster.h"
+#include "tools/local/local_layout.h"
+#include "tools/local/port_reservation.h"
+
+namespace hexad {
+namespace {
+
+// How long a restarted cluster that is writable is given to become healthy, which may need a long repair.
+constexpr Duration kRestartHealthTimeout = 10s;
+
+ClusterDirectory SaveWithSettings(const Path& file, toml::table document, const LocalUpOptions& options) {
+  std::vector<std::string> settings = options.settings;
+  if (options.cache_size) settings.push_back("server.cache_size=" + *options.cache_size);
+  for (const std::string& setting : settings) ApplySetting(setting, document);
+  // Checked before it is formatted, so that a message does not cite a line of a file that is never written.
+  ParseClusterConfig(document, DetectMachineResources());
+  return ClusterDirectory::Save(file, FormatToml(document));
+}
+
+ClusterDirectory CreateCluster(const Path& file, const LocalUpOptions& options) {
+  LocalLayout layout;
+  layout.nodes_per_site = options.nodes_per_site.value_or(layout.nodes_per_site);
+  layout.replica_count = options.replica_count.value_or(layout.replica_count);
+  if (options.base_port && *options.base_port + layout.CountPorts() > UINT16_MAX) {
+    throw CommandError("--base-port: the cluster needs {} ports, which do not fit above {}", layout.CountPorts(),
+                       *options.base_port);
+  }
+  layout.base_port = options.base_port ? *options.base_port : ReservePorts(layout.CountPorts(), file.parent_path());
+  if (options.use_namespaces) {
+    layout.subnet_index = SiteNetwork::ChooseSubnet();
+    // Without the privileges this fails before the cluster file exists, so the user can retry without --netns.
+    const SiteNetwork probe(fmt::format("probe{}", *layout.subnet_index), SiteNetwork::ChooseSubnet(), {});
+    probe.Create();
+    probe.Destroy();
+  }
+  toml::table document = CreateLocalDocument(layout, DetectMachineResources());
+  if (options.segment_size) ApplySetting("volume.segment_size=" + *options.segment_size, document);
+  if (options.initial_segment_count) {
+    ApplySetting(fmt::format("volume.initial_segment_count={}", *options.initial_segment_count), document);
+  }
+  return SaveWithSettings(file, std::move(document), options);
+}
+
+template <typename Value>
+void CheckFlagUnchanged(std::string_view flag, const std::optional<Value>& requested, Value existing) {
+  if (requested && *requested != existing) {
+    throw CommandError("{}: the existing cluster has {}, not {}; omit the flag, or use another --dir", flag, existing,
+                       *requested);
+  }
+}
+
+ClusterDirectory ReopenCluster(const Path& file, const LocalUpOptions& options) {
+  ClusterDirectory cluster = ClusterDirectory::Load(file);
+  const ClusterConfig& config = cluster.GetConfig();
+  const ProcessList servers = config.ListProcesses(ProcessKind::kServer);
+  CheckFlagUnchanged("--nodes-per-site", options.nodes_per_site,
+                     config.ListProcesses(ProcessKind::kStorage).size() / config.ListSites().size());
+  CheckFlagUnchanged("--replicas", options.replica_count, servers.size() - 1);
+  CheckFlagUnchanged("--base-port", options.base_port, servers.front()->service_port);
+  CheckFlagUnchanged("--segments", options.initial_segment_count, config.initial_segment_count);
+  if (options.segment_size) {
+    CheckFlagUnchanged<std::string>("--segment-size", FormatSize(*ParseSize(*options.segment_size)),
+                                    FormatSize(config.segment_bytes));
+  }
+  if (options.use_namespaces && !config.subnet_index) {
+    throw CommandError("--netns: the existing cluster is on loopback; omit the flag, or use another --dir");
+  }
+  if (options.settings.empty() && !options.cache_size) return cluster;
+  return SaveWithSettings(file, cluster.GetDocument(), options);
+}
+
+// Empty if a client can log in and write.
+std::string DescribeWriteRefusal(const ClusterDirectory& cluster, const StatusReport& report) {
+  if (std::string refusal = report.GetWriteRefusal(); !refusal.empty()) return refusal;
+  const ProcessConfig& writer =
+      cluster.GetConfig().GetProcess(ProcessKind::kServer, FindWriter(report.servers)->name());
+  const std::string dsn = cluster.FormatDsn(&writer) + " target_session_attrs=read-write";
+  const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(PQconnectdb(dsn.c_str()), PQfinish);
+  return PQstatus(connection.get()) == CONNECTION_OK ? ""
+                                                     : boost::trim_copy(std::string(PQerrorMessage(connection.get())));
+}
+
+void WaitUntilWritable(const ClusterDirectory& cluster, ClusterClient& client, std::chrono::seconds timeout) {
+  const LocalCluster local_cluster(cluster);
+  const TimePoint deadline = GetTime() + timeout;
+  for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
+    local_cluster.CheckProcessesRunning(local_cluster.ListAllProcesses());
+    const StatusReport report = FetchStatusReport(client, /*include_segments=*/false);
+    const std::string refusal = DescribeWriteRefusal(cluster, report);
+    if (refusal.empty()) return;
+    if (GetTime() >= deadline) {
+      throw CommandError("no writer accepts commits after {} s: {}\n{}", timeout.count(), refusal,
+                         FormatStatusText(report, false));
+    }
+    progress.Report(refusal);
+  }
+}
+
+void WaitUntilReady(const ClusterDirectory& cluster, ClusterClient& client, std::chrono::seconds timeout, bool is_new) {
+  const TimePoint start_time = GetTime();
+  WaitUntilWritable(cluster, client, timeout);
+  const TimePoint deadline = is_new ? start_time + timeout : GetTime() + kRestartHealthTimeout;
+  const LocalCluster local_cluster(cluster);
+  const auto check_processes = [&] { local_cluster.CheckProcessesRunning(local_cluster.ListAllProcesses()); };
+  const std::string problem = WaitUntilHealthy(client, start_time, deadline, check_processes);
+  if (!problem.empty()) fmt::print(stderr, "warning: the cluster accepts commits, but {}\n", problem);
+}
+
+void PrintNextSteps(const ClusterDirectory& cluster) {
+  const ClusterConfig& config = cluster.GetConfig();
+  const std::string& page_address = config.ListProcesses(ProcessKind::kController).front()->controller.http_address;
+  fmt::print("  Connect:      psql \"$(hexad local dsn --dir {})\"\n", cluster.GetFile().parent_path().string());
+  if (config.subnet_index) {
+    fmt::print("  Status page:  https://{}/ (password in {})\n", page_address,
+               cluster.GetAdminDirectory().GetStatusPasswordFile().string());
+  } else {
+    fmt::print("  Status page:  http://{}/\n", page_address);
+  }
+}
+
+}  // namespace
+
+void RunLocalUp(const LocalUpOptions& options) {
+  const ProgressReporter stopwatch;
+  std::filesystem::create_directories(options.directory);
+  const DirectoryLock lock(options.directory);
+  const Path file = Path(options.directory) / kClusterFileName;
+  const bool is_new = !std::filesystem::exists(file);
+  const ClusterDirectory cluster = is_new ? CreateCluster(file, options) : ReopenCluster(file, options);
+  cluster.Initialize();
+
+  const LocalCluster local_cluster(cluster);
+  const ProcessList already_running = local_cluster.ListRunningProcesses();
+  try {
+    local_cluster.SignalProcesses(already_running, SIGCONT);
+    ProcessList processes = local_cluster.ListAllProcesses();
+    if (options.omit_servers) {
+      std::erase_if(processes, [](const ProcessConfig* process) { return process->kind == ProcessKind::kServer; });
+      local_cluster.StartProcesses(processes);
+      return;
+    }
+    local_cluster.StartProcesses(processes);
+    RunClientAction(cluster, [&](const ClusterDirectory& started_cluster, ClusterClient& client) {
+      WaitUntilReady(started_cluster, client, std::chrono::seconds(options.timeout_seconds), is_new);
+    });
+  } catch (const CommandError&) {
+    if (already_running.empty()) {
+      local_cluster.KillProcesses(local_cluster.ListAllProcesses());
+      local_cluster.ShutDown();
+    }
+    throw;
+  }
+  fmt::print("{} processes are up after {:.1f} s.\n", cluster.GetConfig().processes.size(),
+             stopwatch.GetElapsedTime().count());
+  PrintNextSteps(cluster);
+}
+
+}  // namespace hexad

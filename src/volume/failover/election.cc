@@ -1,0 +1,102 @@
+#include "volume/failover/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/probe.h"
+#include "volume/failover/node_survey.h"
+#include "volume/writer/durability_tracker.h"
+
+namespace hexad::volume {
+namespace {
+
+// How many lease waits the preferred server has to become the first writer of a new volume.
+constexpr int kFirstWriterWaitCount = 10;
+
+bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, TimePoint last_commit_time) {
+  const Duration lease_age = view.read_time - view.lease_seen_time;
+  if (view.volume->volume_epoch().epoch() == 0) {
+    return options.is_preferred_writer || lease_age >= kFirstWriterWaitCount * options.lease_wait;
+  }
+  if (view.lease.is_released()) {
+    const bool is_successor = view.lease.successor() == options.name ||
+                              (view.lease.successor().empty() && view.volume->writer() != options.name);
+    return is_successor || lease_age >= options.lease_wait / 2;
+  }
+  // Only the lease's age is needed for safety. The rest avoids replacing a writer that has lost only etcd, and
+  // lets the preferred server go first after a cold start.
+  const bool goes_first = options.is_preferred_writer || last_commit_time != TimePoint();
+  return lease_age >= options.lease_wait + (goes_first ? Duration::zero() : options.lease_wait / 2) &&
+         view.read_time - last_commit_time >= options.lease_wait / 2 &&
+         (view.read_time - view.connected_time >= 2 * options.lease_renewal_period ||
+          lease_age >= 5 * options.lease_wait);
+}
+
+bool CanReachWriteQuorums(VolumeState& state) {
+  const std::vector<RoutePointer> routes = state.topology.ListRoutes();
+  NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout / 2);
+  for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, pb::NodeStatusRequest());
+  while (survey.CollectReplies([](const pb::NodeStatus&) { return true; })) {
+  }
+  return std::ranges::all_of(routes, [&](const RoutePointer& route) {
+    const MemberSet usable =
+        survey.SelectMembers(*route, [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); });
+    // Without a read quorum this server could not recover either, and the two would hand over back and forth.
+    const MemberSet ready =
+        survey.SelectMembers(*route, [](const pb::CopyStatus& status) { return status.state() == pb::COPY_READY; });
+    return route->rule.IsWriteQuorum(usable & route->rule.GetFullCopies()) && route->rule.IsReadQuorum(ready);
+  });
+}
+
+// Asks only if the writer is still blocked a lease wait after this server first reached every quorum, so that a
+// writer which is about to notice a finished repair is left alone.
+void OfferToReplaceBlockedWriter(VolumeState& state, const ObservedView& view, TimePoint& reachable_since) {
+  if (!view.lease.is_write_blocked() || !CanReachWriteQuorums(state)) {
+    reachable_since = kNoDeadline;
+    return;
+  }
+  reachable_since = std::min(reachable_since, GetTime());
+  if (view.lease_seen_time - reachable_since < state.options.lease_wait) return;
+  RecordProbe("election.blocked_writer");
+  spdlog::warn("writer {} cannot reach a write quorum and this server can: requesting a switchover",
+               view.volume->writer());
+  pb::SwitchoverRequest request;
+  request.set_epoch(view.volume->volume_epoch().epoch());
+  request.set_successor(state.options.name);
+  state.store.RequestSwitchover(request, GetTime() + state.options.lease_wait).IgnoreError();
+  reachable_since = kNoDeadline;
+}
+
+}  // namespace
+
+pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
+  const VolumeOptions& options = state.options;
+  // One token for all attempts, so that a claim whose reply was lost is still recognized.
+  const uint64_t writer_token = state.environment.DrawRandom() | 1;
+  TimePoint reachable_since = kNoDeadline;
+  while (true) {
+    const std::shared_ptr<const ObservedView> view = state.metadata.WaitForView(kNoDeadline);
+    if (!view->volume.has_value()) continue;
+    if (view->volume->writer_token() == writer_token) return *view->volume;
+    if (!MayClaimVolume(options, *view, follower.GetLastCommitTime())) {
+      OfferToReplaceBlockedWriter(state, *view, reachable_since);
+      continue;
+    }
+    pb::VolumeRecord claim = *view->volume;
+    const Epoch epoch = claim.volume_epoch().epoch() + 1;
+    if (epoch >= Lsn::kMaxEpoch) state.environment.ExitProcess("the volume has used all of its epochs");
+    claim.mutable_volume_epoch()->set_epoch(epoch);
+    claim.set_writer(options.name);
+    claim.set_writer_address(options.peer_address);
+    claim.set_writer_token(writer_token);
+    const absl::StatusOr<metadata::Revision> revision = state.store.UpdateVolume(
+        claim, pb::Lease(), view->volume_revision, view->lease_revision, GetTime() + options.lease_wait);
+    if (revision.ok() &&
+        state.metadata.WaitForRevision(*revision, kNoDeadline)->volume->writer_token() == writer_token) {
+      return claim;
+    }
+  }
+}
+
+}  // namespace hexad::volume

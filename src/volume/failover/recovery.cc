@@ -1,0 +1,226 @@
+#include "volume/failover/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/cuts.h"
+#include "runtime/probe.h"
+#include "volume/failover/node_survey.h"
+#include "volume/failover/tail_analysis.h"
+#include "volume/writer/durability_tracker.h"
+
+namespace hexad::volume {
+namespace {
+
+constexpr Duration kTailReadTimeout = 10s;
+constexpr size_t kConcurrentTailReadCount = 64;
+constexpr Duration kGossipPollInterval = 5ms;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kLateFenceTimeout = 200ms;
+
+// One attempt at finding a cut whose records all have a write quorum. Nothing is published, so after a failure
+// another attempt may choose another cut in the same epoch.
+class RecoveryAttempt {
+ public:
+  // The routes are fixed before any node is asked. A reply that preceded a membership change could otherwise count
+  // in a read quorum of the new set, although its copy did not yet hold what the old set had acknowledged.
+  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch)
+      : state_(state),
+        volume_epoch_(volume_epoch),
+        routes_(state.topology.ListRoutes()),
+        fences_(GetTime() + state.options.silence_timeout),
+        durable_lsn_(GetOpenedLsn(volume_epoch)) {}
+
+  absl::StatusOr<RecoveredLog> Run() {
+    HEXAD_RETURN_IF_ERROR(FenceReadQuorums());
+    HEXAD_ASSIGN_OR_RETURN(const TailAnalysis tail, ReadTail());
+    const Lsn cut = tail.FindCut();
+    RecoveredLog log{volume_epoch_, tail.GetSegmentLsns(cut)};
+    HEXAD_RETURN_IF_ERROR(ReplicateTail(log.segment_lsns));
+    log.volume_epoch.set_epoch(volume_epoch_.epoch() + 1);
+    pb::Cut& published_cut = *log.volume_epoch.add_cuts();
+    published_cut.set_opened_epoch(log.volume_epoch.epoch());
+    published_cut.set_last_lsn(cut.GetValue());
+    if (const size_t max_count = state_.options.max_cut_count;
+        std::cmp_greater(log.volume_epoch.cuts_size(), max_count) && HasFencedEveryCopy()) {
+      RecordProbe("recovery.pruned_cuts");
+      PruneCuts(max_count / 2, log.volume_epoch);
+    }
+    if (cut > durable_lsn_) RecordProbe("recovery.kept_tail");
+    return log;
+  }
+
+ private:
+  absl::Status FenceReadQuorums() {
+    pb::FenceRequest request;
+    *request.mutable_volume_epoch() = volume_epoch_;
+    for (const Node* node : state_.topology.ListNodes()) fences_.StartCall(*node, request);
+    const auto has_read_quorum = [this](const RoutePointer& route) {
+      return route->rule.IsReadQuorum(
+          fences_.SelectMembers(*route, [](const pb::CopyStatus& status) { return status.state() == pb::COPY_READY; }));
+    };
+    const auto accept_reply = [this](const pb::FenceReply& reply) {
+      durable_lsn_ = std::max(durable_lsn_, Lsn::FromValue(reply.durable_lsn()));
+      return true;
+    };
+    for (auto route = routes_.begin();
+         (route = std::find_if_not(route, routes_.end(), has_read_quorum)) != routes_.end();) {
+      if (!fences_.CollectReplies(accept_reply)) {
+        return MakeError(absl::StatusCode::kUnavailable, "segment {} has no read quorum", (*route)->segment);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums.
+  bool HasFencedEveryCopy() {
+    const TimePoint deadline = GetTime() + kLateFenceTimeout;
+    while (fences_.CollectReplies([](const pb::FenceReply&) { return true; }, deadline)) {
+    }
+    return std::ranges::all_of(routes_, [this](const RoutePointer& route) {
+      return std::ranges::all_of(route->rule.GetMembers(),
+                                 [this](const pb::Copy& copy) { return fences_.FindStatus(copy) != nullptr; });
+    });
+  }
+
+  // Reads each segment's chunks above `durable_lsn_` from the copy that has the most.
+  absl::StatusOr<TailAnalysis> ReadTail() {
+    const std::vector<Node*> nodes = state_.topology.ListNodes();
+    std::vector<pb::ReadTailRequest> requests(nodes.size());
+    std::vector<Lsn> segment_scls;
+    for (const RoutePointer& route : routes_) {
+      pb::ReadTailRequest::Range range;
+      const Node* source = nullptr;
+      for (size_t index = 0; index < route->nodes.size(); ++index) {
+        const pb::CopyStatus* status = fences_.FindStatus(route->rule.GetMembers()[index]);
+        if (status == nullptr || !HasKnownScl(status->state()) || status->scl() <= range.last_lsn()) continue;
+        source = route->nodes[index];
+        range.set_segment(route->segment);
+        range.set_copy_id(status->copy_id());
+        range.set_last_lsn(status->scl());
+      }
+      if (segment_scls.emplace_back(Lsn::FromValue(range.last_lsn())) > durable_lsn_) {
+        *requests[source->index].add_ranges() = range;
+      }
+    }
+    TailAnalysis tail(durable_lsn_, segment_scls);
+    absl::Status status;
+    RunConcurrently(nodes.size(), kConcurrentTailReadCount,
+                    [&](size_t index) { status.Update(ReadRanges(*nodes[index], requests[index], tail)); });
+    HEXAD_RETURN_IF_ERROR(status);
+    return tail;
+  }
+
+  absl::Status ReadRanges(const Node& node, const pb::ReadTailRequest& ranges, TailAnalysis& tail) const {
+    while (true) {
+      pb::ReadTailRequest request;
+      request.set_epoch(volume_epoch_.epoch());
+      for (pb::ReadTailRequest::Range range : ranges.ranges()) {
+        range.set_after_lsn(tail.GetReadLsn(range.segment()).GetValue());
+        if (range.after_lsn() < range.last_lsn()) *request.add_ranges() = range;
+      }
+      if (request.ranges().empty()) return absl::OkStatus();
+      HEXAD_ASSIGN_OR_RETURN(const auto reply,
+                             node.GetClient()->Call<pb::ReadTailReply>(request, GetTime() + kTailReadTimeout));
+      if (reply.chunks().empty()) {
+        return MakeError(absl::StatusCode::kUnavailable, "{} no longer has the tail that it reported", node.name);
+      }
+      for (std::string_view input = reply.chunks(); !input.empty();) {
+        HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(input));
+        HEXAD_RETURN_IF_ERROR(tail.AddChunk(chunk));
+      }
+    }
+  }
+
+  // Has the copies gossip until the kept tail has a write quorum, counted as for any write (I10). Gives up after a
+  // while, because the only copy of a kept record may have died, and then the cut must move.
+  absl::Status ReplicateTail(const std::vector<Lsn>& segment_lsns) {
+    std::vector<RoutePointer> pending;
+    for (const RoutePointer& route : routes_) {
+      if (segment_lsns[route->segment] > durable_lsn_) pending.push_back(route);
+    }
+    const auto drop_replicated = [&](const auto& survey) {
+      std::erase_if(pending, [&](const RoutePointer& route) {
+        return route->rule.IsWriteQuorum(survey.SelectMembers(*route, [&](const pb::CopyStatus& status) {
+          return HasKnownScl(status.state()) && status.membership_epoch() <= route->membership_epoch &&
+                 Lsn::FromValue(status.scl()) >= segment_lsns[route->segment];
+        }));
+      });
+    };
+    drop_replicated(fences_);
+    const TimePoint deadline = GetTime() + state_.options.silence_timeout;
+    // Each round waits a little longer for replies, so that neither a silent node nor a slow network stops it.
+    for (Duration round_time = kGossipPollInterval; !pending.empty(); round_time += round_time / 2) {
+      if (GetTime() > deadline) {
+        return MakeError(absl::StatusCode::kUnavailable, "the tail of segment {} has no write quorum",
+                         pending.front()->segment);
+      }
+      RecordProbe("recovery.replicate_tail");
+      const TimePoint round_end = GetTime() + round_time;
+      NodeSurvey<pb::NodeStatus> survey(round_end);
+      RequestGossip(pending, survey);
+      while (!pending.empty() && survey.CollectReplies([this](const pb::NodeStatus& reply) {
+        return reply.epoch() == volume_epoch_.epoch();
+      })) {
+        drop_replicated(survey);
+      }
+      if (!pending.empty()) SleepUntil(round_end);
+    }
+    return absl::OkStatus();
+  }
+
+  void RequestGossip(const std::vector<RoutePointer>& routes, NodeSurvey<pb::NodeStatus>& survey) const {
+    const std::vector<Node*> nodes = state_.topology.ListNodes();
+    std::vector<pb::NodeStatusRequest> requests(nodes.size());
+    for (const RoutePointer& route : routes) {
+      for (const Node* node : route->nodes) requests[node->index].add_gossip_segments(route->segment);
+    }
+    for (const Node* node : nodes) {
+      if (!requests[node->index].gossip_segments().empty()) survey.StartCall(*node, requests[node->index]);
+    }
+  }
+
+  VolumeState& state_;
+  const pb::VolumeEpoch& volume_epoch_;
+  const std::vector<RoutePointer> routes_;
+  NodeSurvey<pb::FenceReply> fences_;
+  // The highest VDL heard, or the start of the last opened epoch.
+  Lsn durable_lsn_;
+};
+
+// Every retry writes the same record, so a lost reply or a late write is harmless.
+void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpoch& opened_epoch) {
+  *record.mutable_volume_epoch() = opened_epoch;
+  std::shared_ptr<const ObservedView> view = state.metadata.GetView();
+  while (view->volume->writer_token() != record.writer_token() ||
+         view->volume->volume_epoch().epoch() != opened_epoch.epoch()) {
+    const TimePoint deadline = GetTime() + state.options.lease_wait;
+    absl::StatusOr<metadata::Revision> revision = absl::AbortedError("deposed");
+    if (view->volume->writer_token() == record.writer_token()) {
+      revision = state.store.UpdateVolume(record, pb::Lease(), view->volume_revision, std::nullopt, deadline);
+    }
+    view = revision.ok() ? state.metadata.WaitForRevision(*revision, kNoDeadline)
+                         : state.metadata.WaitForView(kNoDeadline);
+  }
+}
+
+}  // namespace
+
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim) {
+  absl::Status last_failure;
+  while (true) {
+    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(state, claim.volume_epoch()).Run();
+    if (log.ok()) {
+      PublishCut(state, claim, log->volume_epoch);
+      return *std::move(log);
+    }
+    RecordProbe("recovery.retry");
+    if (std::exchange(last_failure, log.status()) != log.status()) {
+      spdlog::warn("recovery is waiting: {}", GetMessage(log.status()));
+    }
+    Sleep(kRetryDelay);
+  }
+}
+
+}  // namespace hexad::volume

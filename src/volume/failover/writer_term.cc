@@ -1,0 +1,213 @@
+#include "volume/failover/writer_term.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/cuts.h"
+#include "protocol/redo_operations.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "volume/reader/copy_verifier.h"
+#include "volume/replica/redo_follower.h"
+#include "volume/writer/read_point.h"
+
+namespace hexad::volume {
+namespace {
+
+// In a switchover, how long admitted transactions get to append, and how long they then get to become durable.
+constexpr Duration kAppendGracePeriod = 10ms;
+constexpr Duration kDrainTimeout = 300ms;
+// The term ends while this many LSNs are left in the epoch.
+constexpr uint64_t kReservedLsnCount = uint64_t{1} << 36;
+
+}  // namespace
+
+WriterTerm::WriterTerm(VolumeState& state, VolumeListener& listener, pb::VolumeRecord claim)
+    : state_(state),
+      listener_(listener),
+      loop_(*EventLoop::GetCurrent()),
+      claim_(std::move(claim)),
+      lease_(state, claim_.writer_token()) {}
+
+void WriterTerm::Run() {
+  const TimePoint start_time = GetTime();
+  spdlog::info("recovering the volume in epoch {}", claim_.volume_epoch().epoch());
+  // A recovery that cannot finish yields like a writer that cannot commit.
+  const EventLoop::TimerId timer =
+      loop_.StartTimer(start_time + state_.options.lease_wait, [this] { lease_.SetWriteBlocked(true); });
+  RecoveredLog log = RecoverLog(state_, claim_);
+  loop_.CancelTimer(timer);
+  spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
+               Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
+  const bool is_contiguous = HasEveryRecord(state_.durable_lsn.GetLsn(), log.segment_lsns);
+  OpenLog(std::move(log));
+  SuperviseWrites(is_contiguous);
+}
+
+void WriterTerm::OpenLog(RecoveredLog log) {
+  const Lsn opened_lsn = GetOpenedLsn(log.volume_epoch);
+  state_.segment_positions.SetPositions(log.segment_lsns);
+  state_.durable_lsn.Raise(opened_lsn);
+  publisher_ = std::make_unique<RedoPublisher>(state_, opened_lsn);
+  log_writer_ = std::make_unique<LogWriter>(
+      state_, std::move(log),
+      LogWriter::Callbacks{
+          .handle_complete_batch = [this](const BatchPointer& batch) { publisher_->AddBatch(batch); },
+          .handle_durability = [this] { publisher_->NotifyDurability(); },
+          .handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); }});
+  log_writer_->AdoptRoutes(state_.topology.ListRoutes());
+  published_log_writer_ = log_writer_.get();
+  lease_.RequestRenewal();
+}
+
+void WriterTerm::SuperviseWrites(bool is_contiguous) {
+  const VolumeOptions& options = state_.options;
+  const Duration period = options.heartbeat_period / 2;
+  // Clients arrive with the promotion, and would be refused if the streams were not connected yet.
+  const TimePoint connect_deadline = GetTime() + options.silence_timeout;
+  while (!log_writer_->MonitorNodes(period).blocked_segments.empty() && GetTime() < connect_deadline) {
+  }
+  Spawn([this, is_contiguous] {
+    {
+      const std::scoped_lock lock(listener_mutex_);
+      if (is_deposed_) return;
+      listener_.HandlePromotion(state_.durable_lsn.GetLsn(), is_contiguous);
+    }
+    is_promoted_ = true;
+    AdvanceReadPoint();
+  });
+
+  bool was_blocked = false;
+  TimePoint connected_time = GetTime();
+  while (true) {
+    const Availability availability = log_writer_->MonitorNodes(period);
+    const bool is_blocked = !availability.blocked_segments.empty();
+    if (std::exchange(was_blocked, is_blocked) != is_blocked) {
+      RecordProbe("volume.write_refusal_changed");
+      spdlog::warn("{}", is_blocked ? availability.DescribeRefusal() : "writes are accepted again");
+    }
+    lease_.SetWriteBlocked(is_blocked);
+    // Tells the replicas that this writer is alive, although its lease is not being renewed.
+    if (!lease_.IsValid() && is_promoted_ && log_writer_->GetLastLsn() == state_.durable_lsn.GetLsn()) {
+      AppendEmptyCommit(GetTime()).IgnoreError();
+    }
+    // Cut off from etcd and from storage, it cannot learn of its successor, and its clients must go and look.
+    if (lease_.IsValid() || !availability.is_isolated) connected_time = GetTime();
+    if (GetTime() - connected_time > options.lease_wait / 2) Depose("neither etcd nor a read quorum is reachable");
+    if (log_writer_->GetLastLsn().GetCounter() > Lsn::kMaxCounter - kReservedLsnCount) StartSwitchover("");
+  }
+}
+
+void WriterTerm::AdvanceReadPoint() {
+  const VolumeOptions& options = state_.options;
+  // Replicas of the previous writer must attach before their snapshots are known.
+  Sleep(options.replica_grace_period);
+  ReadPoint read_point(options.max_snapshot_age);
+  while (true) {
+    const Lsn durable_lsn = state_.durable_lsn.GetLsn();
+    Lsn oldest_snapshot = std::min(listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot());
+    {
+      const std::scoped_lock lock(mutex_);
+      if (!held_snapshots_.empty()) oldest_snapshot = std::min(oldest_snapshot, *held_snapshots_.begin());
+    }
+    log_writer_->SetMinReadPoint(
+        read_point.Advance(GetTime(), durable_lsn, oldest_snapshot, log_writer_->GetHeldPercent()));
+    Sleep(options.heartbeat_period / 2);
+  }
+}
+
+void WriterTerm::HandleView(const metadata::VolumeView& view) {
+  if (!view.volume.has_value() || view.volume->writer_token() != claim_.writer_token()) {
+    Depose("etcd names another writer");
+    return;
+  }
+  const std::vector<RoutePointer> changed_routes = state_.topology.ApplyView(view);
+  if (log_writer_ != nullptr) log_writer_->AdoptRoutes(changed_routes);
+  if (view.switchover.epoch() == view.volume->volume_epoch().epoch() &&
+      view.switchover.successor() != state_.options.name) {
+    StartSwitchover(view.switchover.successor());
+  }
+}
+
+void WriterTerm::StartSwitchover(const std::string& successor) {
+  if (std::exchange(is_switching_over_, true)) return;
+  RecordProbe("volume.switchover");
+  Spawn([this, successor] {
+    if (log_writer_ != nullptr) {
+      log_writer_->StopAdmission("writes are refused: this server is handing over to another writer");
+      Sleep(kAppendGracePeriod);
+      state_.durable_lsn.WaitFor(log_writer_->GetLastLsn(), GetTime() + kDrainTimeout).IgnoreError();
+    }
+    lease_.Release(successor);
+    Depose(fmt::format("a switchover to {:?} was requested", successor));
+  });
+}
+
+void WriterTerm::Depose(std::string reason) {
+  if (is_deposed_.exchange(true)) return;
+  RecordProbe("volume.deposed");
+  lease_.Revoke();
+  if (LogWriter* log_writer = GetLogWriter())
+    log_writer->StopAdmission("writes are refused: this server is no longer the writer");
+  state_.durable_lsn.Abort();
+  Spawn(loop_, [this, reason = std::move(reason)] {
+    const std::scoped_lock lock(listener_mutex_);
+    listener_.HandleDeposition();
+    state_.environment.RestartProcess("no longer the writer: " + reason);
+  });
+}
+
+absl::StatusOr<Lsn> WriterTerm::AppendEmptyCommit(TimePoint deadline) {
+  HEXAD_RETURN_IF_ERROR(log_writer_->AdmitWrite(deadline));
+  std::string operations;
+  AppendInitialize(operations);
+  RedoTransaction transaction;
+  transaction.AddRecord(kReservedPage, 0, operations);
+  RecordProbe("volume.empty_commit");
+  return log_writer_->Append(transaction);
+}
+
+absl::Status WriterTerm::ConfirmLeadership(TimePoint deadline) {
+  if (lease_.IsValid()) return absl::OkStatus();
+  // A successor fences a read quorum of every segment before it opens, so no later record can reach a write quorum.
+  HEXAD_ASSIGN_OR_RETURN(const Lsn lsn, AppendEmptyCommit(deadline));
+  return state_.durable_lsn.WaitFor(lsn, deadline);
+}
+
+absl::Status WriterTerm::ServeReplica(const pb::OpenRedoStream& request, Channel& channel) {
+  if (!is_promoted_ || request.epoch() != claim_.volume_epoch().epoch() + 1) {
+    return MakeError(absl::StatusCode::kUnavailable, "this server is not the writer of epoch {}", request.epoch());
+  }
+  // A replica that restarts must not attach to a deposed writer, whose VDL may be below what it has already shown.
+  HEXAD_RETURN_IF_ERROR(ConfirmLeadership(GetTime() + state_.options.silence_timeout));
+  return publisher_->ServeReplica(request, channel);
+}
+
+absl::Status WriterTerm::Verify(pb::VerifyReply& reply) {
+  if (!is_promoted_) return absl::UnavailableError("this server is still recovering the volume");
+  std::optional<std::multiset<Lsn>::iterator> held_snapshot;
+  const auto acquire_snapshot = [&] {
+    const std::scoped_lock lock(mutex_);
+    if (held_snapshot) held_snapshots_.erase(*held_snapshot);
+    held_snapshot = held_snapshots_.insert(state_.durable_lsn.GetLsn());
+    return **held_snapshot;
+  };
+  const absl::Status status = CompareCopies(state_, acquire_snapshot, reply);
+  if (held_snapshot) {
+    const std::scoped_lock lock(mutex_);
+    held_snapshots_.erase(*held_snapshot);
+  }
+  HEXAD_RETURN_IF_ERROR(status);
+  HEXAD_ASSIGN_OR_RETURN(*reply.mutable_engine_summary(), listener_.CheckContents());
+  return absl::OkStatus();
+}
+
+void WriterTerm::FillStatus(pb::ServerStatus& status) {
+  status.set_role(is_deposed_ ? "deposed" : is_promoted_ ? "writer" : "recovering");
+  status.set_has_lease(lease_.IsValid());
+  if (LogWriter* log_writer = GetLogWriter()) {
+    log_writer->FillStatus(status);
+    publisher_->FillStatus(status);
+  }
+}
+
+}  // namespace hexad::volume

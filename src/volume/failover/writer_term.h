@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "volume/failover/lease_keeper.h"
+#include "volume/replica/redo_publisher.h"
+#include "volume/volume.h"
+#include "volume/writer/log_writer.h"
+
+namespace hexad::volume {
+
+// A server's time as the writer, from winning the election to its deposition, which restarts the process.
+// Constructed and run on the loop that polls etcd; the const methods and the request handlers are thread-safe.
+class WriterTerm {
+ public:
+  // `claim` is the record that won the election.
+  WriterTerm(VolumeState& state, VolumeListener& listener, pb::VolumeRecord claim);
+
+  // Recovers the volume, promotes the listener, and then supervises the term.
+  [[noreturn]] void Run();
+
+  // Gets every later view from etcd, and adopts it or ends the term (I10).
+  void HandleView(const metadata::VolumeView& view);
+
+  // Null until recovery has finished.
+  [[nodiscard]] LogWriter* GetLogWriter() const { return published_log_writer_.load(std::memory_order_acquire); }
+  [[nodiscard]] LeaseKeeper& GetLease() { return lease_; }
+
+  absl::Status ConfirmLeadership(TimePoint deadline);
+  absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
+  absl::Status Verify(pb::VerifyReply& reply);
+  void FillStatus(pb::ServerStatus& status);
+
+ private:
+  void OpenLog(RecoveredLog log);
+  [[noreturn]] void SuperviseWrites(bool is_contiguous);
+  [[noreturn]] void AdvanceReadPoint();
+  // Appends a transaction that changes no engine page, and returns its LSN.
+  absl::StatusOr<Lsn> AppendEmptyCommit(TimePoint deadline);
+  void StartSwitchover(const std::string& successor);
+  // Thread-safe, and does not suspend.
+  void Depose(std::string reason);
+
+  VolumeState& state_;
+  VolumeListener& listener_;
+  EventLoop& loop_;
+  const pb::VolumeRecord claim_;
+  LeaseKeeper lease_;
+  std::unique_ptr<RedoPublisher> publisher_;
+  std::unique_ptr<LogWriter> log_writer_;
+  std::atomic<LogWriter*> published_log_writer_ = nullptr;
+  // Keeps the listener's promotion and deposition from overlapping.
+  FiberMutex listener_mutex_;
+  bool is_switching_over_ = false;
+  std::atomic<bool> is_promoted_ = false;
+  std::atomic<bool> is_deposed_ = false;
+
+  std::mutex mutex_;
+  // The snapshots of running verifications.
+  std::multiset<Lsn> held_snapshots_;
+};
+
+}  // namespace hexad::volume

@@ -1,0 +1,145 @@
+#include "volume/reader/copy_verifier.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/storage.pb.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::volume {
+namespace {
+
+constexpr size_t kConcurrentSegmentCount = 8;
+// For one request, including the wait for a copy that is catching up.
+constexpr Duration kCopyTimeout = 30s;
+constexpr Duration kRetryDelay = 100ms;
+// For one range of pages.
+constexpr size_t kMaxExpiredSnapshotCount = 8;
+constexpr PageIndex kEndOfSegment = UINT32_MAX;
+
+// Page indexes with their digests, ascending.
+using Digests = std::vector<std::pair<PageIndex, uint32_t>>;
+
+// Returns the digests of the next pages, as many as the node chooses, and none after the last page.
+absl::StatusOr<Digests> ReadDigests(const Node& node, const pb::DigestPagesRequest& request) {
+  for (const TimePoint deadline = GetTime() + kCopyTimeout;; Sleep(kRetryDelay)) {
+    const auto reply = node.GetClient()->Call<pb::DigestPagesReply>(request, deadline);
+    if (reply.ok()) {
+      Digests digests(std::min(reply->page_indexes_size(), reply->digests_size()));
+      for (int index = 0; index < std::ssize(digests); ++index) {
+        digests[index] = {reply->page_indexes(index), reply->digests(index)};
+      }
+      return digests;
+    }
+    if (absl::IsOutOfRange(reply.status()) || GetTime() + kRetryDelay >= deadline) {
+      return MakeError(reply.status().code(), "cannot read segment {} on {}: {}", request.version().segment(),
+                       node.name, GetMessage(reply.status()));
+    }
+  }
+}
+
+// Its fibers share one event loop.
+class CopyVerifier {
+ public:
+  CopyVerifier(VolumeState& state, const std::function<Lsn()>& acquire_snapshot, pb::VerifyReply& reply)
+      : state_(state), acquire_snapshot_(acquire_snapshot), reply_(reply) {}
+
+  absl::Status CompareAllSegments() {
+    RenewSnapshot();
+    reply_.set_snapshot_lsn(snapshot_.GetValue());
+    reply_.set_segment_count(static_cast<uint32_t>(required_scls_.size()));
+    absl::Status status;
+    RunConcurrently(reply_.segment_count(), kConcurrentSegmentCount, [&](size_t segment) {
+      if (status.ok()) status.Update(CompareSegment(static_cast<SegmentId>(segment)));
+    });
+    reply_.set_last_snapshot_lsn(snapshot_.GetValue());
+    return status;
+  }
+
+ private:
+  void RenewSnapshot() {
+    snapshot_ = acquire_snapshot_();
+    required_scls_ = state_.segment_positions.ListPositions();
+    required_scls_.resize(state_.topology.ListRoutes().size());
+  }
+
+  absl::Status CompareSegment(SegmentId segment) {
+    const RoutePointer route = state_.topology.FindRoute(segment);
+    std::vector<size_t> members;
+    for (MemberSet rest = route->rule.GetVoters() & route->rule.GetFullCopies(); rest != 0; rest &= rest - 1) {
+      members.push_back(static_cast<size_t>(std::countr_zero(rest)));
+    }
+    size_t expired_snapshot_count = 0;
+    for (PageIndex begin = 0; begin != kEndOfSegment;) {
+      const Lsn snapshot = snapshot_;
+      const absl::StatusOr<PageIndex> end = CompareRange(*route, members, begin);
+      if (end.ok()) {
+        begin = *end;
+        expired_snapshot_count = 0;
+        continue;
+      }
+      if (!absl::IsOutOfRange(end.status())) return end.status();
+      if (++expired_snapshot_count == kMaxExpiredSnapshotCount) {
+        return MakeError(absl::StatusCode::kOutOfRange,
+                         "{} snapshots in a row expired during one range of pages. Reduce the write load, or raise "
+                         "max_snapshot_age and redo_memory: {}",
+                         expired_snapshot_count, GetMessage(end.status()));
+      }
+      RecordProbe("volume.verify_snapshot_renewed");
+      if (snapshot == snapshot_) RenewSnapshot();
+    }
+    reply_.set_copy_count(reply_.copy_count() + static_cast<uint32_t>(members.size()));
+    return absl::OkStatus();
+  }
+
+  // Compares the pages from `begin` on that one reply of every member covers. Returns the end of that range.
+  absl::StatusOr<PageIndex> CompareRange(const Route& route, const std::vector<size_t>& members, PageIndex begin) {
+    const Lsn snapshot = snapshot_;
+    const Lsn required_scl = required_scls_[route.segment];
+    std::vector<absl::StatusOr<Digests>> copies(members.size());
+    RunConcurrently(members.size(), members.size(), [&](size_t index) {
+      pb::DigestPagesRequest request;
+      request.set_first_page_index(begin);
+      pb::SegmentVersion& version = *request.mutable_version();
+      version.set_segment(route.segment);
+      version.set_copy_id(route.rule.GetMembers()[members[index]].id());
+      version.set_snapshot_lsn(snapshot.GetValue());
+      version.set_required_scl(required_scl.GetValue());
+      copies[index] = ReadDigests(*route.nodes[members[index]], request);
+    });
+
+    PageIndex end = kEndOfSegment;
+    for (const absl::StatusOr<Digests>& digests : copies) {
+      HEXAD_RETURN_IF_ERROR(digests.status());
+      if (!digests->empty()) end = std::min(end, digests->back().first + 1);
+    }
+    for (size_t index = 0; index < copies.size(); ++index) {
+      std::erase_if(*copies[index], [end](const auto& digest) { return digest.first >= end; });
+      const auto [first, other] = std::ranges::mismatch(*copies[0], *copies[index]);
+      if (first == copies[0]->end() && other == copies[index]->end()) continue;
+      const PageIndex page_index = std::min(first == copies[0]->end() ? kEndOfSegment : first->first,
+                                            other == copies[index]->end() ? kEndOfSegment : other->first);
+      return MakeError(absl::StatusCode::kDataLoss, "page {} of segment {} differs between {} and {} at LSN {}",
+                       page_index, route.segment, route.nodes[members[0]]->name, route.nodes[members[index]]->name,
+                       snapshot);
+    }
+    reply_.set_page_count(reply_.page_count() + copies[0]->size());
+    return end;
+  }
+
+  VolumeState& state_;
+  const std::function<Lsn()>& acquire_snapshot_;
+  pb::VerifyReply& reply_;
+  Lsn snapshot_;
+  // By segment, for `snapshot_`.
+  std::vector<Lsn> required_scls_;
+};
+
+}  // namespace
+
+absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot, pb::VerifyReply& reply) {
+  return CopyVerifier(state, acquire_snapshot, reply).CompareAllSegments();
+}
+
+}  // namespace hexad::volume

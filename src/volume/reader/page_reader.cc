@@ -1,0 +1,218 @@
+#include "volume/reader/page_reader.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <tuple>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "runtime/spin_lock.h"
+
+namespace hexad::volume {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kMinHedgeDelay = 500us;
+constexpr Duration kMaxHedgeDelay = 200ms;
+constexpr double kHedgeBudgetPerRead = 0.03;
+// Bounds both the budget and the debt.
+constexpr double kMaxHedgeBudget = 512;
+// A read keeps to the page's usual copy unless another is expected to be this many times as quick.
+constexpr int kAffinityCostFactor = 2;
+// Until a node has been measured.
+constexpr Duration kLocalLatency = 200us;
+constexpr Duration kRemoteLatency = 1ms;
+// A failure keeps requests away for this long, doubled for each consecutive one.
+constexpr Duration kMinAvoidance = 2ms;
+constexpr int kMaxAvoidanceDoublings = 10;
+
+uint32_t HashPageAndMember(PageIndex page, size_t member) {
+  uint64_t hash = (uint64_t{page} << 8 | member) * 0x9e3779b97f4a7c15;
+  hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15;
+  return hash >> 32;
+}
+
+}  // namespace
+
+// Shared with the callbacks, which may run after the read has returned.
+struct PageReader::Round {
+  // The first valid reply. It is not written again once `has_page` is set, so the reader copies it without the mutex.
+  std::string page_bytes;
+  std::atomic<bool> has_page = false;
+  MemberSet outstanding = 0;
+  MemberSet overdue = 0;
+  absl::Status failure;
+  Event request_ended;
+};
+
+absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline,
+                                  absl::FunctionRef<MemberSet(const Route&, Lsn)> get_members_at) {
+  read_count_.fetch_add(1, std::memory_order_relaxed);
+  pb::ReadPageRequest request;
+  request.set_page_index(page_id.index);
+  request.mutable_version()->set_segment(page_id.segment);
+  request.mutable_version()->set_snapshot_lsn(snapshot.GetValue());
+  for (Duration retry_delay = kMinRetryDelay;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
+    absl::Status status = absl::UnavailableError("its membership is not known yet");
+    if (const RoutePointer route = state_.topology.FindRoute(page_id.segment)) {
+      const Lsn required_scl = state_.segment_positions.GetPosition(page_id.segment);
+      request.mutable_version()->set_required_scl(required_scl.GetValue());
+      status = RunRound(*route, request, get_members_at(*route, required_scl), page, deadline);
+      if (status.ok() || absl::IsOutOfRange(status)) return status;
+    }
+    if (GetTime() + retry_delay >= deadline) {
+      return MakeError(absl::StatusCode::kDeadlineExceeded, "no copy of segment {} served page {}: {}", page_id.segment,
+                       page_id.index, GetMessage(status));
+    }
+    RecordProbe("volume.read_retry");
+    request.mutable_version()->set_is_retry(true);
+    Sleep(retry_delay);
+  }
+}
+
+absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest& request, MemberSet preferred,
+                                  Page& page, TimePoint deadline) {
+  const auto round = std::make_shared<Round>();
+  MemberSet candidates = route.rule.GetVoters() & route.rule.GetFullCopies();
+  TimePoint hedge_time = TimePoint::min();
+  std::unique_lock lock = LockWithSpinning(mutex_);
+  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead, kMaxHedgeBudget);
+  while (!round->has_page) {
+    const TimePoint now = GetTime();
+    const bool is_overdue = now >= hedge_time;
+    std::optional<size_t> member;
+    if (is_overdue) {
+      for (MemberSet late = round->outstanding & ~round->overdue; late != 0; late &= late - 1) {
+        RecordProbe("volume.hedged_read");
+        ++GetLoad(*route.nodes[std::countr_zero(late)]).overdue_count;
+      }
+      round->overdue |= round->outstanding;
+    }
+    if ((round->outstanding & ~round->overdue) == 0) {
+      // A round does not wait long for a stalled copy: one that refused for being behind has probably caught up.
+      const bool has_refusal = !round->failure.ok();
+      if (now >= deadline ||
+          (candidates == 0 && (round->outstanding == 0 || (has_refusal && now >= hedge_time + kMaxRetryDelay)))) {
+        return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
+      }
+      if (candidates != 0) {
+        member = ChooseMember(route, request.page_index(), candidates, preferred, now);
+        candidates &= ~GetMemberBit(*member);
+        if (round->outstanding != 0) hedge_budget_ = std::max(hedge_budget_ - 1, -kMaxHedgeBudget);
+        // Each further hedge waits longer, so that a general slowdown does not multiply the requests.
+        const int hedge_count = hedge_budget_ < 0 ? 2 : std::min(std::popcount(round->outstanding), 2);
+        hedge_time = now + hedge_delay_ * (1 << 2 * hedge_count);
+        round->outstanding |= GetMemberBit(*member);
+        ++GetLoad(*route.nodes[*member]).outstanding_count;
+      }
+    }
+    lock.unlock();
+    if (member) StartRequest(round, route, *member, request, now + kRequestTimeout);
+    round->request_ended.Wait(std::min(deadline, is_overdue && !member ? now + kMaxRetryDelay : hedge_time));
+    if (round->has_page) break;
+    lock = LockWithSpinning(mutex_);
+    if (GetTime() >= deadline) hedge_time = TimePoint();
+  }
+  if (lock) lock.unlock();
+  std::memcpy(&page, round->page_bytes.data(), kPageBytes);
+  return absl::OkStatus();
+}
+
+void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& route, size_t member,
+                              pb::ReadPageRequest request, TimePoint deadline) {
+  request_count_.fetch_add(1, std::memory_order_relaxed);
+  request.mutable_version()->set_copy_id(route.rule.GetMembers()[member].id());
+  const Node& node = *route.nodes[member];
+  const Lsn snapshot = Lsn::FromValue(request.version().snapshot_lsn());
+  node.GetClient()->StartCall(
+      request, deadline,
+      [this, round, &node, member, snapshot, start_time = GetTime()](const absl::StatusOr<std::string_view>& body) {
+        pb::ReadPageReply reply;
+        absl::Status status = body.ok() ? ParseMessage(*body, reply) : body.status();
+        Lsn page_lsn = Lsn::GetMax();
+        if (reply.page().size() == kPageBytes) std::memcpy(&page_lsn, reply.page().data(), sizeof page_lsn);
+        if (status.ok() && page_lsn > snapshot) status = absl::DataLossError("the reply is not a page of the snapshot");
+        if (absl::IsFailedPrecondition(status)) SendVolumeEpoch(node);
+
+        const TimePoint now = GetTime();
+        std::unique_lock lock = LockWithSpinning(mutex_);
+        NodeLoad& load = GetLoad(node);
+        if ((round->overdue & GetMemberBit(member)) != 0) --load.overdue_count;
+        RecordOutcome(load, status, now - start_time, now);
+        round->outstanding &= ~GetMemberBit(member);
+        if (!status.ok()) {
+          // A collected version stays collected, so that outcome ends the read unless another copy still has it.
+          if (!absl::IsOutOfRange(round->failure)) round->failure = status;
+        } else if (!round->has_page) {
+          round->page_bytes.swap(*reply.mutable_page());
+          round->has_page = true;
+        }
+        lock.unlock();
+        round->request_ended.Notify();
+      });
+}
+
+void PageReader::SendVolumeEpoch(const Node& node) {
+  RecordProbe("volume.reader_sends_epoch");
+  pb::EnterEpochRequest request;
+  *request.mutable_volume_epoch() = state_.metadata.GetView()->volume->volume_epoch();
+  node.GetClient()->StartCall(request, GetTime() + kRequestTimeout, [](const absl::StatusOr<std::string_view>&) {});
+}
+
+PageReader::NodeLoad& PageReader::GetLoad(const Node& node) {
+  if (node.index >= loads_.size()) loads_.resize(node.index + 1);
+  NodeLoad& load = loads_[node.index];
+  if (load.smoothed_latency == Duration::zero()) {
+    load.smoothed_latency = node.site == state_.options.site ? kLocalLatency : kRemoteLatency;
+  }
+  return load;
+}
+
+size_t PageReader::ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred,
+                                TimePoint now) {
+  // Whether the member is suspect, whether it may be behind, and its expected latency.
+  const auto get_cost = [&](size_t member) {
+    const NodeLoad& load = GetLoad(*route.nodes[member]);
+    return std::tuple(load.overdue_count > 0 || now < load.avoid_until, (preferred & GetMemberBit(member)) == 0,
+                      load.smoothed_latency * (1 + load.outstanding_count));
+  };
+  size_t best_member = std::countr_zero(candidates);
+  auto max_cost = get_cost(best_member);
+  for (MemberSet rest = candidates; rest != 0; rest &= rest - 1) {
+    max_cost = std::min(max_cost, get_cost(std::countr_zero(rest)));
+  }
+  std::get<Duration>(max_cost) *= kAffinityCostFactor;
+
+  // Rendezvous hashing, so that a page's second choice is stable too.
+  uint32_t best_hash = 0;
+  for (; candidates != 0; candidates &= candidates - 1) {
+    const auto member = static_cast<size_t>(std::countr_zero(candidates));
+    if (const uint32_t hash = HashPageAndMember(page, member); hash >= best_hash && get_cost(member) <= max_cost) {
+      best_hash = hash;
+      best_member = member;
+    }
+  }
+  return best_member;
+}
+
+void PageReader::RecordOutcome(NodeLoad& load, const absl::Status& status, Duration latency, TimePoint now) {
+  --load.outstanding_count;
+  if (absl::IsOutOfRange(status)) return;
+  if (!status.ok()) {
+    load.avoid_until = now + kMinAvoidance * (1 << load.consecutive_failure_count);
+    load.consecutive_failure_count = std::min(load.consecutive_failure_count + 1, kMaxAvoidanceDoublings);
+    return;
+  }
+  load.consecutive_failure_count = 0;
+  // One stall must not exclude a node permanently, since only requests update its estimate.
+  load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
+  // A step up that is 49 times the step down settles where 2% of the latencies are above the estimate.
+  const Duration step = hedge_delay_ / 1024;
+  hedge_delay_ =
+      std::clamp(hedge_delay_ + (latency > hedge_delay_ ? 49 * step : -step), kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+}  // namespace hexad::volume

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "protocol/append_frame.h"
+#include "protocol/server.pb.h"
+#include "volume/replica/redo_backlog.h"
+#include "volume/volume.h"
+#include "volume/volume_state.h"
+
+namespace hexad::volume {
+
+// True if a server at `position` has seen every record of a log whose segments end at `segment_lsns`.
+bool HasEveryRecord(Lsn position, const std::vector<Lsn>& segment_lsns);
+
+// The replica's end of the redo stream: attaches to each writer in turn, feeds the listener, and relays
+// the redo to other replicas.
+class RedoFollower {
+ public:
+  RedoFollower(VolumeState& state, VolumeListener& listener) : state_(state), listener_(listener), backlog_(state) {}
+
+  // Returns soon after Stop.
+  void Run();
+  // Thread-safe. Suspends until no call to the listener is running; none follows.
+  void Stop();
+
+  // Serves another replica until the stream fails.
+  absl::Status RelayRedo(const pb::OpenRelayedStream& request, Channel& channel);
+
+  // Thread-safe. When a commit last arrived, or TimePoint() if this process has not attached yet.
+  [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
+
+ private:
+  absl::Status FollowWriter(const pb::VolumeRecord& volume);
+  absl::Status ApplyFrames(Channel& source, Channel& writer, Epoch epoch);
+  absl::Status Attach(const pb::ReplicaAttachment& attachment);
+  absl::Status ApplyFrame(const AppendFrame& frame);
+  void RetainForRelay(std::string_view chunks, Lsn end, bool ends_transaction);
+
+  VolumeState& state_;
+  VolumeListener& listener_;
+  std::atomic<TimePoint> last_commit_time_;
+  std::atomic<bool> is_stopped_ = false;
+  // Held while the position changes.
+  FiberMutex delivery_mutex_;
+  RedoBacklog backlog_;
+  // While set, the next attachment is direct.
+  bool has_relay_failed_ = false;
+  bool is_relayed_ = false;
+
+  // The chunks of a transaction whose end has not arrived.
+  std::string incomplete_chunks_;
+  // Reused between frames.
+  std::deque<std::string> decompression_buffers_;
+  std::vector<RedoRecord> records_;
+};
+
+}  // namespace hexad::volume

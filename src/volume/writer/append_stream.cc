@@ -1,0 +1,240 @@
+#include "volume/writer/append_stream.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/chunk.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::volume {
+namespace {
+
+// Further chunks wait in the queue and share a frame, so a slower node gets fewer and larger frames.
+constexpr size_t kMaxUnansweredFrameCount = 8;
+constexpr size_t kTargetFrameBytes = size_t{1} << 20;
+// A direct connection tries to return to the relay after this many silence timeouts.
+constexpr int kRelayRetryTimeoutCount = 2;
+
+// The longest prefix of whole chunks that ends at or just after kTargetFrameBytes.
+std::string_view GetFramePrefix(std::string_view chunks) {
+  if (chunks.size() <= kTargetFrameBytes) return chunks;
+  std::string_view rest = chunks;
+  while (chunks.size() - rest.size() < kTargetFrameBytes) HEXAD_CHECK(ConsumeChunk(rest).ok());
+  return chunks.substr(0, chunks.size() - rest.size());
+}
+
+}  // namespace
+
+AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch,
+                           const VolumeOptions& options, bool is_presumed_reachable, Semaphore& connection_attempts,
+                           RelayGroup& relay_group, Owner& owner)
+    : network_(network),
+      node_(node),
+      options_(options),
+      connection_attempts_(connection_attempts),
+      relay_group_(relay_group),
+      owner_(owner),
+      silent_since_(is_presumed_reachable ? kNoDeadline : TimePoint::min()) {
+  *request_.mutable_volume_epoch() = volume_epoch;
+  Spawn(node.loop, [this] { Run(); });
+  Spawn(node.loop, [this] { ReplaceDirectConnections(); });
+}
+
+void AppendStream::QueueChunk(std::string_view chunk) {
+  if (needs_resend_) return;
+  if (queue_.size() - queue_offset_ > options_.max_queue_bytes) {
+    RecordProbe("volume.queue_overflow");
+    DiscardQueue();
+    return;
+  }
+  queue_.append(chunk);
+  if (std::exchange(is_sender_idle_, false)) sender_wakeup_.NotifyOne();
+}
+
+void AppendStream::ResendIfIdle() {
+  if (!queue_.empty() || answered_frame_count_ < last_chunk_frame_number_) return;
+  needs_resend_ = true;
+  sender_wakeup_.NotifyOne();
+}
+
+void AppendStream::DiscardQueue() {
+  std::string().swap(queue_);
+  queue_offset_ = 0;
+  needs_resend_ = true;
+}
+
+void AppendStream::MarkUnreachable(TimePoint silent_since, const absl::Status& cause) {
+  if (!std::exchange(has_logged_failure_, true)) {
+    spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(cause));
+  }
+  held_percent_ = 0;
+  if (silent_since >= silent_since_.load()) return;
+  silent_since_ = silent_since;
+  owner_.HandleHealthChange();
+}
+
+void AppendStream::Run() {
+  while (true) {
+    last_answer_time_ = GetTime();
+    if (relay_group_.IsEnabled()) RunRelayedConnections();
+    const absl::Status status = RunDirectConnection();
+    if (status.ok()) continue;
+    MarkUnreachable(absl::IsDeadlineExceeded(status) ? last_answer_time_ : TimePoint::min(), status);
+    // After a timeout the node has had its pause already.
+    if (!absl::IsDeadlineExceeded(status)) Sleep(options_.heartbeat_period / 2);
+  }
+}
+
+// Follows the group from one relay to the next. Returns when there is none, or the node does not answer through it.
+void AppendStream::RunRelayedConnections() {
+  StartSilenceTimer();
+  while (true) {
+    absl::StatusOr<std::unique_ptr<Channel>> channel =
+        relayed_channel_ != nullptr ? std::move(relayed_channel_) : OpenRelayedChannel();
+    if (!channel.ok()) return;
+    RecordProbe("volume.relayed_connection");
+    is_relayed_ = true;
+    const absl::Status status = RunConnection(**channel, GetTime() + options_.silence_timeout);
+    is_relayed_ = false;
+    StartSilenceTimer();
+    if (!absl::IsAborted(status)) return;
+  }
+}
+
+void AppendStream::StartSilenceTimer() {
+  if (silence_timer_) return;
+  silence_timer_ =
+      node_.loop.StartTimer(last_answer_time_ + options_.silence_timeout, [this, since = last_answer_time_] {
+        MarkUnreachable(since, absl::DeadlineExceededError("it did not answer within silence_timeout"));
+      });
+}
+
+absl::StatusOr<std::unique_ptr<Channel>> AppendStream::OpenRelayedChannel() {
+  HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, relay_group_.Connect(node_));
+  return OpenStream(std::move(stream), request_, GetTime() + options_.silence_timeout);
+}
+
+absl::Status AppendStream::RunDirectConnection() {
+  connection_attempts_.Acquire();
+  const TimePoint deadline = GetTime() + options_.silence_timeout;
+  auto connection = OpenStream(network_, node_.GetClient()->GetAddress(), request_, deadline);
+  connection_attempts_.Release();
+  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel, std::move(connection));
+  direct_channel_ = channel.get();
+  const absl::Status status = RunConnection(*channel, deadline);
+  direct_channel_ = nullptr;
+  return relayed_channel_ != nullptr ? absl::OkStatus() : status;
+}
+
+// The direct connection is closed only once the relayed one is open, as the relay may be unable to reach the node.
+void AppendStream::ReplaceDirectConnections() {
+  while (true) {
+    Sleep(kRelayRetryTimeoutCount * options_.silence_timeout);
+    if (direct_channel_ == nullptr || !relay_group_.IsEnabled()) continue;
+    absl::StatusOr<std::unique_ptr<Channel>> channel = OpenRelayedChannel();
+    if (!channel.ok() || direct_channel_ == nullptr) continue;
+    RecordProbe("volume.returned_to_relay");
+    relayed_channel_ = *std::move(channel);
+    direct_channel_->Close();
+  }
+}
+
+absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply_deadline) {
+  send_times_.clear();
+  answered_frame_count_ = last_chunk_frame_number_ = 0;
+  HEXAD_RETURN_IF_ERROR(ReceiveReply(channel, first_reply_deadline));
+  incarnation_ = reply_.incarnation();
+  if (std::exchange(has_logged_failure_, false)) spdlog::info("storage node {} is reachable", node_.name);
+  if (silence_timer_) node_.loop.CancelTimer(*std::exchange(silence_timer_, std::nullopt));
+  last_answer_time_ = GetTime();
+  silent_since_ = kNoDeadline;
+  owner_.HandleHealthChange();
+
+  is_connected_ = true;
+  Event sender_finished;
+  Spawn([&] {
+    SendFrames(channel);
+    sender_finished.Notify();
+  });
+  const absl::Status status = ReceiveReplies(channel);
+  owner_.HandleDisconnection(node_);
+  is_connected_ = false;
+  channel.Close();
+  sender_wakeup_.NotifyOne();
+  sender_finished.Wait();
+  DiscardQueue();
+  return status;
+}
+
+absl::Status AppendStream::ReceiveReplies(Channel& channel) {
+  while (true) {
+    // The node is silent once it has answered no frame for a whole timeout while one was outstanding.
+    if (!send_times_.empty()) last_answer_time_ = std::max(last_answer_time_, send_times_.front());
+    const bool is_answer_due = !send_times_.empty();
+    const absl::Status status =
+        ReceiveReply(channel, (is_answer_due ? last_answer_time_ : GetTime()) + options_.silence_timeout);
+    if (!status.ok() && (is_answer_due || !absl::IsDeadlineExceeded(status))) return status;
+  }
+}
+
+absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
+  HEXAD_RETURN_IF_ERROR(channel.ReceiveMessage(reply_, deadline));
+  if (const Epoch epoch = request_.volume_epoch().epoch(); reply_.epoch() != epoch) {
+    if (reply_.epoch() > epoch) owner_.HandleFence(node_);
+    return MakeError(absl::StatusCode::kFailedPrecondition, "it is in epoch {}", reply_.epoch());
+  }
+  if (reply_.frame_count() - answered_frame_count_ > send_times_.size()) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "it reported frame_count {}, which was not sent",
+                     reply_.frame_count());
+  }
+  if (reply_.frame_count() > answered_frame_count_) {
+    if (send_times_.size() == kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
+    for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
+    last_answer_time_ = GetTime();
+  }
+  held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
+  owner_.HandleReply(node_, reply_);
+  return absl::OkStatus();
+}
+
+void AppendStream::SendFrames(Channel& channel) {
+  TimePoint heartbeat_time = GetTime();
+  while (is_connected_) {
+    if (send_times_.size() == kMaxUnansweredFrameCount) {
+      sender_wakeup_.Wait();
+      continue;
+    }
+    if (std::exchange(needs_resend_, false)) owner_.CollectMissingChunks(node_, queue_);
+    if (queue_.empty() && GetTime() < heartbeat_time) {
+      is_sender_idle_ = true;
+      sender_wakeup_.Wait(heartbeat_time);
+      is_sender_idle_ = false;
+      continue;
+    }
+    QueueFrame(channel);
+    heartbeat_time = send_times_.back() + options_.heartbeat_period;
+    if (!channel.Flush(kNoDeadline).ok()) {
+      channel.Close();
+      return;
+    }
+  }
+}
+
+void AppendStream::QueueFrame(Channel& channel) {
+  const std::string_view chunks = GetFramePrefix(std::string_view(queue_).substr(queue_offset_));
+  const AppendFrame header = owner_.GetFrameHeader();
+  std::string& output = channel.BeginFrame();
+  AppendFrameHeader(header.durable_lsn, header.min_read_point, output);
+  output.append(chunks);
+  channel.EndFrame();
+  queue_offset_ += chunks.size();
+  if (queue_offset_ >= queue_.size() / 2) queue_.erase(0, std::exchange(queue_offset_, 0));
+  send_times_.push_back(GetTime());
+  if (!chunks.empty()) last_chunk_frame_number_ = answered_frame_count_ + send_times_.size();
+  sent_bytes_.fetch_add(channel.GetQueuedBytes(), std::memory_order_relaxed);
+  sent_frame_count_.fetch_add(1, std::memory_order_relaxed);
+}
+
+}  // namespace hexad::volume

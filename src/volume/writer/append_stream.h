@@ -1,0 +1,121 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "protocol/append_frame.h"
+#include "protocol/storage.pb.h"
+#include "runtime/synchronization.h"
+#include "volume/topology.h"
+#include "volume/volume_options.h"
+#include "volume/writer/relay_group.h"
+
+namespace hexad::volume {
+
+// What the writer knows of a node's liveness.
+struct NodeHealth {
+  // kNoDeadline while the node answers in time; otherwise since when it has not. TimePoint::min() once its connection
+  // is refused or reset, which no timeout excuses.
+  TimePoint silent_since = kNoDeadline;
+  // 0 until the node has answered.
+  uint64_t incarnation = 0;
+  uint32_t held_percent = 0;
+};
+
+// Carries all of one node's chunks, and its acknowledgements. It reconnects for as long as the process lives.
+//
+// Its queue is bounded. When the node is unreachable or too slow, the queue is discarded; the chunks that still lack
+// a quorum are sent again later, and the node fetches the others from its peers.
+//
+// It goes through its group's relay if there is one. Only the node's own silence, or a failed direct connection, makes
+// the node unreachable, so a relay's failure changes no node's health.
+class AppendStream {
+ public:
+  // Called on the node's loop.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // The durable points for a frame that is about to be sent.
+    virtual AppendFrame GetFrameHeader() = 0;
+    virtual void CollectMissingChunks(const Node& node, std::string& output) = 0;
+    virtual void HandleReply(const Node& node, const pb::AppendReply& reply) = 0;
+    // A connection that has delivered replies has ended.
+    virtual void HandleDisconnection(const Node& node) = 0;
+    virtual void HandleHealthChange() = 0;
+    // The node has entered a newer epoch.
+    virtual void HandleFence(const Node& node) = 0;
+  };
+
+  // Starts on the node's loop. `is_presumed_reachable` holds until the first connection attempt ends.
+  // Each direct attempt holds one unit of `connection_attempts`.
+  AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch, const VolumeOptions& options,
+               bool is_presumed_reachable, Semaphore& connection_attempts, RelayGroup& relay_group, Owner& owner);
+
+  // These two only on the node's loop.
+  void QueueChunk(std::string_view chunk);
+  // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
+  void ResendIfIdle();
+
+  // These are thread-safe.
+  [[nodiscard]] NodeHealth GetHealth() const { return {silent_since_, incarnation_, held_percent_}; }
+  [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
+  [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
+  [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
+
+ private:
+  [[noreturn]] void Run();
+  void RunRelayedConnections();
+  // Returns OK if it has been replaced by `relayed_channel_`.
+  absl::Status RunDirectConnection();
+  absl::StatusOr<std::unique_ptr<Channel>> OpenRelayedChannel();
+  [[noreturn]] void ReplaceDirectConnections();
+  absl::Status RunConnection(Channel& channel, TimePoint first_reply_deadline);
+  absl::Status ReceiveReply(Channel& channel, TimePoint deadline);
+  absl::Status ReceiveReplies(Channel& channel);
+  void SendFrames(Channel& channel);
+  void QueueFrame(Channel& channel);
+  void DiscardQueue();
+  void StartSilenceTimer();
+  void MarkUnreachable(TimePoint silent_since, const absl::Status& cause);
+
+  Network& network_;
+  const Node& node_;
+  pb::OpenAppendStream request_;
+  const VolumeOptions& options_;
+  Semaphore& connection_attempts_;
+  RelayGroup& relay_group_;
+  Owner& owner_;
+
+  Channel* direct_channel_ = nullptr;
+  // Open, and about to replace `direct_channel_`.
+  std::unique_ptr<Channel> relayed_channel_;
+  // Bounds the time for which a node stays reachable while relays and then a direct connection are tried.
+  std::optional<EventLoop::TimerId> silence_timer_;
+  bool has_logged_failure_ = false;
+  bool is_connected_ = false;
+  // While set, nothing is queued: the owner will supply every chunk that matters.
+  bool needs_resend_ = true;
+  // The unsent chunks are queue_[queue_offset_...].
+  std::string queue_;
+  size_t queue_offset_ = 0;
+  ConditionVariable sender_wakeup_;
+  bool is_sender_idle_ = false;
+  // When each unanswered frame was sent.
+  std::deque<TimePoint> send_times_;
+  uint64_t answered_frame_count_ = 0;
+  // Heartbeats do not count: one may be in flight at every ResendIfIdle, because both have the same period.
+  uint64_t last_chunk_frame_number_ = 0;
+  TimePoint last_answer_time_;
+  pb::AppendReply reply_;
+
+  std::atomic<TimePoint> silent_since_;
+  std::atomic<bool> is_relayed_ = false;
+  std::atomic<uint64_t> incarnation_ = 0;
+  std::atomic<uint32_t> held_percent_ = 0;
+  std::atomic<uint64_t> sent_bytes_ = 0;
+  std::atomic<uint64_t> sent_frame_count_ = 0;
+};
+
+}  // namespace hexad::volume

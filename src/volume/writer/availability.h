@@ -1,0 +1,29 @@
+// Decides whether writes are accepted (I12).
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "volume/topology.h"
+#include "volume/writer/append_stream.h"
+
+namespace hexad::volume {
+
+struct Availability {
+  // The segments that lack a reachable write quorum. Writes are refused unless this is empty.
+  std::vector<SegmentId> blocked_segments;
+  std::vector<std::string> unreachable_nodes;
+  // Some segment lacks even a reachable read quorum, as when this server's site is cut off.
+  bool is_isolated = false;
+
+  // Why writes are refused, or an empty string.
+  [[nodiscard]] std::string DescribeRefusal() const;
+};
+
+// `health` is indexed by Node::index, and `unusable_members` by segment. A full copy in a site where a log-only
+// voter answers still counts as reachable if it has been silent only since `extended_silence_start`.
+Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
+                                  std::span<const NodeHealth> health, TimePoint extended_silence_start);
+
+}  // namespace hexad::volume

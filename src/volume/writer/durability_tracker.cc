@@ -1,0 +1,144 @@
+#include "volume/writer/durability_tracker.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "runtime/probe.h"
+
+namespace hexad::volume {
+namespace {
+
+// A node can be ahead of the writer by the segments that the controller has just created, but by no more.
+constexpr size_t kMaxUnadoptedSegmentCount = size_t{1} << 16;
+
+// Only full copies slow the writer down when materialization is behind, and only they serve reads. If log-only voters
+// could complete a quorum by themselves, the full copies' lag would have no bound. See journal/site_outage.md.
+constexpr int kMinFullCopyCount = 2;
+
+}  // namespace
+
+bool IsCommitQuorum(const QuorumRule& rule, MemberSet members) {
+  return rule.IsWriteQuorum(members) &&
+         std::popcount(members & rule.GetVoters() & rule.GetFullCopies()) >= kMinFullCopyCount;
+}
+
+void DurabilityTracker::SetRoute(RoutePointer route) {
+  if (route->segment >= segments_.size()) segments_.resize(route->segment + 1);
+  Segment& segment = segments_[route->segment];
+  segment.route = std::move(route);
+  const std::vector<Acknowledgement> earlier = std::exchange(segment.counted, {});
+  for (const pb::Copy& copy : segment.route->rule.GetMembers()) segment.counted.push_back({.copy_id = copy.id()});
+  for (const Acknowledgement& acknowledgement : earlier) TryCount(segment, acknowledgement);
+  std::erase_if(segment.deferred, [&](const Acknowledgement& deferred) { return TryCount(segment, deferred); });
+  AdvanceSegment(segment);
+}
+
+void DurabilityTracker::AddBatch(BatchPointer batch) {
+  const size_t chunk_count = batch->chunks.size();
+  PendingBatch& pending = batches_.emplace_back(PendingBatch{std::move(batch), chunk_count});
+  for (const Batch::ChunkRange& chunk : pending.batch->chunks) {
+    HEXAD_CHECK(chunk.segment < segments_.size() && segments_[chunk.segment].route != nullptr,
+                "redo was appended for segment {}, which does not exist", chunk.segment);
+    segments_[chunk.segment].pending.push_back(&pending);
+  }
+}
+
+bool DurabilityTracker::RecordStatus(const Node& node, const pb::CopyStatus& status) {
+  if (status.segment() >= segments_.size()) {
+    if (status.segment() >= segments_.size() + kMaxUnadoptedSegmentCount) return false;
+    segments_.resize(status.segment() + 1);
+  }
+  Segment& segment = segments_[status.segment()];
+  const bool is_usable = HasKnownScl(status.state());
+  const Acknowledgement acknowledgement{status.copy_id(), status.membership_epoch(),
+                                        is_usable ? Lsn::FromValue(status.scl()) : Lsn(), is_usable, &node};
+  std::erase_if(segment.deferred, [&](const Acknowledgement& other) { return other.copy_id == status.copy_id(); });
+  if (!TryCount(segment, acknowledgement)) {
+    RecordProbe("volume.deferred_acknowledgement");
+    segment.deferred.push_back(acknowledgement);
+    return false;
+  }
+  AdvanceSegment(segment);
+  return true;
+}
+
+void DurabilityTracker::DiscardAcknowledgements(const Node& node) {
+  for (Segment& segment : segments_) {
+    if (segment.pending.empty()) continue;
+    std::erase_if(segment.deferred, [&](const Acknowledgement& deferred) { return deferred.node == &node; });
+    for (Acknowledgement& counted : segment.counted) {
+      if (counted.node == &node) counted.scl = Lsn();
+    }
+  }
+}
+
+// Returns false if the acknowledgement must wait for a newer route. One from a former member is consumed.
+bool DurabilityTracker::TryCount(Segment& segment, const Acknowledgement& acknowledgement) {
+  if (segment.route == nullptr || acknowledgement.membership_epoch > segment.route->membership_epoch) return false;
+  const auto counted = std::ranges::find(segment.counted, acknowledgement.copy_id, &Acknowledgement::copy_id);
+  if (counted != segment.counted.end()) *counted = acknowledgement;
+  return true;
+}
+
+MemberSet DurabilityTracker::GetMembersAt(const Segment& segment, Lsn lsn) {
+  MemberSet members = 0;
+  for (size_t index = 0; index < segment.counted.size(); ++index) {
+    if (segment.counted[index].scl >= lsn && segment.counted[index].is_usable) members |= GetMemberBit(index);
+  }
+  return members;
+}
+
+void DurabilityTracker::AdvanceSegment(Segment& segment) {
+  while (!segment.pending.empty() &&
+         IsCommitQuorum(segment.route->rule, GetMembersAt(segment, segment.pending.front()->batch->end))) {
+    --segment.pending.front()->pending_chunk_count;
+    segment.pending.pop_front();
+  }
+}
+
+BatchPointer DurabilityTracker::TakeCompleteBatch() {
+  if (batches_.empty() || batches_.front().pending_chunk_count > 0) return nullptr;
+  BatchPointer batch = std::move(batches_.front().batch);
+  batches_.pop_front();
+  return batch;
+}
+
+MemberSet DurabilityTracker::GetMembersAt(const Route& route, Lsn lsn) const {
+  const bool is_adopted = route.segment < segments_.size() && segments_[route.segment].route.get() == &route;
+  return is_adopted ? GetMembersAt(segments_[route.segment], lsn) : ~MemberSet{0};
+}
+
+MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
+  return ~GetMembersAt(segments_[segment], Lsn());
+}
+
+std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
+  std::set<size_t> node_indexes;
+  for (const Segment& segment : segments_) {
+    if (segment.pending.empty()) continue;
+    const Lsn end = segment.pending.back()->batch->end;
+    for (size_t index = 0; index < segment.counted.size(); ++index) {
+      const Acknowledgement& counted = segment.counted[index];
+      const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);
+      if ((deferred == segment.deferred.end() ? counted : *deferred).scl < end) {
+        node_indexes.insert(segment.route->nodes[index]->index);
+      }
+    }
+  }
+  return node_indexes;
+}
+
+void DurabilityTracker::CollectMissingChunks(const Node& node, std::string& output) const {
+  for (const PendingBatch& pending : batches_) {
+    for (const Batch::ChunkRange& chunk : pending.batch->chunks) {
+      const Segment& segment = segments_[chunk.segment];
+      const auto member = std::ranges::find(segment.route->nodes, &node);
+      if (member != segment.route->nodes.end() &&
+          segment.counted[member - segment.route->nodes.begin()].scl < pending.batch->end) {
+        output.append(pending.batch->GetChunk(chunk));
+      }
+    }
+  }
+}
+
+}  // namespace hexad::volume

@@ -1,0 +1,41 @@
+#include "volume/writer/relay_group.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::volume {
+namespace {
+
+// One failed node does not leave the group without a relay, and a failed site is given up quickly.
+constexpr int kMaxConsecutiveAttemptCount = 2;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Stream>> RelayGroup::Connect(const Node& node) {
+  if (is_connecting_) {
+    connecting_finished_.Wait();
+  } else if (!HasRelay() && GetTime() >= retry_time_) {
+    is_connecting_ = true;
+    ConnectToNextRelay();
+    is_connecting_ = false;
+    connecting_finished_.NotifyAll();
+  }
+  if (!HasRelay()) return absl::UnavailableError("no relay of its group is reachable");
+  return client_->OpenStream(node.GetClient()->GetAddress());
+}
+
+void RelayGroup::ConnectToNextRelay() {
+  if (client_ != nullptr) {
+    RecordProbe("volume.relay_lost");
+    spdlog::warn("{}", GetMessage(std::exchange(client_, nullptr)->GetStatus()));
+  }
+  for (int count = 0; count < kMaxConsecutiveAttemptCount && client_ == nullptr; ++count) {
+    const std::string address = nodes_[attempt_count_++ % nodes_.size()]->GetClient()->GetAddress();
+    client_ = RelayClient::Connect(network_, address, timeout_).value_or(nullptr);
+  }
+  if (client_ == nullptr) retry_time_ = GetTime() + timeout_;
+}
+
+}  // namespace hexad::volume

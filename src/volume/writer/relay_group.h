@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "rpc/relay_client.h"
+#include "volume/topology.h"
+
+namespace hexad::volume {
+
+// The nodes with one Node::relay_group_index. One of them relays the append streams of all, so that a batch costs the
+// writer one message and a new writer one TLS handshake for each group. When that node fails, the next takes over.
+// Use it on the nodes' loop.
+class RelayGroup {
+ public:
+  // A relay that is silent for `timeout` is replaced.
+  RelayGroup(Network& network, Duration timeout) : network_(network), timeout_(timeout) {}
+
+  void AddNode(const Node& node) { nodes_.push_back(&node); }
+  // Thread-safe.
+  void Enable() { is_enabled_ = true; }
+  [[nodiscard]] bool IsEnabled() const { return is_enabled_ && nodes_.size() > 1; }
+
+  // Returns a stream as RelayClient::OpenStream does. Suspends while it looks for a relay, and fails if it finds none.
+  absl::StatusOr<std::unique_ptr<Stream>> Connect(const Node& node);
+
+ private:
+  [[nodiscard]] bool HasRelay() const { return client_ != nullptr && client_->GetStatus().ok(); }
+  void ConnectToNextRelay();
+
+  Network& network_;
+  const Duration timeout_;
+  std::vector<const Node*> nodes_;
+  std::atomic<bool> is_enabled_ = false;
+  size_t attempt_count_ = 0;
+  std::shared_ptr<RelayClient> client_;
+  bool is_connecting_ = false;
+  ConditionVariable connecting_finished_;
+  // After a failed search, the streams connect directly until then.
+  TimePoint retry_time_ = TimePoint::min();
+};
+
+}  // namespace hexad::volume

@@ -1,0 +1,82 @@
+#include <boost/algorithm/string/replace.hpp>
+
+#include "unit/config/test_support.h"
+
+namespace hexad {
+namespace {
+
+ClusterConfig ParseText(const std::string& text) {
+  ClusterConfig config = ParseClusterConfig(ParseToml(text, "cluster.toml"), kTestMachine);
+  ValidateTopology(config);
+  return config;
+}
+
+TEST(ClusterConfigTest, DefaultsFollowMachineAndNodeCount) {
+  const ClusterConfig config = ParseText(CreateMinimalClusterText());
+  const ProcessConfig& server = config.GetProcess(ProcessKind::kServer, "server-a1");
+  EXPECT_EQ(config.initial_segment_count, 6);
+  EXPECT_EQ(server.server.engine.cache_bytes, 16 * kGibibyte);
+  EXPECT_EQ(server.server.frontend.session_thread_count, 6);
+  EXPECT_EQ(server.server.frontend.client_address, "192.0.2.3:5432");
+  EXPECT_EQ(server.GetMetricsAddress(), "127.0.0.1:7431");
+}
+
+TEST(ClusterConfigTest, ProcessKeyOverridesDefault) {
+  const ClusterConfig config =
+      ParseText("[defaults.storage]\nredo_memory = '64MiB'\n" + CreateMinimalClusterText() + "redo_memory = '1GiB'\n");
+  EXPECT_EQ(config.FindProcess("storage-a1")->storage.redo_memory_bytes, 64 * kMebibyte);
+  EXPECT_EQ(config.FindProcess("storage-c2")->storage.redo_memory_bytes, kGibibyte);
+}
+
+TEST(ClusterConfigTest, ErrorNamesLineKeyAndCause) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"prot = 1", "cluster.toml:37: storage.prot: unknown key"},
+      {"port = '7410'", "cluster.toml:37: storage.port: expected an integer from 1 to 65535, got '7410'"},
+      {"port = 70000", "storage.port: expected an integer from 1 to 65535, got 70000"},
+      {"redo_memory = '1G'", R"(storage.redo_memory: expected a size from "8MiB")"},
+      {"cache_size = '1GiB'", "storage.cache_size: unknown key"},
+      {"directory = '..'", "storage.directory: expected an absolute path"},
+      {"log_level = 'verbose'", "storage.log_level: expected one of debug"},
+      {"metrics_host = 'host:80'", "storage.metrics_host: expected a DNS name or an IP address without a port"},
+      {"[defaults.server]\nmax_snapshot_age = 60",
+       "cluster.toml:38: defaults.server.max_snapshot_age: expected a duration"},
+      {"[defaults.servers]", "defaults.servers: unknown key"},
+      {"[volume]\nsegment_size = '1KiB'", "volume.segment_size: expected a size"},
+      {"[[servers]]", "servers: unknown key"},
+      {"[[server]]\nsite = 'a'", "cluster.toml:37: server.name: required key is missing"},
+      {"[[server]]\nname = '../x'", "server.name: expected up to 63 letters"},
+      {"port = ", "cluster.toml:37:"},
+  };
+  for (const auto& [suffix, expected_message] : cases) {
+    const std::string text = CreateMinimalClusterText() + suffix;
+    EXPECT_THAT([&] { ParseText(text); }, ThrowsCommandError(expected_message)) << suffix;
+  }
+}
+
+TEST(ClusterConfigTest, RejectsImpossibleTopology) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"name = 'storage-c2'", "name = 'storage-c1'", "name of storage-c1: 'storage-c1' is also the name"},
+      {"192.0.2.9", "192.0.2.8", "port of storage-c2: 192.0.2.8:7410 is also the port of storage-c1"},
+      {"site = 'c'", "site = 'd'", "expected 3 sites, got 4 (a, b, c, d)"},
+      {"site = 'c'", "site = 'a'", "site c has 1"},
+      {"192.0.2.9", "127.0.0.1", "host of storage-c2: etcd-a1 (on 192.0.2.1) cannot reach the loopback address"},
+      {"192.0.2.9", "0.0.0.0", "got a wildcard address"},
+      {"[[etcd]]", "[[server]]", "at least one [[etcd]] table"},
+  };
+  for (const auto& [old_text, new_text, expected_message] : cases) {
+    const std::string text = boost::replace_last_copy(CreateMinimalClusterText(), old_text, new_text);
+    EXPECT_THAT([&] { ParseText(text); }, ThrowsCommandError(expected_message)) << new_text;
+  }
+}
+
+TEST(ClusterConfigTest, RefusesNewerFormat) {
+  EXPECT_THAT([] { ParseText("format_version = 2\nnew_key = 1\n"); }, ThrowsCommandError("needs a newer hexad"));
+}
+
+TEST(ClusterConfigTest, WarnsOfMissingRedundancy) {
+  EXPECT_THAT(ListRedundancyWarnings(ParseText(CreateMinimalClusterText())),
+              testing::IsSupersetOf({testing::HasSubstr("[[etcd]]"), testing::HasSubstr("no third storage node")}));
+}
+
+}  // namespace
+}  // namespace hexad

@@ -1,0 +1,83 @@
+#include "config/cluster_directory.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "unit/config/test_support.h"
+
+namespace hexad {
+namespace {
+
+namespace fs = std::filesystem;
+
+class ClusterDirectoryTest : public TemporaryDirectoryTest {
+ protected:
+  ClusterDirectory InitializeCluster(const std::string& text = CreateMinimalClusterText()) {
+    ClusterDirectory cluster = ClusterDirectory::Save(directory / kClusterFileName, text);
+    cluster.Initialize();
+    return cluster;
+  }
+};
+
+TEST_F(ClusterDirectoryTest, OnlyOwnerCanReadSecrets) {
+  InitializeCluster();
+  for (const char* file :
+       {"admin/ca.key", "admin/password", "admin/status_password", "admin/credentials.pem",
+        "storage-a1/credentials.pem", "controller-a1/initial_verifier", "controller-a1/status_password"}) {
+    EXPECT_EQ(fs::status(directory / file).permissions(), fs::perms::owner_read | fs::perms::owner_write) << file;
+  }
+}
+
+TEST_F(ClusterDirectoryTest, ProcessFileHasSameSettingsAsClusterFile) {
+  InitializeCluster("[defaults.storage]\nredo_memory = '64MiB'\n" + CreateMinimalClusterText() + "port = 9000\n");
+  const Path file = directory / "storage-c2/process.toml";
+  const ClusterConfig config = ParseClusterConfig(ParseToml(ReadFile(file), file), kTestMachine);
+  const ProcessConfig& node = config.GetProcess(ProcessKind::kStorage, config.own_name);
+  EXPECT_EQ(node.storage.address, "192.0.2.9:9000");
+  EXPECT_EQ(node.storage.redo_memory_bytes, 64 * kMebibyte);
+  EXPECT_EQ(config.ListProcesses(ProcessKind::kStorage).size(), 1);
+  EXPECT_EQ(config.ListProcesses(ProcessKind::kEtcd).size(), 1);
+}
+
+TEST_F(ClusterDirectoryTest, RepeatedInitializationKeepsSecretsAndNeverPermitsSecondBootstrap) {
+  const std::string dsn = InitializeCluster().FormatDsn();
+  const std::string unmoved_credentials = ReadFile(directory / "storage-c1/credentials.pem");
+  const std::string moved_credentials = ReadFile(directory / "storage-c2/credentials.pem");
+  ASSERT_TRUE(fs::remove(directory / "etcd-a1/bootstrap"));
+
+  EXPECT_EQ(InitializeCluster(boost::replace_last_copy(CreateMinimalClusterText(), "2.9", "2.99")).FormatDsn(), dsn);
+  EXPECT_EQ(ReadFile(directory / "storage-c1/credentials.pem"), unmoved_credentials);
+  EXPECT_NE(ReadFile(directory / "storage-c2/credentials.pem"), moved_credentials);
+  EXPECT_FALSE(fs::exists(directory / "etcd-a1/bootstrap"));
+}
+
+TEST_F(ClusterDirectoryTest, DoesNotReplaceLostAuthority) {
+  InitializeCluster();
+  fs::remove_all(directory / "admin");
+  EXPECT_THAT([&] { InitializeCluster(); }, ThrowsCommandError("restore the admin directory"));
+}
+
+TEST_F(ClusterDirectoryTest, AddingAndRemovingNodeKeepsComments) {
+  const std::string text = "# Rack 7\n" + CreateMinimalClusterText();
+  const ClusterDirectory extended = InitializeCluster(text).AddProcess(
+      ProcessKind::kStorage, toml::table{{"name", "storage-a3"}, {"site", "a"}, {"host", "192.0.2.20"}});
+  const ClusterDirectory reduced = extended.RemoveProcess(*extended.GetConfig().FindProcess("storage-a1"));
+  EXPECT_EQ(reduced.GetConfig().FindProcess("storage-a1"), nullptr);
+  EXPECT_EQ(reduced.GetConfig().FindProcess("storage-a3")->host, "192.0.2.20");
+  EXPECT_THAT(ReadFile(reduced.GetFile()), testing::StartsWith("# Rack 7\n"));
+}
+
+TEST_F(ClusterDirectoryTest, InvalidEditLeavesFileUnchanged) {
+  const ClusterDirectory cluster = InitializeCluster();
+  EXPECT_THAT([&] { return cluster.RemoveProcess(*cluster.GetConfig().FindProcess("storage-a1")); },
+              ThrowsCommandError("at least 2 storage nodes"));
+  EXPECT_EQ(ReadFile(cluster.GetFile()), CreateMinimalClusterText());
+}
+
+TEST_F(ClusterDirectoryTest, QuotesPasswordInDsn) {
+  const ClusterDirectory cluster = InitializeCluster();
+  WriteFile(cluster.GetPasswordFile(), "it's a\\b\n");
+  EXPECT_THAT(cluster.FormatDsn(), testing::HasSubstr(R"(password='it\'s a\\b' )"));
+}
+
+}  // namespace
+}  // namespace hexad

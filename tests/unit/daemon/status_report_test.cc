@@ -1,0 +1,85 @@
+#include "daemon/admin/status_report.h"
+
+#include <nlohmann/json.hpp>
+
+#include "unit/config/test_support.h"
+
+namespace hexad {
+namespace {
+
+using testing::HasSubstr;
+
+pb::ServerStatus CreateServer(const std::string& name, const std::string& role, uint32_t epoch) {
+  pb::ServerStatus status;
+  status.set_name(name);
+  status.set_role(role);
+  status.set_epoch(epoch);
+  status.set_redo_bytes_sent(uint64_t{epoch} << 40);
+  return status;
+}
+
+TEST(StatusReportTest, IgnoresWriterOfOlderEpoch) {
+  const StatusReport report{.servers = {CreateServer("old", "writer", 2), CreateServer("new", "writer", 4)}};
+  const nlohmann::json json = ConvertStatusToJson(report);
+  EXPECT_EQ(json["writer"], "new");
+  EXPECT_EQ(json["redo_bytes_sent"], uint64_t{4} << 40);
+  EXPECT_EQ(FindWriter({CreateServer("old", "writer", 2), CreateServer("new", "recovering", 3)}), nullptr);
+}
+
+TEST(StatusReportTest, ReportsWithoutControllerOrEtcd) {
+  const StatusReport report{.servers = {CreateServer("server-a1", "replica", 2)},
+                            .etcd_member_count = 3,
+                            .unhealthy_etcd_members = {"e1", "e2"}};
+  const nlohmann::json json = ConvertStatusToJson(report);
+  EXPECT_TRUE(json["writer"].is_null());
+  EXPECT_TRUE(json["min_live_copies"].is_null());
+  EXPECT_THAT(FormatStatusText(report, false),
+              testing::AllOf(HasSubstr("etcd has no majority"), HasSubstr("NONE REPLIES")));
+}
+
+TEST(StatusReportTest, NamesCauseOfRefusalAndRepairTime) {
+  StatusReport report{.servers = {CreateServer("server-a1", "writer", 2)}, .cluster = pb::ClusterStatus()};
+  report.servers[0].set_write_refusal("too few copies");
+  for (uint32_t segment = 0; segment < 100; ++segment) report.cluster->add_blocked_segments(segment);
+  report.cluster->add_blocking_nodes("storage-b2");
+  pb::ClusterStatus::Repair& repair = *report.cluster->add_repairs();
+  repair.set_copied_bytes(kGibibyte);
+  repair.set_total_bytes(10 * kGibibyte);
+  repair.set_remaining_seconds(11.2);
+  EXPECT_THAT(FormatStatusText(report, false),
+              testing::AllOf(HasSubstr("REFUSED: too few copies"), HasSubstr("10, 11 and 88 more"),
+                             HasSubstr("storage-b2"), HasSubstr("1 copy being built, 1GiB of 10GiB, about 12s left")));
+}
+
+TEST(StatusReportTest, IsHealthyOnlyOnceEveryProcessHasReportedRecently) {
+  StatusReport report{.servers = {CreateServer("server-a1", "writer", 2), CreateServer("server-b1", "starting", 2)},
+                      .cluster = pb::ClusterStatus(),
+                      .etcd_member_count = 3,
+                      .unhealthy_etcd_members = {"etcd-c1"}};
+  pb::ClusterStatus& cluster = *report.cluster;
+  cluster.set_controller("controller-a");
+  cluster.set_min_live_copies(5);
+  cluster.set_volume_epoch(2);
+  cluster.set_node_report_age_seconds(0.4);
+  pb::ClusterStatus::Node& node = *cluster.add_nodes();
+  node.set_name("storage-a1");
+  node.set_state("refusing");
+
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "etcd-c1 is not healthy");
+  report.unhealthy_etcd_members.clear();
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "the role of server-b1 is starting");
+  report.servers[1].set_role("replica");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "server-b1 is not attached to the writer");
+  report.servers[0].add_replicas()->set_name("server-b1");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "no active controller replies");
+  cluster.set_active_controller("controller-a");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "the state of storage-a1 is refusing");
+  node.set_state("up");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "a segment has 5 live copies");
+  cluster.set_min_live_copies(6);
+  EXPECT_EQ(report.DescribeHealthProblem(100ms), "the controller's view is not current");
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "");
+}
+
+}  // namespace
+}  // namespace hexad

@@ -1,0 +1,342 @@
+// What the engine costs in pages, redo and page reads.
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "engine/cache/layout.h"
+#include "protocol/redo_operations.h"
+#include "unit/engine/test_database.h"
+
+namespace hexad::engine {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kRow(100, 'r');
+
+class SpaceTest : public SimulatedEngineTest {
+ protected:
+  void LoadRows(TreeId target_tree, uint64_t count) {
+    for (uint64_t begin = 0; begin < count; begin += 1000) {
+      writer->Run([&](Transaction& transaction) { PutRange(transaction, target_tree, begin, begin + 1000, kRow); });
+    }
+  }
+
+  size_t MeasureRedoBytes(const std::function<void()>& body) {
+    const size_t start_bytes = storage->GetStatistics().operation_bytes;
+    body();
+    return storage->GetStatistics().operation_bytes - start_bytes;
+  }
+
+  // Appends a record that bypasses the engine, and restarts the engine so that it reads the page.
+  void CorruptPage(PageId page_id, const std::string& operations) {
+    Page page;
+    ASSERT_TRUE(writer->volume.ReadPage(page_id, writer->volume.GetDurableLsn(), page, kNoDeadline).ok());
+    RedoTransaction redo;
+    redo.AddRecord(page_id, page.version, operations);
+    writer->volume.Append(redo);
+    writer = &database->RestartWriter();
+  }
+
+  // Verifies with a cold cache while commits split, merge, free and reuse leaves, and old versions are collected.
+  absl::StatusOr<std::string> VerifyWhileSnapshotsExpire(uint64_t row_count) {
+    writer = &database->RestartWriter();
+    storage->SetReadHook([](PageId) {
+      Sleep(1ms);
+      return absl::OkStatus();
+    });
+    absl::StatusOr<std::string> summary;
+    BackgroundCall verification([&] { summary = writer->engine->CheckContents(); });
+    for (uint64_t round = 0; !verification.IsFinished(); ++round) {
+      const uint64_t begin = round * 7919 % (row_count - 500);
+      writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, begin, begin + 500); });
+      Sleep(2ms);
+      writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, begin, begin + 500, kRow + kRow); });
+      storage->CollectVersions(/*ignores_snapshots=*/true);
+    }
+    storage->SetReadHook(nullptr);
+    return summary;
+  }
+
+  size_t CountPageReads(const std::function<void()>& body) {
+    const size_t start_count = storage->GetStatistics().page_read_count;
+    body();
+    return storage->GetStatistics().page_read_count - start_count;
+  }
+};
+
+TEST_F(SpaceTest, UpdateLogsOnlyTheChangedBytes) {
+  RunTest([&] {
+    LoadRows(tree, 1000);
+    for (const std::string& value :
+         {kRow.substr(0, 90) + "xx" + kRow.substr(92), kRow.substr(0, 90) + "yyy" + kRow.substr(92)}) {
+      const auto update = [&](Transaction& transaction) { transaction.Put(tree, MakeKey(500), value); };
+      EXPECT_LE(MeasureRedoBytes([&] { writer->Run(update); }), 14);
+    }
+  });
+}
+
+TEST_F(SpaceTest, AscendingRunsMoveAlmostNoCells) {
+  RunTest([&] {
+    // The run is in the middle of the tree, like the entries of one account.
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 100000, 100030, kRow); });
+    const size_t redo_bytes = MeasureRedoBytes([&] {
+      for (uint64_t number = 0; number < 3000; ++number) {
+        writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(number), kRow); });
+      }
+    });
+    EXPECT_LE(redo_bytes / 3000, MakeKey(0).size() + kRow.size() + 10);
+  });
+}
+
+TEST_F(SpaceTest, DeletedRowsFreeTheirPagesForReuseAfterARestart) {
+  RunTest([&] {
+    LoadRows(tree, 40000);
+    const size_t page_count = storage->GetStatistics().page_count;
+    for (uint64_t begin = 0; begin < 40000; begin += 1000) {
+      writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, begin, begin + 1000); });
+    }
+    Sleep(1s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 0 entries, 1 pages"));
+    writer = &database->RestartWriter();
+    Sleep(1s);
+    LoadRows(tree, 40000);
+    EXPECT_LE(storage->GetStatistics().page_count, page_count * 21 / 20);
+  });
+}
+
+TEST_F(SpaceTest, MergeIsAbandonedIfItsRightNodeSplitsMeanwhile) {
+  RunTest([&] {
+    // Three leaves of 65 rows each. The first is then left with 25, which is not sparse.
+    writer->Run([&](Transaction& transaction) {
+      for (uint64_t row = 0; row < 195; ++row) transaction.Put(tree, MakeKey(row * 1000), kRow);
+    });
+    const auto erase_rows = [&](Transaction& transaction, uint64_t begin, uint64_t end) {
+      for (uint64_t row = begin; row < end; ++row) transaction.Erase(tree, MakeKey(row * 1000));
+    };
+    writer->Run([&](Transaction& transaction) { erase_rows(transaction, 0, 40); });
+    writer = &database->RestartWriter();
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(129000), kRow); });
+    Sleep(1s);
+
+    // The second leaf becomes sparse, and its merge waits for the first to load.
+    bool is_first_read = true;
+    storage->SetReadHook([&](PageId) {
+      if (std::exchange(is_first_read, false)) Sleep(1s);
+      return absl::OkStatus();
+    });
+    writer->Run([&](Transaction& transaction) { erase_rows(transaction, 65, 129); });
+    Sleep(100ms);
+    ASSERT_FALSE(is_first_read);
+    // The page keeps only its last rows, and new pages come between it and the first leaf.
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, 66000, 66261, kRow); });
+    Sleep(2s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 352 entries"));
+  });
+}
+
+TEST_F(SpaceTest, FreeingADroppedTreeResumesAfterACrash) {
+  RunTest([&] {
+    const TreeId dropped_tree = writer->CreateTree();
+    LoadRows(dropped_tree, 60000);
+    writer->Run([&](Transaction& transaction) { transaction.Put(dropped_tree, "large", std::string(100000, 'v')); });
+    const auto uncommitted = writer->Begin();
+    uncommitted->CreateTree();
+    storage->SetReadHook([](PageId) {
+      Sleep(10ms);
+      return absl::OkStatus();
+    });
+    writer->Run([&](Transaction& transaction) { transaction.DropTree(dropped_tree); });
+    Sleep(50ms);
+    EXPECT_EQ(simulator.GetProbeCount("engine.dropped_tree_freed"), 0);
+    writer = &database->RestartWriter();
+    Sleep(10s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("1 trees, 0 entries, 1 pages, 0 dropped trees"));
+  });
+}
+
+TEST_F(SpaceTest, LargestValuesRoundTripAndFreeTheirPages) {
+  options.cache_bytes = size_t{16} << 20;
+  RunTest([&] {
+    simulation::Random random(1);
+    // Around the limits of a leaf, of one page, and of a page list that fits in the leaf.
+    for (const size_t size : {4068, 4069, 4070, 8160, 8161, 160 * 8160, 160 * 8160 + 1, 5 << 20}) {
+      std::string value(size, '\0');
+      for (char& byte : value) byte = static_cast<char>(random.DrawBits());
+      writer->Run([&](Transaction& transaction) { transaction.Put(tree, "key", value); });
+      writer = &database->RestartWriter();
+      EXPECT_TRUE(GetValue(*writer->Begin(), tree, "key") == value) << size;
+      EXPECT_TRUE(LockValue(*writer->Begin(), tree, "key") == value) << size;
+    }
+    writer = &database->RestartWriter();
+    writer->Run([&](Transaction& transaction) { transaction.Erase(tree, "key"); });
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr(" 1 pages"));
+  });
+}
+
+TEST_F(SpaceTest, FullVolumeRefusesGrowthButNotUpdates) {
+  RunTest([&] {
+    storage->SetMaxSegmentCount(0);
+    EXPECT_EQ(GetSqlState([&] { LoadRows(tree, 1000000); }), "53100");
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(0), "updated"); });
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree) % 1000, 0);
+    storage->SetMaxSegmentCount(UINT32_MAX);
+    LoadRows(writer->CreateTree(), 10000);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("2 trees"));
+  });
+}
+
+TEST_F(SpaceTest, ScanKeepsTheWorkingSetAndReadsEachPageOnce) {
+  RunTest([&] {
+    const TreeId large_tree = writer->CreateTree();
+    LoadRows(large_tree, 100000);
+    LoadRows(tree, 10000);
+    const auto read_working_set = [&] {
+      const auto reader = writer->Begin();
+      for (uint64_t number = 0; number < 10000; number += 20) GetValue(*reader, tree, MakeKey(number));
+    };
+    writer = &database->RestartWriter();
+    read_working_set();
+    const size_t page_count = storage->GetStatistics().page_count;
+    EXPECT_LE(CountPageReads([&] { CountEntries(*writer->Begin(), large_tree); }), page_count);
+    EXPECT_EQ(CountPageReads(read_working_set), 0);
+  });
+}
+
+TEST_F(SpaceTest, UndurablePagesStayCached) {
+  RunTest([&] {
+    LoadRows(tree, 100000);
+    storage->SetDurabilityPaused(true);
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(0), "undurable"); });
+    const auto reader = writer->Begin();
+    for (uint64_t number = 100; number < 100000; number += 20) GetValue(*reader, tree, MakeKey(number));
+    EXPECT_EQ(LockValue(*reader, tree, MakeKey(0)), "undurable");
+  });
+}
+
+TEST_F(SpaceTest, CommitOfMorePagesThanTheCacheHoldsIsRefused) {
+  RunTest([&] {
+    LoadRows(tree, 100000);
+    const auto update_scattered_rows = [&](uint64_t step) {
+      writer->Run([&](Transaction& transaction) {
+        for (uint64_t number = 0; number < 100000; number += step) transaction.Put(tree, MakeKey(number), "new");
+      });
+    };
+    EXPECT_EQ(GetSqlState([&] { update_scattered_rows(100); }), "54000");
+    EXPECT_EQ(GetValue(*writer->Begin(), tree, MakeKey(0)), kRow);
+    EXPECT_EQ(GetSqlState([&] { update_scattered_rows(400); }), "00000");
+  });
+}
+
+TEST_F(SpaceTest, VerificationOutlastsItsSnapshotAndStillFindsALeakedPage) {
+  constexpr uint64_t kRowCount = 60'000;
+  RunTest([&] {
+    LoadRows(tree, kRowCount);
+    const absl::StatusOr<std::string> summary = VerifyWhileSnapshotsExpire(kRowCount);
+    ASSERT_TRUE(summary.ok()) << summary.status();
+    EXPECT_THAT(*summary, HasSubstr("at several snapshots"));
+
+    const PageGroup unused_group{.segment = writer->volume.GetSegmentCount() - 1};
+    std::string operations;
+    AppendWriteBytes(operations, kRawDataOffset + GetBitmapByteIndex(248), "\x01");
+    CorruptPage(unused_group.GetBitmapPage(), operations);
+    EXPECT_THAT(
+        VerifyWhileSnapshotsExpire(kRowCount).status().ToString(),
+        HasSubstr(fmt::format("page 248 of segment {} is marked allocated, but unreachable", unused_group.segment)));
+  });
+}
+
+TEST_F(SpaceTest, VerificationThatCannotProgressNamesTheRemedy) {
+  RunTest([&] {
+    LoadRows(tree, 1000);
+    writer = &database->RestartWriter();
+    storage->SetReadHook([](PageId) { return absl::OutOfRangeError("the version was collected"); });
+    const absl::Status status = writer->engine->CheckContents().status();
+    EXPECT_TRUE(absl::IsUnavailable(status));
+    EXPECT_THAT(status.ToString(), HasSubstr("raise max_snapshot_age"));
+    storage->SetReadHook(nullptr);
+  });
+}
+
+TEST_F(SpaceTest, VerificationFindsALeakedPageAndMisorderedKeys) {
+  RunTest([&] {
+    std::string operations;
+    AppendWriteBytes(operations, kRawDataOffset + GetBitmapByteIndex(200), "\x01");
+    CorruptPage(PageGroup().GetBitmapPage(), operations);
+    EXPECT_THAT(writer->engine->CheckContents().status().ToString(),
+                HasSubstr("page 200 of segment 0 is marked allocated, but unreachable"));
+
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, kCatalogTree, 0, 2, ""); });
+    operations.clear();
+    AppendSpliceCell(operations, 0, 1, 1, "9");
+    CorruptPage(kCatalogRootPage, operations);
+    EXPECT_THAT(writer->engine->CheckContents().status().ToString(), HasSubstr("has keys out of order"));
+  });
+}
+
+// The transactions need more pages than the cache has, and each read takes long enough for others to be evicted.
+TEST_F(SpaceTest, ConcurrentTransactionsReadTheirAnnouncedPagesOnce) {
+  constexpr uint64_t kTransactionCount = 100;
+  constexpr uint64_t kKeysPerTransaction = 10;
+  constexpr uint64_t kKeyDistance = 100;
+  RunTest([&] {
+    LoadRows(tree, kTransactionCount * kKeysPerTransaction * kKeyDistance);
+    writer = &database->RestartWriter();
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(1), kRow); });
+    LockValue(*writer->Begin(), tree, MakeKey(1));
+    storage->SetReadHook([](PageId) {
+      Sleep(10ms);
+      return absl::OkStatus();
+    });
+    const auto update_rows = [&](uint64_t first_number) {
+      std::vector<std::string> keys;
+      keys.reserve(kKeysPerTransaction);
+      for (uint64_t index = 0; index < kKeysPerTransaction; ++index) {
+        keys.push_back(MakeKey((first_number + index) * kKeyDistance));
+      }
+      writer->Run([&](Transaction& transaction) {
+        for (const std::string& key : keys) transaction.PrefetchForUpdate(tree, key);
+        for (const std::string& key : keys) transaction.Put(tree, key, *LockValue(transaction, tree, key));
+      });
+    };
+    const size_t read_count = CountPageReads([&] {
+      std::list<BackgroundCall> calls;
+      for (uint64_t index = 0; index < kTransactionCount; ++index) {
+        calls.emplace_back([&, index] { update_rows(index * kKeysPerTransaction); });
+      }
+      for (BackgroundCall& call : calls) EXPECT_EQ(call.WaitForSqlState(), "00000");
+    });
+    EXPECT_LT(read_count, kTransactionCount * kKeysPerTransaction * 21 / 20);
+    EXPECT_GT(simulator.GetProbeCount("engine.prefetch_waits"), 0);
+  });
+}
+
+TEST_F(SpaceTest, LargeCommitsTakeTurnsAndSurviveARefusal) {
+  constexpr uint64_t kRowCount = 30'000;
+  constexpr uint64_t kKeyDistance = 50;
+  options.cache_bytes = size_t{32} << 20;
+  RunTest([&] {
+    LoadRows(tree, kRowCount);
+    const auto insert_rows = [&](const std::string& suffix) {
+      writer->Run([&](Transaction& transaction) {
+        for (uint64_t number = 0; number < kRowCount; number += kKeyDistance) {
+          transaction.Insert(tree, MakeKey(number) + suffix, std::string(500, 'r'));
+        }
+      });
+    };
+    storage->SetWritesRefused(true);
+    EXPECT_EQ(GetSqlState([&] { insert_rows("refused"); }), "57P03");
+    storage->SetWritesRefused(false);
+
+    std::list<BackgroundCall> calls;
+    for (const char* suffix : {"a", "b", "c"}) calls.emplace_back([&, suffix] { insert_rows(suffix); });
+    for (BackgroundCall& call : calls) EXPECT_EQ(call.WaitForSqlState(), "00000");
+    // Each commit makes at least one attempt.
+    EXPECT_GE(simulator.GetProbeCount("engine.large_commit"), 4);
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree), kRowCount + 3 * kRowCount / kKeyDistance);
+    EXPECT_FALSE(writer->VerifyContents().empty());
+  });
+}
+
+}  // namespace
+}  // namespace hexad::engine

@@ -1,0 +1,303 @@
+// What nodes do for each other: holes, merges, transfers, log-only copies and page repair.
+#include <gmock/gmock.h>
+
+#include "storage/repair/peer_directory.h"
+#include "unit/storage/test_cluster.h"
+
+namespace hexad::storage {
+namespace {
+
+using simulation::WaitUntil;
+
+const NodeList kOtherVoters = {1, 2, 3, 4, 5};
+
+class GossipTest : public testing::Test, protected TestCluster {
+ protected:
+  uint64_t GetProbeCount(std::string_view name) { return GetSimulator().GetProbeCount(name); }
+
+  // Commits until the nodes no longer have the log from before the call.
+  void CommitBeyondRetainedLog(const NodeList& nodes) {
+    CommitChunks(nodes, 300);
+    Sleep(2 * GetOptions().max_redo_age);
+  }
+};
+
+TEST_F(GossipTest, FillsAHoleAsSoonAsItIsSeen) {
+  GetOptions().gossip_period = 1h;
+  RunTest([&] {
+    CommitChunks(kOtherVoters, 5);
+    SendChunks({0}, GetModel().CreateChunk(5, kPageCount));
+    EXPECT_TRUE(WaitUntilLevel(0, 100ms));
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(GossipTest, ThrottlesALongHoleOnlyWhileVdlAdvances) {
+  GetOptions().gossip_period = 1h;
+  GetOptions().retained_wal_bytes = 16 << 20;
+  RunTest([&] {
+    for (const bool is_committing : {false, true}) {
+      CommitChunks(kOtherVoters, 100);
+      // Node 0 learns the VDL from this frame, and the hole from the next.
+      SendChunks({0}, "");
+      if (!is_committing) Sleep(2 * GetOptions().maintenance_period);
+      SendChunks(kVoters, GetModel().CreateChunk(5, kPageCount));
+      ASSERT_TRUE(WaitUntilLevel(0));
+      EXPECT_EQ(GetProbeCount("storage.catch_up_throttled") > 0, is_committing);
+      EXPECT_TRUE(HasPages(0));
+    }
+  });
+}
+
+TEST_F(GossipTest, FindsAMissingTailWithNoWriter) {
+  RunTest([&] {
+    CommitChunks({1, 2, 3, 4}, 5);
+    for (const size_t node : {0, 5}) {
+      EXPECT_TRUE(WaitUntilLevel(node));
+      EXPECT_TRUE(HasPages(node));
+    }
+  });
+}
+
+TEST_F(GossipTest, GossipsAChunkAboveVdlOnRequest) {
+  GetOptions().gossip_period = 1h;
+  RunTest([&] {
+    SendChunks({3}, GetModel().CreateChunk(5, kPageCount));
+    ASSERT_TRUE(WaitUntilLevel(3));
+    pb::NodeStatusRequest request;
+    request.add_gossip_segments(0);
+    ASSERT_TRUE(Call<pb::NodeStatus>(0, request).ok());
+    EXPECT_TRUE(WaitUntilLevel(0, 100ms));
+  });
+}
+
+TEST_F(GossipTest, CutTailOfAnIsolatedNodeDoesNotSpread) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    const LogModel kept = GetModel();
+    SendChunks({0}, GetModel().CreateChunk(50, kPageCount));
+    ASSERT_TRUE(WaitUntilLevel(0));
+    GetSimulator().IsolateMachine(GetMachine(0));
+    RaiseEpoch();
+    PublishCut(kept);
+    SendChunks(kOtherVoters, "");
+    Sleep(50ms);
+    GetSimulator().ReconnectMachine(GetMachine(0));
+    Sleep(10s);
+    for (const size_t node : kVoters) EXPECT_EQ(GetCopyStatus(node).scl(), kept.GetTail().GetValue());
+    CommitChunks(kVoters, 3);
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(GossipTest, RolledBackCopyIsUnmergedUntilThreePeersAnswer) {
+  RunTest([&] {
+    const auto snapshot = GetMachine(0).GetDisk().TakeSnapshot();
+    CommitChunks({0, 1, 2, 3}, 3);
+    for (const size_t node : {0, 1, 2, 3}) GetMachine(node).CutPower();
+    GetMachine(0).GetDisk().RestoreSnapshot(snapshot);
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    Sleep(5s);
+    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNMERGED);
+
+    // A clean shutdown must not turn an unmerged copy into a merged one.
+    ShutDownNode(0);
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNMERGED);
+
+    ASSERT_EQ(RestartNode(1), absl::OkStatus());
+    EXPECT_TRUE(WaitUntilLevel(0));
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(GossipTest, CleanShutdownNeedsNoMerge) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    for (const size_t node : kVoters) ShutDownNode(node);
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_READY);
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNMERGED);
+  });
+}
+
+TEST_F(GossipTest, ColdStartBecomesReadyWithinASecond) {
+  RunTest([&] {
+    CommitChunks({0, 1, 2, 3}, 10);
+    for (const size_t node : kVoters) GetMachine(node).Kill();
+    const TimePoint start_time = GetTime();
+    for (const size_t node : kVoters) ASSERT_EQ(RestartNode(node), absl::OkStatus());
+    for (const size_t node : kVoters) EXPECT_TRUE(WaitUntilLevel(node));
+    EXPECT_LT(GetTime() - start_time, 1s);
+  });
+}
+
+TEST_F(GossipTest, CopyBehindTheRetainedLogCatchesUpUnderLoad) {
+  RunTest([&] {
+    CommitChunks(kVoters, 50);
+    Sleep(2 * GetOptions().max_redo_age);
+    const uint64_t acknowledged_scl = GetCopyStatus(0).scl();
+    GetMachine(0).Pause();
+    CommitBeyondRetainedLog(kOtherVoters);
+    GetMachine(0).GetDisk().GetOptions().access_latency = {5ms, 10ms};
+    GetMachine(0).Resume();
+
+    bool is_level = false;
+    for (int count = 0; count < 500 && !is_level; ++count) {
+      const Lsn old_tail = GetModel().GetTail();
+      const std::string chunk = LogModel(GetModel()).CreateChunk(20, kPageCount);
+      CommitChunks(kOtherVoters, 1, 20);
+      SendChunks({0}, chunk);
+      const pb::CopyStatus status = GetCopyStatus(0);
+      ASSERT_EQ(status.state(), pb::COPY_READY);
+      ASSERT_GE(status.scl(), acknowledged_scl);
+      is_level = status.scl() >= old_tail.GetValue();
+    }
+    EXPECT_TRUE(is_level);
+    EXPECT_GT(GetProbeCount("storage.incremental_transfer"), 0);
+    ASSERT_TRUE(WaitUntilLevel(0));
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(GossipTest, LearnerFillsFromThreeCopiesAndIsDeletedWhenRemoved) {
+  RunTest([&] {
+    CommitBeyondRetainedLog(kVoters);
+    CommitChunks(kVoters, 3);
+    for (const size_t node : {0, 4, 5}) GetMachine(node).CutPower();
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    EXPECT_EQ(GetCopyStatus(kSpareNode).state(), pb::COPY_FILLING);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    EXPECT_EQ(GetProbeCount("storage.full_transfer"), 1);
+    EXPECT_TRUE(HasPages(kSpareNode));
+
+    RemoveLearners();
+    EXPECT_EQ(GetNodeStatus(kSpareNode).copies_size(), 0);
+    EXPECT_TRUE(WaitUntil([&] { return ListFiles(kSpareNode, "pages-").empty(); }, 1s));
+  });
+}
+
+TEST_F(GossipTest, TransferSurvivesTheLossOfASourceAndOfTheLearner) {
+  RunTest([&] {
+    CommitBeyondRetainedLog(kVoters);
+    GetMachine(kSpareNode).GetDisk().GetOptions().access_latency = {5ms, 10ms};
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    const auto is_transferring = [&] { return !GetNodeStatus(kSpareNode).transfers().empty(); };
+    ASSERT_TRUE(WaitUntil(is_transferring, 1s, 100us));
+    GetMachine(kSpareNode).CutPower();
+    GetMachine(1).GetDisk().GetOptions().access_latency = {1s, 1s};
+    ASSERT_EQ(RestartNode(kSpareNode), absl::OkStatus());
+    ASSERT_TRUE(WaitUntil(is_transferring, 1s, 100us));
+    GetMachine(1).CutPower();
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    EXPECT_EQ(GetProbeCount("storage.transfer_abandoned"), 0);
+    EXPECT_TRUE(HasPages(kSpareNode));
+  });
+}
+
+TEST_F(GossipTest, LearnerTransfersPagesIfTheOnlyPeerWithTheLogCannotReadIt) {
+  // The node goes on offering its log, as it would if its link were too slow for chunks.
+  GetOptions().disk_stall_timeout = 2h;
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    GetMachine(0).GetDisk().Stall(1h);
+    CommitBeyondRetainedLog(kOtherVoters);
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode, 20s));
+    EXPECT_TRUE(HasPages(kSpareNode));
+  });
+}
+
+TEST_F(GossipTest, LogOnlyCopyKeepsChunksUntilFourFullCopiesHaveThem) {
+  RunTest([&] {
+    CommitBeyondRetainedLog(kVoters);
+    for (const size_t node : {4, 5}) GetMachine(node).Kill();
+    AddLearner(kSpareNode, /*is_log_only=*/true);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    EXPECT_FALSE(HasPages(kSpareNode));
+
+    pb::ReadTailRequest request;
+    request.set_epoch(GetVolumeEpoch().epoch());
+    pb::ReadTailRequest::Range& range = *request.add_ranges();
+    range.set_copy_id(GetCopyStatus(kSpareNode).copy_id());
+    range.set_after_lsn(GetModel().GetTail().GetValue());
+    GetMachine(0).Pause();
+    CommitBeyondRetainedLog({1, 2, 3, kSpareNode});
+    ASSERT_EQ(RestartNode(kSpareNode), absl::OkStatus());
+    range.set_last_lsn(GetModel().GetTail().GetValue());
+    EXPECT_NE(Call<pb::ReadTailReply>(kSpareNode, request).value().chunks(), "");
+
+    GetMachine(0).Resume();
+    EXPECT_TRUE(
+        WaitUntil([&] { return absl::IsOutOfRange(Call<pb::ReadTailReply>(kSpareNode, request).status()); }, 10s));
+    EXPECT_TRUE(HasPages(0));
+    EXPECT_TRUE(ListFiles(kSpareNode, "pages-").empty());
+  });
+}
+
+TEST_F(GossipTest, LogOnlyCopyWithOutdatedMembershipKeepsChunks) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    AddLearner(kSpareNode, /*is_log_only=*/true);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    pb::CompareCopiesRequest request;
+    *request.add_copies() = CreateCopyReference(0, GetCopyStatus(kSpareNode).copy_id());
+    const auto fetch_description = [&] { return Call<pb::CompareCopiesReply>(kSpareNode, request).value().copies(0); };
+
+    // For all that the copy knows, the new membership replaces one of the full copies that it would count.
+    GetSimulator().GetKeyValueStore().BlockHost(GetMachine(kSpareNode));
+    RaiseMembershipEpoch();
+    const uint64_t old_tail = GetModel().GetTail().GetValue();
+    CommitChunks(kVoters, 3);
+    Sleep(20s);
+    EXPECT_EQ(fetch_description().status().scl(), GetModel().GetTail().GetValue());
+    EXPECT_LE(fetch_description().base_lsn(), old_tail);
+
+    GetSimulator().GetKeyValueStore().UnblockHost(GetMachine(kSpareNode));
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    EXPECT_TRUE(WaitUntil([&] { return fetch_description().base_lsn() == GetModel().GetTail().GetValue(); }, 5s));
+  });
+}
+
+TEST_F(GossipTest, ReadOfACorruptPageFailsUntilAPeerRepairsIt) {
+  RunTest([&] {
+    CommitChunks(kVoters, 10);
+    Sleep(2 * GetOptions().max_redo_age);
+    GetMachine(0).GetDisk().CorruptByte(ListFiles(0, "pages-").back(), 100);
+    EXPECT_THAT(HasPages(0).message(), testing::HasSubstr("is damaged"));
+    EXPECT_TRUE(WaitUntil([&] { return static_cast<bool>(HasPages(0)); }, 2s));
+  });
+}
+
+TEST_F(GossipTest, ScrubberRepairsAPageThatNobodyReads) {
+  RunTest([&] {
+    CommitChunks(kVoters, 10);
+    Sleep(2 * GetOptions().max_redo_age);
+    GetMachine(0).GetDisk().CorruptByte(ListFiles(0, "pages-").back(), 100);
+    EXPECT_TRUE(WaitUntil([&] { return GetProbeCount("storage.page_repaired") == 1; }, 60s));
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST(MembershipSnapshotTest, OnlyNewerSnapshotForThisNodeDeletesCopy) {
+  TestCluster cluster;
+  cluster.RunTest([&] {
+    const int64_t revision = cluster.GetNodeStatus(0).revision();
+    const auto send_empty_snapshot = [&](const std::string& node, int64_t snapshot_revision) {
+      pb::NodeSnapshot snapshot;
+      snapshot.set_node(node);
+      snapshot.set_revision(snapshot_revision);
+      *snapshot.mutable_volume() = cluster.GetVolume();
+      pb::NodeStatusRequest request;
+      request.set_snapshot(snapshot.SerializeAsString());
+      return cluster.Call<pb::NodeStatus>(0, request).value().copies_size();
+    };
+    EXPECT_EQ(send_empty_snapshot(cluster.GetMachine(0).name, revision), 1);
+    EXPECT_EQ(send_empty_snapshot(cluster.GetMachine(1).name, revision + 1), 1);
+    EXPECT_EQ(send_empty_snapshot(cluster.GetMachine(0).name, revision + 1), 0);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::storage

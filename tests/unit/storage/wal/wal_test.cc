@@ -1,0 +1,187 @@
+#include "storage/wal/wal.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/simulator.h"
+#include "simulation/small_storage_options.h"
+
+namespace hexad::storage {
+namespace {
+
+using Payloads = std::vector<std::string>;
+
+class WalTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kIncarnation = 7;
+
+  WalTest() {
+    machine_.Start();
+    simulator_.RunFiber(machine_, [&](Environment& environment) { Wal::Create(environment, options_); });
+  }
+
+  // Recovers the WAL in a new process, which then runs `body`.
+  absl::StatusOr<Payloads> RunProcess(const std::function<void(Wal&)>& body = [](Wal&) {}) {
+    Payloads payloads;
+    absl::Status status;
+    machine_.Restart();
+    simulator_.RunFiber(machine_, [&](Environment& environment) {
+      Wal& wal =
+          wals_.emplace_back(environment, options_, kIncarnation, file_removers_.emplace_back(environment, options_));
+      status = wal.Recover(first_file_, [&](const WalEntry& entry) {
+        payloads.emplace_back(entry.payload);
+        return absl::OkStatus();
+      });
+      if (!status.ok()) return;
+      wal.Start([] {});
+      body(wal);
+    });
+    return status.ok() ? absl::StatusOr<Payloads>(payloads) : status;
+  }
+
+  WalPosition CommitEntry(Wal& wal, size_t size = 5000) {
+    committed_.emplace_back(size, static_cast<char>('a' + committed_.size() % 26));
+    const WalPosition position = wal.Append(WalEntryType::kChunk, committed_.back());
+    wal.WaitUntilDurable(wal.GetAppendPosition());
+    return position;
+  }
+
+  std::vector<WalPosition> CommitEntries(size_t count) {
+    std::vector<WalPosition> positions;
+    const auto commit_entries = [&](Wal& wal) {
+      while (positions.size() < count) positions.push_back(CommitEntry(wal));
+    };
+    EXPECT_TRUE(RunProcess(commit_entries).ok());
+    machine_.CutPower();
+    return positions;
+  }
+
+  void CorruptByte(WalPosition position) {
+    machine_.GetDisk().CorruptByte(GetWalFileName(GetWalFile(position)), GetWalOffset(position));
+  }
+
+  StorageOptions options_ = CreateSmallStorageOptions();
+  // These outlive the simulator, because a WAL's fibers never end.
+  std::deque<FileRemover> file_removers_;
+  std::deque<Wal> wals_;
+  simulation::Simulator simulator_;
+  simulation::Machine& machine_ = simulator_.AddMachine("node");
+  WalFileNumber first_file_ = kFirstWalFile;
+  Payloads committed_;
+};
+
+TEST_F(WalTest, ReplaysEveryCommittedEntryAcrossFiles) {
+  EXPECT_GT(GetWalFile(CommitEntries(40).back()), kFirstWalFile + 1);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, ZeroFillsTheNextFileWhileIdle) {
+  ASSERT_TRUE(RunProcess([](Wal&) { Sleep(1s); }).ok());
+  EXPECT_EQ(machine_.GetDisk().GetUsedBytes(), 2 * options_.min_wal_file_bytes);
+}
+
+TEST_F(WalTest, RollsToFilesThatAreNotZeroFilledWhenItOutgrowsTheFillRate) {
+  options_.wal_fill_bytes_per_second = 1;
+  EXPECT_GT(GetWalFile(CommitEntries(40).back()), kFirstWalFile + 1);
+  EXPECT_GT(simulator_.GetProbeCount("storage.wal_fill_abandoned"), 0);
+  EXPECT_LE(machine_.GetDisk().GetUsedBytes(), 40 * 2 * kDiskBlockBytes + options_.min_wal_file_bytes);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+// A power loss can undo the removal of a released file, and keep part of its truncation.
+TEST_F(WalTest, RecyclesAReleasedFileThatWasTruncated) {
+  first_file_ = GetWalFile(CommitEntries(40).back());
+  machine_.Restart();
+  simulator_.RunFiber(machine_, [&](Environment& environment) {
+    for (WalFileNumber number = kFirstWalFile; number < first_file_; ++number) {
+      const uint64_t size = (number - kFirstWalFile) % 3 * options_.truncation_step_bytes;
+      ASSERT_TRUE(OpenDirectFile(environment, GetWalFileName(number))->Resize(size).ok());
+    }
+  });
+  committed_ = RunProcess().value();
+  CommitEntries(40);
+  EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, CommitsConcurrentEntriesInOneWrite) {
+  const auto body = [&](Wal& wal) {
+    RunConcurrently(20, 20, [&](size_t) { CommitEntry(wal, 10); });
+    EXPECT_LE(wal.GetSyncCount(), 2);
+  };
+  EXPECT_TRUE(RunProcess(body).ok());
+}
+
+TEST_F(WalTest, ReadsBufferedAndDurableEntries) {
+  const auto body = [&](Wal& wal) {
+    const WalExtent durable{CommitEntry(wal), committed_[0].size()};
+    const WalExtent buffered{wal.Append(WalEntryType::kChunk, "buffered"), 8};
+    EXPECT_THAT(wal.Read({{buffered, durable}}), testing::ElementsAre("buffered", committed_[0]));
+  };
+  EXPECT_TRUE(RunProcess(body).ok());
+}
+
+TEST_F(WalTest, DropsADamagedLastGroupAndContinuesThere) {
+  CorruptByte(CommitEntries(10).back() + 4500);
+  committed_.pop_back();
+  const Payloads intact = committed_;
+  EXPECT_EQ(RunProcess([&](Wal& wal) { CommitEntry(wal, 10); }).value(), intact);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, ReportsDamageToAnyOtherGroup) {
+  std::vector<WalPosition> positions = CommitEntries(12);
+  positions.pop_back();
+  for (const WalPosition position : positions) {
+    for (const WalPosition damaged_position : {RoundDownToBlock(position) + 8, position + 4500}) {
+      CorruptByte(damaged_position);
+      EXPECT_EQ(RunProcess().status().code(), absl::StatusCode::kDataLoss);
+      CorruptByte(damaged_position);
+    }
+  }
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, ReportsAMissingFile) {
+  CommitEntries(40);
+  const auto snapshot = machine_.GetDisk().TakeSnapshot();
+  for (const WalFileNumber file : {kFirstWalFile, kFirstWalFile + 1}) {
+    auto incomplete = snapshot;
+    incomplete.erase(GetWalFileName(file));
+    machine_.CutPower();
+    machine_.GetDisk().RestoreSnapshot(incomplete);
+    EXPECT_EQ(RunProcess().status().code(), absl::StatusCode::kDataLoss);
+  }
+}
+
+TEST_F(WalTest, NeverReplaysARecycledFilesOldContents) {
+  options_.retained_wal_bytes = 0;
+  const auto body = [&](Wal& wal) {
+    for (int count = 0; count < 101; ++count) {
+      const WalFileNumber file = GetWalFile(CommitEntry(wal));
+      if (std::exchange(first_file_, file) != file) committed_.erase(committed_.begin(), committed_.end() - 1);
+      wal.ReleaseFiles(file);
+    }
+  };
+  ASSERT_TRUE(RunProcess(body).ok());
+  EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, WhatRecoveryReplayedSurvivesAPowerLoss) {
+  for (int round = 0; round < 200; ++round) {
+    const auto start_write = [&](Wal& wal) {
+      wal.Append(WalEntryType::kChunk, std::string(9000, static_cast<char>(round)));
+      Sleep(round * 5us);
+    };
+    ASSERT_EQ(RunProcess(start_write).value(), committed_);
+    round % 2 == 0 ? machine_.Kill() : machine_.CutPower();
+    const Payloads replayed = RunProcess().value();
+    ASSERT_GE(replayed.size(), committed_.size());
+    committed_ = replayed;
+    machine_.CutPower();
+  }
+  EXPECT_THAT(committed_.size(), testing::AllOf(testing::Gt(0), testing::Lt(200)));
+}
+
+}  // namespace
+}  // namespace hexad::storage

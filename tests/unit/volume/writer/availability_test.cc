@@ -1,0 +1,63 @@
+#include "volume/writer/availability.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/volume/test_routes.h"
+
+namespace hexad::volume {
+namespace {
+
+constexpr TimePoint kExtendedSilenceStart{100s};
+constexpr TimePoint kRecently{110s};
+constexpr TimePoint kRefused = TimePoint::min();
+
+class AvailabilityTest : public testing::Test, protected TestRoutes {
+ protected:
+  Availability Evaluate(std::initializer_list<int> voters) {
+    const RoutePointer route = MakeRoute(0, 1, voters);
+    const MemberSet unusable_members = 0;
+    return EvaluateAvailability({&route, 1}, {&unusable_members, 1}, health_, kExtendedSilenceStart);
+  }
+
+  bool AcceptsWritesWithLogOnlyVoters() { return Evaluate({0, 1, 2, 3, 4, 5, 6, 7, 8, 9}).blocked_segments.empty(); }
+
+  std::vector<NodeHealth> health_{kNodeCount};
+};
+
+TEST_F(AvailabilityTest, RefusesBelowFourCopiesAndNamesTheNodes) {
+  health_[8].silent_since = health_[9].silent_since = kRecently;
+  EXPECT_EQ(Evaluate(kSixCopies).DescribeRefusal(), "");
+  health_[4].incarnation = 2;
+  EXPECT_THAT(Evaluate(kSixCopies).DescribeRefusal(), testing::HasSubstr("node4, node8, node9"));
+  EXPECT_FALSE(Evaluate(kSixCopies).is_isolated);
+  health_[5].silent_since = kRefused;
+  EXPECT_TRUE(Evaluate(kSixCopies).is_isolated);
+}
+
+TEST_F(AvailabilityTest, LogOnlyVotersHideAStallButNotADeadNode) {
+  health_[8].silent_since = health_[9].silent_since = kRecently;
+  health_[4].silent_since = kRecently;
+  EXPECT_TRUE(AcceptsWritesWithLogOnlyVoters());
+  health_[4].silent_since = kExtendedSilenceStart - 1s;
+  EXPECT_FALSE(AcceptsWritesWithLogOnlyVoters());
+  health_[4].silent_since = kRefused;
+  EXPECT_FALSE(AcceptsWritesWithLogOnlyVoters());
+}
+
+TEST_F(AvailabilityTest, RefusesWhileFewerThanTwoFullCopiesAnswer) {
+  for (const size_t node : {0, 4, 8, 9}) health_[node].silent_since = kRecently;
+  EXPECT_TRUE(AcceptsWritesWithLogOnlyVoters());
+  health_[1].silent_since = kRecently;
+  EXPECT_FALSE(AcceptsWritesWithLogOnlyVoters());
+}
+
+TEST_F(AvailabilityTest, SilentLogOnlyVotersDoNotExtendTheSilenceTimeout) {
+  // Site a is silent and node 4 is dead, so three full copies answer.
+  for (const size_t node : {0, 1, 2, 3}) health_[node].silent_since = kRecently;
+  EXPECT_TRUE(AcceptsWritesWithLogOnlyVoters());
+  health_[4].silent_since = kRefused;
+  EXPECT_FALSE(AcceptsWritesWithLogOnlyVoters());
+}
+
+}  // namespace
+}  // namespace hexad::volume

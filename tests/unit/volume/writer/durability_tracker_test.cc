@@ -1,0 +1,96 @@
+#include "volume/writer/durability_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/volume/test_routes.h"
+
+namespace hexad::volume {
+namespace {
+
+class DurabilityTrackerTest : public testing::Test, protected TestRoutes {
+ protected:
+  DurabilityTrackerTest() {
+    tracker_.SetRoute(MakeRoute(0, 1, kSixCopies));
+    tracker_.SetRoute(MakeRoute(1, 1, kSixCopies));
+  }
+
+  // The chunk's bytes are the digit of `counter`.
+  void AddBatch(uint64_t counter, SegmentId segment) {
+    tracker_.AddBatch(std::make_shared<Batch>(
+        Batch{.end = Lsn(2, counter), .encoded_chunks = std::to_string(counter), .chunks = {{segment, 0, 1}}}));
+  }
+
+  void Acknowledge(std::initializer_list<int> nodes, SegmentId segment, uint64_t counter, uint32_t membership_epoch = 1,
+                   pb::CopyState state = pb::COPY_READY) {
+    for (const int node : nodes) {
+      pb::CopyStatus status;
+      status.set_segment(segment);
+      status.set_copy_id(node + 1);
+      status.set_membership_epoch(membership_epoch);
+      status.set_scl(Lsn(2, counter).GetValue());
+      status.set_state(state);
+      tracker_.RecordStatus(GetNode(node), status);
+    }
+  }
+
+  uint64_t GetCompleteCounter() {
+    while (const BatchPointer batch = tracker_.TakeCompleteBatch()) complete_counter_ = batch->end.GetCounter();
+    return complete_counter_;
+  }
+
+  DurabilityTracker tracker_;
+  uint64_t complete_counter_ = 0;
+};
+
+TEST_F(DurabilityTrackerTest, CompletesBatchesInOrderOnTheFourthCopy) {
+  AddBatch(1, 0);
+  AddBatch(2, 1);
+  Acknowledge(kSixCopies, 1, 2);
+  Acknowledge({0, 1, 4, 4}, 0, 1);
+  EXPECT_EQ(GetCompleteCounter(), 0);
+  Acknowledge({9}, 0, 1);
+  EXPECT_EQ(GetCompleteCounter(), 2);
+}
+
+TEST_F(DurabilityTrackerTest, IgnoresNonMembersAndCopiesWithUnknownScl) {
+  AddBatch(1, 0);
+  Acknowledge({0, 1, 4, 10}, 0, 1);
+  Acknowledge({5}, 0, 1, 1, pb::COPY_FILLING);
+  Acknowledge({8}, 0, 1, 1, pb::COPY_FAILED);
+  EXPECT_EQ(GetCompleteCounter(), 0);
+}
+
+TEST_F(DurabilityTrackerTest, CountsANewerMembershipsAcknowledgementOnlyUnderThatMembership) {
+  AddBatch(1, 0);
+  Acknowledge({0, 1, 4}, 0, 1);
+  Acknowledge({9}, 0, 1, 2);
+  EXPECT_EQ(GetCompleteCounter(), 0);
+  tracker_.SetRoute(MakeRoute(0, 2, kSixCopies, {0, 1, 4, 5, 8, 10}));
+  EXPECT_EQ(GetCompleteCounter(), 0) << "only the old set has a quorum";
+  Acknowledge({10}, 0, 1, 2);
+  EXPECT_EQ(GetCompleteCounter(), 1);
+}
+
+TEST_F(DurabilityTrackerTest, CollectsOnlyTheChunksThatANodeLacks) {
+  for (uint64_t counter = 1; counter <= 4; ++counter) AddBatch(counter, counter % 2);
+  Acknowledge({0}, 1, 1);
+  std::string member_chunks;
+  std::string other_chunks;
+  tracker_.CollectMissingChunks(GetNode(0), member_chunks);
+  tracker_.CollectMissingChunks(GetNode(2), other_chunks);
+  EXPECT_EQ(member_chunks, "234");
+  EXPECT_EQ(other_chunks, "");
+}
+
+TEST_F(DurabilityTrackerTest, OnlyNodesThatOweChunkWithoutQuorumAreLagging) {
+  AddBatch(1, 0);
+  AddBatch(2, 1);
+  Acknowledge({0, 1, 4, 5}, 1, 2);
+  Acknowledge({0, 8}, 0, 1);
+  // Node 9 has the chunk, although its acknowledgement does not count yet.
+  Acknowledge({9}, 0, 1, /*membership_epoch=*/2);
+  EXPECT_EQ(tracker_.ListLaggingNodes(), (std::set<size_t>{1, 4, 5}));
+}
+
+}  // namespace
+}  // namespace hexad::volume

@@ -1,0 +1,28 @@
+#include "volume/writer/read_point.h"
+
+#include <gtest/gtest.h>
+
+namespace hexad::volume {
+namespace {
+
+// One record becomes durable each second, while a snapshot stays at counter 3.
+uint64_t GetReadPointAfter(int seconds, uint32_t held_percent) {
+  ReadPoint read_point(64s);
+  Lsn lsn;
+  for (int second = 1; second <= seconds; ++second) {
+    lsn = read_point.Advance(TimePoint(second * 1s), Lsn(2, second), Lsn(2, 3), held_percent);
+  }
+  return lsn.GetCounter();
+}
+
+TEST(ReadPointTest, NeverExceedsTheDurableLsn) { EXPECT_EQ(GetReadPointAfter(2, 0), 2); }
+
+TEST(ReadPointTest, HoldsASnapshotUntilItsMaximumAge) {
+  EXPECT_EQ(GetReadPointAfter(68, 0), 3);
+  EXPECT_EQ(GetReadPointAfter(100, 0), 35);
+}
+
+TEST(ReadPointTest, KeepsOnlyRecentSnapshotsUnderMemoryPressure) { EXPECT_EQ(GetReadPointAfter(30, 95), 27); }
+
+}  // namespace
+}  // namespace hexad::volume
