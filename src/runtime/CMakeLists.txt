@@ -3,6 +3,7 @@ pkg_check_modules(URING REQUIRED IMPORTED_TARGET liburing)
 
 hexad_add_library(runtime
   SOURCES
+    backoff.cc
     certificates.cc
     check.cc
     event_loop.cc

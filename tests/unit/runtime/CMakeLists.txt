@@ -1,5 +1,6 @@
 hexad_add_test(runtime_test
   SOURCES
+    backoff_test.cc
     certificates_test.cc
     disk_test.cc
     fiber_test.cc
