@@ -1,4 +1,4 @@
-# The replica stream: direct or relayed
+# The replica stream: direct or forwarded
 
 The writer sends each byte of redo to six storage copies and to every replica. With five replicas that is eleven
 copies. [docs/scale.md](../docs/scale.md) describes the machines on which the figures below were measured: 12 storage
@@ -16,7 +16,7 @@ the writer's link was the limit. Stopping replicas gave an upper bound on any ga
 | 3 | 449,000 |
 | 0 | 561,000 |
 
-The run with three replicas suggested that a relay would gain nothing. It was noise: these machines vary by 20% from
+The run with three replicas suggested that a forwarder would gain nothing. It was noise: these machines vary by 20% from
 minute to minute, which only alternating runs showed.
 
 ## Options
@@ -24,34 +24,34 @@ minute to minute, which only alternating runs showed.
 | Option | Copies sent | Assessment |
 |---|---|---|
 | Direct | 11 | Built. `relays_redo = false` |
-| One relay per site | 9 | Built, and the default |
-| One relay for all sites | 7 | Not built: one slow replica would delay all five, and redo would cross between sites twice |
+| One forwarder per site | 9 | Built, and the default |
+| One forwarder for all sites | 7 | Not built: one slow replica would delay all five, and redo would cross between sites twice |
 | Storage nodes feed the replicas | 6 | Not built: a replica would have to merge up to 600 streams |
 
-In the relayed design every replica still attaches to the writer and reports to it. So the leadership check that keeps a
+In the forwarded design every replica still attaches to the writer and reports to it. So the leadership check that keeps a
 replica from moving backward, and the minimum read point, are unchanged. Only the frames take another path. They hold
-only durable redo, and the replica checks that their records lead exactly from its position to the next, so a relay can
-delay a replica but cannot give it a wrong state. If the relay fails or is silent for 1.5 s, the replica attaches
+only durable redo, and the replica checks that their records lead exactly from its position to the next, so a forwarder can
+delay a replica but cannot give it a wrong state. If the forwarder fails or is silent for 1.5 s, the replica attaches
 directly, and resumes from the writer's backlog with its cache.
 
 ## Results
 
 Closed loop, 128 connections with 32 transactions each, 8 s runs in this order:
 
-| Pair | Relayed | Direct | Gain |
+| Pair | Forwarded | Direct | Gain |
 |---|---|---|---|
 | 1 | 416,000 | 409,000 | 2% |
 | 2 | 471,000 | 374,000 | 26% |
 | 3 | 337,000 | 305,000 | 10% |
 
-The bound is 11/9, or 22%. The writer used 6.6 to 7.6 µs of CPU per row change with relays, and 7.3 to 7.6 without.
-The relay also halves the replicas' traffic between sites.
+The bound is 11/9, or 22%. The writer used 6.6 to 7.6 µs of CPU per row change with forwarders, and 7.3 to 7.6 without.
+The forwarder also halves the replicas' traffic between sites.
 
-The cost is a second hop for two of the five replicas, and up to 64 MiB of backlog on each relay. The added lag was not
+The cost is a second hop for two of the five replicas, and up to 64 MiB of backlog on each forwarder. The added lag was not
 measured on separate machines.
 
 ## What went wrong
 
-The first version let any replica relay. After both replicas of a site restarted, the writer still had their previous
-streams, and named each as the other's relay. They sent each other heartbeats and never advanced. The simulator found
-it in one seed of 900. Now only a replica that follows the writer directly relays.
+The first version let any replica forward. After both replicas of a site restarted, the writer still had their previous
+streams, and named each as the other's forwarder. They sent each other heartbeats and never advanced. The simulator found
+it in one seed of 900. Now only a replica that follows the writer directly forwards.

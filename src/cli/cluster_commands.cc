@@ -6,6 +6,7 @@
 #include "daemon/admin/status_report.h"
 #include "daemon/admin/switchover.h"
 #include "protocol/lsn.h"
+#include "protocol/server_role.h"
 #include "runtime/certificates.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
@@ -98,8 +99,10 @@ void SwitchOver(ClusterClient& client, const std::string& requested_name) {
   const ProcessConfig& successor = client.GetConfig().GetProcess(ProcessKind::kServer, *name);
   if (successor.name != writer.name()) {
     WaitForPrecondition([&] {
-      const std::string role = client.FetchServerStatus(successor).role();
-      return role == "replica" ? "" : fmt::format("--to: expected a replica, but the role of {} is {}", *name, role);
+      const pb::ServerStatus::Role role = client.FetchServerStatus(successor).role();
+      return role == pb::ServerStatus::REPLICA
+                 ? ""
+                 : fmt::format("--to: expected a replica, but the role of {} is {}", *name, FormatRole(role));
     });
     SwitchWriter(client, writer, successor, GetTime() + 30s);
   }

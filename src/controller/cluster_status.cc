@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/segment_health.h"
+#include "protocol/server_role.h"
 
 namespace hexad::controller {
 namespace {
@@ -181,7 +182,7 @@ class StatusBuilder {
       pb::ClusterStatus::Server& entry = *status_.add_servers();
       entry.set_name(server.endpoint.name);
       entry.set_site(server.endpoint.site);
-      entry.set_role(server.status ? server.status->role() : "down");
+      entry.set_role(FormatRole(server.status ? server.status->role() : pb::ServerStatus::DOWN));
       if (server.status) {
         *entry.mutable_status() = *server.status;
       }

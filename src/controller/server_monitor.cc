@@ -54,7 +54,7 @@ const ServerMonitor::Server* ServerMonitor::FindWriter() const {
   const Server* writer = nullptr;
   Epoch min_epoch = state_.GetVolumeEpoch();
   for (const Server& server : servers_) {
-    if (server.status && server.status->role() == "writer" && server.status->epoch() >= min_epoch) {
+    if (server.status && server.status->role() == pb::ServerStatus::WRITER && server.status->epoch() >= min_epoch) {
       writer = &server;
       min_epoch = server.status->epoch();
     }

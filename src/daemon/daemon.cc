@@ -127,7 +127,7 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
 // Without a switchover, commits would pause until the lease has expired.
 void HandOverWriterRole(ClusterClient& client, const ProcessConfig& process) {
   const pb::ServerStatus status = client.FetchServerStatus(process);
-  if (status.role() != "writer") return;
+  if (status.role() != pb::ServerStatus::WRITER) return;
   const std::optional<std::string> successor = ChooseSuccessor(client, status);
   if (!successor) return;
   spdlog::info("handing the writer role to {} before stopping", *successor);

@@ -149,9 +149,10 @@ class ClusterVolume final : public Volume {
     rpc_server_.HandleStreams<pb::OpenRedoStream>([this](const pb::OpenRedoStream& request, Channel& channel) {
       return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->ServeReplica(request, channel);
     });
-    rpc_server_.HandleStreams<pb::OpenRelayedStream>([this](const pb::OpenRelayedStream& request, Channel& channel) {
-      return follower_->RelayRedo(request, channel);
-    });
+    rpc_server_.HandleStreams<pb::OpenForwardedStream>(
+        [this](const pb::OpenForwardedStream& request, Channel& channel) {
+          return follower_->ForwardRedo(request, channel);
+        });
     const VolumeOptions& options = state_.options;
     const std::string& address = options.listen_address.empty() ? options.peer_address : options.listen_address;
     if (const absl::Status status = rpc_server_.Listen(state_.environment.GetNetwork(), address); !status.ok()) {
@@ -164,7 +165,8 @@ class ClusterVolume final : public Volume {
     pb::ServerStatus status;
     status.set_name(state_.options.name);
     status.set_site(state_.options.site);
-    status.set_role(follower_->GetLastCommitTime() == TimePoint() ? "starting" : "replica");
+    status.set_role(follower_->GetLastCommitTime() == TimePoint() ? pb::ServerStatus::STARTING
+                                                                  : pb::ServerStatus::REPLICA);
     if (view->volume.has_value()) status.set_epoch(view->volume->volume_epoch().epoch());
     status.set_revision(view->revision);
     status.set_durable_lsn(GetDurableLsn().GetValue());

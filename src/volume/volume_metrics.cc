@@ -6,7 +6,7 @@ void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink) {
   const auto add_counter = [&sink](std::string_view name, std::string_view help, uint64_t value) {
     sink.AddCounter(name, help, static_cast<double>(value));
   };
-  const bool is_writer = status.role() == "writer";
+  const bool is_writer = status.role() == pb::ServerStatus::WRITER;
   sink.AddGauge("hexad_server_is_writer", "1 on the writer, 0 on other servers.", is_writer ? 1 : 0);
   sink.AddGauge("hexad_volume_epoch", "The newest volume epoch that this server has seen.", status.epoch());
   add_counter("hexad_page_reads_total", "Pages read from storage.", status.page_reads());

@@ -64,8 +64,9 @@ struct VolumeOptions {
   size_t max_queue_bytes = size_t{16} << 20;
   // Durable redo kept for replicas. One that falls further behind reattaches with an empty cache.
   size_t replica_backlog_bytes = size_t{64} << 20;
-  // The first replica of each site passes the redo on to the others, so the writer sends it once per site.
-  bool relays_redo = true;
+  // The first replica of each site, its forwarder, passes the redo on to the others, so the writer sends it once per
+  // site.
+  bool forwards_redo = true;
   // A batch is sealed at this size. At most half of kMaxChunkRecordBytes.
   size_t max_batch_bytes = size_t{512} << 10;
   // While batches are in flight, the next one waits for this fraction of the commit latency, up to a limit.

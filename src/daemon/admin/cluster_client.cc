@@ -61,7 +61,7 @@ pb::ServerStatus ClusterClient::FetchServerStatus(const ProcessConfig& server) {
   pb::ServerStatus down;
   down.set_name(server.name);
   down.set_site(server.site);
-  down.set_role("down");
+  down.set_role(pb::ServerStatus::DOWN);
   return GetRpcClient(server)
       .Call<pb::ServerStatus>(pb::ServerStatusRequest(), GetTime() + kStatusTimeout)
       .value_or(down);
@@ -135,7 +135,7 @@ const pb::ServerStatus* FindWriter(const std::vector<pb::ServerStatus>& statuses
   uint32_t newest_epoch = 0;
   for (const pb::ServerStatus& status : statuses) newest_epoch = std::max(newest_epoch, status.epoch());
   const auto writer = std::ranges::find_if(statuses, [newest_epoch](const pb::ServerStatus& status) {
-    return status.role() == "writer" && status.epoch() == newest_epoch;
+    return status.role() == pb::ServerStatus::WRITER && status.epoch() == newest_epoch;
   });
   return writer == statuses.end() ? nullptr : &*writer;
 }

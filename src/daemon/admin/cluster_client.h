@@ -34,7 +34,7 @@ class ClusterClient {
 
   // The methods below suspend.
 
-  // The role is "down" if the server does not reply.
+  // The role is DOWN if the server does not reply.
   pb::ServerStatus FetchServerStatus(const ProcessConfig& server);
   // One status for each server, in the cluster file's order.
   std::vector<pb::ServerStatus> FetchServerStatuses();

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/cluster_state.h"
+#include "protocol/server_role.h"
 #include "runtime/fiber.h"
 #include "runtime/host/progress.h"
 
@@ -44,6 +45,8 @@ nlohmann::json ConvertField(const Message& message, const FieldDescriptor& field
       return ConvertScalarField(message, field, &Reflection::GetDouble);
     case FieldDescriptor::CPPTYPE_STRING:
       return ConvertScalarField(message, field, &Reflection::GetString);
+    case FieldDescriptor::CPPTYPE_ENUM:
+      return absl::AsciiStrToLower(message.GetReflection()->GetEnum(message, &field)->name());
     default:
       HEXAD_CHECK(field.cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE, "unsupported type of {}", field.full_name());
   }
@@ -92,7 +95,8 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
   const pb::ServerStatus& writer = *FindWriter(servers);
   for (const pb::ServerStatus& server : servers) {
     if (&server == &writer) continue;
-    if (server.role() != "replica") return fmt::format("the role of {} is {}", server.name(), server.role());
+    if (server.role() != pb::ServerStatus::REPLICA)
+      return fmt::format("the role of {} is {}", server.name(), FormatRole(server.role()));
     if (std::ranges::count(writer.replicas(), server.name(), &pb::ServerStatus::Replica::name) == 0) {
       return fmt::format("{} is not attached to the writer", server.name());
     }

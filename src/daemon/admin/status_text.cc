@@ -6,6 +6,7 @@
 
 #include "daemon/admin/status_report.h"
 #include "protocol/lsn.h"
+#include "protocol/server_role.h"
 #include "runtime/host/units.h"
 
 namespace hexad {
@@ -107,9 +108,9 @@ std::string FormatServers(const StatusReport& report) {
   const pb::ServerStatus* writer = FindWriter(report.servers);
   std::vector<Row> rows{{"SERVER", "SITE", "ROLE", "POSITION", "LAG P99"}};
   for (const pb::ServerStatus& server : report.servers) {
-    Row& row = rows.emplace_back(Row{server.name(), server.site(), server.role()});
-    if (server.role() != "down") row.push_back(FormatLsn(server.durable_lsn()));
-    if (server.role() != "replica" || writer == nullptr) continue;
+    Row& row = rows.emplace_back(Row{server.name(), server.site(), FormatRole(server.role())});
+    if (server.role() != pb::ServerStatus::DOWN) row.push_back(FormatLsn(server.durable_lsn()));
+    if (server.role() != pb::ServerStatus::REPLICA || writer == nullptr) continue;
     const auto replica = std::ranges::find(writer->replicas(), server.name(), &pb::ServerStatus::Replica::name);
     row.push_back(replica == writer->replicas().end() ? "detached" : fmt::format("{:.1f} ms", replica->lag_p99_ms()));
   }

@@ -1,5 +1,6 @@
 #include "daemon/admin/switchover.h"
 
+#include "protocol/server_role.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
@@ -9,7 +10,7 @@ namespace hexad {
 std::optional<std::string> ChooseSuccessor(ClusterClient& client, const pb::ServerStatus& writer) {
   std::optional<std::string> successor;
   for (const pb::ServerStatus& status : client.FetchServerStatuses()) {
-    if (status.role() != "replica" || status.epoch() != writer.epoch()) continue;
+    if (status.role() != pb::ServerStatus::REPLICA || status.epoch() != writer.epoch()) continue;
     if (status.site() == writer.site()) return status.name();
     if (!successor) successor = status.name();
   }
@@ -24,10 +25,11 @@ void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const P
   ThrowIfError(client.GetStore().RequestSwitchover(request, deadline), "request the switchover in etcd");
 
   for (ProgressReporter progress;; Sleep(kPollPeriod)) {
-    const std::string role = client.FetchServerStatus(successor).role();
-    if (role == "writer") return;
-    if (GetTime() >= deadline) throw CommandError("switchover timed out: the role of {} is {}", successor.name, role);
-    progress.Report(fmt::format("the role of {} is {}", successor.name, role));
+    const pb::ServerStatus::Role role = client.FetchServerStatus(successor).role();
+    if (role == pb::ServerStatus::WRITER) return;
+    if (GetTime() >= deadline)
+      throw CommandError("switchover timed out: the role of {} is {}", successor.name, FormatRole(role));
+    progress.Report(fmt::format("the role of {} is {}", successor.name, FormatRole(role)));
   }
 }
 

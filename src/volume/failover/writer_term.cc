@@ -202,7 +202,9 @@ absl::Status WriterTerm::Verify(pb::VerifyReply& reply) {
 }
 
 void WriterTerm::FillStatus(pb::ServerStatus& status) {
-  status.set_role(is_deposed_ ? "deposed" : is_promoted_ ? "writer" : "recovering");
+  status.set_role(is_deposed_    ? pb::ServerStatus::DEPOSED
+                  : is_promoted_ ? pb::ServerStatus::WRITER
+                                 : pb::ServerStatus::RECOVERING);
   status.set_has_lease(lease_.IsValid());
   if (LogWriter* log_writer = GetLogWriter()) {
     log_writer->FillStatus(status);

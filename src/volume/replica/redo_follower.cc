@@ -51,24 +51,24 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
   request.set_replica(options.name);
   request.set_position(state_.durable_lsn.GetLsn().GetValue());
   request.set_site(options.site);
-  if (options.relays_redo) request.set_relay_address(options.peer_address);
-  request.set_accepts_relay(options.relays_redo && !std::exchange(has_relay_failed_, false));
+  if (options.forwards_redo) request.set_forwarder_address(options.peer_address);
+  request.set_accepts_forwarder(options.forwards_redo && !std::exchange(has_forwarder_failed_, false));
   Network& network = state_.environment.GetNetwork();
   HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> writer,
                          OpenStream(network, volume.writer_address(), request, GetTime() + options.silence_timeout));
   pb::ReplicaAttachment attachment;
   HEXAD_RETURN_IF_ERROR(writer->ReceiveMessage(attachment, GetTime() + options.silence_timeout));
-  is_relayed_ = !attachment.relay_address().empty();
+  is_forwarded_ = !attachment.forwarder_address().empty();
   HEXAD_RETURN_IF_ERROR(Attach(attachment));
-  if (!is_relayed_) return ApplyFrames(*writer, *writer, request.epoch());
+  if (!is_forwarded_) return ApplyFrames(*writer, *writer, request.epoch());
 
-  RecordProbe("replica.relayed");
-  pb::OpenRelayedStream relay_request;
-  relay_request.set_position(attachment.position());
-  const absl::StatusOr<std::unique_ptr<Channel>> relay =
-      OpenStream(network, attachment.relay_address(), relay_request, GetTime() + options.silence_timeout);
-  absl::Status status = relay.ok() ? ApplyFrames(**relay, *writer, request.epoch()) : relay.status();
-  has_relay_failed_ = true;
+  RecordProbe("replica.forwarded");
+  pb::OpenForwardedStream forwarder_request;
+  forwarder_request.set_position(attachment.position());
+  const absl::StatusOr<std::unique_ptr<Channel>> forwarder =
+      OpenStream(network, attachment.forwarder_address(), forwarder_request, GetTime() + options.silence_timeout);
+  absl::Status status = forwarder.ok() ? ApplyFrames(**forwarder, *writer, request.epoch()) : forwarder.status();
+  has_forwarder_failed_ = true;
   return status;
 }
 
@@ -94,10 +94,10 @@ absl::Status RedoFollower::ApplyFrames(Channel& source, Channel& writer, Epoch e
   }
 }
 
-absl::Status RedoFollower::RelayRedo(const pb::OpenRelayedStream& request, Channel& channel) {
-  // The writer may name a relay from a connection that it does not yet know to be dead. Two replicas that relayed to
-  // each other would exchange heartbeats indefinitely.
-  if (is_relayed_) return absl::UnavailableError("this server receives its redo from a relay");
+absl::Status RedoFollower::ForwardRedo(const pb::OpenForwardedStream& request, Channel& channel) {
+  // The writer may name a forwarder from a connection that it does not yet know to be dead. Two replicas that forwarded
+  // to each other would exchange heartbeats indefinitely.
+  if (is_forwarded_) return absl::UnavailableError("this server receives its redo from a forwarder");
   return backlog_.SendRedo(channel, Lsn::FromValue(request.position()));
 }
 
@@ -143,12 +143,12 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     if (chunk.end > frame.durable_lsn) break;
     // A large transaction is retained in parts that each fit a frame.
     if (chunk.end != last_chunk_end && unretained.size() - input.size() >= state_.options.max_batch_bytes) {
-      RetainForRelay(unretained.substr(0, unretained.size() - input.size()), last_chunk_end, false);
+      RetainForForwarding(unretained.substr(0, unretained.size() - input.size()), last_chunk_end, false);
       unretained = input;
     }
     last_chunk_end = chunk.end;
     input = rest;
-    // A relay's first frame may start before this replica's position.
+    // A forwarder's first frame may start before this replica's position.
     if (chunk.end <= old_position) {
       unretained = input;
       continue;
@@ -162,7 +162,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     return MakeError(absl::StatusCode::kDataLoss, "{} records do not lead from LSN {} to {}", records_.size(),
                      old_position, frame.durable_lsn);
   }
-  RetainForRelay(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true);
+  RetainForForwarding(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true);
   state_.durable_lsn.Raise(frame.durable_lsn);
   backlog_.NotifyDurability();
   listener_.HandleRedo(records_, frame.durable_lsn);
@@ -176,8 +176,8 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   return absl::OkStatus();
 }
 
-void RedoFollower::RetainForRelay(std::string_view chunks, Lsn end, bool ends_transaction) {
-  if (!state_.options.relays_redo) return;
+void RedoFollower::RetainForForwarding(std::string_view chunks, Lsn end, bool ends_transaction) {
+  if (!state_.options.forwards_redo) return;
   backlog_.AddBatch(std::make_shared<Batch>(Batch{.end = end,
                                                   .ends_transaction = ends_transaction,
                                                   .record_bytes = chunks.size(),

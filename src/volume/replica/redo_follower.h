@@ -16,7 +16,7 @@ namespace hexad::volume {
 // True if a server at `position` has seen every record of a log whose segments end at `segment_lsns`.
 bool HasEveryRecord(Lsn position, const std::vector<Lsn>& segment_lsns);
 
-// The replica's end of the redo stream: attaches to each writer in turn, feeds the listener, and relays
+// The replica's end of the redo stream: attaches to each writer in turn, feeds the listener, and forwards
 // the redo to other replicas.
 class RedoFollower {
  public:
@@ -28,7 +28,7 @@ class RedoFollower {
   void Stop();
 
   // Serves another replica until the stream fails.
-  absl::Status RelayRedo(const pb::OpenRelayedStream& request, Channel& channel);
+  absl::Status ForwardRedo(const pb::OpenForwardedStream& request, Channel& channel);
 
   // Thread-safe. When a commit last arrived, or TimePoint() if this process has not attached yet.
   [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
@@ -38,7 +38,7 @@ class RedoFollower {
   absl::Status ApplyFrames(Channel& source, Channel& writer, Epoch epoch);
   absl::Status Attach(const pb::ReplicaAttachment& attachment);
   absl::Status ApplyFrame(const AppendFrame& frame);
-  void RetainForRelay(std::string_view chunks, Lsn end, bool ends_transaction);
+  void RetainForForwarding(std::string_view chunks, Lsn end, bool ends_transaction);
 
   VolumeState& state_;
   VolumeListener& listener_;
@@ -48,8 +48,8 @@ class RedoFollower {
   FiberMutex delivery_mutex_;
   RedoBacklog backlog_;
   // While set, the next attachment is direct.
-  bool has_relay_failed_ = false;
-  bool is_relayed_ = false;
+  bool has_forwarder_failed_ = false;
+  bool is_forwarded_ = false;
 
   // The chunks of a transaction whose end has not arrived.
   std::string incomplete_chunks_;

@@ -10,9 +10,9 @@
 namespace hexad::volume {
 namespace {
 
-// In silence timeouts. The first is longer than an attachment to an unreachable relay lasts.
-constexpr int kMinRelayRetryDelay = 4;
-constexpr int kMaxRelayRetryDelay = 512;
+// In silence timeouts. The first is longer than an attachment to an unreachable forwarder lasts.
+constexpr int kMinForwarderRetryDelay = 4;
+constexpr int kMaxForwarderRetryDelay = 512;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
   absl::Status status = channel.SendMessage(attachment, GetTime() + state_.options.silence_timeout);
   if (status.ok()) {
     spdlog::info("replica {:?} attached at LSN {}", request.replica(), position);
-    const size_t fiber_count = attachment.relay_address().empty() ? 2 : 1;
+    const size_t fiber_count = attachment.forwarder_address().empty() ? 2 : 1;
     RunConcurrently(fiber_count, fiber_count, [&](size_t index) {
       status.Update(index == 0 ? ReceiveReports(channel, request) : backlog_.SendRedo(channel, position));
       channel.Close();
@@ -35,7 +35,7 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
   }
   spdlog::warn("replica {:?} detached: {}", request.replica(), GetMessage(status));
   const std::scoped_lock lock(mutex_);
-  std::erase(relays_, &request);
+  std::erase(forwarders_, &request);
   return absl::OkStatus();
 }
 
@@ -53,33 +53,36 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
       (backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn).GetValue());
   for (const Lsn lsn : state_.segment_positions.ListPositions()) attachment.add_segment_lsns(lsn.GetValue());
 
-  if (const pb::OpenRedoStream* relay = FindRelay(request); request.accepts_relay() && relay != nullptr) {
-    attachment.set_relay_address(relay->relay_address());
-  } else if (!request.relay_address().empty()) {
-    relays_.push_back(&request);
+  if (const pb::OpenRedoStream* forwarder = FindForwarder(request);
+      request.accepts_forwarder() && forwarder != nullptr) {
+    attachment.set_forwarder_address(forwarder->forwarder_address());
+  } else if (!request.forwarder_address().empty()) {
+    forwarders_.push_back(&request);
   }
   return attachment;
 }
 
-const pb::OpenRedoStream* RedoPublisher::FindRelay(const pb::OpenRedoStream& request) const {
-  for (const pb::OpenRedoStream* other : relays_) {
+const pb::OpenRedoStream* RedoPublisher::FindForwarder(const pb::OpenRedoStream& request) const {
+  for (const pb::OpenRedoStream* other : forwarders_) {
     if (other == &request) break;
     if (other->site() == request.site() && other->replica() != request.replica()) return other;
   }
   return nullptr;
 }
 
-bool RedoPublisher::ShouldRetryRelay(const pb::OpenRedoStream& request, Duration stream_age, Replica& replica) const {
-  if (request.relay_address().empty() ||
-      stream_age < state_.options.silence_timeout * (kMinRelayRetryDelay << replica.relay_retry_count)) {
+bool RedoPublisher::ShouldRetryForwarder(const pb::OpenRedoStream& request, Duration stream_age,
+                                         Replica& replica) const {
+  if (request.forwarder_address().empty() ||
+      stream_age < state_.options.silence_timeout * (kMinForwarderRetryDelay << replica.forwarder_retry_count)) {
     return false;
   }
-  if (request.accepts_relay()) {
-    replica.relay_retry_count = 0;
+  if (request.accepts_forwarder()) {
+    replica.forwarder_retry_count = 0;
     return false;
   }
-  if (FindRelay(request) == nullptr) return false;
-  if (kMinRelayRetryDelay << replica.relay_retry_count < kMaxRelayRetryDelay) ++replica.relay_retry_count;
+  if (FindForwarder(request) == nullptr) return false;
+  if (kMinForwarderRetryDelay << replica.forwarder_retry_count < kMaxForwarderRetryDelay)
+    ++replica.forwarder_retry_count;
   return true;
 }
 
@@ -94,9 +97,9 @@ absl::Status RedoPublisher::ReceiveReports(Channel& channel, const pb::OpenRedoS
     replica.position = Lsn::FromValue(report.position());
     replica.oldest_snapshot = Lsn::FromValue(report.oldest_snapshot());
     replica.report_time = now;
-    if (ShouldRetryRelay(request, now - start_time, replica)) {
-      RecordProbe("replica.retried_relay");
-      return absl::AbortedError("it returns to the relay of its site");
+    if (ShouldRetryForwarder(request, now - start_time, replica)) {
+      RecordProbe("replica.retried_forwarder");
+      return absl::AbortedError("it returns to the forwarder of its site");
     }
     if (report.previous_position() == report.position()) continue;
     if (const auto complete_time = backlog_.FindArrivalTime(Lsn::FromValue(report.previous_position()))) {

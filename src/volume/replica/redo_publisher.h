@@ -16,7 +16,7 @@ namespace hexad::volume {
 
 // Streams durable redo from the writer to its replicas. Thread-safe.
 //
-// Every replica attaches and reports here. Only the first of each site gets its frames here, and relays them to the
+// Every replica attaches and reports here. Only the first of each site gets its frames here, and forwards them to the
 // others (journal/replica_stream.md).
 class RedoPublisher {
  public:
@@ -39,16 +39,16 @@ class RedoPublisher {
     Lsn oldest_snapshot;
     TimePoint report_time;
     LatencyWindow lags;
-    // Consecutive returns to a relay that did not last. Each doubles the delay before the next.
-    int relay_retry_count = 0;
+    // Consecutive returns to a forwarder that did not last. Each doubles the delay before the next.
+    int forwarder_retry_count = 0;
   };
 
   pb::ReplicaAttachment AttachReplica(const pb::OpenRedoStream& request);
   // The oldest direct stream to another replica of the site, unless the stream of `request` is older. May be null.
-  [[nodiscard]] const pb::OpenRedoStream* FindRelay(const pb::OpenRedoStream& request) const;
+  [[nodiscard]] const pb::OpenRedoStream* FindForwarder(const pb::OpenRedoStream& request) const;
   // True if a replica that fell back to a direct stream should attach again. Otherwise one burst of redo would leave
-  // the writer with a stream to every replica. Updates `replica.relay_retry_count`.
-  bool ShouldRetryRelay(const pb::OpenRedoStream& request, Duration stream_age, Replica& replica) const;
+  // the writer with a stream to every replica. Updates `replica.forwarder_retry_count`.
+  bool ShouldRetryForwarder(const pb::OpenRedoStream& request, Duration stream_age, Replica& replica) const;
   absl::Status ReceiveReports(Channel& channel, const pb::OpenRedoStream& request);
   [[nodiscard]] bool IsRecent(const Replica& replica, TimePoint now) const;
 
@@ -56,8 +56,8 @@ class RedoPublisher {
   RedoBacklog backlog_;
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;
-  // The requests of the streams that can be relayed, oldest first.
-  std::vector<const pb::OpenRedoStream*> relays_;
+  // The requests of the streams that can be forwarded, oldest first.
+  std::vector<const pb::OpenRedoStream*> forwarders_;
 };
 
 }  // namespace hexad::volume

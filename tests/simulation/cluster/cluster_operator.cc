@@ -6,6 +6,7 @@
 
 #include "controller/controller.pb.h"
 #include "protocol/quorum.h"
+#include "protocol/server_role.h"
 #include "runtime/probe.h"
 
 namespace hexad::simulation {
@@ -226,9 +227,9 @@ std::string ClusterOperator::DescribeCluster() {
   }
   for (const Machine* server : cluster_.GetServers()) {
     const pb::ServerStatus status = FetchServerStatus(*server).value_or(pb::ServerStatus());
-    text += fmt::format("\n{}: role '{}' epoch {} durable {} last {} refusal '{}'", server->name, status.role(),
-                        status.epoch(), Lsn::FromValue(status.durable_lsn()), Lsn::FromValue(status.last_lsn()),
-                        status.write_refusal());
+    text += fmt::format("\n{}: role '{}' epoch {} durable {} last {} refusal '{}'", server->name,
+                        FormatRole(status.role()), status.epoch(), Lsn::FromValue(status.durable_lsn()),
+                        Lsn::FromValue(status.last_lsn()), status.write_refusal());
   }
   return text;
 }

@@ -57,7 +57,7 @@ TEST(FailoverHazardTest, SwitchoverUnderLoadWithDelayedDemotion) {
       scenario.RunLoad(150ms);
       scenario.WaitForWriter(&writer);
       Sleep(1s);
-      EXPECT_EQ(FetchStatus(scenario, writer).role(), "replica");
+      EXPECT_EQ(FetchStatus(scenario, writer).role(), pb::ServerStatus::REPLICA);
     }
   });
 }

@@ -94,14 +94,14 @@ TEST(RelayTest, NodeThatRelayCannotReachIsConnectedDirectlyUntilItCan) {
   });
 }
 
-TEST(ReplicaRelayTest, ReplicaRetriesItsRelayWithBackoffUntilItIsReachable) {
+TEST(ForwarderTest, ReplicaRetriesItsForwarderWithBackoffUntilItIsReachable) {
   ClusterConfiguration configuration = CreateSmallConfiguration();
   configuration.server_count = 5;
   RunScenario(configuration, [](Scenario& scenario) {
     scenario.WaitForWriter();
     const Duration silence_timeout = scenario.GetConfiguration().volume.silence_timeout;
-    const auto get_retry_count = [&] { return scenario.GetSimulator().GetProbeCount("replica.retried_relay"); };
-    // Both are in site b, so one relays to the other.
+    const auto get_retry_count = [&] { return scenario.GetSimulator().GetProbeCount("replica.retried_forwarder"); };
+    // Both are in site b, so one forwards to the other.
     const auto set_link_blocked = [&](bool is_blocked) {
       scenario.SetLinksBlocked(scenario.GetMachines({"server-1"}), scenario.GetMachines({"server-4"}), is_blocked);
       scenario.SetLinksBlocked(scenario.GetMachines({"server-4"}), scenario.GetMachines({"server-1"}), is_blocked);
@@ -116,7 +116,7 @@ TEST(ReplicaRelayTest, ReplicaRetriesItsRelayWithBackoffUntilItIsReachable) {
     Sleep(56 * silence_timeout);
     EXPECT_EQ(get_retry_count(), initial_count + 3);
 
-    // A relayed stream that has lasted resets the delay.
+    // A forwarded stream that has lasted resets the delay.
     set_link_blocked(true);
     Sleep(8 * silence_timeout);
     EXPECT_EQ(get_retry_count(), initial_count + 4);

@@ -9,7 +9,7 @@ namespace {
 
 using testing::HasSubstr;
 
-pb::ServerStatus CreateServer(const std::string& name, const std::string& role, uint32_t epoch) {
+pb::ServerStatus CreateServer(const std::string& name, pb::ServerStatus::Role role, uint32_t epoch) {
   pb::ServerStatus status;
   status.set_name(name);
   status.set_role(role);
@@ -19,15 +19,19 @@ pb::ServerStatus CreateServer(const std::string& name, const std::string& role, 
 }
 
 TEST(StatusReportTest, IgnoresWriterOfOlderEpoch) {
-  const StatusReport report{.servers = {CreateServer("old", "writer", 2), CreateServer("new", "writer", 4)}};
+  const StatusReport report{
+      .servers = {CreateServer("old", pb::ServerStatus::WRITER, 2), CreateServer("new", pb::ServerStatus::WRITER, 4)}};
   const nlohmann::json json = ConvertStatusToJson(report);
   EXPECT_EQ(json["writer"], "new");
+  EXPECT_EQ(json["servers"][0]["role"], "writer");
   EXPECT_EQ(json["redo_bytes_sent"], uint64_t{4} << 40);
-  EXPECT_EQ(FindWriter({CreateServer("old", "writer", 2), CreateServer("new", "recovering", 3)}), nullptr);
+  EXPECT_EQ(FindWriter({CreateServer("old", pb::ServerStatus::WRITER, 2),
+                        CreateServer("new", pb::ServerStatus::RECOVERING, 3)}),
+            nullptr);
 }
 
 TEST(StatusReportTest, ReportsWithoutControllerOrEtcd) {
-  const StatusReport report{.servers = {CreateServer("server-a1", "replica", 2)},
+  const StatusReport report{.servers = {CreateServer("server-a1", pb::ServerStatus::REPLICA, 2)},
                             .etcd_member_count = 3,
                             .unhealthy_etcd_members = {"e1", "e2"}};
   const nlohmann::json json = ConvertStatusToJson(report);
@@ -38,7 +42,8 @@ TEST(StatusReportTest, ReportsWithoutControllerOrEtcd) {
 }
 
 TEST(StatusReportTest, NamesCauseOfRefusalAndRepairTime) {
-  StatusReport report{.servers = {CreateServer("server-a1", "writer", 2)}, .cluster = pb::ClusterStatus()};
+  StatusReport report{.servers = {CreateServer("server-a1", pb::ServerStatus::WRITER, 2)},
+                      .cluster = pb::ClusterStatus()};
   report.servers[0].set_write_refusal("too few copies");
   for (uint32_t segment = 0; segment < 100; ++segment) report.cluster->add_blocked_segments(segment);
   report.cluster->add_blocking_nodes("storage-b2");
@@ -52,7 +57,8 @@ TEST(StatusReportTest, NamesCauseOfRefusalAndRepairTime) {
 }
 
 TEST(StatusReportTest, IsHealthyOnlyOnceEveryProcessHasReportedRecently) {
-  StatusReport report{.servers = {CreateServer("server-a1", "writer", 2), CreateServer("server-b1", "starting", 2)},
+  StatusReport report{.servers = {CreateServer("server-a1", pb::ServerStatus::WRITER, 2),
+                                  CreateServer("server-b1", pb::ServerStatus::STARTING, 2)},
                       .cluster = pb::ClusterStatus(),
                       .etcd_member_count = 3,
                       .unhealthy_etcd_members = {"etcd-c1"}};
@@ -68,7 +74,7 @@ TEST(StatusReportTest, IsHealthyOnlyOnceEveryProcessHasReportedRecently) {
   EXPECT_EQ(report.DescribeHealthProblem(1s), "etcd-c1 is not healthy");
   report.unhealthy_etcd_members.clear();
   EXPECT_EQ(report.DescribeHealthProblem(1s), "the role of server-b1 is starting");
-  report.servers[1].set_role("replica");
+  report.servers[1].set_role(pb::ServerStatus::REPLICA);
   EXPECT_EQ(report.DescribeHealthProblem(1s), "server-b1 is not attached to the writer");
   report.servers[0].add_replicas()->set_name("server-b1");
   EXPECT_EQ(report.DescribeHealthProblem(1s), "no active controller replies");
