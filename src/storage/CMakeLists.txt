@@ -7,9 +7,14 @@ hexad_add_library(storage
     storage_options.cc
     copy/chunk_chain.cc
     copy/chunk_indexer.cc
+    copy/chunk_log.cc
+    copy/copy_set.cc
     copy/copy_store.cc
+    copy/epoch_state.cc
     copy/manifest.cc
+    copy/manifest_store.cc
     copy/membership_follower.cc
+    copy/record_indexer.cc
     copy/redo_block_pool.cc
     copy/redo_index.cc
     pages/materializer.cc

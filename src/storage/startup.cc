@@ -78,10 +78,10 @@ absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(Environment& environment
     return MakeError(absl::StatusCode::kDataLoss, "the WAL ends at position {:#x}, but had reached {:#x}",
                      store->GetWal().GetDurablePosition(), known.position());
   }
-  if (view.volume && !CanEnterEpoch(store->GetEpoch(), view.volume->volume_epoch())) {
+  if (view.volume && !CanEnterEpoch(store->GetEpochs().GetEpoch(), view.volume->volume_epoch())) {
     RecordProbe("storage.behind_pruned_cuts");
     return MakeError(absl::StatusCode::kDataLoss, "it is in epoch {}, and the cuts up to epoch {} have been pruned",
-                     store->GetEpoch(), view.volume->volume_epoch().pruned_epoch());
+                     store->GetEpochs().GetEpoch(), view.volume->volume_epoch().pruned_epoch());
   }
   return store;
 }
@@ -174,9 +174,9 @@ absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, met
     HEXAD_RETURN_IF_ERROR(store.status());
   }
   const Epoch known_epoch = view.volume ? view.volume->volume_epoch().epoch() : 0;
-  if ((*store)->GetEpoch() > known_epoch) {
+  if ((*store)->GetEpochs().GetEpoch() > known_epoch) {
     return RefuseDirectory(fmt::format("the data directory is in epoch {}, but etcd has gone back to epoch {}",
-                                       (*store)->GetEpoch(), known_epoch));
+                                       (*store)->GetEpochs().GetEpoch(), known_epoch));
   }
   const bool is_disk_trusted = IsDiskTrusted(registration.wal_position, **store);
   return RegisteredStore{*std::move(store), std::move(view), is_disk_trusted};

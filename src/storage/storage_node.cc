@@ -58,7 +58,7 @@ class StorageNode::Components {
     const std::string& address = options_.listen_address.empty() ? options_.address : options_.listen_address;
     HEXAD_RETURN_IF_ERROR(server_.Listen(environment_.GetNetwork(), address));
     spdlog::info("storage node {} listens on {} with {} copies, in epoch {}", options_.name, address,
-                 store_->GetCopies().size(), store_->GetEpoch());
+                 store_->GetCopies().size(), store_->GetEpochs().GetEpoch());
     return absl::OkStatus();
   }
 
@@ -82,10 +82,11 @@ class StorageNode::Components {
   void CollectMetrics(MetricSink& sink) const {
     const Wal& wal = store_->GetWal();
     const Backlog& backlog = materializer_.GetBacklog();
-    sink.AddCounter("hexad_storage_records_total", "Redo records logged.", store_->GetRecordCount());
+    sink.AddCounter("hexad_storage_records_total", "Redo records logged.", store_->GetChunkLog().GetRecordCount());
     sink.AddCounter("hexad_storage_wal_syncs_total", "Durable WAL writes.", wal.GetSyncCount());
     sink.AddCounter("hexad_storage_page_reads_total", "Page read requests.", volume_service_.GetPageReadCount());
-    sink.AddCounter("hexad_storage_page_writes_total", "Page images written.", store_->GetPageWriteCount());
+    sink.AddCounter("hexad_storage_page_writes_total", "Page images written.",
+                    store_->GetManifests().GetPageWriteCount());
     sink.AddCounter("hexad_storage_gossip_bytes_total", "Redo fetched from peers.", gossip_.GetFetchedBytes());
     sink.AddCounter("hexad_storage_page_repairs_total", "Damaged pages repaired.", scrubber_.GetRepairedPageCount());
     if (const absl::StatusOr<DiskSpace> space = environment_.GetDisk().GetSpace(); space.ok()) {

@@ -31,7 +31,8 @@ void ChunkIndexer::IndexChunks() {
         std::ranges::any_of(store_.GetCopies(), [](const auto& entry) { return HasUnindexedChunks(*entry.second); });
     // While memory is full, every append notifies the event.
     if (is_blocked) Sleep(options_.maintenance_period / 10);
-    store_.GetUnindexedChunkEvent().Wait(is_blocked ? GetTime() + options_.maintenance_period : kNoDeadline);
+    store_.GetIndexer().GetUnindexedChunkEvent().Wait(is_blocked ? GetTime() + options_.maintenance_period
+                                                                 : kNoDeadline);
   }
 }
 
@@ -39,13 +40,14 @@ Lsn ChunkIndexer::GetIndexLimit(const SegmentCopy& copy, uint64_t indexed_bytes)
   // A copy with no indexed redo always gets one batch. Other redo can overshoot the limit, and may stay until a
   // recovery that this node, once overloaded, would block.
   if (indexed_bytes >= options_.redo_memory_bytes * kMaxMemoryRatio && copy.indexed_bytes > 0) return {};
-  return indexed_bytes < options_.redo_memory_bytes ? Lsn::GetMax() : store_.GetMaterializableLsn(copy);
+  return indexed_bytes < options_.redo_memory_bytes ? Lsn::GetMax() : store_.GetEpochs().GetMaterializableLsn(copy);
 }
 
 std::vector<CopyChunks> ChunkIndexer::SelectChunks() const {
   const uint64_t indexed_bytes = store_.GetIndexedBytes();
-  const size_t range_bytes =
-      store_.IsVolumeCommitting() ? kLoadedRangeFactor * options_.background_write_bytes : options_.max_fetch_bytes;
+  const size_t range_bytes = store_.GetEpochs().IsVolumeCommitting()
+                                 ? kLoadedRangeFactor * options_.background_write_bytes
+                                 : options_.max_fetch_bytes;
   std::vector<CopyChunks> selection;
   WalPosition range_end = UINT64_MAX;
   for (const auto& [segment, copy] : store_.GetCopies()) {
@@ -67,12 +69,12 @@ std::vector<CopyChunks> ChunkIndexer::SelectChunks() const {
 bool ChunkIndexer::ReadAndIndex(std::span<const CopyChunks> selection) {
   if (selection.empty()) return false;
   RecordProbe("storage.indexed_from_wal");
-  const std::vector<CopyStore::ChunkContents> contents = store_.ReadChunks(selection);
+  const std::vector<ChunkLog::ChunkContents> contents = store_.GetChunkLog().ReadChunks(selection);
   bool has_progress = false;
   for (size_t index = 0; index < selection.size(); ++index) {
     if (!contents[index].ok()) continue;
     has_progress = true;
-    for (const std::string& chunk : *contents[index]) store_.IndexChunk(*selection[index].copy, chunk);
+    for (const std::string& chunk : *contents[index]) store_.GetIndexer().IndexChunk(*selection[index].copy, chunk);
   }
   return has_progress;
 }

@@ -67,11 +67,11 @@ absl::Status MembershipFollower::ReadAndInstallView() {
 
 void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_new_copies_merged) {
   if (view.volume) {
-    if (!store_.BindToVolume(view.volume->volume_id())) {
+    if (!store_.GetManifests().BindToVolume(view.volume->volume_id())) {
       spdlog::error("ignoring etcd revision {}: it describes another volume than the data directory", view.revision);
       return;
     }
-    store_.EnterEpoch(view.volume->volume_epoch());
+    store_.GetEpochs().EnterEpoch(view.volume->volume_epoch());
   }
   peers_.SetPeers(view.peers);
 

@@ -79,7 +79,7 @@ void Materializer::RunMaintenance() {
     measurement_event_.Notify();
     // These wake-ups would be a large part of an idle node's cost.
     if (is_idle_ && backlog_.total_bytes == 0 && pool.GetPooledBytes() == 0) {
-      store_.GetNewChunkEvent().Wait(GetTime() + kIdleSlowdown * options_.maintenance_period);
+      store_.GetChunkLog().GetNewChunkEvent().Wait(GetTime() + kIdleSlowdown * options_.maintenance_period);
     }
     Sleep(options_.maintenance_period);
   }
@@ -90,10 +90,11 @@ void Materializer::MeasureBacklog() {
   for (const auto& [segment, copy] : store_.GetCopies()) {
     if (!copy->HasPages()) continue;
     const ChunkChain& chain = copy->chain;
-    const Lsn materializable_lsn = store_.GetMaterializableLsn(*copy);
+    const Lsn materializable_lsn = store_.GetEpochs().GetMaterializableLsn(*copy);
     if (materializable_lsn == chain.GetBase()) copy->materialization_time = GetTime();
     backlog_.total_bytes += chain.GetRedoBytes(chain.GetBase(), chain.GetTail());
-    backlog_.held_bytes += chain.GetRedoBytes(materializable_lsn, std::min(chain.GetScl(), store_.GetDurableLsn()));
+    backlog_.held_bytes +=
+        chain.GetRedoBytes(materializable_lsn, std::min(chain.GetScl(), store_.GetEpochs().GetDurableLsn()));
     // A copy that waits for its peers must not make the node discard the chunks of the others.
     if (copy->damaged_pages.empty() && !copy->transfer) {
       backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
@@ -103,7 +104,7 @@ void Materializer::MeasureBacklog() {
 }
 
 void Materializer::MeasureRedoRate() {
-  const uint64_t total_bytes = store_.GetReceivedRedoBytes();
+  const uint64_t total_bytes = store_.GetChunkLog().GetReceivedRedoBytes();
   const double rate =
       (total_bytes - std::exchange(received_redo_bytes_, total_bytes)) / (options_.maintenance_period / 1.0s);
   redo_bytes_per_second_ += kRateSmoothing * (rate - redo_bytes_per_second_);
@@ -146,13 +147,13 @@ void Materializer::RunJobs() {
     const auto dirty = std::ranges::find_if(
         copies, [](const CopyPointer& copy) { return CanWritePages(*copy) && copy->pages.NeedsCleaning(); });
     if (dirty != copies.end()) CleanCopy(**dirty);
-    store_.ReleaseFiles();
+    store_.GetManifests().ReleaseFiles();
     if (selected == nullptr && dirty == copies.end()) measurement_event_.Wait();
   }
 }
 
 Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
-  return std::min(copy.indexed_lsn, store_.GetMaterializableLsn(copy));
+  return std::min(copy.indexed_lsn, store_.GetEpochs().GetMaterializableLsn(copy));
 }
 
 CopyPointer Materializer::SelectCopyToMaterialize() const {
@@ -237,7 +238,7 @@ void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
     }
   });
   if (damaged_pages.empty()) {
-    store_.CommitPages(copy, files, base);
+    store_.GetManifests().CommitPages(copy, files, base);
   } else {
     store_.ReportDamagedPages(copy, damaged_pages);
   }

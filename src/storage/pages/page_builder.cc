@@ -66,7 +66,7 @@ std::vector<ChunkLocation> ListUnindexedChunks(const SegmentCopy& copy, std::spa
 absl::Status ApplyUnindexedChunks(CopyStore& store, SegmentCopy& copy, std::span<const ChunkLocation> chunks,
                                   std::span<const PageIndex> pages, Lsn lsn, std::span<Page> results) {
   RecordProbe("storage.read_from_wal");
-  const absl::StatusOr<std::vector<std::string>> contents = store.ReadChunks(copy, chunks);
+  const absl::StatusOr<std::vector<std::string>> contents = store.GetChunkLog().ReadChunks(copy, chunks);
   if (!contents.ok()) return absl::UnavailableError(contents.status().message());
   std::string buffer;
   std::vector<RedoRecord> records;

@@ -17,12 +17,12 @@ CatchUpThrottle::CatchUpThrottle(const CopyStore& store, const StorageOptions& o
     : store_(store), options_(options), max_bytes_per_second_(max_bytes_per_second) {}
 
 void CatchUpThrottle::WaitForBudget(uint64_t bytes) {
-  if (!store_.IsVolumeCommitting()) return;
+  if (!store_.GetEpochs().IsVolumeCommitting()) return;
   const std::scoped_lock lock(mutex_);
   while (GetTime() < free_time_) {
     RecordProbe("storage.catch_up_throttled");
     SleepUntil(std::min(free_time_, GetTime() + options_.maintenance_period));
-    if (!store_.IsVolumeCommitting()) break;
+    if (!store_.GetEpochs().IsVolumeCommitting()) break;
   }
   const auto size = static_cast<int64_t>(bytes);
   const Duration wal_time = kWalWritesPerRequest * store_.GetWal().GetWriteLatency() * size /

@@ -101,7 +101,7 @@ void Gossip::CompareWithNextPeer() {
   const pb::Copy& partner = candidates[oldest.comparison_count++ % candidates.size()];
 
   pb::CompareCopiesRequest request;
-  *request.mutable_progress() = store_.GetProgress();
+  *request.mutable_progress() = store_.GetEpochs().GetProgress();
   for (const CopyPointer& copy : copies) {
     const pb::Copy* member = FindCopyOnNode(copy->rule, partner);
     if (member != nullptr) *request.add_copies() = CreateCopyReference(copy->segment, member->id());
@@ -109,7 +109,7 @@ void Gossip::CompareWithNextPeer() {
   const std::shared_ptr<Peer> peer = peers_.FindPeer(partner.node());
   const auto reply = peer->gossip_client.Call<pb::CompareCopiesReply>(request, GetTime() + options_.comparison_timeout);
   if (!reply.ok()) return;
-  store_.AdoptProgress(reply->progress());
+  store_.GetEpochs().AdoptProgress(reply->progress());
   for (const pb::CopyDescription& description : reply->copies()) {
     const auto entry = store_.GetCopies().find(description.status().segment());
     if (entry == store_.GetCopies().end()) continue;
@@ -130,10 +130,11 @@ void Gossip::TrimLogOnlyCopies() {
     Spawn([this, copy] {
       const QuorumRule rule = copy->rule;
       const uint32_t membership_epoch = copy->membership_epoch;
-      const Epoch epoch = store_.GetEpoch();
+      const Epoch epoch = store_.GetEpochs().GetEpoch();
       const std::vector<PeerCopy> peers = CompareWithPeers(*copy, rule, rule.GetFullCopies());
       // A running round advances the base itself.
-      if (!copy->IsUsable() || store_.GetEpoch() != epoch || std::exchange(copy->is_gossip_running, true)) return;
+      if (!copy->IsUsable() || store_.GetEpochs().GetEpoch() != epoch || std::exchange(copy->is_gossip_running, true))
+        return;
       AdvanceLogOnlyBase(*copy, rule, membership_epoch, peers);
       if (copy->is_gossip_requested) RunRounds(*copy);
       copy->is_gossip_running = false;
@@ -176,11 +177,11 @@ void Gossip::RunRounds(SegmentCopy& copy) {
 bool Gossip::RunRound(SegmentCopy& copy) {
   const QuorumRule rule = copy.rule;
   const uint32_t membership_epoch = copy.membership_epoch;
-  const Epoch epoch = store_.GetEpoch();
+  const Epoch epoch = store_.GetEpochs().GetEpoch();
   // A log-only learner has acknowledged nothing that counts, and has no pages.
   const std::vector<PeerCopy> peers = CompareWithPeers(copy, rule, rule.GetVoters() | rule.GetFullCopies());
   // After a change of epoch, the peers' SCLs may be void.
-  const auto is_current = [&] { return copy.IsUsable() && store_.GetEpoch() == epoch; };
+  const auto is_current = [&] { return copy.IsUsable() && store_.GetEpochs().GetEpoch() == epoch; };
   if (!is_current()) return false;
 
   if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
@@ -235,7 +236,7 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
   };
   const auto answers = std::make_shared<Answers>();
   pb::CompareCopiesRequest request;
-  *request.mutable_progress() = store_.GetProgress();
+  *request.mutable_progress() = store_.GetEpochs().GetProgress();
   request.add_copies();
   for (size_t index = 0; index < rule.GetMembers().size(); ++index) {
     const pb::Copy& member = rule.GetMembers()[index];
@@ -245,7 +246,7 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
     ++answers->pending_count;
     Spawn([this, answers, request, peer, index, site = member.site()] {
       const auto reply = CompareWithPeer(*peer, site, request, answers->are_needed);
-      if (reply.ok()) store_.AdoptProgress(reply->progress());
+      if (reply.ok()) store_.GetEpochs().AdoptProgress(reply->progress());
       if (reply.ok() && reply->copies_size() == 1 && reply->copies(0).status().state() != pb::COPY_FAILED) {
         answers->peers.push_back({peer, index, reply->copies(0)});
       }
@@ -281,9 +282,9 @@ void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint3
   if (base > copy.chain.GetTail()) {
     RecordProbe("storage.log_only_jump");
     const PageWriteLock lock(copy);
-    store_.CommitPages(copy, {}, base);
+    store_.GetManifests().CommitPages(copy, {}, base);
   } else {
-    store_.DiscardChunks(copy, base);
+    store_.GetManifests().DiscardChunks(copy, base);
   }
 }
 
@@ -314,23 +315,23 @@ void Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const 
 
 absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   pb::ReadTailRequest request;
-  request.set_epoch(store_.GetEpoch());
+  request.set_epoch(store_.GetEpochs().GetEpoch());
   pb::ReadTailRequest::Range& range = *request.add_ranges();
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded()) {
     throttle_.WaitForBudget(options_.background_write_bytes);
-    request.set_yields_to_commits(store_.IsVolumeCommitting());
+    request.set_yields_to_commits(store_.GetEpochs().IsVolumeCommitting());
     const Lsn tail = copy.chain.GetTail();
     range.set_after_lsn(tail.GetValue());
     range.set_last_lsn(std::min(source.GetScl(), copy.chain.GetHoleEnd().value_or(Lsn::GetMax())).GetValue());
     const auto reply = source.peer->gossip_client.Call<pb::ReadTailReply>(request, GetTime() + options_.fetch_timeout);
     store_.GetWal().WaitForBufferSpace();
     // The source was in `request.epoch`, and a node takes no log from an older epoch (I8).
-    if (!reply.ok() || store_.GetEpoch() != request.epoch()) return reply.status();
+    if (!reply.ok() || store_.GetEpochs().GetEpoch() != request.epoch()) return reply.status();
     RecordProbe("storage.chunks_gossiped");
     fetched_bytes_ += reply->chunks().size();
-    if (const auto result = store_.AppendChunks(reply->chunks()); !result.ok()) {
+    if (const auto result = store_.GetChunkLog().AppendChunks(reply->chunks()); !result.ok()) {
       spdlog::warn("segment {}: rejected chunks from {}: {}", copy.segment, source.peer->gossip_client.GetAddress(),
                    result.status().ToString());
     }

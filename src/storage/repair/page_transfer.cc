@@ -48,7 +48,7 @@ bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> so
   if (is_complete) {
     std::vector<PageFile> files;
     RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
-    store_.CommitPages(copy, files, job.new_base);
+    store_.GetManifests().CommitPages(copy, files, job.new_base);
     spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment, job.new_base,
                  sources.size(), (GetTime() - start_time) / 1ms);
   } else {
@@ -113,7 +113,7 @@ absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& sou
   RunOnLoop(background_loop_, [&] { status = fetch_and_write(); });
   HEXAD_RETURN_IF_ERROR(status);
   // The images may be newer than this node's minimum read point, but not than the source's.
-  store_.AdoptProgress(progress);
+  store_.GetEpochs().AdoptProgress(progress);
   return received_bytes;
 }
 

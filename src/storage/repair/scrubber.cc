@@ -54,7 +54,7 @@ void Scrubber::RepairPages(SegmentCopy& copy) {
     repaired_pages.push_back(page);
   }
   if (repaired_pages.empty()) return;
-  store_.CommitPages(copy, writer.Finish(), copy.chain.GetBase());
+  store_.GetManifests().CommitPages(copy, writer.Finish(), copy.chain.GetBase());
   for (const PageIndex page : repaired_pages) copy.damaged_pages.erase(page);
   RecordProbe("storage.page_repaired");
   repaired_page_count_ += repaired_pages.size();
@@ -63,10 +63,10 @@ void Scrubber::RepairPages(SegmentCopy& copy) {
 
 std::optional<std::string> Scrubber::FetchPage(const SegmentCopy& copy, PageIndex page, size_t& member_index) {
   pb::FetchPageVersionRequest request;
-  *request.mutable_progress() = store_.GetProgress();
+  *request.mutable_progress() = store_.GetEpochs().GetProgress();
   request.set_page_index(page);
   // The base would do for a bad checksum. This also gets past a record that does not apply.
-  request.set_min_lsn(store_.GetMaterializableLsn(copy).GetValue());
+  request.set_min_lsn(store_.GetEpochs().GetMaterializableLsn(copy).GetValue());
   const QuorumRule rule = copy.rule;
   for (size_t attempt = 0; attempt < rule.GetMembers().size() && copy.IsUsable(); ++attempt, ++member_index) {
     const pb::Copy& member = rule.GetMembers()[member_index % rule.GetMembers().size()];
@@ -77,7 +77,7 @@ std::optional<std::string> Scrubber::FetchPage(const SegmentCopy& copy, PageInde
     if (!reply.ok() || reply->images_size() != 1) continue;
     const std::string& image = reply->images(0);
     if (!IsValidPageImage(copy.segment, image) || GetPageImageHeader(image).page_index != page) continue;
-    store_.AdoptProgress(reply->progress());
+    store_.GetEpochs().AdoptProgress(reply->progress());
     return image;
   }
   return std::nullopt;

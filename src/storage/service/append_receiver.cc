@@ -24,7 +24,7 @@ AppendReceiver::AppendReceiver(CopyStore& store, const StorageOptions& options, 
 
 absl::Status AppendReceiver::Serve(const pb::OpenAppendStream& request) {
   epoch_ = request.volume_epoch().epoch();
-  store_.EnterEpoch(request.volume_epoch());
+  store_.GetEpochs().EnterEpoch(request.volume_epoch());
   gossip_.ResetIdleTime();
   // The first reply makes the node reachable (I12), which it must not become while its disk is stalled.
   Wal& wal = store_.GetWal();
@@ -52,7 +52,7 @@ absl::Status AppendReceiver::ReceiveFrames() {
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
     WaitForOverloadToEnd();
     // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
-    if (store_.GetEpoch() != epoch_) {
+    if (store_.GetEpochs().GetEpoch() != epoch_) {
       RecordProbe("storage.frame_fenced");
       continue;
     }
@@ -75,11 +75,11 @@ void AppendReceiver::WaitForOverloadToEnd() {
 
 absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
   HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
-  store_.AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
+  store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
   if (materializer_.IsOverloaded()) {
     RecordProbe("storage.chunks_discarded");
   } else if (!frame.chunks.empty()) {
-    HEXAD_ASSIGN_OR_RETURN(const CopyStore::AppendResult result, store_.AppendChunks(frame.chunks));
+    HEXAD_ASSIGN_OR_RETURN(const ChunkLog::AppendResult result, store_.GetChunkLog().AppendChunks(frame.chunks));
     if (result.has_unknown_segment) memberships_.RequestRefresh();
     if (result.has_hole) gossip_.RepairIncompleteCopies();
   }
@@ -92,7 +92,7 @@ absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
 absl::Status AppendReceiver::SendReplies() {
   pb::AppendReply reply;
   for (bool is_first = true; is_receiving_;) {
-    store_.WaitUntilEpochIsDurable();
+    store_.GetEpochs().WaitUntilEpochIsDurable();
     reply.Clear();
     if (is_first) reply.set_incarnation(store_.GetIncarnation());
     if (!BuildReply(reply) && !is_first) {
@@ -111,8 +111,8 @@ absl::Status AppendReceiver::SendReplies() {
 }
 
 bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
-  reply.set_epoch(store_.GetEpoch());
-  if (store_.GetEpoch() != epoch_) return true;
+  reply.set_epoch(store_.GetEpochs().GetEpoch());
+  if (store_.GetEpochs().GetEpoch() != epoch_) return true;
 
   const uint64_t old_frame_count = frame_count_;
   while (!frame_positions_.empty() && frame_positions_.front() <= store_.GetWal().GetDurablePosition()) {

@@ -31,9 +31,9 @@ void PeerService::AddHandlers(RpcServer& server) {
 
 absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& request, pb::CompareCopiesReply& reply) {
   HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
-  store_.AdoptProgress(request.progress());
-  store_.WaitUntilEpochIsDurable();
-  *reply.mutable_progress() = store_.GetProgress();
+  store_.GetEpochs().AdoptProgress(request.progress());
+  store_.GetEpochs().WaitUntilEpochIsDurable();
+  *reply.mutable_progress() = store_.GetEpochs().GetProgress();
   for (const pb::CopyReference& reference : request.copies()) {
     const CopyPointer copy = store_.FindCopy(reference.segment(), reference.copy_id());
     if (copy == nullptr) {
@@ -43,7 +43,8 @@ absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& re
     const ChunkChain& chain = copy->chain;
     pb::CopyDescription& description = *reply.add_copies();
     copy->GetStatus(*description.mutable_status());
-    description.set_durable_scl(chain.FindChunkEnd(std::min(chain.GetScl(), store_.GetDurableLsn())).GetValue());
+    description.set_durable_scl(
+        chain.FindChunkEnd(std::min(chain.GetScl(), store_.GetEpochs().GetDurableLsn())).GetValue());
     description.set_log_start(chain.GetStart().GetValue());
     description.set_base_lsn(chain.GetBase().GetValue());
     description.set_page_limit(copy->pages.GetPageLimit());
@@ -74,22 +75,23 @@ absl::Status PeerService::HandleFetchPages(const pb::FetchPagesRequest& request,
   for (std::string& image : stored.images) {
     if (GetPageImageHeader(image).lsn > changed_after) reply.add_images(std::move(image));
   }
-  *reply.mutable_progress() = store_.GetProgress();
+  *reply.mutable_progress() = store_.GetEpochs().GetProgress();
   return absl::OkStatus();
 }
 
 absl::Status PeerService::HandleFetchPageVersion(const pb::FetchPageVersionRequest& request,
                                                  pb::FetchPagesReply& reply) {
-  store_.AdoptProgress(request.progress());
+  store_.GetEpochs().AdoptProgress(request.progress());
   const Lsn min_lsn = Lsn::FromValue(request.min_lsn());
   const CopyPointer copy = store_.FindCopy(request.copy().segment(), request.copy().copy_id());
-  if (copy == nullptr || !copy->HasPages() || min_lsn > std::min(copy->chain.GetScl(), store_.GetDurableLsn())) {
+  if (copy == nullptr || !copy->HasPages() ||
+      min_lsn > std::min(copy->chain.GetScl(), store_.GetEpochs().GetDurableLsn())) {
     return RefuseCopy(request.copy(), min_lsn);
   }
   const PageIndex page = request.page_index();
   HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadPages(store_, *copy, {&page, 1}, min_lsn));
   EncodePageImage({copy->segment, page}, pages.front(), *reply.add_images());
-  *reply.mutable_progress() = store_.GetProgress();
+  *reply.mutable_progress() = store_.GetEpochs().GetProgress();
   return absl::OkStatus();
 }
 

@@ -49,9 +49,9 @@ void VolumeService::AddHandlers(RpcServer& server) {
 }
 
 absl::Status VolumeService::CheckEpoch(Epoch epoch) const {
-  if (epoch == store_.GetEpoch()) return absl::OkStatus();
+  if (epoch == store_.GetEpochs().GetEpoch()) return absl::OkStatus();
   return MakeError(absl::StatusCode::kFailedPrecondition, "the request is for epoch {}, but node {} is in epoch {}",
-                   epoch, options_.name, store_.GetEpoch());
+                   epoch, options_.name, store_.GetEpochs().GetEpoch());
 }
 
 absl::StatusOr<CopyPointer> VolumeService::FindUsableCopy(SegmentId segment, uint64_t copy_id) {
@@ -63,11 +63,11 @@ absl::StatusOr<CopyPointer> VolumeService::FindUsableCopy(SegmentId segment, uin
 }
 
 absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::FenceReply& reply) {
-  store_.EnterEpoch(request.volume_epoch());
+  store_.GetEpochs().EnterEpoch(request.volume_epoch());
   HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
-  store_.WaitUntilEpochIsDurable();
+  store_.GetEpochs().WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
-  reply.set_durable_lsn(store_.GetDurableLsn().GetValue());
+  reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());
   for (const auto& [segment, copy] : store_.GetCopies()) copy->GetStatus(*reply.add_copies());
   return absl::OkStatus();
 }
@@ -89,7 +89,7 @@ absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, p
                        after, last, copy->chain.GetStart(), copy->chain.GetScl());
     }
     const std::vector<ChunkLocation> chunks = copy->chain.ListChunks(after, last, max_bytes - output.size(), max_count);
-    HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> contents, store_.ReadChunks(*copy, chunks));
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> contents, store_.GetChunkLog().ReadChunks(*copy, chunks));
     for (const std::string& chunk : contents) output += chunk;
     if (output.size() >= max_bytes || chunks.size() == max_count) break;
   }
@@ -97,21 +97,21 @@ absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, p
 }
 
 absl::Status VolumeService::HandleEnterEpoch(const pb::EnterEpochRequest& request, pb::EnterEpochReply& /*reply*/) {
-  store_.EnterEpoch(request.volume_epoch());
-  store_.WaitUntilEpochIsDurable();
+  store_.GetEpochs().EnterEpoch(request.volume_epoch());
+  store_.GetEpochs().WaitUntilEpochIsDurable();
   return absl::OkStatus();
 }
 
 absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion& version) {
   const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn());
   const Lsn required_scl = Lsn::FromValue(version.required_scl());
-  if (snapshot_lsn.GetEpoch() > store_.GetEpoch()) return CheckEpoch(snapshot_lsn.GetEpoch());
+  if (snapshot_lsn.GetEpoch() > store_.GetEpochs().GetEpoch()) return CheckEpoch(snapshot_lsn.GetEpoch());
   HEXAD_ASSIGN_OR_RETURN(CopyPointer copy, FindUsableCopy(version.segment(), version.copy_id()));
   if (copy->is_log_only || copy->is_filling) {
     return MakeError(absl::StatusCode::kUnavailable, "the copy of segment {} on node {} is {}", copy->segment,
                      options_.name, copy->is_log_only ? "log-only" : "incomplete");
   }
-  if (copy->chain.GetScl() < required_scl || IsVoid(store_.GetVolumeEpoch(), required_scl)) {
+  if (copy->chain.GetScl() < required_scl || IsVoid(store_.GetEpochs().GetVolumeEpoch(), required_scl)) {
     if (version.is_retry() && copy->chain.GetTail() < required_scl) gossip_.RequestRound(copy);
     return MakeError(absl::StatusCode::kUnavailable, "required_scl {} of segment {} is void, or above the SCL {}",
                      required_scl, copy->segment, copy->chain.GetScl());
@@ -174,10 +174,10 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   reply.set_capacity_bytes(space.capacity_bytes);
   reply.set_available_bytes(space.available_bytes);
 
-  store_.WaitUntilEpochIsDurable();
+  store_.GetEpochs().WaitUntilEpochIsDurable();
   reply.set_incarnation(store_.GetIncarnation());
   reply.set_wal_position(store_.GetWal().GetDurablePosition());
-  reply.set_epoch(store_.GetEpoch());
+  reply.set_epoch(store_.GetEpochs().GetEpoch());
   reply.set_revision(memberships_.GetRevision());
   reply.set_backlog_bytes(materializer_.GetBacklog().total_bytes);
   reply.set_stored_bytes(store_.GetPageFileBytes() + store_.GetWal().GetFileBytes());

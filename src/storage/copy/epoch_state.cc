@@ -1,0 +1,87 @@
+#include "storage/copy/epoch_state.h"
+
+#include <algorithm>
+
+#include "protocol/cuts.h"
+#include "protocol/encoding.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::storage {
+
+EpochState::EpochState(CopySet& copies, Wal& wal, const pb::VolumeProgress& progress)
+    : copies_(copies),
+      wal_(wal),
+      volume_epoch_(progress.volume_epoch()),
+      durable_lsn_(Lsn::FromValue(progress.durable_lsn())),
+      min_read_point_(Lsn::FromValue(progress.min_read_point())) {}
+
+bool EpochState::IsVolumeCommitting() const {
+  return durable_lsn_time_ > GetTime() - copies_.GetOptions().maintenance_period;
+}
+
+pb::VolumeProgress EpochState::GetProgress() const {
+  pb::VolumeProgress progress;
+  *progress.mutable_volume_epoch() = volume_epoch_;
+  progress.set_durable_lsn(durable_lsn_.GetValue());
+  progress.set_min_read_point(min_read_point_.GetValue());
+  return progress;
+}
+
+Lsn EpochState::GetMaterializableLsn(const SegmentCopy& copy) const {
+  return std::max(copy.chain.GetBase(), copy.chain.FindChunkEnd(std::min(copy.chain.GetScl(), min_read_point_)));
+}
+
+void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
+  if (volume_epoch.epoch() <= GetEpoch()) return;
+  if (!CanEnterEpoch(GetEpoch(), volume_epoch)) {
+    // The next start discards the directory.
+    copies_.GetEnvironment().RestartProcess(
+        fmt::format("the node is in epoch {}, and the cuts up to epoch {} have been pruned", GetEpoch(),
+                    volume_epoch.pruned_epoch()));
+  }
+  ApplyEpoch(MergeCuts(volume_epoch_, volume_epoch));
+  LogReadPoints();
+  wal_.Append(WalEntryType::kVolumeEpoch, volume_epoch_.SerializeAsString());
+  epoch_position_ = wal_.GetAppendPosition();
+}
+
+void EpochState::ApplyEpoch(const pb::VolumeEpoch& volume_epoch) {
+  volume_epoch_ = volume_epoch;
+  for (const auto& [segment, copy] : copies_.GetCopies()) {
+    const Lsn old_tail = copy->chain.GetTail();
+    copy->chain.RemoveVoidChunks([&](Lsn end) { return IsVoid(volume_epoch_, end); });
+    if (copy->chain.GetTail() == old_tail) continue;
+    RecordProbe("storage.chain_cut");
+    AlignRedoWithChain(*copy);
+  }
+}
+
+void EpochState::WaitUntilEpochIsDurable() {
+  while (wal_.GetDurablePosition() < epoch_position_) wal_.WaitUntilDurable(epoch_position_);
+}
+
+void EpochState::AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point) {
+  if (durable_lsn.GetEpoch() > GetEpoch()) return;
+  if (durable_lsn > durable_lsn_) {
+    durable_lsn_ = durable_lsn;
+    durable_lsn_time_ = GetTime();
+  }
+  min_read_point_ = std::max(min_read_point_, std::min(min_read_point, durable_lsn));
+}
+
+void EpochState::AdoptProgress(const pb::VolumeProgress& progress) {
+  EnterEpoch(progress.volume_epoch());
+  AdvanceReadPoints(Lsn::FromValue(progress.durable_lsn()), Lsn::FromValue(progress.min_read_point()));
+}
+
+// Safety does not need these. They keep the tail that recovery reads short after every node has restarted.
+void EpochState::LogReadPoints() {
+  std::string payload;
+  AppendFixed(durable_lsn_, payload);
+  AppendFixed(min_read_point_, payload);
+  wal_.Append(WalEntryType::kReadPoints, payload);
+  logged_durable_lsn_ = durable_lsn_;
+}
+
+}  // namespace hexad::storage

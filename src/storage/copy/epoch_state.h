@@ -1,0 +1,46 @@
+#pragma once
+
+#include "storage/copy/copy_set.h"
+#include "storage/wal/wal.h"
+
+namespace hexad::storage {
+
+// The node's volume epoch with its cuts, and the read points. It belongs to the main loop.
+class EpochState {
+ public:
+  EpochState(CopySet& copies, Wal& wal, const pb::VolumeProgress& progress);
+
+  [[nodiscard]] Epoch GetEpoch() const { return volume_epoch_.epoch(); }
+  [[nodiscard]] const pb::VolumeEpoch& GetVolumeEpoch() const { return volume_epoch_; }
+  [[nodiscard]] Lsn GetDurableLsn() const { return durable_lsn_; }
+  // True if VDL has advanced within the last maintenance period.
+  [[nodiscard]] bool IsVolumeCommitting() const;
+  [[nodiscard]] pb::VolumeProgress GetProgress() const;
+  // The copy's stored pages may advance to this chunk end (I5).
+  [[nodiscard]] Lsn GetMaterializableLsn(const SegmentCopy& copy) const;
+
+  // Applies the cuts of a newer epoch, and ignores an older one. Call WaitUntilEpochIsDurable before reporting.
+  void EnterEpoch(const pb::VolumeEpoch& volume_epoch);
+  // The same in memory only, for replay. `volume_epoch` must be newer.
+  void ApplyEpoch(const pb::VolumeEpoch& volume_epoch);
+  // Suspends if it must. On return the current epoch is durable, and so is every chunk logged before it.
+  void WaitUntilEpochIsDurable();
+  // Ignores lower points, and points in an epoch whose cuts the node has not applied.
+  void AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point);
+  void AdoptProgress(const pb::VolumeProgress& progress);
+
+  [[nodiscard]] bool HasUnloggedReadPoints() const { return logged_durable_lsn_ < durable_lsn_; }
+  void LogReadPoints();
+
+ private:
+  CopySet& copies_;
+  Wal& wal_;
+  pb::VolumeEpoch volume_epoch_;
+  WalPosition epoch_position_ = 0;
+  Lsn durable_lsn_;
+  TimePoint durable_lsn_time_ = TimePoint::min();
+  Lsn min_read_point_;
+  Lsn logged_durable_lsn_;
+};
+
+}  // namespace hexad::storage

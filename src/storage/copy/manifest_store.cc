@@ -1,0 +1,145 @@
+#include "storage/copy/manifest_store.h"
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "storage/copy/manifest.h"
+
+namespace hexad::storage {
+namespace {
+
+pb::CopyRecord DescribeCopy(const SegmentCopy& copy) {
+  pb::CopyRecord record = CreateCopyRecord(copy.segment, copy.id, copy.is_log_only);
+  record.set_is_failed(copy.is_failed);
+  if (copy.is_failed) return record;
+  record.set_base_lsn(copy.manifest_base.GetValue());
+  for (pb::PageFileRecord& file : copy.pages.ListFiles()) *record.add_page_files() = std::move(file);
+  return record;
+}
+
+}  // namespace
+
+ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, FileRemover& file_remover,
+                             EpochState& epochs, RecordIndexer& indexer, ChunkLog& chunk_log)
+    : environment_(copies.GetEnvironment()),
+      copies_(copies),
+      wal_(wal),
+      file_remover_(file_remover),
+      epochs_(epochs),
+      indexer_(indexer),
+      chunk_log_(chunk_log),
+      manifest_(std::move(manifest)) {}
+
+absl::Status ManifestStore::LoadCopies() {
+  HEXAD_RETURN_IF_ERROR(RemoveUnusedPageFiles());
+  for (const pb::CopyRecord& record : manifest_.copies()) LoadCopy(record);
+  return absl::OkStatus();
+}
+
+absl::Status ManifestStore::RemoveUnusedPageFiles() {
+  std::set<std::string> used_names;
+  for (const pb::CopyRecord& copy : manifest_.copies()) {
+    for (const auto& file : copy.page_files()) used_names.insert(GetPageFileName(copy.copy_id(), file.number()));
+  }
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
+  for (const std::string& name : names) {
+    if (!name.starts_with(kPageFilePrefix) || used_names.contains(name)) continue;
+    RecordProbe("storage.unused_page_file");
+    HEXAD_RETURN_IF_ERROR(environment_.GetDisk().RemoveFile(name));
+  }
+  return absl::OkStatus();
+}
+
+void ManifestStore::LoadCopy(const pb::CopyRecord& record) {
+  SegmentCopy& copy = *copies_.InsertCopy(record);
+  for (const pb::PageFileRecord& file_record : record.page_files()) {
+    if (!copy.is_failed) {
+      const absl::StatusOr<PageFile> file = LoadPageFile(environment_, copy.id, file_record);
+      if (file.ok()) {
+        copy.pages.InstallFile(*file, copies_.GetObsoleteFiles());
+      } else {
+        copies_.FailCopy(copy, GetMessage(file.status()));
+      }
+    }
+    if (copy.is_failed) copies_.GetObsoleteFiles().push_back({GetPageFileName(copy.id, file_record.number())});
+  }
+}
+
+bool ManifestStore::BindToVolume(uint64_t volume_id) {
+  if (manifest_.volume_id() == 0 && volume_id != 0) {
+    manifest_.set_volume_id(volume_id);
+    SaveManifest();
+  }
+  return manifest_.volume_id() == volume_id;
+}
+
+void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> files, Lsn base) {
+  for (const PageFile& file : files) {
+    if (copy.IsUsable()) {
+      copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
+    } else {
+      copies_.GetObsoleteFiles().push_back({GetPageFileName(copy.id, file.record.number()), file.file});
+    }
+    page_write_count_ += file.entries.size();
+    Yield();
+  }
+  copy.manifest_base = std::max(copy.manifest_base, base);
+  SaveManifest();
+  if (copy.manifest_base > copy.chain.GetScl()) {
+    // The WAL position must advance with every SCL, or a rollback to the previous manifest would pass unnoticed (I6).
+    epochs_.LogReadPoints();
+    wal_.WaitUntilDurable(wal_.GetAppendPosition());
+  }
+  if (!copy.IsUsable()) return;
+  copy.chain.AdvanceBase(copy.manifest_base);
+  AlignRedoWithChain(copy);
+  copies_.AdvanceScls(wal_.GetDurablePosition());
+  chunk_log_.GetNewChunkEvent().Notify();
+  indexer_.GetUnindexedChunkEvent().Notify();
+}
+
+void ManifestStore::DiscardChunks(SegmentCopy& copy, Lsn base) {
+  // A base above the SCL would raise it, over chunks that are not durable.
+  copy.manifest_base = std::max(copy.manifest_base, std::min(base, copy.chain.GetScl()));
+  copy.chain.AdvanceBase(copy.manifest_base);
+}
+
+// Follows the chains' bases and not the newer `manifest_base`, because a chain's chunks above its base must stay
+// readable. ReleaseFiles catches up with the difference.
+WalFileNumber ManifestStore::GetFirstNeededFile() const {
+  WalFileNumber first_file = GetWalFile(wal_.GetDurablePosition());
+  for (const auto& [segment, copy] : copies_.GetCopies()) {
+    const ChunkChain& chain = copy->chain;
+    first_file = std::min({first_file, chain.GetOldestFile(chain.GetBase()), chain.GetOldestDetachedFile()});
+  }
+  return first_file;
+}
+
+void ManifestStore::ReleaseFiles() {
+  // Detached chunks were never acknowledged, so a hole that stays open need not hold the WAL.
+  const WalFileNumber first_file = wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes);
+  for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimDetached(first_file);
+  if (!copies_.GetObsoleteFiles().empty() || GetFirstNeededFile() > manifest_.first_wal_file()) SaveManifest();
+}
+
+void ManifestStore::SaveManifest() {
+  const std::scoped_lock lock(manifest_mutex_);
+  *manifest_.mutable_progress() = epochs_.GetProgress();
+  manifest_.set_first_wal_file(GetFirstNeededFile());
+  manifest_.set_wal_position(wal_.GetAppendPosition());
+  manifest_.clear_copies();
+  for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = DescribeCopy(*copy);
+  std::vector<ObsoleteFile> obsolete_files = std::exchange(copies_.GetObsoleteFiles(), {});
+
+  wal_.WaitUntilDurable(manifest_.wal_position());
+  ExitOnDiskError(environment_, WriteManifest(environment_.GetDisk(), manifest_), kManifestFileName);
+
+  wal_.ReleaseFiles(manifest_.first_wal_file());
+  for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimStart(wal_.GetFirstFile());
+  for (ObsoleteFile& file : obsolete_files) file_remover_.RemoveFile(std::move(file));
+}
+
+}  // namespace hexad::storage

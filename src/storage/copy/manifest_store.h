@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+
+#include "storage/copy/chunk_log.h"
+
+namespace hexad::storage {
+
+// Loads and saves the manifest, through which page files and bases take effect and the WAL is released. It belongs to
+// the main loop.
+class ManifestStore {
+ public:
+  ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, FileRemover& file_remover, EpochState& epochs,
+                RecordIndexer& indexer, ChunkLog& chunk_log);
+
+  // The last one saved, or being saved.
+  [[nodiscard]] const pb::Manifest& GetManifest() const { return manifest_; }
+  // Inserts the manifest's copies with their page files, and removes other page files. Suspends.
+  absl::Status LoadCopies();
+  // Returns false if the disk belongs to another volume. The first call suspends.
+  [[nodiscard]] bool BindToVolume(uint64_t volume_id);
+
+  // Durably adds `files` to the copy, and raises its base to `base`. The caller holds a PageWriteLock. Suspends.
+  void CommitPages(SegmentCopy& copy, std::span<const PageFile> files, Lsn base);
+  // Raises a log-only copy's base within its chain. The next manifest frees the WAL.
+  void DiscardChunks(SegmentCopy& copy, Lsn base);
+  // Saves the manifest, if that frees any file. Suspends.
+  void ReleaseFiles();
+
+  [[nodiscard]] uint64_t GetPageWriteCount() const { return page_write_count_; }
+
+ private:
+  void LoadCopy(const pb::CopyRecord& record);
+  absl::Status RemoveUnusedPageFiles();
+  [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
+  void SaveManifest();
+
+  Environment& environment_;
+  CopySet& copies_;
+  Wal& wal_;
+  FileRemover& file_remover_;
+  EpochState& epochs_;
+  RecordIndexer& indexer_;
+  ChunkLog& chunk_log_;
+  pb::Manifest manifest_;
+  FiberMutex manifest_mutex_;
+  uint64_t page_write_count_ = 0;
+};
+
+}  // namespace hexad::storage
