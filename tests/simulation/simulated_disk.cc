@@ -190,12 +190,13 @@ class SimulatedDisk::Inode {
 
 class SimulatedDisk::OpenedFile : public File {
  public:
-  OpenedFile(SimulatedDisk& disk, std::shared_ptr<Inode> inode, FileMode mode)
-      : disk_(disk), inode_(std::move(inode)), mode_(mode) {}
+  OpenedFile(SimulatedDisk& disk, std::string name, std::shared_ptr<Inode> inode, FileMode mode)
+      : disk_(disk), name_(std::move(name)), inode_(std::move(inode)), mode_(mode) {}
 
   absl::Status Read(std::span<const ReadRequest> requests) override {
     return RunRequests(requests, [&](const ReadRequest& request) {
       HEXAD_RETURN_IF_ERROR(CheckAlignment(request.offset, request.buffer));
+      HEXAD_RETURN_IF_ERROR(disk_.InjectIoError(name_, /*is_read=*/true));
       inode_->Read(request);
       return absl::OkStatus();
     });
@@ -204,6 +205,7 @@ class SimulatedDisk::OpenedFile : public File {
   absl::Status Write(std::span<const WriteRequest> requests) override {
     return RunRequests(requests, [&](const WriteRequest& request) {
       HEXAD_RETURN_IF_ERROR(CheckAlignment(request.offset, request.data));
+      HEXAD_RETURN_IF_ERROR(disk_.InjectIoError(name_, /*is_read=*/false));
       const uint64_t new_bytes = inode_->CountUnallocatedBytes(request);
       if (new_bytes > 0 && disk_.GetUsedBytes() + new_bytes > disk_.options_.capacity_bytes) {
         return absl::ResourceExhaustedError("write: No space left on device");
@@ -288,6 +290,7 @@ class SimulatedDisk::OpenedFile : public File {
   }
 
   SimulatedDisk& disk_;
+  std::string name_;
   std::shared_ptr<Inode> inode_;
   FileMode mode_;
 };
@@ -297,6 +300,20 @@ void SimulatedDisk::BeginOperation() {
   if (operation_observer_) {
     operation_observer_();
   }
+}
+
+absl::Status SimulatedDisk::InjectIoError(const std::string& name, bool is_read) {
+  if (!name.starts_with(io_errors_.name_prefix)) {
+    return absl::OkStatus();
+  }
+  const double probability = is_read ? io_errors_.read_probability : io_errors_.write_probability;
+  if (is_read && io_errors_.next_read_count > 0) {
+    --io_errors_.next_read_count;
+  } else if (probability == 0 || !scheduler_.GetRandom().DrawBoolean(probability)) {
+    return absl::OkStatus();
+  }
+  ++io_error_count_;
+  return MakeError(absl::StatusCode::kInternal, "cannot {} {}: Input/output error", is_read ? "read" : "write", name);
 }
 
 void SimulatedDisk::WaitForDevice(const LatencyModel& latency) {
@@ -313,7 +330,7 @@ absl::StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string&
     directory_[name] = std::make_shared<Inode>();
     RecordDirectoryChange();
   }
-  return std::make_unique<OpenedFile>(*this, directory_[name], mode);
+  return std::make_unique<OpenedFile>(*this, name, directory_[name], mode);
 }
 
 absl::Status SimulatedDisk::RenameFile(const std::string& old_name, const std::string& new_name) {
@@ -385,6 +402,14 @@ std::map<std::string, uint64_t> SimulatedDisk::GetFileSizes() const {
 
 void SimulatedDisk::Stall(Duration duration) {
   stall_end_time_ = std::max(stall_end_time_, scheduler_.GetTime() + duration);
+}
+
+void SimulatedDisk::LoseFile(const std::string& name) {
+  directory_.erase(name);
+  durable_directory_.erase(name);
+  for (auto& [version, directory] : unsynced_directories_) {
+    directory.erase(name);
+  }
 }
 
 void SimulatedDisk::CorruptByte(const std::string& name, uint64_t offset) { directory_.at(name)->CorruptByte(offset); }

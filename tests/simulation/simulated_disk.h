@@ -21,6 +21,17 @@ struct DiskOptions {
   uint64_t capacity_bytes = uint64_t{1} << 40;
 };
 
+// Failures with EIO. They belong to the disk, so they outlast processes and power losses.
+struct IoErrors {
+  // Transient: this many of the next reads fail.
+  size_t next_read_count = 0;
+  // Lasting, until the errors are replaced: each read or write fails with this probability.
+  double read_probability = 0;
+  double write_probability = 0;
+  // Only the files that were opened under a name with this prefix are affected.
+  std::string name_prefix;
+};
+
 // A machine's data directory: a volatile cache, which outlives processes, above durable contents. The methods that
 // are not in Disk take effect at once and never suspend.
 class SimulatedDisk : public Disk {
@@ -60,6 +71,11 @@ class SimulatedDisk : public Disk {
   // The next file sync fails and drops the unsynced data. As on Linux, a buffered file still reads that data from
   // the cache until the power is lost, and later syncs succeed. A direct file may too, from the device's cache.
   void SetNextSyncFails(bool fails) { next_sync_fails_ = fails; }
+  // Replaces the previous errors, so SetIoErrors({}) repairs the disk. No stored byte changes.
+  void SetIoErrors(IoErrors errors) { io_errors_ = std::move(errors); }
+  [[nodiscard]] uint64_t GetIoErrorCount() const { return io_error_count_; }
+  // Removes a file durably, as an operator or fsck would. Open handles keep working.
+  void LoseFile(const std::string& name);
   // Inverts one byte, in the cache and durably.
   void CorruptByte(const std::string& name, uint64_t offset);
   // Corrupts a random byte of a random written block. Returns the file's name, or "" if no block is written.
@@ -82,6 +98,7 @@ class SimulatedDisk : public Disk {
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
 
   void BeginOperation();
+  absl::Status InjectIoError(const std::string& name, bool is_read);
   void WaitForDevice(const LatencyModel& latency);
   void RecordDirectoryChange() { unsynced_directories_.emplace(++directory_version_, directory_); }
 
@@ -95,6 +112,8 @@ class SimulatedDisk : public Disk {
 
   Duration stall_end_time_{};
   bool next_sync_fails_ = false;
+  IoErrors io_errors_;
+  uint64_t io_error_count_ = 0;
   uint64_t operation_count_ = 0;
   SyncObserver sync_observer_;
   std::function<void()> operation_observer_;
