@@ -6,6 +6,7 @@ hexad_add_library(cli
     cluster_commands.cc
     commands.cc
     daemon_commands.cc
+    declare_lost_command.cc
     local_commands.cc
     member_commands.cc
     node_commands.cc

@@ -18,6 +18,7 @@ void AddDaemonCommands(CLI::App& app);
 void AddClusterCommands(CLI::App& app);
 // node, copy
 void AddNodeCommands(CLI::App& app);
+void AddDeclareLostCommand(CLI::App& node_group);
 void AddMemberCommands(CLI::App& app);
 void AddUserCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);

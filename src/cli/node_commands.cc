@@ -213,7 +213,9 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
 
 void AddNodeCommands(CLI::App& app) {
   const auto options = std::make_shared<NodeOptions>();
-  AddNodeSubcommands(AddCommandGroup(app, "node", "Manage storage nodes"), options);
+  CLI::App& node_group = AddCommandGroup(app, "node", "Manage storage nodes");
+  AddNodeSubcommands(node_group, options);
+  AddDeclareLostCommand(node_group);
 
   CLI::App& replace_copy = AddClientCommand(AddCommandGroup(app, "copy", "Manage copies of segments"), "replace",
                                             "Move one copy to another node of its site",

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "metadata/cluster_store.h"
+#include "metadata/lost_copies.h"
 #include "protocol/page.h"
 #include "protocol/quorum.h"
 #include "protocol/storage.pb.h"
@@ -28,8 +29,8 @@ struct Node {
   };
 
   [[nodiscard]] bool IsUp() const { return liveness == Liveness::kUp; }
-  // Up, and on the disk that etcd has registered.
-  [[nodiscard]] bool IsServing() const { return IsUp() && status.incarnation() == record.incarnation(); }
+  // Up, and on a disk that is not lost.
+  [[nodiscard]] bool IsServing() const { return IsUp() && !metadata::IsDiskLost(status.incarnation(), record); }
   [[nodiscard]] const pb::CopyStatus* FindCopy(SegmentId segment, uint64_t copy_id) const;
 
   pb::NodeRecord record;

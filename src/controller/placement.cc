@@ -62,7 +62,7 @@ void Placement::CountCopies(const ClusterState& state, const Segment& segment) {
   for (size_t index = 0; index < copies.size(); ++index) {
     const pb::Copy& copy = copies[index];
     const Node& node = state.GetNodes().at(copy.node());
-    if (!IsOnNode(copy, node) || std::ranges::find(retiring_ids, copy.id()) != retiring_ids.end()) {
+    if (metadata::IsCopyLost(copy, node.record) || std::ranges::find(retiring_ids, copy.id()) != retiring_ids.end()) {
       continue;
     }
     Candidate& candidate = *candidates_.at(&node);

@@ -36,7 +36,7 @@ bool HasNodeForFullCopy(const ClusterState& state, const pb::Membership& members
     const Node& node = entry.second;
     return node.record.site() == site && node.IsServing() && !node.record.is_draining() &&
            std::ranges::none_of(membership.voters(), [&](const pb::Copy& voter) {
-             return voter.node() == entry.first && !voter.log_only() && IsOnNode(voter, node);
+             return voter.node() == entry.first && !voter.log_only() && !metadata::IsCopyLost(voter, node.record);
            });
   });
 }

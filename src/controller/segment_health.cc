@@ -4,7 +4,7 @@ namespace hexad::controller {
 namespace {
 
 SegmentHealth::Member AssessCopy(SegmentId segment, const pb::Copy& copy, const Node& node) {
-  if (!IsOnNode(copy, node)) {
+  if (metadata::IsCopyLost(copy, node.record)) {
     return {&copy, &node, nullptr, CopyHealth::kLost};
   }
   if (!node.IsUp()) {
@@ -24,10 +24,6 @@ SegmentHealth::Member AssessCopy(SegmentId segment, const pb::Copy& copy, const 
 }
 
 }  // namespace
-
-bool IsOnNode(const pb::Copy& copy, const Node& node) {
-  return copy.incarnation() == node.record.incarnation() && !node.record.is_removed();
-}
 
 SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment) : segment_(segment) {
   for (const pb::Copy& copy : segment.rule.GetMembers()) {

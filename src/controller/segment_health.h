@@ -10,7 +10,7 @@ namespace hexad::controller {
 
 // From the worst to the best.
 enum class CopyHealth {
-  kLost,  // Its node has another disk, or was removed.
+  kLost,  // See metadata::IsCopyLost.
   kFailed,
   kUnreachable,
   kFilling,  // Or not reported yet.
@@ -71,8 +71,5 @@ class SegmentHealth {
   MemberSet ready_ = 0;
   MemberSet current_ = 0;
 };
-
-// False once the copy's node has another disk or has been removed.
-bool IsOnNode(const pb::Copy& copy, const Node& node);
 
 }  // namespace hexad::controller

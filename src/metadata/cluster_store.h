@@ -100,6 +100,8 @@ class ClusterStore {
 
   // For operators. Each is NotFound unless the node has registered.
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);
+  // Makes the node's copies lost until it next registers.
+  absl::Status DeclareNodeLost(const std::string& node, TimePoint deadline);
   // FailedPrecondition while a membership names the node. A node that starts again registers again.
   absl::Status RemoveNode(const std::string& node, TimePoint deadline);
   // Sets `is_vouched` until the node next registers (I6). If the disk was in fact rolled back, acknowledged commits

@@ -177,6 +177,15 @@ absl::Status ClusterStore::SetNodeDraining(const std::string& node, bool is_drai
   return UpdateNode(node, deadline, edit).status();
 }
 
+absl::Status ClusterStore::DeclareNodeLost(const std::string& node, TimePoint deadline) {
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
+    registration.node->set_is_declared_lost(true);
+    return absl::OkStatus();
+  };
+  return UpdateNode(node, deadline, edit).status();
+}
+
 absl::Status ClusterStore::RemoveNode(const std::string& node, TimePoint deadline) {
   // A copy that the controller assigns concurrently is replaced like that of any dead node.
   const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {

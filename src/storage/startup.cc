@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/lost_copies.h"
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -94,7 +95,7 @@ absl::Status CheckReplaceable(const metadata::NodeView& view, std::string_view d
     const MemberSet remaining = rule.SelectMembers([&](size_t index) {
       const pb::Copy& copy = rule.GetMembers()[index];
       const auto peer = std::ranges::find(view.peers, copy.node(), &pb::NodeRecord::name);
-      return peer != view.peers.end() && peer->incarnation() == copy.incarnation();
+      return peer != view.peers.end() && !metadata::IsCopyLost(copy, *peer);
     });
     if (!rule.IsReadQuorum(remaining)) {
       return RefuseDirectory(fmt::format("the data directory is damaged ({}), and segment {} has no read quorum left",

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "metadata/keys.h"
+#include "metadata/lost_copies.h"
 #include "simulation/simulator.h"
 #include "unit/runtime/test_support.h"
 
@@ -236,6 +237,21 @@ TEST_F(ClusterStoreTest, RemovesOnlyNodeWithoutCopies) {
   EXPECT_TRUE(read_node().is_removed());
   Register(MakeNode("x"));
   EXPECT_FALSE(read_node().is_removed() || read_node().is_draining());
+}
+
+TEST_F(ClusterStoreTest, DeclaredNodeLosesItsCopiesUntilItRegistersAgain) {
+  pb::Copy copy;
+  copy.set_incarnation(1);
+  const auto is_lost = [&] { return IsCopyLost(copy, *GetValue(reader_.ReadNodeRegistration("x", kNoDeadline)).node); };
+  EXPECT_THAT(writer_.DeclareNodeLost("x", kNoDeadline), HasError(StatusCode::kNotFound, "node x"));
+  Register(MakeNode("x", 1));
+  EXPECT_FALSE(is_lost());
+  ASSERT_THAT(writer_.DeclareNodeLost("x", kNoDeadline), IsOk());
+  EXPECT_TRUE(is_lost());
+  Register(MakeNode("x", 2));
+  EXPECT_TRUE(is_lost());
+  Register(MakeNode("x", 1));
+  EXPECT_FALSE(is_lost());
 }
 
 TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
