@@ -31,6 +31,9 @@ hexad_add_library(engine
     transaction/deferred_locks.cc
     transaction/key_prefetcher.cc
     transaction/session_transaction.cc
+    transaction/session_transaction_commit.cc
+    transaction/session_transaction_locks.cc
+    transaction/session_transaction_reads.cc
     transaction/transaction_cursor.cc
     transaction/write_set.cc
     transaction/yield_pacer.cc

@@ -21,7 +21,7 @@ using SessionId = uint32_t;
 // Exists in every database. Its contents belong to the SQL layer.
 inline constexpr TreeId kCatalogTree = 1;
 
-// Both leave room for the encoding around the SQL limits (keys of 2 KiB, values of 1 MiB).
+// Both exceed the SQL limits (keys of 2 KiB, values of 1 MiB) by the overhead of their encoding.
 inline constexpr size_t kMaxKeyBytes = 2600;
 inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
 

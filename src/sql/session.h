@@ -56,6 +56,8 @@ class PreparedStatement {
 struct ExecutionResult {
   // Such as "INSERT 0 1". Empty for an empty query. Valid until the session's next call.
   std::string_view command_tag;
+  // The count in the tag, if it has one.
+  uint64_t row_count = 0;
   // The row limit was reached; execute the portal again for more.
   bool is_suspended = false;
   // The tag is that of a successful write, with no rows, inside a transaction block, so it may precede durability.

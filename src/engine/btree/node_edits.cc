@@ -10,7 +10,7 @@ namespace {
 
 using Kind = CellEdit::Kind;
 
-// Bulk insertion leaves room for rows to grow.
+// Bulk insertion leaves free space for rows to grow.
 constexpr size_t kBulkFillBytes = kSlottedCapacityBytes * 15 / 16;
 // A separate overwrite costs about this much, so a shorter run of equal bytes is rewritten instead.
 constexpr size_t kOverwriteOverheadBytes = 4;

@@ -22,7 +22,7 @@ StampResetLog::StampResetLog(SnapshotManager& snapshots, size_t cache_bytes)
 void StampResetLog::AddReset(uint64_t hash, Lsn commit_lsn) {
   Shard& shard = GetShard(hash);
   const std::scoped_lock lock(shard.lock);
-  if (shard.resets.size() == shard.resets.capacity()) MakeRoom(shard);
+  if (shard.resets.size() == shard.resets.capacity()) CompactAndReserve(shard);
   shard.resets.push_back({hash, commit_lsn});
 }
 
@@ -34,7 +34,7 @@ bool StampResetLog::MayHaveResetAfter(uint64_t hash, Lsn snapshot) {
          });
 }
 
-void StampResetLog::MakeRoom(Shard& shard) {
+void StampResetLog::CompactAndReserve(Shard& shard) {
   const auto drop_resets = [&shard](Lsn horizon) {
     shard.horizon = std::max(shard.horizon, horizon);
     std::erase_if(shard.resets, [horizon](const Reset& reset) { return reset.commit_lsn <= horizon; });

@@ -35,7 +35,7 @@ class StampResetLog {
 
   Shard& GetShard(uint64_t hash) { return shards_[hash % shards_.size()]; }
   // Needs the shard's lock.
-  void MakeRoom(Shard& shard);
+  void CompactAndReserve(Shard& shard);
 
   SnapshotManager& snapshots_;
   std::vector<Shard> shards_;

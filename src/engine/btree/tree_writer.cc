@@ -73,7 +73,7 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
     LocateLeaves(writes, loader);
     if (writes.size() < kMinLargeCommitLeafCount || CountLeaves(writes) < kMinLargeCommitLeafCount) return;
     loader.WaitForLargeCommits();
-    // The commit that went first has split some of the leaves.
+    // The preceding large commit has split some of the leaves.
     LocateLeaves(writes, loader);
     RefreshHints(writes, loop);
   };

@@ -11,60 +11,58 @@ namespace {
 
 constexpr size_t kChunkBytes = size_t{512} << 10;
 
-// An encoded entry is this header, the key and the value.
-struct [[gnu::packed]] EntryHeader {
-  uint16_t key_size;
-  uint32_t value_size;
-};
+}  // namespace
 
-EntryHeader LoadHeader(const char* entry) {
+template <typename KeySize>
+auto EntrySorter<KeySize>::LoadHeader(const char* entry) -> EntryHeader {
   EntryHeader header{};
   std::memcpy(&header, entry, sizeof(header));
   return header;
 }
 
-std::string_view GetEntryKey(const char* entry) { return {entry + sizeof(EntryHeader), LoadHeader(entry).key_size}; }
+template <typename KeySize>
+std::string_view EntrySorter<KeySize>::GetEntryKey(const char* entry) {
+  return {entry + sizeof(EntryHeader), LoadHeader(entry).key_size};
+}
 
-size_t GetEntrySize(const char* entry) {
+template <typename KeySize>
+size_t EntrySorter<KeySize>::GetEntrySize(const char* entry) {
   const EntryHeader header = LoadHeader(entry);
   return sizeof(header) + header.key_size + header.value_size;
 }
 
-}  // namespace
-
 // Every buffer of entries ends with a word of padding, so this load stays inside it.
-EntrySorter::SortItem EntrySorter::SortItem::FromEntry(const char* entry) {
+template <typename KeySize>
+auto EntrySorter<KeySize>::SortItem::FromEntry(const char* entry) -> SortItem {
   const std::string_view key = GetEntryKey(entry);
   const uint64_t word = LoadOrderedWord(entry + sizeof(EntryHeader));
   return {key.size() < sizeof(word) ? word & ~(UINT64_MAX >> 8 * key.size()) : word, entry};
 }
 
-bool EntrySorter::SortItem::operator<(const SortItem& other) const {
+template <typename KeySize>
+bool EntrySorter<KeySize>::SortItem::operator<(const SortItem& other) const {
   if (key_prefix == other.key_prefix) [[unlikely]] {
     return GetEntryKey(entry) < GetEntryKey(other.entry);
   }
   return key_prefix < other.key_prefix;
 }
 
-void EntrySorter::AddEntry(std::string_view key, std::string_view value) {
-  total_bytes_ += sizeof(EntryHeader) + key.size() + value.size();
-  if (total_bytes_ > max_bytes_) {
-    throw Error(sql_state::kProgramLimitExceeded, "index is too large to build: its entries exceed {} bytes",
-                max_bytes_);
-  }
-  charge_.SetBytes(total_bytes_);
-  const EntryHeader header{static_cast<uint16_t>(key.size()), static_cast<uint32_t>(value.size())};
+template <typename KeySize>
+void EntrySorter<KeySize>::AddEntry(std::string_view key, std::string_view value) {
+  const EntryHeader header{static_cast<KeySize>(key.size()), static_cast<uint32_t>(value.size())};
   unsorted_entries_.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(key).append(value);
   if (unsorted_entries_.size() >= kChunkBytes) SortChunk();
 }
 
-void EntrySorter::StartMerge() {
+template <typename KeySize>
+void EntrySorter<KeySize>::StartMerge() {
   if (!unsorted_entries_.empty()) SortChunk();
   // A sorted array is a heap.
   std::ranges::sort(heap_, [](const ChunkReader& left, const ChunkReader& right) { return left.next < right.next; });
 }
 
-bool EntrySorter::ReadNext(std::string_view& key, std::string_view& value) {
+template <typename KeySize>
+bool EntrySorter<KeySize>::ReadNext(std::string_view& key, std::string_view& value) {
   if (heap_.empty()) return false;
   ChunkReader& top = heap_.front();
   key = GetEntryKey(top.next.entry);
@@ -79,7 +77,8 @@ bool EntrySorter::ReadNext(std::string_view& key, std::string_view& value) {
   return true;
 }
 
-void EntrySorter::SortChunk() {
+template <typename KeySize>
+void EntrySorter<KeySize>::SortChunk() {
   const size_t byte_count = unsorted_entries_.size();
   unsorted_entries_.append(sizeof(uint64_t), '\0');
   items_.clear();
@@ -95,7 +94,8 @@ void EntrySorter::SortChunk() {
   unsorted_entries_.clear();
 }
 
-void EntrySorter::SiftDown() {
+template <typename KeySize>
+void EntrySorter<KeySize>::SiftDown() {
   const ChunkReader moved = heap_.front();
   size_t index = 0;
   for (size_t child = 1; child < heap_.size(); child = 2 * index + 1) {
@@ -106,5 +106,8 @@ void EntrySorter::SiftDown() {
   }
   heap_[index] = moved;
 }
+
+template class EntrySorter<uint16_t>;
+template class EntrySorter<uint32_t>;
 
 }  // namespace hexad::engine

@@ -5,17 +5,17 @@
 #include <string_view>
 #include <vector>
 
-#include "engine/memory_quota.h"
-
 namespace hexad::engine {
 
 // Sorts entries by key, in memory. It sorts chunks that fit in the processor's cache and merges them as they are read,
-// so no call runs for long, and an entry takes only six bytes more than its key and value.
+// so no call runs for long. `KeySize` is uint16_t or uint32_t, and holds the size of any key. The caller bounds the
+// memory. For one fiber.
+template <typename KeySize>
 class EntrySorter {
  public:
-  EntrySorter(size_t max_bytes, MemoryQuota& quota) : max_bytes_(max_bytes), charge_(quota) {}
+  // The memory that an entry takes beyond its key and value.
+  static constexpr size_t kEntryOverheadBytes = sizeof(KeySize) + sizeof(uint32_t);
 
-  // Throws 54000 beyond `max_bytes`, and 53200 beyond `quota`. `key` has at most kMaxKeyBytes.
   void AddEntry(std::string_view key, std::string_view value);
   // Call once, after the last AddEntry.
   void StartMerge();
@@ -23,6 +23,11 @@ class EntrySorter {
   bool ReadNext(std::string_view& key, std::string_view& value);
 
  private:
+  // An encoded entry is this header, the key and the value.
+  struct [[gnu::packed]] EntryHeader {
+    KeySize key_size;
+    uint32_t value_size;
+  };
   struct SortItem {
     // The key's first bytes, big-endian and padded with zeros, which decide most comparisons.
     uint64_t key_prefix;
@@ -37,13 +42,14 @@ class EntrySorter {
     const char* end;
   };
 
+  static EntryHeader LoadHeader(const char* entry);
+  static std::string_view GetEntryKey(const char* entry);
+  static size_t GetEntrySize(const char* entry);
+
   void SortChunk();
   // Restores the order of `heap_` after its top has changed.
   void SiftDown();
 
-  const size_t max_bytes_;
-  MemoryCharge charge_;
-  size_t total_bytes_ = 0;
   std::string unsorted_entries_;
   std::vector<SortItem> items_;
   std::vector<std::vector<char>> sorted_chunks_;

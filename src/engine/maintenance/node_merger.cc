@@ -19,9 +19,9 @@ struct SiblingPair {
 
 bool ShouldMerge(const Page& left, const Page& right) {
   const size_t merged_bytes = GetUsedBytes(left) + GetUsedBytes(right);
-  // An empty leaf, or an inner node with one child, is not worth a page.
-  const bool is_one_useless = std::min(GetCellCount(left), GetCellCount(right)) <= (GetLevel(left) == 0 ? 0 : 1);
-  return merged_bytes <= (is_one_useless ? kSlottedCapacityBytes : kMaxMergedBytes);
+  // An empty leaf, or an inner node with one child, is merged whenever the result fits in a page.
+  const bool has_degenerate_node = std::min(GetCellCount(left), GetCellCount(right)) <= (GetLevel(left) == 0 ? 0 : 1);
+  return merged_bytes <= (has_degenerate_node ? kSlottedCapacityBytes : kMaxMergedBytes);
 }
 
 class NodeMerger {

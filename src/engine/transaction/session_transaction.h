@@ -15,7 +15,7 @@
 
 namespace hexad::engine {
 
-// The implementation of Transaction.
+// The implementation of Transaction. Its session's fiber owns it, and may move to another loop between transactions.
 class SessionTransaction final : public Transaction {
  public:
   SessionTransaction(Components& engine, SessionId session);

@@ -33,6 +33,12 @@ class WriteSet {
     LeafHint hint;
   };
   struct Write {
+    // Returns false, and leaves `result` unchanged, for an erasure.
+    bool ReadValue(std::string& result) const {
+      if (!is_erase) result = value;
+      return !is_erase;
+    }
+
     std::string_view value;
     uint32_t row = 0;
     uint32_t previous_write = kNone;
@@ -90,7 +96,7 @@ class WriteSet {
 
   // The slot of the row, or the empty slot where it belongs.
   Slot& FindSlot(TreeId tree, std::string_view key, uint64_t hash);
-  // Brings `slots_` up to date, with room for one more row.
+  // Brings `slots_` up to date, with capacity for one more row.
   void HashRows();
   // True only if `key` follows the keys of all rows of `tree`. Brings `key_bounds_` up to date.
   bool FollowsAllKeys(TreeId tree, std::string_view key);

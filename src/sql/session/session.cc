@@ -189,7 +189,7 @@ class SqlSession final : public Session {
   ExecutionResult ExecuteDeferred(Portal& portal) override {
     const ExecutionResult result = Execute(portal, 0);
     // The statement may have been planned again.
-    if (!result.command_tag.ends_with(" 1") || !CanDeferLocks(static_cast<SessionPortal&>(portal))) {
+    if (result.row_count != 1 || !CanDeferLocks(static_cast<SessionPortal&>(portal))) {
       throw Error(sql_state::kSerializationFailure, "a deferred statement returned {}", result.command_tag);
     }
     return result;
@@ -357,6 +357,7 @@ class SqlSession final : public Session {
                                block_.GetStatus() == TransactionStatus::kInBlock;
     const std::string_view tag = outcome.tag.empty() ? FormatTag(plan, outcome.row_count) : outcome.tag;
     return {.command_tag = tag,
+            .row_count = outcome.row_count,
             .is_bare_write = is_bare_write,
             .is_rollback = statement_class == StatementClass::kTransactionExit && tag == "ROLLBACK"};
   }
@@ -372,6 +373,7 @@ class SqlSession final : public Session {
   ExecutionResult SendRows(SessionPortal& portal, const Plan& plan, uint64_t row_limit) {
     const uint64_t row_count = portal.SendRows(row_limit);
     return {.command_tag = FormatTag(plan, row_count),
+            .row_count = row_count,
             .is_suspended = portal.GetState() == SessionPortal::State::kSuspended};
   }
 

@@ -1,7 +1,5 @@
 #include "sql/statements/row_buffer.h"
 
-#include <endian.h>
-
 #include <algorithm>
 
 #include "sql/row_codec.h"
@@ -9,9 +7,7 @@
 namespace hexad::sql {
 namespace {
 
-// About as long as reading one row takes.
-constexpr size_t kComparisonsPerInterruptCheck = 16;
-// Keeps a small limit from causing a selection for every few entries.
+// Keeps a small limit from causing a sort for every few entries.
 constexpr size_t kMinSurplusEntries = 32;
 
 }  // namespace
@@ -56,50 +52,38 @@ bool KeySet::AddKey(const std::string& key) {
 }
 
 void Sorter::AddEntry(std::string_view key, std::string_view payload) {
-  budget_.AddBytes(sizeof(Entry) + key.size() + payload.size());
-  uint64_t key_prefix = 0;
-  key.copy(reinterpret_cast<char*>(&key_prefix), sizeof(key_prefix));
-  entries_.push_back(
-      {be64toh(key_prefix), bytes_.size(), static_cast<uint32_t>(key.size()), static_cast<uint32_t>(payload.size())});
-  bytes_.append(key).append(payload);
-  if (limit_ && entries_.size() > *limit_ && entries_.size() - *limit_ > std::max(*limit_, kMinSurplusEntries)) {
+  AppendEntry(key, payload);
+  if (limit_ && entry_count_ > *limit_ && entry_count_ - *limit_ > std::max(*limit_, kMinSurplusEntries)) {
     DiscardBeyondLimit();
   }
 }
 
-bool Sorter::IsLess(const Entry& left, const Entry& right) {
-  // A large sort must be cancellable, and must not starve the loop's other sessions.
-  if (++comparison_count_ % kComparisonsPerInterruptCheck == 0) context_.transaction.CheckForInterrupt();
-  if (left.key_prefix != right.key_prefix) return left.key_prefix < right.key_prefix;
-  return GetKey(left) < GetKey(right);
+void Sorter::AppendEntry(std::string_view key, std::string_view payload) {
+  budget_.AddBytes(Entries::kEntryOverheadBytes + key.size() + payload.size());
+  entries_.AddEntry(key, payload);
+  ++entry_count_;
 }
 
 void Sorter::DiscardBeyondLimit() {
-  const auto first_discarded = entries_.begin() + *limit_;
-  std::ranges::nth_element(entries_, first_discarded,
-                           [this](const Entry& left, const Entry& right) { return IsLess(left, right); });
-  cutoff_key_ = GetKey(*first_discarded);
-  entries_.erase(first_discarded, entries_.end());
-
-  std::string kept_bytes;
-  for (Entry& entry : entries_) {
-    const size_t old_offset = std::exchange(entry.offset, kept_bytes.size());
-    kept_bytes.append(bytes_, old_offset, size_t{entry.key_size} + entry.payload_size);
-  }
-  bytes_ = std::move(kept_bytes);
+  Entries candidates = std::exchange(entries_, {});
+  candidates.StartMerge();
+  entry_count_ = 0;
   budget_.Reset();
-  budget_.AddBytes(bytes_.size() + entries_.size() * sizeof(Entry));
-}
-
-void Sorter::SortEntries() {
-  std::ranges::sort(entries_, [this](const Entry& left, const Entry& right) { return IsLess(left, right); });
+  std::string_view key;
+  std::string_view payload;
+  while (candidates.ReadNext(key, payload) && entry_count_ < *limit_) {
+    context_.transaction.CheckForInterrupt();
+    AppendEntry(key, payload);
+  }
+  cutoff_key_ = key;
 }
 
 std::optional<std::string_view> Sorter::ReadPayload() {
-  if (next_entry_ == entries_.size()) return std::nullopt;
+  std::string_view key;
+  std::string_view payload;
+  if (!entries_.ReadNext(key, payload)) return std::nullopt;
   context_.transaction.CheckForInterrupt();
-  const Entry& entry = entries_[next_entry_++];
-  return std::string_view(bytes_).substr(entry.offset + entry.key_size, entry.payload_size);
+  return payload;
 }
 
 }  // namespace hexad::sql

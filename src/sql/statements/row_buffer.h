@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "engine/bulk/entry_sorter.h"
 #include "sql/statements/plan.h"
 
 namespace hexad::sql {
@@ -68,7 +69,7 @@ class KeySet {
   absl::flat_hash_set<std::string> keys_;
 };
 
-// Sorts payloads by keys in memcmp order.
+// Sorts payloads by keys in memcmp order, with a limit and within the work memory.
 class Sorter {
  public:
   // If `limit` is given, only that many of the first entries are needed, and memory is proportional to it.
@@ -78,30 +79,21 @@ class Sorter {
   // False if an entry with `key` is already known to lie beyond the limit.
   [[nodiscard]] bool IsCandidate(std::string_view key) const { return !cutoff_key_ || key < *cutoff_key_; }
   void AddEntry(std::string_view key, std::string_view payload);
-  void SortEntries();
+  void SortEntries() { entries_.StartMerge(); }
   std::optional<std::string_view> ReadPayload();
 
  private:
-  struct Entry {
-    // The key's first bytes, big-endian, which decide most comparisons without a cache miss.
-    uint64_t key_prefix;
-    size_t offset;
-    uint32_t key_size;
-    uint32_t payload_size;
-  };
+  using Entries = engine::EntrySorter<uint32_t>;
 
-  [[nodiscard]] std::string_view GetKey(const Entry& entry) const { return {&bytes_[entry.offset], entry.key_size}; }
-  bool IsLess(const Entry& left, const Entry& right);
+  void AppendEntry(std::string_view key, std::string_view payload);
   void DiscardBeyondLimit();
 
   ExecutionContext& context_;
   MemoryBudget budget_;
   std::optional<uint64_t> limit_;
   std::optional<std::string> cutoff_key_;
-  std::string bytes_;
-  std::vector<Entry> entries_;
-  size_t next_entry_ = 0;
-  size_t comparison_count_ = 0;
+  Entries entries_;
+  size_t entry_count_ = 0;
 };
 
 }  // namespace hexad::sql

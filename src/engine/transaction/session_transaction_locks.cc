@@ -1,0 +1,232 @@
+// The part of SessionTransaction that locks trees and rows, and reads locked rows in the latest committed state.
+#include <algorithm>
+
+#include "engine/error.h"
+#include "engine/transaction/session_transaction.h"
+#include "runtime/probe.h"
+
+namespace hexad::engine {
+namespace {
+
+bool Covers(const std::vector<TreeLock>& held_locks, TreeLock lock) {
+  return std::ranges::any_of(held_locks,
+                             [lock](TreeLock held) { return held.tree == lock.tree && held.mode >= lock.mode; });
+}
+
+}  // namespace
+
+void SessionTransaction::PrefetchLocks(TreeId tree, std::span<const std::string> keys) {
+  RowLocks::HashBatch hashes;
+  for (const std::string& key : keys) hashes.push_back(HashKey(tree, key));
+  engine_.row_locks.PrefetchHolders(hashes);
+}
+
+bool SessionTransaction::LockAndGet(TreeId tree, std::string_view key, std::string& value) {
+  return LockAndGetRow(AddRowToLock(tree, key), value);
+}
+
+bool SessionTransaction::LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) {
+  WriteSet::Row& row = AddRowToLock(tree, key);
+  return (write_set_.FindWrite(row) != nullptr || MayBeCommitted(row)) && LockAndGetRow(row, value);
+}
+
+void SessionTransaction::LockKey(TreeId tree, std::string_view key) { LockRow(AddRowToLock(tree, key)); }
+
+bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
+  if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
+    LockRow(row);
+    return write->ReadValue(value);
+  }
+
+  SharedLatch leaf = LockRowAndLatchLeaf(row);
+  if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
+  const bool is_present = row.hint.position.is_match;
+  const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
+  const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
+  if (is_present) value = entry.value;
+  if (isolation_ == Isolation::kRepeatableRead && row.hint.page_lsn > transaction_snapshot_.GetLsn() &&
+      FindCreatedTree(row.tree) == nullptr) {
+    const std::string latest_cell(cell);
+    leaf.Release();
+    CheckUnchangedSinceSnapshot(row, latest_cell);
+  }
+  leaf.Release();
+  if (!entry.is_overflow) return is_present;
+  // Only the row's lock keeps its overflow pages from being freed.
+  if (deferred_.IsDeferring()) throw Error(sql_state::kSerializationFailure, "a deferred statement read a large value");
+  reader_.ExpandReference(kCurrentVersion, value);
+  return true;
+}
+
+bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_view value) {
+  WriteSet::Row& row = AddRowToLock(tree, key);
+  if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
+    LockRow(row);
+    if (!write->is_erase) return false;
+  } else {
+    const SharedLatch leaf = LockRowAndLatchLeaf(row);
+    if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
+    if (row.hint.position.is_match) return false;
+  }
+  AddWrite(row, value, false);
+  return true;
+}
+
+bool SessionTransaction::TryDeferStatement() {
+  if (!deferred_.CanAddStatement()) return false;
+  if (!deferred_.IsDeferring()) deferral_start_ = GetPosition();
+  deferred_.AddStatement();
+  return true;
+}
+
+void SessionTransaction::AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) {
+  deferred_.EndStatement();
+  // The announced keys have served the deferred statements.
+  prefetcher_.TakeLockHashes();
+  // After a wait, most of what there is to repeat, and most cache misses, can still precede the locks.
+  const auto prepare_to_commit = [&] {
+    prefetcher_.PrefetchLeaves();
+    for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
+      const WriteSet::Row& row = deferred_.GetRow(lock);
+      engine_.row_locks.PrefetchLock(row.hash);
+      if (const WriteSet::Write* const write = write_set_.FindWrite(row)) PrefetchCell(write->value.begin());
+    }
+    RefreshDeferredReads(run_statement);
+  };
+  reservation_.WaitUntilFree(deferred_.ListPresentRowHashes(), {context_.deadline}, prepare_to_commit);
+
+  deferred_.StopDeferring();
+  // Later statements' tree locks are already held, so a cycle through this wait may be no deadlock in statement order.
+  const LockWaitLimits limits{context_.deadline, engine_.options.deadlock_timeout, /*is_speculative=*/true};
+  for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
+    WriteSet::Row& row = deferred_.GetRow(lock);
+    AcquireRowLock(row, limits);
+    RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
+  }
+  RefreshDeferredReads(run_statement);
+}
+
+void SessionTransaction::RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement) {
+  for (DeferredLocks::Lock& lock : deferred_.GetLocks()) {
+    if (!deferred_.MayHaveChanged(lock)) continue;
+    WriteSet::Row& row = deferred_.GetRow(lock);
+    if (row.hint.position.is_match) {
+      prewriter_.Truncate(0);
+      deferred_.RepeatStatement(lock, run_statement);
+      continue;
+    }
+    lock.leaf_version = LockRowAndLatchLeaf(row).GetVersion();
+    if (row.hint.position.is_match) throw Error(sql_state::kSerializationFailure, "a deferred key has been inserted");
+  }
+}
+
+void SessionTransaction::UndoDeferredStatements() {
+  RecordProbe("engine.deferred_statements_undone");
+  deferred_.StopDeferring();
+  reservation_.Release();
+  ReleaseAfter(deferral_start_);
+  prewriter_.Truncate(deferral_start_.writes.write_count);
+  write_set_.Truncate(deferral_start_.writes);
+}
+
+void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
+  const TreeLock lock{tree, mode};
+  if (!is_writer_ || Covers(owner_.shared_trees, lock) || Covers(exclusive_trees_, lock)) return;
+  const LockWaitLimits limits{context_.deadline, lock_timeout_};
+  if (mode <= TreeLockMode::kShared) return engine_.tree_locks.AcquireShared(owner_, lock, limits);
+  engine_.tree_locks.AcquireExclusive(owner_, lock, limits);
+  exclusive_trees_.push_back(lock);
+  RecordObservation(engine_.snapshots.GetLastCommitLsn());
+  statement_snapshot_.Release();
+}
+
+WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view key) {
+  const uint64_t hash = HashKey(tree, key);
+  engine_.row_locks.PrefetchLock(hash);
+  const size_t row_count = write_set_.GetRows().size();
+  WriteSet::Row& row = AddRow(tree, key, hash);
+  if (deferred_.IsDeferring() && write_set_.GetRows().size() == row_count && !deferred_.MayLockAgain(row)) {
+    throw Error(sql_state::kSerializationFailure, "deferred statements lock a key twice");
+  }
+  return row;
+}
+
+void SessionTransaction::LockRow(WriteSet::Row& row) {
+  if (deferred_.IsDeferring() || row.is_locked) return;
+  if (Covers(exclusive_trees_, {row.tree, TreeLockMode::kWriteExclusive}) || FindCreatedTree(row.tree) != nullptr)
+    return;
+  AcquireRowLock(row, {context_.deadline, lock_timeout_});
+}
+
+void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits) {
+  const auto prepare_to_run = [this] { prefetcher_.PrefetchLeaves(); };
+  if (reservation_.AcquireLock(row.hash, limits, prepare_to_run) == RowLocks::Acquisition::kAlreadyHeld) return;
+  row.is_locked = true;
+  locked_rows_.push_back(&row - write_set_.GetRows().data());
+}
+
+void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
+  prefetcher_.ResolveKeysAndLoadPages(context_);
+  if (!deferred_.IsDeferring()) {
+    // With one lock to take, there is no chain of waits to avoid.
+    if (const auto hashes = prefetcher_.TakeLockHashes(); hashes.size() > 1 && locked_rows_.empty()) {
+      reservation_.WaitUntilFree(hashes, {context_.deadline, lock_timeout_}, [this] { prefetcher_.PrefetchLeaves(); });
+    }
+  }
+  if (row.hint.frame == nullptr) row.hint = prefetcher_.TakeHint(row.tree, row.key, row.hash);
+}
+
+bool SessionTransaction::MayBeCommitted(WriteSet::Row& row) {
+  TakePrefetchedHint(row);
+  if (row.hint.position.is_match) return true;
+  const SharedLatch leaf = LatchNodeShared(engine_.pool, context_, GetLatestRoot(row.tree), row.key);
+  row.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), row.key));
+  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
+  return row.hint.position.is_match;
+}
+
+SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
+  TakePrefetchedHint(row);
+  SharedLatch hinted_leaf = LockAndLatchByHint(row);
+  SharedLatch leaf = hinted_leaf ? std::move(hinted_leaf) : LockAndLatchByDescent(row);
+  row.hint = LeafHint(leaf, row.hint.FindPosition(leaf.GetFrame(), row.key));
+  // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
+  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
+  RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
+  return leaf;
+}
+
+SharedLatch SessionTransaction::LockAndLatchByHint(WriteSet::Row& row) {
+  if (!row.hint.IsValid()) return {};
+  LockRow(row);
+  SharedLatch leaf = engine_.pool.TryLatchShared(*row.hint.frame, row.hint.frame->GetPageId(), context_.loop);
+  if (!row.hint.IsValid()) leaf.Release();
+  return leaf;
+}
+
+// Descending first overlaps the cache misses of the lock and the leaf, and keeps the descent out of the lock's hold.
+SharedLatch SessionTransaction::LockAndLatchByDescent(WriteSet::Row& row) {
+  const PageId root = GetLatestRoot(row.tree);
+  const NodeSearch search = SearchNode(engine_.pool, context_.loop, root, row.key, 0);
+  if (search.outcome == NodeSearch::Outcome::kMissing) engine_.pool.LoadPage(search.page_id, context_);
+  LockRow(row);
+  return LatchNodeShared(engine_.pool, context_, root, row.key, 0, search);
+}
+
+void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell) {
+  bool is_unchanged = latest_cell.empty();
+  if (const std::optional<TreeVersion> version = FindTreeVersion(row.tree, transaction_snapshot_)) {
+    const PageView leaf = reader_.ReadLeaf(version->root, row.key, version->lsn);
+    const CellPosition position = SearchCells(leaf.page, row.key);
+    if (position.is_match) {
+      is_unchanged = GetCell(leaf.page, position.index) == latest_cell &&
+                     !engine_.stamp_resets.MayHaveResetAfter(row.hash, transaction_snapshot_.GetLsn());
+    }
+  }
+  if (!is_unchanged) {
+    throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent {}",
+                latest_cell.empty() ? "delete" : "update");
+  }
+}
+
+}  // namespace hexad::engine

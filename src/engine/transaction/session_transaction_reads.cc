@@ -1,0 +1,121 @@
+// The part of SessionTransaction that reads at snapshots, and records what the session has observed.
+#include <algorithm>
+
+#include "engine/error.h"
+#include "engine/transaction/session_transaction.h"
+#include "runtime/fiber.h"
+
+namespace hexad::engine {
+
+void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, bool will_lock) {
+  // The session's loop is known from its first transaction on.
+  if (event_loop_ != EventLoop::GetCurrent()) return;
+  const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
+  if (!root || key.size() > kMaxKeyBytes) return;
+  const uint64_t hash = HashKey(tree, key);
+  if (is_writer_) engine_.row_locks.PrefetchLock(hash);
+  prefetcher_.AddKey(context_.loop, tree, *root, key, hash, will_lock);
+}
+
+double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
+  const std::optional<TreeVersion> version = FindTreeVersion(tree, GetStatementSnapshot());
+  return version ? reader_.EstimateRangeFraction(version->root, range, version->lsn) : 0;
+}
+
+bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
+  return FindTreeVersion(tree, GetStatementSnapshot()).has_value();
+}
+
+bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
+  prefetcher_.ResolveKeys(context_.loop);
+  const Snapshot& snapshot = GetStatementSnapshot();
+  const uint64_t hash = HashKey(tree, key);
+  if (write_set_.GetWriteCount() > 0) {
+    if (const WriteSet::Row* const row = write_set_.FindRow(tree, key, hash)) {
+      if (const WriteSet::Write* const write = write_set_.FindWrite(*row)) return write->ReadValue(value);
+    }
+  }
+  const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot);
+  return version && reader_.ReadEntry(version->root, key, version->lsn, value, prefetcher_.TakeHint(tree, key, hash));
+}
+
+std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bool is_reverse) {
+  return OpenCursor(GetStatementSnapshot(), tree, std::move(range), is_reverse);
+}
+
+// A version is a log position, and stands for the catalog as of that position.
+uint64_t SessionTransaction::GetCatalogVersion() {
+  if (!is_writer_) {
+    const Lsn snapshot_lsn = GetStatementSnapshot().GetLsn();
+    return std::min(snapshot_lsn, engine_.snapshots.GetSchemaLsn()).GetValue();
+  }
+  const Lsn schema_lsn = engine_.snapshots.GetSchemaLsn();
+  RecordObservation(schema_lsn);
+  return schema_lsn.GetValue();
+}
+
+std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {
+  if (!is_writer_) return Scan(kCatalogTree, {}, false);
+  Snapshot snapshot(engine_.snapshots);
+  AcquireSnapshot(snapshot);
+  return OpenCursor(snapshot, kCatalogTree, {}, false);
+}
+
+// A lease that is valid now was valid at every earlier read, so one check covers them all.
+OutputBarrier SessionTransaction::TakeOutputBarrier() {
+  if (needs_leadership_ && engine_.volume.HasLease()) needs_leadership_ = false;
+  return GetObservations();
+}
+
+Lsn SessionTransaction::GetObservedCatalogLsn() const {
+  return std::min(observed_lsn_, engine_.snapshots.GetSchemaLsn());
+}
+
+void SessionTransaction::DiscardObservations(const OutputBarrier& retained) {
+  observed_lsn_ = std::max(retained.lsn, last_commit_lsn_);
+  needs_leadership_ &= retained.needs_leadership;
+}
+
+void SessionTransaction::RecordObservation(Lsn lsn) {
+  observed_lsn_ = std::max(observed_lsn_, lsn);
+  needs_leadership_ |= is_writer_;
+}
+
+void SessionTransaction::AcquireSnapshot(Snapshot& snapshot) {
+  snapshot.Acquire(context_.loop, is_writer_ ? std::max(observed_lsn_, engine_.snapshots.GetSchemaLsn()) : Lsn());
+  RecordObservation(snapshot.GetLsn());
+}
+
+const Snapshot& SessionTransaction::GetStatementSnapshot() {
+  Snapshot& snapshot = isolation_ == Isolation::kRepeatableRead ? transaction_snapshot_ : statement_snapshot_;
+  if (!snapshot.IsHeld()) AcquireSnapshot(snapshot);
+  return snapshot;
+}
+
+std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range,
+                                                       bool is_reverse) {
+  const TransactionCursor::Source source{*this, write_set_, reader_, engine_.snapshots,
+                                         is_writer_ ? &engine_.maintenance : nullptr};
+  return std::make_unique<TransactionCursor>(source, snapshot, tree, FindTreeVersion(tree, snapshot), std::move(range),
+                                             is_reverse);
+}
+
+const TreeLocation* SessionTransaction::FindCreatedTree(TreeId tree) const {
+  const auto location = std::ranges::find(created_trees_, tree, &TreeLocation::tree);
+  return location == created_trees_.end() ? nullptr : &*location;
+}
+
+std::optional<TreeVersion> SessionTransaction::FindTreeVersion(TreeId tree, const Snapshot& snapshot) {
+  if (const TreeLocation* const location = FindCreatedTree(tree)) return TreeVersion{location->root, kCurrentVersion};
+  const std::optional<PageId> root = engine_.directory.FindRoot(reader_, tree, snapshot.GetLsn());
+  return root ? std::optional(TreeVersion{*root, snapshot.GetLsn()}) : std::nullopt;
+}
+
+PageId SessionTransaction::GetLatestRoot(TreeId tree) {
+  if (const TreeLocation* const location = FindCreatedTree(tree)) return location->root;
+  if (const std::optional<PageId> root = engine_.directory.FindLatestRoot(reader_, tree)) return *root;
+  RecordObservation(engine_.snapshots.GetSchemaLsn());
+  throw Error(sql_state::kUndefinedTable, "tree {} does not exist", tree);
+}
+
+}  // namespace hexad::engine
