@@ -44,10 +44,22 @@ MemberSet QuorumRule::SelectMembers(absl::FunctionRef<bool(size_t index)> predic
   return selected;
 }
 
-bool QuorumRule::HasFourVotes(MemberSet voters) const {
+int QuorumRule::CountVotes(MemberSet voters) const {
   int vote_count = 0;
   for (const MemberSet site : sites_) vote_count += std::min(std::popcount(voters & site), kMaxVotesPerSite);
-  return vote_count >= kWriteQuorumSize;
+  return vote_count;
+}
+
+bool QuorumRule::IsTrustedReadQuorum(const ReadReplies& replies) const {
+  const MemberSet verified = replies.verified & ~replies.unverified & ~replies.lost;
+  const MemberSet missing = voters_ & (~(replies.verified | replies.unverified) | replies.lost);
+  const int max_old_count = std::clamp(kMaxFaultCount - CountVotes(replies.lost & voters_), 0, kMaxSilentFaultCount);
+  // Each old copy adds at most one vote to a write quorum that no reply shows, and only an unverified copy can be old.
+  return std::min(CountVotes(missing) + max_old_count, CountVotes(voters_ & ~verified)) < kWriteQuorumSize;
+}
+
+MemberSet QuorumRule::GetAwaitedVoters(const ReadReplies& replies) const {
+  return IsTrustedReadQuorum(replies) ? 0 : voters_ & ~(replies.verified | replies.unverified | replies.lost);
 }
 
 bool QuorumRule::IsWriteQuorum(MemberSet members) const {

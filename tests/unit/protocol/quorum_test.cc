@@ -51,11 +51,15 @@ pb::Membership DrawMembership(std::mt19937_64& random) {
   return membership;
 }
 
-TEST(QuorumTest, SixCopiesWriteOnAnyFourAndReadOnAnyThree) {
+pb::Membership MakeSixCopyMembership() {
   pb::Membership membership;
   for (int index = 0; index < 6; ++index)
     *membership.add_voters() = MakeCopy(index + 1, static_cast<char>('a' + index / 2));
-  const QuorumRule rule(membership);
+  return membership;
+}
+
+TEST(QuorumTest, SixCopiesWriteOnAnyFourAndReadOnAnyThree) {
+  const QuorumRule rule(MakeSixCopyMembership());
   for (MemberSet members = 0; members < 64; ++members) {
     EXPECT_EQ(rule.IsWriteQuorum(members), std::popcount(members) >= 4);
     EXPECT_EQ(rule.IsReadQuorum(members), std::popcount(members) >= 3);
@@ -98,6 +102,60 @@ TEST(QuorumTest, EveryReadQuorumMeetsEveryWriteQuorum) {
       ASSERT_FALSE(rule.IsWriteQuorum(members) && rule.IsReadQuorum(~members));
     }
   }
+}
+
+// Gives each of the first `member_count` members one of four states, from two bits of `code`.
+ReadReplies DecodeReplies(uint64_t code, size_t member_count) {
+  ReadReplies replies;
+  for (size_t index = 0; index < member_count; ++index, code >>= 2) {
+    if (code % 4 == 1) replies.verified |= GetMemberBit(index);
+    if (code % 4 == 2) replies.unverified |= GetMemberBit(index);
+    if (code % 4 == 3) replies.lost |= GetMemberBit(index);
+  }
+  return replies;
+}
+
+TEST(QuorumTest, SixCopiesAreTrustedWithThreeVerifiedOrAnyFiveOrAllThatAreNotLost) {
+  const QuorumRule rule(MakeSixCopyMembership());
+  for (uint64_t code = 0; code < 4096; ++code) {
+    const ReadReplies replies = DecodeReplies(code, 6);
+    const int reply_count = std::popcount(replies.verified | replies.unverified);
+    const bool is_expected = std::popcount(replies.verified) >= 3 || reply_count >= 5 ||
+                             (reply_count >= 3 && reply_count + std::popcount(replies.lost) == 6);
+    ASSERT_EQ(rule.IsTrustedReadQuorum(replies), is_expected) << code;
+    ASSERT_EQ(std::popcount(rule.GetAwaitedVoters(replies)),
+              is_expected ? 0 : 6 - reply_count - std::popcount(replies.lost));
+  }
+}
+
+TEST(QuorumTest, ReplyOfALostCopyDoesNotCount) {
+  const QuorumRule rule(MakeSixCopyMembership());
+  EXPECT_TRUE(rule.IsTrustedReadQuorum({.verified = 0b000111}));
+  EXPECT_FALSE(rule.IsTrustedReadQuorum({.verified = 0b000111, .lost = 0b000001}));
+}
+
+TEST(QuorumTest, TrustedReadQuorumSurvivesEveryAllowedSetOfOldCopies) {
+  std::mt19937_64 random(3);
+  int trusted_count = 0;
+  for (int iteration = 0; iteration < 20000; ++iteration) {
+    const pb::Membership membership = DrawMembership(random);
+    const QuorumRule rule(membership);
+    const ReadReplies replies = DecodeReplies(random(), rule.GetMembers().size());
+    std::map<std::string, int> site_counts;
+    int lost_count = 0;
+    for (const pb::Copy& copy : membership.voters()) {
+      if (Contains(rule, replies.lost, copy) && ++site_counts[copy.site()] <= 2) ++lost_count;
+    }
+    bool is_expected = true;
+    for (MemberSet old = 0; old <= replies.unverified; ++old) {
+      if ((old & ~replies.unverified) != 0 || std::popcount(old) > std::clamp(3 - lost_count, 0, 2)) continue;
+      is_expected &= rule.IsReadQuorum((replies.verified | replies.unverified) & ~old);
+    }
+    ASSERT_EQ(rule.IsTrustedReadQuorum(replies), is_expected) << membership.DebugString();
+    trusted_count += is_expected ? 1 : 0;
+  }
+  EXPECT_GT(trusted_count, 2000);
+  EXPECT_LT(trusted_count, 18000);
 }
 
 }  // namespace
