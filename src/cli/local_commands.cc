@@ -63,15 +63,25 @@ ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::str
   return matches;
 }
 
-void AddTargetCommand(CLI::App& group, const std::string& name, const std::string& description, TargetAction action,
-                      TargetEffect effect = TargetEffect::kFault) {
+CLI::App& AddTargetCommand(CLI::App& group, const std::string& name, const std::string& description,
+                           TargetAction action, TargetEffect effect = TargetEffect::kFault) {
   const auto targets = std::make_shared<std::vector<std::string>>();
-  AddClusterCommand(group, name, description,
-                    [targets, effect, action = std::move(action)](const ClusterDirectory& cluster) {
-                      action(LocalCluster(cluster), ResolveTargets(cluster, *targets, effect));
-                    })
-      .add_option("TARGET", *targets, "A process (storage-a1), a kind (etcd), a site (site-a), writer or all")
+  CLI::App& command = AddClusterCommand(group, name, description,
+                                        [targets, effect, action = std::move(action)](const ClusterDirectory& cluster) {
+                                          action(LocalCluster(cluster), ResolveTargets(cluster, *targets, effect));
+                                        });
+  command.add_option("TARGET", *targets, "A process (storage-a1), a kind (etcd), a site (site-a), writer or all")
       ->required();
+  return command;
+}
+
+void AddKillCommand(CLI::App& group) {
+  const auto is_power_loss = std::make_shared<bool>();
+  const auto kill_processes = [is_power_loss](const LocalCluster& cluster, const ProcessList& processes) {
+    *is_power_loss ? cluster.CutPower(processes) : cluster.KillProcesses(processes);
+  };
+  AddTargetCommand(group, "kill", "Kill processes (SIGKILL)", kill_processes)
+      .add_flag("--power-loss", *is_power_loss, "Also remove their restart markers, as a reboot would");
 }
 
 void AddUpCommand(CLI::App& group) {
@@ -138,7 +148,7 @@ void AddLocalCommands(CLI::App& app) {
   AddTargetCommand(group, "start", "Start processes that are not running", &LocalCluster::StartProcesses,
                    TargetEffect::kRestore);
   AddTargetCommand(group, "stop", "Stop processes cleanly (SIGTERM)", &LocalCluster::StopProcesses);
-  AddTargetCommand(group, "kill", "Kill processes (SIGKILL)", &LocalCluster::KillProcesses);
+  AddKillCommand(group);
   AddTargetCommand(group, "wipe", "Kill processes and delete their data", &LocalCluster::WipeProcesses);
   AddTargetCommand(group, "pause", "Pause processes (SIGSTOP)", CreateSignalAction(SIGSTOP));
   AddTargetCommand(group, "resume", "Resume paused processes (SIGCONT)", CreateSignalAction(SIGCONT),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "config/cluster_config.h"
@@ -23,6 +24,12 @@ struct ProcessDirectory {
 
   // Eight hexadecimal digits, derived from the certificate authority.
   [[nodiscard]] std::string ReadClusterId() const;
+
+  // The process's directory for restart markers, which a reboot removes (runtime/system/boot_directory.h). Logs a
+  // warning and returns nothing if the machine cannot keep one.
+  [[nodiscard]] std::optional<Path> CreateBootDirectory() const;
+  // The process must not be running.
+  void RemoveBootDirectory() const;
 
   // Returns an environment that authenticates with this directory's certificate.
   [[nodiscard]] SystemEnvironment& CreateEnvironment(SystemOptions options = {}) const;

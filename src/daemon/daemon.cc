@@ -56,7 +56,10 @@ class Daemon {
  private:
   static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory, const ProcessConfig& process) {
     SystemOptions options = process.system;
-    if (process.kind == ProcessKind::kStorage) options.data_directory = directory.GetDataDirectory(process);
+    if (process.kind == ProcessKind::kStorage) {
+      options.data_directory = directory.GetDataDirectory(process);
+      options.boot_directory = directory.CreateBootDirectory().value_or("");
+    }
     return directory.CreateEnvironment(options);
   }
 

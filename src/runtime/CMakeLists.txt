@@ -22,6 +22,7 @@ hexad_add_library(runtime
     host/units.cc
     system/address_resolver.cc
     system/blocking_pool.cc
+    system/boot_directory.cc
     system/disk_executor.cc
     system/file_descriptor.cc
     system/openssl_support.cc

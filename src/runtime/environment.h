@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <string_view>
 
@@ -10,6 +12,10 @@
 #include "runtime/network.h"
 
 namespace hexad {
+
+// Memory that the next process in the same directory finds as this one left it, however this one ends. It is zero
+// after a reboot, and may be zero at any start.
+using BootMemory = std::array<std::atomic<uint64_t>, 8>;
 
 // Everything that one process uses of the outside world. Thread-safe.
 //
@@ -23,6 +29,7 @@ class Environment {
   virtual const Clock& GetClock() = 0;
   virtual Network& GetNetwork() = 0;
   virtual Disk& GetDisk() = 0;
+  virtual BootMemory& GetBootMemory() = 0;
   virtual MetricRegistry& GetMetrics() = 0;
 
   // Starts a loop that runs until the process ends. `name` has at most 15 characters.

@@ -19,6 +19,7 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/system/boot_directory.h"
 #include "runtime/system/system_disk.h"
 #include "runtime/system/system_event_loop.h"
 #include "runtime/system/system_network.h"
@@ -59,6 +60,13 @@ class LinuxEnvironment final : public SystemEnvironment {
     if (!options_.data_directory.empty()) {
       HEXAD_ASSIGN_OR_RETURN(disk_, OpenSystemDisk(options_, disk_pool_));
     }
+    if (!options_.boot_directory.empty()) {
+      if (const absl::StatusOr<BootMemory*> memory = MapBootMemory(options_.boot_directory); memory.ok()) {
+        boot_memory_ = *memory;
+      } else {
+        spdlog::warn("every restart will count as a reboot: {}", GetMessage(memory.status()));
+      }
+    }
     main_loop_ = &CreateEventLoop("main-loop");
     if (has_tls) {
       metrics_.AddCollector([this](MetricSink& sink) { tls_context_.CollectMetrics(sink); });
@@ -69,6 +77,7 @@ class LinuxEnvironment final : public SystemEnvironment {
 
   const Clock& GetClock() override { return clock_; }
   Network& GetNetwork() override { return network_; }
+  BootMemory& GetBootMemory() override { return *boot_memory_; }
   MetricRegistry& GetMetrics() override { return metrics_; }
   EventLoop& GetMainLoop() override { return *main_loop_; }
   [[nodiscard]] bool CanSpin() const override { return can_spin_; }
@@ -182,6 +191,8 @@ class LinuxEnvironment final : public SystemEnvironment {
   TlsContext tls_context_{options_};
   SystemNetwork network_{options_, tls_context_};
   std::unique_ptr<Disk> disk_;
+  BootMemory private_memory_{};
+  BootMemory* boot_memory_ = &private_memory_;
   EventLoop* main_loop_ = nullptr;
 
   std::mutex loops_mutex_;

@@ -14,6 +14,8 @@ struct SystemOptions {
   std::string data_directory;
   // How long to wait for a previous process to release `data_directory`.
   Duration lock_timeout = 5s;
+  // From CreateBootDirectory. Empty: the BootMemory ends with the process.
+  std::string boot_directory;
 
   // PEM files, reloaded when they change. All empty: only Security::kNone listeners without AcceptTls work.
   std::string ca_file;

@@ -30,6 +30,7 @@ class Machine::Process : public Environment {
   const Clock& GetClock() override { return clock_; }
   Network& GetNetwork() override { return *network_; }
   Disk& GetDisk() override { return machine_.disk_; }
+  BootMemory& GetBootMemory() override { return machine_.boot_memory_; }
   MetricRegistry& GetMetrics() override { return metrics_; }
   uint64_t DrawRandom() override { return machine_.scheduler_.GetRandom().DrawBits(); }
   [[nodiscard]] bool CanSpin() const override { return false; }
@@ -102,6 +103,7 @@ void Machine::CutPower() {
   Kill();
   network_.HandleLinkChange();
   disk_.LosePower();
+  for (std::atomic<uint64_t>& word : boot_memory_) word = 0;
 }
 
 void Machine::SetPaused(bool is_paused) {

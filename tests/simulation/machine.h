@@ -39,7 +39,7 @@ class Machine : public Host {
   Environment& Restart();
   // SIGKILL: peers see their connections close, and the disk keeps its cache.
   void Kill();
-  // Peers see silence, and the disk loses unsynced changes.
+  // Peers see silence, the disk loses unsynced changes, and the BootMemory is cleared.
   void CutPower();
   // SIGSTOP and SIGCONT: the clock runs, and the kernel still accepts connections and buffers their bytes.
   void Pause() { SetPaused(true); }
@@ -68,6 +68,7 @@ class Machine : public Host {
   SimulatedNetwork& network_;
   MachineOptions options_;
   SimulatedDisk disk_;
+  BootMemory boot_memory_{};
   // Leaked, oldest first.
   std::vector<Process*> processes_;
   Main main_;

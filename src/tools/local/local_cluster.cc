@@ -9,6 +9,7 @@
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
 #include "runtime/host/sockets.h"
+#include "runtime/system/boot_directory.h"
 
 namespace hexad {
 namespace {
@@ -85,6 +86,7 @@ void LocalCluster::SpawnProcess(const ProcessConfig& process) const {
 
 void LocalCluster::StartProcesses(const ProcessList& processes) const {
   if (network_) network_->Create();
+  RemoveOrphanedBootDirectories();
   if (IsEmptyCluster()) cluster_.PermitEtcdBootstrap();
   ProcessList started;
   ProcessList rejoining_members;
@@ -138,6 +140,11 @@ bool LocalCluster::WaitUntilExited(const ProcessList& processes, Duration timeou
 void LocalCluster::KillProcesses(const ProcessList& processes) const {
   SignalProcesses(processes, SIGKILL);
   if (!WaitUntilExited(processes, kKillTimeout)) throw CommandError("a process has not exited after SIGKILL");
+}
+
+void LocalCluster::CutPower(const ProcessList& processes) const {
+  KillProcesses(processes);
+  for (const ProcessConfig* process : processes) cluster_.GetProcessDirectory(*process).RemoveBootDirectory();
 }
 
 void LocalCluster::StopProcesses(const ProcessList& processes) const {

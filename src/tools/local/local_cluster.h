@@ -23,6 +23,8 @@ class LocalCluster {
   void SignalProcesses(const ProcessList& processes, int signal_number) const;
   // Each of these returns once the processes have exited.
   void KillProcesses(const ProcessList& processes) const;
+  // Kills the processes and removes their restart markers, as a reboot would.
+  void CutPower(const ProcessList& processes) const;
   // SIGTERM, and SIGKILL after a timeout.
   void StopProcesses(const ProcessList& processes) const;
   // Kills the processes and empties their data directories.

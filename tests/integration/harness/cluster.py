@@ -93,6 +93,9 @@ class Cluster:
     def kill_processes(self, *targets: str) -> None:
         self.change_processes("local", "kill", *targets)
 
+    def cut_power(self, *targets: str) -> None:
+        self.change_processes("local", "kill", "--power-loss", *targets)
+
     def wipe_processes(self, *targets: str) -> None:
         self.change_processes("local", "wipe", *targets)
 

@@ -1,6 +1,7 @@
 hexad_add_test(runtime_test
   SOURCES
     backoff_test.cc
+    boot_directory_test.cc
     certificates_test.cc
     disk_test.cc
     fiber_test.cc
