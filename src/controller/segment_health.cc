@@ -14,8 +14,8 @@ SegmentHealth::Member AssessCopy(SegmentId segment, const pb::Copy& copy, const 
   switch (status == nullptr ? pb::COPY_FILLING : status->state()) {
     case pb::COPY_READY:
       return {&copy, &node, status, CopyHealth::kReady};
-    case pb::COPY_UNMERGED:
-      return {&copy, &node, status, CopyHealth::kUnmerged};
+    case pb::COPY_UNVERIFIED:
+      return {&copy, &node, status, CopyHealth::kUnverified};
     case pb::COPY_FAILED:
       return {&copy, &node, status, CopyHealth::kFailed};
     default:
@@ -29,7 +29,7 @@ SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment) 
   for (const pb::Copy& copy : segment.rule.GetMembers()) {
     members_.push_back(AssessCopy(segment.membership.segment(), copy, state.GetNodes().at(copy.node())));
   }
-  live_ = SelectMembers(GetAllMembers(), [](const Member& member) { return member.health >= CopyHealth::kUnmerged; });
+  live_ = SelectMembers(GetAllMembers(), [](const Member& member) { return member.health >= CopyHealth::kUnverified; });
   ready_ = SelectMembers(live_, [](const Member& member) { return member.health == CopyHealth::kReady; });
   current_ =
       SelectMembers(live_, [&](const Member& member) { return member.node->status.epoch() == state.GetVolumeEpoch(); });

@@ -14,7 +14,7 @@ enum class CopyHealth {
   kFailed,
   kUnreachable,
   kFilling,  // Or not reported yet.
-  kUnmerged,
+  kUnverified,
   kReady,
 };
 

@@ -65,7 +65,7 @@ class StorageNode::Components {
   void Shutdown() {
     // A copy that has yet to merge must not pass for merged at the next start.
     const bool is_merged = memberships_.GetRevision() > 0 && std::ranges::all_of(store_->GetCopies(), [](auto& entry) {
-                             return entry.second->is_merged || entry.second->is_failed;
+                             return entry.second->state.IsVerified() || entry.second->state.IsFailed();
                            });
     store_->GetWal().Stop();
     if (!is_merged) return;

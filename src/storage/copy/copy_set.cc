@@ -49,7 +49,7 @@ void CopySet::RemoveCopy(SegmentId segment) {
   const auto entry = copies_.extract(segment);
   if (entry.empty()) return;
   DiscardContents(*entry.mapped());
-  entry.mapped()->is_removed = true;
+  entry.mapped()->state.MarkRemoved();
 }
 
 void CopySet::FailCopy(SegmentCopy& copy, std::string_view reason) {
@@ -57,7 +57,7 @@ void CopySet::FailCopy(SegmentCopy& copy, std::string_view reason) {
   RecordProbe("storage.copy_failed");
   spdlog::error("copy {:016x} of segment {} has failed: {}", copy.id, copy.segment, reason);
   DiscardContents(copy);
-  copy.is_failed = true;
+  copy.state.MarkFailed();
   NotifyChange();
 }
 

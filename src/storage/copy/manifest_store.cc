@@ -13,8 +13,8 @@ namespace {
 
 pb::CopyRecord DescribeCopy(const SegmentCopy& copy) {
   pb::CopyRecord record = CreateCopyRecord(copy.segment, copy.id, copy.is_log_only);
-  record.set_is_failed(copy.is_failed);
-  if (copy.is_failed) return record;
+  record.set_is_failed(copy.state.IsFailed());
+  if (copy.state.IsFailed()) return record;
   record.set_base_lsn(copy.manifest_base.GetValue());
   for (pb::PageFileRecord& file : copy.pages.ListFiles()) *record.add_page_files() = std::move(file);
   return record;
@@ -56,7 +56,7 @@ absl::Status ManifestStore::RemoveUnusedPageFiles() {
 void ManifestStore::LoadCopy(const pb::CopyRecord& record) {
   SegmentCopy& copy = *copies_.InsertCopy(record);
   for (const pb::PageFileRecord& file_record : record.page_files()) {
-    if (!copy.is_failed) {
+    if (!copy.state.IsFailed()) {
       const absl::StatusOr<PageFile> file = LoadPageFile(environment_, copy.id, file_record);
       if (file.ok()) {
         copy.pages.InstallFile(*file, copies_.GetObsoleteFiles());
@@ -64,7 +64,7 @@ void ManifestStore::LoadCopy(const pb::CopyRecord& record) {
         copies_.FailCopy(copy, GetMessage(file.status()));
       }
     }
-    if (copy.is_failed) copies_.GetObsoleteFiles().push_back({GetPageFileName(copy.id, file_record.number())});
+    if (copy.state.IsFailed()) copies_.GetObsoleteFiles().push_back({GetPageFileName(copy.id, file_record.number())});
   }
 }
 

@@ -15,7 +15,9 @@ MembershipFollower::MembershipFollower(metadata::ClusterStore& cluster_store, Co
     : cluster_store_(cluster_store), store_(store), options_(options), peers_(peers), gossip_(gossip) {}
 
 void MembershipFollower::Start(const metadata::NodeView& view, bool is_disk_trusted) {
-  for (const auto& [segment, copy] : store_.GetCopies()) copy->is_merged = is_disk_trusted;
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (is_disk_trusted) copy->state.MarkVerified();
+  }
   InstallView(view, is_disk_trusted);
   Spawn([this] {
     while (true) {
@@ -86,12 +88,10 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     CopyPointer copy = store_.FindCopy(membership.segment(), member->id());
     if (copy == nullptr) {
       copy = store_.CreateCopy(membership.segment(), member->id(), member->log_only());
-      copy->is_merged = are_new_copies_merged;
+      if (are_new_copies_merged) copy->state.MarkVerified();
     }
-    // A learner that restarts may be promoted on its earlier report. It must then count as an unmerged voter: peers
-    // ignore a filling copy, so two of them could wait for each other.
     const bool is_learner = (rule.GetVoters() & GetMemberBit(member - rule.GetMembers().begin())) == 0;
-    copy->is_filling = is_learner && (copy->is_filling || copy->membership_epoch == 0);
+    copy->state.AssignRole(is_learner);
     copy->membership_epoch = membership.epoch();
     copy->rule = std::move(rule);
   }

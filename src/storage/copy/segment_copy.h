@@ -9,6 +9,8 @@
 #include "protocol/storage.pb.h"
 #include "runtime/check.h"
 #include "storage/copy/chunk_chain.h"
+#include "storage/copy/copy_state.h"
+#include "storage/copy/gossip_schedule.h"
 #include "storage/copy/redo_index.h"
 #include "storage/pages/built_pages.h"
 #include "storage/pages/page_store.h"
@@ -28,24 +30,20 @@ struct SegmentCopy {
         chain(Lsn::FromValue(record.base_lsn())),
         indexed_lsn(chain.GetBase()),
         pages(environment, options, segment, id),
-        manifest_base(chain.GetBase()),
-        is_failed(record.is_failed()) {}
-
-  [[nodiscard]] bool IsUsable() const { return !is_failed && !is_removed; }
-  [[nodiscard]] bool HasPages() const { return IsUsable() && !is_log_only; }
-
-  [[nodiscard]] pb::CopyState GetState() const {
-    if (is_failed) return pb::COPY_FAILED;
-    if (is_filling) return pb::COPY_FILLING;
-    return is_merged ? pb::COPY_READY : pb::COPY_UNMERGED;
+        manifest_base(chain.GetBase()) {
+    if (record.is_failed()) state.MarkFailed();
   }
+
+  [[nodiscard]] bool IsUsable() const { return state.IsUsable(); }
+  [[nodiscard]] bool HasPages() const { return IsUsable() && !is_log_only; }
+  [[nodiscard]] bool IsWritingPages() const { return is_writing_pages_; }
 
   void GetStatus(pb::CopyStatus& status) const {
     status.set_segment(segment);
     status.set_copy_id(id);
     status.set_membership_epoch(membership_epoch);
     status.set_scl(chain.GetScl().GetValue());
-    status.set_state(GetState());
+    status.set_state(state.GetReportedState());
   }
 
   const SegmentId segment;
@@ -53,6 +51,7 @@ struct SegmentCopy {
   const bool is_log_only;
   uint32_t membership_epoch = 0;
   QuorumRule rule;
+  CopyState state;
 
   ChunkChain chain;
   // Holds the records from the base to `indexed_lsn`, in `indexed_bytes`. Later chunks are only in the WAL: they
@@ -65,41 +64,32 @@ struct SegmentCopy {
   PageStore pages;
   // What the next manifest records. The chain's base follows once that is durable.
   Lsn manifest_base;
-  // Held by the one materialization, cleaning, transfer or repair that may change `pages` and the base.
-  bool is_writing_pages = false;
   // Awaiting repair from a peer.
   std::set<PageIndex> damaged_pages;
   // The last time at which the copy had nothing to materialize, or materialized it.
   TimePoint materialization_time;
 
-  // A learner that has not yet caught up.
-  bool is_filling = false;
-  // It holds everything that it has ever acknowledged (I6).
-  bool is_merged = false;
-  bool is_failed;
-  bool is_removed = false;
-
-  bool is_gossip_running = false;
-  bool is_gossip_requested = false;
-  // When the periodic comparison last chose a peer of this copy, and how often it has.
-  TimePoint comparison_time;
-  size_t comparison_count = 0;
-  // When a log-only copy last asked the full copies what it may discard.
-  TimePoint trim_time;
+  GossipSchedule gossip;
   // Set during a page transfer.
   std::optional<pb::NodeStatus::Transfer> transfer;
+
+ private:
+  friend class PageWriteLock;
+
+  bool is_writing_pages_ = false;
 };
 
 using CopyPointer = std::shared_ptr<SegmentCopy>;
 
-// Holds SegmentCopy::is_writing_pages, which must be free.
+// Held by the one materialization, cleaning, transfer or repair that may change a copy's `pages` and base. It must be
+// free.
 class PageWriteLock {
  public:
   explicit PageWriteLock(SegmentCopy& copy) : copy_(copy) {
-    HEXAD_CHECK(!copy_.is_writing_pages);
-    copy_.is_writing_pages = true;
+    HEXAD_CHECK(!copy_.is_writing_pages_);
+    copy_.is_writing_pages_ = true;
   }
-  ~PageWriteLock() { copy_.is_writing_pages = false; }
+  ~PageWriteLock() { copy_.is_writing_pages_ = false; }
   PageWriteLock(const PageWriteLock&) = delete;
   PageWriteLock& operator=(const PageWriteLock&) = delete;
 

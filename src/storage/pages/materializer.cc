@@ -42,7 +42,7 @@ constexpr size_t kBatchConcurrency = 3;
 constexpr size_t kPrefetchDistance = 8;
 
 bool CanWritePages(const SegmentCopy& copy) {
-  return copy.HasPages() && !copy.is_writing_pages && copy.damaged_pages.empty();
+  return copy.HasPages() && !copy.IsWritingPages() && copy.damaged_pages.empty();
 }
 
 // Replaces `image` with the result of applying the records of grouped.pages[index]. Returns false if that fails.

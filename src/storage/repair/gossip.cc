@@ -20,7 +20,7 @@ constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
 
 bool IsIncomplete(const SegmentCopy& copy) {
-  return copy.IsUsable() && (copy.GetState() != pb::COPY_READY || copy.chain.GetHoleEnd().has_value());
+  return copy.IsUsable() && (copy.state.GetReportedState() != pb::COPY_READY || copy.chain.GetHoleEnd().has_value());
 }
 
 // The peers that are READY, and with `includes_unmerged` also those that are UNMERGED.
@@ -28,7 +28,7 @@ MemberSet SelectPeers(std::span<const PeerCopy> peers, bool includes_unmerged) {
   MemberSet members = 0;
   for (const PeerCopy& peer : peers) {
     const pb::CopyState state = peer.description.status().state();
-    if (state == pb::COPY_READY || (includes_unmerged && state == pb::COPY_UNMERGED)) {
+    if (state == pb::COPY_READY || (includes_unmerged && state == pb::COPY_UNVERIFIED)) {
       members |= GetMemberBit(peer.member_index);
     }
   }
@@ -43,14 +43,14 @@ Lsn GetHighestScl(std::span<const PeerCopy> peers) {
 
 // True if a round need not wait for the peers that have not answered yet.
 bool HasEnoughPeers(const SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
-  if (!copy.is_merged) return rule.IsReadQuorum(SelectPeers(peers, false));
+  if (!copy.state.IsVerified()) return rule.IsReadQuorum(SelectPeers(peers, false));
   if (copy.is_log_only) return rule.IsWriteQuorum(SelectPeers(peers, true) & rule.GetFullCopies());
   return IsIncomplete(copy) && GetHighestScl(peers) > copy.chain.GetTail() &&
          rule.IsReadQuorum(SelectPeers(peers, true));
 }
 
 bool CanFillHole(const SegmentCopy& copy, std::span<const PeerCopy> peers) {
-  return copy.GetState() == pb::COPY_READY && !copy.is_log_only && copy.chain.GetHoleEnd() &&
+  return copy.state.GetReportedState() == pb::COPY_READY && !copy.is_log_only && copy.chain.GetHoleEnd() &&
          std::ranges::any_of(peers, [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); });
 }
 
@@ -92,13 +92,14 @@ void Gossip::Start() {
 void Gossip::CompareWithNextPeer() {
   const std::vector<CopyPointer> copies = store_.ListCopies();
   if (copies.empty()) return;
-  SegmentCopy& oldest = **std::ranges::min_element(copies, {}, &SegmentCopy::comparison_time);
-  oldest.comparison_time = GetTime();
+  SegmentCopy& oldest =
+      **std::ranges::min_element(copies, {}, [](const CopyPointer& copy) { return copy->gossip.comparison_time; });
+  oldest.gossip.comparison_time = GetTime();
   std::vector<pb::Copy> candidates;
   std::ranges::copy_if(oldest.rule.GetMembers(), std::back_inserter(candidates),
                        [&](const pb::Copy& member) { return peers_.FindPeer(member.node()) != nullptr; });
   if (candidates.empty()) return;
-  const pb::Copy& partner = candidates[oldest.comparison_count++ % candidates.size()];
+  const pb::Copy& partner = candidates[oldest.gossip.comparison_count++ % candidates.size()];
 
   pb::CompareCopiesRequest request;
   *request.mutable_progress() = store_.GetEpochs().GetProgress();
@@ -120,52 +121,51 @@ void Gossip::CompareWithNextPeer() {
 void Gossip::TrimLogOnlyCopies() {
   std::vector<CopyPointer> copies = store_.ListCopies();
   std::erase_if(copies, [](const CopyPointer& copy) {
-    return !copy->is_log_only || !copy->IsUsable() || copy->is_gossip_running ||
+    return !copy->is_log_only || !copy->IsUsable() || copy->gossip.IsRunning() ||
            copy->chain.GetTail() <= copy->chain.GetBase();
   });
-  std::ranges::stable_sort(copies, {}, &SegmentCopy::trim_time);
+  std::ranges::stable_sort(copies, {}, [](const CopyPointer& copy) { return copy->gossip.trim_time; });
   copies.resize((copies.size() + kTrimPeriodCount - 1) / kTrimPeriodCount);
   for (const CopyPointer& copy : copies) {
-    copy->trim_time = GetTime();
+    copy->gossip.trim_time = GetTime();
     Spawn([this, copy] {
       const QuorumRule rule = copy->rule;
       const uint32_t membership_epoch = copy->membership_epoch;
       const Epoch epoch = store_.GetEpochs().GetEpoch();
       const std::vector<PeerCopy> peers = CompareWithPeers(*copy, rule, rule.GetFullCopies());
       // A running round advances the base itself.
-      if (!copy->IsUsable() || store_.GetEpochs().GetEpoch() != epoch || std::exchange(copy->is_gossip_running, true))
-        return;
+      if (!copy->IsUsable() || store_.GetEpochs().GetEpoch() != epoch || !copy->gossip.TryStart()) return;
       AdvanceLogOnlyBase(*copy, rule, membership_epoch, peers);
-      if (copy->is_gossip_requested) RunRounds(*copy);
-      copy->is_gossip_running = false;
+      if (copy->gossip.IsRoundRequested()) RunRounds(*copy);
+      copy->gossip.Finish();
     });
   }
 }
 
 void Gossip::RepairIncompleteCopies() {
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    if (IsIncomplete(*copy) && !copy->is_gossip_running) RequestRound(copy);
+    if (IsIncomplete(*copy) && !copy->gossip.IsRunning()) RequestRound(copy);
   }
 }
 
 void Gossip::RequestRound(const CopyPointer& copy) {
   ResetIdleTime();
-  copy->is_gossip_requested = true;
-  if (std::exchange(copy->is_gossip_running, true)) return;
+  copy->gossip.RequestRound();
+  if (!copy->gossip.TryStart()) return;
   Spawn([this, copy] {
     RunRounds(*copy);
-    copy->is_gossip_running = false;
+    copy->gossip.Finish();
   });
 }
 
 void Gossip::RunRounds(SegmentCopy& copy) {
   Duration retry_delay = options_.min_gossip_retry_delay;
   while (copy.IsUsable()) {
-    copy.is_gossip_requested = false;
+    copy.gossip.BeginRound();
     const Lsn old_tail = copy.chain.GetTail();
     const bool was_blocked = copy.chain.GetHoleEnd().has_value();
     const bool is_caught_up = RunRound(copy);
-    if (is_caught_up && !copy.is_gossip_requested && !IsIncomplete(copy)) return;
+    if (is_caught_up && !copy.gossip.IsRoundRequested() && !IsIncomplete(copy)) return;
     // Without a hole, the tail also advances through the writer's chunks, which says nothing about the round.
     if (copy.chain.GetTail() > old_tail && (was_blocked || !is_caught_up))
       retry_delay = options_.min_gossip_retry_delay;
@@ -186,15 +186,15 @@ bool Gossip::RunRound(SegmentCopy& copy) {
 
   if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
   CatchUp(copy, rule, peers);
-  if (copy.GetState() == pb::COPY_READY) return copy.chain.GetTail() >= GetHighestScl(peers);
+  if (copy.state.GetReportedState() == pb::COPY_READY) return copy.chain.GetTail() >= GetHighestScl(peers);
 
   store_.GetWal().WaitUntilDurable(store_.GetWal().GetAppendPosition());
   if (!is_current() || copy.chain.GetScl() < GetHighestScl(peers)) return false;
   // A read quorum of other copies intersects every write quorum that this copy has been part of.
   if (rule.IsReadQuorum(SelectPeers(peers, true))) {
-    if (!copy.is_merged) RecordProbe("storage.copy_merged");
-    copy.is_merged = true;
-    copy.is_filling = false;
+    if (!copy.state.IsVerified()) RecordProbe("storage.copy_merged");
+    copy.state.MarkVerified();
+    copy.state.FinishFilling();
     store_.NotifyChange();
   }
   return true;

@@ -27,7 +27,7 @@ PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, Even
     : store_(store), options_(options), background_loop_(background_loop), throttle_(throttle) {}
 
 bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
-  if (copy.is_writing_pages) return false;
+  if (copy.IsWritingPages()) return false;
   RecordProbe(copy.chain.GetBase() == Lsn() ? "storage.full_transfer" : "storage.incremental_transfer");
   const PageWriteLock lock(copy);
   const TimePoint start_time = GetTime();

@@ -17,7 +17,7 @@ void Scrubber::Start() {
       Sleep(options_.scrub_period);
       VerifyNextPages();
       for (const CopyPointer& copy : store_.ListCopies()) {
-        if (!copy->damaged_pages.empty() && !copy->is_writing_pages) RepairPages(*copy);
+        if (!copy->damaged_pages.empty() && !copy->IsWritingPages()) RepairPages(*copy);
       }
     }
   });

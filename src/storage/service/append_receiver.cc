@@ -125,7 +125,7 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   reported_copies_.resize(store_.GetCopies().size());
   auto reported = reported_copies_.begin();
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    const CopySummary summary{copy->id, copy->membership_epoch, copy->chain.GetScl(), copy->GetState()};
+    const CopySummary summary{copy->id, copy->membership_epoch, copy->chain.GetScl(), copy->state.GetReportedState()};
     if (std::exchange(*reported++, summary) != summary) copy->GetStatus(*reply.add_copies());
   }
   return frame_count_ > old_frame_count || !reply.copies().empty();

@@ -107,7 +107,7 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
   const Lsn required_scl = Lsn::FromValue(version.required_scl());
   if (snapshot_lsn.GetEpoch() > store_.GetEpochs().GetEpoch()) return CheckEpoch(snapshot_lsn.GetEpoch());
   HEXAD_ASSIGN_OR_RETURN(CopyPointer copy, FindUsableCopy(version.segment(), version.copy_id()));
-  if (copy->is_log_only || copy->is_filling) {
+  if (copy->is_log_only || copy->state.IsFilling()) {
     return MakeError(absl::StatusCode::kUnavailable, "the copy of segment {} on node {} is {}", copy->segment,
                      options_.name, copy->is_log_only ? "log-only" : "incomplete");
   }

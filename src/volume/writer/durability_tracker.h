@@ -12,7 +12,7 @@
 namespace hexad::volume {
 
 // True if a copy in `state` is complete up to the SCL that it reports.
-inline bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY || state == pb::COPY_UNMERGED; }
+inline bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY || state == pb::COPY_UNVERIFIED; }
 
 // True if the acknowledgements of `members` complete a chunk: they are a write quorum that includes two full copies.
 bool IsCommitQuorum(const QuorumRule& rule, MemberSet members);

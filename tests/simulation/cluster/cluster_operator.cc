@@ -174,7 +174,7 @@ void ClusterOperator::VouchForBlockedCopies() {
       });
     };
     const MemberSet ready = select_members(pb::COPY_READY);
-    const MemberSet unmerged = select_members(pb::COPY_UNMERGED);
+    const MemberSet unmerged = select_members(pb::COPY_UNVERIFIED);
     for (size_t index = 0; index < rule.GetMembers().size() && !rule.IsReadQuorum(ready); ++index) {
       const std::string& node = rule.GetMembers()[index].node();
       if ((unmerged & GetMemberBit(index)) != 0 && !suspect_nodes_.contains(node) &&

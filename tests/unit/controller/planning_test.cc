@@ -133,7 +133,7 @@ TEST_F(PlanningTest, ReadQuorumCountsOnlyReadyCopiesThatInstalledJointEpoch) {
   SetMembership(kOldSet, kNewSet);
   Report({"a1", "a2", "b3"}, {.scl = 100});
   Report({"b1"}, {.scl = 100, .membership_epoch = kMembershipEpoch - 1});
-  Report({"c1"}, {.scl = 100, .state = pb::COPY_UNMERGED});
+  Report({"c1"}, {.scl = 100, .state = pb::COPY_UNVERIFIED});
   Report({"c2"}, {.scl = 100, .volume_epoch = 0});
   EXPECT_FALSE(Plan());
   EXPECT_THAT(awaited_, Contains(Pair("b1", IsEmpty())));

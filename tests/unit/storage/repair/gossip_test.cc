@@ -98,12 +98,12 @@ TEST_F(GossipTest, RolledBackCopyIsUnmergedUntilThreePeersAnswer) {
     GetMachine(0).GetDisk().RestoreSnapshot(snapshot);
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     Sleep(5s);
-    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNMERGED);
+    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNVERIFIED);
 
     // A clean shutdown must not turn an unmerged copy into a merged one.
     ShutDownNode(0);
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNMERGED);
+    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNVERIFIED);
 
     ASSERT_EQ(RestartNode(1), absl::OkStatus());
     EXPECT_TRUE(WaitUntilLevel(0));
@@ -118,7 +118,7 @@ TEST_F(GossipTest, CleanShutdownNeedsNoMerge) {
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_READY);
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNMERGED);
+    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNVERIFIED);
   });
 }
 
