@@ -43,6 +43,7 @@ class Machine::Process : public Environment {
                                fmt::format("{}/{}", machine_.name, name));
   }
 
+  void SetClockStopped(bool is_stopped) { clock_.SetStopped(is_stopped); }
   std::deque<SimulatedLoop>& GetLoops() { return loops_; }
 
  private:
@@ -106,9 +107,15 @@ void Machine::CutPower() {
   for (std::atomic<uint64_t>& word : boot_memory_) word = 0;
 }
 
+void Machine::Suspend() {
+  Pause();
+  if (is_running_) processes_.back()->SetClockStopped(true);
+}
+
 void Machine::SetPaused(bool is_paused) {
   if (is_running_) {
     is_paused_ = is_paused;
+    if (!is_paused) processes_.back()->SetClockStopped(false);
     for (SimulatedLoop& loop : processes_.back()->GetLoops()) {
       loop.SetSuspended(is_paused);
     }

@@ -44,6 +44,8 @@ class Machine : public Host {
   // SIGSTOP and SIGCONT: the clock runs, and the kernel still accepts connections and buffers their bytes.
   void Pause() { SetPaused(true); }
   void Resume() { SetPaused(false); }
+  // Pause with the clock stopped, as in a suspended virtual machine. Resume undoes it.
+  void Suspend();
 
   [[nodiscard]] bool IsRunning() const { return is_running_; }
   [[nodiscard]] bool IsPaused() const { return is_paused_; }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <iterator>
+#include <utility>
 
 #include "runtime/clock.h"
 
@@ -35,6 +36,12 @@ class Random {
   template <typename Value>
   Value DrawChoice(std::initializer_list<Value> values) {
     return DrawElement(values);
+  }
+  template <typename Container>
+  void Shuffle(Container& elements) {
+    for (size_t count = std::size(elements); count > 1; --count) {
+      std::swap(elements[count - 1], elements[DrawIndex(count)]);
+    }
   }
 
  private:

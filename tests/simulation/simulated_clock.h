@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "runtime/clock.h"
 #include "simulation/scheduler.h"
@@ -17,7 +18,7 @@ class SimulatedClock : public Clock {
         drift_ppm_(scheduler.GetRandom().DrawInteger(-max_drift_ppm, max_drift_ppm)) {}
 
   [[nodiscard]] TimePoint GetTime() const override {
-    const Duration time = scheduler_.GetTime();
+    const Duration time = stop_time_.value_or(scheduler_.GetTime()) - stopped_duration_;
     return origin_ + time + time * drift_ppm_ / kMillion;
   }
 
@@ -33,12 +34,21 @@ class SimulatedClock : public Clock {
     return scheduler_.GetTime() + remaining - remaining * drift_ppm_ / (kMillion + drift_ppm_) + 2ns;
   }
 
+  // A stopped clock continues from the same reading, as that of a suspended virtual machine does.
+  void SetStopped(bool is_stopped) {
+    if (stop_time_) stopped_duration_ += scheduler_.GetTime() - *stop_time_;
+    stop_time_ = is_stopped ? std::optional(scheduler_.GetTime()) : std::nullopt;
+  }
+
  private:
   static constexpr int64_t kMillion = 1'000'000;
 
   const Scheduler& scheduler_;
   TimePoint origin_;
   int64_t drift_ppm_;
+  // In virtual time.
+  std::optional<Duration> stop_time_;
+  Duration stopped_duration_{};
 };
 
 }  // namespace hexad::simulation

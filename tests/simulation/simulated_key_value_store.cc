@@ -19,6 +19,12 @@ void SimulatedKeyValueStore::BlockHost(const Host& host) { ++FindClient(host).bl
 
 void SimulatedKeyValueStore::UnblockHost(const Host& host) { --FindClient(host).block_count; }
 
+void SimulatedKeyValueStore::RestoreSnapshot(const Snapshot& snapshot) {
+  entries_ = snapshot.entries;
+  revision_ = snapshot.revision;
+  ++restore_count_;
+}
+
 absl::StatusOr<KeyValueResult> SimulatedKeyValueStore::Client::Execute(const KeyValueTransaction& transaction,
                                                                        TimePoint deadline) {
   HEXAD_RETURN_IF_ERROR(store_.ValidateTransaction(transaction));
@@ -45,7 +51,11 @@ absl::StatusOr<KeyValueResult> SimulatedKeyValueStore::Client::Execute(const Key
   const auto result = std::make_shared<std::optional<KeyValueResult>>();
   store_.scheduler_.ScheduleAfter(
       is_late ? random.DrawDuration(request_delay, request_delay + options.max_late_delay) : request_delay,
-      [&store = store_, transaction, result] { *result = store.ApplyTransaction(transaction); });
+      [&store = store_, transaction, result, restore_count = store_.restore_count_] {
+        if (store.restore_count_ == restore_count) {
+          *result = store.ApplyTransaction(transaction);
+        }
+      });
   if (is_late || GetTime() + round_trip > deadline) {
     return fail_after(round_trip);
   }

@@ -28,6 +28,11 @@ struct KeyValueStoreOptions {
 // A linearizable, in-memory replacement for the etcd cluster.
 class SimulatedKeyValueStore {
  public:
+  struct Snapshot {
+    std::map<std::string, metadata::KeyValue> entries;
+    metadata::Revision revision = 0;
+  };
+
   SimulatedKeyValueStore(Scheduler& scheduler, const KeyValueStoreOptions& options)
       : scheduler_(scheduler), options_(options) {}
 
@@ -42,6 +47,10 @@ class SimulatedKeyValueStore {
   // Cuts `host` off, as on the minority side of a partition. Calls nest.
   void BlockHost(const Host& host);
   void UnblockHost(const Host& host);
+
+  [[nodiscard]] Snapshot TakeSnapshot() const { return {entries_, revision_}; }
+  // As when the members are stopped and started on other data directories: requests in flight are never applied.
+  void RestoreSnapshot(const Snapshot& snapshot);
 
   // `observer` runs after each transaction that writes.
   void SetWriteObserver(std::function<void(const metadata::KeyValueTransaction&)> observer) {
@@ -69,6 +78,7 @@ class SimulatedKeyValueStore {
   KeyValueStoreOptions options_;
   std::map<std::string, metadata::KeyValue> entries_;
   metadata::Revision revision_ = 1;
+  uint64_t restore_count_ = 0;
   std::map<std::string, Client> clients_;
   Client direct_client_{*this};
   std::function<void(const metadata::KeyValueTransaction&)> write_observer_;

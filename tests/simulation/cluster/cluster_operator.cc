@@ -21,8 +21,6 @@ constexpr Duration kInterventionDelay = 1500ms;
 // Limits on queued redo are checked before a transaction or chunk is added, so each may be exceeded by this much.
 constexpr size_t kMaxTransactionRedoBytes = size_t{256} << 10;
 
-using NodeStatuses = std::map<std::string, pb::NodeStatus>;
-
 // Null if the node is down or has lost the copy.
 const pb::CopyStatus* FindCopyStatus(const NodeStatuses& statuses, const pb::Copy& copy) {
   if (const auto node = statuses.find(copy.node()); node != statuses.end()) {
@@ -100,6 +98,26 @@ void ClusterOperator::SetDiskSuspect(const Machine& node, bool is_suspect) {
   } else {
     suspect_nodes_.erase(node.name);
   }
+}
+
+void ClusterOperator::DeclareLost(const Machines& nodes) {
+  for (const Machine* node : nodes) {
+    spdlog::warn("operator: declaring {} lost", node->name);
+    RecordProbe("operator.declare_lost");
+    const absl::Status status = cluster_.GetStore().DeclareNodeLost(node->name, kNoDeadline);
+    HEXAD_CHECK(status.ok() || absl::IsNotFound(status), "declaring {} lost: {}", node->name, GetMessage(status));
+  }
+}
+
+bool ClusterOperator::IsWaitingForUnverifiedCopies() {
+  const NodeStatuses statuses = FetchNodeStatuses();
+  return std::ranges::any_of(cluster_.ReadVolume().memberships, [&](const pb::Membership& membership) {
+    const QuorumRule rule(membership);
+    return !rule.IsReadQuorum(rule.SelectMembers([&](size_t index) {
+      const pb::CopyStatus* status = FindCopyStatus(statuses, rule.GetMembers()[index]);
+      return status != nullptr && status->state() == pb::COPY_READY;
+    }));
+  });
 }
 
 absl::Status ClusterOperator::CheckRedundancy() {
@@ -234,7 +252,8 @@ std::string ClusterOperator::DescribeCluster() {
   return text;
 }
 
-void ClusterOperator::RequireCondition(const std::function<absl::Status()>& check, Duration timeout) {
+void ClusterOperator::RequireCondition(const std::function<absl::Status()>& check, Duration timeout,
+                                       const std::function<void()>& intervene) {
   const TimePoint deadline = GetTime() + timeout;
   TimePoint intervention_time = GetTime() + kInterventionDelay;
   for (absl::Status status; !(status = check()).ok(); Sleep(kPollPeriod)) {
@@ -243,12 +262,18 @@ void ClusterOperator::RequireCondition(const std::function<absl::Status()>& chec
     if (GetTime() >= intervention_time) {
       VouchForBlockedCopies();
       EmptyRefusedDisks();
+      if (!destroyed_nodes_.empty() && IsWaitingForUnverifiedCopies()) {
+        DeclareLost(std::exchange(destroyed_nodes_, {}));
+      }
+      if (intervene) {
+        intervene();
+      }
       intervention_time = GetTime() + kInterventionDelay;
     }
   }
 }
 
-void ClusterOperator::RequireCommit(Duration timeout) {
+void ClusterOperator::RequireCommit(Duration timeout, const std::function<void()>& intervene) {
   const Duration start_time = cluster_.GetSimulator().GetTime();
   RequireCondition(
       [&] {
@@ -256,7 +281,7 @@ void ClusterOperator::RequireCommit(Duration timeout) {
                    ? absl::OkStatus()
                    : MakeError(kNotYet, "no commit is acknowledged");
       },
-      timeout);
+      timeout, intervene);
 }
 
 void ClusterOperator::RequireRedundancy() {

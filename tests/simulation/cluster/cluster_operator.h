@@ -13,6 +13,9 @@
 
 namespace hexad::simulation {
 
+// By node name.
+using NodeStatuses = std::map<std::string, pb::NodeStatus>;
+
 // Inspects and administers the cluster from the test machine. Every method suspends.
 // A Require method aborts the simulation, with the state of the cluster, if its condition does not hold in time.
 class ClusterOperator {
@@ -23,12 +26,20 @@ class ClusterOperator {
   explicit ClusterOperator(SimulatedCluster& cluster) : cluster_(cluster) {}
 
   absl::StatusOr<pb::NodeStatus> FetchNodeStatus(const Machine& node);
+  // Of the nodes that answer.
+  NodeStatuses FetchNodeStatuses();
   absl::StatusOr<pb::ServerStatus> FetchServerStatus(const Machine& server);
 
   void RequestSwitchover(const Machine& successor);
   absl::Status ReplaceCopy(SegmentId segment, const std::string& node);
   // The operator never vouches for this node's disk, until this is undone.
   void SetDiskSuspect(const Machine& node, bool is_suspect);
+  // Call only for nodes whose disks are destroyed.
+  void DeclareLost(const Machines& nodes);
+  // The node will never return. A Require method declares it lost if the cluster waits for it.
+  void SetDestroyed(Machine& node) { destroyed_nodes_.push_back(&node); }
+  // True if the verified copies that answer are no read quorum of some segment. Only then may Hexad wait for a node.
+  bool IsWaitingForUnverifiedCopies();
 
   // OK if every segment has exactly six full, ready voters, two in each site, and no running node has another copy.
   absl::Status CheckRedundancy();
@@ -37,17 +48,17 @@ class ClusterOperator {
   // Aborts if a server or node reports more queued redo than its options allow.
   void CheckMemoryBounds();
 
-  // A commit that starts after the call is acknowledged.
-  void RequireCommit(Duration timeout = kProgressTimeout);
+  // A commit that starts after the call is acknowledged. `intervene` runs whenever there has been none for long.
+  void RequireCommit(Duration timeout = kProgressTimeout, const std::function<void()>& intervene = nullptr);
   void RequireRedundancy();
   // Commits are acknowledged, CheckRedundancy and VerifyRequest pass, and every running server shows every commit.
   void RequireConvergence();
-  void RequireCondition(const std::function<absl::Status()>& check, Duration timeout = kProgressTimeout);
+  void RequireCondition(const std::function<absl::Status()>& check, Duration timeout = kProgressTimeout,
+                        const std::function<void()>& intervene = nullptr);
 
  private:
   template <typename Reply>
   absl::StatusOr<Reply> Call(const Machine& machine, const google::protobuf::MessageLite& request, Duration timeout);
-  std::map<std::string, pb::NodeStatus> FetchNodeStatuses();
   void VouchForBlockedCopies();
   void EmptyRefusedDisks();
   std::string DescribeCluster();
@@ -55,6 +66,7 @@ class ClusterOperator {
   SimulatedCluster& cluster_;
   std::map<std::string, std::unique_ptr<RpcClient>> clients_;
   std::set<std::string> suspect_nodes_;
+  Machines destroyed_nodes_;
 };
 
 }  // namespace hexad::simulation

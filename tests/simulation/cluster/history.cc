@@ -106,6 +106,9 @@ absl::Status History::CheckSuccessor(GroupIndex group, size_t depth) const {
 }
 
 History::Read History::BeginRead(size_t server_index, bool is_writer, Lsn visible_lsn) const {
+  if (may_lose_suffix_) {
+    return {server_index, Depths(chains_.size()), Lsn()};
+  }
   Read read{server_index, shown_depths_[server_index], visible_lsn};
   for (GroupIndex group = 0; is_writer && group < chains_.size(); ++group) {
     read.min_depths[group] = chains_[group].size() - 1;

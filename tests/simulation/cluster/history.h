@@ -59,6 +59,9 @@ class History {
   // Call when the result reaches the client.
   absl::Status FinishRead(const Read& read);
 
+  // From now on a read may show any prefix of the log. No transaction may follow, as it could fork a chain.
+  void AllowLostSuffix() { may_lose_suffix_ = true; }
+
   // True if `read` shows the last confirmed transaction of each group that it covers.
   [[nodiscard]] bool IsCurrent(const Read& read) const;
 
@@ -92,6 +95,7 @@ class History {
   std::vector<std::vector<ChainEntry>> chains_;
   std::map<Lsn, TransactionId> unconfirmed_commits_;
   std::vector<Depths> shown_depths_;
+  bool may_lose_suffix_ = false;
 };
 
 }  // namespace hexad::simulation

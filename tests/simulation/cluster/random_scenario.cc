@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/faults/episodes.h"
+#include "simulation/cluster/faults/fault_schedule.h"
 
 namespace hexad::simulation {
 namespace {
@@ -35,17 +37,63 @@ void RunFaultRounds(SimulatedCluster& cluster, ClusterOperator& cluster_operator
   cluster_operator.RequireConvergence();
 }
 
+void RunWideFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel fault_model) {
+  Random& random = context.random;
+  ClusterOperator& cluster_operator = context.cluster_operator;
+  Spawn([&context] {
+    while (true) {
+      Sleep(100ms);
+      context.budget.ReleaseRepairedNodes();
+    }
+  });
+  // The other seeds also disturb the creation of the volume.
+  if (random.DrawBoolean(0.85)) {
+    cluster_operator.RequireCommit();
+    context.cluster.GetWorkload().StartBurst(20ms);
+  }
+  const int64_t max_round_count = fault_model == FaultModel::kBeyond ? 0 : 2;
+  for (int64_t round_count = std::min(random.DrawInteger(1, 2), max_round_count); round_count > 0; --round_count) {
+    schedule.InjectFaults(random.DrawDuration(1s, 4s));
+    cluster_operator.CheckMemoryBounds();
+    context.EndFaults();
+    if (random.DrawBoolean(0.4)) {
+      RequireCommitWithSiteDown(context);
+    }
+    if (random.DrawBoolean(0.15)) {
+      cluster_operator.RequireRedundancy();
+      cluster_operator.RequireCommit();
+      context.budget.ReleaseRepairedNodes();
+      random.DrawBoolean() ? StartMostNodesOnEmptyDirectories(context) : StartOnOlderKeyValueStore(context);
+    } else if (round_count > 1 && random.DrawBoolean()) {
+      cluster_operator.RequireRedundancy();
+    }
+  }
+  if (random.DrawBoolean(0.1)) {
+    RetireNode(context);
+  }
+  cluster_operator.RequireConvergence();
+  if (fault_model == FaultModel::kBeyond || random.DrawBoolean(0.1)) {
+    ExceedFaultModel(context);
+  }
+}
+
 }  // namespace
 
-ScenarioResult RunRandomScenario(uint64_t seed, bool is_verbose) {
+ScenarioResult RunRandomScenario(uint64_t seed, FaultModel fault_model, bool is_verbose) {
   Random random(seed);
   ClusterConfiguration configuration = DrawConfiguration(random);
   configuration.simulator.is_verbose = is_verbose;
   SimulatedCluster cluster(random.DrawBits(), configuration);
   ClusterOperator cluster_operator(cluster);
-  FaultInjector injector(cluster, cluster_operator);
   Simulator& simulator = cluster.GetSimulator();
-  simulator.RunFiber([&](Environment&) { RunFaultRounds(cluster, cluster_operator, injector); });
+  if (fault_model == FaultModel::kNarrow) {
+    FaultInjector injector(cluster, cluster_operator);
+    simulator.RunFiber([&](Environment&) { RunFaultRounds(cluster, cluster_operator, injector); });
+  } else {
+    FaultContext context(cluster, cluster_operator);
+    FaultSchedule schedule(context);
+    simulator.RunFiber([&](Environment&) { RunWideFaultRounds(context, schedule, fault_model); });
+  }
 
   ScenarioResult result{simulator.GetScheduler().GetTraceHash(), simulator.GetProbeCounts()};
   const WorkloadCounters& counters = cluster.GetWorkload().GetCounters();

@@ -6,6 +6,15 @@
 
 namespace hexad::simulation {
 
+enum class FaultModel {
+  // Data is destroyed only in one site and on one more node, and only one disk is old.
+  kNarrow,
+  // The whole fault model of docs/protocol.md. A tenth of the seeds then exceed it.
+  kWide,
+  // Every seed exceeds the fault model, after few other faults.
+  kBeyond,
+};
+
 struct ScenarioResult {
   uint64_t trace_hash = 0;
   // The probes that ran, and totals such as "total.commits".
@@ -13,6 +22,6 @@ struct ScenarioResult {
 };
 
 // Runs the cluster, workload and faults that `seed` selects, and then requires convergence. Aborts if a check fails.
-ScenarioResult RunRandomScenario(uint64_t seed, bool is_verbose);
+ScenarioResult RunRandomScenario(uint64_t seed, FaultModel fault_model, bool is_verbose);
 
 }  // namespace hexad::simulation

@@ -26,6 +26,7 @@ struct Arguments {
   uint64_t seed_count = 1;
   size_t job_count = 1;
   size_t max_failure_count = 20;
+  FaultModel fault_model = FaultModel::kNarrow;
   bool is_verbose = false;
   bool checks_replay = false;
 };
@@ -87,7 +88,7 @@ class SeedRunner {
     for (int size = 0; size < run * 4096; size += 8) {
       padding.emplace_back(size, 0);
     }
-    const ScenarioResult result = RunRandomScenario(seed, arguments_.is_verbose);
+    const ScenarioResult result = RunRandomScenario(seed, arguments_.fault_model, arguments_.is_verbose);
     fmt::print("{}\n", result.trace_hash);
     for (const auto& [name, count] : result.counts) {
       fmt::print("{} {}\n", name, count);
@@ -152,6 +153,7 @@ class SeedRunner {
 }  // namespace hexad::simulation
 
 int main(int argc, char** argv) {
+  using hexad::simulation::FaultModel;
   hexad::simulation::Arguments arguments;
   bool runs_in_process = false;
   CLI::App app("Runs Hexad under random faults in a deterministic simulation");
@@ -161,12 +163,16 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", arguments.job_count, "How many seeds to run at a time")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", arguments.max_failure_count, "Start no more seeds after this many failures")
       ->check(CLI::PositiveNumber);
+  const std::map<std::string, FaultModel> fault_models{
+      {"narrow", FaultModel::kNarrow}, {"wide", FaultModel::kWide}, {"beyond", FaultModel::kBeyond}};
+  app.add_option("--fault-model", arguments.fault_model, "Which faults to draw")
+      ->transform(CLI::CheckedTransformer(fault_models));
   app.add_flag("--verbose", arguments.is_verbose, "Write the log to stderr, with virtual times and process names");
   app.add_flag("--check-replay", arguments.checks_replay, "Run each seed twice, and require identical event traces");
   app.add_flag("--no-fork", runs_in_process, "Run the first seed in this process, for a debugger");
   CLI11_PARSE(app, argc, argv);
   if (runs_in_process) {
-    hexad::simulation::RunRandomScenario(arguments.first_seed, arguments.is_verbose);
+    hexad::simulation::RunRandomScenario(arguments.first_seed, arguments.fault_model, arguments.is_verbose);
     return 0;
   }
   return hexad::simulation::SeedRunner(arguments).RunSeeds() ? 0 : 1;

@@ -108,6 +108,12 @@ Machines SimulatedCluster::ListMachinesInSite(const std::string& site) const {
   return machines;
 }
 
+Machines SimulatedCluster::ListNodesInSite(const std::string& site) const {
+  Machines nodes = nodes_;
+  std::erase_if(nodes, [&](const Machine* node) { return node->site != site; });
+  return nodes;
+}
+
 Machine* SimulatedCluster::FindWriter() {
   const metadata::VolumeView view = ReadVolume();
   if (!view.volume || view.volume->writer().empty()) {

@@ -38,6 +38,7 @@ class SimulatedCluster {
   [[nodiscard]] const Machines& GetControllers() const { return controllers_; }
   [[nodiscard]] const Machines& GetMachines() const { return machines_; }
   [[nodiscard]] Machines ListMachinesInSite(const std::string& site) const;
+  [[nodiscard]] Machines ListNodesInSite(const std::string& site) const;
   [[nodiscard]] Machine& GetMachine(const std::string& name) const { return *machines_by_name_.at(name); }
   // The running server that etcd names as the writer, if it has that role.
   Machine* FindWriter();
@@ -51,6 +52,7 @@ class SimulatedCluster {
   void ShutDownNode(Machine& node);
   // From now on the node's process may exit. `restart` is then called after a delay, as by a service manager.
   void AllowExit(const Machine& node, std::function<void()> restart) { restarts_[node.name] = std::move(restart); }
+  void ForbidExit(const Machine& node) { restarts_.erase(node.name); }
 
  private:
   Machine& AddMachine(const std::string& name, size_t site_index, Machines& role_machines);

@@ -294,6 +294,8 @@ class Workload::Client {
     if (reads_all_groups && history_.IsCurrent(read)) {
       Duration& time = counters_.last_current_read_start_times[server_index_];
       time = std::max(time, start_time);
+    } else if (workload_.may_lose_suffix_) {
+      RecordProbe("beyond.lost_suffix");
     }
   }
 
@@ -330,6 +332,12 @@ void Workload::StartClients(Environment& environment, engine::Engine& engine, si
       Client(*this, engine, server_index, server_index * options_.clients_per_server + index).Run();
     });
   }
+}
+
+void Workload::AllowLostSuffix() {
+  are_writes_enabled_ = false;
+  may_lose_suffix_ = true;
+  history_.AllowLostSuffix();
 }
 
 void Workload::StartBurst(Duration duration) {

@@ -37,6 +37,8 @@ class Workload {
   // Clients skip their think time for `duration`, so that a fault finds commits at every stage.
   void StartBurst(Duration duration);
   void SetWritesEnabled(bool is_enabled) { are_writes_enabled_ = is_enabled; }
+  // Disables writes. Reads may then lack confirmed commits, but must still show a prefix of the log.
+  void AllowLostSuffix();
 
   WorkloadOptions& GetOptions() { return options_; }
   WorkloadCounters& GetCounters() { return counters_; }
@@ -51,6 +53,7 @@ class Workload {
   DurabilityChecker durability_checker_;
   WorkloadCounters counters_;
   bool are_writes_enabled_ = true;
+  bool may_lose_suffix_ = false;
   Duration burst_end_time_{};
   ConditionVariable burst_started_;
 };
