@@ -31,7 +31,7 @@ install(DIRECTORY src/runtime src/protocol src/rpc src/metadata
 install(FILES src/volume/cluster_volume.h src/volume/volume.h src/volume/volume_options.h
         DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/hexad/volume COMPONENT library)
 install(EXPORT hexad NAMESPACE hexad:: FILE hexad-targets.cmake DESTINATION ${package_directory} COMPONENT library)
-write_basic_package_version_file(hexad-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(hexad-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/hexad-config.cmake cmake/dependencies.cmake ${PROJECT_BINARY_DIR}/hexad-config-version.cmake
         DESTINATION ${package_directory} COMPONENT library)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/hexad COMPONENT library)

@@ -34,6 +34,11 @@ absl::Status Leadership::ReadRecords() {
     view_ = std::move(view);
     may_update_ = view_.controller_revision == 0 || GetActiveName() == options_.name ||
                   GetTime() - view_unchanged_since_ >= options_.takeover_timeout;
+    // Only a controller that may take over does this, so a stray new process cannot stop a running older release.
+    if (may_update_ && view_.older_format_revision != 0) {
+      HEXAD_RETURN_IF_ERROR(store_.RaiseFormatVersion(view_, deadline));
+      spdlog::info("raised the format version in etcd");
+    }
   }
   HEXAD_ASSIGN_OR_RETURN(const metadata::VolumeView volume, store_.ReadVolume(state_.GetRevision(), deadline));
   if (volume.revision < view_.controller_revision) {

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/strip.h"
 #include "engine/error.h"
 #include "engine/maintenance/maintenance_worker.h"
 #include "engine/maintenance/verifier.h"
 #include "engine/transaction/session_transaction.h"
+#include "protocol/format_version.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -127,16 +130,16 @@ class BTreeEngine final : public Engine {
   }
 
   bool TryOpenAsReplica(SnapshotReader& reader, Lsn snapshot) {
-    if (!IsFormatted(reader, snapshot)) return false;
+    if (ReadFormatVersion(reader, snapshot) == 0) return false;
     AdvanceRole(Role::kReplica);
     return true;
   }
 
   bool TryOpenAsWriter(SnapshotReader& reader, Lsn snapshot) {
-    const bool is_formatted = IsFormatted(reader, snapshot);
+    const uint32_t format_version = ReadFormatVersion(reader, snapshot);
     engine_.directory.OpenForWriting(reader, snapshot);
     const std::vector<TreeLocation> dropped_trees = TreeDirectory::ListTrees(reader, TreeState::kDropped, snapshot);
-    if (!is_formatted) {
+    if (format_version < kFormatVersion) {
       const auto load_pages = [](PageLoader& loader) { loader.LoadPage(kFormatPage); };
       const auto describe_changes = [](AtomicWrite& write) { write.MarkSchemaChange(); };
       engine_.committer.Commit(reader.GetLoop(), {load_pages, describe_changes});
@@ -147,14 +150,20 @@ class BTreeEngine final : public Engine {
     return true;
   }
 
-  bool IsFormatted(SnapshotReader& reader, Lsn snapshot) {
+  // Returns 0 for a volume that no writer has formatted.
+  uint32_t ReadFormatVersion(SnapshotReader& reader, Lsn snapshot) {
     Page page;
     reader.CopyPage(kFormatPage, snapshot, Access::kNormal, page);
-    if (page.lsn == Lsn()) return false;
-    if (!GetRawData(page).starts_with(kFormatMarker) || GetRawData(page)[kFormatMarker.size()] != 0) {
-      engine_.environment.ExitProcess(fmt::format("the volume's contents are not in the format \"{}\"", kFormatMarker));
+    if (page.lsn == Lsn()) return 0;
+    const std::string_view data = GetRawData(page);
+    absl::string_view marker(data.data(), std::min(data.find('\0'), data.size()));
+    uint32_t version = 0;
+    if (!absl::ConsumePrefix(&marker, std::string(kFormatMarkerPrefix)) || !absl::SimpleAtoi(marker, &version) ||
+        !IsReadableFormatVersion(version)) {
+      engine_.environment.ExitProcess(fmt::format(
+          "the volume's contents are not in the format \"{}{}\" or an older one", kFormatMarkerPrefix, kFormatVersion));
     }
-    return true;
+    return version;
   }
 
   // Roles only advance, in the order of their declaration.

@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "metadata/keys.h"
+#include "protocol/format_version.h"
 #include "runtime/probe.h"
 
 namespace hexad::metadata {
@@ -16,14 +17,24 @@ constexpr int kMaxIncrementalReadCount = 3;
 // Beyond this, one scan is about as cheap as reading the prefixes one by one.
 constexpr size_t kMaxChangedPrefixCount = 96;
 
-absl::Status CheckFormat(const std::vector<KeyValue>& entries) {
-  int version = 0;
-  if (!entries.empty() && (!absl::SimpleAtoi(entries.front().value, &version) || version > kFormatVersion)) {
+// Returns the version in the result of reading kFormatKey. A store without the key is new.
+absl::StatusOr<uint32_t> ParseFormatVersion(const std::vector<KeyValue>& entries) {
+  uint32_t version = kFormatVersion;
+  if (!entries.empty() && (!absl::SimpleAtoi(entries.front().value, &version) || !IsReadableFormatVersion(version))) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "etcd holds metadata of format version {}, and this build supports at most version {}; upgrade it",
                      entries.front().value, kFormatVersion);
   }
-  return absl::OkStatus();
+  return version;
+}
+
+absl::Status CheckFormat(const std::vector<KeyValue>& entries) {
+  HEXAD_ASSIGN_OR_RETURN(const uint32_t version, ParseFormatVersion(entries));
+  if (version == kFormatVersion) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "etcd holds metadata of format version {}, and this build needs version {}; stop every process of "
+                   "the older release, and start a controller of this one",
+                   version, kFormatVersion);
 }
 
 // The reads of ReadVolume's transaction. One read per changed prefix follows them.
@@ -154,10 +165,21 @@ absl::Status ClusterStore::RequestSwitchover(const pb::SwitchoverRequest& reques
 }
 
 absl::StatusOr<ControllerView> ClusterStore::ReadController(TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kControllerKey}}}, deadline));
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
+                         store_.Execute({.reads = {{kControllerKey}, {kFormatKey}}}, deadline));
   ControllerView view;
+  HEXAD_ASSIGN_OR_RETURN(const uint32_t format_version, ParseFormatVersion(result.reads[1]));
+  if (format_version < kFormatVersion) view.older_format_revision = result.reads[1].front().modified_revision;
   HEXAD_ASSIGN_OR_RETURN(view.controller_revision, ParseOptionalRecord(result.reads[0], view.controller));
   return view;
+}
+
+absl::Status ClusterStore::RaiseFormatVersion(const ControllerView& view, TimePoint deadline) {
+  const KeyValueTransaction transaction{
+      .comparisons = {{kControllerKey, view.controller_revision}, {kFormatKey, view.older_format_revision}},
+      .writes = {{kFormatKey, std::to_string(kFormatVersion)}}};
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, store_.Execute(transaction, deadline));
+  return result.comparisons_held ? absl::OkStatus() : absl::AbortedError("another controller has updated etcd");
 }
 
 absl::StatusOr<Revision> ClusterStore::ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline) {

@@ -49,6 +49,8 @@ struct ControllerView {
   pb::ControllerRecord controller;
   // 0 before the first election.
   Revision controller_revision = 0;
+  // The revision of the format version if that is older than kFormatVersion, and otherwise 0.
+  Revision older_format_revision = 0;
 };
 
 // Every update by a controller compares and rewrites the controller record. Updates therefore form one chain: each
@@ -73,8 +75,8 @@ struct ControllerUpdate {
 std::set<std::string> ListMemberNodes(const pb::Membership& membership);
 
 // Typed cluster state. Thread-safe; every method suspends. A failed comparison is Aborted. After any other error, an
-// update may or may not take effect. If the store has a newer format, every method is FailedPrecondition and writes
-// nothing.
+// update may or may not take effect. If the store has another format version, every method is FailedPrecondition and
+// writes nothing, except that ReadController and RaiseFormatVersion accept an older one.
 class ClusterStore {
  public:
   explicit ClusterStore(KeyValueStore& store) : store_(store) {}
@@ -109,6 +111,8 @@ class ClusterStore {
   absl::Status VouchForDisk(const std::string& node, TimePoint deadline);
 
   absl::StatusOr<ControllerView> ReadController(TimePoint deadline);
+  // Locks older releases out of etcd, provided that no controller has updated it since `view` was read.
+  absl::Status RaiseFormatVersion(const ControllerView& view, TimePoint deadline);
   // Returns the controller record's new revision.
   absl::StatusOr<Revision> ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline);
 

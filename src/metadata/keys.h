@@ -30,7 +30,6 @@
 
 namespace hexad::metadata {
 
-inline constexpr int kFormatVersion = 1;
 inline constexpr SegmentId kSegmentsPerGroup = 32;
 
 inline constexpr std::string_view kRootPrefix = "/hexad/";

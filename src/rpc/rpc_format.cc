@@ -1,6 +1,7 @@
 #include "rpc/rpc_format.h"
 
 #include "protocol/encoding.h"
+#include "protocol/format_version.h"
 #include "runtime/check.h"
 
 namespace hexad {
@@ -11,7 +12,7 @@ constexpr std::string_view kGreetingPrefix = "hexad";
 }  // namespace
 
 void QueueGreeting(Channel& channel) {
-  AppendVarint(kProtocolVersion, channel.BeginFrame().append(kGreetingPrefix));
+  AppendVarint(kFormatVersion, channel.BeginFrame().append(kGreetingPrefix));
   channel.EndFrame();
 }
 
@@ -22,9 +23,9 @@ absl::Status CheckGreeting(std::string_view payload) {
       !ConsumeVarint(payload, version)) {
     return absl::InvalidArgumentError("the first frame is not a Hexad greeting");
   }
-  if (version != kProtocolVersion) {
+  if (version != kFormatVersion) {
     return MakeError(absl::StatusCode::kUnimplemented, "protocol version {} is not supported: this process speaks {}",
-                     version, kProtocolVersion);
+                     version, kFormatVersion);
   }
   return absl::OkStatus();
 }

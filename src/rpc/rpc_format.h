@@ -1,5 +1,5 @@
 // The frames of an RPC connection. Integers are varints.
-//   greeting  "hexad", protocol version; the client's first frame
+//   greeting  "hexad", kFormatVersion; the client's first frame
 //   request   call id, size of the type name, protobuf type name, message
 //   reply     call id, absl::StatusCode, message or error text
 #pragma once
@@ -10,8 +10,6 @@
 #include "rpc/channel.h"
 
 namespace hexad {
-
-inline constexpr uint64_t kProtocolVersion = 1;
 
 // A request with this id opens a stream. A reply with it accepts the stream, or refuses the whole connection.
 inline constexpr uint64_t kConnectionCallId = 0;

@@ -71,6 +71,7 @@ absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(Environment& environment
   if (!registration.node || registration.node->incarnation() != manifest->incarnation()) {
     return absl::DataLossError("its incarnation is not the one in etcd");
   }
+  HEXAD_RETURN_IF_ERROR(RaiseFormatVersion(environment.GetDisk()));
   auto store = std::make_unique<CopyStore>(environment, options, *std::move(manifest));
   HEXAD_RETURN_IF_ERROR(store->Recover());
   const pb::WalPosition& known = registration.wal_position;

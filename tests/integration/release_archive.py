@@ -1,6 +1,6 @@
 """Archives of a cluster's disks, as earlier builds wrote them. test_upgrade.py opens each with the current build.
 
-0.1.0-prerelease.tar.xz was written by commit 6d599a6. Never write an archive again. To add that of a release:
+0.1.0.tar.xz was written by commit 117c616. Never write an archive again. To add that of a release:
 
     HEXAD_BINARY=PATH /usr/bin/python3 tests/integration/release_archive.py tests/integration/releases/VERSION.tar.xz
 
@@ -18,6 +18,8 @@ from pathlib import Path
 from harness import Cluster, run_hexad, wait_until
 
 PASSWORD = "release-archive"
+SECOND_USER = "auditor"
+SECOND_PASSWORD = "second-user"
 RESULTS_FILE = "results.json"
 # etcd keeps the nodes' former addresses until they register again, so this is an address that no other cluster has.
 ARCHIVED_HOST = "127.1.0.1"
@@ -115,9 +117,11 @@ def restart_storage(cluster: Cluster, max_redo_age: str) -> None:
 
 
 def write_cluster_data(cluster: Cluster) -> None:
-    """Leaves page files, redo that is only in the WAL, several epochs, a lagging site and log-only voters."""
+    """Leaves page files, redo that is only in the WAL, a second user, a failover, a lagging site and log-only
+    voters. Every process but one storage node is killed."""
     cluster.bring_up()
     cluster.run_command("user", "password", "hexad", "--password-stdin", input_text=PASSWORD)
+    cluster.run_command("user", "create", SECOND_USER, "--read-only", "--password-stdin", input_text=SECOND_PASSWORD)
     restart_storage(cluster, "1s")
     cluster.open_connection().execute(SCHEMA)
     write_rows(cluster, 1000)
@@ -126,7 +130,10 @@ def write_cluster_data(cluster: Cluster) -> None:
 
     restart_storage(cluster, "1h")
     write_rows(cluster, 2000)
-    cluster.run_command("switchover")
+    first_writer = cluster.wait_for_writer()
+    cluster.kill_processes(first_writer)
+    cluster.wait_for_writer(excluded_name=first_writer)
+    cluster.start_processes(first_writer)
     cluster.kill_processes("site-c")
     cluster.wait_for_status(lambda status: status["log_only_copy_count"] > 0, "there are log-only voters")
     write_rows(cluster, 3000)

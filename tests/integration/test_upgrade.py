@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness import Cluster
-from release_archive import extract_archive, read_results, write_rows
+from release_archive import SECOND_PASSWORD, SECOND_USER, extract_archive, read_results, write_rows
 
 ARCHIVES = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
 UNREADABLE_DATA_PATTERN = re.compile(r"discarding the data directory|has failed|is damaged|disk read failed")
@@ -29,6 +29,15 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
     cluster.verify_copies()
     for server in cluster.list_names("server"):
         assert read_results(cluster, server, queries) == expected_results
+
+    # An older release refuses a directory only because of this field. It would take a new WAL entry for damage.
+    for node in cluster.list_names("storage"):
+        assert int.from_bytes((cluster.directory / node / "data/manifest").read_bytes()[4:8], "little") == 2
+
+    with cluster.open_connection(user=SECOND_USER, password=SECOND_PASSWORD, target_session_attrs="any") as connection:
+        assert connection.execute("SELECT note FROM typed WHERE id = 3000").fetchone() == ("overflow " * 10_000,)
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            connection.execute("DELETE FROM typed")
 
     with cluster.open_connection() as connection:
         with pytest.raises(psycopg.errors.UniqueViolation):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/format_version.h"
 #include "protocol/redo_operations.h"
 #include "runtime/arena.h"
 
@@ -74,7 +75,7 @@ Lsn AtomicWrite::Publish() {
   }
   if (is_schema_change_) {
     operations_.clear();
-    AppendWriteBytes(operations_, kRawDataOffset, kFormatMarker);
+    AppendWriteBytes(operations_, kRawDataOffset, fmt::format("{}{}", kFormatMarkerPrefix, kFormatVersion));
     AddRecord(LatchPage(kFormatPage), operations_);
   }
   HEXAD_CHECK(latched_frames_.size() == record_frames_.size() + freed_frames_.size());

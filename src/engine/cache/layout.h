@@ -12,14 +12,15 @@
 
 namespace hexad::engine {
 
-// Holds kFormatMarker. Every commit that changes the catalog or the set of trees rewrites it, to notify replicas.
+// Holds kFormatMarkerPrefix and the format version in decimal. Every commit that changes the catalog or the set of
+// trees rewrites it, to notify replicas.
 inline constexpr PageId kFormatPage{0, 2};
 inline constexpr PageId kDirectoryRootPage{0, 3};
 inline constexpr PageId kCatalogRootPage{0, 4};
 // Pages of segment 0 below this index are never allocated.
 inline constexpr PageIndex kFirstAllocatableIndex = 5;
 
-inline constexpr std::string_view kFormatMarker = "hexad btree format 1";
+inline constexpr std::string_view kFormatMarkerPrefix = "hexad btree format ";
 
 // The engine's own tree: see engine/btree/tree_directory.h.
 inline constexpr TreeId kDirectoryTree = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/format_version.h"
 #include "sql/catalog.pb.h"
 #include "sql/expression/functions.h"
 #include "sql/parser/syntax.h"
@@ -11,7 +12,6 @@ namespace hexad::sql {
 namespace {
 
 // Covers the catalog entries and the encoding of rows and keys.
-constexpr uint32_t kFormatVersion = 1;
 
 using StoredExpression = google::protobuf::RepeatedPtrField<stored::ExpressionNode>;
 
@@ -134,9 +134,10 @@ std::optional<Table> DecodeCatalogEntry(std::string_view name, std::string_view 
   if (!relation.ParseFromArray(entry.data(), static_cast<int>(entry.size()))) {
     throw Error(sql_state::kDataCorrupted, R"(catalog entry of relation "{}" is malformed)", name);
   }
-  if (relation.format_version() != kFormatVersion) {
-    throw Error(sql_state::kFeatureNotSupported, R"(relation "{}" has format version {}, but this server reads {})",
-                name, relation.format_version(), kFormatVersion);
+  if (!IsReadableFormatVersion(relation.format_version())) {
+    throw Error(sql_state::kFeatureNotSupported,
+                R"(relation "{}" has format version {}, but this server reads at most {})", name,
+                relation.format_version(), kFormatVersion);
   }
   if (!relation.has_table()) return std::nullopt;
 

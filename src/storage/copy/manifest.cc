@@ -5,6 +5,7 @@
 
 #include "protocol/checksum.h"
 #include "protocol/encoding.h"
+#include "protocol/format_version.h"
 #include "rpc/channel.h"
 #include "runtime/check.h"
 
@@ -12,12 +13,8 @@ namespace hexad::storage {
 namespace {
 
 constexpr std::string_view kTemporaryFileName = "manifest.new";
-// Covers the whole data directory.
-constexpr uint32_t kFormatVersion = 1;
 
-}  // namespace
-
-absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk) {
+absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk, uint32_t& format_version) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListFiles());
   if (std::ranges::find(names, kManifestFileName) == names.end()) return absl::NotFoundError("there is no manifest");
   HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(kManifestFileName), FileMode::kBuffered));
@@ -27,18 +24,30 @@ absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk) {
 
   std::string_view bytes = contents;
   uint32_t checksum = 0;
-  uint32_t format_version = 0;
   if (!ConsumeFixed(bytes, checksum) || checksum != ComputeChecksum(bytes) || !ConsumeFixed(bytes, format_version)) {
     return absl::DataLossError("the manifest has a wrong checksum");
   }
-  if (format_version != kFormatVersion) {
+  if (!IsReadableFormatVersion(format_version)) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "the data directory has format version {}, and this program supports only version {}",
+                     "the data directory has format version {}, and this program supports at most version {}",
                      format_version, kFormatVersion);
   }
   pb::Manifest manifest;
   if (!ParseMessage(bytes, manifest).ok()) return absl::DataLossError("the manifest is malformed");
   return manifest;
+}
+
+}  // namespace
+
+absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk) {
+  uint32_t format_version = 0;
+  return ReadManifest(disk, format_version);
+}
+
+absl::Status RaiseFormatVersion(Disk& disk) {
+  uint32_t format_version = 0;
+  HEXAD_ASSIGN_OR_RETURN(const pb::Manifest manifest, ReadManifest(disk, format_version));
+  return format_version == kFormatVersion ? absl::OkStatus() : WriteManifest(disk, manifest);
 }
 
 absl::Status WriteManifest(Disk& disk, const pb::Manifest& manifest) {

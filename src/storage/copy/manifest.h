@@ -11,9 +11,12 @@ namespace hexad::storage {
 
 inline constexpr std::string_view kManifestFileName = "manifest";
 
-// Suspends. Returns NotFound if there is none, DataLoss if it is damaged, and FailedPrecondition if it has another
+// Suspends. Returns NotFound if there is none, DataLoss if it is damaged, and FailedPrecondition if it has a newer
 // format version.
 absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk);
+
+// Suspends. The manifest's version covers the whole data directory, so call this before writing to any of its files.
+absl::Status RaiseFormatVersion(Disk& disk);
 
 // Suspends until the new manifest is durable.
 absl::Status WriteManifest(Disk& disk, const pb::Manifest& manifest);

@@ -186,12 +186,27 @@ TEST_F(ClusterStoreTest, ControllerUpdateNeedsLatestControllerAndVolumeRevisions
   EXPECT_TRUE(absl::IsAborted(writer_.UpdateVolume({}, {}, raised_revision, raised_revision, kNoDeadline).status()));
 }
 
+TEST_F(ClusterStoreTest, RefusesOlderFormatUntilItIsRaised) {
+  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "1"}}}, kNoDeadline)).revision;
+  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 1"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
+  EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
+
+  const ControllerView stale_view = GetValue(writer_.ReadController(kNoDeadline));
+  GetValue(store_.Execute({.writes = {{kControllerKey, ""}}}, kNoDeadline));
+  EXPECT_THAT(writer_.RaiseFormatVersion(stale_view, kNoDeadline), HasError(StatusCode::kAborted, "controller"));
+  EXPECT_THAT(writer_.RaiseFormatVersion(GetValue(writer_.ReadController(kNoDeadline)), kNoDeadline), IsOk());
+  EXPECT_EQ(GetValue(writer_.ReadController(kNoDeadline)).older_format_revision, 0);
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), IsOk());
+}
+
 TEST_F(ClusterStoreTest, RefusesNewerFormatAndWritesNothing) {
   Register(MakeNode("x"));
-  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "2"}}}, kNoDeadline)).revision;
-  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 2"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 2"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 2"));
+  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "3"}}}, kNoDeadline)).revision;
+  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 3"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 3"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 3"));
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 }
 

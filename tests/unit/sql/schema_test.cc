@@ -154,7 +154,7 @@ TEST(SchemaTest, ConstraintsReachAReplicaAndSurviveFailover) {
 TEST(SchemaTest, RefusesAnotherFormatVersion) {
   RunWithServer([](TestServer& server) {
     stored::Relation relation;
-    relation.set_format_version(2);
+    relation.set_format_version(3);
     const auto transaction = server.engine->CreateTransaction(1000);
     transaction->Begin();
     transaction->BeginStatement(engine::Isolation::kReadCommitted, kNoDeadline, {});
@@ -162,7 +162,7 @@ TEST(SchemaTest, RefusesAnotherFormatVersion) {
     transaction->Commit();
     TestClient client(server);
     EXPECT_EQ(client.Query("SELECT * FROM a"), "0A000");
-    EXPECT_EQ(client.last_error_message, R"(relation "a" has format version 2, but this server reads 1)");
+    EXPECT_EQ(client.last_error_message, R"(relation "a" has format version 3, but this server reads at most 2)");
   });
 }
 
