@@ -37,6 +37,8 @@ constexpr size_t kReserveDivisor = 8;
 // A node with no redo waits this many further maintenance periods, or until a chunk arrives.
 constexpr int kIdleSlowdown = 20;
 
+constexpr int kIndexerPollsPerPeriod = 50;
+
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
 constexpr size_t kPrefetchDistance = 8;
@@ -148,7 +150,11 @@ void Materializer::RunJobs() {
         copies, [](const CopyPointer& copy) { return CanWritePages(*copy) && copy->pages.NeedsCleaning(); });
     if (dirty != copies.end()) CleanCopy(**dirty);
     store_.GetManifests().ReleaseFiles();
-    if (selected == nullptr && dirty == copies.end()) measurement_event_.Wait();
+    if (selected != nullptr || dirty != copies.end()) continue;
+    // Under pressure, redo that is only in the WAL is being indexed, and commits may be waiting for this node.
+    const bool awaits_indexer = GetPressure() > kStartPressure;
+    measurement_event_.Wait(awaits_indexer ? GetTime() + options_.maintenance_period / kIndexerPollsPerPeriod
+                                           : kNoDeadline);
   }
 }
 

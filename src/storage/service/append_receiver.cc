@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/append_frame.h"
+#include "protocol/chunk.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -61,7 +62,7 @@ absl::Status AppendReceiver::ReceiveFrames() {
 }
 
 // A jump of the minimum read point can overload the node for a few milliseconds. A chunk that is discarded then, and
-// that the quorum needs, would delay every commit until the writer resends it.
+// that the quorum needs, would delay every commit until a peer has supplied it.
 void AppendReceiver::WaitForOverloadToEnd() {
   if (materializer_.IsOverloaded()) {
     overload_deadline_ = std::min(overload_deadline_, GetTime() + options_.max_acknowledgement_delay);
@@ -78,6 +79,7 @@ absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
   store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
   if (materializer_.IsOverloaded()) {
     RecordProbe("storage.chunks_discarded");
+    HEXAD_RETURN_IF_ERROR(RequestChunksFromPeers(frame.chunks));
   } else if (!frame.chunks.empty()) {
     HEXAD_ASSIGN_OR_RETURN(const ChunkLog::AppendResult result, store_.GetChunkLog().AppendChunks(frame.chunks));
     if (result.has_unknown_segment) memberships_.RequestRefresh();
@@ -86,6 +88,16 @@ absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
   const Wal& wal = store_.GetWal();
   frame_positions_.push_back(wal.GetAppendPosition());
   if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();
+  return absl::OkStatus();
+}
+
+// If the quorum needs these chunks, every session may be waiting for them, and no later chunk reveals the hole.
+absl::Status AppendReceiver::RequestChunksFromPeers(std::string_view chunks) {
+  while (!chunks.empty()) {
+    HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(chunks));
+    const auto entry = store_.GetCopies().find(chunk.segment);
+    if (entry != store_.GetCopies().end()) gossip_.RequestRound(entry->second);
+  }
   return absl::OkStatus();
 }
 

@@ -34,6 +34,7 @@ class AppendReceiver {
   absl::Status ReceiveFrames();
   void WaitForOverloadToEnd();
   absl::Status ProcessFrame(std::string_view payload);
+  absl::Status RequestChunksFromPeers(std::string_view chunks);
   absl::Status SendReplies();
   // Returns false if nothing has changed since the last reply.
   bool BuildReply(pb::AppendReply& reply);
