@@ -11,9 +11,6 @@ add_executable(hexad_simulate simulate_main.cc)
 # HEXAD_MIMALLOC is empty in a sanitizer build.
 target_link_libraries(hexad_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2)
-add_test(NAME Simulation.CommitBeyondPageLimitIsRefused COMMAND hexad_simulate --seed 7052424)
-set_tests_properties(Simulation.CommitBeyondPageLimitIsRefused PROPERTIES
-                     PASS_REGULAR_EXPRESSION "client.error_54000.*1 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
 
 add_executable(hexad_site_outage site_outage_main.cc)

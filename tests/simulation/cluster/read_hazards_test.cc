@@ -177,6 +177,21 @@ TEST(BacklogHazardTest, MemoryLevelsOffWhileNodeAndSiteStall) {
   RunScenario(configuration, script, 1);
 }
 
+// The workload's own checks require that a refused transaction never appears.
+TEST(BacklogHazardTest, CommitBeyondPageLimitIsRefused) {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.engine.cache_bytes = size_t{300} << 10;
+  configuration.workload.rows_per_group = 24;
+  configuration.workload.key_padding_bytes = 1000;
+  configuration.workload.may_scratch_tree_exceed_page_limit = true;
+  const auto script = [](Scenario& scenario) {
+    const auto count_refusals = [&] { return scenario.GetSimulator().GetProbeCount("client.error_54000"); };
+    for (int round = 0; round < 300 && count_refusals() == 0; ++round) scenario.RunLoad(100ms);
+    EXPECT_GT(count_refusals(), 0);
+  };
+  RunScenario(configuration, script, 2);
+}
+
 TEST(BacklogHazardTest, ReturningSiteCatchesUpUnderLoad) {
   const auto script = [](Scenario& scenario) {
     const pb::Copy copy = scenario.GetFirstVoter("c");
