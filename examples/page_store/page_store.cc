@@ -22,7 +22,7 @@ namespace hexad {
 namespace {
 
 constexpr PageId kNotesPage{.segment = 0, .index = 1};
-// The page's first cell, which distinguishes it from a page of another engine.
+// The page's first cell.
 constexpr std::string_view kHeading = "Notes:";
 
 // The smallest engine: it has no cache to keep current, so it only follows the position.
@@ -45,6 +45,12 @@ class Listener final : public volume::VolumeListener {
   Event promotion_;
 };
 
+// For a volume of format version 1, which records no engine name. The page may have any layout.
+bool HasNotes(std::span<const Page> first_pages) {
+  const auto& payload = first_pages[kNotesPage.index].payload;
+  return std::string_view(payload.data(), payload.size()).find(kHeading) != std::string_view::npos;
+}
+
 absl::Status AppendNote(volume::Volume& volume, std::string_view note, TimePoint deadline) {
   Page page;
   HEXAD_RETURN_IF_ERROR(volume.ReadPage(kNotesPage, volume.GetDurableLsn(), page, deadline));
@@ -53,8 +59,8 @@ absl::Status AppendNote(volume::Volume& volume, std::string_view note, TimePoint
   if (page.lsn == Lsn()) {
     AppendInitialize(operations);
     AppendInsertCell(operations, 0, kHeading);
-  } else if (cell_count = GetCellCount(page); cell_count == 0 || GetCell(page, 0) != kHeading) {
-    return absl::FailedPreconditionError("the volume belongs to another engine");
+  } else {
+    cell_count = GetCellCount(page);
   }
   AppendInsertCell(operations, cell_count, note);
   // Storage nodes must be able to apply every record, so an engine applies it to its own copy of the page first.
@@ -72,8 +78,12 @@ absl::Status RunExample(Environment& environment, const std::string& own_address
   auto& etcd = *new metadata::EtcdClient(environment, {.endpoints = {{.address = etcd_address}}});
   auto& store = *new metadata::ClusterStore(etcd);
   auto& listener = *new Listener;
-  const volume::VolumeOptions options{
-      .name = "server-a1", .site = "a", .peer_address = own_address, .is_preferred_writer = true};
+  const volume::VolumeOptions options{.name = "server-a1",
+                                      .site = "a",
+                                      .peer_address = own_address,
+                                      .is_preferred_writer = true,
+                                      .engine_name = "page_store",
+                                      .recognize_unnamed_volume = HasNotes};
   volume::Volume& volume = *volume::CreateClusterVolume(environment, store, options).release();
 
   const TimePoint deadline = GetTime() + 60s;

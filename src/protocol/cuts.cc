@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/record_count.h"
 #include "runtime/check.h"
 
 namespace hexad {
@@ -16,6 +17,20 @@ bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
 
 Lsn GetOpenedLsn(const pb::VolumeEpoch& volume_epoch) {
   return volume_epoch.cuts().empty() ? Lsn() : Lsn(volume_epoch.cuts().rbegin()->opened_epoch(), 0);
+}
+
+void OpenNextEpoch(Lsn last_lsn, std::span<const Lsn> segment_lsns, pb::VolumeEpoch& volume_epoch) {
+  std::optional<uint64_t> record_count = GetExpectedRecordCount(volume_epoch, last_lsn);
+  volume_epoch.set_epoch(volume_epoch.epoch() + 1);
+  if (!record_count) {
+    record_count = 0;
+    for (const Lsn lsn : segment_lsns) *record_count += ChainPoint::FromUncountedLsn(lsn).record_count;
+    volume_epoch.set_first_counted_epoch(volume_epoch.epoch());
+  }
+  pb::Cut& cut = *volume_epoch.add_cuts();
+  cut.set_opened_epoch(volume_epoch.epoch());
+  cut.set_last_lsn(last_lsn.GetValue());
+  cut.set_record_count(*record_count);
 }
 
 void PruneCuts(size_t kept_count, pb::VolumeEpoch& volume_epoch) {
@@ -34,6 +49,7 @@ pb::VolumeEpoch MergeCuts(const pb::VolumeEpoch& current, const pb::VolumeEpoch&
   if (current.epoch() == 0) return next;
   pb::VolumeEpoch merged = current;
   merged.set_epoch(next.epoch());
+  merged.set_first_counted_epoch(next.first_counted_epoch());
   for (const pb::Cut& cut : next.cuts()) {
     if (cut.opened_epoch() > current.epoch()) *merged.add_cuts() = cut;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "protocol/cluster.pb.h"
 #include "protocol/lsn.h"
 
@@ -11,6 +13,9 @@ bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn);
 // The start of the last epoch that was opened for writing, or Lsn() if none was. Every record below it that is not
 // void is durable.
 Lsn GetOpenedLsn(const pb::VolumeEpoch& volume_epoch);
+
+// Raises the epoch, with a cut at `last_lsn`. `segment_lsns` has the end of each segment's last chunk up to there.
+void OpenNextEpoch(Lsn last_lsn, std::span<const Lsn> segment_lsns, pb::VolumeEpoch& volume_epoch);
 
 // Omits all but the newest `kept_count` cuts, which must be at least 1 and less than their number.
 void PruneCuts(size_t kept_count, pb::VolumeEpoch& volume_epoch);

@@ -31,11 +31,17 @@ class GracePeriodListener final : public volume::VolumeListener {
   const Duration grace_period_;
 };
 
+volume::VolumeOptions GetVolumeOptions(const ServerOptions& options) {
+  volume::VolumeOptions volume_options = options.volume;
+  volume_options.engine_name = volume::kSqlEngineName;
+  return volume_options;
+}
+
 }  // namespace
 
 struct Server::Components {
   Components(Environment& environment, metadata::ClusterStore& store, const ServerOptions& options)
-      : volume(volume::CreateClusterVolume(environment, store, options.volume)),
+      : volume(volume::CreateClusterVolume(environment, store, GetVolumeOptions(options))),
         engine(engine::CreateEngine(environment, *volume, options.engine)),
         database(sql::CreateDatabase(environment, *engine, options.database)),
         frontend(

@@ -10,6 +10,7 @@ hexad_add_library(storage
     copy/chunk_log.cc
     copy/copy_set.cc
     copy/copy_store.cc
+    copy/divergence.cc
     copy/epoch_state.cc
     copy/manifest.cc
     copy/manifest_store.cc

@@ -1,6 +1,7 @@
 hexad_add_library(volume
   SOURCES
     cluster_volume.cc
+    engine_check.cc
     lsn_watermark.cc
     metadata_poller.cc
     topology.cc
@@ -8,6 +9,7 @@ hexad_add_library(volume
     failover/election.cc
     failover/lease_keeper.cc
     failover/recovery.cc
+    failover/recovery_monitor.cc
     failover/tail_analysis.cc
     failover/writer_term.cc
     reader/copy_verifier.cc

@@ -5,6 +5,7 @@
 
 #include "rpc/rpc_server.h"
 #include "runtime/fiber.h"
+#include "volume/engine_check.h"
 #include "volume/failover/election.h"
 #include "volume/failover/writer_term.h"
 #include "volume/reader/page_reader.h"
@@ -36,6 +37,7 @@ class ClusterVolume final : public Volume {
                               [this](const metadata::VolumeView& view) { HandleView(view); })} {
     HEXAD_CHECK(options.network_thread_count > 0 && options.read_thread_count > 0 &&
                 options.lease_duration < options.lease_wait);
+    HEXAD_CHECK(!options.engine_name.empty(), "VolumeOptions::engine_name is empty");
   }
 
   void Start(VolumeListener& listener) override {
@@ -105,6 +107,7 @@ class ClusterVolume final : public Volume {
   }
 
   void HandleView(const metadata::VolumeView& view) {
+    if (view.volume.has_value()) CheckRecordedEngine(state_, *view.volume);
     if (term_.has_value()) {
       term_->HandleView(view);
     } else {
@@ -113,6 +116,7 @@ class ClusterVolume final : public Volume {
   }
 
   [[noreturn]] void RunRoles(VolumeListener& listener) {
+    CheckUnrecordedEngine(state_);
     // Nothing suspends between the view that shows the claim and the start of the term, so the term sees every later
     // view, and the topology never holds a membership from after a deposition.
     published_term_ = &term_.emplace(state_, listener, WinElection(state_, *follower_));

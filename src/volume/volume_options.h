@@ -1,12 +1,20 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <span>
 #include <string>
+#include <string_view>
 
+#include "protocol/page.h"
 #include "rpc/relay_format.h"
 #include "runtime/clock.h"
 
 namespace hexad::volume {
+
+// The engine of `hexad server`, and that of any program which gives no name.
+inline constexpr std::string_view kSqlEngineName = "hexad-sql";
+inline constexpr std::string_view kDefaultEngineName = "unnamed";
 
 struct VolumeOptions {
   // This server's name and site, and the address on which it serves replicas and status requests.
@@ -17,6 +25,13 @@ struct VolumeOptions {
   std::string listen_address;
   // Exactly one server has this set: it becomes the first writer of a new volume, and goes first after a cold start.
   bool is_preferred_writer = false;
+
+  // The first writer records this in the volume, permanently. A server with another name exits before it claims the
+  // volume or follows its writer.
+  std::string engine_name{kDefaultEngineName};
+  // Format version 1 recorded no name. Such a volume, unless it is empty or the SQL engine's, is open only to
+  // kDefaultEngineName, and to an engine for which this returns true. It gets the first eight pages of segment 0.
+  std::function<bool(std::span<const Page>)> recognize_unnamed_volume;
 
   // Threads that send redo, and threads that read pages. Storage nodes are divided among those of each kind.
   size_t network_thread_count = 2;

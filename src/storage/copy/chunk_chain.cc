@@ -21,12 +21,18 @@ void ChunkChain::AddChunk(Lsn previous, const ChunkLocation& chunk) {
 void ChunkChain::AppendLink(const ChunkLocation& chunk) {
   const WalFileNumber file = GetWalFile(chunk.position);
   for (auto link = links_.rbegin(); link != links_.rend() && link->oldest_file > file; ++link) link->oldest_file = file;
-  links_.push_back({chunk, (links_.empty() ? 0 : links_.back().total_redo_bytes) + chunk.redo_bytes, file});
+  const uint64_t total_redo_bytes = (links_.empty() ? 0 : links_.back().total_redo_bytes) + chunk.redo_bytes;
+  const uint64_t total_record_count = chunk.record_count == 0
+                                          ? ChainPoint::FromUncountedLsn(chunk.end).record_count
+                                          : GetPointOfFirst(links_.size()).record_count + chunk.record_count;
+  links_.push_back({chunk, total_redo_bytes, total_record_count, file});
 }
 
 void ChunkChain::AttachChunks() {
   while (!detached_.empty() && detached_.begin()->first <= GetTail()) {
-    if (detached_.begin()->first == GetTail()) AppendLink(detached_.begin()->second);
+    const auto& [previous, chunk] = *detached_.begin();
+    is_contradicted_ |= IsContradictedBy(previous, chunk.end);
+    if (previous == GetTail()) AppendLink(chunk);
     detached_.erase(detached_.begin());
   }
   if (detached_.empty()) oldest_detached_file_ = UINT32_MAX;
@@ -36,11 +42,16 @@ void ChunkChain::AdvanceScl(WalPosition durable_position) {
   while (durable_count_ < links_.size() && links_[durable_count_].chunk.position < durable_position) ++durable_count_;
 }
 
-void ChunkChain::AdvanceBase(Lsn base) {
-  base_ = std::max(base_, base);
+void ChunkChain::AdvanceBase(ChainPoint base) {
+  if (base.lsn <= base_) return;
+  if (base.lsn <= GetTail() && FindPoint(base.lsn) != base) {
+    is_contradicted_ = true;
+    return;
+  }
+  base_ = base.lsn;
   if (base_ > GetTail()) {
     links_.clear();
-    start_ = base_;
+    start_ = base;
     durable_count_ = 0;
     AttachChunks();
   }
@@ -54,8 +65,8 @@ void ChunkChain::RemoveVoidChunks(absl::FunctionRef<bool(Lsn)> is_void) {
 }
 
 void ChunkChain::TrimStart(WalFileNumber first_file) {
-  while (start_ < base_ && links_.front().oldest_file < first_file) {
-    start_ = links_.front().chunk.end;
+  while (start_.lsn < base_ && links_.front().oldest_file < first_file) {
+    start_ = GetPointOfFirst(1);
     links_.pop_front();
     --durable_count_;
   }

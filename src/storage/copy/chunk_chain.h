@@ -9,6 +9,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "protocol/page.h"
+#include "protocol/record_count.h"
 #include "storage/wal/wal_format.h"
 
 namespace hexad::storage {
@@ -24,9 +25,12 @@ struct ChunkLocation {
   PageIndex max_page = 0;
   // The memory that its records take in a RedoIndex.
   uint32_t redo_bytes = 0;
+  // 0 if the records of its epoch are not counted (protocol/record_count.h).
+  uint32_t record_count = 0;
 };
 
-// One copy's chunks (I1): an unbroken chain, and the detached chunks beyond its first hole. Does no I/O.
+// One copy's chunks (I1): an unbroken chain, and the detached chunks beyond its first hole. Does no I/O, and
+// belongs to the node's main loop.
 //
 //   start <= base <= SCL <= tail
 //
@@ -34,9 +38,9 @@ struct ChunkLocation {
 // durable. All four points are chunk ends, or Lsn().
 class ChunkChain {
  public:
-  explicit ChunkChain(Lsn base = Lsn()) : start_(base), base_(base) {}
+  explicit ChunkChain(ChainPoint base = {}) : start_(base), base_(base.lsn) {}
 
-  [[nodiscard]] Lsn GetStart() const { return start_; }
+  [[nodiscard]] Lsn GetStart() const { return start_.lsn; }
   [[nodiscard]] Lsn GetBase() const { return base_; }
   [[nodiscard]] Lsn GetScl() const { return GetEndOfFirst(durable_count_); }
   [[nodiscard]] Lsn GetTail() const { return GetEndOfFirst(links_.size()); }
@@ -45,12 +49,16 @@ class ChunkChain {
 
   // True unless the chunk that follows `previous` is already here or below the base.
   [[nodiscard]] bool IsMissing(Lsn previous) const { return previous >= GetTail() && !detached_.contains(previous); }
+  // True if a chunk from `previous` to `end` proves that the tail is no chunk end of the log that it belongs to.
+  [[nodiscard]] bool IsContradictedBy(Lsn previous, Lsn end) const { return previous < GetTail() && GetTail() < end; }
+  // True once a detached chunk or a new base has contradicted the chain.
+  [[nodiscard]] bool IsContradicted() const { return is_contradicted_; }
   // Requires IsMissing(previous).
   void AddChunk(Lsn previous, const ChunkLocation& chunk);
   // Advances the SCL over the chunks that are durable in the WAL.
   void AdvanceScl(WalPosition durable_position);
   // Raises the base to a chunk end. If that is above the tail, the chain restarts there.
-  void AdvanceBase(Lsn base);
+  void AdvanceBase(ChainPoint base);
   // Removes the chunks above the base whose end is void.
   void RemoveVoidChunks(absl::FunctionRef<bool(Lsn)> is_void);
   // Each forgets chunks that lie in WAL files below `first_file`: materialized ones, or detached ones.
@@ -59,6 +67,8 @@ class ChunkChain {
 
   // The last chunk end at or below `lsn`, or the start.
   [[nodiscard]] Lsn FindChunkEnd(Lsn lsn) const { return GetEndOfFirst(CountChunksUpTo(lsn)); }
+  // The same, with the record count there.
+  [[nodiscard]] ChainPoint FindPoint(Lsn lsn) const { return GetPointOfFirst(CountChunksUpTo(lsn)); }
   // The sum of `redo_bytes` over the chain's chunks with after < end <= last.
   [[nodiscard]] uint64_t GetRedoBytes(Lsn after, Lsn last) const;
   // Visits the chain's chunks above `after`, in order, until `visit` returns false.
@@ -74,17 +84,22 @@ class ChunkChain {
     ChunkLocation chunk;
     // The sum of `redo_bytes` up to and including this chunk.
     uint64_t total_redo_bytes;
+    // The segment's record count at the chunk's end.
+    uint64_t total_record_count;
     // The oldest WAL file of this chunk and all later ones. Gossip logs chunks out of order.
     WalFileNumber oldest_file;
   };
 
-  [[nodiscard]] Lsn GetEndOfFirst(size_t count) const { return count == 0 ? start_ : links_[count - 1].chunk.end; }
+  [[nodiscard]] ChainPoint GetPointOfFirst(size_t count) const {
+    return count == 0 ? start_ : ChainPoint{links_[count - 1].chunk.end, links_[count - 1].total_record_count};
+  }
+  [[nodiscard]] Lsn GetEndOfFirst(size_t count) const { return GetPointOfFirst(count).lsn; }
   [[nodiscard]] size_t CountChunksUpTo(Lsn lsn) const;
   void AppendLink(const ChunkLocation& chunk);
   void AttachChunks();
   void RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> should_remove);
 
-  Lsn start_;
+  ChainPoint start_;
   Lsn base_;
   std::deque<Link> links_;
   size_t durable_count_ = 0;
@@ -92,6 +107,7 @@ class ChunkChain {
   std::map<Lsn, ChunkLocation> detached_;
   // A lower bound, which RemoveDetached makes exact.
   WalFileNumber oldest_detached_file_ = UINT32_MAX;
+  bool is_contradicted_ = false;
 };
 
 }  // namespace hexad::storage

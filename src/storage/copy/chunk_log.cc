@@ -2,6 +2,7 @@
 
 #include "protocol/checksum.h"
 #include "protocol/cuts.h"
+#include "storage/copy/divergence.h"
 
 namespace hexad::storage {
 namespace {
@@ -55,16 +56,18 @@ SegmentCopy* ChunkLog::FindRecipient(const Chunk& chunk) const {
   const auto entry = copies_.GetCopies().find(chunk.segment);
   if (entry == copies_.GetCopies().end()) return nullptr;
   SegmentCopy& copy = *entry->second;
-  return copy.IsUsable() && copy.chain.IsMissing(chunk.previous) && !IsVoid(epochs_.GetVolumeEpoch(), chunk.end)
-             ? &copy
-             : nullptr;
+  if (!copy.IsUsable() || IsVoid(epochs_.GetVolumeEpoch(), chunk.end)) return nullptr;
+  if (copy.chain.IsMissing(chunk.previous)) return &copy;
+  CheckRedundantChunk(copies_, copy, chunk);
+  return nullptr;
 }
 
 void ChunkLog::LinkChunk(SegmentCopy& copy, Lsn previous, const ChunkLocation& location, bool has_memory) {
   const bool extends_chain = previous == copy.chain.GetTail();
   copy.chain.AddChunk(previous, location);
   new_chunk_event_.Notify();
-  if (!extends_chain || copy.is_log_only) return;
+  CheckChain(copies_, copy);
+  if (!copy.IsUsable() || !extends_chain || copy.is_log_only) return;
   if (has_memory && previous == copy.indexed_lsn) indexer_.IndexRecords(copy, location);
   if (copy.indexed_lsn < copy.chain.GetTail()) indexer_.GetUnindexedChunkEvent().Notify();
 }

@@ -45,7 +45,7 @@ class ChunkLog {
 
  private:
   [[nodiscard]] bool HasIndexMemory() const;
-  // The usable copy that lacks the chunk, or null.
+  // The usable copy that lacks the chunk, or null. Fails a copy that the chunk shows to have diverged.
   [[nodiscard]] SegmentCopy* FindRecipient(const Chunk& chunk) const;
   // Takes the chunk that the indexer decoded last.
   void LinkChunk(SegmentCopy& copy, Lsn previous, const ChunkLocation& location, bool has_memory);

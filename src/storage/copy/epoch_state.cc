@@ -6,6 +6,7 @@
 #include "protocol/encoding.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "storage/copy/divergence.h"
 
 namespace hexad::storage {
 
@@ -49,6 +50,7 @@ void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
 void EpochState::ApplyEpoch(const pb::VolumeEpoch& volume_epoch) {
   volume_epoch_ = volume_epoch;
   for (const auto& [segment, copy] : copies_.GetCopies()) {
+    CheckStoredPages(copies_, volume_epoch_, *copy);
     const Lsn old_tail = copy->chain.GetTail();
     copy->chain.RemoveVoidChunks([&](Lsn end) { return IsVoid(volume_epoch_, end); });
     if (copy->chain.GetTail() == old_tail) continue;

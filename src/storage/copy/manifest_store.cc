@@ -6,6 +6,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "storage/copy/divergence.h"
 #include "storage/copy/manifest.h"
 
 namespace hexad::storage {
@@ -13,9 +14,11 @@ namespace {
 
 pb::CopyRecord DescribeCopy(const SegmentCopy& copy) {
   pb::CopyRecord record = CreateCopyRecord(copy.segment, copy.id, copy.is_log_only);
+  record.set_is_diverged(copy.is_diverged);
   record.set_is_failed(copy.state.IsFailed());
   if (copy.state.IsFailed()) return record;
-  record.set_base_lsn(copy.manifest_base.GetValue());
+  record.set_base_lsn(copy.manifest_base.lsn.GetValue());
+  record.set_base_record_count(copy.manifest_base.record_count);
   for (pb::PageFileRecord& file : copy.pages.ListFiles()) *record.add_page_files() = std::move(file);
   return record;
 }
@@ -36,6 +39,7 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
 absl::Status ManifestStore::LoadCopies() {
   HEXAD_RETURN_IF_ERROR(RemoveUnusedPageFiles());
   for (const pb::CopyRecord& record : manifest_.copies()) LoadCopy(record);
+  for (const auto& [segment, copy] : copies_.GetCopies()) CheckStoredPages(copies_, epochs_.GetVolumeEpoch(), *copy);
   return absl::OkStatus();
 }
 
@@ -76,8 +80,9 @@ bool ManifestStore::BindToVolume(uint64_t volume_id) {
   return manifest_.volume_id() == volume_id;
 }
 
-void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> files, Lsn base) {
+void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base) {
   for (const PageFile& file : files) {
+    CheckPageFile(copies_, epochs_.GetVolumeEpoch(), copy, file);
     if (copy.IsUsable()) {
       copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
     } else {
@@ -87,8 +92,10 @@ void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> fil
     Yield();
   }
   copy.manifest_base = std::max(copy.manifest_base, base);
+  // A cut may have arrived while the files were written.
+  CheckStoredPages(copies_, epochs_.GetVolumeEpoch(), copy);
   SaveManifest();
-  if (copy.manifest_base > copy.chain.GetScl()) {
+  if (copy.manifest_base.lsn > copy.chain.GetScl()) {
     // The WAL position must advance with every SCL, or a rollback to the previous manifest would pass unnoticed (I6).
     epochs_.LogReadPoints();
     wal_.WaitUntilDurable(wal_.GetAppendPosition());
@@ -96,15 +103,17 @@ void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> fil
   if (!copy.IsUsable()) return;
   copy.chain.AdvanceBase(copy.manifest_base);
   AlignRedoWithChain(copy);
+  CheckChain(copies_, copy);
   copies_.AdvanceScls(wal_.GetDurablePosition());
   chunk_log_.GetNewChunkEvent().Notify();
   indexer_.GetUnindexedChunkEvent().Notify();
 }
 
-void ManifestStore::DiscardChunks(SegmentCopy& copy, Lsn base) {
+void ManifestStore::DiscardChunks(SegmentCopy& copy, ChainPoint base) {
   // A base above the SCL would raise it, over chunks that are not durable.
-  copy.manifest_base = std::max(copy.manifest_base, std::min(base, copy.chain.GetScl()));
+  copy.manifest_base = std::max(copy.manifest_base, std::min(base, copy.chain.FindPoint(copy.chain.GetScl())));
   copy.chain.AdvanceBase(copy.manifest_base);
+  CheckChain(copies_, copy);
 }
 
 // Follows the chains' bases and not the newer `manifest_base`, because a chain's chunks above its base must stay
@@ -122,7 +131,14 @@ void ManifestStore::ReleaseFiles() {
   // Detached chunks were never acknowledged, so a hole that stays open need not hold the WAL.
   const WalFileNumber first_file = wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes);
   for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimDetached(first_file);
-  if (!copies_.GetObsoleteFiles().empty() || GetFirstNeededFile() > manifest_.first_wal_file()) SaveManifest();
+  // The chunk that revealed a divergence may never arrive again.
+  const bool has_unsaved_divergence = std::ranges::count_if(copies_.GetCopies(), [](const auto& entry) {
+                                        return entry.second->is_diverged;
+                                      }) != std::ranges::count_if(manifest_.copies(), &pb::CopyRecord::is_diverged);
+  if (has_unsaved_divergence || !copies_.GetObsoleteFiles().empty() ||
+      GetFirstNeededFile() > manifest_.first_wal_file()) {
+    SaveManifest();
+  }
 }
 
 void ManifestStore::SaveManifest() {

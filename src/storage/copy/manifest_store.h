@@ -21,9 +21,9 @@ class ManifestStore {
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
 
   // Durably adds `files` to the copy, and raises its base to `base`. The caller holds a PageWriteLock. Suspends.
-  void CommitPages(SegmentCopy& copy, std::span<const PageFile> files, Lsn base);
+  void CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base);
   // Raises a log-only copy's base within its chain. The next manifest frees the WAL.
-  void DiscardChunks(SegmentCopy& copy, Lsn base);
+  void DiscardChunks(SegmentCopy& copy, ChainPoint base);
   // Saves the manifest, if that frees any file. Suspends.
   void ReleaseFiles();
 

@@ -15,6 +15,7 @@ absl::StatusOr<ChunkLocation> RecordIndexer::DecodeChunk(const Chunk& chunk) {
                          .size = static_cast<uint32_t>(chunk.encoded.size()),
                          .checksum = ComputeChecksum(chunk.encoded),
                          .min_page = UINT32_MAX};
+  if (IsCounted(epochs_.GetVolumeEpoch(), chunk.end)) location.record_count = static_cast<uint32_t>(records_.size());
   for (const RedoRecord& record : records_) {
     location.min_page = std::min(location.min_page, record.page.index);
     location.max_page = std::max(location.max_page, record.page.index);

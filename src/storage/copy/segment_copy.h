@@ -17,6 +17,12 @@
 
 namespace hexad::storage {
 
+inline ChainPoint GetRecordedBase(const pb::CopyRecord& record) {
+  const Lsn base = Lsn::FromValue(record.base_lsn());
+  return record.has_base_record_count() ? ChainPoint{base, record.base_record_count()}
+                                        : ChainPoint::FromUncountedLsn(base);
+}
+
 // This node's copy of one segment. It belongs to the main loop. A fiber that suspends holds it by CopyPointer, and
 // checks IsUsable afterwards.
 //
@@ -27,10 +33,11 @@ struct SegmentCopy {
       : segment(record.segment()),
         id(record.copy_id()),
         is_log_only(record.log_only()),
-        chain(Lsn::FromValue(record.base_lsn())),
+        chain(GetRecordedBase(record)),
         indexed_lsn(chain.GetBase()),
         pages(environment, options, segment, id),
-        manifest_base(chain.GetBase()) {
+        manifest_base(GetRecordedBase(record)),
+        is_diverged(record.is_diverged()) {
     if (record.is_failed()) state.MarkFailed();
   }
 
@@ -63,7 +70,9 @@ struct SegmentCopy {
 
   PageStore pages;
   // What the next manifest records. The chain's base follows once that is durable.
-  Lsn manifest_base;
+  ChainPoint manifest_base;
+  // Permanent, and implies that the copy has failed (storage/copy/divergence.h).
+  bool is_diverged;
   // Awaiting repair from a peer.
   std::set<PageIndex> damaged_pages;
   // The last time at which the copy had nothing to materialize, or materialized it.

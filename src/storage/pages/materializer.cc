@@ -244,7 +244,7 @@ void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
     }
   });
   if (damaged_pages.empty()) {
-    store_.GetManifests().CommitPages(copy, files, base);
+    store_.GetManifests().CommitPages(copy, files, copy.chain.FindPoint(base));
   } else {
     store_.ReportDamagedPages(copy, damaged_pages);
   }

@@ -73,6 +73,7 @@ void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obs
     slot.live_bytes += entry.image_bytes;
     Lsn& group_lsn = group_lsns_[entry.page_index / kGroupPageCount];
     group_lsn = std::max(group_lsn, entry.lsn);
+    highest_lsn_ = std::max(highest_lsn_, entry.lsn);
   }
 
   stored_bytes_ = live_bytes_ = small_file_count_ = 0;

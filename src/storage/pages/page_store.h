@@ -34,6 +34,9 @@ class PageStore {
   // Above the index of every stored page.
   [[nodiscard]] PageIndex GetPageLimit() const { return locations_.size(); }
 
+  // The highest LSN of any image that was installed.
+  [[nodiscard]] Lsn GetHighestLsn() const { return highest_lsn_; }
+
   // At most one writer may exist, until its files are installed or discarded.
   [[nodiscard]] PageFileWriter CreateWriter() const { return {environment_, options_, copy_id_, next_file_number_}; }
   // Makes the file's images current. Appends the files that this leaves unused to `obsolete_files`.
@@ -77,6 +80,7 @@ class PageStore {
   std::vector<Location> locations_;
   // The highest page LSN in each group of consecutive pages.
   std::vector<Lsn> group_lsns_;
+  Lsn highest_lsn_;
   std::vector<Slot> slots_;
   uint64_t next_file_number_ = 1;
   uint64_t stored_bytes_ = 0;

@@ -277,9 +277,12 @@ void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint3
     if (peer.description.status().membership_epoch() > membership_epoch) continue;
     durable_scls[peer.member_index] = Lsn::FromValue(peer.description.durable_scl());
   }
-  const Lsn base = rule.GetQuorumLsn(durable_scls);
-  if (base <= copy.chain.GetBase()) return;
-  if (base > copy.chain.GetTail()) {
+  const Lsn base_lsn = rule.GetQuorumLsn(durable_scls);
+  if (base_lsn <= copy.chain.GetBase()) return;
+  const ChainPoint base = std::ranges::find(peers, base_lsn, [](const PeerCopy& peer) {
+                            return peer.GetDurablePoint().lsn;
+                          })->GetDurablePoint();
+  if (base.lsn > copy.chain.GetTail()) {
     RecordProbe("storage.log_only_jump");
     const PageWriteLock lock(copy);
     store_.GetManifests().CommitPages(copy, {}, base);

@@ -15,7 +15,7 @@ struct PageTransfer::Job {
   SegmentCopy& copy;
   // Used on the background loop only.
   PageFileWriter writer;
-  Lsn new_base = Lsn::GetMax();
+  ChainPoint new_base{Lsn::GetMax()};
   // The first page of each range that no fiber has taken, or that was returned after a failure.
   std::deque<PageIndex> stripes;
   size_t running_count = 0;
@@ -34,7 +34,7 @@ bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> so
   Job job{copy, copy.pages.CreateWriter()};
   PageIndex page_limit = 0;
   for (const PeerCopy& source : sources) {
-    job.new_base = std::min(job.new_base, source.GetBase());
+    job.new_base = std::min(job.new_base, source.GetBasePoint());
     page_limit = std::max(page_limit, std::min(source.description.page_limit(), kMaxSegmentPageCount));
   }
   for (PageIndex page = 0; page < page_limit; page += options_.transfer_page_count) job.stripes.push_back(page);
@@ -49,7 +49,7 @@ bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> so
     std::vector<PageFile> files;
     RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
     store_.GetManifests().CommitPages(copy, files, job.new_base);
-    spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment, job.new_base,
+    spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment, job.new_base.lsn,
                  sources.size(), (GetTime() - start_time) / 1ms);
   } else {
     RecordProbe("storage.transfer_abandoned");
@@ -92,7 +92,7 @@ absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& sou
   pb::FetchPagesRequest request;
   *request.mutable_copy() = CreateCopyReference(job.copy.segment, source.description.status().copy_id());
   request.set_changed_after(job.copy.chain.GetBase().GetValue());
-  request.set_min_base_lsn(job.new_base.GetValue());
+  request.set_min_base_lsn(job.new_base.lsn.GetValue());
   request.set_first_page_index(first_page);
   request.set_page_count(options_.transfer_page_count);
 

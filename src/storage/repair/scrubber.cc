@@ -54,7 +54,7 @@ void Scrubber::RepairPages(SegmentCopy& copy) {
     repaired_pages.push_back(page);
   }
   if (repaired_pages.empty()) return;
-  store_.GetManifests().CommitPages(copy, writer.Finish(), copy.chain.GetBase());
+  store_.GetManifests().CommitPages(copy, writer.Finish(), copy.manifest_base);
   for (const PageIndex page : repaired_pages) copy.damaged_pages.erase(page);
   RecordProbe("storage.page_repaired");
   repaired_page_count_ += repaired_pages.size();

@@ -43,10 +43,12 @@ absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& re
     const ChunkChain& chain = copy->chain;
     pb::CopyDescription& description = *reply.add_copies();
     copy->GetStatus(*description.mutable_status());
-    description.set_durable_scl(
-        chain.FindChunkEnd(std::min(chain.GetScl(), store_.GetEpochs().GetDurableLsn())).GetValue());
+    const ChainPoint durable_point = chain.FindPoint(std::min(chain.GetScl(), store_.GetEpochs().GetDurableLsn()));
+    description.set_durable_scl(durable_point.lsn.GetValue());
+    description.set_durable_record_count(durable_point.record_count);
     description.set_log_start(chain.GetStart().GetValue());
     description.set_base_lsn(chain.GetBase().GetValue());
+    description.set_base_record_count(chain.FindPoint(chain.GetBase()).record_count);
     description.set_page_limit(copy->pages.GetPageLimit());
   }
   return absl::OkStatus();

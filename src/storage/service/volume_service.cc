@@ -68,7 +68,11 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
   store_.GetEpochs().WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
   reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());
-  for (const auto& [segment, copy] : store_.GetCopies()) copy->GetStatus(*reply.add_copies());
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    pb::CopyStatus& status = *reply.add_copies();
+    copy->GetStatus(status);
+    status.set_record_count(copy->chain.FindPoint(copy->chain.GetScl()).record_count);
+  }
   return absl::OkStatus();
 }
 

@@ -87,6 +87,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     const Epoch epoch = claim.volume_epoch().epoch() + 1;
     if (epoch >= Lsn::kMaxEpoch) state.environment.ExitProcess("the volume has used all of its epochs");
     claim.mutable_volume_epoch()->set_epoch(epoch);
+    claim.set_engine_name(options.engine_name);
     claim.set_writer(options.name);
     claim.set_writer_address(options.peer_address);
     claim.set_writer_token(writer_token);

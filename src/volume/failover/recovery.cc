@@ -1,10 +1,9 @@
 #include "volume/failover/recovery.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "protocol/cuts.h"
+#include "runtime/backoff.h"
 #include "runtime/probe.h"
 #include "volume/failover/node_survey.h"
 #include "volume/failover/tail_analysis.h"
@@ -16,7 +15,7 @@ namespace {
 constexpr Duration kTailReadTimeout = 10s;
 constexpr size_t kConcurrentTailReadCount = 64;
 constexpr Duration kGossipPollInterval = 5ms;
-constexpr Duration kRetryDelay = 50ms;
+constexpr BackoffPolicy kRetryPolicy{.initial_delay = 50ms, .max_delay = 400ms};
 constexpr Duration kLateFenceTimeout = 200ms;
 
 // One attempt at finding a cut whose records all have a write quorum. Nothing is published, so after a failure
@@ -25,29 +24,32 @@ class RecoveryAttempt {
  public:
   // The routes are fixed before any node is asked. A reply that preceded a membership change could otherwise count
   // in a read quorum of the new set, although its copy did not yet hold what the old set had acknowledged.
-  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch)
+  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch, TailAnalysis& tail, RecoveryMonitor& monitor)
       : state_(state),
         volume_epoch_(volume_epoch),
+        tail_(tail),
+        monitor_(monitor),
         routes_(state.topology.ListRoutes()),
-        fences_(GetTime() + state.options.silence_timeout),
-        durable_lsn_(GetOpenedLsn(volume_epoch)) {}
+        fences_(GetTime() + state.options.silence_timeout) {}
 
   absl::StatusOr<RecoveredLog> Run() {
     HEXAD_RETURN_IF_ERROR(FenceReadQuorums());
-    HEXAD_ASSIGN_OR_RETURN(const TailAnalysis tail, ReadTail());
-    const Lsn cut = tail.FindCut();
-    RecoveredLog log{volume_epoch_, tail.GetSegmentLsns(cut)};
+    HEXAD_RETURN_IF_ERROR(ReadTail());
+    // Beyond the fault model, the missing records may be on a copy outside the first read quorum.
+    for (absl::Status status; !(status = CheckRecordCount()).ok();) {
+      if (!CollectFences()) return status;
+      HEXAD_RETURN_IF_ERROR(ReadTail());
+    }
+    const Lsn cut = tail_.FindCut();
+    RecoveredLog log{volume_epoch_, tail_.GetSegmentLsns(cut)};
     HEXAD_RETURN_IF_ERROR(ReplicateTail(log.segment_lsns));
-    log.volume_epoch.set_epoch(volume_epoch_.epoch() + 1);
-    pb::Cut& published_cut = *log.volume_epoch.add_cuts();
-    published_cut.set_opened_epoch(log.volume_epoch.epoch());
-    published_cut.set_last_lsn(cut.GetValue());
+    OpenNextEpoch(cut, log.segment_lsns, log.volume_epoch);
     if (const size_t max_count = state_.options.max_cut_count;
         std::cmp_greater(log.volume_epoch.cuts_size(), max_count) && HasFencedEveryCopy()) {
       RecordProbe("recovery.pruned_cuts");
       PruneCuts(max_count / 2, log.volume_epoch);
     }
-    if (cut > durable_lsn_) RecordProbe("recovery.kept_tail");
+    if (cut > tail_.GetDurableLsn()) RecordProbe("recovery.kept_tail");
     return log;
   }
 
@@ -60,17 +62,34 @@ class RecoveryAttempt {
       return route->rule.IsReadQuorum(
           fences_.SelectMembers(*route, [](const pb::CopyStatus& status) { return status.state() == pb::COPY_READY; }));
     };
-    const auto accept_reply = [this](const pb::FenceReply& reply) {
-      durable_lsn_ = std::max(durable_lsn_, Lsn::FromValue(reply.durable_lsn()));
-      return true;
-    };
     for (auto route = routes_.begin();
          (route = std::find_if_not(route, routes_.end(), has_read_quorum)) != routes_.end();) {
-      if (!fences_.CollectReplies(accept_reply)) {
+      if (!CollectFences()) {
         return MakeError(absl::StatusCode::kUnavailable, "segment {} has no read quorum", (*route)->segment);
       }
     }
     return absl::OkStatus();
+  }
+
+  // Suspends until more fence replies have arrived. Returns false if none is pending.
+  bool CollectFences() {
+    return fences_.CollectReplies([this](const pb::FenceReply& reply) {
+      tail_.RaiseDurableLsn(Lsn::FromValue(reply.durable_lsn()));
+      return true;
+    });
+  }
+
+  // The tail analysis takes every record up to its durable LSN for granted. This verifies that.
+  [[nodiscard]] absl::Status CheckRecordCount() const {
+    const Lsn durable_lsn = tail_.GetDurableLsn();
+    const std::optional<uint64_t> expected_count = GetExpectedRecordCount(volume_epoch_, durable_lsn);
+    const uint64_t record_count = tail_.CountDurableRecords();
+    if (!expected_count || record_count == *expected_count) return absl::OkStatus();
+    RecordProbe("recovery.incomplete_log");
+    return MakeError(absl::StatusCode::kDataLoss,
+                     "the log was durable up to LSN {}, but the record count of the copies that answer differs by {} "
+                     "there; opening it would tear transactions",
+                     durable_lsn, static_cast<int64_t>(record_count - *expected_count));
   }
 
   // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums.
@@ -84,13 +103,15 @@ class RecoveryAttempt {
     });
   }
 
-  // Reads each segment's chunks above `durable_lsn_` from the copy that has the most.
-  absl::StatusOr<TailAnalysis> ReadTail() {
+  // Reads each segment's chunks above the durable LSN from the copy that has the most, except those that an earlier
+  // attempt has read.
+  absl::Status ReadTail() {
     const std::vector<Node*> nodes = state_.topology.ListNodes();
     std::vector<pb::ReadTailRequest> requests(nodes.size());
-    std::vector<Lsn> segment_scls;
+    std::vector<ChainPoint> segment_ends;
     for (const RoutePointer& route : routes_) {
       pb::ReadTailRequest::Range range;
+      ChainPoint& end = segment_ends.emplace_back();
       const Node* source = nullptr;
       for (size_t index = 0; index < route->nodes.size(); ++index) {
         const pb::CopyStatus* status = fences_.FindStatus(route->rule.GetMembers()[index]);
@@ -99,25 +120,25 @@ class RecoveryAttempt {
         range.set_segment(route->segment);
         range.set_copy_id(status->copy_id());
         range.set_last_lsn(status->scl());
+        end = {Lsn::FromValue(status->scl()), status->record_count()};
       }
-      if (segment_scls.emplace_back(Lsn::FromValue(range.last_lsn())) > durable_lsn_) {
-        *requests[source->index].add_ranges() = range;
-      }
+      if (end.lsn > tail_.GetDurableLsn()) *requests[source->index].add_ranges() = range;
     }
-    TailAnalysis tail(durable_lsn_, segment_scls);
+    tail_.SetSegmentEnds(std::move(segment_ends));
     absl::Status status;
     RunConcurrently(nodes.size(), kConcurrentTailReadCount,
-                    [&](size_t index) { status.Update(ReadRanges(*nodes[index], requests[index], tail)); });
-    HEXAD_RETURN_IF_ERROR(status);
-    return tail;
+                    [&](size_t index) { status.Update(ReadRanges(*nodes[index], requests[index])); });
+    // DataLoss is reserved for an incomplete log.
+    return status.ok() ? status
+                       : MakeError(absl::StatusCode::kUnavailable, "cannot read the tail: {}", GetMessage(status));
   }
 
-  absl::Status ReadRanges(const Node& node, const pb::ReadTailRequest& ranges, TailAnalysis& tail) const {
+  absl::Status ReadRanges(const Node& node, const pb::ReadTailRequest& ranges) {
     while (true) {
       pb::ReadTailRequest request;
       request.set_epoch(volume_epoch_.epoch());
       for (pb::ReadTailRequest::Range range : ranges.ranges()) {
-        range.set_after_lsn(tail.GetReadLsn(range.segment()).GetValue());
+        range.set_after_lsn(tail_.GetReadLsn(range.segment()).GetValue());
         if (range.after_lsn() < range.last_lsn()) *request.add_ranges() = range;
       }
       if (request.ranges().empty()) return absl::OkStatus();
@@ -128,17 +149,18 @@ class RecoveryAttempt {
       }
       for (std::string_view input = reply.chunks(); !input.empty();) {
         HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(input));
-        HEXAD_RETURN_IF_ERROR(tail.AddChunk(chunk));
+        HEXAD_RETURN_IF_ERROR(tail_.AddChunk(chunk));
       }
+      monitor_.RecordProgress();
     }
   }
 
-  // Has the copies gossip until the kept tail has a write quorum, counted as for any write (I10). Gives up after a
-  // while, because the only copy of a kept record may have died, and then the cut must move.
+  // Has the copies gossip until the kept tail has a write quorum, counted as for any write (I10). Gives up once no
+  // copy advances, because the only copy of a kept record may have died, and then the cut must move.
   absl::Status ReplicateTail(const std::vector<Lsn>& segment_lsns) {
     std::vector<RoutePointer> pending;
     for (const RoutePointer& route : routes_) {
-      if (segment_lsns[route->segment] > durable_lsn_) pending.push_back(route);
+      if (segment_lsns[route->segment] > tail_.GetDurableLsn()) pending.push_back(route);
     }
     const auto drop_replicated = [&](const auto& survey) {
       std::erase_if(pending, [&](const RoutePointer& route) {
@@ -149,9 +171,23 @@ class RecoveryAttempt {
       });
     };
     drop_replicated(fences_);
-    const TimePoint deadline = GetTime() + state_.options.silence_timeout;
+    TimePoint deadline = GetTime() + state_.options.silence_timeout;
+    absl::flat_hash_map<uint64_t, uint64_t> scls_by_copy;
+    const auto accept_reply = [&](const pb::NodeStatus& reply) {
+      if (reply.epoch() != volume_epoch_.epoch()) return false;
+      for (const pb::CopyStatus& status : reply.copies()) {
+        uint64_t& scl = scls_by_copy.try_emplace(status.copy_id(), status.scl()).first->second;
+        if (status.scl() <= scl || !std::ranges::binary_search(pending, status.segment(), {}, &Route::segment))
+          continue;
+        scl = status.scl();
+        deadline = GetTime() + state_.options.silence_timeout;
+        monitor_.RecordProgress();
+      }
+      return true;
+    };
     // Each round waits a little longer for replies, so that neither a silent node nor a slow network stops it.
-    for (Duration round_time = kGossipPollInterval; !pending.empty(); round_time += round_time / 2) {
+    for (Duration round_time = kGossipPollInterval; !pending.empty();
+         round_time = std::min(round_time + round_time / 2, state_.options.silence_timeout / 2)) {
       if (GetTime() > deadline) {
         return MakeError(absl::StatusCode::kUnavailable, "the tail of segment {} has no write quorum",
                          pending.front()->segment);
@@ -160,11 +196,7 @@ class RecoveryAttempt {
       const TimePoint round_end = GetTime() + round_time;
       NodeSurvey<pb::NodeStatus> survey(round_end);
       RequestGossip(pending, survey);
-      while (!pending.empty() && survey.CollectReplies([this](const pb::NodeStatus& reply) {
-        return reply.epoch() == volume_epoch_.epoch();
-      })) {
-        drop_replicated(survey);
-      }
+      while (!pending.empty() && survey.CollectReplies(accept_reply)) drop_replicated(survey);
       if (!pending.empty()) SleepUntil(round_end);
     }
     return absl::OkStatus();
@@ -183,10 +215,10 @@ class RecoveryAttempt {
 
   VolumeState& state_;
   const pb::VolumeEpoch& volume_epoch_;
+  TailAnalysis& tail_;
+  RecoveryMonitor& monitor_;
   const std::vector<RoutePointer> routes_;
   NodeSurvey<pb::FenceReply> fences_;
-  // The highest VDL heard, or the start of the last opened epoch.
-  Lsn durable_lsn_;
 };
 
 // Every retry writes the same record, so a lost reply or a late write is harmless.
@@ -207,19 +239,21 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
 
 }  // namespace
 
-RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim) {
-  absl::Status last_failure;
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, RecoveryMonitor& monitor) {
+  // The position that this server reached as a replica is a VDL too, and its cache depends on it.
+  TailAnalysis tail(std::max(GetOpenedLsn(claim.volume_epoch()), state.durable_lsn.GetLsn()));
+  Backoff backoff(state.environment, kRetryPolicy);
+  monitor.Start();
   while (true) {
-    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(state, claim.volume_epoch()).Run();
+    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(state, claim.volume_epoch(), tail, monitor).Run();
     if (log.ok()) {
       PublishCut(state, claim, log->volume_epoch);
+      monitor.Stop();
       return *std::move(log);
     }
     RecordProbe("recovery.retry");
-    if (std::exchange(last_failure, log.status()) != log.status()) {
-      spdlog::warn("recovery is waiting: {}", GetMessage(log.status()));
-    }
-    Sleep(kRetryDelay);
+    monitor.RecordFailure(log.status());
+    backoff.SleepBeforeRetry();
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "volume/failover/recovery_monitor.h"
 #include "volume/volume_state.h"
 
 namespace hexad::volume {
@@ -15,8 +16,8 @@ struct RecoveredLog {
 };
 
 // `claim` is the record that this server wrote, and `state.topology` is from a view that shows it. Suspends until the
-// volume is open, however long a quorum takes to appear. If this server is deposed meanwhile, the caller's metadata
-// handler ends the process.
-RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim);
+// volume is open, however long a quorum or a missing record takes to appear. If this server is deposed meanwhile, the
+// caller's metadata handler ends the process.
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, RecoveryMonitor& monitor);
 
 }  // namespace hexad::volume

@@ -26,16 +26,14 @@ WriterTerm::WriterTerm(VolumeState& state, VolumeListener& listener, pb::VolumeR
       listener_(listener),
       loop_(*EventLoop::GetCurrent()),
       claim_(std::move(claim)),
-      lease_(state, claim_.writer_token()) {}
+      lease_(state, claim_.writer_token()),
+      recovery_monitor_(state.options, claim_.volume_epoch(),
+                        [this](bool is_blocked) { lease_.SetWriteBlocked(is_blocked); }) {}
 
 void WriterTerm::Run() {
   const TimePoint start_time = GetTime();
   spdlog::info("recovering the volume in epoch {}", claim_.volume_epoch().epoch());
-  // A recovery that cannot finish yields like a writer that cannot commit.
-  const EventLoop::TimerId timer =
-      loop_.StartTimer(start_time + state_.options.lease_wait, [this] { lease_.SetWriteBlocked(true); });
-  RecoveredLog log = RecoverLog(state_, claim_);
-  loop_.CancelTimer(timer);
+  RecoveredLog log = RecoverLog(state_, claim_, recovery_monitor_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
   const bool is_contiguous = HasEveryRecord(state_.durable_lsn.GetLsn(), log.segment_lsns);
@@ -205,6 +203,7 @@ void WriterTerm::FillStatus(pb::ServerStatus& status) {
   status.set_role(is_deposed_    ? pb::ServerStatus::DEPOSED
                   : is_promoted_ ? pb::ServerStatus::WRITER
                                  : pb::ServerStatus::RECOVERING);
+  recovery_monitor_.FillStatus(status);
   status.set_has_lease(lease_.IsValid());
   if (LogWriter* log_writer = GetLogWriter()) {
     log_writer->FillStatus(status);

@@ -49,6 +49,7 @@ class WriterTerm {
   EventLoop& loop_;
   const pb::VolumeRecord claim_;
   LeaseKeeper lease_;
+  RecoveryMonitor recovery_monitor_;
   std::unique_ptr<RedoPublisher> publisher_;
   std::unique_ptr<LogWriter> log_writer_;
   std::atomic<LogWriter*> published_log_writer_ = nullptr;

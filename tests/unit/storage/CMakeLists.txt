@@ -3,6 +3,7 @@ hexad_add_test(storage_test
     file_remover_test.cc
     storage_node_test.cc
     test_cluster.cc
+    copy/divergence_test.cc
     copy/redo_block_pool_test.cc
     copy/redo_index_test.cc
     repair/gossip_test.cc

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "protocol/append_frame.h"
+#include "protocol/cuts.h"
 
 namespace hexad::storage {
 namespace {
@@ -132,6 +133,14 @@ void TestCluster::PublishCut(const LogModel& model) {
   cut.set_last_lsn(model.GetTail().GetValue());
   RaiseEpoch();
   model_ = model;
+  model_.OpenEpoch(GetVolumeEpoch().epoch());
+}
+
+void TestCluster::PublishCountedCut() {
+  const Lsn tail = model_.GetTail();
+  RaiseEpoch();
+  OpenNextEpoch(tail, {&tail, 1}, *volume_.mutable_volume_epoch());
+  SaveVolume();
   model_.OpenEpoch(GetVolumeEpoch().epoch());
 }
 

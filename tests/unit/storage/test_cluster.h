@@ -52,6 +52,8 @@ class TestCluster {
   void RaiseEpoch();
   // Raises the epoch with a cut at `model`'s tail, and continues the log from there.
   void PublishCut(const LogModel& model);
+  // The same at the current tail, but as a recovery of format version 2, from which on records are counted.
+  void PublishCountedCut();
 
   // Sends one frame to each node, and ignores failures.
   void SendChunks(const NodeList& nodes, std::string_view chunks);

@@ -1,0 +1,139 @@
+// Beyond the fault model: five of a segment's six disks are silently old. Recovery must wait for the sixth.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "simulation/cluster/scripted_scenario.h"
+
+namespace hexad::simulation {
+namespace {
+
+ClusterConfiguration CreateConfiguration(size_t nodes_per_site) {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.node_counts.fill(nodes_per_site);
+  configuration.server_count = 3;
+  return configuration;
+}
+
+void ReplaceWriter(Scenario& scenario) {
+  Machine& writer = scenario.WaitForWriter();
+  writer.CutPower();
+  scenario.WaitForWriter(&writer);
+  writer.Restart();
+}
+
+// Snapshots of the disks of all voters of segment 0 but one.
+class OldDisks {
+ public:
+  // Powers off the controllers, whose saved WAL positions would reveal the rollback.
+  explicit OldDisks(Scenario& scenario) : scenario_(scenario) {
+    Scenario::CutPower(scenario.GetControllers());
+    const pb::Membership membership = scenario.ReadVolume().memberships.at(0);
+    for (const pb::Copy& voter : membership.voters()) {
+      Machine& node = scenario.GetMachine(voter.node());
+      if (current_node_ == nullptr) {
+        current_node_ = &node;
+      } else {
+        snapshots_.emplace_back(&node, node.GetDisk().TakeSnapshot());
+      }
+    }
+  }
+
+  // Leaves the node with the current disk powered off.
+  void RestoreSnapshots() {
+    current_node_->CutPower();
+    for (const auto& [node, snapshot] : snapshots_) node->CutPower();
+    for (const auto& [node, snapshot] : snapshots_) {
+      node->GetDisk().RestoreSnapshot(snapshot);
+      node->Restart();
+    }
+  }
+
+  // The workload checks every commit once the volume has opened.
+  void ExpectRecoveryToWaitForCurrentDisk() {
+    const int cut_count = scenario_.ReadVolume().volume->volume_epoch().cuts_size();
+    const auto reports_incomplete_log = [&] {
+      return std::ranges::any_of(scenario_.GetServers(), [&](const Machine* server) {
+        const absl::StatusOr<pb::ServerStatus> status = scenario_.GetOperator().FetchServerStatus(*server);
+        return status.ok() && status->is_log_incomplete() &&
+               status->recovery_wait_reason().find("record count") != std::string::npos;
+      });
+    };
+    EXPECT_TRUE(WaitUntil(reports_incomplete_log, 10s));
+    Sleep(5s);
+    ASSERT_EQ(scenario_.ReadVolume().volume->volume_epoch().cuts_size(), cut_count) << "recovery opened a torn log";
+    current_node_->Restart();
+    scenario_.WaitForWriter();
+  }
+
+ private:
+  Scenario& scenario_;
+  Machine* current_node_ = nullptr;
+  std::vector<std::pair<Machine*, SimulatedDisk::Snapshot>> snapshots_;
+};
+
+void RestartServersOnOldDisks(Scenario& scenario, OldDisks& disks) {
+  scenario.RunLoad(200ms);
+  Scenario::CutPower(scenario.GetServers());
+  Sleep(3s);
+  disks.RestoreSnapshots();
+  Scenario::StartStoppedMachines(scenario.GetServers());
+  disks.ExpectRecoveryToWaitForCurrentDisk();
+}
+
+TEST(TornLogTest, WaitsForRecordsBelowTheVdlThatOtherSegmentsHeard) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    OldDisks disks(scenario);
+    RestartServersOnOldDisks(scenario, disks);
+  });
+}
+
+TEST(TornLogTest, WaitsForRecordsOfEarlierEpochs) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    OldDisks disks(scenario);
+    scenario.RunLoad(200ms);
+    ReplaceWriter(scenario);
+    RestartServersOnOldDisks(scenario, disks);
+  });
+}
+
+TEST(TornLogTest, WaitsForRecordsThatOnlyTheSuccessorKnowsOf) {
+  ClusterConfiguration configuration = CreateConfiguration(2);
+  configuration.server_count = 2;
+  RunScenario(configuration, [](Scenario& scenario) {
+    OldDisks disks(scenario);
+    Machine& writer = scenario.WaitForWriter();
+    scenario.RunLoad(200ms);
+    Sleep(50ms);
+    writer.CutPower();
+    disks.RestoreSnapshots();
+    disks.ExpectRecoveryToWaitForCurrentDisk();
+  });
+}
+
+TEST(TornLogTest, CountsSurvivePruningRepairAndLogOnlyVoters) {
+  ClusterConfiguration configuration = CreateConfiguration(4);
+  configuration.volume.max_cut_count = 2;
+  const auto script = [](Scenario& scenario) {
+    const Machines site = scenario.ListMachinesInSite("c");
+    Scenario::CutPower(site);
+    scenario.WaitForLogOnlyVoters();
+    scenario.RunLoad(2s);
+    ReplaceWriter(scenario);
+    Scenario::StartStoppedMachines(site);
+    scenario.GetOperator().RequireRedundancy();
+    scenario.ReplaceCopy(scenario.GetFirstVoter("a"));
+    scenario.GetOperator().RequireRedundancy();
+    ReplaceWriter(scenario);
+    ASSERT_GT(scenario.ReadVolume().volume->volume_epoch().pruned_epoch(), 0);
+    ASSERT_GT(scenario.GetSimulator().GetProbeCount("storage.full_transfer"), 0);
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("recovery.incomplete_log"), 0);
+    scenario.GetOperator().RequireRedundancy();
+    OldDisks disks(scenario);
+    RestartServersOnOldDisks(scenario, disks);
+  };
+  RunScenario(configuration, script, 2);
+}
+
+}  // namespace
+}  // namespace hexad::simulation
