@@ -19,7 +19,7 @@ constexpr int kMaxSeconds = 7 * 24 * 3600;
 constexpr unsigned kMaxDefaultThreadCount = 6;
 
 void AddLoadOptions(CLI::App& command, BenchOptions& options) {
-  command.add_option("--dsn", options.dsn, "libpq connection string. Its accounts and entries tables are replaced")
+  command.add_option("--dsn", options.dsn, "libpq connection string. The tables of an earlier run are replaced")
       ->required();
   command.add_option("--rate", options.row_changes_per_second, "Offered row changes/s. Without it, runs at capacity")
       ->check(CLI::Range(1.0, 1e8))

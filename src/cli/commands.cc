@@ -3,11 +3,12 @@
 #include <memory>
 
 #include "runtime/host/units.h"
+#include "tools/local/local_cluster.h"
 
 namespace hexad::cli {
 
-CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std::string& description,
-                            ClusterAction action) {
+CLI::App& AddDirectoryCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                              ClusterAction action) {
   const auto location = std::make_shared<std::string>();
   CLI::App& command = *parent.add_subcommand(name, description);
   command.add_option("--dir", *location, "The cluster file, or the directory that holds cluster.toml")
@@ -16,6 +17,16 @@ CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std
       ->required();
   command.callback([location, action = std::move(action)] { action(ClusterDirectory::Load(*location)); });
   return command;
+}
+
+CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                            ClusterAction action) {
+  return AddDirectoryCommand(parent, name, description, [action = std::move(action)](const ClusterDirectory& cluster) {
+    if (cluster.GetConfig().is_local && std::filesystem::exists(cluster.GetPasswordFile())) {
+      LocalCluster(cluster).CheckNoCopyIsRunning();
+    }
+    action(cluster);
+  });
 }
 
 CLI::App& AddClientCommand(CLI::App& parent, const std::string& name, const std::string& description,

@@ -27,6 +27,9 @@ void AddDsnCommand(CLI::App& parent);
 using ClusterAction = std::function<void(const ClusterDirectory&)>;
 
 // Adds a subcommand that loads the cluster named by --dir, and runs `action`.
+CLI::App& AddDirectoryCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                              ClusterAction action);
+// The same, but refuses a local cluster while a copy of its directory is running, which `action` would reach instead.
 CLI::App& AddClusterCommand(CLI::App& parent, const std::string& name, const std::string& description,
                             ClusterAction action);
 // The same, for an action that runs in a fiber and connects to the cluster as its operator.

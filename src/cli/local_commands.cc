@@ -142,8 +142,8 @@ TargetAction CreateSignalAction(int signal_number) {
 void AddLocalCommands(CLI::App& app) {
   CLI::App& group = AddCommandGroup(app, "local", "Run a whole cluster on this machine");
   AddUpCommand(group);
-  AddClusterCommand(group, "down", "Stop every process, and keep the data",
-                    [](const ClusterDirectory& cluster) { LocalCluster(cluster).ShutDown(); });
+  AddDirectoryCommand(group, "down", "Stop every process, and keep the data",
+                      [](const ClusterDirectory& cluster) { LocalCluster(cluster).ShutDown(); });
   AddDsnCommand(group);
   AddTargetCommand(group, "start", "Start processes that are not running", &LocalCluster::StartProcesses,
                    TargetEffect::kRestore);

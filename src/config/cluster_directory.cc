@@ -18,6 +18,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A client gives up a host that has been silent for 8 s, whether it is sending or awaiting a reply. A slow statement is
+// unaffected, because the server's kernel answers the probes.
+constexpr std::string_view kDsnTcpTimeouts =
+    "keepalives_idle=4 keepalives_interval=1 keepalives_count=4 tcp_user_timeout=8000";
+
 // Each file costs two fsyncs, which the file system merges when they are concurrent.
 void ForEachProcessInParallel(const ClusterConfig& config, const std::function<void(const ProcessConfig&)>& body) {
   constexpr size_t kThreadCount = 16;
@@ -209,9 +214,9 @@ std::string ClusterDirectory::FormatDsn(const ProcessConfig* server) const {
   // With sslrootcert, sslmode=require verifies the server's certificate wherever that file exists.
   const std::string ca_file = QuoteDsnValue(GetAdminDirectory().GetCaFile());
   return fmt::format(
-      "host={} port={} user={} password={} dbname=hexad sslmode=require sslrootcert={} connect_timeout=2{}",
+      "host={} port={} user={} password={} dbname=hexad sslmode=require sslrootcert={} connect_timeout=2 {}{}",
       fmt::join(hosts, ","), fmt::join(ports, ","), kInitialUserName, QuoteDsnValue(ReadFirstLine(GetPasswordFile())),
-      ca_file, server ? "" : " target_session_attrs=read-write");
+      ca_file, kDsnTcpTimeouts, server ? "" : " target_session_attrs=read-write");
 }
 
 }  // namespace hexad

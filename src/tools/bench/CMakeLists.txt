@@ -10,5 +10,6 @@ hexad_add_library(bench
     postgres_connection.cc
     report.cc
     statistics.cc
+    table_ownership.cc
     workloads.cc
   LIBRARIES absl::leak_check absl::random_distributions hexad_runtime nlohmann_json::nlohmann_json PkgConfig::LIBPQ)

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "runtime/check.h"
+#include "tools/bench/table_ownership.h"
 
 namespace hexad::bench {
 namespace {
@@ -30,13 +31,14 @@ absl::Status RunWithRetries(const DataSource& source, const BenchOptions& option
 }
 
 absl::Status LoadTables(PGconn& connection, const BenchOptions& options) {
+  // In this order an interrupted load leaves tables that CheckTableOwnership accepts.
   std::vector<std::string> queries = {
-      "DROP TABLE IF EXISTS entries",
       "DROP TABLE IF EXISTS accounts",
-      "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, holder text NOT NULL)",
+      "DROP TABLE IF EXISTS entries",
       "CREATE TABLE entries (account_id bigint NOT NULL, transfer_id bigint NOT NULL, leg int NOT NULL, "
       "amount bigint NOT NULL, reference_high bigint NOT NULL, reference_low bigint NOT NULL, memo text NOT NULL, "
       "PRIMARY KEY (account_id, transfer_id, leg))",
+      "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, holder text NOT NULL)",
   };
   if (options.idempotency_index) {
     queries.emplace_back("CREATE UNIQUE INDEX entries_reference ON entries (reference_high, reference_low)");
@@ -74,6 +76,7 @@ absl::StatusOr<LedgerBaseline> PrepareTables(const DataSource& source, const Ben
   LedgerBaseline baseline;
   HEXAD_RETURN_IF_ERROR(RunWithRetries(source, options, [&](PGconn& connection) {
     baseline = {.balances = std::vector<int64_t>(options.account_count)};
+    HEXAD_RETURN_IF_ERROR(CheckTableOwnership(connection));
     if (options.skip_load) {
       return ScanTables(connection, baseline);
     }

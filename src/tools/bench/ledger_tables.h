@@ -10,7 +10,8 @@
 
 namespace hexad::bench {
 
-// Replaces the tables, or with options.skip_load scans the existing ones. Fails at once if it cannot connect.
+// Replaces the tables, or with options.skip_load scans the existing ones. Fails at once if it cannot connect, or if
+// a table with one of their names is not the benchmark's.
 absl::StatusOr<LedgerBaseline> PrepareTables(const DataSource& source, const BenchOptions& options);
 
 // Waits until a replica has received the last account.

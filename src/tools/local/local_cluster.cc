@@ -62,6 +62,28 @@ ProcessList LocalCluster::ListRunningProcesses() const {
   return processes;
 }
 
+std::optional<Path> LocalCluster::FindRunningCopy() const {
+  const auto is_running = [this](const ProcessConfig& process) { return GetProcess(process).IsRunning(); };
+  const Path own_directory = cluster_.GetFile().parent_path();
+  const std::optional<std::string> authority = TryReadFile(ProcessDirectory{own_directory / "admin"}.GetCaFile());
+  if (!authority || std::ranges::any_of(cluster_.GetConfig().processes, is_running)) return std::nullopt;
+  for (const Path& directory : LocalProcess::ListRunningDirectories()) {
+    if (directory.parent_path() != own_directory && TryReadFile(ProcessDirectory{directory}.GetCaFile()) == authority) {
+      return directory.parent_path();
+    }
+  }
+  return std::nullopt;
+}
+
+void LocalCluster::CheckNoCopyIsRunning() const {
+  if (const std::optional<Path> copy = FindRunningCopy()) {
+    throw CommandError(
+        "{0} and {1} are copies of one cluster, with the same ports and certificates, and {1} is running. Use that "
+        "one, or first run `hexad local down --dir {1}`",
+        cluster_.GetFile().parent_path().string(), copy->string());
+  }
+}
+
 bool LocalCluster::IsEmptyCluster() const {
   return std::ranges::all_of(cluster_.GetConfig().processes, [this](const ProcessConfig& process) {
     const ProcessDirectory directory = cluster_.GetProcessDirectory(process);
@@ -164,6 +186,8 @@ void LocalCluster::WipeProcesses(const ProcessList& processes) const {
 }
 
 void LocalCluster::ShutDown() const {
+  // Nothing of this directory runs, and the namespaces are the copy's.
+  if (FindRunningCopy()) return;
   const ClusterConfig& config = cluster_.GetConfig();
   // Servers and controllers have nothing to save, and a switchover or a repair would be wasted.
   KillProcesses(config.ListProcesses(ProcessKind::kServer));

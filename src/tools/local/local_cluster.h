@@ -18,6 +18,12 @@ class LocalCluster {
   // Absent unless the cluster was created with --netns.
   [[nodiscard]] const std::optional<SiteNetwork>& GetNetwork() const { return network_; }
 
+  // A copy of a cluster's directory has the original's ports, namespaces and certificates, so it cannot be told from
+  // the original over the network. Returns the directory of such a cluster if it runs instead of this one.
+  [[nodiscard]] std::optional<Path> FindRunningCopy() const;
+  // Throws if FindRunningCopy finds one.
+  void CheckNoCopyIsRunning() const;
+
   // Starts those that are not running, and waits briefly for them to listen.
   void StartProcesses(const ProcessList& processes) const;
   void SignalProcesses(const ProcessList& processes, int signal_number) const;

@@ -28,13 +28,34 @@ std::optional<std::string> ReadProcessIdentity(pid_t pid) {
   return fmt::format("{} {} {}", pid, fields[kStartTimeIndex], ReadFile("/proc/sys/kernel/random/boot_id"));
 }
 
+// The directory of the process's log. The kernel follows renames, and only appends to the name of a deleted file.
+// Absent for a process that is exiting, or that belongs to another user.
+std::optional<Path> ReadLogDirectory(const Path& proc_directory) {
+  std::error_code error;
+  const Path log_file = std::filesystem::read_symlink(proc_directory / "fd/2", error);
+  return error ? std::nullopt : std::optional(log_file.parent_path());
+}
+
 }  // namespace
+
+std::vector<Path> LocalProcess::ListRunningDirectories() {
+  std::vector<Path> directories;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const std::optional<Path> directory = ReadLogDirectory(entry.path());
+    const std::optional<pid_t> pid = directory ? LocalProcess(*directory).FindPid() : std::nullopt;
+    if (pid && std::to_string(*pid) == entry.path().filename()) directories.push_back(*directory);
+  }
+  return directories;
+}
 
 std::optional<pid_t> LocalProcess::FindPid() const {
   const std::string identity = TryReadFile(GetPidFile()).value_or("");
   pid_t pid = 0;
-  if (std::istringstream(identity) >> pid && ReadProcessIdentity(pid) == identity) return pid;
-  return std::nullopt;
+  if (!(std::istringstream(identity) >> pid) || ReadProcessIdentity(pid) != identity) return std::nullopt;
+  const std::optional<Path> log_directory = ReadLogDirectory(fmt::format("/proc/{}", pid));
+  std::error_code error;
+  if (log_directory && !std::filesystem::equivalent(*log_directory, directory_, error)) return std::nullopt;
+  return pid;
 }
 
 void LocalProcess::Start(const CommandLine& command) const {

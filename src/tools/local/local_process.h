@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "runtime/host/files.h"
 #include "runtime/host/subprocess.h"
@@ -11,10 +12,14 @@
 namespace hexad {
 
 // A detached process, with its `pid` and `log` files in one directory. The pid file also records the boot and the
-// process's start time, so a recycled pid is never mistaken for it.
+// process's start time, so a recycled pid is never mistaken for it. A copy of the directory does not own the process,
+// whose log is elsewhere.
 class LocalProcess {
  public:
   explicit LocalProcess(Path directory) : directory_(std::move(directory)) {}
+
+  // The directories of all of this machine's processes that Start has started, in any cluster.
+  static std::vector<Path> ListRunningDirectories();
 
   // Does nothing if the process is running.
   void Start(const CommandLine& command) const;

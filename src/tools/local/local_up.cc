@@ -66,6 +66,7 @@ void CheckFlagUnchanged(std::string_view flag, const std::optional<Value>& reque
 ClusterDirectory ReopenCluster(const Path& file, const LocalUpOptions& options) {
   ClusterDirectory cluster = ClusterDirectory::Load(file);
   const ClusterConfig& config = cluster.GetConfig();
+  LocalCluster(cluster).CheckNoCopyIsRunning();
   const ProcessList servers = config.ListProcesses(ProcessKind::kServer);
   CheckFlagUnchanged("--nodes-per-site", options.nodes_per_site,
                      config.ListProcesses(ProcessKind::kStorage).size() / config.ListSites().size());
