@@ -46,8 +46,16 @@ const Node* FindNode(const pb::ClusterStatus& status, const std::string& name) {
   return node == status.nodes().end() ? nullptr : &*node;
 }
 
-ClusterDirectory AddNode(const ClusterDirectory& cluster, const std::string& name, const std::string& site,
-                         const NodeOptions& options) {
+// Nodes can be added while etcd is down, and only a name that was removed earlier needs it.
+void ReadmitNode(ClusterClient& client, const std::string& name) {
+  const absl::Status status = client.GetStore().ReadmitNode(name, GetTime() + kRequestTimeout);
+  if (status.ok() || absl::IsNotFound(status)) return;
+  fmt::print(stderr, "warning: {}. If a node named {} was removed earlier, remove and add it again once etcd answers\n",
+             GetMessage(status), name);
+}
+
+ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
+                         const std::string& site, const NodeOptions& options) {
   const ClusterConfig& config = cluster.GetConfig();
   toml::table table = config.is_local ? CreateLocalNodeTable(config, site) : toml::table();
   if (!config.is_local && options.host.empty()) throw CommandError("--host is required");
@@ -60,6 +68,7 @@ ClusterDirectory AddNode(const ClusterDirectory& cluster, const std::string& nam
 
   ClusterDirectory extended_cluster = cluster.AddProcess(ProcessKind::kStorage, table);
   extended_cluster.Initialize();
+  ReadmitNode(client, name);
   const ProcessConfig& node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, name);
   if (config.is_local) {
     LocalCluster(extended_cluster).StartProcesses({&node});
@@ -108,7 +117,7 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
   // An interrupted replacement has already added the new node.
   const ClusterDirectory extended_cluster = cluster.GetConfig().FindProcess(options.new_name) != nullptr
                                                 ? ClusterDirectory::Load(cluster.GetFile())
-                                                : AddNode(cluster, options.new_name, old_node.site, options);
+                                                : AddNode(cluster, client, options.new_name, old_node.site, options);
   const ProcessConfig& new_node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.new_name);
   if (new_node.name == old_node.name || new_node.site != old_node.site) {
     throw CommandError("NEW_NAME: expected another node in site {}, got {}", old_node.site, new_node.name);
@@ -178,9 +187,10 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
   const auto get_node = [options](const ClusterDirectory& cluster) -> const ProcessConfig& {
     return cluster.GetConfig().GetProcess(ProcessKind::kStorage, options->name);
   };
-  CLI::App& add = AddClusterCommand(
-      group, "add", "Add a node to the cluster file; copies move to it once it runs",
-      [options](const ClusterDirectory& cluster) { AddNode(cluster, options->name, options->site, *options); });
+  CLI::App& add = AddClientCommand(group, "add", "Add a node to the cluster file; copies move to it once it runs",
+                                   [options](const ClusterDirectory& cluster, ClusterClient& client) {
+                                     AddNode(cluster, client, options->name, options->site, *options);
+                                   });
   CLI::App& drain = AddClientCommand(
       group, "drain", "Move every copy off a node", [=](const ClusterDirectory& cluster, ClusterClient& client) {
         const ProcessConfig& node = get_node(cluster);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/history.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
 
@@ -43,6 +44,13 @@ Segment::Segment(pb::Membership new_membership, TimePoint now)
 
 absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint now) {
   snapshot_revision_ = 0;
+  // The revision is no proof, because an etcd that was restored from a backup soon reaches it again.
+  if (const pb::MetadataPosition position = metadata::GetNewestPosition(history_);
+      !metadata::ContainsPosition(view.history, position)) {
+    return MakeError(absl::StatusCode::kDataLoss, "etcd has lost the membership change of revision {}",
+                     position.revision());
+  }
+  history_ = view.history;
   for (const pb::NodeRecord& record : view.nodes) {
     ApplyNodeRecord(record, view.revision, now);
   }
@@ -61,6 +69,10 @@ absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint
 void ClusterState::ApplyUpdate(const metadata::ControllerUpdate& update, metadata::Revision revision, TimePoint now) {
   for (const metadata::ControllerUpdate::MembershipUpdate& membership : update.memberships) {
     ApplyMembership(membership.next, revision, now);
+  }
+  if (update.history) {
+    history_ = *update.history;
+    metadata::SetNewestRevision(revision, history_);
   }
   if (update.new_volume) {
     ApplyVolume(*update.new_volume, revision);
@@ -81,6 +93,7 @@ std::optional<pb::NodeSnapshot> ClusterState::BuildSnapshot(const Node& node) co
   snapshot.set_node(node.record.name());
   snapshot.set_revision(snapshot_revision_);
   *snapshot.mutable_volume() = *volume_;
+  *snapshot.mutable_history() = history_;
   std::set<std::string_view> names = {node.record.name()};
   for (const SegmentId segment : node.segments) {
     *snapshot.add_memberships() = segments_[segment].membership;
@@ -91,6 +104,12 @@ std::optional<pb::NodeSnapshot> ClusterState::BuildSnapshot(const Node& node) co
     }
   }
   return snapshot;
+}
+
+const Node* ClusterState::FindOldEtcdReporter() const {
+  const auto entry = std::ranges::find_if(
+      nodes_, [](const auto& candidate) { return metadata::ReportsOldEtcd(candidate.second.record); });
+  return entry == nodes_.end() ? nullptr : &entry->second;
 }
 
 void ClusterState::ApplyNodeRecord(const pb::NodeRecord& record, metadata::Revision revision, TimePoint now) {

@@ -108,6 +108,9 @@ class ClusterState {
   [[nodiscard]] std::optional<pb::NodeSnapshot> BuildSnapshot(const Node& node) const;
   // The highest Node::membership_revision.
   [[nodiscard]] metadata::Revision GetMembershipRevision() const { return membership_revision_; }
+  [[nodiscard]] const pb::MetadataHistory& GetHistory() const { return history_; }
+  // A node that has seen writes which etcd lacks, or null.
+  [[nodiscard]] const Node* FindOldEtcdReporter() const;
   [[nodiscard]] const std::optional<pb::VolumeRecord>& GetVolume() const { return volume_; }
   [[nodiscard]] metadata::Revision GetVolumeRevision() const { return volume_revision_; }
   [[nodiscard]] Epoch GetVolumeEpoch() const { return volume_ ? volume_->volume_epoch().epoch() : 0; }
@@ -132,8 +135,10 @@ class ClusterState {
 
   metadata::Revision revision_ = 0;
   metadata::Revision membership_revision_ = 0;
-  // At which etcd held exactly `volume_` and the memberships of `segments_`; 0 after a view that was rejected.
+  // At which etcd held exactly `history_`, `volume_` and the memberships of `segments_`; 0 after a view that was
+  // rejected.
   metadata::Revision snapshot_revision_ = 0;
+  pb::MetadataHistory history_;
   std::optional<pb::VolumeRecord> volume_;
   metadata::Revision volume_revision_ = 0;
   uint32_t requested_segment_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/history.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -12,7 +13,7 @@ namespace hexad::controller {
 
 absl::Status Leadership::ReadState() {
   // A controller that stops updating lets another one, which may see more, take over.
-  is_active_ = is_active_ && SeesMajorityOfSites();
+  is_active_ = is_active_ && MayUpdate();
   const absl::Status status = ReadRecords();
   if (!status.ok() && status.code() != read_status_.code()) {
     spdlog::warn("cannot read etcd: {}", GetMessage(status));
@@ -53,12 +54,21 @@ bool Leadership::SeesMajorityOfSites() const {
   return std::ranges::count_if(sites, [](const auto& site) { return site.second.is_up; }) > int{kSiteCount / 2};
 }
 
-bool Leadership::MayUpdate() const { return may_update_ && SeesMajorityOfSites(); }
+bool Leadership::MayUpdate() const {
+  return may_update_ && SeesMajorityOfSites() && state_.FindOldEtcdReporter() == nullptr;
+}
 
 absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
   HEXAD_CHECK(may_update_, "CommitUpdate needs a successful ReadState");
   update.controller.set_name(options_.name);
   update.controller_revision = view_.controller_revision;
+  if (!is_active_) {
+    term_id_ = environment_.DrawRandom();
+  }
+  // A volume of format version 1 has no history yet.
+  if (!update.memberships.empty() || state_.GetHistory().term_ends().empty()) {
+    metadata::EnterTerm(term_id_, update.history.emplace(state_.GetHistory()));
+  }
   const absl::StatusOr<metadata::Revision> revision =
       store_.ApplyControllerUpdate(update, GetTime() + options_.etcd_timeout);
   if (!revision.ok()) {

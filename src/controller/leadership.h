@@ -5,15 +5,18 @@
 #include "controller/cluster_state.h"
 #include "controller/controller_options.h"
 #include "metadata/cluster_store.h"
+#include "runtime/environment.h"
 
 namespace hexad::controller {
 
 // Keeps ClusterState in step with etcd, and decides whether this controller is the one that updates it. Timing only
-// avoids contention; safety comes from the comparison in every ControllerUpdate. For one fiber at a time.
+// avoids contention; safety comes from the comparison in every ControllerUpdate. It belongs to the
+// controller's loop, and is for one fiber at a time.
 class Leadership {
  public:
-  Leadership(metadata::ClusterStore& store, ClusterState& state, const ControllerOptions& options)
-      : store_(store), state_(state), options_(options) {}
+  Leadership(Environment& environment, metadata::ClusterStore& store, ClusterState& state,
+             const ControllerOptions& options)
+      : environment_(environment), store_(store), state_(state), options_(options) {}
 
   // Reads etcd into the state. Suspends.
   absl::Status ReadState();
@@ -33,6 +36,7 @@ class Leadership {
   absl::Status ReadRecords();
   [[nodiscard]] bool SeesMajorityOfSites() const;
 
+  Environment& environment_;
   metadata::ClusterStore& store_;
   ClusterState& state_;
   const ControllerOptions& options_;
@@ -42,6 +46,8 @@ class Leadership {
   // The state includes every update up to the one in `view_`, whose author is this controller or has stopped renewing.
   bool may_update_ = false;
   bool is_active_ = false;
+  // Names the current run of consecutive updates (metadata/history.h).
+  uint64_t term_id_ = 0;
   TimePoint last_commit_time_;
   absl::Status read_status_ = absl::UnavailableError("etcd has not been read yet");
 };

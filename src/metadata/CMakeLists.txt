@@ -3,6 +3,7 @@ hexad_add_library(metadata
     cluster_store.cc
     etcd_client.cc
     etcd_gateway.cc
+    history.cc
     node_records.cc
   PROTOS records.proto
   LIBRARIES hexad_rpc)

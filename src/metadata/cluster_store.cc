@@ -38,11 +38,11 @@ absl::Status CheckFormat(const std::vector<KeyValue>& entries) {
 }
 
 // The reads of ReadVolume's transaction. One read per changed prefix follows them.
-enum VolumeRead : size_t { kVolumeRead, kLeaseRead, kSwitchoverRead, kMarkerRead, kFirstPrefixRead };
+enum VolumeRead : size_t { kVolumeRead, kLeaseRead, kSwitchoverRead, kHistoryRead, kMarkerRead, kFirstPrefixRead };
 
 KeyValueTransaction BuildVolumeRead(Revision known_revision, const std::set<std::string>& prefixes) {
   KeyValueTransaction transaction{
-      .reads = {{kVolumeKey}, {kLeaseKey}, {kSwitchoverKey}, {kMarkerPrefix, true, known_revision + 1}},
+      .reads = {{kVolumeKey}, {kLeaseKey}, {kSwitchoverKey}, {kHistoryKey}, {kMarkerPrefix, true, known_revision + 1}},
       .is_large_scan = !prefixes.empty()};
   for (const std::string& prefix : prefixes) {
     transaction.reads.push_back({prefix, true, known_revision + 1});
@@ -57,6 +57,7 @@ absl::StatusOr<VolumeView> ParseVolumeView(const KeyValueResult& result) {
   }
   HEXAD_ASSIGN_OR_RETURN(view.lease_revision, ParseOptionalRecord(result.reads[kLeaseRead], view.lease));
   HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[kSwitchoverRead], view.switchover).status());
+  HEXAD_RETURN_IF_ERROR(ParseHistory(result.reads[kHistoryRead], view.history));
   for (const std::vector<KeyValue>& entries : std::span(result.reads).subspan(kFirstPrefixRead)) {
     for (const KeyValue& entry : entries) {
       HEXAD_RETURN_IF_ERROR(entry.key.starts_with(kNodePrefix) ? ParseRecord(entry, view.nodes.emplace_back())
@@ -194,6 +195,9 @@ absl::StatusOr<Revision> ClusterStore::ApplyControllerUpdate(const ControllerUpd
   if (update.new_volume) {
     HEXAD_CHECK(update.volume_revision == 0, "new_volume requires volume_revision 0");
     transaction.writes.push_back({kVolumeKey, update.new_volume->SerializeAsString()});
+  }
+  if (update.history) {
+    transaction.writes.push_back({kHistoryKey, update.history->SerializeAsString()});
   }
   std::set<std::string> group_prefixes;
   for (const ControllerUpdate::MembershipUpdate& membership : update.memberships) {

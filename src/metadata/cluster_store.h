@@ -28,6 +28,7 @@ struct VolumeView {
   // Only those modified after `known_revision`; memberships are in segment order.
   std::vector<pb::Membership> memberships;
   std::vector<pb::NodeRecord> nodes;
+  pb::MetadataHistory history;
 };
 
 // An atomic snapshot of what one storage node follows. Its size depends only on that node's copies.
@@ -38,11 +39,13 @@ struct NodeView {
   std::vector<pb::Membership> memberships;
   // The other nodes in those memberships, by name, as of `revision` or later.
   std::vector<pb::NodeRecord> peers;
+  pb::MetadataHistory history;
 };
 
 struct NodeRegistration {
   std::optional<pb::NodeRecord> node;
   pb::WalPosition wal_position;
+  pb::MetadataHistory history;
 };
 
 struct ControllerView {
@@ -69,10 +72,15 @@ struct ControllerUpdate {
   std::optional<pb::VolumeRecord> new_volume;
   std::vector<MembershipUpdate> memberships;
   std::map<std::string, pb::WalPosition> wal_positions;
+  // Give it with `memberships`. The update becomes the newest change of its last term.
+  std::optional<pb::MetadataHistory> history;
 };
 
 // The nodes that hold the membership's copies, in any role.
 std::set<std::string> ListMemberNodes(const pb::Membership& membership);
+
+// Returns FailedPrecondition if RegisterNode would refuse `node`, given the `previous` record of that name.
+absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, const pb::NodeRecord& node);
 
 // Typed cluster state. Thread-safe; every method suspends. A failed comparison is Aborted. After any other error, an
 // update may or may not take effect. If the store has another format version, every method is FailedPrecondition and
@@ -97,6 +105,11 @@ class ClusterStore {
   // On every start of a storage node. Keeps `is_draining`, and clears `is_clean_shutdown` and `is_vouched`. It always
   // writes, so a NodeView with at least the returned revision is not stale, whatever etcd's read path does.
   absl::StatusOr<Revision> RegisterNode(const pb::NodeRecord& node, TimePoint deadline);
+  // The highest WAL position that the disk is known to have reached, whether or not it is the registered one.
+  absl::StatusOr<uint64_t> ReadKnownWalPosition(const std::string& node, uint64_t incarnation, TimePoint deadline);
+  // Sets the fields of NodeRecord with these names; an empty `refusal` clears both. NotFound unless the node has
+  // registered.
+  absl::Status SaveRefusal(const std::string& node, std::string_view refusal, bool is_etcd_behind, TimePoint deadline);
   absl::StatusOr<NodeView> ReadNodeView(const std::string& node, TimePoint deadline);
   absl::Status SaveCleanShutdown(const std::string& node, const pb::WalPosition& position, TimePoint deadline);
 
@@ -104,8 +117,10 @@ class ClusterStore {
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);
   // Makes the node's copies lost until it next registers.
   absl::Status DeclareNodeLost(const std::string& node, TimePoint deadline);
-  // FailedPrecondition while a membership names the node. A node that starts again registers again.
+  // FailedPrecondition while a membership names the node. The node cannot register again until ReadmitNode.
   absl::Status RemoveNode(const std::string& node, TimePoint deadline);
+  // NotFound unless the node has been removed.
+  absl::Status ReadmitNode(const std::string& node, TimePoint deadline);
   // Sets `is_vouched` until the node next registers (I6). If the disk was in fact rolled back, acknowledged commits
   // may be lost.
   absl::Status VouchForDisk(const std::string& node, TimePoint deadline);

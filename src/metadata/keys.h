@@ -5,11 +5,13 @@
 //   /hexad/lease                           Lease
 //   /hexad/switchover                      SwitchoverRequest
 //   /hexad/controller                      ControllerRecord
+//   /hexad/history                         MetadataHistory; rewritten with every change of a membership
 //   /hexad/segments/GROUP/SEGMENT          Membership
 //   /hexad/nodes/NODE                      NodeRecord
 //   /hexad/node_segments/NODE/SEGMENT      empty; exists while the segment's membership names the node
 //   /hexad/wal_positions/NODE              WalPosition, saved by the controller
 //   /hexad/disk_states/NODE                WalPosition, of a clean shutdown or of a disk that an operator vouches for
+//   /hexad/former_disks/NODE/INCARNATION   WalPosition, of a disk that another has displaced
 //   /hexad/users/USER                      User
 //   /hexad/changes/segments/GROUP/         empty; a change marker
 //   /hexad/changes/nodes/                  empty; a change marker
@@ -24,6 +26,7 @@
 #include <string_view>
 #include <vector>
 
+#include "metadata/history.h"
 #include "metadata/key_value_store.h"
 #include "protocol/page.h"
 #include "runtime/check.h"
@@ -38,6 +41,7 @@ inline constexpr const char* kVolumeKey = "/hexad/volume";
 inline constexpr const char* kLeaseKey = "/hexad/lease";
 inline constexpr const char* kSwitchoverKey = "/hexad/switchover";
 inline constexpr const char* kControllerKey = "/hexad/controller";
+inline constexpr const char* kHistoryKey = "/hexad/history";
 inline constexpr const char* kSegmentPrefix = "/hexad/segments/";
 inline constexpr const char* kNodePrefix = "/hexad/nodes/";
 inline constexpr const char* kWalPositionPrefix = "/hexad/wal_positions/";
@@ -57,6 +61,10 @@ inline std::string GetIndexPrefix(std::string_view node) { return fmt::format("/
 
 inline std::string GetIndexKey(std::string_view node, SegmentId segment) {
   return fmt::format("{}{:010}", GetIndexPrefix(node), segment);
+}
+
+inline std::string GetFormerDiskKey(std::string_view node, uint64_t incarnation) {
+  return fmt::format("/hexad/former_disks/{}/{:016x}", node, incarnation);
 }
 
 inline std::string GetMarkerKey(std::string_view marked_prefix) {
@@ -83,6 +91,13 @@ absl::StatusOr<Revision> ParseOptionalRecord(const std::vector<KeyValue>& entrie
   }
   HEXAD_RETURN_IF_ERROR(ParseRecord(entries.front(), record));
   return entries.front().modified_revision;
+}
+
+// Parses the result of reading kHistoryKey.
+inline absl::Status ParseHistory(const std::vector<KeyValue>& entries, pb::MetadataHistory& history) {
+  HEXAD_ASSIGN_OR_RETURN(const Revision revision, ParseOptionalRecord(entries, history));
+  SetNewestRevision(revision, history);
+  return absl::OkStatus();
 }
 
 }  // namespace hexad::metadata

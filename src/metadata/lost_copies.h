@@ -21,4 +21,10 @@ inline bool IsCopyLost(const pb::Copy& copy, const pb::NodeRecord& node) {
   return IsDiskLost(copy.incarnation(), node);
 }
 
+// True if the node has found that etcd lacks committed writes. Then nothing may change a membership or claim the
+// volume: the nodes that acted on such a change would refuse the current etcd in turn.
+inline bool ReportsOldEtcd(const pb::NodeRecord& node) {
+  return node.is_etcd_behind() && !node.is_declared_lost() && !node.is_removed();
+}
+
 }  // namespace hexad::metadata

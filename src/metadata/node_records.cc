@@ -14,10 +14,11 @@ namespace {
 constexpr size_t kMaxPointReadCount = 1024;
 
 // The reads of ReadNodeView's transaction. Those of memberships follow them.
-enum NodeViewRead : size_t { kVolumeRead, kNodeMarkerRead, kIndexRead, kFirstMembershipRead };
+enum NodeViewRead : size_t { kVolumeRead, kNodeMarkerRead, kIndexRead, kHistoryRead, kFirstMembershipRead };
 
 KeyValueTransaction BuildNodeViewRead(const std::string& node, const std::set<SegmentId>& segments) {
-  KeyValueTransaction transaction{.reads = {{kVolumeKey}, {GetMarkerKey(kNodePrefix)}, {GetIndexPrefix(node), true}}};
+  KeyValueTransaction transaction{
+      .reads = {{kVolumeKey}, {GetMarkerKey(kNodePrefix)}, {GetIndexPrefix(node), true}, {kHistoryKey}}};
   if (segments.size() > kMaxPointReadCount) {
     transaction.reads.push_back({kSegmentPrefix, true});
     return transaction;
@@ -46,6 +47,7 @@ absl::StatusOr<NodeView> ParseNodeView(const KeyValueResult& result, const std::
   if (!result.reads[kVolumeRead].empty()) {
     HEXAD_RETURN_IF_ERROR(ParseRecord(result.reads[kVolumeRead].front(), view.volume.emplace()));
   }
+  HEXAD_RETURN_IF_ERROR(ParseHistory(result.reads[kHistoryRead], view.history));
   for (const std::vector<KeyValue>& entries : std::span(result.reads).subspan(kFirstMembershipRead)) {
     for (const KeyValue& entry : entries) {
       HEXAD_RETURN_IF_ERROR(ParseRecord(entry, view.memberships.emplace_back()));
@@ -66,11 +68,28 @@ absl::Status CheckRegistered(const std::string& name, const NodeRegistration& re
 
 }  // namespace
 
+absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, const pb::NodeRecord& node) {
+  if (!previous || previous->is_readmitted()) {
+    return absl::OkStatus();
+  }
+  if (previous->is_removed()) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "node {} has been removed from the cluster. `hexad node add` adds it again", node.name());
+  }
+  if (previous->incarnation() == node.incarnation() && previous->site() != node.site()) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "node {} is registered in site {}. To move it to site {}, drain it, remove it and add it again",
+                     node.name(), previous->site(), node.site());
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::string& node, TimePoint deadline) {
   const KeyValueTransaction read{
-      .reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kDiskStatePrefix + node}}};
+      .reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kDiskStatePrefix + node}, {kHistoryKey}}};
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
   StoredNode stored;
+  HEXAD_RETURN_IF_ERROR(ParseHistory(result.reads.back(), stored.registration.history));
   if (result.reads[0].empty()) {
     return stored;
   }
@@ -124,11 +143,12 @@ absl::StatusOr<Revision> ClusterStore::RegisterNode(const pb::NodeRecord& node, 
     return MakeError(absl::StatusCode::kInvalidArgument, "node name \"{}\" is empty or contains '/'", node.name());
   }
   return UpdateNode(node.name(), deadline, [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistration(registration.node, node));
     const pb::NodeRecord previous = registration.node.value_or(pb::NodeRecord());
-    if (registration.node && previous.incarnation() == node.incarnation() && previous.site() != node.site()) {
-      return MakeError(absl::StatusCode::kFailedPrecondition,
-                       "node {} holds copies for site {}; it needs an empty data directory to move to site {}",
-                       node.name(), previous.site(), node.site());
+    if (previous.incarnation() != node.incarnation() && registration.wal_position.position() > 0) {
+      // The displaced disk may return, and must then still reach this position.
+      transaction.writes.push_back(
+          {GetFormerDiskKey(node.name(), previous.incarnation()), registration.wal_position.SerializeAsString()});
     }
     registration.node = node;
     registration.node->set_is_draining(previous.is_draining() && !previous.is_removed());
@@ -168,6 +188,39 @@ absl::Status ClusterStore::VouchForDisk(const std::string& node, TimePoint deadl
   return UpdateNode(node, deadline, edit).status();
 }
 
+absl::StatusOr<uint64_t> ClusterStore::ReadKnownWalPosition(const std::string& node, uint64_t incarnation,
+                                                            TimePoint deadline) {
+  const KeyValueTransaction read{
+      .reads = {{kWalPositionPrefix + node}, {kDiskStatePrefix + node}, {GetFormerDiskKey(node, incarnation)}}};
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
+  uint64_t known_position = 0;
+  for (const std::vector<KeyValue>& entries : result.reads) {
+    pb::WalPosition position;
+    HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(entries, position).status());
+    if (position.incarnation() == incarnation) {
+      known_position = std::max(known_position, position.position());
+    }
+  }
+  return known_position;
+}
+
+absl::Status ClusterStore::SaveRefusal(const std::string& node, std::string_view refusal, bool is_etcd_behind,
+                                       TimePoint deadline) {
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
+    pb::NodeRecord& record = *registration.node;
+    // A node that restarts in a loop must not make every server read all node records each time.
+    if (record.refusal() == refusal) {
+      return absl::AlreadyExistsError("the refusal is saved already");
+    }
+    record.set_refusal(std::string(refusal));
+    record.set_is_etcd_behind(!refusal.empty() && (record.is_etcd_behind() || is_etcd_behind));
+    return absl::OkStatus();
+  };
+  const absl::Status status = UpdateNode(node, deadline, edit).status();
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
 absl::Status ClusterStore::SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline) {
   const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
     HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
@@ -196,6 +249,17 @@ absl::Status ClusterStore::RemoveNode(const std::string& node, TimePoint deadlin
                        node, index.reads[0].size());
     }
     registration.node->set_is_removed(true);
+    return absl::OkStatus();
+  };
+  return UpdateNode(node, deadline, edit).status();
+}
+
+absl::Status ClusterStore::ReadmitNode(const std::string& node, TimePoint deadline) {
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
+    if (!registration.node || !registration.node->is_removed()) {
+      return MakeError(absl::StatusCode::kNotFound, "storage node {} has not been removed", node);
+    }
+    registration.node->set_is_readmitted(true);
     return absl::OkStatus();
   };
   return UpdateNode(node, deadline, edit).status();

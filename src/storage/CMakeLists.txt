@@ -1,7 +1,10 @@
 hexad_add_library(storage
   SOURCES
     disk_io.cc
+    etcd_check.cc
     file_remover.cc
+    registration_monitor.cc
+    retired_files.cc
     startup.cc
     storage_node.cc
     storage_options.cc

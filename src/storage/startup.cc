@@ -6,182 +6,255 @@
 
 #include "metadata/lost_copies.h"
 #include "protocol/cuts.h"
+#include "rpc/rpc_client.h"
+#include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/copy/manifest.h"
+#include "storage/etcd_check.h"
+#include "storage/retired_files.h"
 
 namespace hexad::storage {
 namespace {
 
-// Calls `request(deadline)` until it succeeds.
-template <typename Request>
-auto RetryUntilSuccess(const StorageOptions& options, const Request& request) {
-  for (bool is_first = true;; is_first = false) {
-    auto result = request(GetTime() + options.metadata_timeout);
-    if (result.ok()) return *std::move(result);
-    if (is_first) spdlog::warn("waiting for etcd: {}", result.status().ToString());
-    Sleep(options.metadata_retry_delay);
-  }
+constexpr int kMaxRetryDelayFactor = 10;
+
+template <typename... Arguments>
+absl::Status MakeRefusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(absl::StatusCode::kFailedPrecondition, format, std::forward<Arguments>(arguments)...);
 }
 
-metadata::NodeView ReadView(metadata::ClusterStore& cluster_store, const StorageOptions& options,
-                            metadata::Revision min_revision) {
-  return RetryUntilSuccess(options, [&](TimePoint deadline) -> absl::StatusOr<metadata::NodeView> {
-    absl::StatusOr<metadata::NodeView> view = cluster_store.ReadNodeView(options.name, deadline);
-    if (view.ok() && view->revision < min_revision) return absl::UnavailableError("etcd returned a stale revision");
-    return view;
-  });
-}
+// One start of a node. Every check that could refuse an intact directory precedes the registration.
+class Startup {
+ public:
+  Startup(Environment& environment, metadata::ClusterStore& cluster_store, const StorageOptions& options)
+      : environment_(environment), disk_(environment.GetDisk()), cluster_store_(cluster_store), options_(options) {}
 
-absl::Status RefuseDirectory(std::string_view reason) {
-  RecordProbe("storage.start_refused");
-  return MakeError(absl::StatusCode::kFailedPrecondition,
-                   "refusing to start, because {}. Check the etcd endpoints and the data directory; to discard the "
-                   "data, empty the directory",
-                   reason);
-}
+  absl::StatusOr<RegisteredStore> Run() {
+    HEXAD_RETURN_IF_ERROR(ReadDirectory());
+    registration_ = RetryUntilSuccess(
+        [&](TimePoint deadline) { return cluster_store_.ReadNodeRegistration(options_.name, deadline); });
+    HEXAD_RETURN_IF_ERROR(CheckNameIsFree());
+    absl::StatusOr<RegisteredStore> result = RegisterDirectory();
+    if (absl::IsFailedPrecondition(result.status())) ReportRefusal(result.status());
+    return result;
+  }
 
-// Fails if the directory holds data that may be the only remains of a volume that this etcd does not describe.
-absl::Status CheckOwnership(const absl::StatusOr<pb::Manifest>& manifest, bool has_page_files, bool is_registered,
-                            const metadata::NodeView& view, const StorageOptions& options) {
-  if (manifest.ok() && manifest->node() != options.name) {
-    return RefuseDirectory(
-        fmt::format("the data directory belongs to node {}, not {}", manifest->node(), options.name));
-  }
-  const bool has_data = manifest.ok() ? manifest->volume_id() != 0 || !manifest->copies().empty()
-                                      : has_page_files || absl::IsDataLoss(manifest.status());
-  if (has_data && !is_registered) {
-    return RefuseDirectory(
-        fmt::format("the data directory is in use, but etcd has no record of node {}", options.name));
-  }
-  const uint64_t volume_id = view.volume ? view.volume->volume_id() : 0;
-  if (manifest.ok() && manifest->volume_id() != 0 && manifest->volume_id() != volume_id) {
-    return RefuseDirectory(fmt::format("the data directory belongs to volume {:016x}, but etcd describes {:016x}",
-                                       manifest->volume_id(), volume_id));
-  }
-  return absl::OkStatus();
-}
-
-// Returns DataLoss if the directory lacks anything that the node is known to have stored.
-absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(Environment& environment, const StorageOptions& options,
-                                                        absl::StatusOr<pb::Manifest> manifest,
-                                                        const metadata::NodeRegistration& registration,
-                                                        const metadata::NodeView& view) {
-  if (!manifest.ok()) return absl::DataLossError(manifest.status().message());
-  if (!registration.node || registration.node->incarnation() != manifest->incarnation()) {
-    return absl::DataLossError("its incarnation is not the one in etcd");
-  }
-  HEXAD_RETURN_IF_ERROR(RaiseFormatVersion(environment.GetDisk()));
-  auto store = std::make_unique<CopyStore>(environment, options, *std::move(manifest));
-  HEXAD_RETURN_IF_ERROR(store->Recover());
-  const pb::WalPosition& known = registration.wal_position;
-  if (known.incarnation() == store->GetIncarnation() && store->GetWal().GetDurablePosition() < known.position()) {
-    RecordProbe("storage.disk_rolled_back");
-    return MakeError(absl::StatusCode::kDataLoss, "the WAL ends at position {:#x}, but had reached {:#x}",
-                     store->GetWal().GetDurablePosition(), known.position());
-  }
-  if (view.volume && !CanEnterEpoch(store->GetEpochs().GetEpoch(), view.volume->volume_epoch())) {
-    RecordProbe("storage.behind_pruned_cuts");
-    return MakeError(absl::StatusCode::kDataLoss, "it is in epoch {}, and the cuts up to epoch {} have been pruned",
-                     store->GetEpochs().GetEpoch(), view.volume->volume_epoch().pruned_epoch());
-  }
-  return store;
-}
-
-// Fails if the directory's remains may be the last of a segment, as after a rollback of most disks. `view` must follow
-// the registration of the new incarnation, so that nodes which start together cannot all rely on each other.
-absl::Status CheckReplaceable(const metadata::NodeView& view, std::string_view damage) {
-  for (const pb::Membership& membership : view.memberships) {
-    const QuorumRule rule(membership);
-    const MemberSet remaining = rule.SelectMembers([&](size_t index) {
-      const pb::Copy& copy = rule.GetMembers()[index];
-      const auto peer = std::ranges::find(view.peers, copy.node(), &pb::NodeRecord::name);
-      return peer != view.peers.end() && !metadata::IsCopyLost(copy, *peer);
-    });
-    if (!rule.IsReadQuorum(remaining)) {
-      return RefuseDirectory(fmt::format("the data directory is damaged ({}), and segment {} has no read quorum left",
-                                         damage, membership.segment()));
+ private:
+  // Calls `request(deadline)` until it succeeds.
+  template <typename Request>
+  auto RetryUntilSuccess(const Request& request) -> typename std::invoke_result_t<Request, TimePoint>::value_type {
+    Backoff backoff(environment_,
+                    {options_.metadata_retry_delay, kMaxRetryDelayFactor * options_.metadata_retry_delay});
+    for (bool is_first = true;; is_first = false) {
+      auto result = request(GetTime() + options_.metadata_timeout);
+      if (result.ok()) return *std::move(result);
+      if (is_first) spdlog::warn("waiting for etcd: {}", result.status().ToString());
+      backoff.SleepBeforeRetry();
     }
   }
-  return absl::OkStatus();
-}
 
-// The manifest goes first and comes back last, so a crash in between leaves a directory that is formatted again.
-absl::StatusOr<std::unique_ptr<CopyStore>> FormatStore(Environment& environment, const StorageOptions& options,
-                                                       uint64_t incarnation) {
-  Disk& disk = environment.GetDisk();
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListFiles());
-  if (std::ranges::find(names, kManifestFileName) != names.end()) {
-    HEXAD_RETURN_IF_ERROR(disk.RemoveFile(std::string(kManifestFileName)));
-    HEXAD_RETURN_IF_ERROR(disk.SyncDirectory());
+  metadata::NodeView ReadView(metadata::Revision min_revision) {
+    return RetryUntilSuccess([&](TimePoint deadline) -> absl::StatusOr<metadata::NodeView> {
+      absl::StatusOr<metadata::NodeView> view = cluster_store_.ReadNodeView(options_.name, deadline);
+      if (view.ok() && view->revision < min_revision) return absl::UnavailableError("etcd returned a stale revision");
+      return view;
+    });
   }
-  for (const std::string& name : names) {
-    if (name.starts_with(kPageFilePrefix) || ParseWalFileName(name)) HEXAD_RETURN_IF_ERROR(disk.RemoveFile(name));
-  }
-  Wal::Create(environment, options);
-  pb::Manifest manifest;
-  manifest.set_node(options.name);
-  manifest.set_incarnation(incarnation);
-  manifest.set_first_wal_file(kFirstWalFile);
-  HEXAD_RETURN_IF_ERROR(WriteManifest(disk, manifest));
-  auto store = std::make_unique<CopyStore>(environment, options, std::move(manifest));
-  HEXAD_RETURN_IF_ERROR(store->Recover());
-  return store;
-}
 
-bool IsDiskTrusted(const pb::WalPosition& known, CopyStore& store) {
-  return known.incarnation() == store.GetIncarnation() &&
-         (known.is_vouched() || (known.is_clean_shutdown() && known.position() == store.GetWal().GetDurablePosition()));
-}
+  absl::Status ReadDirectory() {
+    // The previous process may have died between renaming the manifest and syncing the directory.
+    HEXAD_RETURN_IF_ERROR(disk_.SyncDirectory());
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk_.ListFiles());
+    manifest_ = ReadManifest(disk_);
+    if (!absl::IsNotFound(manifest_.status()) && !absl::IsDataLoss(manifest_.status())) {
+      HEXAD_RETURN_IF_ERROR(manifest_.status());
+    }
+    // The first WAL file alone is what an interrupted FormatStore leaves.
+    is_empty_ = std::ranges::none_of(names, [](const std::string& name) {
+      return name == kManifestFileName || name.starts_with(kPageFilePrefix) ||
+             ParseWalFileName(name).value_or(kFirstWalFile) != kFirstWalFile;
+    });
+    return absl::OkStatus();
+  }
+
+  // A process that is silent may be gone for good, so it is displaced. If it returns, RegistrationMonitor restarts it.
+  absl::Status CheckNameIsFree() {
+    if (!registration_.node) return absl::OkStatus();
+    const pb::NodeRecord& record = *registration_.node;
+    RpcClient client(environment_.GetNetwork(), *EventLoop::GetCurrent(), record.address());
+    const auto reply = client.Call<pb::NodeStatus>(pb::NodeStatusRequest(), GetTime() + options_.comparison_timeout);
+    if (!reply.ok() || reply->incarnation() != record.incarnation()) return absl::OkStatus();
+    RecordProbe("storage.name_in_use");
+    return MakeRefusal("another process of node {} is running at {}", options_.name, record.address());
+  }
+
+  // Fails if this etcd does not describe the directory.
+  absl::Status CheckOwnership(const metadata::NodeView& view) const {
+    constexpr std::string_view kAdvice = "Check the node's directory and its etcd members";
+    if (manifest_.ok() && manifest_->node() != options_.name) {
+      return MakeRefusal("the data directory belongs to node {}, not {}. {}", manifest_->node(), options_.name,
+                         kAdvice);
+    }
+    const bool has_data = manifest_.ok() ? manifest_->volume_id() != 0 || !manifest_->copies().empty() : !is_empty_;
+    if (has_data && !registration_.node) {
+      return MakeRefusal("the data directory is in use, but etcd has no record of node {}. {}", options_.name, kAdvice);
+    }
+    if (!manifest_.ok()) return absl::OkStatus();
+    const uint64_t volume_id = view.volume ? view.volume->volume_id() : 0;
+    if (manifest_->volume_id() != 0 && manifest_->volume_id() != volume_id) {
+      return MakeRefusal("the data directory belongs to volume {:016x}, but etcd describes {:016x}. {}",
+                         manifest_->volume_id(), volume_id, kAdvice);
+    }
+    for (const pb::Membership& membership : view.memberships) {
+      const QuorumRule rule(membership);
+      for (const pb::Copy& copy : rule.GetMembers()) {
+        if (copy.incarnation() != manifest_->incarnation() || copy.site() == options_.site) continue;
+        return MakeRefusal("the data directory holds copies for site {}, not {}. Correct the node's site", copy.site(),
+                           options_.site);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckEtcd(const pb::Manifest& manifest, const pb::VolumeEpoch& volume_epoch,
+                         const metadata::NodeView& view) {
+    absl::Status status = CheckEtcdIsCurrent(manifest.metadata_position(), volume_epoch, view);
+    is_etcd_behind_ = !status.ok();
+    return status;
+  }
+
+  // Returns DataLoss if the directory lacks anything that its incarnation is known to have stored.
+  absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(const metadata::NodeView& view) {
+    if (!manifest_.ok()) return absl::DataLossError(manifest_.status().message());
+    HEXAD_RETURN_IF_ERROR(CheckEtcd(*manifest_, manifest_->progress().volume_epoch(), view));
+    const WalPosition known_position = RetryUntilSuccess([&](TimePoint deadline) {
+      return cluster_store_.ReadKnownWalPosition(options_.name, manifest_->incarnation(), deadline);
+    });
+    HEXAD_RETURN_IF_ERROR(RaiseFormatVersion(disk_));
+    auto store = std::make_unique<CopyStore>(environment_, options_, *manifest_);
+    const absl::Status status = store->Recover(known_position);
+    // The WAL is newer than the manifest. Even part of it can show that etcd is too old to judge the directory.
+    const pb::VolumeEpoch& volume_epoch = store->GetEpochs().GetVolumeEpoch();
+    HEXAD_RETURN_IF_ERROR(CheckEtcd(store->GetManifests().GetManifest(), volume_epoch, view));
+    HEXAD_RETURN_IF_ERROR(status);
+    if (view.volume && !CanEnterEpoch(volume_epoch.epoch(), view.volume->volume_epoch())) {
+      RecordProbe("storage.behind_pruned_cuts");
+      return MakeError(absl::StatusCode::kDataLoss, "it is in epoch {}, and the cuts up to epoch {} have been pruned",
+                       volume_epoch.epoch(), view.volume->volume_epoch().pruned_epoch());
+    }
+    return store;
+  }
+
+  // Leaves a damaged directory as it is while its copies cannot be rebuilt, as after a rollback of most disks. `view`
+  // must follow the registration of the new incarnation, so that nodes which start together cannot rely on each other.
+  static absl::Status CheckReplaceable(const metadata::NodeView& view, std::string_view damage) {
+    for (const pb::Membership& membership : view.memberships) {
+      const QuorumRule rule(membership);
+      const MemberSet remaining = rule.SelectMembers([&](size_t index) {
+        const pb::Copy& copy = rule.GetMembers()[index];
+        const auto peer = std::ranges::find(view.peers, copy.node(), &pb::NodeRecord::name);
+        return peer != view.peers.end() && !metadata::IsCopyLost(copy, *peer);
+      });
+      if (!rule.IsReadQuorum(remaining)) {
+        return MakeRefusal(
+            "the data directory is damaged ({}), and segment {} has no read quorum left. Keep it, and "
+            "start the other nodes on their own directories",
+            damage, membership.segment());
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // The manifest comes last, so a crash before it leaves a directory that is formatted again.
+  absl::StatusOr<std::unique_ptr<CopyStore>> FormatStore(uint64_t incarnation) {
+    HEXAD_RETURN_IF_ERROR(RetireFiles(disk_));
+    Wal::Create(environment_, options_);
+    pb::Manifest manifest;
+    manifest.set_node(options_.name);
+    manifest.set_incarnation(incarnation);
+    manifest.set_first_wal_file(kFirstWalFile);
+    HEXAD_RETURN_IF_ERROR(WriteManifest(disk_, manifest));
+    auto store = std::make_unique<CopyStore>(environment_, options_, std::move(manifest));
+    HEXAD_RETURN_IF_ERROR(store->Recover(/*known_position=*/0));
+    return store;
+  }
+
+  absl::StatusOr<RegisteredStore> RegisterDirectory() {
+    const metadata::NodeView first_view = ReadView(0);
+    HEXAD_RETURN_IF_ERROR(CheckOwnership(first_view));
+    absl::StatusOr<std::unique_ptr<CopyStore>> store = RecoverStore(first_view);
+    if (!absl::IsDataLoss(store.status())) HEXAD_RETURN_IF_ERROR(store.status());
+
+    pb::NodeRecord node;
+    node.set_name(options_.name);
+    node.set_site(options_.site);
+    node.set_address(options_.address);
+    node.set_incarnation(store.ok() ? (*store)->GetIncarnation() : std::max<uint64_t>(environment_.DrawRandom(), 1));
+    HEXAD_RETURN_IF_ERROR(metadata::CheckRegistration(registration_.node, node));
+    if (store.ok() && registration_.node && metadata::IsDiskLost(node.incarnation(), *registration_.node)) {
+      RecordProbe("storage.lost_disk_returned");
+      spdlog::warn("the data directory was counted as lost, and is intact: its copies that are still members return");
+    }
+    const metadata::Revision revision =
+        RetryUntilSuccess([&](TimePoint deadline) { return cluster_store_.RegisterNode(node, deadline); });
+    metadata::NodeView view = ReadView(revision);
+    if (!store.ok()) {
+      if (!is_empty_) {
+        HEXAD_RETURN_IF_ERROR(CheckReplaceable(view, GetMessage(store.status())));
+        RecordProbe("storage.disk_retired");
+        spdlog::warn("the data directory is damaged ({}). Its files stay as {}* until their copies have been replaced",
+                     GetMessage(store.status()), kRetiredFilePrefix);
+      } else if (registration_.node) {
+        RecordProbe("storage.disk_discarded");
+        spdlog::warn(
+            "the data directory is empty, so the copies on the node's previous disk count as lost. That disk "
+            "stays usable until they have been replaced");
+      }
+      HEXAD_ASSIGN_OR_RETURN(store, FormatStore(node.incarnation()));
+    }
+    HEXAD_RETURN_IF_ERROR(
+        CheckEtcd((*store)->GetManifests().GetManifest(), (*store)->GetEpochs().GetVolumeEpoch(), view));
+    const bool is_disk_trusted = IsDiskTrusted(registration_.wal_position, **store);
+    return RegisteredStore{*std::move(store), std::move(view), is_disk_trusted};
+  }
+
+  static bool IsDiskTrusted(const pb::WalPosition& known, CopyStore& store) {
+    return known.incarnation() == store.GetIncarnation() &&
+           (known.is_vouched() ||
+            (known.is_clean_shutdown() && known.position() == store.GetWal().GetDurablePosition()));
+  }
+
+  // For `hexad status`, and to stop the controllers and servers that use an old etcd.
+  void ReportRefusal(const absl::Status& status) {
+    if (!registration_.node || registration_.node->is_removed()) return;
+    RetryUntilSuccess([&](TimePoint deadline) -> absl::StatusOr<bool> {
+      const absl::Status result =
+          cluster_store_.SaveRefusal(options_.name, GetMessage(status), is_etcd_behind_, deadline);
+      if (!absl::IsNotFound(result)) HEXAD_RETURN_IF_ERROR(result);
+      return true;
+    });
+  }
+
+  Environment& environment_;
+  Disk& disk_;
+  metadata::ClusterStore& cluster_store_;
+  const StorageOptions& options_;
+  absl::StatusOr<pb::Manifest> manifest_;
+  // The directory has no files of a store, except perhaps retired ones.
+  bool is_empty_ = false;
+  metadata::NodeRegistration registration_;
+  bool is_etcd_behind_ = false;
+};
 
 }  // namespace
 
 absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, metadata::ClusterStore& cluster_store,
                                                    const StorageOptions& options) {
-  // The previous process may have died between renaming the manifest and syncing the directory.
-  HEXAD_RETURN_IF_ERROR(environment.GetDisk().SyncDirectory());
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.GetDisk().ListFiles());
-  absl::StatusOr<pb::Manifest> manifest = ReadManifest(environment.GetDisk());
-  if (!manifest.ok() && !absl::IsNotFound(manifest.status()) && !absl::IsDataLoss(manifest.status())) {
-    return manifest.status();
-  }
-  const metadata::NodeRegistration registration = RetryUntilSuccess(
-      options, [&](TimePoint deadline) { return cluster_store.ReadNodeRegistration(options.name, deadline); });
-  const bool has_page_files =
-      std::ranges::any_of(names, [](const std::string& name) { return name.starts_with(kPageFilePrefix); });
-  const metadata::NodeView first_view = ReadView(cluster_store, options, 0);
-  HEXAD_RETURN_IF_ERROR(CheckOwnership(manifest, has_page_files, registration.node.has_value(), first_view, options));
-
-  absl::StatusOr<std::unique_ptr<CopyStore>> store =
-      RecoverStore(environment, options, manifest, registration, first_view);
-  if (!absl::IsDataLoss(store.status())) HEXAD_RETURN_IF_ERROR(store.status());
-
-  pb::NodeRecord node;
-  node.set_name(options.name);
-  node.set_site(options.site);
-  node.set_address(options.address);
-  node.set_incarnation(store.ok() ? (*store)->GetIncarnation() : std::max<uint64_t>(environment.DrawRandom(), 1));
-  const metadata::Revision revision =
-      RetryUntilSuccess(options, [&](TimePoint deadline) { return cluster_store.RegisterNode(node, deadline); });
-  metadata::NodeView view = ReadView(cluster_store, options, revision);
-  if (!store.ok()) {
-    if (has_page_files || !absl::IsNotFound(manifest.status())) {
-      HEXAD_RETURN_IF_ERROR(CheckReplaceable(view, GetMessage(store.status())));
-    }
-    if (registration.node) {
-      RecordProbe("storage.disk_discarded");
-      spdlog::warn("discarding the data directory, whose copies will be rebuilt: {}", GetMessage(store.status()));
-    }
-    store = FormatStore(environment, options, node.incarnation());
-    HEXAD_RETURN_IF_ERROR(store.status());
-  }
-  const Epoch known_epoch = view.volume ? view.volume->volume_epoch().epoch() : 0;
-  if ((*store)->GetEpochs().GetEpoch() > known_epoch) {
-    return RefuseDirectory(fmt::format("the data directory is in epoch {}, but etcd has gone back to epoch {}",
-                                       (*store)->GetEpochs().GetEpoch(), known_epoch));
-  }
-  const bool is_disk_trusted = IsDiskTrusted(registration.wal_position, **store);
-  return RegisteredStore{*std::move(store), std::move(view), is_disk_trusted};
+  absl::StatusOr<RegisteredStore> result = Startup(environment, cluster_store, options).Run();
+  if (!absl::IsFailedPrecondition(result.status())) return result;
+  RecordProbe("storage.start_refused");
+  return MakeRefusal("refusing to start, because {}", GetMessage(result.status()));
 }
 
 }  // namespace hexad::storage

@@ -16,9 +16,13 @@ struct RegisteredStore {
   bool is_disk_trusted = false;
 };
 
-// Recovers the data directory, checks it against etcd (I6) and registers the node. A directory that is empty, corrupt
-// or rolled back starts again with a new incarnation. One that etcd cannot account for, or whose copies cannot be
-// rebuilt, is not discarded, and the result is FailedPrecondition. Suspends for as long as etcd is unavailable.
+// Recovers the data directory, checks it against etcd (I6) and registers the node. It deletes nothing that a copy
+// needs.
+//
+// An intact directory registers its own incarnation, even if another has been registered since. One that is empty,
+// damaged or rolled back registers a new one, and keeps its files (retired_files.h). The result is FailedPrecondition
+// if the name is in use or removed, the directory is not this node's or has a newer format, etcd is older than the
+// directory, or a damaged directory's copies cannot be rebuilt. Suspends for as long as etcd is unavailable.
 absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, metadata::ClusterStore& cluster_store,
                                                    const StorageOptions& options);
 

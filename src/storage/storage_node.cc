@@ -7,6 +7,7 @@
 #include "rpc/relay_server.h"
 #include "runtime/fiber.h"
 #include "storage/copy/chunk_indexer.h"
+#include "storage/registration_monitor.h"
 #include "storage/repair/scrubber.h"
 #include "storage/service/append_receiver.h"
 #include "storage/service/peer_service.h"
@@ -31,18 +32,22 @@ class StorageNode::Components {
         transfer_(*store_, options, background_loop_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, materializer_),
         scrubber_(*store_, options, peers_),
-        memberships_(cluster_store, *store_, options, peers_, gossip_),
+        retired_files_(environment, options, store_->GetIncarnation()),
+        memberships_(cluster_store, *store_, options, peers_, gossip_, retired_files_),
+        registration_monitor_(environment, cluster_store, *store_, options),
         volume_service_(environment, *store_, options, materializer_, gossip_, memberships_),
         peer_service_(*store_, memberships_, page_throttle_) {}
 
   absl::Status Start(const metadata::NodeView& view, bool is_disk_trusted) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
+    HEXAD_RETURN_IF_ERROR(retired_files_.ListFiles());
     store_->Start();
     memberships_.Start(view, is_disk_trusted);
     indexer_.Start();
     materializer_.Start();
     gossip_.Start();
     scrubber_.Start();
+    registration_monitor_.Start();
     environment_.GetMetrics().AddCollector([this, &main_loop = *EventLoop::GetCurrent()](MetricSink& sink) {
       RunOnLoop(main_loop, [&] { CollectMetrics(sink); });
     });
@@ -117,7 +122,9 @@ class StorageNode::Components {
   PageTransfer transfer_;
   Gossip gossip_;
   Scrubber scrubber_;
+  RetiredFileCollector retired_files_;
   MembershipFollower memberships_;
+  RegistrationMonitor registration_monitor_;
   VolumeService volume_service_;
   PeerService peer_service_;
   RpcServer server_;

@@ -93,6 +93,8 @@ struct StorageOptions {
   Duration metadata_timeout = 2s;
   // A node that is asked for a copy that it lacks gives the controller this long to announce it, and then reads etcd.
   Duration announcement_timeout = 2s;
+  // A running node reads its own record in etcd at least this often.
+  Duration registration_check_period = 10s;
   Duration metadata_retry_delay = 100ms;
 };
 

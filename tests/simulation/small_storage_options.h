@@ -30,6 +30,7 @@ inline StorageOptions CreateSmallStorageOptions() {
   options.digest_page_count = 16;
   options.disk_stall_timeout = 500ms;
   options.announcement_timeout = 100ms;
+  options.registration_check_period = 1s;
   return options;
 }
 

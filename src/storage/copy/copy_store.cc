@@ -1,5 +1,7 @@
 #include "storage/copy/copy_store.h"
 
+#include <algorithm>
+
 #include "protocol/encoding.h"
 #include "rpc/channel.h"
 
@@ -14,15 +16,13 @@ CopyStore::CopyStore(Environment& environment, const StorageOptions& options, pb
       chunk_log_(*this, wal_, epochs_, indexer_),
       manifests_(std::move(manifest), *this, wal_, file_remover_, epochs_, indexer_, chunk_log_) {}
 
-absl::Status CopyStore::Recover() {
+absl::Status CopyStore::Recover(WalPosition known_position) {
   const pb::Manifest& manifest = manifests_.GetManifest();
-  HEXAD_RETURN_IF_ERROR(manifests_.LoadCopies());
-  HEXAD_RETURN_IF_ERROR(
-      wal_.Recover(manifest.first_wal_file(), [this](const WalEntry& entry) { return ReplayEntry(entry); }));
-  if (wal_.GetDurablePosition() < manifest.wal_position()) {
-    return MakeError(absl::StatusCode::kDataLoss, "the WAL ends at position {:#x}, below the manifest's {:#x}",
-                     wal_.GetDurablePosition(), manifest.wal_position());
-  }
+  manifests_.LoadCopies();
+  HEXAD_RETURN_IF_ERROR(wal_.Recover(manifest.first_wal_file(), std::max(known_position, manifest.wal_position()),
+                                     [this](const WalEntry& entry) { return ReplayEntry(entry); }));
+  // Only now is it known that the manifest is not an old one.
+  HEXAD_RETURN_IF_ERROR(manifests_.RemoveUnusedPageFiles());
   AdvanceScls(wal_.GetDurablePosition());
   return absl::OkStatus();
 }
@@ -52,12 +52,27 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
       if (entry.position >= manifests_.GetManifest().wal_position()) InsertCopy(record);
       return absl::OkStatus();
     }
+    case WalEntryType::kMetadataPosition: {
+      pb::MetadataPosition position;
+      if (!ParseMessage(payload, position).ok()) break;
+      manifests_.AdvanceMetadataPosition(position);
+      return absl::OkStatus();
+    }
   }
-  return MakeError(absl::StatusCode::kDataLoss, "malformed WAL entry at position {:#x}", entry.position);
+  // The group's checksum is right, so this is not damage.
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "the WAL entry of type {} at position {:#x} has a format that this program does not support",
+                   static_cast<int>(entry.type), entry.position);
 }
 
 void CopyStore::Start() {
   wal_.Start([this] { AdvanceScls(wal_.GetDurablePosition()); });
+}
+
+void CopyStore::AdvanceMetadataPosition(const pb::MetadataPosition& position) {
+  if (manifests_.AdvanceMetadataPosition(position)) {
+    wal_.Append(WalEntryType::kMetadataPosition, position.SerializeAsString());
+  }
 }
 
 CopyPointer CopyStore::CreateCopy(SegmentId segment, uint64_t copy_id, bool is_log_only) {

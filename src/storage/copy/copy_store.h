@@ -12,13 +12,21 @@ class CopyStore : public CopySet {
  public:
   CopyStore(Environment& environment, const StorageOptions& options, pb::Manifest manifest);
 
-  // Loads the manifest's copies and replays the WAL. Returns DataLoss if the WAL is damaged. Suspends.
-  absl::Status Recover();
+  // Loads the manifest's copies and replays the WAL. Returns DataLoss if the WAL is damaged or ends below
+  // `known_position`, and FailedPrecondition if it has an unknown format. After either it has changed no file.
+  // Suspends.
+  absl::Status Recover(WalPosition known_position);
   // Starts the WAL. Until then, only const methods may be called.
   void Start();
   // Replaces any other copy of the segment.
   CopyPointer CreateCopy(SegmentId segment, uint64_t copy_id, bool is_log_only);
 
+  // Ignores an older position. Call it before acting on the change, so that the disk never has the effect without it.
+  void AdvanceMetadataPosition(const pb::MetadataPosition& position);
+
+  [[nodiscard]] const pb::MetadataPosition& GetMetadataPosition() const {
+    return manifests_.GetManifest().metadata_position();
+  }
   [[nodiscard]] uint64_t GetIncarnation() const { return manifests_.GetManifest().incarnation(); }
   [[nodiscard]] Wal& GetWal() { return wal_; }
   [[nodiscard]] const Wal& GetWal() const { return wal_; }

@@ -36,7 +36,7 @@ Lsn EpochState::GetMaterializableLsn(const SegmentCopy& copy) const {
 void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
   if (volume_epoch.epoch() <= GetEpoch()) return;
   if (!CanEnterEpoch(GetEpoch(), volume_epoch)) {
-    // The next start discards the directory.
+    // The next start retires the directory.
     copies_.GetEnvironment().RestartProcess(
         fmt::format("the node is in epoch {}, and the cuts up to epoch {} have been pruned", GetEpoch(),
                     volume_epoch.pruned_epoch()));

@@ -36,11 +36,15 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
       chunk_log_(chunk_log),
       manifest_(std::move(manifest)) {}
 
-absl::Status ManifestStore::LoadCopies() {
-  HEXAD_RETURN_IF_ERROR(RemoveUnusedPageFiles());
+void ManifestStore::LoadCopies() {
   for (const pb::CopyRecord& record : manifest_.copies()) LoadCopy(record);
   for (const auto& [segment, copy] : copies_.GetCopies()) CheckStoredPages(copies_, epochs_.GetVolumeEpoch(), *copy);
-  return absl::OkStatus();
+}
+
+bool ManifestStore::AdvanceMetadataPosition(const pb::MetadataPosition& position) {
+  if (position.revision() <= manifest_.metadata_position().revision()) return false;
+  *manifest_.mutable_metadata_position() = position;
+  return true;
 }
 
 absl::Status ManifestStore::RemoveUnusedPageFiles() {

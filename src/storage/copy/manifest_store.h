@@ -15,8 +15,12 @@ class ManifestStore {
 
   // The last one saved, or being saved.
   [[nodiscard]] const pb::Manifest& GetManifest() const { return manifest_; }
-  // Inserts the manifest's copies with their page files, and removes other page files. Suspends.
-  absl::Status LoadCopies();
+  // Inserts the manifest's copies with their page files. Suspends.
+  void LoadCopies();
+  // Removes the page files that the manifest does not list. Suspends.
+  absl::Status RemoveUnusedPageFiles();
+  // For the next manifest. Returns false, and does nothing, unless `position` is newer.
+  bool AdvanceMetadataPosition(const pb::MetadataPosition& position);
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
 
@@ -31,7 +35,6 @@ class ManifestStore {
 
  private:
   void LoadCopy(const pb::CopyRecord& record);
-  absl::Status RemoveUnusedPageFiles();
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
   void SaveManifest();
 

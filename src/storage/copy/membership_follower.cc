@@ -4,15 +4,23 @@
 
 #include <set>
 
+#include "metadata/history.h"
 #include "rpc/channel.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "storage/etcd_check.h"
 
 namespace hexad::storage {
 
 MembershipFollower::MembershipFollower(metadata::ClusterStore& cluster_store, CopyStore& store,
-                                       const StorageOptions& options, PeerDirectory& peers, Gossip& gossip)
-    : cluster_store_(cluster_store), store_(store), options_(options), peers_(peers), gossip_(gossip) {}
+                                       const StorageOptions& options, PeerDirectory& peers, Gossip& gossip,
+                                       RetiredFileCollector& retired_files)
+    : cluster_store_(cluster_store),
+      store_(store),
+      options_(options),
+      peers_(peers),
+      gossip_(gossip),
+      retired_files_(retired_files) {}
 
 void MembershipFollower::Start(const metadata::NodeView& view, bool is_disk_trusted) {
   for (const auto& [segment, copy] : store_.GetCopies()) {
@@ -51,19 +59,26 @@ absl::Status MembershipFollower::InstallSnapshot(std::string_view encoded) {
   // Another node may have had this address.
   if (snapshot.node() != options_.name || snapshot.revision() <= revision_) return absl::OkStatus();
   RecordProbe("storage.snapshot_installed");
-  InstallView({snapshot.revision(),
-               snapshot.volume(),
-               {snapshot.memberships().begin(), snapshot.memberships().end()},
-               {snapshot.peers().begin(), snapshot.peers().end()}},
-              true);
-  return absl::OkStatus();
+  return CheckAndInstallView({snapshot.revision(),
+                              snapshot.volume(),
+                              {snapshot.memberships().begin(), snapshot.memberships().end()},
+                              {snapshot.peers().begin(), snapshot.peers().end()},
+                              snapshot.history()});
 }
 
 absl::Status MembershipFollower::ReadAndInstallView() {
   HEXAD_ASSIGN_OR_RETURN(const metadata::NodeView view,
                          cluster_store_.ReadNodeView(options_.name, GetTime() + options_.metadata_timeout));
+  return CheckAndInstallView(view);
+}
+
+absl::Status MembershipFollower::CheckAndInstallView(const metadata::NodeView& view) {
+  const pb::MetadataPosition& position = store_.GetMetadataPosition();
+  // RegistrationMonitor may have seen a later change than the installed view has.
+  if (view.revision <= revision_ || view.revision < position.revision()) return absl::OkStatus();
+  HEXAD_RETURN_IF_ERROR(CheckEtcdState(position, store_.GetEpochs().GetVolumeEpoch(), view));
   // A copy that an earlier view of this process lacked has never acknowledged anything, so it has nothing to merge.
-  if (view.revision > revision_) InstallView(view, true);
+  InstallView(view, true);
   return absl::OkStatus();
 }
 
@@ -75,6 +90,7 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     }
     store_.GetEpochs().EnterEpoch(view.volume->volume_epoch());
   }
+  store_.AdvanceMetadataPosition(metadata::GetNewestPosition(view.history));
   peers_.SetPeers(view.peers);
 
   std::set<SegmentId> segments;
@@ -101,6 +117,7 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     spdlog::info("deleting copy {:016x} of segment {}, which is no longer a member", copy->id, copy->segment);
     store_.RemoveCopy(copy->segment);
   }
+  retired_files_.DeleteUnneededFiles(view.memberships);
   revision_ = view.revision;
   store_.NotifyChange();
   gossip_.RepairIncompleteCopies();

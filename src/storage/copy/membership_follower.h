@@ -4,15 +4,17 @@
 #include "storage/copy/copy_store.h"
 #include "storage/repair/gossip.h"
 #include "storage/repair/peer_directory.h"
+#include "storage/retired_files.h"
 
 namespace hexad::storage {
 
 // Creates and deletes the node's copies as etcd says. It installs whole states of etcd in the order of their
-// revisions, whether it has read them or the controller has. Use it on the main loop.
+// revisions, whether it has read them or the controller has. It refuses a state of an etcd that has lost committed
+// writes. It belongs to the main loop.
 class MembershipFollower {
  public:
   MembershipFollower(metadata::ClusterStore& cluster_store, CopyStore& store, const StorageOptions& options,
-                     PeerDirectory& peers, Gossip& gossip);
+                     PeerDirectory& peers, Gossip& gossip, RetiredFileCollector& retired_files);
 
   // Installs a view that was read after this process registered. `is_disk_trusted` says that the disk has lost
   // nothing, so its copies need no merge. Suspends.
@@ -28,6 +30,7 @@ class MembershipFollower {
 
  private:
   absl::Status ReadAndInstallView();
+  absl::Status CheckAndInstallView(const metadata::NodeView& view);
   void InstallView(const metadata::NodeView& view, bool are_new_copies_merged);
 
   metadata::ClusterStore& cluster_store_;
@@ -35,6 +38,7 @@ class MembershipFollower {
   const StorageOptions& options_;
   PeerDirectory& peers_;
   Gossip& gossip_;
+  RetiredFileCollector& retired_files_;
   metadata::Revision revision_ = 0;
   FiberMutex refresh_mutex_;
   Event refresh_event_;

@@ -182,6 +182,7 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   reply.set_incarnation(store_.GetIncarnation());
   reply.set_wal_position(store_.GetWal().GetDurablePosition());
   reply.set_epoch(store_.GetEpochs().GetEpoch());
+  *reply.mutable_metadata_position() = store_.GetMetadataPosition();
   reply.set_revision(memberships_.GetRevision());
   reply.set_backlog_bytes(materializer_.GetBacklog().total_bytes);
   reply.set_stored_bytes(store_.GetPageFileBytes() + store_.GetWal().GetFileBytes());

@@ -47,7 +47,8 @@ Wal::WalFile Wal::CreateFile(Environment& environment, const StorageOptions& opt
   return file;
 }
 
-absl::Status Wal::Recover(WalFileNumber first_file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry) {
+absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
+                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
   for (const std::string& name : names) {
     const std::optional<WalFileNumber> number = ParseWalFileName(name);
@@ -68,6 +69,12 @@ absl::Status Wal::Recover(WalFileNumber first_file, absl::FunctionRef<absl::Stat
   durable_position_ = MakeWalPosition(first_file, 0);
   AlignedBuffer last_group;
   for (const auto& [number, file] : files_) HEXAD_RETURN_IF_ERROR(ReplayFile(file, replay_entry, last_group));
+
+  if (durable_position_ < known_position) {
+    RecordProbe("storage.disk_rolled_back");
+    return MakeError(absl::StatusCode::kDataLoss, "the WAL ends at position {:#x}, but had reached {:#x}",
+                     durable_position_, known_position);
+  }
 
   const WalFileNumber last_file = GetWalFile(durable_position_);
   while (files_.rbegin()->first > last_file) {
@@ -96,6 +103,11 @@ absl::Status Wal::ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status
     if (!group) {
       offset += kDiskBlockBytes;
       continue;
+    }
+    if (!group->has_known_version) {
+      return MakeError(absl::StatusCode::kFailedPrecondition,
+                       "the WAL group at position {:#x} has a format version that this program does not support",
+                       position);
     }
     if (position != durable_position_ && group->previous_end != durable_position_) {
       RecordProbe("storage.wal_corrupt");

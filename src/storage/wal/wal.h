@@ -35,9 +35,11 @@ class Wal {
   // Creates an empty WAL in a directory that has none. Suspends.
   static void Create(Environment& environment, const StorageOptions& options);
 
-  // Replays every entry from `first_file` on, and makes them durable. Returns DataLoss if a file is missing or a
-  // group other than the last is damaged. Suspends.
-  absl::Status Recover(WalFileNumber first_file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry);
+  // Replays every entry from `first_file` on, and makes them durable. Returns DataLoss if a file is missing, a group
+  // other than the last is damaged or the WAL ends below `known_position`, and FailedPrecondition for an intact group
+  // of an unknown version. After either it has changed no file. Suspends.
+  absl::Status Recover(WalFileNumber first_file, WalPosition known_position,
+                       absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry);
   // Starts writing, after Recover. `on_durable` runs whenever the durable position advances.
   void Start(std::function<void()> on_durable);
   // Suspends until the write in flight has finished. The durable position never advances again.

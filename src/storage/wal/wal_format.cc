@@ -63,13 +63,14 @@ std::optional<WalGroup> ParseWalGroup(std::string_view bytes, WalPosition positi
   std::string_view remainder = bytes;
   GroupHeader header;
   std::string_view entries;
-  if (!ConsumeFixed(remainder, header) || header.position != position || header.format_version != kWalFormatVersion ||
+  if (!ConsumeFixed(remainder, header) || header.position != position ||
       !ConsumeBytes(remainder, header.entry_bytes, entries)) {
     return std::nullopt;
   }
   const size_t group_bytes = kWalGroupHeaderBytes + entries.size();
   if (header.checksum != ComputeGroupChecksum(bytes.substr(0, group_bytes), incarnation)) return std::nullopt;
-  return WalGroup{header.previous_end, RoundUpToBlock(group_bytes), entries, position + kWalGroupHeaderBytes};
+  return WalGroup{header.format_version == kWalFormatVersion, header.previous_end, RoundUpToBlock(group_bytes), entries,
+                  position + kWalGroupHeaderBytes};
 }
 
 absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group) {

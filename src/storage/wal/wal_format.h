@@ -32,10 +32,11 @@ std::optional<WalFileNumber> ParseWalFileName(std::string_view name);
 
 // These values are stored on disk.
 enum class WalEntryType : uint8_t {
-  kChunk = 1,        // An encoded chunk.
-  kVolumeEpoch = 2,  // pb::VolumeEpoch.
-  kReadPoints = 3,   // VDL and the minimum read point.
-  kNewCopy = 4,      // pb::CopyRecord.
+  kChunk = 1,              // An encoded chunk.
+  kVolumeEpoch = 2,        // pb::VolumeEpoch.
+  kReadPoints = 3,         // VDL and the minimum read point.
+  kNewCopy = 4,            // pb::CopyRecord.
+  kMetadataPosition = 30,  // pb::MetadataPosition.
 };
 
 struct WalEntry {
@@ -69,6 +70,8 @@ class WalGroupBuilder {
 };
 
 struct WalGroup {
+  // If false, a newer program wrote the group, and the other fields have no known meaning.
+  bool has_known_version;
   WalPosition previous_end;
   size_t padded_bytes;
   // The entries not yet consumed, and their position.

@@ -17,7 +17,7 @@ add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 
 hexad_add_test(simulated_cluster_test
-  SOURCES availability_test.cc durability_hazards_test.cc history_test.cc read_hazards_test.cc relay_test.cc
+  SOURCES availability_test.cc disk_identity_test.cc durability_hazards_test.cc history_test.cc read_hazards_test.cc relay_test.cc
           scripted_scenario.cc
           engine_name_test.cc torn_log_test.cc
   LIBRARIES hexad_simulated_cluster)

@@ -250,6 +250,12 @@ TEST_F(ClusterStoreTest, RemovesOnlyNodeWithoutCopies) {
   SetVoters(0, {"y"});
   ASSERT_THAT(writer_.RemoveNode("x", kNoDeadline), IsOk());
   EXPECT_TRUE(read_node().is_removed());
+  for (const uint64_t incarnation : {1, 2}) {
+    EXPECT_THAT(writer_.RegisterNode(MakeNode("x", incarnation), kNoDeadline).status(),
+                HasError(StatusCode::kFailedPrecondition, "has been removed"));
+  }
+  ASSERT_THAT(writer_.ReadmitNode("x", kNoDeadline), IsOk());
+  EXPECT_TRUE(read_node().is_removed());
   Register(MakeNode("x"));
   EXPECT_FALSE(read_node().is_removed() || read_node().is_draining());
 }

@@ -1,0 +1,60 @@
+#include "storage/etcd_check.h"
+
+#include <algorithm>
+
+#include "metadata/history.h"
+#include "runtime/check.h"
+#include "runtime/probe.h"
+
+namespace hexad::storage {
+namespace {
+
+absl::Status RefuseEtcd(std::string_view evidence) {
+  RecordProbe("storage.etcd_refused");
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "etcd has lost committed writes, as after a restore from a backup: {}. Start the etcd members on "
+                   "their current directories",
+                   evidence);
+}
+
+// Compares the cuts of the epochs that both have reached and neither has pruned.
+bool HaveSameCuts(const pb::VolumeEpoch& left, const pb::VolumeEpoch& right) {
+  const auto is_shared = [&](const pb::Cut& cut) {
+    return cut.opened_epoch() > std::max(left.pruned_epoch(), right.pruned_epoch()) &&
+           cut.opened_epoch() <= std::min(left.epoch(), right.epoch());
+  };
+  const auto list_shared_cuts = [&](const pb::VolumeEpoch& volume_epoch) {
+    std::vector<std::pair<uint32_t, uint64_t>> cuts;
+    for (const pb::Cut& cut : volume_epoch.cuts()) {
+      if (is_shared(cut)) cuts.emplace_back(cut.opened_epoch(), cut.last_lsn());
+    }
+    return cuts;
+  };
+  return list_shared_cuts(left) == list_shared_cuts(right);
+}
+
+}  // namespace
+
+absl::Status CheckHistory(const pb::MetadataPosition& position, const pb::MetadataHistory& history) {
+  if (metadata::ContainsPosition(history, position)) return absl::OkStatus();
+  return RefuseEtcd(
+      fmt::format("it lacks the membership change of revision {}, which this node has seen", position.revision()));
+}
+
+absl::Status CheckEtcdState(const pb::MetadataPosition& position, const pb::VolumeEpoch& volume_epoch,
+                            const metadata::NodeView& view) {
+  HEXAD_RETURN_IF_ERROR(CheckHistory(position, view.history));
+  if (!view.volume || HaveSameCuts(volume_epoch, view.volume->volume_epoch())) return absl::OkStatus();
+  return RefuseEtcd(fmt::format("its cuts up to epoch {} are not those of this node", volume_epoch.epoch()));
+}
+
+absl::Status CheckEtcdIsCurrent(const pb::MetadataPosition& position, const pb::VolumeEpoch& volume_epoch,
+                                const metadata::NodeView& view) {
+  HEXAD_RETURN_IF_ERROR(CheckEtcdState(position, volume_epoch, view));
+  const uint32_t etcd_epoch = view.volume ? view.volume->volume_epoch().epoch() : 0;
+  if (volume_epoch.epoch() <= etcd_epoch) return absl::OkStatus();
+  return RefuseEtcd(
+      fmt::format("this node is in epoch {}, but etcd has gone back to epoch {}", volume_epoch.epoch(), etcd_epoch));
+}
+
+}  // namespace hexad::storage

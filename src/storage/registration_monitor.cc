@@ -1,0 +1,49 @@
+#include "storage/registration_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/history.h"
+#include "metadata/lost_copies.h"
+#include "runtime/backoff.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "storage/etcd_check.h"
+
+namespace hexad::storage {
+
+void RegistrationMonitor::Start() {
+  Spawn([this] {
+    // The jitter keeps nodes that started together from reading etcd together.
+    Backoff period(environment_, {options_.registration_check_period, options_.registration_check_period});
+    while (true) {
+      period.SleepBeforeRetry();
+      // An etcd that is unavailable is no evidence of anything.
+      CheckRegistration().IgnoreError();
+    }
+  });
+}
+
+absl::Status RegistrationMonitor::CheckRegistration() {
+  // Taken before the read, so a current etcd has it.
+  const pb::MetadataPosition position = store_.GetMetadataPosition();
+  HEXAD_ASSIGN_OR_RETURN(const metadata::NodeRegistration registration,
+                         cluster_store_.ReadNodeRegistration(options_.name, GetTime() + options_.metadata_timeout));
+  if (const absl::Status status = CheckHistory(position, registration.history); !status.ok()) {
+    spdlog::error("ignoring etcd, because {}", GetMessage(status));
+    return cluster_store_.SaveRefusal(options_.name, GetMessage(status), /*is_etcd_behind=*/true,
+                                      GetTime() + options_.metadata_timeout);
+  }
+  // Every node then refuses a backup that lacks a change, and not only those whose memberships it concerned.
+  if (metadata::ContainsPosition(registration.history, store_.GetMetadataPosition())) {
+    store_.AdvanceMetadataPosition(metadata::GetNewestPosition(registration.history));
+  }
+  if (registration.node && metadata::IsDiskLost(store_.GetIncarnation(), *registration.node)) {
+    RecordProbe("storage.registration_lost");
+    environment_.RestartProcess(fmt::format("etcd counts the disk of node {} as lost", options_.name));
+  }
+  if (!registration.node || registration.node->refusal().empty()) return absl::OkStatus();
+  // A second process with this name was refused while this one was silent.
+  return cluster_store_.SaveRefusal(options_.name, "", /*is_etcd_behind=*/false, GetTime() + options_.metadata_timeout);
+}
+
+}  // namespace hexad::storage
