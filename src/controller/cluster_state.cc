@@ -106,6 +106,15 @@ std::optional<pb::NodeSnapshot> ClusterState::BuildSnapshot(const Node& node) co
   return snapshot;
 }
 
+bool ClusterState::IsAwaitingLostDisks() const {
+  return std::ranges::any_of(segments_, [this](const Segment& segment) {
+    return !segment.rule.IsReadQuorum(segment.rule.SelectMembers([&](size_t index) {
+      const pb::Copy& copy = segment.rule.GetMembers()[index];
+      return !metadata::IsCopyLost(copy, nodes_.at(copy.node()).record);
+    }));
+  });
+}
+
 const Node* ClusterState::FindOldEtcdReporter() const {
   const auto entry = std::ranges::find_if(
       nodes_, [](const auto& candidate) { return metadata::ReportsOldEtcd(candidate.second.record); });

@@ -109,6 +109,8 @@ class ClusterState {
   // The highest Node::membership_revision.
   [[nodiscard]] metadata::Revision GetMembershipRevision() const { return membership_revision_; }
   [[nodiscard]] const pb::MetadataHistory& GetHistory() const { return history_; }
+  // True if some segment's copies that are not lost are no read quorum. Only the return of a disk ends that.
+  [[nodiscard]] bool IsAwaitingLostDisks() const;
   // A node that has seen writes which etcd lacks, or null.
   [[nodiscard]] const Node* FindOldEtcdReporter() const;
   [[nodiscard]] const std::optional<pb::VolumeRecord>& GetVolume() const { return volume_; }

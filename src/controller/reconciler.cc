@@ -131,6 +131,11 @@ std::vector<pb::Membership> Reconciler::PlanMemberships() {
     placement_.emplace(state_, options_.repair, environment_.DrawRandom(), now);
     segments.resize(state_.GetSegments().size());
     std::iota(segments.begin(), segments.end(), 0);
+    is_awaiting_lost_disks_ = state_.IsAwaitingLostDisks();
+  }
+  // The disks that took their nodes' names, as under a missing mount, will be lost in turn, so they must get no copy.
+  if (is_awaiting_lost_disks_) {
+    return {};
   }
   AwaitedNodes awaited;
   const PlanningContext context{state_, options_, *placement_, awaited, now};

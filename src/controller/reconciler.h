@@ -54,6 +54,8 @@ class Reconciler {
   Event wakeup_;
   TimePoint next_read_time_;
   TimePoint next_planning_time_;
+  // As of the last time that everything was planned.
+  bool is_awaiting_lost_disks_ = false;
   TimePoint next_wal_position_time_;
   // Rebuilt whenever all segments are planned.
   std::optional<Placement> placement_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/history.h"
+#include "metadata/lost_copies.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 
@@ -26,6 +28,9 @@ void MetadataPoller::Run() {
     const metadata::Revision known_revision = GetView()->revision;
     absl::StatusOr<metadata::VolumeView> view = store_.ReadVolume(known_revision, GetTime() + timeout);
     timeout = absl::IsDeadlineExceeded(view.status()) ? std::min(2 * timeout, kMaxReadTimeout) : kMinReadTimeout;
+    if (view.ok() && !metadata::ContainsPosition(view->history, metadata::GetNewestPosition(GetView()->history))) {
+      view = absl::DataLossError("it has lost a membership change that this server has seen");
+    }
     if (!view.ok()) {
       if (!std::exchange(has_failed, true)) spdlog::warn("cannot read etcd: {}", GetMessage(view.status()));
       Sleep(period_);
@@ -41,6 +46,11 @@ void MetadataPoller::Run() {
 }
 
 void MetadataPoller::PublishView(metadata::VolumeView view, bool follows_failure) {
+  std::set<std::string> reporters = GetView()->old_etcd_reporters;
+  for (const pb::NodeRecord& node : view.nodes) {
+    reporters.erase(node.name());
+    if (metadata::ReportsOldEtcd(node)) reporters.insert(node.name());
+  }
   view.memberships = {};
   view.nodes = {};
   const TimePoint now = GetTime();
@@ -51,7 +61,8 @@ void MetadataPoller::PublishView(metadata::VolumeView view, bool follows_failure
   // A read that took many periods also means that etcd was unavailable, to the writer too.
   const bool was_disconnected = is_first || follows_failure || now - view_->read_time > 10 * period_;
   view_ = std::make_shared<ObservedView>(ObservedView{std::move(view), now, is_lease_new ? now : view_->lease_seen_time,
-                                                      was_disconnected ? now : view_->connected_time});
+                                                      was_disconnected ? now : view_->connected_time,
+                                                      std::move(reporters)});
   view_published_.NotifyAll();
 }
 

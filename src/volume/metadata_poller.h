@@ -3,6 +3,8 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <string>
 
 #include "metadata/cluster_store.h"
 #include "runtime/synchronization.h"
@@ -16,6 +18,8 @@ struct ObservedView : metadata::VolumeView {
   TimePoint lease_seen_time;
   // Since when every read of etcd has succeeded.
   TimePoint connected_time;
+  // See metadata::ReportsOldEtcd.
+  std::set<std::string> old_etcd_reporters;
 };
 
 // Reads etcd periodically and on demand, one read at a time, so views are seen in revision order. Thread-safe.

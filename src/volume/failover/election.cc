@@ -15,6 +15,7 @@ namespace {
 constexpr int kFirstWriterWaitCount = 10;
 
 bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, TimePoint last_commit_time) {
+  if (!view.old_etcd_reporters.empty()) return false;
   const Duration lease_age = view.read_time - view.lease_seen_time;
   if (view.volume->volume_epoch().epoch() == 0) {
     return options.is_preferred_writer || lease_age >= kFirstWriterWaitCount * options.lease_wait;

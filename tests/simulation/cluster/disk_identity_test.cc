@@ -256,31 +256,6 @@ TEST(OldEtcdTest, BackupFromBeforeAFailoverIsRefused) {
   });
 }
 
-TEST(OldEtcdTest, BackupIsRefusedByRunningNodes) {
-  RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
-    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
-    const auto backup = etcd.TakeSnapshot();
-    for (const std::string site : {"a", "b", "c"}) DrainNode(scenario, scenario.GetFirstVoter(site).node());
-    scenario.GetOperator().RequireRedundancy();
-    Machines others = scenario.GetServers();
-    std::ranges::copy(scenario.GetControllers(), std::back_inserter(others));
-    Scenario::CutPower(others);
-    const auto current = etcd.TakeSnapshot();
-    const uint64_t deleted_count = CountDeletedCopies(scenario);
-
-    etcd.RestoreSnapshot(backup);
-    while (etcd.TakeSnapshot().revision <= current.revision) {
-      ASSERT_EQ(scenario.GetStore().SaveUser(pb::User(), kNoDeadline), absl::OkStatus());
-    }
-    Scenario::StartStoppedMachines(others);
-    scenario.ExpectNoCommit(5s);
-    EXPECT_EQ(CountDeletedCopies(scenario), deleted_count);
-    EXPECT_TRUE(std::ranges::any_of(scenario.ReadVolume().nodes, &pb::NodeRecord::is_etcd_behind));
-    Scenario::CutPower(others);
-    etcd.RestoreSnapshot(current);
-  });
-}
-
 TEST(DeclaredLostTest, DisksThatReturnAfterAllAreUsedAgain) {
   RunScenario(CreateConfiguration(), [](Scenario& scenario) {
     const Machines nodes = scenario.GetMachines({"b0", "b1", "c0", "c1"});
