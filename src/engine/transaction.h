@@ -112,23 +112,29 @@ class Transaction {
   // The same, except that a key that is absent from the latest committed state and the transaction's own writes need
   // not be locked, so another transaction's uncommitted insertion causes no wait. For kReadCommitted.
   virtual bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) = 0;
+  // LockAndGet, for an entry that the statement has read at its snapshot. Under kReadCommitted, if another transaction
+  // has erased that entry, returns false and leaves `key` unlocked, even if a new entry has the key. Throws 40001 if
+  // the erasure was a key change, or if the writer has lost track of erasures in `tree`. Not for a deferred statement.
+  virtual bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
+  // LockAndGet as under kReadCommitted, at either level.
+  virtual bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) = 0;
 
-  // Locks `key` until the transaction ends, and neither reads nor checks it. Not for a deferred statement.
-  virtual void LockKey(TreeId tree, std::string_view key) = 0;
-
-  // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes.
+  // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes. Under
+  // kRepeatableRead, throws 40001 if another transaction has erased the key after the snapshot.
   virtual bool Insert(TreeId tree, std::string_view key, std::string_view value) = 0;
 
   // Buffer a write. The caller excludes other writers of `key`: by its lock, by the lock of the row that an index
   // entry belongs to, by an exclusive tree lock, or by having generated a unique key.
   virtual void Put(TreeId tree, std::string_view key, std::string_view value) = 0;
   virtual void Erase(TreeId tree, std::string_view key) = 0;
+  // Erase, for a row that the caller inserts again under another key.
+  virtual void EraseForKeyChange(TreeId tree, std::string_view key) = 0;
   // Put, for a key that this transaction has not locked, written or erased. Saves a cache miss in a large transaction.
   virtual void PutNew(TreeId tree, std::string_view key, std::string_view value) = 0;
 
   // Deferred locking shortens lock holds: statements first run without locks, and only those whose rows have changed
   // meanwhile run again under them. The caller reveals no result before that, and runs no other statement in between.
-  // Deferred statements are kReadCommitted, have no lock timeout, and read only through the three methods that lock.
+  // Deferred statements are kReadCommitted, have no lock timeout, and read only through the methods that lock.
   // One that finds a key present locks no other. They throw 40001 if they lock a key twice or read a large value. After
   // any error, the caller calls UndoDeferredStatements.
   //

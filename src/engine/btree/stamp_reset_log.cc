@@ -8,7 +8,7 @@
 namespace hexad::engine {
 namespace {
 
-// A full log takes a sixteenth of the cache's size, and at most 64 MiB.
+// A full log takes an eighth of the cache's size, and at most 128 MiB.
 constexpr size_t kCacheBytesPerShard = size_t{1} << 20;
 constexpr size_t kMaxShardCount = 1024;
 constexpr size_t kMinShardCapacity = 64;
@@ -19,30 +19,43 @@ constexpr size_t kMaxShardCapacity = 4096;
 StampResetLog::StampResetLog(SnapshotManager& snapshots, size_t cache_bytes)
     : snapshots_(snapshots), shards_(std::clamp<size_t>(cache_bytes / kCacheBytesPerShard, 1, kMaxShardCount)) {}
 
-void StampResetLog::AddReset(uint64_t hash, Lsn commit_lsn) {
+void StampResetLog::AddReset(TreeId tree, uint64_t hash, Erasure erasure, Lsn commit_lsn) {
   Shard& shard = GetShard(hash);
   const std::scoped_lock lock(shard.lock);
   if (shard.resets.size() == shard.resets.capacity()) CompactAndReserve(shard);
-  shard.resets.push_back({hash, commit_lsn});
+  shard.resets.push_back({hash, commit_lsn, tree, erasure});
 }
 
-bool StampResetLog::MayHaveResetAfter(uint64_t hash, Lsn snapshot) {
+StampResetLog::History StampResetLog::FindResetsAfter(TreeId tree, uint64_t hash, Lsn snapshot) {
+  History history;
+  const auto get_occurrence = [&history](Erasure erasure) -> Occurrence& {
+    if (erasure == Erasure::kNone) return history.wraparound;
+    return erasure == Erasure::kDeletion ? history.deletion : history.key_change;
+  };
   Shard& shard = GetShard(hash);
   const std::scoped_lock lock(shard.lock);
-  return shard.horizon > snapshot || std::ranges::any_of(shard.resets, [&](const Reset& reset) {
-           return reset.hash == hash && reset.commit_lsn > snapshot;
-         });
+  for (auto horizon = shard.horizons.lower_bound({tree, Erasure::kNone});
+       horizon != shard.horizons.end() && horizon->first.first == tree; ++horizon) {
+    if (horizon->second > snapshot) get_occurrence(horizon->first.second) = Occurrence::kPossible;
+  }
+  for (const Reset& reset : shard.resets) {
+    if (reset.hash == hash && reset.commit_lsn > snapshot) get_occurrence(reset.erasure) = Occurrence::kCertain;
+  }
+  return history;
 }
 
 void StampResetLog::CompactAndReserve(Shard& shard) {
-  const auto drop_resets = [&shard](Lsn horizon) {
-    shard.horizon = std::max(shard.horizon, horizon);
-    std::erase_if(shard.resets, [horizon](const Reset& reset) { return reset.commit_lsn <= horizon; });
-  };
-  drop_resets(snapshots_.GetOldestLsn());
+  const Lsn oldest_lsn = snapshots_.GetOldestLsn();
+  std::erase_if(shard.resets, [oldest_lsn](const Reset& reset) { return reset.commit_lsn <= oldest_lsn; });
+  absl::erase_if(shard.horizons, [oldest_lsn](const auto& horizon) { return horizon.second <= oldest_lsn; });
   if (shard.resets.size() > kMaxShardCapacity / 2) {
     RecordProbe("engine.stamp_resets_dropped");
-    drop_resets(shard.resets[shard.resets.size() / 2].commit_lsn);
+    const std::span dropped_resets = std::span(shard.resets).first(shard.resets.size() / 2);
+    for (const Reset& reset : dropped_resets) {
+      Lsn& horizon = shard.horizons[{reset.tree, reset.erasure}];
+      horizon = std::max(horizon, reset.commit_lsn);
+    }
+    shard.resets.erase(shard.resets.begin(), shard.resets.begin() + std::ssize(dropped_resets));
   }
   shard.resets.reserve(std::clamp(2 * shard.resets.size(), kMinShardCapacity, kMaxShardCapacity));
 }

@@ -1,36 +1,52 @@
-// The recent commits after which a row's stamp may repeat an earlier one: its erasure, and its stamp's wraparound.
+// The recent commits that broke the sequence of an entry's stamps: its erasure, and its stamp's wraparound.
 //
 // REPEATABLE READ takes a row to be unchanged if its cell equals the one at the snapshot, and this log has no later
-// reset for it. Snapshots do not outlive the writer's process, so the log is kept in memory only.
+// reset for it. READ COMMITTED tells a row's new version from another row with the same key by this log alone.
+// Snapshots do not outlive the writer's process, so the log is kept in memory only. See journal/isolation.md.
 #pragma once
 
 #include <cstdint>
 #include <vector>
 
+#include "absl/container/btree_map.h"
+#include "engine/btree/erasure.h"
 #include "engine/cache/snapshot_manager.h"
+#include "engine/transaction.h"
 
 namespace hexad::engine {
 
 // Rows are identified by HashKey. Thread-safe.
 class StampResetLog {
  public:
+  // In increasing order of certainty. kPossible means that the log has overflowed and dropped resets of that tree.
+  enum class Occurrence : uint8_t { kNone, kPossible, kCertain };
+  struct History {
+    Occurrence wraparound = Occurrence::kNone;
+    Occurrence deletion = Occurrence::kNone;
+    Occurrence key_change = Occurrence::kNone;
+
+    bool operator==(const History&) const = default;
+  };
+
   StampResetLog(SnapshotManager& snapshots, size_t cache_bytes);
 
-  // Call before the row's lock is released.
-  void AddReset(uint64_t hash, Lsn commit_lsn);
-  // `snapshot` must be held. Also true if the log has overflowed since then, and has dropped resets that it needs.
-  [[nodiscard]] bool MayHaveResetAfter(uint64_t hash, Lsn snapshot);
+  // Call before the row's lock is released. Erasure::kNone stands for a wraparound.
+  void AddReset(TreeId tree, uint64_t hash, Erasure erasure, Lsn commit_lsn);
+  // `snapshot` must be held.
+  [[nodiscard]] History FindResetsAfter(TreeId tree, uint64_t hash, Lsn snapshot);
 
  private:
   struct Reset {
     uint64_t hash;
     Lsn commit_lsn;
+    TreeId tree;
+    Erasure erasure;
   };
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
-    // Resets at or below this may be missing.
-    Lsn horizon;
     std::vector<Reset> resets;
+    // The last reset that an overflow has dropped, for each tree and cause.
+    absl::btree_map<std::pair<TreeId, Erasure>, Lsn> horizons;
   };
 
   Shard& GetShard(uint64_t hash) { return shards_[hash % shards_.size()]; }

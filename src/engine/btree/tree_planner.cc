@@ -103,7 +103,7 @@ void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, Le
     FreeOverflowPages(*write_, old_entry.value);
   }
   const auto stamp = static_cast<Stamp>(GetStamp(old_cell) + 1);
-  if (tree_write.is_erase || stamp == 0) stamp_resets_.push_back(&tree_write);
+  if (tree_write.erasure != Erasure::kNone || stamp == 0) stamp_resets_.push_back(&tree_write);
   if (tree_write.is_erase) {
     edits_.push_back({Kind::kRemove, position.index});
   } else {

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "engine/btree/erasure.h"
 #include "engine/btree/node_edits.h"
 #include "engine/btree/tree_search.h"
 #include "engine/error.h"
@@ -44,6 +45,8 @@ struct TreeWrite {
   LeafHint hint;
   // If set, the write inserts all entries of the graft, and `key` is its first. No other write is within its range.
   const Graft* graft = nullptr;
+  // How the transaction first erased the key, even if it has inserted it again.
+  Erasure erasure = is_erase ? Erasure::kDeletion : Erasure::kNone;
 };
 
 // Describes a set of writes as page changes: first the leaves, then, level by level, the parents of the nodes that

@@ -85,7 +85,7 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
   const Lsn commit_lsn = committer_.Commit(loop, {load_pages, describe_changes, added_bytes});
   for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
   for (const TreeWrite* const write : state.planner.GetStampResets()) {
-    stamp_resets_.AddReset(HashKey(write->tree, write->key), commit_lsn);
+    stamp_resets_.AddReset(write->tree, HashKey(write->tree, write->key), write->erasure, commit_lsn);
   }
   state.commit_count.Add(1);
   state.write_count.Add(writes.size());

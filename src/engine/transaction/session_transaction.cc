@@ -72,16 +72,20 @@ void SessionTransaction::CheckWriteAvailability() {
 }
 
 void SessionTransaction::Put(TreeId tree, std::string_view key, std::string_view value) {
-  AddWrite(AddRow(tree, key, HashKey(tree, key)), value, false);
+  AddWrite(AddRow(tree, key, HashKey(tree, key)), value, Erasure::kNone);
 }
 
 void SessionTransaction::PutNew(TreeId tree, std::string_view key, std::string_view value) {
   CheckKeyIsWritable(key);
-  AddWrite(write_set_.AddNewRow(tree, key, HashKey(tree, key)), value, false);
+  AddWrite(write_set_.AddNewRow(tree, key, HashKey(tree, key)), value, Erasure::kNone);
 }
 
 void SessionTransaction::Erase(TreeId tree, std::string_view key) {
-  AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, true);
+  AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, Erasure::kDeletion);
+}
+
+void SessionTransaction::EraseForKeyChange(TreeId tree, std::string_view key) {
+  AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, Erasure::kKeyChange);
 }
 
 TreeId SessionTransaction::CreateTree() {
@@ -164,9 +168,9 @@ WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uin
   return write_set_.FindOrAddRow(tree, key, hash);
 }
 
-void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase) {
+void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, Erasure erasure) {
   CheckValueSize(value);
-  write_set_.AddWrite(row, value, is_erase);
+  write_set_.AddWrite(row, value, erasure);
   if (prewriter_.IsDue()) [[unlikely]] {
     prewriter_.PrewriteRuns([this](TreeId tree) { return GetLatestRoot(tree); });
   }

@@ -36,11 +36,13 @@ class SessionTransaction final : public Transaction {
 
   bool LockAndGet(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) override;
-  void LockKey(TreeId tree, std::string_view key) override;
+  bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
+  bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
   void Put(TreeId tree, std::string_view key, std::string_view value) override;
   void PutNew(TreeId tree, std::string_view key, std::string_view value) override;
   void Erase(TreeId tree, std::string_view key) override;
+  void EraseForKeyChange(TreeId tree, std::string_view key) override;
 
   bool TryDeferStatement() override;
   void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override;
@@ -99,7 +101,8 @@ class SessionTransaction final : public Transaction {
   // Does nothing while locks are deferred.
   void LockRow(WriteSet::Row& row);
   void AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits);
-  bool LockAndGetRow(WriteSet::Row& row, std::string& value);
+  // `required_isolation` is kRepeatableRead to check the row against the transaction's snapshot.
+  bool LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value);
   void AnnounceKey(TreeId tree, std::string_view key, bool will_lock);
   // Reads again what may have changed since the deferred statements read it.
   void RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement);
@@ -112,7 +115,11 @@ class SessionTransaction final : public Transaction {
   // Both lock the row. The first returns no latch if the row's hint fails.
   SharedLatch LockAndLatchByHint(WriteSet::Row& row);
   SharedLatch LockAndLatchByDescent(WriteSet::Row& row);
-  void AddWrite(WriteSet::Row& row, std::string_view value, bool is_erase);
+  void AddWrite(WriteSet::Row& row, std::string_view value, Erasure erasure);
+  // For a locked row with a fresh hint. Only false is certain. Never suspends.
+  [[nodiscard]] bool MayHaveChangedSince(const WriteSet::Row& row, Lsn snapshot) const;
+  // For such a row that existed at the statement's snapshot. Throws 40001 as LockAndGetSameEntry does.
+  bool WasDeletedSinceSnapshot(const WriteSet::Row& row);
   // Throws 40001 unless the row's cell at the snapshot is `latest_cell`, which is empty for an absent row.
   void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
 
@@ -120,6 +127,7 @@ class SessionTransaction final : public Transaction {
   // Fills `tree_writes_`. Returns true if they change the catalog or the set of trees.
   bool ListTreeWrites();
   void RecordCommitInUnchangedRowLocks(Lsn commit_lsn);
+  void RollbackToPosition(const Savepoint& position);
   // Releases the locks, and discards the trees, that are newer than `savepoint`.
   void ReleaseAfter(const Savepoint& savepoint);
 

@@ -25,9 +25,13 @@ size_t SessionTransaction::CreateSavepoint() {
 void SessionTransaction::RollbackToSavepoint(size_t savepoint) {
   HEXAD_CHECK(savepoint < savepoints_.size());
   savepoints_.resize(savepoint + 1);
-  ReleaseAfter(savepoints_.back());
-  prewriter_.Truncate(savepoints_.back().writes.write_count);
-  write_set_.Truncate(savepoints_.back().writes);
+  RollbackToPosition(savepoints_.back());
+}
+
+void SessionTransaction::RollbackToPosition(const Savepoint& position) {
+  ReleaseAfter(position);
+  prewriter_.Truncate(position.writes.write_count);
+  write_set_.Truncate(position.writes);
 }
 
 void SessionTransaction::ReleaseSavepoint(size_t savepoint) {
@@ -106,7 +110,8 @@ bool SessionTransaction::ListTreeWrites() {
     is_schema_change |= row.tree <= kCatalogTree;
     const bool is_same_tree = !tree_writes_.empty() && tree_writes_.back().tree == row.tree;
     const PageId root = is_same_tree ? tree_writes_.back().root : GetLatestRoot(row.tree);
-    tree_writes_.push_back({row.tree, root, row.key, write->value, write->is_erase, row.hint});
+    tree_writes_.push_back(
+        {row.tree, root, row.key, write->value, write->is_erase, row.hint, nullptr, write->first_erasure});
   }
   return is_schema_change;
 }

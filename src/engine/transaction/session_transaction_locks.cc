@@ -22,17 +22,29 @@ void SessionTransaction::PrefetchLocks(TreeId tree, std::span<const std::string>
 }
 
 bool SessionTransaction::LockAndGet(TreeId tree, std::string_view key, std::string& value) {
-  return LockAndGetRow(AddRowToLock(tree, key), value);
+  return LockAndGetRow(AddRowToLock(tree, key), isolation_, value);
 }
 
 bool SessionTransaction::LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) {
   WriteSet::Row& row = AddRowToLock(tree, key);
-  return (write_set_.FindWrite(row) != nullptr || MayBeCommitted(row)) && LockAndGetRow(row, value);
+  return (write_set_.FindWrite(row) != nullptr || MayBeCommitted(row)) && LockAndGetRow(row, isolation_, value);
 }
 
-void SessionTransaction::LockKey(TreeId tree, std::string_view key) { LockRow(AddRowToLock(tree, key)); }
+bool SessionTransaction::LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) {
+  const Savepoint position = GetPosition();
+  WriteSet::Row& row = AddRowToLock(tree, key);
+  const bool was_owned = row.is_locked || write_set_.FindWrite(row) != nullptr;
+  const bool is_present = LockAndGetRow(row, isolation_, value);
+  if (was_owned || isolation_ == Isolation::kRepeatableRead || !WasDeletedSinceSnapshot(row)) return is_present;
+  RollbackToPosition(position);
+  return false;
+}
 
-bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
+bool SessionTransaction::LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) {
+  return LockAndGetRow(AddRowToLock(tree, key), Isolation::kReadCommitted, value);
+}
+
+bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value) {
   if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
     LockRow(row);
     return write->ReadValue(value);
@@ -44,8 +56,7 @@ bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, std::string& value) {
   const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
   const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
   if (is_present) value = entry.value;
-  if (isolation_ == Isolation::kRepeatableRead && row.hint.page_lsn > transaction_snapshot_.GetLsn() &&
-      FindCreatedTree(row.tree) == nullptr) {
+  if (required_isolation == Isolation::kRepeatableRead && MayHaveChangedSince(row, transaction_snapshot_.GetLsn())) {
     const std::string latest_cell(cell);
     leaf.Release();
     CheckUnchangedSinceSnapshot(row, latest_cell);
@@ -64,11 +75,16 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
     LockRow(row);
     if (!write->is_erase) return false;
   } else {
-    const SharedLatch leaf = LockRowAndLatchLeaf(row);
+    SharedLatch leaf = LockRowAndLatchLeaf(row);
     if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
     if (row.hint.position.is_match) return false;
+    // The new entry would hide an erased one that the snapshot has to keep showing.
+    if (isolation_ == Isolation::kRepeatableRead && MayHaveChangedSince(row, transaction_snapshot_.GetLsn())) {
+      leaf.Release();
+      CheckUnchangedSinceSnapshot(row, "");
+    }
   }
-  AddWrite(row, value, false);
+  AddWrite(row, value, Erasure::kNone);
   return true;
 }
 
@@ -124,9 +140,7 @@ void SessionTransaction::UndoDeferredStatements() {
   RecordProbe("engine.deferred_statements_undone");
   deferred_.StopDeferring();
   reservation_.Release();
-  ReleaseAfter(deferral_start_);
-  prewriter_.Truncate(deferral_start_.writes.write_count);
-  write_set_.Truncate(deferral_start_.writes);
+  RollbackToPosition(deferral_start_);
 }
 
 void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
@@ -213,6 +227,26 @@ SharedLatch SessionTransaction::LockAndLatchByDescent(WriteSet::Row& row) {
   return LatchNodeShared(engine_.pool, context_, root, row.key, 0, search);
 }
 
+bool SessionTransaction::MayHaveChangedSince(const WriteSet::Row& row, Lsn snapshot) const {
+  // A tree is loaded before the commit that creates it, so the pages of a new tree can be older than the snapshot.
+  return std::max(row.hint.page_lsn, engine_.snapshots.GetSchemaLsn()) > snapshot &&
+         FindCreatedTree(row.tree) == nullptr;
+}
+
+bool SessionTransaction::WasDeletedSinceSnapshot(const WriteSet::Row& row) {
+  using enum StampResetLog::Occurrence;
+  const Lsn snapshot = GetStatementSnapshot().GetLsn();
+  if (row.hint.page_lsn <= snapshot || FindCreatedTree(row.tree) != nullptr) return false;
+  const StampResetLog::History history = engine_.stamp_resets.FindResetsAfter(row.tree, row.hash, snapshot);
+  if (history.key_change == kCertain) {
+    throw Error(sql_state::kSerializationFailure, "could not serialize access due to a concurrent primary key change");
+  }
+  const bool is_erased = history.deletion == kCertain || !row.hint.position.is_match;
+  if (history.key_change == kNone && (is_erased || history.deletion == kNone)) return is_erased;
+  throw Error(sql_state::kSerializationFailure,
+              "could not serialize access: more rows were deleted during the statement than the writer can track");
+}
+
 void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell) {
   bool is_unchanged = latest_cell.empty();
   if (const std::optional<TreeVersion> version = FindTreeVersion(row.tree, transaction_snapshot_)) {
@@ -220,7 +254,7 @@ void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, s
     const CellPosition position = SearchCells(leaf.page, row.key);
     if (position.is_match) {
       is_unchanged = GetCell(leaf.page, position.index) == latest_cell &&
-                     !engine_.stamp_resets.MayHaveResetAfter(row.hash, transaction_snapshot_.GetLsn());
+                     engine_.stamp_resets.FindResetsAfter(row.tree, row.hash, version->lsn) == StampResetLog::History();
     }
   }
   if (!is_unchanged) {

@@ -65,10 +65,11 @@ WriteSet::Row& WriteSet::AddNewRow(TreeId tree, std::string_view key, uint64_t h
   return rows_.back();
 }
 
-void WriteSet::AddWrite(Row& row, std::string_view value, bool is_erase) {
+void WriteSet::AddWrite(Row& row, std::string_view value, Erasure erasure) {
   AddBytes(sizeof(Write) + value.size());
-  AppendElement(writes_,
-                {arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write, is_erase});
+  const Erasure earlier_erasure = row.last_write == kNone ? Erasure::kNone : writes_[row.last_write].first_erasure;
+  AppendElement(writes_, {arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write,
+                          erasure != Erasure::kNone, earlier_erasure == Erasure::kNone ? erasure : earlier_erasure});
   row.last_write = writes_.size() - 1;
 }
 

@@ -9,6 +9,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
+#include "engine/btree/erasure.h"
 #include "engine/btree/tree_search.h"
 #include "engine/memory_quota.h"
 #include "runtime/arena.h"
@@ -43,6 +44,8 @@ class WriteSet {
     uint32_t row = 0;
     uint32_t previous_write = kNone;
     bool is_erase = false;
+    // Of the row's writes up to this one.
+    Erasure first_erasure = Erasure::kNone;
   };
   struct Position {
     size_t row_count = 0;
@@ -63,7 +66,7 @@ class WriteSet {
   Row& AddNewRow(TreeId tree, std::string_view key, uint64_t hash);
   std::span<Row> GetRows() { return rows_; }
 
-  void AddWrite(Row& row, std::string_view value, bool is_erase);
+  void AddWrite(Row& row, std::string_view value, Erasure erasure);
   // Removes the writes with these indexes from their rows, which must have no later write.
   void DiscardWrites(size_t begin, size_t end);
   [[nodiscard]] size_t GetWriteCount() const { return writes_.size(); }

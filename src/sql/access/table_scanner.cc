@@ -195,23 +195,23 @@ bool TableScanner::ReadRowOfAnySource() {
 
 bool TableScanner::ReadLockedRow() {
   engine::Transaction& transaction = context_.transaction;
-  // The main job of a ledger: one descent, and no snapshot. REPEATABLE READ must first see the row at its snapshot.
-  if (IsByPrimaryKey() && plan_.path.IsPointLookup() && context_.isolation == engine::Isolation::kReadCommitted) {
-    while (next_prefix_ < prefix_count_) {
-      const size_t savepoint = transaction.CreateSavepoint();
-      key_ = prefixes_[next_prefix_++];
-      const bool is_match =
-          transaction.LockAndGetIfPresent(plan_.path.index->tree, key_, locked_row_buffer_) && RecheckLockedRow();
-      // As in PostgreSQL, a key without a matching row does not stay locked.
-      if (!is_match) transaction.RollbackToSavepoint(savepoint);
-      transaction.ReleaseSavepoint(savepoint);
-      if (is_match) return true;
-    }
-    return false;
+  // The main job of a ledger: one descent, and no snapshot. A statement with one key takes effect when it has the lock.
+  // With more keys it would act on a different state for each. REPEATABLE READ must see the row at its snapshot.
+  if (prefix_count_ == 1 && IsByPrimaryKey() && plan_.path.IsPointLookup() &&
+      context_.isolation == engine::Isolation::kReadCommitted) {
+    if (next_prefix_ == prefix_count_) return false;
+    const size_t savepoint = transaction.CreateSavepoint();
+    key_ = prefixes_[next_prefix_++];
+    const bool is_match =
+        transaction.LockAndGetIfPresent(plan_.path.index->tree, key_, locked_row_buffer_) && RecheckLockedRow();
+    // As in PostgreSQL, a key without a matching row does not stay locked.
+    if (!is_match) transaction.RollbackToSavepoint(savepoint);
+    transaction.ReleaseSavepoint(savepoint);
+    return is_match;
   }
 
   while (ReadRow()) {
-    if (!transaction.LockAndGet(plan_.table.primary_key.tree, key_, locked_row_buffer_)) continue;
+    if (!transaction.LockAndGetSameEntry(plan_.table.primary_key.tree, key_, locked_row_buffer_)) continue;
     if (locked_row_buffer_ == stored_value_) return true;
     RecordProbe("sql.recheck_after_lock");
     plan_.codec.DecodeStoredValue(locked_row_buffer_, row_);
@@ -222,7 +222,8 @@ bool TableScanner::ReadLockedRow() {
 
 bool TableScanner::LockRow(std::string_view key) {
   key_ = key;
-  return context_.transaction.LockAndGet(plan_.table.primary_key.tree, key, locked_row_buffer_) && RecheckLockedRow();
+  return context_.transaction.LockAndGetSameEntry(plan_.table.primary_key.tree, key, locked_row_buffer_) &&
+         RecheckLockedRow();
 }
 
 bool TableScanner::RecheckLockedRow() {

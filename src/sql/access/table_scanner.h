@@ -65,7 +65,8 @@ class TableScanner {
   }
   // Moves to the next such row whose latest version, once locked, still satisfies the filter.
   bool ReadLockedRow();
-  // Locks the row with `key` and moves to its latest version. Returns false if it is gone or fails the filter.
+  // Locks the row that this execution has read with `key`, and moves to its latest version. Returns false if it is gone
+  // or fails the filter.
   bool LockRow(std::string_view key);
 
   // Valid until the scanner moves.

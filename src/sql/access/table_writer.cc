@@ -132,7 +132,7 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
   if (key_ == key) {
     context_.transaction.Put(table_.primary_key.tree, key, stored_value_);
   } else {
-    context_.transaction.Erase(table_.primary_key.tree, key);
+    context_.transaction.EraseForKeyChange(table_.primary_key.tree, key);
     InsertUniqueKey(table_.primary_key, key_, stored_value_, row);
   }
   for (const auto& [index, old_entry] : changed_indexes_) {
@@ -153,15 +153,8 @@ void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
 
 void TableWriter::InsertUniqueKey(const Index& index, std::string_view key, std::string_view value,
                                   std::span<const Value> row) {
-  engine::Transaction& transaction = context_.transaction;
-  // If the key was erased after the snapshot, the new entry would hide the old row in this tree but not in the table's
-  // other trees, and later reads would mix the two rows.
-  const bool is_in_snapshot = context_.isolation == engine::Isolation::kRepeatableRead && !table_.indexes.empty() &&
-                              transaction.Get(index.tree, key, discarded_value_);
-  if (!transaction.Insert(index.tree, key, value))
+  if (!context_.transaction.Insert(index.tree, key, value)) {
     throw MakeUniqueViolation(table_, index, row, context_.GetTimeZone());
-  if (is_in_snapshot) {
-    throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent delete");
   }
 }
 
@@ -175,12 +168,8 @@ void TableWriter::InsertEntry(const Index& index, std::span<const Value> row) {
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
   // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
-  if (entry.CanConflict() && context_.isolation == engine::Isolation::kRepeatableRead) {
-    // The row has passed the check against the snapshot. Its entry would fail it if the index is newer.
-    context_.transaction.LockKey(index.tree, entry.key);
-  } else if (entry.CanConflict()) {
-    context_.transaction.LockAndGet(index.tree, entry.key, discarded_value_);
-  }
+  // The row has passed the check against the snapshot. Its entry would fail it if the index is newer.
+  if (entry.CanConflict()) context_.transaction.LockAndGetLatest(index.tree, entry.key, discarded_value_);
   context_.transaction.Erase(index.tree, entry.key);
 }
 

@@ -88,7 +88,7 @@ class InsertPlan final : public WritePlan {
       for (const auto& [column, expression] : defaults_) new_row_[column] = EvaluateExpression(expression, {}, context);
       writer_.ValidateRow(new_row_);
 
-      if (arbiters_.empty() || !(updates_on_conflict_ ? LockConflictingRow() : HasConflict())) {
+      if (arbiters_.empty() || !(updates_on_conflict_ ? LockConflictingRow(*arbiters_.front()) : HasConflict())) {
         writer_.InsertRow(new_row_);
         OnRowWritten(new_row_);
       } else if (written_keys && written_keys->HasKey(existing_key_)) {
@@ -100,47 +100,52 @@ class InsertPlan final : public WritePlan {
     }
   }
 
-  // Locks the new row's key in `index`, so that the answer holds. On a conflict, reads the entry into `entry_value_`.
-  bool LockArbiterKey(const Index& index) {
-    return EncodeIndexColumns(*table, index, new_row_, arbiter_key_) &&
-           GetContext().transaction.LockAndGet(index.tree, arbiter_key_, entry_value_);
-  }
-
   // For DO NOTHING, which keeps no lock on a row that it skips.
   bool HasConflict() {
     engine::Transaction& transaction = GetContext().transaction;
     const size_t savepoint = transaction.CreateSavepoint();
     const bool has_conflict =
-        std::ranges::any_of(arbiters_, [this](const Index* index) { return LockArbiterKey(*index); });
+        std::ranges::any_of(arbiters_, [this](const Index* index) { return LockConflictingRow(*index); });
     if (has_conflict) transaction.RollbackToSavepoint(savepoint);
     transaction.ReleaseSavepoint(savepoint);
     return has_conflict;
   }
 
-  // On a conflict, reads the row into `existing_key_` and `entry_value_`.
-  bool LockConflictingRow() {
+  // Locks the new row's key in `index`, so that the answer holds. On a conflict, also locks the existing row and reads
+  // it into `existing_key_` and `existing_value_`. Under REPEATABLE READ, the snapshot must show that version.
+  bool LockConflictingRow(const Index& index) {
     engine::Transaction& transaction = GetContext().transaction;
-    const Index& index = *arbiters_.front();
     const engine::TreeId row_tree = table->primary_key.tree;
+    if (!EncodeIndexColumns(*table, index, new_row_, arbiter_key_)) return false;
     if (index.tree == row_tree) {
-      const bool has_conflict = LockArbiterKey(index);
       existing_key_ = arbiter_key_;
-      return has_conflict;
+      return transaction.LockAndGet(row_tree, existing_key_, existing_value_);
     }
-    // UPDATE and DELETE lock a row before its index entries. The same order here avoids deadlocks with them.
-    if (EncodeIndexColumns(*table, index, new_row_, arbiter_key_) &&
-        transaction.Get(index.tree, arbiter_key_, existing_key_)) {
-      transaction.LockAndGet(row_tree, existing_key_, entry_value_);
-    }
-    if (!LockArbiterKey(index)) return false;
-    existing_key_ = entry_value_;
-    if (transaction.LockAndGet(row_tree, existing_key_, entry_value_)) return true;
+    if (!LockEntryAndItsRow(index)) return false;
+    if (transaction.LockAndGet(row_tree, existing_key_, existing_value_)) return true;
     throw Error(sql_state::kDataCorrupted, R"(index "{}" has an entry for a row that is not in table "{}")", index.name,
                 table->name);
   }
 
+  // Locks `arbiter_key_` in a secondary index. If it is present, also locks its row, whose key is then `existing_key_`.
+  bool LockEntryAndItsRow(const Index& index) {
+    engine::Transaction& transaction = GetContext().transaction;
+    const size_t savepoint = transaction.CreateSavepoint();
+    bool is_present = false;
+    while (!is_present && transaction.LockAndGetLatest(index.tree, arbiter_key_, existing_key_)) {
+      // UPDATE and DELETE lock a row before its index entries. The same order here avoids deadlocks with them.
+      transaction.RollbackToSavepoint(savepoint);
+      transaction.LockAndGetLatest(table->primary_key.tree, existing_key_, existing_value_);
+      is_present =
+          transaction.LockAndGetLatest(index.tree, arbiter_key_, entry_value_) && entry_value_ == existing_key_;
+      if (!is_present) transaction.RollbackToSavepoint(savepoint);
+    }
+    transaction.ReleaseSavepoint(savepoint);
+    return is_present;
+  }
+
   bool UpdateExistingRow() {
-    codec_.DecodeRow(existing_key_, entry_value_, existing_and_new_row_);
+    codec_.DecodeRow(existing_key_, existing_value_, existing_and_new_row_);
     if (!IsSatisfied(update_condition_, existing_and_new_row_, GetContext())) return false;
     writer_.UpdateRow(existing_key_, existing_and_new_row_);
     OnRowWritten(existing_and_new_row_);
@@ -160,6 +165,7 @@ class InsertPlan final : public WritePlan {
   std::span<Value> new_row_;
   std::string arbiter_key_;
   std::string existing_key_;
+  std::string existing_value_;
   std::string entry_value_;
 };
 

@@ -141,6 +141,33 @@ TEST_F(TransactionTest, RepeatableReadConflictsAreExactlyPerRow) {
   });
 }
 
+TEST_F(TransactionTest, AnOverflowOfErasuresFailsOnlyStatementsOnTheSameTree) {
+  RunTest([&] {
+    constexpr uint64_t kBatchRowCount = 5000;
+    TreeId other_tree = 0;
+    writer->Run([&](Transaction& transaction) { other_tree = transaction.CreateTree(); });
+    const auto put_rows = [&](Transaction& transaction) {
+      for (const TreeId target : {tree, other_tree}) transaction.Put(target, "updated", "");
+    };
+    writer->Run(put_rows);
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, "erased", ""); });
+    const auto session = writer->Begin();
+    EXPECT_EQ(CountEntries(*session, tree), 2);
+
+    writer->Run([&](Transaction& transaction) { transaction.Erase(tree, "erased"); });
+    for (int batch = 0; batch < 5; ++batch) {
+      const uint64_t begin = batch * kBatchRowCount;
+      writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, begin, begin + kBatchRowCount, ""); });
+      writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, begin, begin + kBatchRowCount); });
+    }
+    writer->Run(put_rows);
+    std::string value;
+    EXPECT_TRUE(session->LockAndGetSameEntry(other_tree, "updated", value));
+    EXPECT_FALSE(session->LockAndGetSameEntry(tree, "erased", value));
+    EXPECT_EQ(GetSqlState([&] { session->LockAndGetSameEntry(tree, "updated", value); }), "40001");
+  });
+}
+
 class StampWraparoundTest : public SimulatedEngineTest {
  protected:
   static constexpr size_t kStampCount = size_t{1} << 16;
