@@ -16,11 +16,11 @@ foreach(layer IN LISTS HEXAD_LAYERS)
 endforeach()
 
 include(cmake/install.cmake)
+add_subdirectory(bench)
 
 if(HEXAD_BUILD_TESTS)
   enable_testing()
   add_library(hexad::volume ALIAS hexad_volume)
-  add_subdirectory(bench)
   add_subdirectory(examples/page_store)
   add_subdirectory(tests/simulation)
   # The integration tests cover cli/.

@@ -1,89 +1,88 @@
 #include "fuzz/fuzzer.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
+#include <filesystem>
+#include <fstream>
 
 #include "absl/strings/escaping.h"
-#include "simulation/random.h"
+#include "absl/strings/str_split.h"
+
+// libFuzzer's entry point for a program with its own main(). Null if libFuzzer is not linked.
+extern "C" [[gnu::weak]] int LLVMFuzzerRunDriver(int* argument_count, char*** arguments,
+                                                 int (*callback)(const uint8_t* data, size_t size));
 
 namespace hexad::fuzz {
 namespace {
 
-constexpr size_t kMaxCorpusSize = 256;
-constexpr size_t kMaxInputBytes = 4096;
+// libFuzzer's callback has no context parameter.
+struct {
+  const Target* target = nullptr;
+  std::filesystem::path sample_directory;
+  size_t sample_count = 0;
+  size_t accepted_count = 0;
+  size_t rejected_count = 0;
+} fuzzer_state;
 
-uint64_t ReadEnvironmentInteger(const char* name) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? 1 : std::stoull(text);
+int RunInput(const uint8_t* data, size_t size) {
+  const bool is_accepted = (*fuzzer_state.target)({reinterpret_cast<const char*>(data), size});
+  ++(is_accepted ? fuzzer_state.accepted_count : fuzzer_state.rejected_count);
+  if (!testing::Test::HasFailure()) return 0;
+  std::fflush(stdout);
+  std::abort();
 }
 
-void Mutate(std::string& input, const std::vector<std::string>& corpus, simulation::Random& random) {
-  const size_t offset = random.DrawIndex(input.size() + 1);
-  const size_t size = 1 + random.DrawIndex(random.DrawBoolean(0.8) ? 4 : 64);
-  const char byte = random.DrawBoolean() ? static_cast<char>(random.DrawBits())
-                                         : random.DrawChoice({'\0', '\1', '\x7f', '\x80', '\xff', '0', '9', '-', '\\'});
-  const std::string& donor = random.DrawElement(corpus);
-  switch (random.DrawIndex(8)) {
-    case 0:
-      input.erase(offset, size);
-      break;
-    case 1:
-      input.insert(offset, size, byte);
-      break;
-    case 2:
-      input.insert(offset, donor, random.DrawIndex(donor.size() + 1), size);
-      break;
-    case 3:
-      input.resize(offset);
-      break;
-    case 4:
-      input.replace(offset, size, size, byte);
-      break;
-    case 5:
-      if (offset < input.size()) input[offset] = static_cast<char>(input[offset] + random.DrawInteger(-4, 4));
-      break;
-    default:
-      input.replace(offset, 1, 1, byte);
+// Runs when libFuzzer calls exit(). It skips the destructors, because the test's frames are still on the stack.
+void FinishRun() {
+  std::filesystem::remove_all(fuzzer_state.sample_directory);
+  fmt::print(stderr, "accepted {} inputs and rejected {}\n", fuzzer_state.accepted_count, fuzzer_state.rejected_count);
+  const bool has_both_outcomes =
+      fuzzer_state.accepted_count > fuzzer_state.sample_count && fuzzer_state.rejected_count > 0;
+  std::_Exit(has_both_outcomes ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+std::filesystem::path WriteSamples(const std::vector<std::string>& samples) {
+  std::filesystem::path directory = std::filesystem::temp_directory_path() / fmt::format("hexad-fuzz-{}", getpid());
+  std::filesystem::create_directory(directory);
+  for (size_t index = 0; index < samples.size(); ++index) {
+    std::ofstream(directory / std::to_string(index), std::ios::binary) << samples[index];
   }
-}
-
-bool CallTarget(const Target& target, const std::string& input) {
-  const std::vector<char> block(input.begin(), input.end());
-  const bool is_accepted = target({block.data(), block.size()});
-  EXPECT_FALSE(testing::Test::HasFailure()) << "seed " << GetSeed() << ", input \"" << absl::CHexEscape(input) << '"';
-  return is_accepted;
+  return directory;
 }
 
 }  // namespace
 
-uint64_t GetSeed() { return ReadEnvironmentInteger("HEXAD_FUZZ_SEED"); }
+uint64_t GetSeed() {
+  const char* text = std::getenv("HEXAD_FUZZ_SEED");
+  return text == nullptr ? 1 : std::stoull(text);
+}
 
-void RunFuzzer(std::vector<std::string> samples, size_t iteration_count, const Target& target) {
-  for (const std::string& sample : samples) ASSERT_TRUE(CallTarget(target, sample)) << absl::CHexEscape(sample);
-  const size_t sample_count = samples.size();
-  std::vector<std::string> corpus = std::move(samples);
-  simulation::Random random(GetSeed());
-  iteration_count *= ReadEnvironmentInteger("HEXAD_FUZZ_SCALE");
-  size_t accepted_count = 0;
-  for (size_t iteration = 0; iteration < iteration_count; ++iteration) {
-    std::string input = corpus[random.DrawIndex(random.DrawBoolean() ? sample_count : corpus.size())];
-    do {
-      Mutate(input, corpus, random);
-    } while (random.DrawBoolean(0.4));
-    const bool is_accepted = CallTarget(target, input);
-    if (testing::Test::HasFailure()) return;
-    if (!is_accepted) continue;
-    ++accepted_count;
-    if (input.size() > kMaxInputBytes) continue;
-    if (corpus.size() < kMaxCorpusSize) {
-      corpus.push_back(std::move(input));
-    } else {
-      corpus[sample_count + random.DrawIndex(kMaxCorpusSize - sample_count)] = std::move(input);
-    }
+void RunFuzzer(const std::vector<std::string>& samples, size_t run_count, const Target& target) {
+  for (const std::string& sample : samples) ASSERT_TRUE(target(sample)) << absl::CHexEscape(sample);
+  if (LLVMFuzzerRunDriver == nullptr || testing::Test::HasFailure()) return;
+  fuzzer_state = {.target = &target, .sample_directory = WriteSamples(samples), .sample_count = samples.size()};
+
+  // A target may keep state between inputs, which libFuzzer's leak check would report.
+  std::vector<std::string> arguments = {"fuzz_test",       fmt::format("-seed={}", GetSeed()),
+                                        "-max_len=4096",   fmt::format("-runs={}", run_count),
+                                        "-detect_leaks=0", "-reload=0"};
+  if (const char* text = std::getenv("HEXAD_FUZZ_ARGUMENTS")) {
+    for (const absl::string_view word : absl::StrSplit(text, ' ', absl::SkipEmpty())) arguments.emplace_back(word);
   }
-  EXPECT_GT(accepted_count, 0);
-  EXPECT_LT(accepted_count, iteration_count);
+  // Last, since libFuzzer saves new inputs in the first directory.
+  arguments.push_back(fuzzer_state.sample_directory);
+
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size());
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  int argument_count = static_cast<int>(pointers.size());
+  char** argument_array = pointers.data();
+  std::atexit(FinishRun);
+  FAIL() << "libFuzzer returned " << LLVMFuzzerRunDriver(&argument_count, &argument_array, RunInput);
 }
 
 }  // namespace hexad::fuzz

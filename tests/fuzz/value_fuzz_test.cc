@@ -158,12 +158,14 @@ TEST(CopyFuzzTest, ReadsText) {
   FuzzCopyReader({}, {"1\t\\N\ta\\tb\\\\\\x41\\101\n2\t\t\\\n\n\\.\n", "\xef\xbb\xbf-\r\n-\r\n"});
 }
 
-TEST(CopyFuzzTest, ReadsCsv) {
-  for (const char escape : {'"', '\\'}) {
-    FuzzCopyReader({.is_csv = true, .delimiter = ',', .escape = escape, .null_text = ""},
-                   {"1,,\"\",\"a\"\"b,\n\\\\\"\r\n2,x\r\n\\.\r\n", "a\rb\r"});
-  }
+void FuzzCsvReader(char escape) {
+  FuzzCopyReader({.is_csv = true, .delimiter = ',', .escape = escape, .null_text = ""},
+                 {"1,,\"\",\"a\"\"b,\n\\\\\"\r\n2,x\r\n\\.\r\n", "a\rb\r"});
 }
+
+TEST(CopyFuzzTest, ReadsCsv) { FuzzCsvReader('"'); }
+
+TEST(CopyFuzzTest, ReadsCsvWithBackslashEscape) { FuzzCsvReader('\\'); }
 
 }  // namespace
 }  // namespace hexad::sql

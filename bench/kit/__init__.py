@@ -1,0 +1,1 @@
+"""Runs Hexad, the floor and the PostgreSQL peer on separate machines. See bench/README.md."""

@@ -1,0 +1,101 @@
+"""Runs Hexad, the floor and the PostgreSQL peer on separate machines. It opens no remote shell."""
+
+import argparse
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from .bundle import create_bundle
+from .host import FLOOR, POSTGRES, HostRunner, raise_descriptor_limit
+from .layout import LAYOUT_FILE, KitError, Layout, load_layout, parse_hosts
+from .measurement import RunOptions, format_summary, measure_scenario
+from .scenarios import SCENARIOS
+
+PARENT_DIRECTORY = Path(__file__).resolve().parents[1]
+BUILD_DIRECTORY = PARENT_DIRECTORY.parent / "build/release"
+
+
+def parse_build(text: str) -> tuple[str, Path]:
+    match = re.fullmatch(r"(\w[\w-]*)=(.+)", text)
+    if not match or match[1] in (FLOOR, POSTGRES):
+        raise argparse.ArgumentTypeError(f"expected NAME=PATH, with a name other than {FLOOR} and {POSTGRES}")
+    return match[1], Path(match[2]).resolve()
+
+
+def run_bundle_command() -> None:
+    parser = argparse.ArgumentParser("scripts/bundle", description="Builds a bundle for separate machines.")
+    parser.add_argument("hosts", type=Path, help="a file with lines of ADDRESS SITE ROLE [NODE_COUNT]")
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--build", type=parse_build, action="append", metavar="NAME=PATH",
+                        help="a hexad program, which gets its own cluster (default: hexad=build/release/hexad)")
+    parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="as for `hexad local up`")
+    parser.add_argument("--base-port", type=int, default=7000)
+    arguments = parser.parse_args()
+    programs = dict(arguments.build or [("hexad", BUILD_DIRECTORY / "hexad")])
+    layout = Layout(parse_hosts(arguments.hosts), list(programs), arguments.base_port)
+    create_bundle(arguments.output_directory, layout, programs, BUILD_DIRECTORY / "ledger_roofline", arguments.set)
+    print(f"Copy {arguments.output_directory} to each host, and run `run start ADDRESS DIRECTORY` in it.")
+
+
+def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser("run", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    start = commands.add_parser("start", help="start those of this host's processes that are not running")
+    stop = commands.add_parser("stop", help="stop this host's processes")
+    measure = commands.add_parser("measure", help="run a scenario on each system in turn")
+    for command in (start, stop):
+        command.add_argument("address", help="this host, as the hosts file names it")
+        command.add_argument("directory", type=Path, help="for the data and the logs")
+    for command in (start, stop, measure):
+        command.add_argument("--system", action="append", choices=[*layout.build_names, FLOOR, POSTGRES],
+                             help=f"may be repeated (default: all but {POSTGRES})")
+    start.add_argument("--after-power-loss", action="store_true",
+                       help="first remove what a reboot would, for a power loss that was only simulated")
+    start.add_argument("--floor-file-mib", type=int, default=2048, help="the size of a floor node's page file")
+    stop.add_argument("--erase", action="store_true", help="kill the processes and delete their data")
+    measure.add_argument("scenario", choices=SCENARIOS,
+                         help="; ".join(f"{name}: {scenario.description}" for name, scenario in SCENARIOS.items()))
+    measure.add_argument("--duration", type=int, default=10, help="seconds of each run, at least 2")
+    measure.add_argument("--repeats", type=int, default=3)
+    measure.add_argument("--rate", type=int, default=0, help="offered row changes/s (default: a closed loop)")
+    measure.add_argument("--accounts", type=int, default=1_000_000)
+    measure.add_argument("--skip-load", action="store_true", help="keep the tables of the previous measurement")
+    measure.add_argument("--replica-reads", action="store_true", help="10,000 point reads/s on each replica")
+    measure.add_argument("--postgres-connections", type=int, help="the peer's client count")
+    measure.add_argument("--output", type=Path, help="a JSON file for all figures of every run")
+    return parser
+
+
+def run_host_command(bundle: Path) -> None:
+    layout = load_layout(bundle)
+    arguments = create_host_parser(layout).parse_args()
+    systems = arguments.system or [*layout.build_names, FLOOR]
+    if arguments.command == "measure":
+        if arguments.duration < 2 or arguments.repeats < 1:
+            raise KitError("--duration must be at least 2, and --repeats at least 1")
+        raise_descriptor_limit()
+        options = RunOptions(arguments.duration, arguments.rate, arguments.accounts, arguments.replica_reads,
+                             arguments.postgres_connections)
+        results = measure_scenario(bundle, layout, systems, SCENARIOS[arguments.scenario], options, arguments.repeats,
+                                   should_load=not arguments.skip_load)
+        if arguments.output:
+            arguments.output.write_text(json.dumps(results, indent=1) + "\n")
+        print(format_summary(results))
+        return
+    runner = HostRunner(bundle, layout, layout.get_host(arguments.address), arguments.directory)
+    for system in systems:
+        if arguments.command == "stop":
+            runner.stop_system(system, arguments.erase)
+            continue
+        if arguments.after_power_loss:
+            runner.remove_boot_directory(system)
+        runner.start_system(system, arguments.floor_file_mib)
+
+
+if __name__ == "__main__":
+    try:
+        run_host_command(PARENT_DIRECTORY) if (PARENT_DIRECTORY / LAYOUT_FILE).exists() else run_bundle_command()
+    except (KitError, OSError, UnicodeError, subprocess.CalledProcessError) as error:
+        sys.exit(f"error: {error}")

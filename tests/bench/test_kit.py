@@ -1,0 +1,86 @@
+"""The bundle for separate machines, with loopback addresses as its hosts. No test asserts a speed."""
+
+import json
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+import pytest
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+SETTINGS = ["volume.segment_size=64MiB", "server.cache_size=64MiB", "server.session_thread_count=2",
+            "server.network_thread_count=1", "server.max_spin_duration=0us", "storage.max_spin_duration=0us",
+            "storage.redo_memory=64MiB"]
+SYSTEMS = ["--system=hexad", "--system=floor", "--system=postgres"]
+
+
+def create_bundle(hosts_text, directory):
+    (directory / "hosts").write_text(hosts_text)
+    command = ["/usr/bin/python3", "-m", "kit", directory / "hosts", directory / "bundle"]
+    return subprocess.run(command + [f"--set={setting}" for setting in SETTINGS], capture_output=True, text=True,
+                          env=os.environ | {"PYTHONPATH": str(REPOSITORY / "bench")})
+
+
+@pytest.fixture
+def readable_directory():
+    """Unlike tmp_path, the peer's user can reach it."""
+    directory = Path(tempfile.mkdtemp(prefix="hexad-kit-"))
+    directory.chmod(0o755)
+    yield directory
+    shutil.rmtree(directory)
+
+
+def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory):
+    directory = readable_directory
+    subnet = f"127.{random.randrange(2, 255)}.{random.randrange(256)}"
+    placements = ["a writer", "b replica", *(f"{site} Storage" for site in "abcabc")]
+    hosts = {f"{subnet}.{index}": placement for index, placement in enumerate(placements, 1)}
+    hosts_text = "\ufeff# Saved on Windows\r\n" + "".join(f"{address} {text}\r\n" for address, text in hosts.items())
+    assert (result := create_bundle(hosts_text, directory)).returncode == 0, result.stderr
+
+    def run_kit(*arguments):
+        result = subprocess.run([directory / "bundle/run", *arguments], capture_output=True, text=True)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    def run_on_all_hosts(command, *arguments):
+        with ThreadPoolExecutor(len(hosts)) as executor:
+            list(executor.map(lambda address: run_kit(command, address, directory / address, *arguments), hosts))
+
+    def measure(*arguments):
+        run_kit("measure", "lone", "--duration=2", "--repeats=1", "--accounts=1000",
+                f"--output={directory}/results.json", *arguments)
+        return {label: run for label, (run,) in json.loads((directory / "results.json").read_text()).items()}
+
+    try:
+        run_on_all_hosts("start", "--floor-file-mib=32", *SYSTEMS)
+        results = measure("--replica-reads", *SYSTEMS)
+        assert list(results) == ["hexad", "floor, direct", "postgres"]
+        assert all(run["row_changes_per_s"] > 0 for run in results.values())
+        assert results["hexad"]["verified"] and results["postgres"]["verified"]
+        assert results["hexad"]["reads"]["acknowledged"] > 0 and "writer_cpu_us" in results["hexad"]
+
+        run_on_all_hosts("stop", *SYSTEMS)
+        run_on_all_hosts("start", "--system=hexad", "--after-power-loss")
+        assert measure("--system=hexad", "--skip-load")["hexad"]["verified"]
+    finally:
+        run_on_all_hosts("stop", "--erase", *SYSTEMS)
+    for process in psutil.process_iter(["cmdline"]):
+        assert str(directory) not in " ".join(process.info["cmdline"] or [])
+
+
+@pytest.mark.parametrize("hosts_text, expected_message", [
+    ("h1 a writer\nh2 a disk\n", "hosts:2: expected ADDRESS SITE"),
+    ("h1 a writer\nH1 a storage\n", "hosts:2: host h1 is listed twice"),
+    ("h1 a writer 2\n", "hosts:1: NODE_COUNT of a writer host"),
+    ("h1 a writer\nh2 a storage\n", "at least 6 storage hosts in 3 sites"),
+])
+def test_bad_hosts_file_is_refused(tmp_path, hosts_text, expected_message):
+    result = create_bundle(hosts_text, tmp_path)
+    assert result.returncode == 1 and expected_message in result.stderr
+    assert not (tmp_path / "bundle").exists()
