@@ -69,7 +69,8 @@ void RunFuzzer(const std::vector<std::string>& samples, size_t run_count, const 
   // A target may keep state between inputs, which libFuzzer's leak check would report.
   std::vector<std::string> arguments = {"fuzz_test",       fmt::format("-seed={}", GetSeed()),
                                         "-max_len=4096",   fmt::format("-runs={}", run_count),
-                                        "-detect_leaks=0", "-reload=0"};
+                                        "-detect_leaks=0", "-reload=0",
+                                        "-print_funcs=0"};
   if (const char* text = std::getenv("HEXAD_FUZZ_ARGUMENTS")) {
     for (const absl::string_view word : absl::StrSplit(text, ' ', absl::SkipEmpty())) arguments.emplace_back(word);
   }
