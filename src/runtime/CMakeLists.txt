@@ -11,6 +11,7 @@ hexad_add_library(runtime
     fiber_context.cc
     fiber_stack.cc
     http.cc
+    huge_pages.cc
     metrics.cc
     synchronization.cc
     system_environment.cc

@@ -1,18 +1,15 @@
 #include "storage/copy/redo_block_pool.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <iterator>
-#include <new>
 #include <utility>
 
 #include "runtime/fiber.h"
+#include "runtime/huge_pages.h"
 
 namespace hexad::storage {
 namespace {
 
-constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kSmallPageBytes = 4096;
 constexpr size_t kBlocksPerHugePage = kHugePageBytes / RedoBlockPool::kBlockBytes;
 constexpr size_t kReservePeriodCount = 4;
@@ -22,31 +19,15 @@ constexpr size_t kIdlePeriodCount = 50;
 constexpr size_t kWindowPeriodCount = 1200;
 constexpr size_t kMaxReleasedPagesPerPeriod = 8;
 
-// The allocator would keep freed memory resident, so the deleter returns it to the kernel first. Like every madvise
-// here, that is only a hint, so its result does not matter.
-std::shared_ptr<char[]> AllocatePages(size_t bytes, size_t page_bytes) {
-  const std::align_val_t alignment{page_bytes};
-  return {static_cast<char*>(operator new(bytes, alignment)), [bytes, alignment](char* memory) {
-            madvise(memory, bytes, MADV_DONTNEED);
-            operator delete(memory, alignment);
-          }};
-}
-
-std::shared_ptr<char[]> AllocateHugePage() {
-  std::shared_ptr<char[]> page = AllocatePages(kHugePageBytes, kHugePageBytes);
-  madvise(page.get(), kHugePageBytes, MADV_HUGEPAGE);
-  return page;
-}
-
 }  // namespace
 
 std::shared_ptr<char[]> RedoBlockPool::AllocateBlock(bool is_first_block) {
   if (is_first_block && (reserve_count_ == 0 || free_blocks_.empty())) {
-    return AllocatePages(kBlockBytes, kSmallPageBytes);
+    return MapMemory(kBlockBytes);
   }
   // An index's first block is no sign of a sustained load.
   if (!is_first_block) ++allocated_count_;
-  if (free_blocks_.empty()) AddBlocks(AllocateHugePage());
+  if (free_blocks_.empty()) AddBlocks(MapMemory(kHugePageBytes));
   const auto entry = free_blocks_.extract(free_blocks_.begin());
   return {entry.mapped().get(),
           [this, number = entry.key(), block = entry.mapped()](char*) { free_blocks_.emplace(number, block); }};
@@ -72,7 +53,7 @@ void RedoBlockPool::AdjustReserve(EventLoop& background_loop, size_t max_reserve
     while (free_blocks_.size() < reserve_count_) {
       std::shared_ptr<char[]> page;
       RunOnLoop(background_loop, [&page] {
-        page = AllocateHugePage();
+        page = MapMemory(kHugePageBytes);
         for (size_t offset = 0; offset < kHugePageBytes; offset += kSmallPageBytes) page.get()[offset] = 0;
       });
       AddBlocks(page);
