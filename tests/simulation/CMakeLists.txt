@@ -8,6 +8,7 @@ target_link_libraries(hexad_simulation PUBLIC hexad_runtime)
 hexad_add_test(simulator_test SOURCES simulator_test.cc LIBRARIES hexad_simulation)
 
 add_subdirectory(cluster)
+add_subdirectory(model)
 
 # mutations/check_mutations.sh is too slow for every run, but its patches must keep up with the source.
 file(GLOB mutation_patches CONFIGURE_DEPENDS mutations/*.patch)
