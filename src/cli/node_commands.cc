@@ -25,7 +25,6 @@ struct NodeOptions {
   std::optional<uint16_t> metrics_port;
   std::string directory;
   bool cancel_drain = false;
-  bool accept_risk = false;
   uint32_t segment = 0;
 };
 
@@ -130,24 +129,6 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
   RemoveNode(extended_cluster, client, old_node);
 }
 
-void VouchForNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node, bool accept_risk) {
-  if (!accept_risk) {
-    throw CommandError(
-        "vouching declares that the disk of {} has lost no synced write. If it was restored from a snapshot, or "
-        "ignored fsync, acknowledged commits may be lost permanently. To proceed, add --accept-risk-of-data-loss",
-        node.name);
-  }
-  ThrowIfError(client.GetStore().VouchForDisk(node.name, GetTime() + kRequestTimeout), "vouch for " + node.name);
-  if (!cluster.GetConfig().is_local) {
-    fmt::print("Now restart {}. Its copies then count in read quorums.\n", node.name);
-    return;
-  }
-  const LocalCluster local_cluster(cluster);
-  local_cluster.StopProcesses({&node});
-  local_cluster.StartProcesses({&node});
-  fmt::print("Restarted {}. Its copies now count in read quorums.\n", node.name);
-}
-
 uint64_t RequestCopyReplacement(ClusterClient& client, const pb::ReplaceCopyRequest& request) {
   absl::Status error = absl::UnavailableError("no controller is active");
   for (const TimePoint deadline = GetTime() + kRequestTimeout; GetTime() < deadline; Sleep(kPollPeriod)) {
@@ -204,11 +185,7 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
   CLI::App& replace = AddClientCommand(
       group, "replace", "Add a node, then drain and remove an old one",
       [=](const ClusterDirectory& cluster, ClusterClient& client) { ReplaceNode(cluster, client, *options); });
-  CLI::App& vouch = AddClientCommand(group, "vouch", "Declare that a restarted node's disk was not rolled back",
-                                     [=](const ClusterDirectory& cluster, ClusterClient& client) {
-                                       VouchForNode(cluster, client, get_node(cluster), options->accept_risk);
-                                     });
-  for (CLI::App* command : {&add, &drain, &remove, &replace, &vouch}) {
+  for (CLI::App* command : {&add, &drain, &remove, &replace}) {
     command->add_option("NAME", options->name, "The storage node")->required();
   }
   add.add_option("--site", options->site, "The new node's site")->required();
@@ -216,7 +193,6 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
   drain.add_flag("--cancel", options->cancel_drain, "Let the node receive copies again");
   replace.add_option("NEW_NAME", options->new_name, "The node that replaces it, in the same site")->required();
   AddAddressOptions(replace, *options);
-  vouch.add_flag("--accept-risk-of-data-loss", options->accept_risk, "Required");
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ const char* GetLivenessName(Liveness liveness) {
 }
 
 const char* GetHealthName(CopyHealth health) {
-  constexpr std::array kNames = {"lost", "failed", "unreachable", "filling", "unmerged", "ready"};
+  constexpr std::array kNames = {"lost", "failed", "unreachable", "filling", "unverified", "ready"};
   return kNames.at(static_cast<size_t>(health));
 }
 

@@ -71,10 +71,10 @@ std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, 
   const MemberSet installed = health.SelectMembers(health.GetCurrentMembers(), [&](const Member& member) {
     return member.status->membership_epoch() >= segment.membership.epoch();
   });
-  const MemberSet witnesses = installed & health.GetReadyMembers() & segment.voters;
-  // Every read quorum gives a valid target. Keeping the lowest means that a target whose only holder has died is
-  // replaced, and that the target does not recede under load.
-  if (const std::optional<Lsn> lsn = health.FindReadQuorumLsn(witnesses)) {
+  const MemberSet witnesses = installed & segment.voters;
+  // Every trusted read quorum gives a valid target. Keeping the lowest means that a target whose only holder has died
+  // is replaced, and that the target does not recede under load.
+  if (const std::optional<Lsn> lsn = health.FindTrustedReadQuorumLsn(witnesses)) {
     progress.target_lsn = std::min(*lsn, progress.target_lsn.value_or(*lsn));
   }
 
@@ -129,7 +129,7 @@ pb::Membership ApplyEdit(const Segment& segment, const MembershipEdit& edit) {
 bool CanFinishJoint(const ClusterState& state, const pb::Membership& joint) {
   const Segment segment(joint, TimePoint());
   const SegmentHealth health(state, segment);
-  return segment.rule.IsReadQuorum(health.GetReadyMembers()) && CanReachNextQuorum(segment, health);
+  return segment.rule.IsTrustedReadQuorum(health.GetReadReplies()) && CanReachNextQuorum(segment, health);
 }
 
 MemberSet SelectCaughtUp(Segment& segment, const SegmentHealth& health, const RepairOptions& options, TimePoint now) {

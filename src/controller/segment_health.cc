@@ -31,6 +31,7 @@ SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment) 
   }
   live_ = SelectMembers(GetAllMembers(), [](const Member& member) { return member.health >= CopyHealth::kUnverified; });
   ready_ = SelectMembers(live_, [](const Member& member) { return member.health == CopyHealth::kReady; });
+  lost_ = SelectMembers(GetAllMembers(), [](const Member& member) { return member.health <= CopyHealth::kFailed; });
   current_ =
       SelectMembers(live_, [&](const Member& member) { return member.node->status.epoch() == state.GetVolumeEpoch(); });
 }
@@ -43,7 +44,20 @@ int SegmentHealth::CountLiveCopies() const {
   return CountMembers(live_ & segment_.voters & segment_.rule.GetFullCopies());
 }
 
+ReadReplies SegmentHealth::GetReadReplies(MemberSet members) const {
+  return {.verified = members & ready_, .unverified = members & live_ & ~ready_, .lost = lost_};
+}
+
 std::optional<Lsn> SegmentHealth::FindReadQuorumLsn(MemberSet members) const {
+  return FindLowestLsn(members, [this](MemberSet quorum) { return segment_.rule.IsReadQuorum(quorum); });
+}
+
+std::optional<Lsn> SegmentHealth::FindTrustedReadQuorumLsn(MemberSet members) const {
+  return FindLowestLsn(members,
+                       [this](MemberSet quorum) { return segment_.rule.IsTrustedReadQuorum(GetReadReplies(quorum)); });
+}
+
+std::optional<Lsn> SegmentHealth::FindLowestLsn(MemberSet members, absl::FunctionRef<bool(MemberSet)> is_quorum) const {
   std::optional<Lsn> lowest;
   for (size_t index = 0; index < members_.size(); ++index) {
     if ((members & GetMemberBit(index)) == 0) {
@@ -51,8 +65,7 @@ std::optional<Lsn> SegmentHealth::FindReadQuorumLsn(MemberSet members) const {
     }
     const uint64_t scl = members_[index].status->scl();
     if ((!lowest || scl < lowest->GetValue()) &&
-        segment_.rule.IsReadQuorum(
-            SelectMembers(members, [&](const Member& member) { return member.status->scl() <= scl; }))) {
+        is_quorum(SelectMembers(members, [&](const Member& member) { return member.status->scl() <= scl; }))) {
       lowest = Lsn::FromValue(scl);
     }
   }

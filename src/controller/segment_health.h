@@ -20,7 +20,8 @@ enum class CopyHealth {
 
 constexpr int CountMembers(MemberSet members) { return std::popcount(members); }
 
-// A segment's copies, matched with their nodes' latest replies. Valid until the state next changes.
+// A segment's copies, matched with their nodes' latest replies. It belongs to the controller's loop, and is
+// valid until the state next changes.
 class SegmentHealth {
  public:
   struct Member {
@@ -51,7 +52,7 @@ class SegmentHealth {
   [[nodiscard]] MemberSet GetAllMembers() const { return segment_.rule.GetVoters() | segment_.learners; }
   // Reachable and complete, so they acknowledge writes.
   [[nodiscard]] MemberSet GetLiveMembers() const { return live_; }
-  // Live, and known not to be rolled back, so they count in a read quorum (I6).
+  // Live and verified (I6).
   [[nodiscard]] MemberSet GetReadyMembers() const { return ready_; }
   // Live, and in the current volume epoch, so no published cut voids their SCL.
   [[nodiscard]] MemberSet GetCurrentMembers() const { return current_; }
@@ -60,15 +61,25 @@ class SegmentHealth {
   // The live full voters; under a joint membership, of the old set.
   [[nodiscard]] int CountLiveCopies() const;
 
-  // The lowest LSN that is the highest SCL of some read quorum within `members`, which must be live. Every record
-  // that had a write quorum before they replied is at or below it.
+  // What those of `members` that are live contribute to a read quorum. Lost and failed copies count regardless.
+  [[nodiscard]] ReadReplies GetReadReplies(MemberSet members = ~MemberSet{0}) const;
+
+  // The lowest LSN that is the highest SCL of some read quorum within `members`, which must be live. An estimate of
+  // the PGCL, as some of them may be on old disks.
   [[nodiscard]] std::optional<Lsn> FindReadQuorumLsn(MemberSet members) const;
+  // The same for a trusted read quorum (I6). Every record that had a write quorum before they replied is at or below
+  // it.
+  [[nodiscard]] std::optional<Lsn> FindTrustedReadQuorumLsn(MemberSet members) const;
 
  private:
+  [[nodiscard]] std::optional<Lsn> FindLowestLsn(MemberSet members, absl::FunctionRef<bool(MemberSet)> is_quorum) const;
+
   const Segment& segment_;
   absl::InlinedVector<Member, 12> members_;
   MemberSet live_ = 0;
   MemberSet ready_ = 0;
+  // Or failed.
+  MemberSet lost_ = 0;
   MemberSet current_ = 0;
 };
 

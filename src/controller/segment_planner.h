@@ -19,7 +19,7 @@ struct PlanningContext {
 };
 
 // Plans the next step of one segment. It compares the membership with what it should be, and remembers nothing of
-// why an earlier step was taken, so any controller resumes any change.
+// why an earlier step was taken, so any controller resumes any change. It belongs to the controller's loop.
 class SegmentPlanner {
  public:
   SegmentPlanner(const PlanningContext& context, Segment& segment);

@@ -5,6 +5,7 @@ hexad_add_library(metadata
     etcd_gateway.cc
     history.cc
     node_records.cc
+    run_records.cc
   PROTOS records.proto
   LIBRARIES hexad_rpc)
 target_link_libraries(hexad_metadata PRIVATE nlohmann_json::nlohmann_json)

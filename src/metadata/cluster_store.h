@@ -48,6 +48,12 @@ struct NodeRegistration {
   pb::MetadataHistory history;
 };
 
+struct RegisteredRun {
+  // Both are 0 before the node's first run.
+  uint64_t run_id = 0;
+  Revision revision = 0;
+};
+
 struct ControllerView {
   pb::ControllerRecord controller;
   // 0 before the first election.
@@ -102,8 +108,8 @@ class ClusterStore {
   absl::Status RequestSwitchover(const pb::SwitchoverRequest& request, TimePoint deadline);
 
   absl::StatusOr<NodeRegistration> ReadNodeRegistration(const std::string& node, TimePoint deadline);
-  // On every start of a storage node. Keeps `is_draining`, and clears `is_clean_shutdown` and `is_vouched`. It always
-  // writes, so a NodeView with at least the returned revision is not stale, whatever etcd's read path does.
+  // On every start of a storage node. Keeps `is_draining`. It always writes, so a NodeView with at least the returned
+  // revision is not stale, whatever etcd's read path does.
   absl::StatusOr<Revision> RegisterNode(const pb::NodeRecord& node, TimePoint deadline);
   // The highest WAL position that the disk is known to have reached, whether or not it is the registered one.
   absl::StatusOr<uint64_t> ReadKnownWalPosition(const std::string& node, uint64_t incarnation, TimePoint deadline);
@@ -111,7 +117,9 @@ class ClusterStore {
   // registered.
   absl::Status SaveRefusal(const std::string& node, std::string_view refusal, bool is_etcd_behind, TimePoint deadline);
   absl::StatusOr<NodeView> ReadNodeView(const std::string& node, TimePoint deadline);
-  absl::Status SaveCleanShutdown(const std::string& node, const pb::WalPosition& position, TimePoint deadline);
+  absl::StatusOr<RegisteredRun> ReadRun(const std::string& node, TimePoint deadline);
+  // Aborted unless `previous` is still the node's run.
+  absl::Status ReplaceRun(const std::string& node, const RegisteredRun& previous, uint64_t run_id, TimePoint deadline);
 
   // For operators. Each is NotFound unless the node has registered.
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);
@@ -121,9 +129,6 @@ class ClusterStore {
   absl::Status RemoveNode(const std::string& node, TimePoint deadline);
   // NotFound unless the node has been removed.
   absl::Status ReadmitNode(const std::string& node, TimePoint deadline);
-  // Sets `is_vouched` until the node next registers (I6). If the disk was in fact rolled back, acknowledged commits
-  // may be lost.
-  absl::Status VouchForDisk(const std::string& node, TimePoint deadline);
 
   absl::StatusOr<ControllerView> ReadController(TimePoint deadline);
   // Locks older releases out of etcd, provided that no controller has updated it since `view` was read.

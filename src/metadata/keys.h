@@ -10,7 +10,7 @@
 //   /hexad/nodes/NODE                      NodeRecord
 //   /hexad/node_segments/NODE/SEGMENT      empty; exists while the segment's membership names the node
 //   /hexad/wal_positions/NODE              WalPosition, saved by the controller
-//   /hexad/disk_states/NODE                WalPosition, of a clean shutdown or of a disk that an operator vouches for
+//   /hexad/runs/NODE                       RunRecord
 //   /hexad/former_disks/NODE/INCARNATION   WalPosition, of a disk that another has displaced
 //   /hexad/users/USER                      User
 //   /hexad/changes/segments/GROUP/         empty; a change marker
@@ -45,7 +45,7 @@ inline constexpr const char* kHistoryKey = "/hexad/history";
 inline constexpr const char* kSegmentPrefix = "/hexad/segments/";
 inline constexpr const char* kNodePrefix = "/hexad/nodes/";
 inline constexpr const char* kWalPositionPrefix = "/hexad/wal_positions/";
-inline constexpr const char* kDiskStatePrefix = "/hexad/disk_states/";
+inline constexpr const char* kRunPrefix = "/hexad/runs/";
 inline constexpr const char* kUserPrefix = "/hexad/users/";
 inline constexpr const char* kMarkerPrefix = "/hexad/changes/";
 

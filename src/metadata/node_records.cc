@@ -85,8 +85,7 @@ absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, co
 }
 
 absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::string& node, TimePoint deadline) {
-  const KeyValueTransaction read{
-      .reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kDiskStatePrefix + node}, {kHistoryKey}}};
+  const KeyValueTransaction read{.reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kHistoryKey}}};
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
   StoredNode stored;
   HEXAD_RETURN_IF_ERROR(ParseHistory(result.reads.back(), stored.registration.history));
@@ -95,20 +94,12 @@ absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::strin
   }
   pb::NodeRecord& record = stored.registration.node.emplace();
   pb::WalPosition reported;
-  pb::WalPosition disk_state;
   HEXAD_ASSIGN_OR_RETURN(stored.revision, ParseOptionalRecord(result.reads[0], record));
   HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[1], reported).status());
-  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[2], disk_state).status());
-
-  // The controller and the node write separate keys, so a late report cannot erase a clean shutdown.
   pb::WalPosition& position = stored.registration.wal_position;
-  if (disk_state.incarnation() == record.incarnation()) {
-    position = disk_state;
-  }
   position.set_incarnation(record.incarnation());
-  if (reported.incarnation() == record.incarnation() && reported.position() > position.position()) {
+  if (reported.incarnation() == record.incarnation()) {
     position.set_position(reported.position());
-    position.set_is_clean_shutdown(false);
   }
   return stored;
 }
@@ -153,45 +144,13 @@ absl::StatusOr<Revision> ClusterStore::RegisterNode(const pb::NodeRecord& node, 
     registration.node = node;
     registration.node->set_is_draining(previous.is_draining() && !previous.is_removed());
     registration.node->set_is_removed(false);
-    // The position stays, because it may be above the controller's last report.
-    pb::WalPosition& position = registration.wal_position;
-    position.set_is_clean_shutdown(false);
-    position.set_is_vouched(false);
-    transaction.writes.push_back({kDiskStatePrefix + node.name(), position.SerializeAsString()});
     return absl::OkStatus();
   });
 }
 
-absl::Status ClusterStore::SaveCleanShutdown(const std::string& node, const pb::WalPosition& position,
-                                             TimePoint deadline) {
-  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
-    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
-    if (registration.node->incarnation() != position.incarnation()) {
-      return MakeError(absl::StatusCode::kFailedPrecondition, "node {} has incarnation {:x}, not {:x}", node,
-                       registration.node->incarnation(), position.incarnation());
-    }
-    pb::WalPosition disk_state = position;
-    disk_state.set_is_clean_shutdown(true);
-    transaction.writes.push_back({kDiskStatePrefix + node, disk_state.SerializeAsString()});
-    return absl::OkStatus();
-  };
-  return UpdateNode(node, deadline, edit).status();
-}
-
-absl::Status ClusterStore::VouchForDisk(const std::string& node, TimePoint deadline) {
-  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
-    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
-    registration.wal_position.set_is_vouched(true);
-    transaction.writes.push_back({kDiskStatePrefix + node, registration.wal_position.SerializeAsString()});
-    return absl::OkStatus();
-  };
-  return UpdateNode(node, deadline, edit).status();
-}
-
 absl::StatusOr<uint64_t> ClusterStore::ReadKnownWalPosition(const std::string& node, uint64_t incarnation,
                                                             TimePoint deadline) {
-  const KeyValueTransaction read{
-      .reads = {{kWalPositionPrefix + node}, {kDiskStatePrefix + node}, {GetFormerDiskKey(node, incarnation)}}};
+  const KeyValueTransaction read{.reads = {{kWalPositionPrefix + node}, {GetFormerDiskKey(node, incarnation)}}};
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
   uint64_t known_position = 0;
   for (const std::vector<KeyValue>& entries : result.reads) {

@@ -3,6 +3,12 @@
 #include "protocol/encoding.h"
 
 namespace hexad {
+namespace {
+
+// In the position of `durable_lsn`, which never reaches it.
+constexpr uint64_t kTargetsTag = UINT64_MAX;
+
+}  // namespace
 
 void AppendFrameHeader(Lsn durable_lsn, Lsn min_read_point, std::string& output) {
   AppendFixed(durable_lsn.GetValue(), output);
@@ -17,6 +23,16 @@ absl::StatusOr<AppendFrame> ParseAppendFrame(std::string_view payload) {
     return absl::InvalidArgumentError("an append frame's header is malformed");
   }
   return AppendFrame{Lsn::FromValue(durable_lsn), Lsn::FromValue(durable_lsn - read_point_distance), payload};
+}
+
+void AppendTargetsHeader(std::string& output) { AppendFixed(kTargetsTag, output); }
+
+bool ConsumeTargetsHeader(std::string_view& payload) {
+  std::string_view rest = payload;
+  uint64_t tag = 0;
+  if (!ConsumeFixed(rest, tag) || tag != kTargetsTag) return false;
+  payload = rest;
+  return true;
 }
 
 }  // namespace hexad

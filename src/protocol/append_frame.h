@@ -23,4 +23,9 @@ void AppendFrameHeader(Lsn durable_lsn, Lsn min_read_point, std::string& output)
 
 absl::StatusOr<AppendFrame> ParseAppendFrame(std::string_view payload);
 
+// A frame to a storage node may instead hold an encoded pb::VerificationTargets, after this header.
+void AppendTargetsHeader(std::string& output);
+// Removes that header, if `payload` starts with it.
+bool ConsumeTargetsHeader(std::string_view& payload);
+
 }  // namespace hexad

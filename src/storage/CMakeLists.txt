@@ -3,6 +3,7 @@ hexad_add_library(storage
     disk_io.cc
     etcd_check.cc
     file_remover.cc
+    node_run.cc
     registration_monitor.cc
     retired_files.cc
     startup.cc
@@ -21,6 +22,7 @@ hexad_add_library(storage
     copy/record_indexer.cc
     copy/redo_block_pool.cc
     copy/redo_index.cc
+    copy/run_marker.cc
     pages/materializer.cc
     pages/page_builder.cc
     pages/page_file.cc

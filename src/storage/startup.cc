@@ -133,7 +133,8 @@ class Startup {
     });
     HEXAD_RETURN_IF_ERROR(RaiseFormatVersion(disk_));
     auto store = std::make_unique<CopyStore>(environment_, options_, *manifest_);
-    const absl::Status status = store->Recover(known_position);
+    const absl::Status status =
+        store->Recover(std::max(known_position, store->GetRunMarker().GetMinWalPosition(manifest_->incarnation())));
     // The WAL is newer than the manifest. Even part of it can show that etcd is too old to judge the directory.
     const pb::VolumeEpoch& volume_epoch = store->GetEpochs().GetVolumeEpoch();
     HEXAD_RETURN_IF_ERROR(CheckEtcd(store->GetManifests().GetManifest(), volume_epoch, view));
@@ -215,14 +216,7 @@ class Startup {
     }
     HEXAD_RETURN_IF_ERROR(
         CheckEtcd((*store)->GetManifests().GetManifest(), (*store)->GetEpochs().GetVolumeEpoch(), view));
-    const bool is_disk_trusted = IsDiskTrusted(registration_.wal_position, **store);
-    return RegisteredStore{*std::move(store), std::move(view), is_disk_trusted};
-  }
-
-  static bool IsDiskTrusted(const pb::WalPosition& known, CopyStore& store) {
-    return known.incarnation() == store.GetIncarnation() &&
-           (known.is_vouched() ||
-            (known.is_clean_shutdown() && known.position() == store.GetWal().GetDurablePosition()));
+    return RegisteredStore{*std::move(store), std::move(view)};
   }
 
   // For `hexad status`, and to stop the controllers and servers that use an old etcd.

@@ -12,8 +12,6 @@ struct RegisteredStore {
   std::unique_ptr<CopyStore> store;
   // Read after the registration.
   metadata::NodeView view;
-  // The node had shut down cleanly at exactly this WAL position, or an operator vouches for the disk.
-  bool is_disk_trusted = false;
 };
 
 // Recovers the data directory, checks it against etcd (I6) and registers the node. It deletes nothing that a copy

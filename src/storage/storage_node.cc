@@ -7,6 +7,7 @@
 #include "rpc/relay_server.h"
 #include "runtime/fiber.h"
 #include "storage/copy/chunk_indexer.h"
+#include "storage/node_run.h"
 #include "storage/registration_monitor.h"
 #include "storage/repair/scrubber.h"
 #include "storage/service/append_receiver.h"
@@ -21,9 +22,9 @@ class StorageNode::Components {
   Components(Environment& environment, metadata::ClusterStore& cluster_store, const StorageOptions& options,
              std::unique_ptr<CopyStore> store)
       : environment_(environment),
-        cluster_store_(cluster_store),
         options_(options),
         store_(std::move(store)),
+        run_(cluster_store, *store_),
         background_loop_(environment.CreateEventLoop("materializer")),
         peers_(environment.GetNetwork(), background_loop_),
         page_throttle_(*store_, options, options.loaded_transfer_bytes_per_second),
@@ -38,11 +39,12 @@ class StorageNode::Components {
         volume_service_(environment, *store_, options, materializer_, gossip_, memberships_),
         peer_service_(*store_, memberships_, page_throttle_) {}
 
-  absl::Status Start(const metadata::NodeView& view, bool is_disk_trusted) {
+  absl::Status Start(const metadata::NodeView& view) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
     HEXAD_RETURN_IF_ERROR(retired_files_.ListFiles());
     store_->Start();
-    memberships_.Start(view, is_disk_trusted);
+    memberships_.Start(view, run_.RegisterRun());
+    run_.StartMarker();
     indexer_.Start();
     materializer_.Start();
     gossip_.Start();
@@ -67,21 +69,7 @@ class StorageNode::Components {
     return absl::OkStatus();
   }
 
-  void Shutdown() {
-    // A copy that has yet to merge must not pass for merged at the next start.
-    const bool is_merged = memberships_.GetRevision() > 0 && std::ranges::all_of(store_->GetCopies(), [](auto& entry) {
-                             return entry.second->state.IsVerified() || entry.second->state.IsFailed();
-                           });
-    store_->GetWal().Stop();
-    if (!is_merged) return;
-    pb::WalPosition position;
-    position.set_incarnation(store_->GetIncarnation());
-    position.set_position(store_->GetWal().GetDurablePosition());
-    position.set_is_clean_shutdown(true);
-    const absl::Status status =
-        cluster_store_.SaveCleanShutdown(options_.name, position, GetTime() + options_.metadata_timeout);
-    if (!status.ok()) spdlog::warn("the next start will merge with peers, as etcd failed: {}", status.ToString());
-  }
+  void Shutdown() { store_->GetWal().Stop(); }
 
  private:
   void CollectMetrics(MetricSink& sink) const {
@@ -111,9 +99,9 @@ class StorageNode::Components {
   }
 
   Environment& environment_;
-  metadata::ClusterStore& cluster_store_;
   const StorageOptions& options_;
   std::unique_ptr<CopyStore> store_;
+  NodeRun run_;
   EventLoop& background_loop_;
   PeerDirectory peers_;
   CatchUpThrottle page_throttle_;
@@ -139,7 +127,7 @@ absl::Status StorageNode::Start() {
   HEXAD_RETURN_IF_ERROR(ValidateOptions(options_));
   HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered, RecoverAndRegister(environment_, cluster_store_, options_));
   components_ = std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store));
-  return components_->Start(registered.view, registered.is_disk_trusted);
+  return components_->Start(registered.view);
 }
 
 void StorageNode::Shutdown() {

@@ -20,8 +20,8 @@ class StorageNode {
   // are invalid, the address is in use, or the disk belongs to another node or cluster.
   absl::Status Start();
 
-  // Stops acknowledging and saves the final WAL position in etcd, so that the next start needs no merge (I6).
-  // The process must end afterwards. May be called while Start is running.
+  // Finishes the WAL write in flight, and stops acknowledging. It leaves no record, which a snapshot would restore
+  // (I6). The process must end afterwards. May be called while Start is running.
   void Shutdown();
 
  private:

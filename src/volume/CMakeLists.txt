@@ -8,6 +8,7 @@ hexad_add_library(volume
     volume_metrics.cc
     failover/election.cc
     failover/lease_keeper.cc
+    failover/node_survey.cc
     failover/recovery.cc
     failover/recovery_monitor.cc
     failover/tail_analysis.cc

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/lost_copies.h"
 #include "rpc/relay_format.h"
 #include "runtime/spin_lock.h"
 
@@ -17,6 +18,16 @@ void Node::SetAddress(Network& network, const std::string& address) {
   if (client_ == nullptr || client_->GetAddress() != address) {
     client_ = std::make_shared<RpcClient>(network, call_loop_, address);
   }
+}
+
+void Node::SetRecord(const pb::NodeRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  record_ = record;
+}
+
+bool Node::IsCopyLost(const pb::Copy& copy) const {
+  const std::scoped_lock lock(mutex_);
+  return record_ && metadata::IsCopyLost(copy, *record_);
 }
 
 Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
@@ -41,7 +52,9 @@ Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
 std::vector<RoutePointer> Topology::ApplyView(const metadata::VolumeView& view) {
   const std::scoped_lock lock(mutex_);
   for (const pb::NodeRecord& record : view.nodes) {
-    GetOrAddNode(record.name(), record.site()).SetAddress(network_, record.address());
+    Node& node = GetOrAddNode(record.name(), record.site());
+    node.SetAddress(network_, record.address());
+    node.SetRecord(record);
   }
   std::vector<RoutePointer> changed_routes;
   for (const pb::Membership& membership : view.memberships) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,9 @@ class Node {
   // Its address may change when it restarts, so get the client for each call.
   [[nodiscard]] std::shared_ptr<RpcClient> GetClient() const;
   void SetAddress(Network& network, const std::string& address);
+  void SetRecord(const pb::NodeRecord& record);
+  // As of the latest view. `copy` must be on this node.
+  [[nodiscard]] bool IsCopyLost(const pb::Copy& copy) const;
 
   // Nodes are numbered consecutively, in the order in which this process learned of them.
   const size_t index;
@@ -45,6 +49,7 @@ class Node {
   EventLoop& call_loop_;
   mutable std::mutex mutex_;
   std::shared_ptr<RpcClient> client_;
+  std::optional<pb::NodeRecord> record_;
 };
 
 // One membership of one segment. Immutable.

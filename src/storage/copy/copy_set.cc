@@ -80,7 +80,10 @@ void CopySet::ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> p
 }
 
 void CopySet::AdvanceScls(WalPosition durable_position) {
-  for (const auto& [segment, copy] : copies_) copy->chain.AdvanceScl(durable_position);
+  for (const auto& [segment, copy] : copies_) {
+    copy->chain.AdvanceScl(durable_position);
+    if (copy->state.HasTarget() && copy->state.VerifyAtScl(copy->chain.GetScl())) RecordProbe("storage.copy_verified");
+  }
   NotifyChange();
 }
 

@@ -28,7 +28,7 @@ class CopySet {
   void RemoveCopy(SegmentId segment);
   void FailCopy(SegmentCopy& copy, std::string_view reason);
   void ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> pages);
-  // Raises each SCL over the chunks below `durable_position`.
+  // Raises each SCL over the chunks below `durable_position`, and verifies the copies that reach their targets.
   void AdvanceScls(WalPosition durable_position);
 
   // Suspends until the WAL's durable position or a copy's status may have changed.

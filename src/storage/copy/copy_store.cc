@@ -52,6 +52,12 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
       if (entry.position >= manifests_.GetManifest().wal_position()) InsertCopy(record);
       return absl::OkStatus();
     }
+    case WalEntryType::kRunId: {
+      uint64_t run_id = 0;
+      if (!ConsumeFixed(payload, run_id)) break;
+      manifests_.SetRunId(run_id);
+      return absl::OkStatus();
+    }
     case WalEntryType::kMetadataPosition: {
       pb::MetadataPosition position;
       if (!ParseMessage(payload, position).ok()) break;
@@ -66,7 +72,18 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
 }
 
 void CopyStore::Start() {
-  wal_.Start([this] { AdvanceScls(wal_.GetDurablePosition()); });
+  wal_.Start([this] {
+    run_marker_.AdvancePosition(wal_.GetDurablePosition());
+    AdvanceScls(wal_.GetDurablePosition());
+  });
+}
+
+void CopyStore::SaveRunId(uint64_t run_id) {
+  std::string payload;
+  AppendFixed(run_id, payload);
+  wal_.Append(WalEntryType::kRunId, payload);
+  manifests_.SetRunId(run_id);
+  wal_.WaitUntilDurable(wal_.GetAppendPosition());
 }
 
 void CopyStore::AdvanceMetadataPosition(const pb::MetadataPosition& position) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/copy/manifest_store.h"
+#include "storage/copy/run_marker.h"
 
 namespace hexad::storage {
 
@@ -18,6 +19,8 @@ class CopyStore : public CopySet {
   absl::Status Recover(WalPosition known_position);
   // Starts the WAL. Until then, only const methods may be called.
   void Start();
+  // Suspends until `run_id` is durable in the WAL.
+  void SaveRunId(uint64_t run_id);
   // Replaces any other copy of the segment.
   CopyPointer CreateCopy(SegmentId segment, uint64_t copy_id, bool is_log_only);
 
@@ -35,6 +38,7 @@ class CopyStore : public CopySet {
   [[nodiscard]] RecordIndexer& GetIndexer() { return indexer_; }
   [[nodiscard]] ChunkLog& GetChunkLog() { return chunk_log_; }
   [[nodiscard]] ManifestStore& GetManifests() { return manifests_; }
+  [[nodiscard]] RunMarker& GetRunMarker() { return run_marker_; }
 
  private:
   absl::Status ReplayEntry(const WalEntry& entry);
@@ -45,6 +49,7 @@ class CopyStore : public CopySet {
   RecordIndexer indexer_;
   ChunkLog chunk_log_;
   ManifestStore manifests_;
+  RunMarker run_marker_{GetEnvironment().GetBootMemory()};
 };
 
 }  // namespace hexad::storage

@@ -21,6 +21,8 @@ class ManifestStore {
   absl::Status RemoveUnusedPageFiles();
   // For the next manifest. Returns false, and does nothing, unless `position` is newer.
   bool AdvanceMetadataPosition(const pb::MetadataPosition& position);
+  // For the next manifest.
+  void SetRunId(uint64_t run_id) { manifest_.set_run_id(run_id); }
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
 

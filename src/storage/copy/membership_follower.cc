@@ -22,11 +22,8 @@ MembershipFollower::MembershipFollower(metadata::ClusterStore& cluster_store, Co
       gossip_(gossip),
       retired_files_(retired_files) {}
 
-void MembershipFollower::Start(const metadata::NodeView& view, bool is_disk_trusted) {
-  for (const auto& [segment, copy] : store_.GetCopies()) {
-    if (is_disk_trusted) copy->state.MarkVerified();
-  }
-  InstallView(view, is_disk_trusted);
+void MembershipFollower::Start(const metadata::NodeView& view, bool is_disk_verified) {
+  InstallView(view, is_disk_verified);
   Spawn([this] {
     while (true) {
       refresh_event_.Wait();
@@ -77,12 +74,12 @@ absl::Status MembershipFollower::CheckAndInstallView(const metadata::NodeView& v
   // RegistrationMonitor may have seen a later change than the installed view has.
   if (view.revision <= revision_ || view.revision < position.revision()) return absl::OkStatus();
   HEXAD_RETURN_IF_ERROR(CheckEtcdState(position, store_.GetEpochs().GetVolumeEpoch(), view));
-  // A copy that an earlier view of this process lacked has never acknowledged anything, so it has nothing to merge.
+  // A copy that an earlier view of this process lacked has never acknowledged anything, so it is verified.
   InstallView(view, true);
   return absl::OkStatus();
 }
 
-void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_new_copies_merged) {
+void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_new_copies_verified) {
   if (view.volume) {
     if (!store_.GetManifests().BindToVolume(view.volume->volume_id())) {
       spdlog::error("ignoring etcd revision {}: it describes another volume than the data directory", view.revision);
@@ -104,7 +101,7 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     CopyPointer copy = store_.FindCopy(membership.segment(), member->id());
     if (copy == nullptr) {
       copy = store_.CreateCopy(membership.segment(), member->id(), member->log_only());
-      if (are_new_copies_merged) copy->state.MarkVerified();
+      if (are_new_copies_verified) copy->state.MarkVerified();
     }
     const bool is_learner = (rule.GetVoters() & GetMemberBit(member - rule.GetMembers().begin())) == 0;
     copy->state.AssignRole(is_learner);

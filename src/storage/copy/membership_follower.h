@@ -16,9 +16,9 @@ class MembershipFollower {
   MembershipFollower(metadata::ClusterStore& cluster_store, CopyStore& store, const StorageOptions& options,
                      PeerDirectory& peers, Gossip& gossip, RetiredFileCollector& retired_files);
 
-  // Installs a view that was read after this process registered. `is_disk_trusted` says that the disk has lost
-  // nothing, so its copies need no merge. Suspends.
-  void Start(const metadata::NodeView& view, bool is_disk_trusted);
+  // Installs a view that was read after this process registered. `is_disk_verified` says that the disk has lost
+  // nothing, so a copy that it lacks has never acknowledged anything. Suspends.
+  void Start(const metadata::NodeView& view, bool is_disk_verified);
 
   // Suspends until the installed view has at least this revision.
   absl::Status WaitForRevision(metadata::Revision min_revision);
@@ -31,7 +31,7 @@ class MembershipFollower {
  private:
   absl::Status ReadAndInstallView();
   absl::Status CheckAndInstallView(const metadata::NodeView& view);
-  void InstallView(const metadata::NodeView& view, bool are_new_copies_merged);
+  void InstallView(const metadata::NodeView& view, bool are_new_copies_verified);
 
   metadata::ClusterStore& cluster_store_;
   CopyStore& store_;

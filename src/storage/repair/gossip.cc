@@ -19,18 +19,16 @@ constexpr size_t kTrimPeriodCount = 16;
 constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
 
-bool IsIncomplete(const SegmentCopy& copy) {
-  return copy.IsUsable() && (copy.state.GetReportedState() != pb::COPY_READY || copy.chain.GetHoleEnd().has_value());
-}
+// The copy is known to lack chunks that a peer should have.
+bool IsBehind(const SegmentCopy& copy) { return copy.chain.GetHoleEnd().has_value() || copy.state.HasTarget(); }
 
-// The peers that are READY, and with `includes_unmerged` also those that are UNMERGED.
-MemberSet SelectPeers(std::span<const PeerCopy> peers, bool includes_unmerged) {
+bool IsIncomplete(const SegmentCopy& copy) { return copy.IsUsable() && (copy.state.IsFilling() || IsBehind(copy)); }
+
+MemberSet SelectCompletePeers(std::span<const PeerCopy> peers) {
   MemberSet members = 0;
   for (const PeerCopy& peer : peers) {
     const pb::CopyState state = peer.description.status().state();
-    if (state == pb::COPY_READY || (includes_unmerged && state == pb::COPY_UNVERIFIED)) {
-      members |= GetMemberBit(peer.member_index);
-    }
+    if (state == pb::COPY_READY || state == pb::COPY_UNVERIFIED) members |= GetMemberBit(peer.member_index);
   }
   return members;
 }
@@ -43,14 +41,13 @@ Lsn GetHighestScl(std::span<const PeerCopy> peers) {
 
 // True if a round need not wait for the peers that have not answered yet.
 bool HasEnoughPeers(const SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
-  if (!copy.state.IsVerified()) return rule.IsReadQuorum(SelectPeers(peers, false));
-  if (copy.is_log_only) return rule.IsWriteQuorum(SelectPeers(peers, true) & rule.GetFullCopies());
+  if (copy.is_log_only) return rule.IsWriteQuorum(SelectCompletePeers(peers) & rule.GetFullCopies());
   return IsIncomplete(copy) && GetHighestScl(peers) > copy.chain.GetTail() &&
-         rule.IsReadQuorum(SelectPeers(peers, true));
+         rule.IsReadQuorum(SelectCompletePeers(peers));
 }
 
 bool CanFillHole(const SegmentCopy& copy, std::span<const PeerCopy> peers) {
-  return copy.state.GetReportedState() == pb::COPY_READY && !copy.is_log_only && copy.chain.GetHoleEnd() &&
+  return !copy.state.IsFilling() && !copy.is_log_only && IsBehind(copy) &&
          std::ranges::any_of(peers, [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); });
 }
 
@@ -186,14 +183,12 @@ bool Gossip::RunRound(SegmentCopy& copy) {
 
   if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
   CatchUp(copy, rule, peers);
-  if (copy.state.GetReportedState() == pb::COPY_READY) return copy.chain.GetTail() >= GetHighestScl(peers);
+  if (!copy.state.IsFilling()) return copy.chain.GetTail() >= GetHighestScl(peers);
 
   store_.GetWal().WaitUntilDurable(store_.GetWal().GetAppendPosition());
   if (!is_current() || copy.chain.GetScl() < GetHighestScl(peers)) return false;
-  // A read quorum of other copies intersects every write quorum that this copy has been part of.
-  if (rule.IsReadQuorum(SelectPeers(peers, true))) {
-    if (!copy.state.IsVerified()) RecordProbe("storage.copy_merged");
-    copy.state.MarkVerified();
+  // This only decides when a learner is worth promoting. Step 4 of the membership change makes that safe (I10).
+  if (rule.IsReadQuorum(SelectCompletePeers(peers))) {
     copy.state.FinishFilling();
     store_.NotifyChange();
   }
@@ -270,7 +265,7 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
 void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint32_t membership_epoch,
                                 std::span<const PeerCopy> peers) {
   std::vector<Lsn> durable_scls(rule.GetMembers().size());
-  const MemberSet full_copies = SelectPeers(peers, true) & rule.GetFullCopies();
+  const MemberSet full_copies = SelectCompletePeers(peers) & rule.GetFullCopies();
   for (const PeerCopy& peer : peers) {
     if ((full_copies & GetMemberBit(peer.member_index)) == 0) continue;
     // As for an acknowledgement (I10): a newer membership may drop this peer without passing these records on.

@@ -14,8 +14,8 @@
 
 namespace hexad::storage {
 
-// Synchronizes copies with their peers: fills holes and missing tails, completes learners, merges restarted copies
-// (I6), and advances the base of log-only copies. Use it on the main loop.
+// Synchronizes copies with their peers: fills holes and missing tails, completes learners, brings unverified copies
+// to their targets (I6), and advances the base of log-only copies. It belongs to the main loop.
 //
 // A copy that needs any of this runs rounds in a fiber of its own. A round compares it with every peer, and pulls
 // what it lacks. Nothing is ever pushed. Otherwise, the node makes at most one request in each
@@ -28,7 +28,7 @@ class Gossip {
   void Start();
   // Starts a round now, or after the one that is running. Does not suspend.
   void RequestRound(const CopyPointer& copy);
-  // Starts rounds for the copies that have a hole, are filling or are unmerged. Does not suspend.
+  // Starts rounds for the copies that have a hole, are filling or are below their target. Does not suspend.
   void RepairIncompleteCopies();
   // Returns to one comparison in each period. Call when the node may have missed chunks.
   void ResetIdleTime() { idle_period_count_ = 0; }

@@ -75,6 +75,31 @@ void AppendReceiver::WaitForOverloadToEnd() {
 }
 
 absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
+  HEXAD_RETURN_IF_ERROR(ConsumeTargetsHeader(payload) ? ProcessTargets(payload) : ProcessChunks(payload));
+  const Wal& wal = store_.GetWal();
+  frame_positions_.push_back(wal.GetAppendPosition());
+  if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();
+  return absl::OkStatus();
+}
+
+// The stream is from an open writer in the node's epoch, which the caller has checked.
+absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
+  pb::VerificationTargets targets;
+  HEXAD_RETURN_IF_ERROR(ParseMessage(payload, targets));
+  for (const pb::VerificationTargets::Target& target : targets.targets()) {
+    const CopyPointer copy = store_.FindCopy(target.segment(), target.copy_id());
+    if (copy == nullptr || !copy->IsUsable()) continue;
+    const Lsn pgcl = Lsn::FromValue(target.pgcl());
+    // A writer with an older membership may yet commit a record that step 4 of a change has counted this copy for.
+    if (copy->membership_epoch <= target.membership_epoch()) copy->state.AddTarget(pgcl);
+    // A copy that has missed only the tail of an idle segment has no hole to notice.
+    if (copy->chain.GetTail() < pgcl) gossip_.RequestRound(copy);
+  }
+  store_.AdvanceScls(store_.GetWal().GetDurablePosition());
+  return absl::OkStatus();
+}
+
+absl::Status AppendReceiver::ProcessChunks(std::string_view payload) {
   HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
   store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
   if (materializer_.IsOverloaded()) {
@@ -85,9 +110,6 @@ absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
     if (result.has_unknown_segment) memberships_.RequestRefresh();
     if (result.has_hole) gossip_.RepairIncompleteCopies();
   }
-  const Wal& wal = store_.GetWal();
-  frame_positions_.push_back(wal.GetAppendPosition());
-  if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();
   return absl::OkStatus();
 }
 
@@ -139,6 +161,7 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   for (const auto& [segment, copy] : store_.GetCopies()) {
     const CopySummary summary{copy->id, copy->membership_epoch, copy->chain.GetScl(), copy->state.GetReportedState()};
     if (std::exchange(*reported++, summary) != summary) copy->GetStatus(*reply.add_copies());
+    if (copy->state.NeedsTarget()) reply.set_needs_targets(true);
   }
   return frame_count_ > old_frame_count || !reply.copies().empty();
 }

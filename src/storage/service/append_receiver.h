@@ -12,7 +12,7 @@
 namespace hexad::storage {
 
 // One writer's connection. One fiber logs and indexes frames without waiting for the disk, and another acknowledges
-// them as the WAL becomes durable.
+// them as the WAL becomes durable. It belongs to the main loop.
 class AppendReceiver {
  public:
   AppendReceiver(CopyStore& store, const StorageOptions& options, const Materializer& materializer, Gossip& gossip,
@@ -35,6 +35,8 @@ class AppendReceiver {
   void WaitForOverloadToEnd();
   absl::Status ProcessFrame(std::string_view payload);
   absl::Status RequestChunksFromPeers(std::string_view chunks);
+  absl::Status ProcessChunks(std::string_view payload);
+  absl::Status ProcessTargets(std::string_view payload);
   absl::Status SendReplies();
   // Returns false if nothing has changed since the last reply.
   bool BuildReply(pb::AppendReply& reply);

@@ -8,7 +8,7 @@
 
 namespace hexad::storage {
 
-// Serves the calls of storage/peer.proto.
+// Serves the calls of storage/peer.proto. It belongs to the main loop.
 class PeerService {
  public:
   PeerService(CopyStore& store, MembershipFollower& memberships, CatchUpThrottle& throttle);

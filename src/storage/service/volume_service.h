@@ -8,7 +8,7 @@
 
 namespace hexad::storage {
 
-// Serves the calls of protocol/storage.proto.
+// Serves the calls of protocol/storage.proto. It belongs to the main loop.
 class VolumeService {
  public:
   VolumeService(Environment& environment, CopyStore& store, const StorageOptions& options,

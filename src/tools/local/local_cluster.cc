@@ -193,15 +193,7 @@ void LocalCluster::ShutDown() const {
   KillProcesses(config.ListProcesses(ProcessKind::kServer));
   KillProcesses(config.ListProcesses(ProcessKind::kController));
 
-  // Storage nodes record their clean shutdown in etcd, if it has a majority.
-  const ProcessList members = config.ListProcesses(ProcessKind::kEtcd);
-  const size_t running_member_count =
-      std::ranges::count(ListRunningProcesses(), ProcessKind::kEtcd, &ProcessConfig::kind);
-  if (running_member_count > members.size() / 2) {
-    if (network_) network_->HealPartitions();
-    SignalProcesses(members, SIGCONT);
-    StopProcesses(config.ListProcesses(ProcessKind::kStorage));
-  }
+  StopProcesses(config.ListProcesses(ProcessKind::kStorage));
   // etcd has synced what it acknowledged. On SIGTERM its leader would wait for a successor that is stopping too.
   KillProcesses(ListAllProcesses());
   if (network_) network_->Destroy();

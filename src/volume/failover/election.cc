@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/backoff.h"
 #include "runtime/probe.h"
 #include "volume/failover/node_survey.h"
 #include "volume/writer/durability_tracker.h"
@@ -34,6 +35,13 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, Time
           lease_age >= 5 * options.lease_wait);
 }
 
+// A claim ends all verification, so without these quorums it could block a volume that the old writer would unblock.
+absl::Status CheckReadQuorums(VolumeState& state) {
+  NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout);
+  for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, pb::NodeStatusRequest());
+  return survey.CollectReadQuorums(state.topology.ListRoutes(), [](const pb::NodeStatus&) { return true; });
+}
+
 bool CanReachWriteQuorums(VolumeState& state) {
   const std::vector<RoutePointer> routes = state.topology.ListRoutes();
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout / 2);
@@ -44,9 +52,8 @@ bool CanReachWriteQuorums(VolumeState& state) {
     const MemberSet usable =
         survey.SelectMembers(*route, [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); });
     // Without a read quorum this server could not recover either, and the two would hand over back and forth.
-    const MemberSet ready =
-        survey.SelectMembers(*route, [](const pb::CopyStatus& status) { return status.state() == pb::COPY_READY; });
-    return route->rule.IsWriteQuorum(usable & route->rule.GetFullCopies()) && route->rule.IsReadQuorum(ready);
+    return route->rule.IsWriteQuorum(usable & route->rule.GetFullCopies()) &&
+           route->rule.IsTrustedReadQuorum(survey.GetReadReplies(*route));
   });
 }
 
@@ -76,6 +83,8 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
   // One token for all attempts, so that a claim whose reply was lost is still recognized.
   const uint64_t writer_token = state.environment.DrawRandom() | 1;
   TimePoint reachable_since = kNoDeadline;
+  Backoff survey_backoff(state.environment, {options.metadata_poll_period, options.silence_timeout / 2});
+  absl::Status last_failure;
   while (true) {
     const std::shared_ptr<const ObservedView> view = state.metadata.WaitForView(kNoDeadline);
     if (!view->volume.has_value()) continue;
@@ -84,6 +93,15 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
       OfferToReplaceBlockedWriter(state, *view, reachable_since);
       continue;
     }
+    if (const absl::Status status = CheckReadQuorums(state); !status.ok()) {
+      RecordProbe("election.no_read_quorum");
+      if (std::exchange(last_failure, status) != status) {
+        spdlog::warn("not claiming the volume: {}", GetMessage(status));
+      }
+      survey_backoff.SleepBeforeRetry();
+      continue;
+    }
+    survey_backoff.Reset();
     pb::VolumeRecord claim = *view->volume;
     const Epoch epoch = claim.volume_epoch().epoch() + 1;
     if (epoch >= Lsn::kMaxEpoch) state.environment.ExitProcess("the volume has used all of its epochs");

@@ -15,8 +15,11 @@
 
 namespace hexad::volume {
 
+// Says which copies of `route` have replied, and which nodes are awaited.
+absl::Status MakeReadQuorumError(const Route& route, const ReadReplies& replies);
+
 // One request to each of many nodes, in parallel, and the copy statuses in their replies. `Reply` is a message with
-// a `copies` field. Use it from one fiber; late replies are dropped.
+// a `copies` field. It belongs to the loop of the one fiber that uses it; late replies are dropped.
 template <typename Reply>
 class NodeSurvey {
  public:
@@ -46,6 +49,27 @@ class NodeSurvey {
       for (const pb::CopyStatus& status : reply->copies()) statuses_[status.copy_id()] = status;
     }
     return true;
+  }
+
+  // Collects replies until they are a trusted read quorum of each of `routes` (I6), or no call is pending.
+  absl::Status CollectReadQuorums(std::span<const RoutePointer> routes,
+                                  const std::function<bool(const Reply&)>& accept) {
+    for (const RoutePointer& route : routes) {
+      for (ReadReplies replies; !route->rule.IsTrustedReadQuorum(replies = GetReadReplies(*route));) {
+        if (!CollectReplies(accept)) return MakeReadQuorumError(*route, replies);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] ReadReplies GetReadReplies(const Route& route) const {
+    const auto select_state = [&](pb::CopyState state) {
+      return SelectMembers(route, [state](const pb::CopyStatus& status) { return status.state() == state; });
+    };
+    const MemberSet lost = select_state(pb::COPY_FAILED) | route.rule.SelectMembers([&](size_t index) {
+      return route.nodes[index]->IsCopyLost(route.rule.GetMembers()[index]);
+    });
+    return {select_state(pb::COPY_READY) & ~lost, select_state(pb::COPY_UNVERIFIED) & ~lost, lost};
   }
 
   // The members of `route` that have replied with a status that satisfies `predicate`.

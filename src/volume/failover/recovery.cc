@@ -58,25 +58,17 @@ class RecoveryAttempt {
     pb::FenceRequest request;
     *request.mutable_volume_epoch() = volume_epoch_;
     for (const Node* node : state_.topology.ListNodes()) fences_.StartCall(*node, request);
-    const auto has_read_quorum = [this](const RoutePointer& route) {
-      return route->rule.IsReadQuorum(
-          fences_.SelectMembers(*route, [](const pb::CopyStatus& status) { return status.state() == pb::COPY_READY; }));
-    };
-    for (auto route = routes_.begin();
-         (route = std::find_if_not(route, routes_.end(), has_read_quorum)) != routes_.end();) {
-      if (!CollectFences()) {
-        return MakeError(absl::StatusCode::kUnavailable, "segment {} has no read quorum", (*route)->segment);
-      }
-    }
-    return absl::OkStatus();
+    return fences_.CollectReadQuorums(routes_, [this](const pb::FenceReply& reply) { return AcceptFence(reply); });
+  }
+
+  bool AcceptFence(const pb::FenceReply& reply) {
+    tail_.RaiseDurableLsn(Lsn::FromValue(reply.durable_lsn()));
+    return true;
   }
 
   // Suspends until more fence replies have arrived. Returns false if none is pending.
   bool CollectFences() {
-    return fences_.CollectReplies([this](const pb::FenceReply& reply) {
-      tail_.RaiseDurableLsn(Lsn::FromValue(reply.durable_lsn()));
-      return true;
-    });
+    return fences_.CollectReplies([this](const pb::FenceReply& reply) { return AcceptFence(reply); });
   }
 
   // The tail analysis takes every record up to its durable LSN for granted. This verifies that.
@@ -254,6 +246,9 @@ RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, Recov
     RecordProbe("recovery.retry");
     monitor.RecordFailure(log.status());
     backoff.SleepBeforeRetry();
+    // A lost disk may have returned, so each attempt counts the lost copies again (I6).
+    state.metadata.RequestRefresh();
+    state.metadata.WaitForView(kNoDeadline);
   }
 }
 

@@ -190,7 +190,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
                      reply_.frame_count());
   }
   if (reply_.frame_count() > answered_frame_count_) {
-    if (send_times_.size() == kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
+    if (send_times_.size() >= kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
     for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
     last_answer_time_ = GetTime();
   }
@@ -201,10 +201,16 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
 
 void AppendStream::SendFrames(Channel& channel) {
   TimePoint heartbeat_time = GetTime();
+  QueueTargetsFrame(channel);
   while (is_connected_) {
-    if (send_times_.size() == kMaxUnansweredFrameCount) {
+    if (send_times_.size() >= kMaxUnansweredFrameCount) {
       sender_wakeup_.Wait();
       continue;
+    }
+    if (reply_.needs_targets() && GetTime() - targets_time_ >= options_.heartbeat_period) {
+      QueueTargetsFrame(channel);
+      // The next frame flushes it.
+      heartbeat_time = targets_time_;
     }
     if (std::exchange(needs_resend_, false)) owner_.CollectMissingChunks(node_, queue_);
     if (queue_.empty() && GetTime() < heartbeat_time) {
@@ -220,6 +226,14 @@ void AppendStream::SendFrames(Channel& channel) {
       return;
     }
   }
+}
+
+void AppendStream::QueueTargetsFrame(Channel& channel) {
+  std::string& output = channel.BeginFrame();
+  AppendTargetsHeader(output);
+  owner_.ListVerificationTargets(node_).AppendToString(&output);
+  channel.EndFrame();
+  send_times_.push_back(targets_time_ = GetTime());
 }
 
 void AppendStream::QueueFrame(Channel& channel) {

@@ -40,8 +40,9 @@ class AppendStream {
     // The durable points for a frame that is about to be sent.
     virtual AppendFrame GetFrameHeader() = 0;
     virtual void CollectMissingChunks(const Node& node, std::string& output) = 0;
+    virtual pb::VerificationTargets ListVerificationTargets(const Node& node) = 0;
     virtual void HandleReply(const Node& node, const pb::AppendReply& reply) = 0;
-    // A connection that has delivered replies has ended.
+    // A connection that has delivered replies has ended. The next one is used only afterwards (I6).
     virtual void HandleDisconnection(const Node& node) = 0;
     virtual void HandleHealthChange() = 0;
     // The node has entered a newer epoch.
@@ -76,6 +77,7 @@ class AppendStream {
   absl::Status ReceiveReplies(Channel& channel);
   void SendFrames(Channel& channel);
   void QueueFrame(Channel& channel);
+  void QueueTargetsFrame(Channel& channel);
   void DiscardQueue();
   void StartSilenceTimer();
   void MarkUnreachable(TimePoint silent_since, const absl::Status& cause);
@@ -97,6 +99,8 @@ class AppendStream {
   bool is_connected_ = false;
   // While set, nothing is queued: the owner will supply every chunk that matters.
   bool needs_resend_ = true;
+  // When this connection last carried the verification targets.
+  TimePoint targets_time_;
   // The unsent chunks are queue_[queue_offset_...].
   std::string queue_;
   size_t queue_offset_ = 0;

@@ -22,6 +22,10 @@ bool IsCommitQuorum(const QuorumRule& rule, MemberSet members) {
          std::popcount(members & rule.GetVoters() & rule.GetFullCopies()) >= kMinFullCopyCount;
 }
 
+DurabilityTracker::DurabilityTracker(std::span<const Lsn> segment_lsns) {
+  for (const Lsn lsn : segment_lsns) segments_.emplace_back().pgcl = lsn;
+}
+
 void DurabilityTracker::SetRoute(RoutePointer route) {
   if (route->segment >= segments_.size()) segments_.resize(route->segment + 1);
   Segment& segment = segments_[route->segment];
@@ -72,11 +76,31 @@ void DurabilityTracker::DiscardAcknowledgements(const Node& node) {
   }
 }
 
+pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& node) const {
+  pb::VerificationTargets targets;
+  for (const Segment& segment : segments_) {
+    for (size_t index = 0; index < segment.counted.size(); ++index) {
+      if (segment.route->nodes[index] != &node) continue;
+      pb::VerificationTargets::Target& target = *targets.add_targets();
+      target.set_segment(segment.route->segment);
+      target.set_copy_id(segment.counted[index].copy_id);
+      target.set_membership_epoch(segment.route->membership_epoch);
+      target.set_pgcl(segment.pgcl.GetValue());
+    }
+  }
+  return targets;
+}
+
 // Returns false if the acknowledgement must wait for a newer route. One from a former member is consumed.
 bool DurabilityTracker::TryCount(Segment& segment, const Acknowledgement& acknowledgement) {
   if (segment.route == nullptr || acknowledgement.membership_epoch > segment.route->membership_epoch) return false;
   const auto counted = std::ranges::find(segment.counted, acknowledgement.copy_id, &Acknowledgement::copy_id);
-  if (counted != segment.counted.end()) *counted = acknowledgement;
+  // A stream may reach a node that has taken over another's address. Discarding is by stream, so only the copy's own
+  // stream counts (I6).
+  if (counted != segment.counted.end() &&
+      segment.route->nodes[counted - segment.counted.begin()] == acknowledgement.node) {
+    *counted = acknowledgement;
+  }
   return true;
 }
 
@@ -91,6 +115,7 @@ MemberSet DurabilityTracker::GetMembersAt(const Segment& segment, Lsn lsn) {
 void DurabilityTracker::AdvanceSegment(Segment& segment) {
   while (!segment.pending.empty() &&
          IsCommitQuorum(segment.route->rule, GetMembersAt(segment, segment.pending.front()->batch->end))) {
+    segment.pgcl = segment.pending.front()->batch->end;
     --segment.pending.front()->pending_chunk_count;
     segment.pending.pop_front();
   }

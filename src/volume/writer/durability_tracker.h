@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -17,12 +18,16 @@ inline bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY ||
 // True if the acknowledgements of `members` complete a chunk: they are a write quorum that includes two full copies.
 bool IsCommitQuorum(const QuorumRule& rule, MemberSet members);
 
-// Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and is not thread-safe.
+// Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and belongs to no loop: LogWriter's
+// mutex guards it.
 //
 // A batch counts its chunks that lack a write quorum, and an acknowledgement looks only at its own segment's oldest
 // chunks, so the cost of advancing VCL does not depend on the number of segments.
 class DurabilityTracker {
  public:
+  // `segment_lsns` has the end of each segment's last chunk when the epoch opened.
+  explicit DurabilityTracker(std::span<const Lsn> segment_lsns = {});
+
   // Adopts a new segment or a newer membership.
   void SetRoute(RoutePointer route);
 
@@ -33,8 +38,10 @@ class DurabilityTracker {
   // adopted; it then counts once that is (I10).
   bool RecordStatus(const Node& node, const pb::CopyStatus& status);
   // Stops counting what `node` has acknowledged of the chunks that lack a write quorum, because it may be restarting
-  // on a rolled-back disk (I6). Its next status counts again.
+  // on an old disk (I6). Its next status counts again.
   void DiscardAcknowledgements(const Node& node);
+  // The PGCL of each copy on `node`. The acknowledgements of the node's earlier streams must have been discarded.
+  [[nodiscard]] pb::VerificationTargets ListVerificationTargets(const Node& node) const;
 
   // Removes and returns the oldest batch if all of its chunks have a write quorum; otherwise returns null.
   BatchPointer TakeCompleteBatch();
@@ -71,6 +78,8 @@ class DurabilityTracker {
     std::vector<Acknowledgement> counted;
     // The latest of each copy that is ahead of the route.
     std::vector<Acknowledgement> deferred;
+    // The end of the last chunk that has had a write quorum. It never falls.
+    Lsn pgcl;
     // The batches whose chunk of this segment lacks a write quorum: those above PGCL.
     std::deque<PendingBatch*> pending;
   };

@@ -21,6 +21,7 @@ LogWriter::LogWriter(VolumeState& state, RecoveredLog log, Callbacks callbacks)
       callbacks_(std::move(callbacks)),
       buffer_(state.environment.GetClock(), GetOpenedLsn(volume_epoch_), log.segment_lsns,
               state.options.max_batch_bytes),
+      tracker_(log.segment_lsns),
       complete_lsn_(GetOpenedLsn(volume_epoch_)) {
   Spawn(*state.topology.GetNetworkLoops().front(), [this] { RunSealer(); });
 }
@@ -186,6 +187,11 @@ AppendFrame LogWriter::GetFrameHeader() {
 void LogWriter::CollectMissingChunks(const Node& node, std::string& output) {
   const std::scoped_lock lock(mutex_);
   tracker_.CollectMissingChunks(node, output);
+}
+
+pb::VerificationTargets LogWriter::ListVerificationTargets(const Node& node) {
+  const std::scoped_lock lock(mutex_);
+  return tracker_.ListVerificationTargets(node);
 }
 
 void LogWriter::HandleReply(const Node& node, const pb::AppendReply& reply) {

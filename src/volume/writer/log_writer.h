@@ -75,6 +75,7 @@ class LogWriter final : private AppendStream::Owner {
 
   AppendFrame GetFrameHeader() override;
   void CollectMissingChunks(const Node& node, std::string& output) override;
+  pb::VerificationTargets ListVerificationTargets(const Node& node) override;
   void HandleReply(const Node& node, const pb::AppendReply& reply) override;
   void HandleDisconnection(const Node& node) override;
   void HandleHealthChange() override { health_changed_.Notify(); }

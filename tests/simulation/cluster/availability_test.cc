@@ -63,7 +63,6 @@ TEST(AvailabilityTest, RepairRestoresWritesAfterLosingWritersSiteAndAnotherNode)
       machine->GetDisk().Wipe();
     }
     scenario.WaitForWriter();
-    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("operator.vouch"), 0);
   });
 }
 
@@ -131,6 +130,8 @@ TEST(AvailabilityTest, CommitsOnLogOnlyVotersSurviveLossOfAnotherSite) {
     }
     scenario.SetIsolated(full_nodes, false);
     Scenario::StartStoppedMachines(scenario.ListMachinesInSite("c"));
+    // Site c has rebooted, so its disks could be old, and only site a might have had a commit (I6).
+    scenario.GetOperator().DeclareLost(scenario.GetMachines({"a0", "a1", "a2", "a3"}));
     scenario.WaitForWriter();
   });
 }

@@ -179,37 +179,6 @@ void ClusterOperator::CheckMemoryBounds() {
   }
 }
 
-// I6: a restarted copy cannot rule out a rollback without a read quorum of other copies, and waits for an operator.
-void ClusterOperator::VouchForBlockedCopies() {
-  const NodeStatuses statuses = FetchNodeStatuses();
-  std::set<std::string> blocked_nodes;
-  for (const pb::Membership& membership : cluster_.ReadVolume().memberships) {
-    const QuorumRule rule(membership);
-    const auto select_members = [&](pb::CopyState state) {
-      return rule.SelectMembers([&](size_t index) {
-        const pb::CopyStatus* status = FindCopyStatus(statuses, rule.GetMembers()[index]);
-        return status != nullptr && status->state() == state;
-      });
-    };
-    const MemberSet ready = select_members(pb::COPY_READY);
-    const MemberSet unmerged = select_members(pb::COPY_UNVERIFIED);
-    for (size_t index = 0; index < rule.GetMembers().size() && !rule.IsReadQuorum(ready); ++index) {
-      const std::string& node = rule.GetMembers()[index].node();
-      if ((unmerged & GetMemberBit(index)) != 0 && !suspect_nodes_.contains(node) &&
-          !rule.IsReadQuorum((ready | unmerged) & ~GetMemberBit(index)) && rule.IsReadQuorum(ready | unmerged)) {
-        blocked_nodes.insert(node);
-      }
-    }
-  }
-  for (const std::string& node : blocked_nodes) {
-    spdlog::warn("operator: vouching for {}", node);
-    RecordProbe("operator.vouch");
-    cluster_.GetMachine(node).Kill();
-    HEXAD_CHECK(cluster_.GetStore().VouchForDisk(node, kNoDeadline).ok());
-    cluster_.GetMachine(node).Restart();
-  }
-}
-
 // A node cannot tell a disk that was corrupted before its first registration from one that belongs to another etcd.
 // It refuses to start, and asks the operator to empty the directory.
 void ClusterOperator::EmptyRefusedDisks() {
@@ -260,7 +229,6 @@ void ClusterOperator::RequireCondition(const std::function<absl::Status()>& chec
     HEXAD_CHECK(GetTime() < deadline, "no progress in {} ms: {}{}", timeout / 1ms, GetMessage(status),
                 DescribeCluster());
     if (GetTime() >= intervention_time) {
-      VouchForBlockedCopies();
       EmptyRefusedDisks();
       if (!destroyed_nodes_.empty() && IsWaitingForUnverifiedCopies()) {
         DeclareLost(std::exchange(destroyed_nodes_, {}));

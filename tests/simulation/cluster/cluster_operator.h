@@ -32,7 +32,7 @@ class ClusterOperator {
 
   void RequestSwitchover(const Machine& successor);
   absl::Status ReplaceCopy(SegmentId segment, const std::string& node);
-  // The operator never vouches for this node's disk, until this is undone.
+  // The operator may empty this node's directory if the node refuses it, until this is undone.
   void SetDiskSuspect(const Machine& node, bool is_suspect);
   // Call only for nodes whose disks are destroyed.
   void DeclareLost(const Machines& nodes);
@@ -59,7 +59,6 @@ class ClusterOperator {
  private:
   template <typename Reply>
   absl::StatusOr<Reply> Call(const Machine& machine, const google::protobuf::MessageLite& request, Duration timeout);
-  void VouchForBlockedCopies();
   void EmptyRefusedDisks();
   std::string DescribeCluster();
 

@@ -212,20 +212,17 @@ TEST(DiskHazardTest, AcknowledgementOfRolledBackCopyDoesNotCount) {
     node.CutPower();
     node.GetDisk().RestoreSnapshot(snapshot);
 
-    // The node merges with the three copies that lack them.
+    // The node reaches only the three copies that lack them, which must not verify it.
     set_partitioned(lagging_nodes, true);
     set_partitioned({&node}, true);
     scenario.SetIsolated(lagging_nodes, false);
-    // I6 assumes that restoring a disk takes longer than the writer needs to notice the node's silence.
-    Sleep(2 * scenario.GetConfiguration().volume.silence_timeout);
     node.Restart();
-    const auto is_merged = [&] {
-      const absl::StatusOr<pb::NodeStatus> status = scenario.GetOperator().FetchNodeStatus(node);
-      return status.ok() && status->copies(0).state() == pb::COPY_READY;
-    };
-    ASSERT_TRUE(WaitUntil(is_merged, 5s));
+    Sleep(5s);
+    absl::StatusOr<pb::NodeStatus> status;
+    ASSERT_TRUE(WaitUntil([&] { return (status = scenario.GetOperator().FetchNodeStatus(node)).ok(); }, 5s));
+    ASSERT_EQ(status->copies(0).state(), pb::COPY_UNVERIFIED);
 
-    // With b0 they are on three disks, and b1, c0 and c1 are a read quorum.
+    // With b0 they are on three disks.
     const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
     const uint64_t durable_lsn = scenario.GetOperator().FetchServerStatus(*writer_side[0]).value().durable_lsn();
     scenario.SetLinksBlocked(scenario.GetMachines({"b0"}), scenario.GetMachines({"b1", "c0", "c1"}), true);

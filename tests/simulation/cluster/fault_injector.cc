@@ -139,6 +139,7 @@ void FaultInjector::RetireVictimNode() {
   Machine& node = DrawVictim();
   if (std::ranges::count(cluster_.GetNodes(), node.site, &Machine::site) > 2) {
     StopMachines({&node}, StopKind::kPowerLoss);
+    operator_.SetDestroyed(node);
   }
 }
 

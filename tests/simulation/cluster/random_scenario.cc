@@ -22,7 +22,10 @@ void RunFaultRounds(SimulatedCluster& cluster, ClusterOperator& cluster_operator
     if (cluster.ReadVolume().volume && random.DrawBoolean(0.4)) {
       // P2: with one site down, writes continue.
       injector.StartSiteOutage();
-      cluster_operator.RequireCommit();
+      // The exception is the cost of I6, which only the site's return ends here.
+      cluster_operator.RequireCommit(ClusterOperator::kProgressTimeout, [&] {
+        if (cluster_operator.IsWaitingForUnverifiedCopies()) injector.EndFaults();
+      });
       Sleep(random.DrawDuration({}, 1500ms));
     }
     injector.EndFaults();

@@ -175,6 +175,12 @@ TEST(ConnectionLimitTest, RestartedNodeLimitsConcurrentGossipAttemptsInEachSite)
     node.Kill();
     ConnectionCounter counter(scenario);
     node.Restart();
+    // Every copy starts a round at once, as when the node has missed chunks of all its segments.
+    pb::NodeStatusRequest request;
+    for (SegmentId segment = 0; segment < 32; ++segment) request.add_gossip_segments(segment);
+    RpcClient client(scenario.GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(), *EventLoop::GetCurrent(),
+                     Scenario::GetAddress(node));
+    ASSERT_TRUE(WaitUntil([&] { return client.Call<pb::NodeStatus>(request, GetTime() + 1s).ok(); }, 5s));
     Sleep(200ms);
     for (const char* site : {"a", "c"}) {
       EXPECT_GT(counter.GetCounts(node, site).total_count, 3);

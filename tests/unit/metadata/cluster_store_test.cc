@@ -210,17 +210,8 @@ TEST_F(ClusterStoreTest, RefusesNewerFormatAndWritesNothing) {
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 }
 
-TEST_F(ClusterStoreTest, CleanShutdownSurvivesLateReportButNotRestart) {
+TEST_F(ClusterStoreTest, WalPositionBelongsToOneIncarnation) {
   Register(MakeNode("x"));
-  ASSERT_THAT(writer_.SaveCleanShutdown("x", MakePosition(1, 50), kNoDeadline), IsOk());
-  Commit({.wal_positions = {{"x", MakePosition(1, 40)}}});
-  EXPECT_EQ(ReadPosition("x").position(), 50);
-  EXPECT_TRUE(ReadPosition("x").is_clean_shutdown());
-
-  Register(MakeNode("x"));
-  EXPECT_EQ(ReadPosition("x").position(), 50);
-  EXPECT_FALSE(ReadPosition("x").is_clean_shutdown());
-
   Commit({.wal_positions = {{"x", MakePosition(1, 60)}}});
   EXPECT_EQ(ReadPosition("x").position(), 60);
   Register(MakeNode("x", 2));
@@ -228,14 +219,12 @@ TEST_F(ClusterStoreTest, CleanShutdownSurvivesLateReportButNotRestart) {
   EXPECT_EQ(ReadPosition("x").position(), 0);
 }
 
-TEST_F(ClusterStoreTest, VouchingLastsUntilNextRegistration) {
-  EXPECT_THAT(writer_.VouchForDisk("x", kNoDeadline), HasError(StatusCode::kNotFound, "node x"));
-  Register(MakeNode("x"));
-  ASSERT_THAT(writer_.VouchForDisk("x", kNoDeadline), IsOk());
-  Commit({.wal_positions = {{"x", MakePosition(1, 40)}}});
-  EXPECT_TRUE(ReadPosition("x").is_vouched());
-  Register(MakeNode("x"));
-  EXPECT_FALSE(ReadPosition("x").is_vouched());
+TEST_F(ClusterStoreTest, RunIsReplacedOnlyByItsDirectSuccessor) {
+  const RegisteredRun no_run = GetValue(reader_.ReadRun("x", kNoDeadline));
+  EXPECT_EQ(no_run.run_id, 0);
+  ASSERT_THAT(writer_.ReplaceRun("x", no_run, 7, kNoDeadline), IsOk());
+  EXPECT_TRUE(absl::IsAborted(writer_.ReplaceRun("x", no_run, 8, kNoDeadline)));
+  EXPECT_EQ(GetValue(reader_.ReadRun("x", kNoDeadline)).run_id, 7);
 }
 
 TEST_F(ClusterStoreTest, RemovesOnlyNodeWithoutCopies) {

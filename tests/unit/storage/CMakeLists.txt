@@ -1,6 +1,7 @@
 hexad_add_test(storage_test
   SOURCES
     file_remover_test.cc
+    node_run_test.cc
     startup_test.cc storage_node_test.cc
     test_cluster.cc
     copy/divergence_test.cc

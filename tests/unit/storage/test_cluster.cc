@@ -157,17 +157,31 @@ void TestCluster::OpenWriterStream(size_t node) {
   });
 }
 
+void TestCluster::SendFrame(size_t node, std::string_view payload) {
+  const std::shared_ptr<WriterStream>& stream = nodes_[node].stream;
+  if (stream == nullptr || stream->is_closed || stream->epoch != GetVolumeEpoch().epoch()) OpenWriterStream(node);
+  if (stream == nullptr) return;
+  stream->channel->BeginFrame() += payload;
+  stream->channel->EndFrame();
+  stream->channel->Flush(GetTime() + 1s).IgnoreError();
+}
+
 void TestCluster::SendChunks(const NodeList& nodes, std::string_view chunks) {
-  for (const size_t node : nodes) {
-    const std::shared_ptr<WriterStream>& stream = nodes_[node].stream;
-    if (stream == nullptr || stream->is_closed || stream->epoch != GetVolumeEpoch().epoch()) OpenWriterStream(node);
-    if (stream == nullptr) continue;
-    std::string& frame = stream->channel->BeginFrame();
-    AppendFrameHeader(durable_lsn_, min_read_point_, frame);
-    frame += chunks;
-    stream->channel->EndFrame();
-    stream->channel->Flush(GetTime() + 1s).IgnoreError();
-  }
+  std::string payload;
+  AppendFrameHeader(durable_lsn_, min_read_point_, payload);
+  payload += chunks;
+  for (const size_t node : nodes) SendFrame(node, payload);
+}
+
+void TestCluster::SendTarget(size_t node, Lsn pgcl, uint32_t membership_epoch) {
+  pb::VerificationTargets targets;
+  pb::VerificationTargets::Target& target = *targets.add_targets();
+  target.set_copy_id(GetCopyId(node));
+  target.set_membership_epoch(membership_epoch);
+  target.set_pgcl(pgcl.GetValue());
+  std::string payload;
+  AppendTargetsHeader(payload);
+  SendFrame(node, payload + targets.SerializeAsString());
 }
 
 void TestCluster::CommitChunks(const NodeList& nodes, size_t chunk_count, size_t record_count) {
@@ -200,7 +214,8 @@ pb::CopyStatus TestCluster::GetCopyStatus(size_t node) {
 bool TestCluster::WaitUntilLevel(size_t node, Duration timeout) {
   const auto is_level = [&] {
     const pb::CopyStatus status = GetCopyStatus(node);
-    return status.state() == pb::COPY_READY && status.scl() == model_.GetTail().GetValue();
+    return (status.state() == pb::COPY_READY || status.state() == pb::COPY_UNVERIFIED) &&
+           status.scl() == model_.GetTail().GetValue();
   };
   return WaitUntil(is_level, timeout, 1ms);
 }

@@ -57,6 +57,8 @@ class TestCluster {
 
   // Sends one frame to each node, and ignores failures.
   void SendChunks(const NodeList& nodes, std::string_view chunks);
+  // Names the segment's PGCL, as a writer with `membership_epoch` would.
+  void SendTarget(size_t node, Lsn pgcl, uint32_t membership_epoch);
   // Sends new chunks, and after each waits for `nodes` and advances VDL. The minimum read point follows unless held.
   void CommitChunks(const NodeList& nodes, size_t chunk_count, size_t record_count = 20);
   void HoldReadPoint(bool is_held) { is_read_point_held_ = is_held; }
@@ -70,7 +72,7 @@ class TestCluster {
   // Empty if the node does not answer.
   pb::NodeStatus GetNodeStatus(size_t node);
   pb::CopyStatus GetCopyStatus(size_t node);
-  // Waits until the copy is READY with the model's tail as its SCL.
+  // Waits until the copy is complete, verified or not, with the model's tail as its SCL.
   bool WaitUntilLevel(size_t node, Duration timeout = 10s);
   pb::SegmentVersion GetVersion(size_t node, Lsn lsn);
   // Reads every page of `model` at its tail.
@@ -103,6 +105,7 @@ class TestCluster {
   void SaveMembership(pb::Membership membership);
   void SaveVolume();
   void OpenWriterStream(size_t node);
+  void SendFrame(size_t node, std::string_view payload);
 
   simulation::Simulator simulator_;
   metadata::ClusterStore cluster_store_;

@@ -1,4 +1,4 @@
-// What nodes do for each other: holes, merges, transfers, log-only copies and page repair.
+// What nodes do for each other: holes, transfers, log-only copies and page repair.
 #include <gmock/gmock.h>
 
 #include "storage/repair/peer_directory.h"
@@ -90,45 +90,17 @@ TEST_F(GossipTest, CutTailOfAnIsolatedNodeDoesNotSpread) {
   });
 }
 
-TEST_F(GossipTest, RolledBackCopyIsUnmergedUntilThreePeersAnswer) {
-  RunTest([&] {
-    const auto snapshot = GetMachine(0).GetDisk().TakeSnapshot();
-    CommitChunks({0, 1, 2, 3}, 3);
-    for (const size_t node : {0, 1, 2, 3}) GetMachine(node).CutPower();
-    GetMachine(0).GetDisk().RestoreSnapshot(snapshot);
-    ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    Sleep(5s);
-    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNVERIFIED);
-
-    // A clean shutdown must not turn an unmerged copy into a merged one.
-    ShutDownNode(0);
-    ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNVERIFIED);
-
-    ASSERT_EQ(RestartNode(1), absl::OkStatus());
-    EXPECT_TRUE(WaitUntilLevel(0));
-    EXPECT_TRUE(HasPages(0));
-  });
-}
-
-TEST_F(GossipTest, CleanShutdownNeedsNoMerge) {
-  RunTest([&] {
-    CommitChunks(kVoters, 3);
-    for (const size_t node : kVoters) ShutDownNode(node);
-    ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_READY);
-    ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNVERIFIED);
-  });
-}
-
 TEST_F(GossipTest, ColdStartBecomesReadyWithinASecond) {
   RunTest([&] {
     CommitChunks({0, 1, 2, 3}, 10);
-    for (const size_t node : kVoters) GetMachine(node).Kill();
+    for (const size_t node : kVoters) GetMachine(node).CutPower();
     const TimePoint start_time = GetTime();
     for (const size_t node : kVoters) ASSERT_EQ(RestartNode(node), absl::OkStatus());
-    for (const size_t node : kVoters) EXPECT_TRUE(WaitUntilLevel(node));
+    for (const size_t node : kVoters) SendTarget(node, GetModel().GetTail(), GetCopyStatus(node).membership_epoch());
+    for (const size_t node : kVoters) {
+      EXPECT_TRUE(WaitUntilLevel(node));
+      EXPECT_EQ(GetCopyStatus(node).state(), pb::COPY_READY);
+    }
     EXPECT_LT(GetTime() - start_time, 1s);
   });
 }

@@ -71,6 +71,54 @@ TEST_F(DurabilityTrackerTest, CountsANewerMembershipsAcknowledgementOnlyUnderTha
   EXPECT_EQ(GetCompleteCounter(), 1);
 }
 
+TEST_F(DurabilityTrackerTest, TargetIsThePgclAndNeverFalls) {
+  const std::array opened_lsns = {Lsn(1, 7), Lsn(1, 9)};
+  tracker_ = DurabilityTracker(opened_lsns);
+  tracker_.SetRoute(MakeRoute(0, 1, kSixCopies));
+  tracker_.SetRoute(MakeRoute(1, 3, kSixCopies));
+  AddBatch(1, 1);
+  AddBatch(2, 0);
+  AddBatch(3, 0);
+  // Above VCL, which waits for segment 1.
+  Acknowledge({0, 1, 4, 5}, 0, 2);
+  Acknowledge({0, 1, 4}, 0, 3);
+  tracker_.DiscardAcknowledgements(GetNode(0));
+  Acknowledge({0}, 0, 0, 1, pb::COPY_UNVERIFIED);
+
+  const pb::VerificationTargets targets = tracker_.ListVerificationTargets(GetNode(0));
+  ASSERT_EQ(targets.targets_size(), 2);
+  EXPECT_EQ(targets.targets(0).pgcl(), Lsn(2, 2).GetValue());
+  EXPECT_EQ(targets.targets(1).pgcl(), Lsn(1, 9).GetValue());
+  EXPECT_EQ(targets.targets(1).membership_epoch(), 3);
+  EXPECT_EQ(tracker_.ListVerificationTargets(GetNode(2)).targets_size(), 0);
+}
+
+TEST_F(DurabilityTrackerTest, DiscardsCountedAndDeferredAcknowledgementsOfAStream) {
+  AddBatch(1, 0);
+  Acknowledge({0, 1}, 0, 1);
+  Acknowledge({4}, 0, 1, /*membership_epoch=*/2);
+  tracker_.DiscardAcknowledgements(GetNode(0));
+  tracker_.DiscardAcknowledgements(GetNode(4));
+  tracker_.SetRoute(MakeRoute(0, 2, kSixCopies));
+  Acknowledge({5, 8}, 0, 1);
+  EXPECT_EQ(GetCompleteCounter(), 0);
+  Acknowledge({0}, 0, 1, 1, pb::COPY_UNVERIFIED);
+  EXPECT_EQ(GetCompleteCounter(), 1);
+}
+
+TEST_F(DurabilityTrackerTest, IgnoresAnAcknowledgementOnAnotherNodesStream) {
+  AddBatch(1, 0);
+  Acknowledge({0, 1, 4}, 0, 1);
+  pb::CopyStatus status;
+  status.set_copy_id(6);
+  status.set_scl(Lsn(2, 1).GetValue());
+  status.set_state(pb::COPY_READY);
+  tracker_.RecordStatus(GetNode(8), status);
+  EXPECT_EQ(GetCompleteCounter(), 0);
+  tracker_.RecordStatus(GetNode(5), status);
+  EXPECT_EQ(GetCompleteCounter(), 1);
+}
+
 TEST_F(DurabilityTrackerTest, CollectsOnlyTheChunksThatANodeLacks) {
   for (uint64_t counter = 1; counter <= 4; ++counter) AddBatch(counter, counter % 2);
   Acknowledge({0}, 1, 1);
