@@ -42,6 +42,7 @@ class Statement:
     # Set if it locks a row that it names by one value of `id`.
     single_id: int | None = None
     changes_id: bool = False
+    conflict_target: str | None = None
 
 
 class StatementGenerator:
@@ -122,7 +123,8 @@ class StatementGenerator:
         ])
         values = ", ".join(self.format_row(*row) for row in rows)
         new_keys = frozenset(key for row_id, tag in rows for key in (("id", row_id), ("tag", tag)))
-        return Statement(f"INSERT INTO items VALUES {values}{clause} RETURNING *", new_keys)
+        return Statement(f"INSERT INTO items VALUES {values}{clause} RETURNING *", new_keys,
+                         conflict_target=target if f"({target})" in clause else None)
 
     def draw_statements(self):
         """Returns the next statements of one session."""

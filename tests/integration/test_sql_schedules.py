@@ -119,6 +119,8 @@ class Session:
     has_changed_id: bool = False
     # Another transaction has committed a change of `id` during the statement.
     has_missed_id_change: bool = False
+    # The committed unique keys when the statement was sent.
+    initial_keys: set | None = None
 
 
 class Schedule:
@@ -129,6 +131,10 @@ class Schedule:
         self.schema = self.random.choice(SCHEMAS)
         self.generator = StatementGenerator(self.random, self.schema)
         self.sessions = [Session() for _ in range(self.random.choice([2, 3, 3]))]
+        # Since the last statement was sent, Hexad has had a permitted wait that PostgreSQL has not.
+        self.has_extra_wait = False
+        # The unique keys of the committed rows that were locked when the last statement was sent.
+        self.locked_keys = set()
         self.log = [f"seed {seed}, {self.schema}"]
 
     def run_steps(self):
@@ -163,12 +169,14 @@ class Schedule:
         session = self.sessions[index]
         self.log.append(f"{index}: {statement.text}")
         session.statement, session.has_missed_id_change = statement, False
+        session.initial_keys = self.fetch_committed_keys()
         session.has_changed_id |= statement.changes_id
         if self.isolation == REPEATABLE_READ and session.snapshot_keys is None and "items" in statement.text:
-            session.snapshot_keys = self.fetch_committed_keys()
+            session.snapshot_keys = session.initial_keys
         if statement.text == "COMMIT" and session.has_changed_id:
             for other_session in self.sessions:
                 other_session.has_missed_id_change = True
+        self.has_extra_wait, self.locked_keys = False, self.fetch_locked_keys() if statement.new_keys else set()
         prefix = f"SELECT wait_until_unlocked({statement.single_id}); " if self.skips_snapshot(statement) else ""
         self.hexad.send_statement(index, statement.text)
         self.reference.send_statement(index, prefix + statement.text)
@@ -247,14 +255,21 @@ class Schedule:
             erased_keys = session.snapshot_keys - self.fetch_committed_keys()
             return (index, "reused key") if self.list_unique_keys(statement) & erased_keys else None
 
+        if statement.conflict_target and get_sql_state(expected) == "23505":
+            added_keys = (self.fetch_committed_keys() - session.initial_keys) & statement.new_keys
+            if any(column == statement.conflict_target for column, _ in added_keys):
+                return index, "conflict inserted during a wait"
+
         hexad_blocker, reference_blocker = (server.get_blocker(index) for server in self.servers)
         is_deadlock = get_sql_state(actual) == "40P01"
         if hexad_blocker is not None or is_deadlock:
-            aborted_index = index if is_deadlock else hexad_blocker
-            if self.isolation == REPEATABLE_READ and get_sql_state(expected) == "40001":
-                return aborted_index, "wait before 40001"
-            if self.has_key_of_locked_row(statement):
-                return aborted_index, "wait for a locked duplicate"
+            is_conflict = self.isolation == REPEATABLE_READ and get_sql_state(expected) == "40001"
+            if is_conflict or self.has_key_of_locked_row(statement):
+                self.has_extra_wait = True
+                reason = "wait before 40001" if is_conflict else "wait for a locked duplicate"
+                return index if is_deadlock else hexad_blocker, reason
+            if is_deadlock and self.has_extra_wait:
+                return index, "deadlock through an extra wait"
         if reference_blocker is not None and get_sql_state(actual) == "23505":
             if actual.constraint_name != "items_pkey" and self.has_key_of_locked_row(statement):
                 return reference_blocker, "no wait for an updated duplicate"
@@ -263,9 +278,11 @@ class Schedule:
     def list_unique_keys(self, statement):
         return {key for key in statement.new_keys if key[0] == "id" or self.schema.has_tag_index}
 
+    def fetch_locked_keys(self):
+        return self.fetch_committed_keys() - self.fetch_committed_keys(" FOR UPDATE SKIP LOCKED")
+
     def has_key_of_locked_row(self, statement):
-        locked_keys = self.fetch_committed_keys() - self.fetch_committed_keys(" FOR UPDATE SKIP LOCKED")
-        return bool(self.list_unique_keys(statement) & locked_keys)
+        return bool(self.list_unique_keys(statement) & (self.locked_keys | self.fetch_locked_keys()))
 
 
 @pytest.mark.parametrize("isolation", [READ_COMMITTED, REPEATABLE_READ])

@@ -103,18 +103,23 @@ void TableWriter::PrefetchLocks() {
 }
 
 void TableWriter::InsertRow(std::span<const Value> row) {
+  if (const Index* index = TryInsertRow(row)) ThrowUniqueViolation(*index, row);
+}
+
+const Index* TableWriter::TryInsertRow(std::span<const Value> row) {
   codec_.EncodeStoredValue(row, stored_value_);
   if (table_.HasPrimaryKey()) {
     EncodeIndexColumns(table_, table_.primary_key, row, key_);
-    InsertUniqueKey(table_.primary_key, key_, stored_value_, row);
+    if (!context_.transaction.Insert(table_.primary_key.tree, key_, stored_value_)) return &table_.primary_key;
   } else {
     EncodeGeneratedKey(context_.transaction.GenerateUniqueId(), key_);
     context_.transaction.PutNew(table_.primary_key.tree, key_, stored_value_);
   }
   for (const Index& index : table_.indexes) {
     entry_.Encode(table_, index, row, key_);
-    InsertEntry(index, row);
+    if (!TryInsertEntry(index)) return &index;
   }
+  return nullptr;
 }
 
 void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
@@ -133,13 +138,15 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
     context_.transaction.Put(table_.primary_key.tree, key, stored_value_);
   } else {
     context_.transaction.EraseForKeyChange(table_.primary_key.tree, key);
-    InsertUniqueKey(table_.primary_key, key_, stored_value_, row);
+    if (!context_.transaction.Insert(table_.primary_key.tree, key_, stored_value_)) {
+      ThrowUniqueViolation(table_.primary_key, row);
+    }
   }
   for (const auto& [index, old_entry] : changed_indexes_) {
     entry_.Encode(table_, *index, row, key_);
     if (entry_ == old_entry) continue;
     EraseEntry(*index, old_entry);
-    InsertEntry(*index, row);
+    if (!TryInsertEntry(*index)) ThrowUniqueViolation(*index, row);
   }
 }
 
@@ -151,19 +158,14 @@ void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
   }
 }
 
-void TableWriter::InsertUniqueKey(const Index& index, std::string_view key, std::string_view value,
-                                  std::span<const Value> row) {
-  if (!context_.transaction.Insert(index.tree, key, value)) {
-    throw MakeUniqueViolation(table_, index, row, context_.GetTimeZone());
-  }
+void TableWriter::ThrowUniqueViolation(const Index& index, std::span<const Value> row) const {
+  throw MakeUniqueViolation(table_, index, row, context_.GetTimeZone());
 }
 
-void TableWriter::InsertEntry(const Index& index, std::span<const Value> row) {
-  if (entry_.CanConflict()) {
-    InsertUniqueKey(index, entry_.key, entry_.value, row);
-  } else {
-    context_.transaction.Put(index.tree, entry_.key, entry_.value);
-  }
+bool TableWriter::TryInsertEntry(const Index& index) {
+  if (entry_.CanConflict()) return context_.transaction.Insert(index.tree, entry_.key, entry_.value);
+  context_.transaction.Put(index.tree, entry_.key, entry_.value);
+  return true;
 }
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {

@@ -23,6 +23,8 @@ class TableWriter {
   void PrefetchLocks();
   // `row` has been validated.
   void InsertRow(std::span<const Value> row);
+  // Returns the index in which `row` is a duplicate, or null. After a duplicate, the caller rolls the insertion back.
+  const Index* TryInsertRow(std::span<const Value> row);
   // For these two, the transaction holds the lock of `key`, and `row` starts with its latest contents. UpdateRow
   // evaluates the assignments on all of `row`, and leaves the new contents there.
   void UpdateRow(std::string_view key, std::span<Value> row);
@@ -41,8 +43,9 @@ class TableWriter {
     IndexEntry old_entry;
   };
 
-  void InsertUniqueKey(const Index& index, std::string_view key, std::string_view value, std::span<const Value> row);
-  void InsertEntry(const Index& index, std::span<const Value> row);
+  [[noreturn]] void ThrowUniqueViolation(const Index& index, std::span<const Value> row) const;
+  // Inserts `entry_`. Returns false if its key is a duplicate.
+  bool TryInsertEntry(const Index& index);
   void EraseEntry(const Index& index, const IndexEntry& entry);
 
   const Table& table_;

@@ -88,8 +88,8 @@ class InsertPlan final : public WritePlan {
       for (const auto& [column, expression] : defaults_) new_row_[column] = EvaluateExpression(expression, {}, context);
       writer_.ValidateRow(new_row_);
 
-      if (arbiters_.empty() || !(updates_on_conflict_ ? LockConflictingRow(*arbiters_.front()) : HasConflict())) {
-        writer_.InsertRow(new_row_);
+      if (arbiters_.empty()) writer_.InsertRow(new_row_);
+      if (arbiters_.empty() || InsertUnlessConflicting()) {
         OnRowWritten(new_row_);
       } else if (written_keys && written_keys->HasKey(existing_key_)) {
         throw Error(sql_state::kCardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
@@ -100,18 +100,36 @@ class InsertPlan final : public WritePlan {
     }
   }
 
-  // For DO NOTHING, which keeps no lock on a row that it skips.
-  bool HasConflict() {
+  // On a conflict, DO UPDATE keeps the existing row locked, and DO NOTHING does not.
+  bool InsertUnlessConflicting() {
     engine::Transaction& transaction = GetContext().transaction;
     const size_t savepoint = transaction.CreateSavepoint();
-    const bool has_conflict =
-        std::ranges::any_of(arbiters_, [this](const Index* index) { return LockConflictingRow(*index); });
-    if (has_conflict) transaction.RollbackToSavepoint(savepoint);
+    const auto has_conflict = [&](const Index* index) {
+      if (LockConflictingRow(*index)) return true;
+      // Every insertion locks its keys in the order of the indexes. A lock that is kept out of that order could
+      // deadlock.
+      if (arbiters_.size() > 1 || index != &table->primary_key) transaction.RollbackToSavepoint(savepoint);
+      return false;
+    };
+    // A concurrent insertion may come between the check and this one, so a duplicate is checked again before it fails.
+    const Index* violated_index = nullptr;
+    while (std::ranges::none_of(arbiters_, has_conflict)) {
+      if (violated_index != nullptr && std::ranges::find(arbiters_, violated_index) == arbiters_.end()) {
+        throw MakeUniqueViolation(*table, *violated_index, new_row_, GetContext().GetTimeZone());
+      }
+      violated_index = writer_.TryInsertRow(new_row_);
+      if (violated_index == nullptr) {
+        transaction.ReleaseSavepoint(savepoint);
+        return true;
+      }
+      transaction.RollbackToSavepoint(savepoint);
+    }
+    if (!updates_on_conflict_) transaction.RollbackToSavepoint(savepoint);
     transaction.ReleaseSavepoint(savepoint);
-    return has_conflict;
+    return false;
   }
 
-  // Locks the new row's key in `index`, so that the answer holds. On a conflict, also locks the existing row and reads
+  // Locks the new row's key in `index`. On a conflict, also locks the existing row and reads
   // it into `existing_key_` and `existing_value_`. Under REPEATABLE READ, the snapshot must show that version.
   bool LockConflictingRow(const Index& index) {
     engine::Transaction& transaction = GetContext().transaction;

@@ -81,6 +81,22 @@ TEST(ReadCommittedTest, AChangedPrimaryKeyFailsAScanInsteadOfSkippingTheRow) {
             "40001|2,100;9,-100");
 }
 
+TEST(ReadCommittedTest, AnUpsertWaitsForAnotherKeyWithoutHoldingItsTarget) {
+  RunWithServer([](TestServer& server) {
+    TestClient inserter(server);
+    TestClient upserter(server);
+    inserter.Query(fmt::format("{}; CREATE UNIQUE INDEX ON e (reference)", kCreateTable));
+    EXPECT_EQ(inserter.Query("BEGIN; INSERT INTO e VALUES (1, 0, 0)"), "INSERT 0 1");
+    std::string response;
+    upserter.StartQuery("INSERT INTO e VALUES (1, 7, 0) ON CONFLICT (reference) DO UPDATE SET amount = 5", response);
+    EXPECT_EQ(response, "");
+    EXPECT_EQ(inserter.Query("UPDATE e SET reference = 7; COMMIT"), "COMMIT");
+    Sleep(100ms);
+    EXPECT_EQ(response, "INSERT 0 1");
+    EXPECT_EQ(inserter.Query("SELECT * FROM e"), "1,7,5");
+  });
+}
+
 TEST(RepeatableReadTest, InsertingAKeyDeletedAfterTheSnapshotFails) {
   for (const std::string insertion : {"INSERT INTO e VALUES (1, 1, 0)", "UPDATE e SET id = 1 WHERE id = 2",
                                       "INSERT INTO e VALUES (1, 1, 0) ON CONFLICT DO NOTHING"}) {
