@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "engine/sql_state.h"
@@ -18,12 +19,19 @@ class Error : public std::runtime_error {
   Error(const char* sql_state, fmt::format_string<Arguments...> format, Arguments&&... arguments)
       : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)), sql_state(sql_state) {}
 
+  void AppendDetail(std::string_view sentence) {
+    if (!detail.empty()) detail += ' ';
+    detail += sentence;
+  }
+
   const char* sql_state;
   // Optional fields of the ErrorResponse message.
   std::string detail;
   std::string table_name;
   std::string column_name;
   std::string constraint_name;
+  // A literal. Set only where drivers recognize the error by the function that raises it in PostgreSQL.
+  std::string_view routine_name;
   // One-based character position in the statement, or 0.
   int position = 0;
 };

@@ -80,6 +80,12 @@ class Transaction {
   // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
   virtual void ResumeStatement(TimePoint deadline) = 0;
 
+  // A position that covers every commit that any session has had acknowledged, and all of this session's. Throws 55000
+  // on a replica, and 25001 if the transaction has uncommitted writes, which no position covers yet.
+  virtual Lsn ObserveLastCommit() = 0;
+  // Moves the statement's snapshot to at least `lsn`, which is visible. Throws 25001 if it is older and has been read.
+  virtual void AdvanceSnapshot(Lsn lsn) = 0;
+
   // On the writer, throws 57P03 while the volume refuses writes. Observes nothing and never suspends.
   virtual void CheckWriteAvailability() = 0;
 

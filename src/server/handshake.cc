@@ -5,6 +5,7 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "server/message_writer.h"
+#include "sql/session.h"
 
 namespace hexad::server {
 namespace {
@@ -23,6 +24,14 @@ constexpr int32_t kAuthenticationSaslFinal = 12;
 
 void ThrowIfFailed(const absl::Status& status) {
   if (!status.ok()) throw engine::Error(sql_state::kConnectionFailure, "{}", GetMessage(status));
+}
+
+// Serving any name would let a client that means another database change this one.
+void CheckDatabaseName(std::string_view name) {
+  if (name == sql::kDatabaseName) return;
+  engine::Error error(sql_state::kInvalidCatalogName, R"(database "{}" does not exist)", name);
+  error.detail = fmt::format(R"(A cluster has one database, named "{}".)", sql::kDatabaseName);
+  throw std::move(error);
 }
 
 }  // namespace
@@ -53,6 +62,7 @@ std::variant<Login, CancelKey> Handshake::Run() {
     } else {
       Login login = ParseStartupPacket(code, fields);
       Authenticate(login);
+      CheckDatabaseName(login.database);
       return login;
     }
   }
@@ -118,7 +128,7 @@ Login Handshake::ParseStartupPacket(uint32_t version, FieldReader& fields) {
   if (login.user.empty()) {
     throw engine::Error(sql_state::kInvalidAuthorizationSpecification, "the startup packet has no user name");
   }
-  if (login.database.empty()) login.database = login.user;
+  if (login.database.empty()) login.database = sql::kDatabaseName;
 
   if (version != kProtocolVersion || !unknown_extensions.empty()) {
     MessageWriter writer(BackendMessage::kNegotiateProtocolVersion, output_);

@@ -53,6 +53,7 @@ void AppendDiagnostic(BackendMessage type, std::string_view severity, const engi
   add_field('t', error.table_name);
   add_field('c', error.column_name);
   add_field('n', error.constraint_name);
+  add_field('R', error.routine_name);
   writer.AddInteger('\0');
 }
 

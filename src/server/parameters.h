@@ -1,7 +1,4 @@
 // The parameters of Parse and Bind messages.
-//
-// The SQL layer has no floating-point type, but drivers declare float4 or float8 for their language's floats. Such a
-// parameter is a numeric, converted as by PostgreSQL's cast: to 6 or 15 significant digits.
 #pragma once
 
 #include <cstdint>
@@ -13,8 +10,6 @@
 
 namespace hexad::server {
 
-bool IsFloatOid(uint32_t oid);
-
 // Returns kUnknown for OID 0. Throws 0A000 for an unsupported type.
 sql::TypeId ResolveParameterType(uint32_t oid);
 
@@ -24,8 +19,8 @@ void ReadFormats(FieldReader& fields, std::vector<sql::Format>& formats);
 // Throws 08P01 unless `formats` has no entry, one, or `item_count`.
 void CheckFormatCount(std::span<const sql::Format> formats, size_t item_count, std::string_view item_name);
 
-// Reads one length-prefixed value or NULL. `declared_oid` matters only if it is a float type.
-void ReadParameter(FieldReader& fields, sql::TypeId type, uint32_t declared_oid, sql::Format format,
-                   const sql::TimeZone& time_zone, sql::Value& value);
+// Reads one length-prefixed value or NULL.
+void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::TimeZone& time_zone,
+                   sql::Value& value);
 
 }  // namespace hexad::server

@@ -52,7 +52,23 @@ bool IsIndependentOfData(const engine::Error& error) {
 
 bool IsForUnnamedPortal(const Message& bind) { return bind.payload.starts_with('\0'); }
 
-uint32_t GetOidOrZero(std::span<const uint32_t> oids, size_t index) { return index < oids.size() ? oids[index] : 0; }
+// True for the errors after which applications or drivers send the same request again.
+bool InvitesRetry(const engine::Error& error) {
+  const std::string_view code = error.sql_state;
+  return code.starts_with("40") || (IsIndependentOfData(error) && code != sql_state::kQueryCanceled) ||
+         code == sql_state::kLockNotAvailable || code == sql_state::kSnapshotTooOld ||
+         code == sql_state::kInvalidSqlStatementName || !error.routine_name.empty();
+}
+
+// A client may see only this error of its query string or pipeline, and a retry would repeat the commit.
+engine::Error DescribeErrorAfterCommit(engine::Error error) {
+  if (InvitesRetry(error)) {
+    error = engine::Error(sql_state::kInvalidTransactionState, "{} (SQLSTATE {}), after a commit", error.what(),
+                          error.sql_state);
+  }
+  error.AppendDetail("An earlier transaction of this query string or pipeline has committed. Do not send it again.");
+  return error;
+}
 
 }  // namespace
 
@@ -127,7 +143,7 @@ void QueryProcessor::DispatchMessage(const Message& message) {
 void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage type) {
   if (channel_.IsClosed()) return;
   session_.AbortStatement();
-  channel_.AppendError(error);
+  channel_.AppendError(session_.GetLastCommitLsn() == previous_commit_lsn_ ? error : DescribeErrorAfterCommit(error));
   is_skipping_to_sync_ = !EndsQueryCycle(type);
   prefetched_bind_count_ = 0;
   bind_checkpoint_.reset();
@@ -135,6 +151,7 @@ void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage typ
 }
 
 void QueryProcessor::FinishQueryCycle() {
+  previous_commit_lsn_ = session_.GetLastCommitLsn();
   if (session_.GetTransactionStatus() == sql::TransactionStatus::kIdle) {
     named_portals_.clear();
     unnamed_portal_.statement.reset();
@@ -202,11 +219,6 @@ void QueryProcessor::HandleParse(FieldReader& fields) {
   const StatementPointer statement =
       session_.Prepare(name, parsed_statements.empty() ? nullptr : parsed_statements.front(), types);
   if (name.empty()) unnamed_statement_ = statement;
-
-  // DEALLOCATE drops statements without a Close message.
-  std::erase_if(declared_types_,
-                [name](const auto& entry) { return entry.first == name || entry.second.statement.expired(); });
-  if (std::ranges::any_of(oids, IsFloatOid)) declared_types_.emplace(name, DeclaredTypes{statement, std::move(oids)});
   AppendMessage(BackendMessage::kParseComplete, channel_.GetStatementOutput(*statement));
 }
 
@@ -241,11 +253,9 @@ void QueryProcessor::ReadParameters(FieldReader& fields, std::string_view statem
                         "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
                         parameter_count, statement_name, types.size());
   }
-  const std::span<const uint32_t> declared_oids = FindDeclaredOids(statement_name);
   const sql::TimeZone& time_zone = session_.GetTimeZone();
   for (size_t i = 0; i < parameter_count; ++i) {
-    ReadParameter(fields, types[i], GetOidOrZero(declared_oids, i), SelectFormat(parameter_formats_, i), time_zone,
-                  values[i]);
+    ReadParameter(fields, types[i], SelectFormat(parameter_formats_, i), time_zone, values[i]);
   }
 }
 
@@ -286,13 +296,9 @@ void QueryProcessor::HandleDescribe(FieldReader& fields) {
   const sql::PreparedStatement& statement = *FindStatement(target.name);
   {
     const std::span<const sql::TypeId> types = statement.GetParameterTypes();
-    const std::span<const uint32_t> declared_oids = FindDeclaredOids(target.name);
     MessageWriter writer(BackendMessage::kParameterDescription, channel_.GetStatementOutput(statement));
     writer.AddInteger<uint16_t>(types.size());
-    for (size_t i = 0; i < types.size(); ++i) {
-      const uint32_t declared_oid = GetOidOrZero(declared_oids, i);
-      writer.AddInteger(IsFloatOid(declared_oid) ? declared_oid : static_cast<uint32_t>(types[i]));
-    }
+    for (const sql::TypeId type : types) writer.AddInteger(static_cast<uint32_t>(type));
   }
   DescribeResult(statement, {});
 }
@@ -379,11 +385,6 @@ const QueryProcessor::StatementPointer& QueryProcessor::FindStatement(std::strin
     throw engine::Error(sql_state::kInvalidSqlStatementName, "unnamed prepared statement does not exist");
   }
   return unnamed_statement_;
-}
-
-std::span<const uint32_t> QueryProcessor::FindDeclaredOids(std::string_view statement_name) const {
-  const auto found = declared_types_.find(statement_name);
-  return found == declared_types_.end() ? std::span<const uint32_t>() : found->second.oids;
 }
 
 QueryProcessor::BoundPortal& QueryProcessor::FindPortal(std::string_view name) {

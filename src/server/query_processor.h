@@ -44,12 +44,6 @@ class QueryProcessor {
     [[nodiscard]] bool IsOpen() const { return statement != nullptr && portal->IsOpen(); }
   };
 
-  // The OIDs in the Parse message of a statement that has a float parameter.
-  struct DeclaredTypes {
-    std::weak_ptr<sql::PreparedStatement> statement;
-    std::vector<uint32_t> oids;
-  };
-
   void DispatchMessage(const Message& message);
   void ReportError(const engine::Error& error, FrontendMessage type);
   [[nodiscard]] bool IsBetweenTransactions(FrontendMessage last_type) const;
@@ -75,7 +69,6 @@ class QueryProcessor {
   void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
                       std::span<sql::Value> values);
   const StatementPointer& FindStatement(std::string_view name);
-  [[nodiscard]] std::span<const uint32_t> FindDeclaredOids(std::string_view statement_name) const;
   BoundPortal& FindPortal(std::string_view name);
   // Returns the portal called `name`, bound to `statement`, and not yet marked as open.
   BoundPortal& BindPortal(std::string_view name, const StatementPointer& statement);
@@ -86,11 +79,12 @@ class QueryProcessor {
   const FrontendOptions& options_;
 
   StatementPointer unnamed_statement_;
-  std::map<std::string, DeclaredTypes, std::less<>> declared_types_;
   BoundPortal unnamed_portal_;
   std::map<std::string, BoundPortal, std::less<>> named_portals_;
   std::vector<sql::Format> parameter_formats_;
   bool is_skipping_to_sync_ = false;
+  // The session's last commit before the last ReadyForQuery.
+  Lsn previous_commit_lsn_;
   size_t messages_since_yield_ = 0;
   // How many of the next Bind messages PrefetchBufferedBinds has seen.
   size_t prefetched_bind_count_ = 0;

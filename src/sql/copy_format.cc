@@ -7,6 +7,7 @@
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
+#include "sql/types.h"
 #include "sql/types/conversion.h"
 
 namespace hexad::sql {
@@ -23,6 +24,20 @@ constexpr std::string_view kControlLetters = "bfnrtv";
 
 [[noreturn]] void ThrowFormatError(std::string_view message) {
   throw engine::Error(sql_state::kBadCopyFileFormat, "{}", message);
+}
+
+// Other lines are validated field by field. This one may be a header that is skipped, and in another encoding it may
+// be the whole file, or fail for a misleading reason.
+void PrepareFirstLine(std::string& line) {
+  if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
+  try {
+    ValidateText(line);
+  } catch (engine::Error& error) {
+    const bool is_wide = line.starts_with("\xff\xfe") || line.starts_with("\xfe\xff") || line.find('\0') < 2;
+    error.AppendDetail(is_wide ? "The input appears to be UTF-16 or UTF-32. Convert it to UTF-8."
+                               : "Convert the input to UTF-8.");
+    throw;
+  }
 }
 
 // The offset of the first byte of `text` that is one of `bytes`, or its size. Skips 16 bytes at a time.
@@ -98,7 +113,7 @@ std::optional<std::span<const CopyField>> CopyReader::ReadRow() {
   if (!FillInput()) return std::nullopt;
   ++line_number_;
   const bool has_line_ending = ReadLine();
-  if (line_number_ == 1 && line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
+  if (line_number_ == 1) PrepareFirstLine(line_);
   if (line_.empty() && !has_line_ending) return std::nullopt;
   if (line_ == kEndOfDataMarker) {
     SkipInputAfterMarker();

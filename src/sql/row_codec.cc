@@ -12,7 +12,9 @@
 // eight bytes). The byte ff starts no varint, and means NULL.
 //   integer      zigzag
 //   strings      size, then the bytes; char omits its padding and appends the padding's size
-//   numeric      scale * 2 + (1 if the coefficient exceeds 64 bits), then one or two integers
+//   numeric      scale * 2 + (1 if the coefficient exceeds 64 bits), then one or two integers. With more than 38
+//   digits:
+//                4096 + scale * 2 + (1 if negative), then the digits as a string
 
 #include "sql/row_codec.h"
 
@@ -37,6 +39,8 @@ constexpr char kNumericNegative = '\x01';
 constexpr char kNumericZero = '\x02';
 constexpr char kNumericPositive = '\x03';
 constexpr char kRowNull = '\xff';
+constexpr uint64_t kWideNumericBase = 4096;
+static_assert(2 * kMaxNumericDigits + 1 < kWideNumericBase);
 
 bool IsString(TypeId type) {
   return type == TypeId::kText || type == TypeId::kVarchar || type == TypeId::kChar || type == TypeId::kBytea ||
@@ -122,24 +126,24 @@ void ComplementBytes(std::string& bytes, size_t start) {
   for (size_t i = start; i < bytes.size(); ++i) bytes[i] = static_cast<char>(~bytes[i]);
 }
 
-void AppendKeyNumeric(const Numeric& value, std::string& key) {
-  if (value.coefficient == 0) return key.push_back(kNumericZero);
-  key.push_back(value.coefficient < 0 ? kNumericNegative : kNumericPositive);
+void AppendKeyNumeric(WideNumeric value, std::string& key) {
+  std::string& digits = value.digits;
+  if (digits.empty()) return key.push_back(kNumericZero);
+  key.push_back(value.is_negative ? kNumericNegative : kNumericPositive);
   const size_t start = key.size();
-  std::string digits = FormatCoefficient(value);
   AppendKeyInteger(static_cast<int64_t>(digits.size()) - value.scale, key);
   digits.resize((digits.find_last_not_of('0') / 2 + 1) * 2, '0');
   for (size_t i = 0; i < digits.size(); i += 2) {
     key.push_back(static_cast<char>((digits[i] - '0') * 10 + (digits[i + 1] - '0') + 1));
   }
   key.push_back('\0');
-  if (value.coefficient < 0) ComplementBytes(key, start);
+  if (value.is_negative) ComplementBytes(key, start);
 }
 
-Numeric ConsumeKeyNumeric(std::string_view& key) {
-  constexpr size_t kMaxEncodedBytes = 32;
+Value ConsumeKeyNumeric(std::string_view& key) {
+  constexpr size_t kMaxEncodedBytes = kMaxNumericDigits / 2 + 16;
   const uint8_t sign = ConsumeByte(key);
-  if (sign == kNumericZero) return {};
+  if (sign == kNumericZero) return Numeric();
   std::string magnitude(key.substr(0, kMaxEncodedBytes));
   if (sign == kNumericNegative) ComplementBytes(magnitude, 0);
   std::string_view rest = magnitude;
@@ -185,12 +189,30 @@ void AppendRowNumeric(const Numeric& value, std::string& row) {
   if (is_wide) AppendRowInteger(static_cast<int64_t>(value.coefficient >> 64), row);
 }
 
-Numeric ConsumeRowNumeric(std::string_view& row) {
+void AppendRowWideNumeric(const WideNumeric& value, std::string& row) {
+  AppendVarint(kWideNumericBase + static_cast<uint64_t>(value.scale) * 2 + (value.is_negative ? 1 : 0), row);
+  AppendVarint(value.digits.size(), row);
+  row += value.digits;
+}
+
+// `header` excludes kWideNumericBase.
+[[gnu::noinline]] void DecodeWideNumeric(uint64_t header, std::string_view digits, Value& value) {
+  if (header / 2 > kMaxNumericDigits || !std::ranges::all_of(digits, IsDigit)) ThrowCorruption();
+  value = ParseNumeric(fmt::format("{}0{}e-{}", header % 2 == 0 ? "" : "-", digits, header / 2));
+}
+
+// Skips the column if `value` is null.
+void ReadRowNumeric(std::string_view& row, Value* value) {
   const uint64_t header = ConsumeVarint(row);
+  if (header >= kWideNumericBase) [[unlikely]] {
+    const std::string_view digits = ConsumeBytes(row, ConsumeVarint(row));
+    if (value != nullptr) DecodeWideNumeric(header - kWideNumericBase, digits, *value);
+    return;
+  }
   const int64_t low = ConsumeRowInteger(row);
   const __int128 coefficient =
       header % 2 == 0 ? __int128{low} : __int128{ConsumeRowInteger(row)} << 64 | static_cast<uint64_t>(low);
-  return {coefficient, static_cast<int32_t>(header / 2)};
+  if (value != nullptr) *value = Numeric{coefficient, static_cast<int32_t>(header / 2)};
 }
 
 void ReadField(RowEncoding encoding, std::string_view& row, Value& value) {
@@ -199,7 +221,7 @@ void ReadField(RowEncoding encoding, std::string_view& row, Value& value) {
   } else if (encoding == RowEncoding::kInteger) {
     value = ConsumeRowInteger(row);
   } else if (encoding == RowEncoding::kNumeric) {
-    value = ConsumeRowNumeric(row);
+    ReadRowNumeric(row, &value);
   } else {
     const std::string_view stored_bytes = ConsumeBytes(row, ConsumeVarint(row));
     const uint64_t padding_size = encoding == RowEncoding::kPaddedString ? ConsumeVarint(row) : 0;
@@ -214,10 +236,7 @@ void ReadField(RowEncoding encoding, std::string_view& row, Value& value) {
 
 void SkipField(RowEncoding encoding, std::string_view& row) {
   if (ConsumeCharacter(row, kRowNull)) return;
-  if (encoding == RowEncoding::kNumeric) {
-    ConsumeRowNumeric(row);
-    return;
-  }
+  if (encoding == RowEncoding::kNumeric) return ReadRowNumeric(row, nullptr);
   const uint64_t header = ConsumeVarint(row);
   if (encoding != RowEncoding::kInteger) ConsumeBytes(row, header);
   if (encoding == RowEncoding::kPaddedString) ConsumeVarint(row);
@@ -227,8 +246,8 @@ void SkipField(RowEncoding encoding, std::string_view& row) {
 
 void AppendKeyColumn(TypeId type, const Value& value, std::string& key) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return AppendKeyInteger(*integer, key);
-  if (const auto* numeric = std::get_if<Numeric>(&value)) return AppendKeyNumeric(*numeric, key);
   if (IsNull(value)) return key.push_back(kKeyNull);
+  if (!std::holds_alternative<std::string>(value)) return AppendKeyNumeric(WidenNumeric(value), key);
   const std::string_view bytes = std::get<std::string>(value);
   if (type == TypeId::kBytea) {
     AppendKeyBytea(bytes, key);
@@ -261,6 +280,7 @@ void AppendRowColumn(TypeId type, const Value& value, std::string& row) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return AppendRowInteger(*integer, row);
   if (const auto* numeric = std::get_if<Numeric>(&value)) return AppendRowNumeric(*numeric, row);
   if (IsNull(value)) return row.push_back(kRowNull);
+  if (const auto* wide = std::get_if<WideNumeric>(&value)) return AppendRowWideNumeric(*wide, row);
   const std::string_view bytes = std::get<std::string>(value);
   const std::string_view stored_bytes = type == TypeId::kChar ? TrimPadding(bytes) : bytes;
   AppendVarint(stored_bytes.size(), row);

@@ -18,6 +18,9 @@ namespace hexad::sql {
 // A session's fiber needs this much stack for the deepest statement that the parser accepts.
 inline constexpr size_t kSessionStackBytes = size_t{2} << 20;
 
+// A volume holds one database.
+inline constexpr std::string_view kDatabaseName = "hexad";
+
 struct ResultColumn {
   std::string name;
   Type type;
@@ -91,7 +94,7 @@ class Session {
   // Calls Client::SendParameterStatus for each reported parameter that changed since the last call, or for all.
   virtual void ReportParameters() = 0;
 
-  // Parses zero or more statements.
+  // Parses zero or more statements. Throws 0A000 already if an unsupported command follows a COMMIT.
   virtual std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) = 0;
   // A null `statement` is the empty query. Missing and kUnknown parameter types are inferred. The session keeps the
   // result under `name`, unless that is empty, until CloseStatement, DEALLOCATE or DISCARD.
@@ -124,6 +127,8 @@ class Session {
   virtual void AbortStatement() = 0;
 
   [[nodiscard]] virtual TransactionStatus GetTransactionStatus() const = 0;
+  // Changes whenever the session commits a write.
+  [[nodiscard]] virtual Lsn GetLastCommitLsn() const = 0;
   [[nodiscard]] virtual const TimeZone& GetTimeZone() const = 0;
   // Zero means none.
   [[nodiscard]] virtual Duration GetIdleInTransactionTimeout() const = 0;

@@ -16,7 +16,8 @@ namespace hexad::sql {
 
 // Decoding or casting a larger text or bytea value throws 54000.
 inline constexpr size_t kMaxValueBytes = size_t{1} << 20;
-inline constexpr int kMaxNumericDigits = 38;
+// Bounds the digits of a numeric, and its scale.
+inline constexpr int kMaxNumericDigits = 1000;
 // The modifiers of char, varchar and numeric are offset by this (VARHDRSZ).
 inline constexpr int32_t kModifierOffset = 4;
 
@@ -39,9 +40,11 @@ class TimeZone {
 
 enum class Format : int16_t { kText = 0, kBinary = 1 };
 
+inline bool IsFloat(TypeId type) { return type == TypeId::kFloat4 || type == TypeId::kFloat8; }
+
 // The name that error messages use, such as "character varying(10)".
 std::string FormatTypeName(Type type);
-// Looks up a name as the parser normalizes it, such as "int4", "bpchar" or "timestamptz".
+// Looks up a name as the parser normalizes it, such as "int4", "bpchar" or "timestamptz". Floats are not found.
 std::optional<TypeId> FindTypeByName(std::string_view name);
 std::optional<TypeId> FindTypeByOid(uint32_t oid);
 // pg_type.typlen: the size of the binary format, or -1 if it varies.
@@ -69,7 +72,8 @@ std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& 
 
 enum class ArithmeticOperator { kAdd, kSubtract, kMultiply, kDivide, kModulo };
 
-// left = left OPERATOR right, where both and the result have `type`: an integer type or numeric. Checks overflow.
+// left = left OPERATOR right, where both and the result have `type`: a number type. Checks overflow. Floats have no
+// kModulo.
 void ApplyArithmetic(ArithmeticOperator arithmetic_operator, TypeId type, Value& left, const Value& right);
 
 }  // namespace hexad::sql

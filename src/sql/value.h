@@ -15,6 +15,8 @@ enum class TypeId : uint32_t {
   kInt2 = 21,
   kInt4 = 23,
   kText = 25,
+  kFloat4 = 700,  // The float types are for parameters and the expressions that use them, not for columns.
+  kFloat8 = 701,
   kUnknown = 705,  // A literal or parameter whose type is not yet inferred.
   kChar = 1042,
   kVarchar = 1043,
@@ -39,12 +41,22 @@ struct Numeric {
   int32_t scale = 0;
 };
 
+// A numeric of any size, as the decimal digits of its coefficient.
+struct WideNumeric {
+  // Without leading zeros, so empty for zero.
+  std::string digits;
+  int32_t scale = 0;
+  bool is_negative = false;
+};
+
 // A value whose type is known from context:
 //   std::monostate  NULL
-//   int64_t         boolean, the integers, date (days since 2000-01-01), timestamps (microseconds since then)
+//   int64_t         boolean, the integers, date (days since 2000-01-01), timestamps (microseconds since then),
+//                   floats (in the encoding of sql/types/float.h, which sorts as they do)
 //   Numeric         numeric
+//   WideNumeric     numeric, only if it has too many digits for a Numeric
 //   std::string     text, varchar, char, bytea, uuid (16 bytes)
-using Value = std::variant<std::monostate, int64_t, Numeric, std::string>;
+using Value = std::variant<std::monostate, int64_t, Numeric, std::string, WideNumeric>;
 
 inline bool IsNull(const Value& value) { return std::holds_alternative<std::monostate>(value); }
 

@@ -26,6 +26,7 @@ public class JdbcClient {
       assert connection.getTransactionIsolation() == Connection.TRANSACTION_READ_COMMITTED;
       connection.createStatement().execute("CREATE TABLE t (k int PRIMARY KEY, amount numeric(12, 2), note text,"
           + " flag boolean, data bytea, id uuid, day date, instant timestamptz)");
+      prepareAgainAfterSchemaChange(connection);
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       connection.setAutoCommit(false);
       insertBatch(connection);
@@ -44,6 +45,17 @@ public class JdbcClient {
 
   private static Timestamp getInstant(int key) {
     return new Timestamp(1_700_000_000_123L + key);
+  }
+
+  /** The driver prepares the statement on the server at its fifth execution. */
+  private static void prepareAgainAfterSchemaChange(Connection connection) throws SQLException {
+    PreparedStatement select = connection.prepareStatement("SELECT * FROM recreated");
+    for (String columns : new String[] {"a int", "a int, b text", "a text, b text"}) {
+      connection.createStatement().execute("DROP TABLE IF EXISTS recreated; CREATE TABLE recreated (" + columns + ")");
+      for (int execution = 0; execution < 8; execution++) {
+        assert select.executeQuery().getMetaData().getColumnCount() == columns.split(",").length;
+      }
+    }
   }
 
   private static void insertBatch(Connection connection) throws SQLException {

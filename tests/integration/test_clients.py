@@ -151,6 +151,31 @@ def test_psycopg_round_trips_every_type(connection, placeholder):
     assert connection.execute(query, [0.1 + 0.2]).fetchone() == (Decimal("0.3000"),)
 
 
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_a_float_parameter_finds_its_own_row_and_rounds_half_to_even(connection, placeholder):
+    connection.execute("CREATE TABLE t (k bigint PRIMARY KEY, v bigint)")
+    connection.execute("INSERT INTO t VALUES (5000000000000000, 0), (5000000000000004, 0)")
+    connection.execute(f"UPDATE t SET v = {placeholder} WHERE k = {placeholder}", [20.5, 5000000000000004.0])
+    connection.execute(f"INSERT INTO t VALUES ({placeholder}, {placeholder})", [5000000000000007.0, -3.5])
+    rows = connection.execute("SELECT k % 10, v FROM t").fetchall()
+    assert rows == [(0, 0), (4, 20), (7, -4)]
+
+
+@pytest.mark.parametrize("name", ["staging", "postgres", "HEXAD"])
+def test_an_unknown_database_is_refused(cluster, name):
+    with pytest.raises(psycopg.OperationalError, match=f'database "{name}" does not exist'):
+        psycopg.connect(cluster.dsn, dbname=name)
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-be", "latin-1"])
+@pytest.mark.parametrize("text", ["k,gr\u00f6\u00dfe\r\n1,a\r\n", "k,gr\u00f6\u00dfe"])
+def test_copy_validates_a_skipped_header(connection, encoding, text):
+    connection.execute("CREATE TABLE t (k int, v text)")
+    with pytest.raises(psycopg.errors.CharacterNotInRepertoire, match="to UTF-8"):
+        with connection.cursor().copy("COPY t FROM STDIN CSV HEADER") as copy:
+            copy.write(text.encode(encoding))
+
+
 def test_psycopg_pipelines_and_nests_transactions(connection):
     connection.execute("CREATE TABLE t (k int PRIMARY KEY)")
     with pytest.raises(psycopg.errors.UniqueViolation):

@@ -24,6 +24,8 @@ class SessionTransaction final : public Transaction {
   void Begin() override;
   void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) override;
   void ResumeStatement(TimePoint deadline) override;
+  Lsn ObserveLastCommit() override;
+  void AdvanceSnapshot(Lsn lsn) override;
   void CheckWriteAvailability() override;
 
   void Prefetch(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, false); }
@@ -84,6 +86,10 @@ class SessionTransaction final : public Transaction {
   // Raises the output barrier, and the session's later snapshots, to `lsn`.
   void RecordObservation(Lsn lsn);
   void AcquireSnapshot(Snapshot& snapshot);
+  // The one of the statement's isolation level, held or not.
+  Snapshot& SelectSnapshot() {
+    return isolation_ == Isolation::kRepeatableRead ? transaction_snapshot_ : statement_snapshot_;
+  }
   const Snapshot& GetStatementSnapshot();
   std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range, bool is_reverse);
 
@@ -148,6 +154,8 @@ class SessionTransaction final : public Transaction {
   // For the transaction.
   bool is_writer_ = false;
   Snapshot transaction_snapshot_;
+  // A tree other than the catalog has been read since GetStatementSnapshot last acquired a snapshot.
+  bool has_read_snapshot_ = false;
   WriteSet write_set_;
   Prewriter prewriter_{engine_, context_, reader_, write_set_};
   // Indexes of rows in `write_set_`.

@@ -87,9 +87,34 @@ void SessionTransaction::AcquireSnapshot(Snapshot& snapshot) {
 }
 
 const Snapshot& SessionTransaction::GetStatementSnapshot() {
-  Snapshot& snapshot = isolation_ == Isolation::kRepeatableRead ? transaction_snapshot_ : statement_snapshot_;
-  if (!snapshot.IsHeld()) AcquireSnapshot(snapshot);
+  Snapshot& snapshot = SelectSnapshot();
+  if (snapshot.IsHeld()) return snapshot;
+  AcquireSnapshot(snapshot);
+  has_read_snapshot_ = false;
   return snapshot;
+}
+
+Lsn SessionTransaction::ObserveLastCommit() {
+  if (!is_writer_) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "a replica does not know the last commit; ask the writer");
+  }
+  if (write_set_.GetWriteCount() > 0) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "this transaction's writes have no log position yet; ask for it after COMMIT");
+  }
+  Snapshot snapshot(engine_.snapshots);
+  AcquireSnapshot(snapshot);
+  return snapshot.GetLsn();
+}
+
+void SessionTransaction::AdvanceSnapshot(Lsn lsn) {
+  Snapshot& snapshot = SelectSnapshot();
+  if (!snapshot.IsHeld() || snapshot.GetLsn() >= lsn) return;
+  if (has_read_snapshot_ || write_set_.GetWriteCount() > 0) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "a table has already been used at a snapshot that precedes LSN {}; wait for it first", lsn.GetValue());
+  }
+  AcquireSnapshot(snapshot);
 }
 
 std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range,
@@ -106,6 +131,7 @@ const TreeLocation* SessionTransaction::FindCreatedTree(TreeId tree) const {
 }
 
 std::optional<TreeVersion> SessionTransaction::FindTreeVersion(TreeId tree, const Snapshot& snapshot) {
+  has_read_snapshot_ |= tree > kCatalogTree;
   if (const TreeLocation* const location = FindCreatedTree(tree)) return TreeVersion{location->root, kCurrentVersion};
   const std::optional<PageId> root = engine_.directory.FindRoot(reader_, tree, snapshot.GetLsn());
   return root ? std::optional(TreeVersion{*root, snapshot.GetLsn()}) : std::nullopt;

@@ -110,6 +110,7 @@ Expression Binder::BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& 
     throw Error(sql_state::kAmbiguousFunction, "function sum(unknown) is not unique");
   }
   aggregate.argument = ResolveUnknown(std::move(aggregate.argument));
+  RejectFeatureIf(kind == Aggregate::Kind::kSum && IsFloat(aggregate.argument.type.id), "the sum of a float");
   const std::optional<TypeId> type = FindAggregateType(kind, aggregate.argument.type.id);
   if (!type) {
     throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name,

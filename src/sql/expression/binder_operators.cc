@@ -131,6 +131,8 @@ Expression Binder::MakeArithmetic(ArithmeticOperator arithmetic, std::string_vie
   const TypeId right_type = right.type.id;
   const std::optional<TypeId> type = FindOperandType(left_type, right_type);
   if (type && GetCategory(*type) == TypeCategory::kNumber) {
+    if (IsFloat(*type) && arithmetic == ArithmeticOperator::kModulo)
+      throw MakeOperatorError(left_type, name, right_type);
     left = Coerce(std::move(left), {*type});
     return MakeExpression(kArithmetic, {*type}, arithmetic, std::move(left), Coerce(std::move(right), {*type}));
   }

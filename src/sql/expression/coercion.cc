@@ -8,7 +8,6 @@ namespace {
 using enum TypeId;
 
 constexpr int64_t kMaxStringLength = 10'485'760;
-constexpr int64_t kMaxPostgresNumericPrecision = 1000;
 constexpr int64_t kMaxTimestampPrecision = 6;
 
 // Within a category, an operand is converted to the type of higher rank.
@@ -24,17 +23,20 @@ int GetRank(TypeId type) {
       return 2;
     case kNumeric:
       return 3;
+    case kFloat4:
+      return 4;
+    case kFloat8:
+      return 5;
     default:
       return 0;
   }
 }
 
 int32_t MakeNumericModifier(int64_t precision, int64_t scale) {
-  if (precision < 1 || precision > kMaxPostgresNumericPrecision) {
+  if (precision < 1 || precision > kMaxNumericDigits) {
     throw Error(sql_state::kInvalidParameterValue, "NUMERIC precision {} must be between 1 and {}", precision,
                 kMaxNumericDigits);
   }
-  RejectFeatureIf(precision > kMaxNumericDigits, "a NUMERIC precision above 38");
   RejectFeatureIf(scale < 0 || scale > precision, "a NUMERIC scale that is negative or above the precision");
   return static_cast<int32_t>(precision << 16 | scale) + kModifierOffset;
 }
@@ -49,6 +51,8 @@ TypeCategory GetCategory(TypeId type) {
     case kInt4:
     case kInt8:
     case kNumeric:
+    case kFloat4:
+    case kFloat8:
       return TypeCategory::kNumber;
     case kText:
     case kChar:
@@ -79,6 +83,7 @@ std::optional<TypeId> FindOperandType(TypeId left, TypeId right) {
   if (right == kUnknown) right = left;
   if (GetCategory(left) != GetCategory(right)) return std::nullopt;
   const TypeId type = GetRank(left) < GetRank(right) ? right : left;
+  if (type == kFloat4 && left != right) return kFloat8;
   return type == kVarchar || type == kUnknown ? kText : type;
 }
 

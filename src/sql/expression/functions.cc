@@ -47,8 +47,9 @@ Value SignalSession(ExecutionContext& context, const Value& target) {
   return ConvertBoolean(exists);
 }
 
+// Not the session's own last commit: behind a connection pool, the caller's commit was made by another session.
 Value GetLastCommitLsn(ExecutionContext& context, const Value&) {
-  return static_cast<int64_t>(context.last_commit_lsn.GetValue());
+  return static_cast<int64_t>(context.transaction.ObserveLastCommit().GetValue());
 }
 
 Value WaitForLsn(ExecutionContext& context, const Value& argument) {
@@ -56,8 +57,12 @@ Value WaitForLsn(ExecutionContext& context, const Value& argument) {
   while (!context.engine.WaitUntilVisible(lsn, GetTime() + kInterruptCheckPeriod)) {
     context.transaction.CheckForInterrupt();
   }
+  context.transaction.AdvanceSnapshot(lsn);
   return ConvertBoolean(true);
 }
+
+// Connection pools call this. There is no function that takes an advisory lock.
+Value ReleaseAdvisoryLocks(ExecutionContext&, const Value&) { return std::string(); }
 
 Value SleepForSeconds(ExecutionContext& context, const Value& seconds) {
   Value microseconds = seconds;
@@ -88,7 +93,8 @@ constexpr std::array kFunctions = std::to_array<Function>({
     {"pg_cancel_backend", kBoolean, SignalSession<SessionRegistry::Signal::kCancel>, kInt4, true},
     {"pg_terminate_backend", kBoolean, SignalSession<SessionRegistry::Signal::kTerminate>, kInt4, true},
     {"pg_sleep", kText, SleepForSeconds, kNumeric, true},
-    {"hexad_last_commit_lsn", kInt8, GetLastCommitLsn},
+    {"pg_advisory_unlock_all", kText, ReleaseAdvisoryLocks, std::nullopt, true},
+    {"hexad_last_commit_lsn", kInt8, GetLastCommitLsn, std::nullopt, true},
     {"hexad_wait_for_lsn", kBoolean, WaitForLsn, kInt8, true},
 });
 

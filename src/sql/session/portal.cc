@@ -8,9 +8,9 @@
 
 namespace hexad::sql {
 
-void PortalSet::OnTransactionEnd() {
+void PortalSet::CloseAll() {
   CloseSuspendedSince(0);
-  ++transaction_number_;
+  ++generation_;
 }
 
 bool PortalSet::IsSnapshotInUse() const {
@@ -36,7 +36,7 @@ void PortalSet::BufferSuspendedPortals(StatementClass statement_class) {
 
 void SessionPortal::BindStatement(const std::shared_ptr<PreparedStatement>& statement) {
   SetState(State::kBound);
-  transaction_number_ = portals_.transaction_number_;
+  generation_ = portals_.generation_;
   statement_ = statement;
   parameter_count_ = statement->GetParameterTypes().size();
   if (parameters_.size() < parameter_count_) parameters_.resize(parameter_count_);

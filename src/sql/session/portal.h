@@ -15,14 +15,14 @@ class SessionPortal;
 // What the portals of one session have to know about its transactions.
 class PortalSet {
  public:
-  // The next two must precede whatever they announce, because suspended portals hold cursors.
+  // Suspended portals hold cursors, so the first of these precedes each statement, and the second a transaction's end.
 
   // Another statement is about to begin. Each suspended portal that it could affect reads its remaining rows into
   // memory now. An error there closes that portal, and fails the new statement.
   void OnStatementBegin(StatementClass statement_class) {
     if (!suspended_portals_.empty()) BufferSuspendedPortals(statement_class);
   }
-  void OnTransactionEnd();
+  void CloseAll();
 
   // Whether a suspended portal may still read at the current statement's snapshot.
   [[nodiscard]] bool IsSnapshotInUse() const;
@@ -36,7 +36,7 @@ class PortalSet {
 
   void BufferSuspendedPortals(StatementClass statement_class);
 
-  uint64_t transaction_number_ = 0;
+  uint64_t generation_ = 0;
   uint64_t mark_ = 0;
   std::vector<SessionPortal*> suspended_portals_;
 };
@@ -51,9 +51,7 @@ class SessionPortal final : public Portal {
   ~SessionPortal() override { SetState(State::kClosed); }
 
   std::span<Value> GetParameters() override { return std::span(parameters_).first(parameter_count_); }
-  [[nodiscard]] bool IsOpen() const override {
-    return state_ != State::kClosed && transaction_number_ == portals_.transaction_number_;
-  }
+  [[nodiscard]] bool IsOpen() const override { return state_ != State::kClosed && generation_ == portals_.generation_; }
 
   void BindStatement(const std::shared_ptr<PreparedStatement>& statement);
   [[nodiscard]] PreparedStatement& GetStatement() const { return *statement_; }
@@ -75,7 +73,7 @@ class SessionPortal final : public Portal {
   PortalSet& portals_;
   ExecutionContext& context_;
   State state_ = State::kClosed;
-  uint64_t transaction_number_ = 0;
+  uint64_t generation_ = 0;
   std::shared_ptr<PreparedStatement> statement_;
   // Never shrinks, so that its strings keep their capacity.
   Row parameters_;

@@ -59,6 +59,12 @@ bool IsRowWrite(const ParsedStatement& statement) {
   }
 }
 
+bool IsCommit(const ParsedStatement& statement) {
+  const auto& root = statement.GetRoot();
+  return root.node_case == HEXAD_AST_KIND(TRANSACTION_STMT) &&
+         root.transaction_stmt->kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT;
+}
+
 // Splits the startup parameter "options" at spaces that no backslash precedes.
 std::vector<std::string> SplitCommandLine(std::string_view text) {
   std::vector<std::string> words(1);
@@ -118,7 +124,9 @@ class SqlSession final : public Session {
   }
 
   std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) override {
-    return parser_.ParseQuery(text);
+    std::vector<std::shared_ptr<const ParsedStatement>> statements = parser_.ParseQuery(text);
+    if (statements.size() > 1) RejectUnsupportedCommandsAfterCommit(statements);
+    return statements;
   }
 
   std::shared_ptr<PreparedStatement> Prepare(std::string_view name, std::shared_ptr<const ParsedStatement> syntax,
@@ -211,6 +219,7 @@ class SqlSession final : public Session {
   }
 
   [[nodiscard]] TransactionStatus GetTransactionStatus() const override { return block_.GetStatus(); }
+  [[nodiscard]] Lsn GetLastCommitLsn() const override { return context_.last_commit_lsn; }
   [[nodiscard]] const TimeZone& GetTimeZone() const override { return context_.GetTimeZone(); }
   [[nodiscard]] Duration GetIdleInTransactionTimeout() const override {
     return settings_.GetValues().idle_in_transaction_timeout;
@@ -241,6 +250,21 @@ class SqlSession final : public Session {
       transaction_->Prefetch(index.tree, prefetch_key_);
     } else {
       transaction_->PrefetchForUpdate(index.tree, prefetch_key_);
+    }
+  }
+
+  // PostgreSQL would run the whole query, so a feature that is missing here must not leave half of it committed.
+  // Planning a data statement needs the effects of the earlier ones, so those are checked only when they run.
+  void RejectUnsupportedCommandsAfterCommit(std::span<const std::shared_ptr<const ParsedStatement>> statements) const {
+    bool is_after_commit = false;
+    for (const std::shared_ptr<const ParsedStatement>& statement : statements) {
+      try {
+        std::vector<TypeId> parameter_types;
+        if (is_after_commit && !IsDataStatement(*statement)) PlanStatement(state_, *statement, parameter_types);
+      } catch (const Error& error) {
+        if (std::string_view(error.sql_state) == sql_state::kFeatureNotSupported) throw;
+      }
+      is_after_commit |= IsCommit(*statement);
     }
   }
 
@@ -299,7 +323,9 @@ class SqlSession final : public Session {
       return left.name == right.name && left.type == right.type;
     };
     if (!std::ranges::equal(plan->result_columns, statement.result_columns, is_same)) {
-      throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
+      Error error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
+      error.routine_name = "RevalidateCachedQuery";
+      throw std::move(error);
     }
     statement.plan = std::move(plan);
   }
@@ -404,7 +430,7 @@ class SqlSession final : public Session {
   PortalSet portals_;
   TransactionBlock block_{context_, portals_};
   StatementMap named_statements_;
-  const SessionState state_{context_, block_, named_statements_};
+  const SessionState state_{context_, block_, portals_, named_statements_};
   std::string prefetch_key_;
   // Fits "INSERT 0" and any count.
   std::array<char, 32> tag_buffer_{};

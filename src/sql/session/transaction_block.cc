@@ -47,7 +47,7 @@ void TransactionBlock::BeginEngineStatement(StatementClass statement_class, std:
 
 void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {
   const TransactionModes modes = context_.settings.GetTransactionModes();
-  portals_.OnTransactionEnd();
+  portals_.CloseAll();
   context_.catalog.OnTransactionEnd();
   savepoints_.clear();
   state_ = State::kIdle;
@@ -71,7 +71,7 @@ void TransactionBlock::CommitImplicit() {
   if (state_ == State::kImplicit) {
     EndTransaction(/*should_commit=*/true, /*is_chained=*/false);
   } else if (state_ == State::kIdle) {
-    portals_.OnTransactionEnd();
+    portals_.CloseAll();
   }
 }
 

@@ -18,11 +18,6 @@ size_t GetAllocatedStringBytes(const Row& row) {
   return byte_count;
 }
 
-void AppendDetail(Error& error, std::string_view sentence) {
-  if (!error.detail.empty()) error.detail += ' ';
-  error.detail += sentence;
-}
-
 class CopyFromPlan final : public WritePlan {
  public:
   CopyFromPlan(ExecutionContext& context, const Table& target, std::vector<size_t> columns, CopyOptions options)
@@ -98,7 +93,7 @@ class CopyFromPlan final : public WritePlan {
   }
 
   void AppendLineNumber(Error& error, uint64_t line_number) const {
-    AppendDetail(error, fmt::format("COPY {}, line {}.", table->name, line_number));
+    error.AppendDetail(fmt::format("COPY {}, line {}.", table->name, line_number));
   }
 
   void CheckHeader(std::span<const CopyField> fields) const {
@@ -128,7 +123,7 @@ class CopyFromPlan final : public WritePlan {
                     table->columns[columns_[index]].name);
       }
     } catch (Error& error) {
-      AppendDetail(error, DescribeFailedField(fields, index));
+      error.AppendDetail(DescribeFailedField(fields, index));
       throw;
     }
     for (const auto& [column, expression] : defaults_) row[column] = EvaluateExpression(expression, {}, GetContext());

@@ -85,6 +85,10 @@ std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& bin
       return PlanShow(session, root.variable_show_stmt->name);
     case HEXAD_AST_KIND(DISCARD_STMT):
       return PlanDiscard(session, root.discard_stmt->target);
+    case HEXAD_AST_KIND(CLOSE_PORTAL_STMT):
+      return PlanClose(session, root.close_portal_stmt->portalname);
+    case HEXAD_AST_KIND(UNLISTEN_STMT):
+      return PlanUnlisten();
     case HEXAD_AST_KIND(DEALLOCATE_STMT):
       return PlanDeallocate(session, root.deallocate_stmt->name);
     default:

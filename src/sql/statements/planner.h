@@ -17,6 +17,7 @@ using StatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedSt
 struct SessionState {
   ExecutionContext& context;
   TransactionBlock& block;
+  PortalSet& portals;
   StatementMap& named_statements;
 };
 
@@ -32,6 +33,8 @@ std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const 
 std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement& statement, const ast::Set& set);
 std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view name);
 std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardMode mode);
+std::unique_ptr<Plan> PlanClose(const SessionState& session, std::string_view portal_name);
+std::unique_ptr<Plan> PlanUnlisten();
 std::unique_ptr<Plan> PlanDeallocate(const SessionState& session, std::string_view name);
 
 }  // namespace hexad::sql

@@ -1,4 +1,5 @@
-// The statements that act on the session: transaction control, SET, RESET, SHOW, DISCARD and DEALLOCATE.
+// The statements that act on the session: transaction control, SET, RESET, SHOW, DISCARD, DEALLOCATE, CLOSE and
+// UNLISTEN.
 #include "sql/statements/planner.h"
 #include "sql/statements/row_buffer.h"
 
@@ -54,8 +55,11 @@ void SetSetting(const SessionState& session, std::string_view name, std::optiona
   } else if (key == "transaction_deferrable") {
     // It affects only SERIALIZABLE transactions.
     if (text) ParseBooleanSetting(key, *text);
+  } else if (key == "role" || key == "session_authorization") {
+    const bool is_unchanged =
+        !text || text == session.context.session_options.user || (key == "role" && text == "none");
+    RejectFeatureIf(!is_unchanged, "changing the session's user");
   } else {
-    RejectFeatureIf(key == "role" || key == "session_authorization", "changing the session's user");
     settings.SetValue(FindSetting(name), text, is_local);
   }
 }
@@ -160,7 +164,18 @@ std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardM
     session.block.CheckOutsideBlock("DISCARD ALL");
     session.context.settings.ResetAll();
     session.named_statements.clear();
+    session.portals.CloseAll();
   });
+}
+
+std::unique_ptr<Plan> PlanClose(const SessionState& session, std::string_view portal_name) {
+  RejectFeatureIf(!portal_name.empty(), "CLOSE of one cursor");
+  return MakeCommand("CLOSE CURSOR ALL", [session] { session.portals.CloseAll(); });
+}
+
+// Without LISTEN, a session listens on no channel.
+std::unique_ptr<Plan> PlanUnlisten() {
+  return MakeCommand("UNLISTEN", [] {});
 }
 
 std::unique_ptr<Plan> PlanDeallocate(const SessionState& session, std::string_view name) {

@@ -8,6 +8,7 @@
 #include "sql/types.h"
 #include "sql/types/conversion.h"
 #include "sql/types/datetime.h"
+#include "sql/types/float.h"
 #include "sql/types/integer.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
@@ -33,6 +34,10 @@ CastClass Classify(TypeId type) {
       return {Category::kNumber, 2};
     case TypeId::kNumeric:
       return {Category::kNumber, 3};
+    case TypeId::kFloat4:
+      return {Category::kNumber, 4};
+    case TypeId::kFloat8:
+      return {Category::kNumber, 5};
     case TypeId::kDate:
       return {Category::kDatetime, 0};
     case TypeId::kTimestamp:
@@ -78,17 +83,30 @@ void ConvertToString(TypeId source, const TimeZone& time_zone, Value& value) {
   CheckValueSize(text.size());
 }
 
-void ConvertToNumber(TypeId target, Value& value) {
-  if (target == TypeId::kNumeric) {
+int64_t ConvertToInteger(TypeId target, const Value& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) {
+    if (!IsInRange(target, *integer)) ThrowIntegerOutOfRange(target);
+    return *integer;
+  }
+  const Value rounded = RoundNumeric(value, 0);
+  const auto* narrow = std::get_if<Numeric>(&rounded);
+  if (narrow == nullptr || narrow->coefficient < INT64_MIN || narrow->coefficient > INT64_MAX ||
+      !IsInRange(target, static_cast<int64_t>(narrow->coefficient))) {
+    ThrowIntegerOutOfRange(target);
+  }
+  return static_cast<int64_t>(narrow->coefficient);
+}
+
+void ConvertToNumber(TypeId source, TypeId target, Value& value) {
+  if (IsFloat(target)) {
+    value = ConvertToFloat(source, target, value);
+  } else if (IsFloat(source)) {
+    value = ConvertFromFloat(source, target, std::get<int64_t>(value));
+  } else if (target == TypeId::kNumeric) {
     value = Numeric{std::get<int64_t>(value), 0};
-    return;
+  } else {
+    value = ConvertToInteger(target, value);
   }
-  if (const auto* numeric = std::get_if<Numeric>(&value)) {
-    const __int128 rounded = RoundNumeric(*numeric, 0).coefficient;
-    if (rounded < INT64_MIN || rounded > INT64_MAX) ThrowIntegerOutOfRange(target);
-    value = static_cast<int64_t>(rounded);
-  }
-  if (!IsInRange(target, std::get<int64_t>(value))) ThrowIntegerOutOfRange(target);
 }
 
 void Convert(TypeId source, TypeId target, const TimeZone& time_zone, Value& value) {
@@ -103,7 +121,7 @@ void Convert(TypeId source, TypeId target, const TimeZone& time_zone, Value& val
     const std::string text = std::move(std::get<std::string>(value));
     DecodeValue(target, Format::kText, text, time_zone, value);
   } else if (target_category == Category::kNumber) {
-    ConvertToNumber(target, value);
+    ConvertToNumber(source, target, value);
   } else if (target_category == Category::kDatetime) {
     value = CastDatetime(source, target, std::get<int64_t>(value), time_zone);
   } else {
@@ -122,7 +140,7 @@ void CastValue(TypeId source, Type target, CastContext context, const TimeZone& 
   if (source != target.id) Convert(source, target.id, time_zone, value);
   if (target.modifier < 0) return;
   if (target.id == TypeId::kNumeric) {
-    value = ApplyNumericModifier(std::get<Numeric>(value), NumericModifier::Decode(target.modifier));
+    value = ApplyNumericModifier(value, NumericModifier::Decode(target.modifier));
   } else if (target.id == TypeId::kChar || target.id == TypeId::kVarchar) {
     ApplyLengthModifier(target, context, std::get<std::string>(value));
   } else if (target.id == TypeId::kTimestamp || target.id == TypeId::kTimestampTz) {

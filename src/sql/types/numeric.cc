@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <charconv>
+#include <optional>
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
@@ -17,22 +18,22 @@ namespace {
 using BigInteger =
     boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
 
-constexpr int32_t kMaxScale = 1000;
+// Of a Numeric, which takes the fast paths.
+constexpr int32_t kMaxNarrowDigits = 38;
 // PostgreSQL's binary format and its choice of a quotient's scale both use groups of four decimal digits.
 constexpr int32_t kGroupDigits = 4;
 constexpr uint16_t kNegativeSign = 0x4000;
 
 constexpr auto kPowersOfTen = [] {
-  std::array<__int128, kMaxNumericDigits + 1> powers = {1};
+  std::array<__int128, kMaxNarrowDigits + 1> powers = {1};
   for (size_t i = 1; i < powers.size(); ++i) powers[i] = powers[i - 1] * 10;
   return powers;
 }();
 constexpr __int128 kCoefficientLimit = kPowersOfTen.back();
 
 [[noreturn]] void ThrowOverflow() {
-  throw engine::Error(sql_state::kNumericValueOutOfRange,
-                      "value overflows numeric format: the limits are {} digits and a scale of {}", kMaxNumericDigits,
-                      kMaxScale);
+  throw engine::Error(sql_state::kNumericValueOutOfRange, "value overflows numeric format: the limit is {} digits",
+                      kMaxNumericDigits);
 }
 
 [[noreturn]] void ThrowNotFinite() {
@@ -41,26 +42,59 @@ constexpr __int128 kCoefficientLimit = kPowersOfTen.back();
 
 __int128 GetMagnitude(__int128 value) { return value < 0 ? -value : value; }
 
-int32_t CountDigits(__int128 coefficient) {
-  return static_cast<int32_t>(std::ranges::upper_bound(kPowersOfTen, GetMagnitude(coefficient)) - kPowersOfTen.begin());
+int32_t CountDigits(const Value& value) {
+  const auto* narrow = std::get_if<Numeric>(&value);
+  if (narrow == nullptr) return static_cast<int32_t>(std::get<WideNumeric>(value).digits.size());
+  return static_cast<int32_t>(std::ranges::upper_bound(kPowersOfTen, GetMagnitude(narrow->coefficient)) -
+                              kPowersOfTen.begin());
+}
+
+int32_t GetScale(const Value& value) {
+  const auto* narrow = std::get_if<Numeric>(&value);
+  return narrow != nullptr ? narrow->scale : std::get<WideNumeric>(value).scale;
+}
+
+bool IsZero(const Value& value) {
+  const auto* narrow = std::get_if<Numeric>(&value);
+  return narrow != nullptr && narrow->coefficient == 0;
 }
 
 template <typename Integer>
-Numeric MakeNumeric(const Integer& coefficient, int64_t scale) {
-  if (coefficient >= kCoefficientLimit || coefficient <= -kCoefficientLimit || scale > kMaxScale) ThrowOverflow();
-  return {static_cast<__int128>(coefficient), static_cast<int32_t>(scale)};
+bool IsNarrow(const Integer& coefficient) {
+  return coefficient < kCoefficientLimit && coefficient > -kCoefficientLimit;
 }
 
-// Returns coefficient * 10^exponent, which must be a valid coefficient.
-__int128 ShiftLeft(__int128 coefficient, int64_t exponent) {
-  if (coefficient == 0) return 0;
-  if (CountDigits(coefficient) + exponent > kMaxNumericDigits) ThrowOverflow();
-  return coefficient * kPowersOfTen[exponent];
+__int128 AppendDigits(__int128 coefficient, std::string_view digits) {
+  for (const char digit : digits) coefficient = coefficient * 10 + (digit - '0');
+  return coefficient;
+}
+
+// `digits` may have leading zeros, and `scale` may be negative.
+Value MakeFromDigits(bool is_negative, std::string digits, int64_t scale) {
+  digits.erase(0, digits.find_first_not_of('0'));
+  const int64_t zero_count = digits.empty() ? 0 : std::max<int64_t>(-scale, 0);
+  if (std::ssize(digits) + zero_count > kMaxNumericDigits || scale > kMaxNumericDigits) ThrowOverflow();
+  digits.append(zero_count, '0');
+  const auto final_scale = static_cast<int32_t>(std::max<int64_t>(scale, 0));
+  if (digits.size() > kMaxNarrowDigits) return WideNumeric{std::move(digits), final_scale, is_negative};
+  const __int128 magnitude = AppendDigits(0, digits);
+  return Numeric{is_negative ? -magnitude : magnitude, final_scale};
+}
+
+Value MakeFromCoefficient(const BigInteger& coefficient, int32_t scale) {
+  if (IsNarrow(coefficient) && scale <= kMaxNumericDigits) return Numeric{static_cast<__int128>(coefficient), scale};
+  return MakeFromDigits(coefficient < 0, abs(coefficient).str(), scale);
+}
+
+BigInteger GetCoefficient(const Value& value) {
+  if (const auto* narrow = std::get_if<Numeric>(&value)) return narrow->coefficient;
+  const auto& wide = std::get<WideNumeric>(value);
+  return BigInteger(wide.digits) * (wide.is_negative ? -1 : 1);
 }
 
 // Returns the coefficient that `value` has at a `scale` that is at least its own.
-BigInteger WidenToScale(const Numeric& value, int32_t scale) {
-  return BigInteger(value.coefficient) * pow(BigInteger(10), scale - value.scale);
+BigInteger GetCoefficientAtScale(const Value& value, int32_t scale) {
+  return GetCoefficient(value) * pow(BigInteger(10), scale - GetScale(value));
 }
 
 template <typename Integer>
@@ -78,40 +112,46 @@ struct LeadingGroup {
   int32_t value = 0;
 };
 
-LeadingGroup FindLeadingGroup(const Numeric& value) {
-  if (value.coefficient == 0) return {};
-  const int32_t weight = (CountDigits(value.coefficient) - 1 - value.scale) >> 2;  // Rounds down.
-  const int32_t shift = value.scale + weight * kGroupDigits;
-  const __int128 magnitude = GetMagnitude(value.coefficient);
-  return {weight,
-          static_cast<int32_t>(shift >= 0 ? magnitude / kPowersOfTen[shift] : magnitude * kPowersOfTen[-shift])};
+LeadingGroup FindLeadingGroup(const WideNumeric& value) {
+  if (value.digits.empty()) return {};
+  const auto integer_digit_count = static_cast<int32_t>(value.digits.size()) - value.scale;
+  const int32_t weight = (integer_digit_count - 1) >> 2;  // Rounds down.
+  std::string digits = value.digits.substr(0, kGroupDigits);
+  digits.resize(integer_digit_count - weight * kGroupDigits, '0');
+  return {weight, static_cast<int32_t>(AppendDigits(0, digits))};
 }
 
 // A quotient gets at least 16 significant digits, and at least the scale of either operand.
-int32_t ChooseQuotientScale(const Numeric& dividend, const Numeric& divisor) {
+int32_t ChooseQuotientScale(const WideNumeric& dividend, const WideNumeric& divisor) {
   constexpr int32_t kMinSignificantDigits = 16;
   const LeadingGroup left = FindLeadingGroup(dividend);
   const LeadingGroup right = FindLeadingGroup(divisor);
   const int32_t weight = left.weight - right.weight - (left.value <= right.value ? 1 : 0);
-  return std::min(std::max({kMinSignificantDigits - weight * kGroupDigits, dividend.scale, divisor.scale}), kMaxScale);
+  return std::min(std::max({kMinSignificantDigits - weight * kGroupDigits, dividend.scale, divisor.scale}),
+                  kMaxNumericDigits);
 }
 
-Numeric Add(const Numeric& left, const Numeric& right) {
-  if (left.scale == right.scale) {
-    __int128 sum = 0;
-    if (__builtin_add_overflow(left.coefficient, right.coefficient, &sum)) ThrowOverflow();
-    return MakeNumeric(sum, left.scale);
+// The common cases, which need no more than 128 bits.
+std::optional<Numeric> TryComputeNarrow(ArithmeticOperator arithmetic_operator, Numeric left, const Numeric& right) {
+  bool is_exact = false;
+  if (arithmetic_operator == ArithmeticOperator::kMultiply) {
+    left.scale += right.scale;
+    is_exact = !__builtin_mul_overflow(left.coefficient, right.coefficient, &left.coefficient);
+  } else if (left.scale == right.scale && arithmetic_operator == ArithmeticOperator::kAdd) {
+    is_exact = !__builtin_add_overflow(left.coefficient, right.coefficient, &left.coefficient);
+  } else if (left.scale == right.scale && arithmetic_operator == ArithmeticOperator::kSubtract) {
+    is_exact = !__builtin_sub_overflow(left.coefficient, right.coefficient, &left.coefficient);
   }
-  const int32_t scale = std::max(left.scale, right.scale);
-  return MakeNumeric(WidenToScale(left, scale) + WidenToScale(right, scale), scale);
+  return is_exact && IsNarrow(left.coefficient) && left.scale <= kMaxNumericDigits ? std::optional(left) : std::nullopt;
 }
 
 // Removes an optional sign. Returns true for a minus.
 bool ConsumeSign(std::string_view& text) { return !ConsumeCharacter(text, '+') && ConsumeCharacter(text, '-'); }
 
-void AppendDigit(int digit, __int128& coefficient) {
-  if (coefficient >= kCoefficientLimit / 10) ThrowOverflow();
-  coefficient = coefficient * 10 + digit;
+std::string_view ConsumeDigits(std::string_view& text) {
+  const std::string_view digits(text.begin(), std::ranges::find_if_not(text, IsDigit));
+  text.remove_prefix(digits.size());
+  return digits;
 }
 
 }  // namespace
@@ -121,23 +161,17 @@ NumericModifier NumericModifier::Decode(int32_t modifier) {
   return {bits >> 16, bits & 0xffff};
 }
 
-Numeric ParseNumeric(std::string_view text) {
+Value ParseNumeric(std::string_view text) {
   std::string_view rest = TrimSpaces(text);
   if (EqualsIgnoringCase(rest, "nan")) ThrowNotFinite();
   const bool is_negative = ConsumeSign(rest);
   if (EqualsIgnoringCase(rest, "infinity") || EqualsIgnoringCase(rest, "inf")) ThrowNotFinite();
 
-  __int128 coefficient = 0;
-  const auto consume_digits = [&] {
-    int64_t digit_count = 0;
-    for (; !rest.empty() && IsDigit(rest.front()); rest.remove_prefix(1), ++digit_count) {
-      AppendDigit(rest.front() - '0', coefficient);
-    }
-    return digit_count;
-  };
-  const int64_t integer_digit_count = consume_digits();
-  int64_t scale = ConsumeCharacter(rest, '.') ? consume_digits() : 0;
-  if (integer_digit_count + scale == 0) ThrowInvalidSyntax(TypeId::kNumeric, text);
+  const std::string_view integer_digits = ConsumeDigits(rest);
+  const std::string_view fraction_digits = ConsumeCharacter(rest, '.') ? ConsumeDigits(rest) : "";
+  const size_t digit_count = integer_digits.size() + fraction_digits.size();
+  if (digit_count == 0) ThrowInvalidSyntax(TypeId::kNumeric, text);
+  int64_t scale = std::ssize(fraction_digits);
 
   if (ConsumeCharacter(rest, 'e') || ConsumeCharacter(rest, 'E')) {
     const bool is_exponent_negative = ConsumeSign(rest);
@@ -149,21 +183,28 @@ Numeric ParseNumeric(std::string_view text) {
     scale += is_exponent_negative ? int64_t{exponent} : -int64_t{exponent};
   }
   if (!rest.empty()) ThrowInvalidSyntax(TypeId::kNumeric, text);
-  if (is_negative) coefficient = -coefficient;
-  return scale < 0 ? Numeric{ShiftLeft(coefficient, -scale), 0} : MakeNumeric(coefficient, scale);
+  if (digit_count > kMaxNarrowDigits || scale < 0 || scale > kMaxNumericDigits) {
+    return MakeFromDigits(is_negative, std::string(integer_digits).append(fraction_digits), scale);
+  }
+  const __int128 magnitude = AppendDigits(AppendDigits(0, integer_digits), fraction_digits);
+  return Numeric{is_negative ? -magnitude : magnitude, static_cast<int32_t>(scale)};
 }
 
-std::string FormatCoefficient(const Numeric& value) {
-  return value.coefficient == 0 ? std::string() : fmt::to_string(GetMagnitude(value.coefficient));
+WideNumeric WidenNumeric(const Value& value) {
+  const auto* narrow = std::get_if<Numeric>(&value);
+  if (narrow == nullptr) return std::get<WideNumeric>(value);
+  return {narrow->coefficient == 0 ? std::string() : fmt::to_string(GetMagnitude(narrow->coefficient)), narrow->scale,
+          narrow->coefficient < 0};
 }
 
-void AppendNumericText(const Numeric& value, std::string& output) {
-  if (value.coefficient < 0) output.push_back('-');
-  fmt::format_to(std::back_inserter(output), "{:0{}}", GetMagnitude(value.coefficient), value.scale + 1);
-  if (value.scale > 0) output.insert(output.size() - value.scale, 1, '.');
+void AppendNumericText(const Value& value, std::string& output) {
+  const WideNumeric wide = WidenNumeric(value);
+  if (wide.is_negative) output.push_back('-');
+  output.append(std::max<int64_t>(wide.scale + 1 - std::ssize(wide.digits), 0), '0').append(wide.digits);
+  if (wide.scale > 0) output.insert(output.size() - wide.scale, 1, '.');
 }
 
-Numeric DecodeBinaryNumeric(std::string_view bytes) {
+Value DecodeBinaryNumeric(std::string_view bytes) {
   constexpr size_t kHeaderBytes = 8;
   if (bytes.size() < kHeaderBytes) CheckBinarySize(TypeId::kNumeric, bytes, kHeaderBytes);
   const size_t group_count = LoadBigEndian<uint16_t>(bytes);
@@ -177,7 +218,7 @@ Numeric DecodeBinaryNumeric(std::string_view bytes) {
   }
 
   // `pending_digit_count` digits remain up to the scale; digits beyond it are truncated, as in PostgreSQL.
-  __int128 coefficient = 0;
+  std::string digits;
   int32_t pending_digit_count = (weight + 1) * kGroupDigits + scale;
   for (size_t i = 0; i < group_count; ++i) {
     const auto group = LoadBigEndian<uint16_t>(bytes.substr(kHeaderBytes + 2 * i));
@@ -185,25 +226,26 @@ Numeric DecodeBinaryNumeric(std::string_view bytes) {
       throw engine::Error(sql_state::kInvalidBinaryRepresentation, "invalid digit {} in a binary numeric", group);
     }
     for (int divisor = 1000; divisor > 0 && pending_digit_count > 0; divisor /= 10, --pending_digit_count) {
-      AppendDigit(group / divisor % 10, coefficient);
+      digits.push_back(static_cast<char>('0' + group / divisor % 10));
     }
   }
-  coefficient = ShiftLeft(coefficient, pending_digit_count);
-  return MakeNumeric(sign == kNegativeSign ? -coefficient : coefficient, scale);
+  digits.append(std::max(pending_digit_count, 0), '0');
+  return MakeFromDigits(sign == kNegativeSign, std::move(digits), scale);
 }
 
-void AppendBinaryNumeric(const Numeric& value, std::string& output) {
-  const int32_t weight = FindLeadingGroup(value).weight;
-  std::string digits = FormatCoefficient(value);
+void AppendBinaryNumeric(const Value& value, std::string& output) {
+  WideNumeric wide = WidenNumeric(value);
+  const int32_t weight = FindLeadingGroup(wide).weight;
+  std::string& digits = wide.digits;
   if (!digits.empty()) {
     // Align the digits to whole groups, without trailing groups of zeros.
-    digits.insert(0, (weight + 1) * kGroupDigits + value.scale - digits.size(), '0');
+    digits.insert(0, (weight + 1) * kGroupDigits + wide.scale - digits.size(), '0');
     digits.resize((digits.find_last_not_of('0') / kGroupDigits + 1) * kGroupDigits, '0');
   }
   AppendBigEndian<uint16_t>(digits.size() / kGroupDigits, output);
   AppendBigEndian<int16_t>(weight, output);
-  AppendBigEndian<uint16_t>(value.coefficient < 0 ? kNegativeSign : 0, output);
-  AppendBigEndian<uint16_t>(value.scale, output);
+  AppendBigEndian<uint16_t>(wide.is_negative ? kNegativeSign : 0, output);
+  AppendBigEndian<uint16_t>(wide.scale, output);
   for (size_t offset = 0; offset < digits.size(); offset += kGroupDigits) {
     uint16_t group = 0;
     std::from_chars(digits.data() + offset, digits.data() + offset + kGroupDigits, group);
@@ -211,43 +253,58 @@ void AppendBinaryNumeric(const Numeric& value, std::string& output) {
   }
 }
 
-std::strong_ordering CompareNumerics(const Numeric& left, const Numeric& right) {
-  if (left.scale == right.scale) return left.coefficient <=> right.coefficient;
-  const int32_t scale = std::max(left.scale, right.scale);
-  return WidenToScale(left, scale).compare(WidenToScale(right, scale)) <=> 0;
-}
-
-Numeric ComputeNumeric(ArithmeticOperator arithmetic_operator, const Numeric& left, const Numeric& right) {
-  if (arithmetic_operator == ArithmeticOperator::kAdd) return Add(left, right);
-  if (arithmetic_operator == ArithmeticOperator::kSubtract) return Add(left, {-right.coefficient, right.scale});
-  if (arithmetic_operator == ArithmeticOperator::kMultiply) {
-    __int128 product = 0;
-    if (__builtin_mul_overflow(left.coefficient, right.coefficient, &product)) ThrowOverflow();
-    return MakeNumeric(product, left.scale + right.scale);
+std::strong_ordering CompareNumerics(const Value& left, const Value& right) {
+  const auto* narrow_left = std::get_if<Numeric>(&left);
+  const auto* narrow_right = std::get_if<Numeric>(&right);
+  if (narrow_left != nullptr && narrow_right != nullptr && narrow_left->scale == narrow_right->scale) {
+    return narrow_left->coefficient <=> narrow_right->coefficient;
   }
-  if (right.coefficient == 0) ThrowDivisionByZero();
-  if (arithmetic_operator == ArithmeticOperator::kDivide) {
-    const int32_t scale = ChooseQuotientScale(left, right);
-    return MakeNumeric(DivideRounding(WidenToScale(left, scale + right.scale), BigInteger(right.coefficient)), scale);
+  const int32_t scale = std::max(GetScale(left), GetScale(right));
+  return GetCoefficientAtScale(left, scale).compare(GetCoefficientAtScale(right, scale)) <=> 0;
+}
+
+Value ComputeNumeric(ArithmeticOperator arithmetic_operator, const Value& left, const Value& right) {
+  using enum ArithmeticOperator;
+  if (std::holds_alternative<Numeric>(left) && std::holds_alternative<Numeric>(right)) {
+    const auto result = TryComputeNarrow(arithmetic_operator, std::get<Numeric>(left), std::get<Numeric>(right));
+    if (result) return *result;
   }
-  const int32_t scale = std::max(left.scale, right.scale);
-  return MakeNumeric(WidenToScale(left, scale) % WidenToScale(right, scale), scale);
+  if (arithmetic_operator == kMultiply) {
+    return MakeFromCoefficient(GetCoefficient(left) * GetCoefficient(right), GetScale(left) + GetScale(right));
+  }
+  if ((arithmetic_operator == kDivide || arithmetic_operator == kModulo) && IsZero(right)) ThrowDivisionByZero();
+  if (arithmetic_operator == kDivide) {
+    const int32_t scale = ChooseQuotientScale(WidenNumeric(left), WidenNumeric(right));
+    const BigInteger dividend = GetCoefficientAtScale(left, scale + GetScale(right));
+    return MakeFromCoefficient(DivideRounding(dividend, GetCoefficient(right)), scale);
+  }
+  const int32_t scale = std::max(GetScale(left), GetScale(right));
+  const BigInteger first = GetCoefficientAtScale(left, scale);
+  const BigInteger second = GetCoefficientAtScale(right, scale);
+  if (arithmetic_operator == kModulo) return MakeFromCoefficient(first % second, scale);
+  return MakeFromCoefficient(arithmetic_operator == kAdd ? first + second : first - second, scale);
 }
 
-Numeric RoundNumeric(const Numeric& value, int32_t scale) {
-  if (scale >= value.scale) return MakeNumeric(ShiftLeft(value.coefficient, scale - value.scale), scale);
-  const int32_t dropped_digit_count = value.scale - scale;
-  const __int128 rounded = dropped_digit_count > kMaxNumericDigits
-                               ? 0
-                               : DivideRounding(value.coefficient, kPowersOfTen[dropped_digit_count]);
-  return {rounded, scale};
+Value RoundNumeric(const Value& value, int32_t scale) {
+  const int32_t added_digit_count = scale - GetScale(value);
+  if (added_digit_count == 0) return value;
+  if (const auto* narrow = std::get_if<Numeric>(&value)) {
+    if (added_digit_count > 0 && CountDigits(value) + added_digit_count <= kMaxNarrowDigits) {
+      return Numeric{narrow->coefficient * kPowersOfTen[added_digit_count], scale};
+    }
+    if (added_digit_count < 0 && -added_digit_count <= kMaxNarrowDigits) {
+      return Numeric{DivideRounding(narrow->coefficient, kPowersOfTen[-added_digit_count]), scale};
+    }
+  }
+  if (added_digit_count > 0) return MakeFromCoefficient(GetCoefficientAtScale(value, scale), scale);
+  return MakeFromCoefficient(DivideRounding(GetCoefficient(value), pow(BigInteger(10), -added_digit_count)), scale);
 }
 
-Numeric ApplyNumericModifier(const Numeric& value, NumericModifier modifier) {
+Value ApplyNumericModifier(const Value& value, NumericModifier modifier) {
   const int32_t max_integer_digits = modifier.precision - modifier.scale;
   // Checking before padding with zeros reports the column's limit rather than the type's.
-  const Numeric rounded = RoundNumeric(value, std::min(value.scale, modifier.scale));
-  if (rounded.coefficient != 0 && CountDigits(rounded.coefficient) - rounded.scale > max_integer_digits) {
+  const Value rounded = RoundNumeric(value, std::min(GetScale(value), modifier.scale));
+  if (!IsZero(rounded) && CountDigits(rounded) - GetScale(rounded) > max_integer_digits) {
     engine::Error error(sql_state::kNumericValueOutOfRange, "numeric field overflow");
     error.detail = fmt::format("A field with precision {}, scale {} must round to an absolute value less than 10^{}.",
                                modifier.precision, modifier.scale, max_integer_digits);

@@ -1,5 +1,5 @@
 // Exact decimal numbers. Results have the scale that PostgreSQL gives them; one that needs more than
-// kMaxNumericDigits digits throws 22003, and is never rounded to fit.
+// kMaxNumericDigits digits throws 22003, and is never rounded to fit. Each Value here is a Numeric or a WideNumeric.
 #pragma once
 
 #include <compare>
@@ -17,18 +17,17 @@ struct NumericModifier {
   int32_t scale;
 };
 
-Numeric ParseNumeric(std::string_view text);
-void AppendNumericText(const Numeric& value, std::string& output);
-Numeric DecodeBinaryNumeric(std::string_view bytes);
-void AppendBinaryNumeric(const Numeric& value, std::string& output);
+Value ParseNumeric(std::string_view text);
+void AppendNumericText(const Value& value, std::string& output);
+Value DecodeBinaryNumeric(std::string_view bytes);
+void AppendBinaryNumeric(const Value& value, std::string& output);
 
-// The decimal digits of the coefficient's magnitude; empty for zero.
-std::string FormatCoefficient(const Numeric& value);
+WideNumeric WidenNumeric(const Value& value);
 
-std::strong_ordering CompareNumerics(const Numeric& left, const Numeric& right);
-Numeric ComputeNumeric(ArithmeticOperator arithmetic_operator, const Numeric& left, const Numeric& right);
+std::strong_ordering CompareNumerics(const Value& left, const Value& right);
+Value ComputeNumeric(ArithmeticOperator arithmetic_operator, const Value& left, const Value& right);
 // Rounds half away from zero.
-Numeric RoundNumeric(const Numeric& value, int32_t scale);
-Numeric ApplyNumericModifier(const Numeric& value, NumericModifier modifier);
+Value RoundNumeric(const Value& value, int32_t scale);
+Value ApplyNumericModifier(const Value& value, NumericModifier modifier);
 
 }  // namespace hexad::sql

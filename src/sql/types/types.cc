@@ -8,6 +8,7 @@
 #include "engine/error.h"
 #include "sql/types/conversion.h"
 #include "sql/types/datetime.h"
+#include "sql/types/float.h"
 #include "sql/types/integer.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
@@ -38,6 +39,8 @@ constexpr auto kTypes = std::to_array<TypeDescriptor>({
     {TypeId::kDate, "date", "date", "", 4},
     {TypeId::kTimestamp, "timestamp", "timestamp", " without time zone", 8},
     {TypeId::kTimestampTz, "timestamptz", "timestamp", " with time zone", 8},
+    {TypeId::kFloat4, "float4", "real", "", 4},
+    {TypeId::kFloat8, "float8", "double precision", "", 8},
     {TypeId::kUnknown, "unknown", "unknown", "", -1},
 });
 
@@ -66,7 +69,8 @@ std::string FormatTypeName(Type type) {
 
 std::optional<TypeId> FindTypeByName(std::string_view name) {
   const auto* found = std::ranges::find(kTypes, name, &TypeDescriptor::catalog_name);
-  return found == kTypes.end() || found->id == TypeId::kUnknown ? std::nullopt : std::optional(found->id);
+  if (found == kTypes.end() || found->id == TypeId::kUnknown || IsFloat(found->id)) return std::nullopt;
+  return found->id;
 }
 
 std::optional<TypeId> FindTypeByOid(uint32_t oid) {
@@ -93,6 +97,10 @@ void DecodeValue(TypeId type, Format format, std::string_view bytes, const TimeZ
       return;
     case TypeId::kNumeric:
       value = is_text ? ParseNumeric(bytes) : DecodeBinaryNumeric(bytes);
+      return;
+    case TypeId::kFloat4:
+    case TypeId::kFloat8:
+      value = is_text ? ParseFloat(type, bytes) : DecodeBinaryFloat(type, bytes);
       return;
     case TypeId::kDate:
     case TypeId::kTimestamp:
@@ -127,10 +135,11 @@ void AppendEncodedValue(TypeId type, Format format, const Value& value, const Ti
     output += *bytes;
     return;
   }
-  if (const auto* numeric = std::get_if<Numeric>(&value)) {
-    return is_text ? AppendNumericText(*numeric, output) : AppendBinaryNumeric(*numeric, output);
+  if (!std::holds_alternative<int64_t>(value)) {
+    return is_text ? AppendNumericText(value, output) : AppendBinaryNumeric(value, output);
   }
   const int64_t integer = std::get<int64_t>(value);
+  if (IsFloat(type)) return is_text ? AppendFloatText(type, integer, output) : AppendBinaryFloat(type, integer, output);
   if (!is_text) {
     const int64_t big_endian = boost::endian::native_to_big(integer);
     const size_t length = GetTypeLength(type);
@@ -146,7 +155,7 @@ void AppendEncodedValue(TypeId type, Format format, const Value& value, const Ti
 
 std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& right) {
   if (const auto* integer = std::get_if<int64_t>(&left)) return *integer <=> std::get<int64_t>(right);
-  if (const auto* numeric = std::get_if<Numeric>(&left)) return CompareNumerics(*numeric, std::get<Numeric>(right));
+  if (!std::holds_alternative<std::string>(left)) return CompareNumerics(left, right);
   const std::string_view left_text = std::get<std::string>(left);
   const std::string_view right_text = std::get<std::string>(right);
   return type == TypeId::kChar ? TrimPadding(left_text) <=> TrimPadding(right_text) : left_text <=> right_text;
@@ -154,9 +163,11 @@ std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& 
 
 void ApplyArithmetic(ArithmeticOperator arithmetic_operator, TypeId type, Value& left, const Value& right) {
   if (auto* integer = std::get_if<int64_t>(&left)) {
-    *integer = ComputeInteger(arithmetic_operator, type, *integer, std::get<int64_t>(right));
+    const int64_t operand = std::get<int64_t>(right);
+    *integer = IsFloat(type) ? ComputeFloat(arithmetic_operator, type, *integer, operand)
+                             : ComputeInteger(arithmetic_operator, type, *integer, operand);
   } else {
-    left = ComputeNumeric(arithmetic_operator, std::get<Numeric>(left), std::get<Numeric>(right));
+    left = ComputeNumeric(arithmetic_operator, left, right);
   }
 }
 

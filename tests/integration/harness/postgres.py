@@ -1,8 +1,10 @@
+import contextlib
 import os
 import shutil
 import socket
 import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
@@ -13,6 +15,15 @@ fsync = off
 max_connections = 200
 timezone = 'UTC'
 """
+
+
+@contextlib.contextmanager
+def reserve_port() -> Iterator[int]:
+    """Meanwhile the kernel gives the port to nobody but a listener that asks for it."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
 
 
 class Postgres:
@@ -34,11 +45,7 @@ class Postgres:
         self.run_program("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "--encoding=UTF8")
         with (self.directory / "postgresql.conf").open("a") as config:
             config.write(SETTINGS)
-        # While this socket is bound, the kernel gives its port to nobody but a listener that asks for it.
-        with socket.socket() as reservation:
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind(("127.0.0.1", 0))
-            port = reservation.getsockname()[1]
+        with reserve_port() as port:
             self.run_program("pg_ctl", "--wait", "--log", self.directory / "log", "--options", f"-p {port}", "start")
         self.dsn = f"host=127.0.0.1 port={port} user=postgres dbname=postgres"
 

@@ -73,6 +73,15 @@ TEST(Login, SeesANewPasswordPromptlyAndSurvivesAnOutageOfTheUsers) {
   });
 }
 
+TEST(Login, RefusesAnUnknownDatabaseAfterAuthentication) {
+  RunSimulated([](Environment& environment) {
+    StartTestDatabase(environment);
+    EXPECT_EQ(TestClient(environment).LogIn(kTestPassword, kTestUser, "staging"), "FATAL:3D000 EOF");
+    EXPECT_EQ(TestClient(environment).LogIn("wrong", kTestUser, "staging"), "FATAL:28P01");
+    EXPECT_EQ(TestClient(environment).LogIn(kTestPassword, kTestUser, ""), kLoggedIn);
+  });
+}
+
 TEST(Login, EnforcesMaxConnections) {
   RunSimulated([](Environment& environment) {
     StartTestDatabase(environment, {.max_connections = 1});

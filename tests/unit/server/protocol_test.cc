@@ -34,6 +34,40 @@ TEST(SimpleQuery, RunsAllStatementsInOneTransaction) {
   });
 }
 
+TEST(ErrorAfterCommit, NeverInvitesARetry) {
+  RunWithClient([](Environment& environment, TestClient& client) {
+    client.RunQuery("CREATE TABLE a (k int PRIMARY KEY); INSERT INTO a VALUES (0)");
+    TestClient holder(environment);
+    holder.LogIn();
+    holder.RunQuery("BEGIN; DELETE FROM a");
+    const std::string failing = "SELECT k FROM a WHERE k = 0 FOR UPDATE NOWAIT";
+    EXPECT_EQ(client.RunQuery("BEGIN; INSERT INTO a VALUES (1); COMMIT; " + failing),
+              "C:BEGIN C:INSERT 0 1 C:COMMIT T E:25000 Z:I");
+    EXPECT_EQ(client.Exchange(EncodeStatement("BEGIN") + EncodeStatement("INSERT INTO a VALUES (2)") +
+                              EncodeStatement("COMMIT") + EncodeStatement(failing) + EncodeSync()),
+              "1 2 C:BEGIN 1 2 C:INSERT 0 1 1 2 C:COMMIT 1 2 E:25000 Z:I");
+    // Nothing has been committed since the last ReadyForQuery.
+    EXPECT_EQ(client.RunQuery("BEGIN; COMMIT; " + failing), "C:BEGIN C:COMMIT T E:55P03 Z:I");
+  });
+}
+
+TEST(ErrorAfterCommit, AnUnsupportedCommandPreventsTheCommit) {
+  RunWithClient([](Environment&, TestClient& client) {
+    client.RunQuery("CREATE TABLE a (k int)");
+    EXPECT_EQ(client.RunQuery("BEGIN; INSERT INTO a VALUES (1); COMMIT; NOTIFY channel"), "E:0A000 Z:I");
+    EXPECT_EQ(client.RunQuery("SELECT count(*) FROM a"), "T D:0 C:SELECT 1 Z:I");
+  });
+}
+
+TEST(ExtendedQuery, CloseAllClosesSuspendedPortals) {
+  RunWithClient([](Environment&, TestClient& client) {
+    client.RunQuery("BEGIN");
+    client.Exchange(EncodeParse("", "SELECT k FROM t") + EncodeBind("p", "") + EncodeExecute("p", 1) + EncodeSync());
+    EXPECT_EQ(client.RunQuery("CLOSE ALL"), "C:CLOSE CURSOR ALL Z:T");
+    EXPECT_EQ(client.Exchange(EncodeExecute("p", 1) + EncodeSync()), "E:34000 Z:E");
+  });
+}
+
 TEST(ExtendedQuery, DescribesAndExecutes) {
   RunWithClient([](Environment&, TestClient& client) {
     EXPECT_EQ(client.Exchange(EncodeParse("s", "SELECT k, $2 FROM t WHERE k = $1", {0, 701}) +

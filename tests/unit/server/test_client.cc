@@ -102,9 +102,10 @@ std::string EncodeStatement(std::string_view text) {
 TestClient::TestClient(Environment& environment)
     : stream_(environment.GetNetwork().Connect(kTestAddress, kNoDeadline).value()), reader_(*stream_, input_quota_) {}
 
-std::string TestClient::LogIn(std::string_view password, std::string_view user) {
+std::string TestClient::LogIn(std::string_view password, std::string_view user, std::string_view database) {
   constexpr std::string_view kClientFirst = "n=,r=nonce";
-  Send(EncodeStartupPacket(3 << 16, EncodeString("user") + EncodeString(user) + '\0'));
+  Send(EncodeStartupPacket(
+      3 << 16, EncodeString("user") + EncodeString(user) + EncodeString("database") + EncodeString(database) + '\0'));
   while (true) {
     const Message message = ReadMessage(10s).value();
     if (static_cast<char>(message.type) != 'R') return RenderMessage(message);

@@ -36,7 +36,8 @@ class TestClient {
   explicit TestClient(Environment& environment);
 
   // Returns the transcript after the authentication requests: "K Z:I" on success.
-  std::string LogIn(std::string_view password = kTestPassword, std::string_view user = kTestUser);
+  std::string LogIn(std::string_view password = kTestPassword, std::string_view user = kTestUser,
+                    std::string_view database = "hexad");
   [[nodiscard]] CancelKey GetCancelKey() const { return cancel_key_; }
 
   // Ignores a failure, which the next read reports.

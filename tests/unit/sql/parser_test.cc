@@ -146,7 +146,7 @@ TEST(ParserTest, UnsupportedFeaturesAreNamed) {
       {"CREATE TABLE u (a int GENERATED ALWAYS AS IDENTITY)", "IDENTITY"},
       {"CREATE TABLE u (a serial)", "serial"},
       {"CREATE TABLE u (a text COLLATE \"en_US\")", "COLLATE"},
-      {"CREATE TABLE u (a numeric(39))", "precision"},
+      {"CREATE TABLE u (a numeric(3, 4))", "precision"},
       {"CREATE TEMPORARY TABLE u (a int)", "TEMPORARY"},
       {"CREATE UNIQUE INDEX ON t (k) WHERE k > 0", "partial index"},
       {"ALTER TABLE t ADD COLUMN a int", "ALTER TABLE ADD COLUMN"},

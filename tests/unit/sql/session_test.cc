@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "runtime/fiber.h"
 #include "unit/sql/sql_fixture.h"
 
@@ -173,6 +175,61 @@ TEST(SessionTest, ReplicaWaitsForTheWritersCommit) {
     replica.volume.DeliverRedo();
     Sleep(100ms);
     EXPECT_EQ(response, "2");
+  });
+}
+
+TEST(SessionTest, TheLastCommitLsnIsNeverTooLow) {
+  RunWithServer([](TestServer& server) {
+    TestClient writer(server);
+    TestClient other(server);
+    CreateNumberedTable(writer, 1);
+    EXPECT_EQ(other.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t"), "1");
+    EXPECT_EQ(writer.Query("INSERT INTO t VALUES (2)"), "INSERT 0 1");
+    const std::string query =
+        fmt::format("SELECT hexad_last_commit_lsn() >= {}", writer.GetSession().GetLastCommitLsn().GetValue());
+    EXPECT_EQ(writer.Query(query), "t");
+    Sleep(100ms);
+    EXPECT_EQ(other.Query(query), "t");
+    EXPECT_EQ(writer.Query("INSERT INTO t VALUES (3); " + query), "25001");
+    EXPECT_EQ(TestClient(server.AddReplica()).Query(query), "55000");
+  });
+}
+
+TEST(SessionTest, AWaitForACommitNeverLeavesAnOlderSnapshot) {
+  RunWithServer([](TestServer& server) {
+    TestClient writer(server);
+    CreateNumberedTable(writer, 1);
+    TestServer& replica = server.AddReplica();
+    TestClient reader(replica);
+    TestClient early_reader(replica);
+    TestClient filtering_reader(replica);
+    replica.volume.SetReplicationPaused(true);
+    EXPECT_EQ(writer.Query("INSERT INTO t VALUES (2)"), "INSERT 0 1");
+    const std::string wait = fmt::format("hexad_wait_for_lsn({})", writer.Query("SELECT hexad_last_commit_lsn()"));
+    const std::string begin = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+    std::array<std::string, 3> responses;
+    reader.StartQuery(fmt::format("{}; SELECT {}; SELECT count(*) FROM t", begin, wait), responses[0]);
+    early_reader.StartQuery(fmt::format("{}; SELECT * FROM t; SELECT {}", begin, wait), responses[1]);
+    filtering_reader.StartQuery("SELECT count(*) FROM t WHERE " + wait, responses[2]);
+    replica.volume.DeliverRedo();
+    Sleep(100ms);
+    EXPECT_EQ(responses, (std::array<std::string, 3>{"2", "25001", "25001"}));
+  });
+}
+
+TEST(SessionTest, NumericResultsMayExceed128Bits) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(client.Query("SELECT (100.00*(2.9/100)*(17.0/31))::numeric(18,2)"), "1.59");
+    EXPECT_EQ(client.Query("SELECT 1234567890.5::numeric(28,18) * -2::numeric(28,18)"),
+              "-2469135781.000000000000000000000000000000000000");
+    client.Query("CREATE TABLE n (k int PRIMARY KEY, v numeric UNIQUE, w int DEFAULT 1)");
+    EXPECT_EQ(client.Query("INSERT INTO n VALUES (1, 9e37), (2, 8e37), (3, -9e37), (4, -8e37)"), "INSERT 0 4");
+    EXPECT_EQ(client.Query("SELECT sum(v) FROM n"), "0");
+    EXPECT_EQ(client.Query("UPDATE n SET v = v * v * (k - 2.5) / 1e30"), "UPDATE 4");
+    EXPECT_EQ(client.Query("SELECT k FROM n ORDER BY v + 0"), "1;2;3;4");
+    EXPECT_EQ(client.Query("SELECT k, w FROM n WHERE v > -4e45 AND v < 5e45"), "2,1;3,1");
+    EXPECT_EQ(client.Query("SELECT sum(w), min(v) FROM n"), "4,-1215" + std::string(43, '0') + ".0");
   });
 }
 

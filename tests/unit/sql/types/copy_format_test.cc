@@ -47,6 +47,13 @@ TEST(CopyReader, UnescapesText) {
   EXPECT_EQ(ReadAll(kText, ""), "");
 }
 
+TEST(CopyReader, RefusesAFirstLineThatIsNotUtf8) {
+  using std::string_view_literals::operator""sv;
+  EXPECT_EQ(ReadAll(kCsv, "\xff\xfek\0\r\0\n\0"sv), "!22021");
+  EXPECT_EQ(ReadAll(kCsv, "\0\"\0k\0\n"sv), "!22021");
+  EXPECT_EQ(ReadAll(kText, "gr\xf6\xdf\tv\n1\t2\n"), "!22021");
+}
+
 TEST(CopyReader, UnquotesCsv) {
   EXPECT_EQ(ReadAll(kCsv, "\"a,\"\"b\r\n\",,\"\",c\\\n"), "[a,\"b\r\n]NULL[][c\\];");
   EXPECT_EQ(ReadAll({.is_csv = true, .delimiter = ';', .escape = '\\'}, "\"a\\\"\\\\\";b\n"), "[a\"\\][b];");

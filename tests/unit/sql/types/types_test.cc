@@ -99,7 +99,7 @@ TEST(Numeric, KeepsScale) {
   EXPECT_EQ(absl::BytesToHexString(Encode(kNumeric, Parse(kNumeric, "-12345.670"), {}, Format::kBinary)),
             "0003000140000003000109291a2c");
   // Limits of this implementation.
-  EXPECT_EQ(Normalize(kNumeric, "1e38"), "!22003");
+  EXPECT_EQ(Normalize(kNumeric, "1e1000"), "!22003");
   EXPECT_EQ(Normalize(kNumeric, "NaN"), "!0A000");
 }
 
@@ -112,7 +112,8 @@ TEST(Numeric, ComputesWithPostgresScales) {
   EXPECT_EQ(Compute(kNumeric, "100000", kDivide, "3"), "33333.333333333333");
   EXPECT_EQ(Compute(kNumeric, "-7.5", kModulo, "2"), "-1.5");
   EXPECT_EQ(Compute(kNumeric, "1", kDivide, "0.0"), "!22012");
-  EXPECT_EQ(Compute(kNumeric, std::string(38, '9'), kAdd, std::string(38, '9')), "!22003");
+  EXPECT_EQ(Compute(kNumeric, std::string(38, '9'), kAdd, "1"), "1" + std::string(38, '0'));
+  EXPECT_EQ(Compute(kNumeric, std::string(1000, '9'), kAdd, "1"), "!22003");
   EXPECT_TRUE(CompareValues(kNumeric, Parse(kNumeric, "1e37"), Parse(kNumeric, "1e-900")) > 0);
   EXPECT_TRUE(CompareValues(kNumeric, Parse(kNumeric, "1.0"), Parse(kNumeric, "1.000")) == 0);
 }
