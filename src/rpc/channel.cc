@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMinInputBytes = size_t{2} << 10;
 constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
 constexpr size_t kMaxRetainedBytes = size_t{4} << 20;
+constexpr size_t kMinLargeFrameBytes = size_t{4} << 10;
 
 }  // namespace
 
@@ -48,6 +49,7 @@ absl::StatusOr<std::string_view> Channel::ReceiveFrame(TimePoint deadline) {
     ReserveInput(frame_bytes);
     HEXAD_ASSIGN_OR_RETURN(const size_t read_bytes, stream_->Read(std::span(input_).subspan(input_end_), deadline));
     input_end_ += read_bytes;
+    if (frame_bytes >= kMinLargeFrameBytes) large_frame_bytes_ += read_bytes;
   }
   const size_t frame_bytes = GetNextFrameBytes();
   const std::string_view payload(input_.data() + input_begin_ + kFrameHeaderBytes, frame_bytes - kFrameHeaderBytes);

@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -28,6 +29,8 @@ class Channel {
   absl::Status ReceiveMessage(google::protobuf::MessageLite& message, TimePoint deadline);
   // True if ReceiveFrame would return without suspending.
   [[nodiscard]] bool HasBufferedFrame() const;
+  // Rises while a large frame arrives in several reads, and so tells a slow link from a silent peer.
+  [[nodiscard]] uint64_t GetLargeFrameBytes() const { return large_frame_bytes_; }
 
   // A frame's payload is whatever the caller appends to the returned buffer until EndFrame, without suspending.
   std::string& BeginFrame();
@@ -52,6 +55,7 @@ class Channel {
   std::string input_;
   size_t input_begin_ = 0;
   size_t input_end_ = 0;
+  uint64_t large_frame_bytes_ = 0;
   std::string output_;
   std::string flushing_;
   size_t frame_offset_ = 0;

@@ -15,6 +15,7 @@ constexpr Duration kConnectTimeout = 2s;
 // TCP's retransmission backoff after a partition heals.
 constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kIdleTimeout = 120s;
+constexpr Duration kProgressCheckPeriod = 200ms;
 
 }  // namespace
 
@@ -24,12 +25,14 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   State(Network& network, EventLoop& loop, std::string address)
       : loop(loop), address(std::move(address)), network_(network) {}
 
-  void StartCall(std::string type_name, std::string body, TimePoint deadline, Callback callback) {
+  void StartCall(std::string type_name, std::string body, TimePoint deadline, Callback callback,
+                 std::optional<Progress> progress) {
     const uint64_t call_id = ++last_call_id_;
     if (calls_.empty() && !is_awaiting_reply_) silent_since_ = GetTime();
     is_awaiting_reply_ = true;
     const EventLoop::TimerId timer =
-        loop.StartTimer(deadline, [self = shared_from_this(), call_id] { self->ExpireCall(call_id); });
+        progress ? WatchProgress(call_id, deadline, *std::move(progress))
+                 : loop.StartTimer(deadline, [self = shared_from_this(), call_id] { self->ExpireCall(call_id); });
     const Call& call =
         calls_.emplace(call_id, Call{std::move(type_name), std::move(body), std::move(callback), timer}).first->second;
     if (channel_ != nullptr) {
@@ -83,6 +86,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
       if (reply->call_id == kConnectionCallId && !reply->body.ok()) return reply->body.status();
       is_awaiting_reply_ = false;
       silent_since_ = GetTime();
+      seen_large_frame_bytes_ = GetLargeFrameBytes();
       FinishCall(reply->call_id, std::move(reply->body));
     }
   }
@@ -108,7 +112,23 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     node.mapped().callback(std::move(reply));
   }
 
+  [[nodiscard]] uint64_t GetLargeFrameBytes() const { return channel_ == nullptr ? 0 : channel_->GetLargeFrameBytes(); }
+
+  EventLoop::TimerId WatchProgress(uint64_t call_id, TimePoint deadline, Progress progress) {
+    auto check_progress = [self = shared_from_this(), call_id, deadline, progress = std::move(progress),
+                           old_bytes = GetLargeFrameBytes()]() mutable {
+      if (self->GetLargeFrameBytes() != old_bytes) {
+        deadline = GetTime() + progress.timeout;
+        if (progress.handle_progress) progress.handle_progress();
+      }
+      if (GetTime() >= deadline) return self->ExpireCall(call_id);
+      self->calls_.at(call_id).timer = self->WatchProgress(call_id, deadline, std::move(progress));
+    };
+    return loop.StartTimer(std::min(deadline, GetTime() + kProgressCheckPeriod), std::move(check_progress));
+  }
+
   void ExpireCall(uint64_t call_id) {
+    if (std::exchange(seen_large_frame_bytes_, GetLargeFrameBytes()) != GetLargeFrameBytes()) silent_since_ = GetTime();
     const absl::Status status = MakeError(absl::StatusCode::kDeadlineExceeded, "{} did not reply in time", address);
     FinishCall(call_id, status);
     if (channel_ != nullptr && GetTime() - silent_since_ >= kSilenceTimeout) Disconnect(status);
@@ -117,6 +137,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   void Disconnect(const absl::Status& status) {
     if (channel_ != nullptr) std::exchange(channel_, nullptr)->Close();
     is_awaiting_reply_ = false;
+    seen_large_frame_bytes_ = 0;
     for (auto& [call_id, call] : std::exchange(calls_, {})) {
       loop.CancelTimer(call.timer);
       call.callback(status);
@@ -128,6 +149,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   absl::btree_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = kConnectionCallId;
   TimePoint silent_since_;
+  // Channel::GetLargeFrameBytes when `silent_since_` last took it into account.
+  uint64_t seen_large_frame_bytes_ = 0;
   // A request was sent after the last reply; it may since have expired.
   bool is_awaiting_reply_ = false;
   bool is_connecting_ = false;
@@ -145,20 +168,26 @@ RpcClient::~RpcClient() {
 const std::string& RpcClient::GetAddress() const { return state_->address; }
 
 void RpcClient::StartCall(const google::protobuf::MessageLite& request, TimePoint deadline, Callback callback) {
+  PostCall(request, deadline, std::move(callback), std::nullopt);
+}
+
+void RpcClient::PostCall(const google::protobuf::MessageLite& request, TimePoint deadline, Callback callback,
+                         std::optional<Progress> progress) {
   state_->loop.Post([state = state_, type_name = request.GetTypeName(), body = request.SerializeAsString(), deadline,
-                     callback = std::move(callback)]() mutable {
-    state->StartCall(std::move(type_name), std::move(body), deadline, std::move(callback));
+                     callback = std::move(callback), progress = std::move(progress)]() mutable {
+    state->StartCall(std::move(type_name), std::move(body), deadline, std::move(callback), std::move(progress));
   });
 }
 
 absl::Status RpcClient::CallInto(const google::protobuf::MessageLite& request, TimePoint deadline,
-                                 google::protobuf::MessageLite& reply) {
+                                 google::protobuf::MessageLite& reply, std::optional<Progress> progress) {
   absl::Status status;
   Event finished;
-  StartCall(request, deadline, [&](const absl::StatusOr<std::string_view>& body) {
+  const auto handle_reply = [&](const absl::StatusOr<std::string_view>& body) {
     status = body.ok() ? ParseMessage(*body, reply) : body.status();
     finished.Notify();
-  });
+  };
+  PostCall(request, deadline, handle_reply, std::move(progress));
   finished.Wait();
   return status;
 }

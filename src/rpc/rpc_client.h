@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -8,6 +10,7 @@
 #include "rpc/channel.h"
 #include "runtime/check.h"
 #include "runtime/environment.h"
+#include "runtime/fiber.h"
 
 namespace hexad {
 
@@ -35,13 +38,30 @@ class RpcClient {
     return reply;
   }
 
+  // For a reply that may take long to cross the link. `timeout` restarts whenever more of a large reply has arrived on
+  // the connection, since this call's may be queued behind it. `handle_progress` then runs on the client's loop, and
+  // must not suspend. Suspends.
+  template <typename Reply>
+  absl::StatusOr<Reply> CallWithProgressTimeout(const google::protobuf::MessageLite& request, Duration timeout,
+                                                std::function<void()> handle_progress = nullptr) {
+    Reply reply;
+    HEXAD_RETURN_IF_ERROR(CallInto(request, GetTime() + timeout, reply, Progress{timeout, std::move(handle_progress)}));
+    return reply;
+  }
+
   [[nodiscard]] const std::string& GetAddress() const;
 
  private:
   class State;
+  struct Progress {
+    Duration timeout;
+    std::function<void()> handle_progress;
+  };
 
+  void PostCall(const google::protobuf::MessageLite& request, TimePoint deadline, Callback callback,
+                std::optional<Progress> progress);
   absl::Status CallInto(const google::protobuf::MessageLite& request, TimePoint deadline,
-                        google::protobuf::MessageLite& reply);
+                        google::protobuf::MessageLite& reply, std::optional<Progress> progress = std::nullopt);
 
   std::shared_ptr<State> state_;
 };

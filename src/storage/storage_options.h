@@ -69,7 +69,7 @@ struct StorageOptions {
   // Gossip opens at most this many connections to one site at a time. Without a limit, the TLS handshakes of a change
   // to every segment time out and are repeated indefinitely. See journal/scale.md.
   size_t max_connection_attempts_per_site = 3;
-  // For requests that return chunks or pages.
+  // For requests that return chunks or pages, from the last bytes received.
   Duration fetch_timeout = 3s;
   // Bound one read of chunks from the WAL.
   size_t max_fetch_bytes = size_t{2} << 20;
@@ -77,6 +77,8 @@ struct StorageOptions {
   // While the volume is committing, a peer fetches only this many, or `background_write_bytes`: each is one disk read.
   size_t loaded_fetch_chunk_count = 16;
 
+  // The node transfers the pages of this many copies at a time, those with the fewest sources first.
+  size_t max_transfer_count = 2;
   // A page transfer keeps this many requests, of this many pages each, outstanding at every source.
   size_t transfer_requests_per_peer = 4;
   size_t transfer_page_count = 64;

@@ -12,6 +12,7 @@ namespace hexad::simulation {
 namespace {
 
 constexpr Duration kSynRetransmissionPeriod = 1s;
+constexpr size_t kLimitedPacketBytes = 1500;
 
 }  // namespace
 
@@ -21,6 +22,7 @@ struct SimulatedNetwork::Socket {
     Duration arrival_time;
     // 0 for the end of the stream.
     size_t size;
+    bool has_link_reservation = false;
   };
 
   void Fail(const char* reason) {
@@ -255,6 +257,18 @@ Duration SimulatedNetwork::DrawLatency(const Host& source, const Host& destinati
   return model.DrawLatency(scheduler_.GetRandom());
 }
 
+void SimulatedNetwork::LimitBandwidth(const std::vector<const Host*>& hosts, uint64_t bytes_per_second) {
+  const auto link = std::make_shared<LimitedLink>(LimitedLink{bytes_per_second});
+  for (const Host* host : hosts) limited_links_[host] = link;
+}
+
+SimulatedNetwork::LimitedLink* SimulatedNetwork::FindLimitedLink(const Host& source, const Host& destination) const {
+  const auto link = limited_links_.find(&destination);
+  if (link == limited_links_.end() || link->second->bytes_per_second == 0) return nullptr;
+  const auto source_link = limited_links_.find(&source);
+  return source_link != limited_links_.end() && source_link->second == link->second ? nullptr : link->second.get();
+}
+
 void SimulatedNetwork::SendSegment(const SocketPointer& socket, std::string_view data) {
   sent_bytes_ += data.size();
   socket->output.append(data);
@@ -271,6 +285,20 @@ void SimulatedNetwork::DeliverSegments(const SocketPointer& socket) {
   }
   const SocketPointer peer = socket->peer.lock();
   for (; !socket->segments.empty(); socket->segments.pop_front()) {
+    // A socket reserves the link for one packet at a time, so sockets take turns.
+    LimitedLink* link = FindLimitedLink(*socket->host, *socket->peer_host);
+    if (link != nullptr && !socket->segments.front().has_link_reservation) {
+      if (Socket::Segment& whole = socket->segments.front(); whole.size > kLimitedPacketBytes) {
+        whole.size -= kLimitedPacketBytes;
+        socket->segments.push_front({whole.arrival_time, kLimitedPacketBytes});
+      }
+      Socket::Segment& packet = socket->segments.front();
+      link->total_bytes += packet.size;
+      link->free_time = std::max(link->free_time, scheduler_.GetTime()) +
+                        Duration(packet.size * Duration(1s).count() / link->bytes_per_second);
+      packet.arrival_time = std::max(packet.arrival_time, link->free_time);
+      packet.has_link_reservation = true;
+    }
     const Socket::Segment& segment = socket->segments.front();
     if (segment.arrival_time > scheduler_.GetTime()) {
       socket->is_delivery_scheduled = true;

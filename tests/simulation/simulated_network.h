@@ -54,6 +54,11 @@ class SimulatedNetwork {
   void UnblockAllLinks();
   [[nodiscard]] bool IsLinkOpen(const Host& source, const Host& destination) const;
 
+  // What `hosts` receive from other hosts shares one link, packet by packet and in turn. A rate of 0 removes the limit.
+  void LimitBandwidth(const std::vector<const Host*>& hosts, uint64_t bytes_per_second);
+  // The bytes that have crossed the link that `host` is behind, since LimitBandwidth.
+  [[nodiscard]] uint64_t GetLimitedBytes(const Host& host) const { return limited_links_.at(&host)->total_bytes; }
+
   // Aborts each connection of `host` with the given probability.
   void ResetConnections(const Host& host, double probability = 1);
   // The host's process has ended. Peers are notified, unless the host is not powered.
@@ -69,6 +74,11 @@ class SimulatedNetwork {
  private:
   struct Socket;
   struct Port;
+  struct LimitedLink {
+    uint64_t bytes_per_second = 0;
+    Duration free_time{};
+    uint64_t total_bytes = 0;
+  };
   class SocketStream;
   class PortListener;
   class Interface;
@@ -77,6 +87,8 @@ class SimulatedNetwork {
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const Host& host, const std::string& address);
   absl::StatusOr<std::unique_ptr<Stream>> Connect(const Host& host, const std::string& address, TimePoint deadline);
   Duration DrawLatency(const Host& source, const Host& destination);
+  // Null if the bandwidth from `source` to `destination` has no limit.
+  [[nodiscard]] LimitedLink* FindLimitedLink(const Host& source, const Host& destination) const;
   // Sends `data`, or the end of the stream if it is empty.
   void SendSegment(const SocketPointer& socket, std::string_view data);
   void DeliverSegments(const SocketPointer& socket);
@@ -92,6 +104,7 @@ class SimulatedNetwork {
   std::map<uint64_t, SocketPointer> sockets_;
   uint64_t last_socket_id_ = 0;
   absl::flat_hash_map<std::pair<const Host*, const Host*>, int> block_counts_;
+  absl::flat_hash_map<const Host*, std::shared_ptr<LimitedLink>> limited_links_;
   bool is_link_check_scheduled_ = false;
   uint64_t sent_bytes_ = 0;
   ConnectObserver connect_observer_;

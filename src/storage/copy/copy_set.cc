@@ -74,6 +74,7 @@ void CopySet::ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> p
   if (!copy.IsUsable()) return;
   for (const PageIndex page : pages) {
     if (!copy.damaged_pages.insert(page).second) continue;
+    copy.unfinished_transfer.reset();
     RecordProbe("storage.page_damaged");
     spdlog::warn("page {} of segment {} is damaged, and will be repaired from a peer", page, copy.segment);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -22,6 +23,14 @@ inline ChainPoint GetRecordedBase(const pb::CopyRecord& record) {
   return record.has_base_record_count() ? ChainPoint{base, record.base_record_count()}
                                         : ChainPoint::FromUncountedLsn(base);
 }
+
+// The stripes of pages that a copy must still fetch before its base can rise to `new_base`.
+struct TransferPlan {
+  ChainPoint new_base;
+  // The first page of each.
+  std::deque<PageIndex> stripes;
+  size_t total_stripe_count = 0;
+};
 
 // This node's copy of one segment. It belongs to the main loop. A fiber that suspends holds it by CopyPointer, and
 // checks IsUsable afterwards.
@@ -79,8 +88,12 @@ struct SegmentCopy {
   TimePoint materialization_time;
 
   GossipSchedule gossip;
+  // See CopyStatus.
+  uint64_t fetch_progress_count = 0;
   // Set during a page transfer.
   std::optional<pb::NodeStatus::Transfer> transfer;
+  // What a failed transfer left to do. Reset when a page is damaged, as its repair may fetch an older image.
+  std::optional<TransferPlan> unfinished_transfer;
 
  private:
   friend class PageWriteLock;

@@ -319,11 +319,18 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   range.set_copy_id(source.description.status().copy_id());
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded()) {
     throttle_.WaitForBudget(options_.background_write_bytes);
+    // Voters go before learners. After the deadline, the next round shows whether the peer still answers.
+    if (!source.peer->chunk_requests.Acquire(copy.state.GetReportedState() == pb::COPY_FILLING,
+                                             GetTime() + options_.gossip_period)) {
+      return absl::ResourceExhaustedError("other copies are fetching chunks from the peer");
+    }
     request.set_yields_to_commits(store_.GetEpochs().IsVolumeCommitting());
     const Lsn tail = copy.chain.GetTail();
     range.set_after_lsn(tail.GetValue());
     range.set_last_lsn(std::min(source.GetScl(), copy.chain.GetHoleEnd().value_or(Lsn::GetMax())).GetValue());
-    const auto reply = source.peer->gossip_client.Call<pb::ReadTailReply>(request, GetTime() + options_.fetch_timeout);
+    const auto reply = source.peer->gossip_client.CallWithProgressTimeout<pb::ReadTailReply>(
+        request, options_.fetch_timeout, [&copy] { ++copy.fetch_progress_count; });
+    source.peer->chunk_requests.Release();
     store_.GetWal().WaitForBufferSpace();
     // The source was in `request.epoch`, and a node takes no log from an older epoch (I8).
     if (!reply.ok() || store_.GetEpochs().GetEpoch() != request.epoch()) return reply.status();
@@ -334,6 +341,7 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
                    result.status().ToString());
     }
     if (copy.chain.GetTail() == tail) break;
+    ++copy.fetch_progress_count;
   }
   return absl::OkStatus();
 }

@@ -10,50 +10,84 @@
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
+namespace {
+
+ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
+  return std::ranges::min_element(sources, {}, &PeerCopy::GetBase)->GetBasePoint();
+}
+
+}  // namespace
 
 struct PageTransfer::Job {
   SegmentCopy& copy;
+  // Its stripes are those that no fiber has taken, or that were returned after a failure.
+  TransferPlan plan;
   // Used on the background loop only.
   PageFileWriter writer;
-  ChainPoint new_base{Lsn::GetMax()};
-  // The first page of each range that no fiber has taken, or that was returned after a failure.
-  std::deque<PageIndex> stripes;
   size_t running_count = 0;
   ConditionVariable stripe_condition;
 };
 
 PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop,
                            CatchUpThrottle& throttle)
-    : store_(store), options_(options), background_loop_(background_loop), throttle_(throttle) {}
+    : store_(store),
+      options_(options),
+      background_loop_(background_loop),
+      throttle_(throttle),
+      transfer_slots_(options.max_transfer_count) {}
 
 bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
-  if (copy.IsWritingPages()) return false;
+  if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return false;
+  // The chain may have grown during the wait.
+  const bool is_needed = copy.HasPages() && copy.chain.GetTail() < GetLowestBase(sources).lsn;
+  const bool is_complete = is_needed && !copy.IsWritingPages() && RunTransfer(copy, sources);
+  transfer_slots_.Release();
+  return is_complete;
+}
+
+TransferPlan PageTransfer::PlanTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) const {
+  if (std::optional<TransferPlan> plan = std::exchange(copy.unfinished_transfer, std::nullopt);
+      plan && copy.chain.GetTail() < plan->new_base.lsn &&
+      std::ranges::any_of(sources, [&](const PeerCopy& source) { return source.GetBase() >= plan->new_base.lsn; })) {
+    RecordProbe("storage.transfer_resumed");
+    return *std::move(plan);
+  }
   RecordProbe(copy.chain.GetBase() == Lsn() ? "storage.full_transfer" : "storage.incremental_transfer");
-  const PageWriteLock lock(copy);
-  const TimePoint start_time = GetTime();
-  Job job{copy, copy.pages.CreateWriter()};
   PageIndex page_limit = 0;
   for (const PeerCopy& source : sources) {
-    job.new_base = std::min(job.new_base, source.GetBasePoint());
     page_limit = std::max(page_limit, std::min(source.description.page_limit(), kMaxSegmentPageCount));
   }
-  for (PageIndex page = 0; page < page_limit; page += options_.transfer_page_count) job.stripes.push_back(page);
+  TransferPlan plan{.new_base = GetLowestBase(sources)};
+  for (PageIndex page = 0; page < page_limit; page += options_.transfer_page_count) plan.stripes.push_back(page);
+  plan.total_stripe_count = plan.stripes.size();
+  return plan;
+}
+
+bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) {
+  const PageWriteLock lock(copy);
+  const TimePoint start_time = GetTime();
+  Job job{copy, PlanTransfer(copy, sources), copy.pages.CreateWriter()};
+  const uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
   copy.transfer.emplace().set_segment(copy.segment);
-  copy.transfer->set_total_bytes(uint64_t{page_limit} * kPageBytes);
+  copy.transfer->set_total_bytes(job.plan.total_stripe_count * stripe_bytes);
+  copy.transfer->set_copied_bytes((job.plan.total_stripe_count - job.plan.stripes.size()) * stripe_bytes);
 
   const size_t fiber_count = sources.size() * options_.transfer_requests_per_peer;
   RunConcurrently(fiber_count, fiber_count, [&](size_t index) { FetchStripes(job, sources[index % sources.size()]); });
 
-  const bool is_complete = job.stripes.empty();
+  // Pages that are newer than the base are valid, so an incomplete transfer stores them too.
+  const bool is_complete = job.plan.stripes.empty();
+  std::vector<PageFile> files;
+  RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
+  if (is_complete || !files.empty()) {
+    store_.GetManifests().CommitPages(copy, files, is_complete ? job.plan.new_base : copy.manifest_base);
+  }
   if (is_complete) {
-    std::vector<PageFile> files;
-    RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
-    store_.GetManifests().CommitPages(copy, files, job.new_base);
-    spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment, job.new_base.lsn,
-                 sources.size(), (GetTime() - start_time) / 1ms);
+    spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment,
+                 job.plan.new_base.lsn, sources.size(), (GetTime() - start_time) / 1ms);
   } else {
-    RecordProbe("storage.transfer_abandoned");
-    RunOnLoop(background_loop_, [&] { job.writer.Discard(); });
+    RecordProbe("storage.transfer_interrupted");
+    if (copy.damaged_pages.empty()) copy.unfinished_transfer = std::move(job.plan);
   }
   copy.transfer.reset();
   return is_complete;
@@ -63,13 +97,13 @@ bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> so
 void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
   // The size of a stripe is known only afterwards, so each is charged like the previous one.
   uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
-  while (job.copy.IsUsable() && (!job.stripes.empty() || job.running_count > 0)) {
-    if (job.stripes.empty()) {
+  while (job.copy.IsUsable() && (!job.plan.stripes.empty() || job.running_count > 0)) {
+    if (job.plan.stripes.empty()) {
       job.stripe_condition.Wait();
       continue;
     }
-    const PageIndex first_page = job.stripes.front();
-    job.stripes.pop_front();
+    const PageIndex first_page = job.plan.stripes.front();
+    job.plan.stripes.pop_front();
     ++job.running_count;
     throttle_.WaitForBudget(stripe_bytes);
     const absl::StatusOr<uint64_t> received_bytes = FetchStripe(job, source, first_page);
@@ -78,13 +112,12 @@ void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
     if (!received_bytes.ok()) {
       spdlog::debug("segment {}: fetching pages from {} failed: {}", job.copy.segment,
                     source.peer->page_client.GetAddress(), received_bytes.status().ToString());
-      job.stripes.push_back(first_page);
+      job.plan.stripes.push_back(first_page);
       return;
     }
     stripe_bytes = *received_bytes;
     pb::NodeStatus::Transfer& transfer = *job.copy.transfer;
-    transfer.set_copied_bytes(
-        std::min(transfer.total_bytes(), transfer.copied_bytes() + options_.transfer_page_count * kPageBytes));
+    transfer.set_copied_bytes(transfer.copied_bytes() + options_.transfer_page_count * kPageBytes);
   }
 }
 
@@ -92,15 +125,15 @@ absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& sou
   pb::FetchPagesRequest request;
   *request.mutable_copy() = CreateCopyReference(job.copy.segment, source.description.status().copy_id());
   request.set_changed_after(job.copy.chain.GetBase().GetValue());
-  request.set_min_base_lsn(job.new_base.lsn.GetValue());
+  request.set_min_base_lsn(job.plan.new_base.lsn.GetValue());
   request.set_first_page_index(first_page);
   request.set_page_count(options_.transfer_page_count);
 
   pb::VolumeProgress progress;
   uint64_t received_bytes = 0;
   const auto fetch_and_write = [&]() -> absl::Status {
-    HEXAD_ASSIGN_OR_RETURN(const auto reply, source.peer->page_client.Call<pb::FetchPagesReply>(
-                                                 request, GetTime() + options_.fetch_timeout));
+    HEXAD_ASSIGN_OR_RETURN(const auto reply, source.peer->page_client.CallWithProgressTimeout<pb::FetchPagesReply>(
+                                                 request, options_.fetch_timeout));
     for (const std::string& image : reply.images()) {
       if (!IsValidPageImage(job.copy.segment, image)) return absl::DataLossError("a page image has a wrong checksum");
       received_bytes += image.size();

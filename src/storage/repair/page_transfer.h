@@ -14,16 +14,23 @@ namespace hexad::storage {
 // The copy keeps its chain, its SCL and its state until the new base is durable, and meanwhile logs live chunks as
 // detached ones. If the peers collect the log between the new base and those chunks, a second, shorter transfer
 // ends at a base that they reach. Catching up therefore converges under any load.
+//
+// Only `max_transfer_count` copies transfer at a time, so each finishes early and a slow link stays usable. A transfer
+// whose sources all fail stores the pages that it has, and the next one resumes there. See journal/slow_links.md.
+// It belongs to the main loop.
 class PageTransfer {
  public:
   PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop, CatchUpThrottle& throttle);
 
-  // Each source's base is above the copy's. Returns false if they all fail, or if the copy is busy. Suspends.
+  // Each source's base is above the copy's. Returns false if they all fail, if the copy is busy, or if other
+  // transfers take so long that `sources` is outdated. Suspends.
   bool TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
 
  private:
   struct Job;
 
+  [[nodiscard]] TransferPlan PlanTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) const;
+  bool RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources);
   void FetchStripes(Job& job, const PeerCopy& source);
   // Returns the size of the images.
   absl::StatusOr<uint64_t> FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page);
@@ -32,6 +39,7 @@ class PageTransfer {
   const StorageOptions& options_;
   EventLoop& background_loop_;
   CatchUpThrottle& throttle_;
+  PrioritySemaphore transfer_slots_;
 };
 
 }  // namespace hexad::storage

@@ -9,6 +9,7 @@
 #include "protocol/record_count.h"
 #include "rpc/rpc_client.h"
 #include "storage/peer.pb.h"
+#include "storage/repair/priority_semaphore.h"
 
 namespace hexad::storage {
 
@@ -20,6 +21,8 @@ struct Peer {
   RpcClient gossip_client;
   // Separate, so that decrypting pages takes no time from commits, and gossip does not queue behind them.
   RpcClient page_client;
+  // Bounds the chunks that are queued on `gossip_client`, ahead of comparisons.
+  PrioritySemaphore chunk_requests{2};
   // When it last answered a comparison, unless one has failed since.
   TimePoint answer_time = TimePoint::min();
   // A comparison that may have to open the connection is running.

@@ -187,7 +187,9 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   reply.set_backlog_bytes(materializer_.GetBacklog().total_bytes);
   reply.set_stored_bytes(store_.GetPageFileBytes() + store_.GetWal().GetFileBytes());
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    copy->GetStatus(*reply.add_copies());
+    pb::CopyStatus& status = *reply.add_copies();
+    copy->GetStatus(status);
+    status.set_fetch_progress_count(copy->fetch_progress_count);
     if (copy->transfer) *reply.add_transfers() = *copy->transfer;
   }
   return absl::OkStatus();

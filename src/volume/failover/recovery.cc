@@ -126,6 +126,9 @@ class RecoveryAttempt {
   }
 
   absl::Status ReadRanges(const Node& node, const pb::ReadTailRequest& ranges) {
+    const auto record_progress = [&monitor = monitor_, &loop = *EventLoop::GetCurrent()] {
+      loop.Post([&monitor] { monitor.RecordProgress(); });
+    };
     while (true) {
       pb::ReadTailRequest request;
       request.set_epoch(volume_epoch_.epoch());
@@ -134,8 +137,8 @@ class RecoveryAttempt {
         if (range.after_lsn() < range.last_lsn()) *request.add_ranges() = range;
       }
       if (request.ranges().empty()) return absl::OkStatus();
-      HEXAD_ASSIGN_OR_RETURN(const auto reply,
-                             node.GetClient()->Call<pb::ReadTailReply>(request, GetTime() + kTailReadTimeout));
+      HEXAD_ASSIGN_OR_RETURN(const auto reply, node.GetClient()->CallWithProgressTimeout<pb::ReadTailReply>(
+                                                   request, kTailReadTimeout, record_progress));
       if (reply.chunks().empty()) {
         return MakeError(absl::StatusCode::kUnavailable, "{} no longer has the tail that it reported", node.name);
       }
@@ -164,19 +167,7 @@ class RecoveryAttempt {
     };
     drop_replicated(fences_);
     TimePoint deadline = GetTime() + state_.options.silence_timeout;
-    absl::flat_hash_map<uint64_t, uint64_t> scls_by_copy;
-    const auto accept_reply = [&](const pb::NodeStatus& reply) {
-      if (reply.epoch() != volume_epoch_.epoch()) return false;
-      for (const pb::CopyStatus& status : reply.copies()) {
-        uint64_t& scl = scls_by_copy.try_emplace(status.copy_id(), status.scl()).first->second;
-        if (status.scl() <= scl || !std::ranges::binary_search(pending, status.segment(), {}, &Route::segment))
-          continue;
-        scl = status.scl();
-        deadline = GetTime() + state_.options.silence_timeout;
-        monitor_.RecordProgress();
-      }
-      return true;
-    };
+    const auto accept_reply = [this](const pb::NodeStatus& reply) { return reply.epoch() == volume_epoch_.epoch(); };
     // Each round waits a little longer for replies, so that neither a silent node nor a slow network stops it.
     for (Duration round_time = kGossipPollInterval; !pending.empty();
          round_time = std::min(round_time + round_time / 2, state_.options.silence_timeout / 2)) {
@@ -189,9 +180,29 @@ class RecoveryAttempt {
       NodeSurvey<pb::NodeStatus> survey(round_end);
       RequestGossip(pending, survey);
       while (!pending.empty() && survey.CollectReplies(accept_reply)) drop_replicated(survey);
+      for (const RoutePointer& route : pending) {
+        if (!IsTailSpreading(*route, segment_lsns[route->segment], survey)) continue;
+        deadline = GetTime() + state_.options.silence_timeout;
+        monitor_.RecordProgress();
+      }
       if (!pending.empty()) SleepUntil(round_end);
     }
     return absl::OkStatus();
+  }
+
+  // True if a copy still holds the segment up to `end`, and another has received more since the last survey.
+  bool IsTailSpreading(const Route& route, Lsn end, const NodeSurvey<pb::NodeStatus>& survey) {
+    bool has_holder = false;
+    bool has_progress = false;
+    for (const pb::Copy& member : route.rule.GetMembers()) {
+      const pb::CopyStatus* status = survey.FindStatus(member);
+      if (status == nullptr) continue;
+      has_holder |= HasKnownScl(status->state()) && Lsn::FromValue(status->scl()) >= end;
+      const uint64_t count = status->fetch_progress_count();
+      has_progress |=
+          std::exchange(fetch_progress_counts_.try_emplace(member.id(), count).first->second, count) < count;
+    }
+    return has_holder && has_progress;
   }
 
   void RequestGossip(const std::vector<RoutePointer>& routes, NodeSurvey<pb::NodeStatus>& survey) const {
@@ -211,6 +222,8 @@ class RecoveryAttempt {
   RecoveryMonitor& monitor_;
   const std::vector<RoutePointer> routes_;
   NodeSurvey<pb::FenceReply> fences_;
+  // By copy id.
+  absl::flat_hash_map<uint64_t, uint64_t> fetch_progress_counts_;
 };
 
 // Every retry writes the same record, so a lost reply or a late write is harmless.

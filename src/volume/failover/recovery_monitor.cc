@@ -36,12 +36,13 @@ void RecoveryMonitor::Start() {
 
 void RecoveryMonitor::Stop() {
   EventLoop::GetCurrent()->CancelTimer(timer_);
+  is_stopped_ = true;
   const std::scoped_lock lock(mutex_);
   last_failure_ = absl::OkStatus();
 }
 
 void RecoveryMonitor::RecordProgress() {
-  if (GetTime() >= total_deadline_) return;
+  if (is_stopped_ || GetTime() >= total_deadline_) return;
   EventLoop::GetCurrent()->CancelTimer(timer_);
   set_blocked_(false);
   Start();

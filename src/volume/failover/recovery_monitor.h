@@ -36,6 +36,7 @@ class RecoveryMonitor {
   Duration progress_timeout_;
   TimePoint total_deadline_;
   EventLoop::TimerId timer_{};
+  bool is_stopped_ = false;
   mutable std::mutex mutex_;
   absl::Status last_failure_;
 };

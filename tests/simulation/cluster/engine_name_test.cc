@@ -1,13 +1,10 @@
-// A volume belongs to one engine. Machines run a minimal engine beside a cluster that has no servers of its own.
+// A volume belongs to one engine.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "protocol/redo_operations.h"
-#include "protocol/slotted_page.h"
-#include "simulation/cluster/simulated_cluster.h"
-#include "volume/cluster_volume.h"
+#include "simulation/cluster/page_engine.h"
 
 namespace hexad::simulation {
 namespace {
@@ -15,35 +12,6 @@ namespace {
 using testing::HasSubstr;
 
 constexpr std::string_view kSqlMarker = "hexad btree format 1";
-
-// Writes `contents` to `page` once it is promoted, unless that is empty.
-struct TestEngine : volume::VolumeListener {
-  void HandleAttachment(Lsn /*position*/, bool /*is_contiguous*/) override { is_attached = true; }
-  void HandleRedo(std::span<const RedoRecord> /*records*/, Lsn /*position*/) override {}
-  void HandlePromotion(Lsn /*position*/, bool /*is_contiguous*/) override { is_promoted = true; }
-  void HandleDeposition() override {}
-  Lsn GetOldestSnapshot() override { return {}; }
-  absl::StatusOr<std::string> CheckContents() override { return ""; }
-
-  void WritePage(volume::Volume& volume) {
-    std::string operations;
-    AppendInitialize(operations);
-    AppendWriteBytes(operations, kSlotArrayOffset, contents);
-    RedoTransaction transaction;
-    transaction.AddRecord(page, 0, operations);
-    ASSERT_EQ(volume.AdmitWrite(kNoDeadline), absl::OkStatus());
-    ASSERT_EQ(volume.WaitUntilDurable(volume.Append(transaction), kNoDeadline), absl::OkStatus());
-  }
-
-  std::string name;
-  PageId page;
-  std::string contents;
-  std::function<bool(std::span<const Page>)> recognize_unnamed_volume;
-  Machine* machine = nullptr;
-  bool is_attached = false;
-  bool is_promoted = false;
-  bool has_committed = false;
-};
 
 class EngineNameTest : public testing::Test {
  protected:
@@ -57,49 +25,35 @@ class EngineNameTest : public testing::Test {
     cluster_.GetSimulator().RunFiber([&](Environment&) { body(); });
   }
 
-  TestEngine& StartEngine(std::string_view name, PageId page = {0, 1}, std::string_view contents = "contents") {
-    TestEngine& engine = engines_.emplace_back();
-    engine.name = name;
-    engine.page = page;
-    engine.contents = contents;
-    engine.machine = &cluster_.GetSimulator().AddMachine(fmt::format("engine-{}", engines_.size()), "a");
-    engine.machine->Start([this, &engine](Environment& environment) {
-      volume::VolumeOptions options = cluster_.GetConfiguration().volume;
-      options.name = engine.machine->name;
-      options.site = engine.machine->site;
-      options.peer_address = SimulatedCluster::GetAddress(*engine.machine);
-      options.is_preferred_writer = true;
-      options.engine_name = engine.name;
-      options.recognize_unnamed_volume = engine.recognize_unnamed_volume;
-      metadata::ClusterStore store(cluster_.GetSimulator().GetKeyValueStore().GetClient(*engine.machine));
-      const auto volume = volume::CreateClusterVolume(environment, store, options);
-      volume->Start(engine);
-      while (!engine.is_promoted) Sleep(10ms);
-      if (!engine.contents.empty()) engine.WritePage(*volume);
-      engine.has_committed = true;
-      SleepForever();
-    });
+  PageEngine& StartEngine(std::string_view name) {
+    PageEngine& engine = engines_.emplace_back(cluster_, fmt::format("engine-{}", engines_.size()), "a");
+    engine.GetOptions().engine_name = name;
     return engine;
   }
 
-  void ExpectCommit(TestEngine& engine) {
-    EXPECT_TRUE(WaitUntil([&] { return engine.has_committed; }, 20s)) << engine.machine->GetExitReason();
-    EXPECT_EQ(cluster_.ReadVolume().volume->engine_name(), engine.name);
+  // Commits nothing if `contents` is empty.
+  void ExpectCommit(PageEngine& engine, PageId page = {0, 1}, std::string_view contents = "contents") {
+    ASSERT_TRUE(WaitUntil([&] { return engine.IsPromoted(); }, 20s)) << engine.GetMachine().GetExitReason();
+    EXPECT_EQ(cluster_.ReadVolume().volume->engine_name(), engine.GetOptions().engine_name);
+    if (contents.empty()) return;
+    RedoTransaction transaction;
+    PageEngine::AddPage(page, contents, transaction);
+    EXPECT_EQ(engine.Commit(transaction, 10s), absl::OkStatus());
   }
 
-  void ExpectRefusal(TestEngine& engine, std::string_view owner) {
+  void ExpectRefusal(PageEngine& engine, std::string_view owner) {
     const std::string volume = cluster_.ReadVolume().volume->SerializeAsString();
-    EXPECT_TRUE(WaitUntil([&] { return !engine.machine->IsRunning(); }, 20s));
-    EXPECT_THAT(engine.machine->GetExitReason(), HasSubstr(owner));
-    EXPECT_FALSE(engine.is_attached || engine.is_promoted);
+    EXPECT_TRUE(WaitUntil([&] { return !engine.GetMachine().IsRunning(); }, 20s));
+    EXPECT_THAT(engine.GetMachine().GetExitReason(), HasSubstr(owner));
+    EXPECT_FALSE(engine.IsAttached() || engine.IsPromoted());
     EXPECT_EQ(cluster_.ReadVolume().volume->SerializeAsString(), volume);
   }
 
   // Leaves a volume with one written page, or none, and no engine name.
   void CreateVersionOneVolume(PageId page, std::string_view contents) {
-    TestEngine& engine = StartEngine("first", page, contents);
-    ExpectCommit(engine);
-    engine.machine->Kill();
+    PageEngine& engine = StartEngine("first");
+    ExpectCommit(engine, page, contents);
+    engine.GetMachine().Kill();
     const metadata::VolumeView view = cluster_.ReadVolume();
     pb::VolumeRecord volume = *view.volume;
     volume.clear_engine_name();
@@ -107,15 +61,15 @@ class EngineNameTest : public testing::Test {
   }
 
   SimulatedCluster cluster_{1, CreateConfiguration()};
-  std::deque<TestEngine> engines_;
+  std::deque<PageEngine> engines_;
 };
 
 TEST_F(EngineNameTest, OtherEnginesNeitherAttachNorClaim) {
   RunTest([&] {
-    TestEngine& owner = StartEngine(volume::kSqlEngineName);
+    PageEngine& owner = StartEngine(volume::kSqlEngineName);
     ExpectCommit(owner);
     ExpectRefusal(StartEngine("page_store"), "hexad-sql");
-    owner.machine->Kill();
+    owner.GetMachine().Kill();
     Sleep(5s);
     ExpectRefusal(StartEngine(volume::kDefaultEngineName), "hexad-sql");
     ExpectCommit(StartEngine(volume::kSqlEngineName));
@@ -124,10 +78,10 @@ TEST_F(EngineNameTest, OtherEnginesNeitherAttachNorClaim) {
 
 TEST_F(EngineNameTest, OneOfTwoEnginesGetsANewVolume) {
   RunTest([&] {
-    TestEngine& first = StartEngine(volume::kSqlEngineName);
-    TestEngine& second = StartEngine(volume::kDefaultEngineName);
-    ASSERT_TRUE(WaitUntil([&] { return first.has_committed || second.has_committed; }, 20s));
-    ExpectRefusal(first.has_committed ? second : first, (first.has_committed ? first : second).name);
+    PageEngine& first = StartEngine(volume::kSqlEngineName);
+    PageEngine& second = StartEngine(volume::kDefaultEngineName);
+    ASSERT_TRUE(WaitUntil([&] { return first.IsPromoted() || second.IsPromoted(); }, 20s));
+    ExpectRefusal(first.IsPromoted() ? second : first, (first.IsPromoted() ? first : second).GetOptions().engine_name);
   });
 }
 
@@ -135,8 +89,8 @@ TEST_F(EngineNameTest, VersionOneSqlVolumeAdmitsOnlyTheSqlEngine) {
   RunTest([&] {
     CreateVersionOneVolume({0, 2}, kSqlMarker);
     ExpectRefusal(StartEngine(volume::kDefaultEngineName), "hexad-sql");
-    TestEngine& recognizing_engine = StartEngine("page_store");
-    recognizing_engine.recognize_unnamed_volume = [](std::span<const Page>) { return true; };
+    PageEngine& recognizing_engine = StartEngine("page_store");
+    recognizing_engine.GetOptions().recognize_unnamed_volume = [](std::span<const Page>) { return true; };
     ExpectRefusal(recognizing_engine, "hexad-sql");
     ExpectCommit(StartEngine(volume::kSqlEngineName));
   });
@@ -155,8 +109,8 @@ TEST_F(EngineNameTest, VersionOneVolumeAdmitsTheEngineThatRecognizesIt) {
   RunTest([&] {
     CreateVersionOneVolume({0, 5}, "notes");
     ExpectRefusal(StartEngine(volume::kSqlEngineName), "recorded no name");
-    TestEngine& engine = StartEngine("page_store");
-    engine.recognize_unnamed_volume = [](std::span<const Page> pages) {
+    PageEngine& engine = StartEngine("page_store");
+    engine.GetOptions().recognize_unnamed_volume = [](std::span<const Page> pages) {
       return pages[5].payload[kSlotArrayOffset] == 'n';
     };
     ExpectCommit(engine);

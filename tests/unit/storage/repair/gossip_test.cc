@@ -163,7 +163,7 @@ TEST_F(GossipTest, TransferSurvivesTheLossOfASourceAndOfTheLearner) {
     ASSERT_TRUE(WaitUntil(is_transferring, 1s, 100us));
     GetMachine(1).CutPower();
     ASSERT_TRUE(WaitUntilLevel(kSpareNode));
-    EXPECT_EQ(GetProbeCount("storage.transfer_abandoned"), 0);
+    EXPECT_EQ(GetProbeCount("storage.transfer_interrupted"), 0);
     EXPECT_TRUE(HasPages(kSpareNode));
   });
 }

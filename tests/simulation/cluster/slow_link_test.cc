@@ -1,0 +1,213 @@
+// Recovery and catching up over links on which one reply takes longer than every timeout.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "simulation/cluster/cluster_operator.h"
+#include "simulation/cluster/page_engine.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr uint64_t kKiB = 1024;
+constexpr size_t kContentBytes = 8000;
+constexpr SegmentId kSegmentCount = 8;
+constexpr PageIndex kPagesPerSegment = 64;
+// What CreateTransaction writes to all segments.
+constexpr uint64_t kVolumeBytes = kSegmentCount * kPagesPerSegment * kContentBytes;
+
+class SlowLinkTest : public testing::Test {
+ protected:
+  SlowLinkTest() {
+    configuration_.server_count = 0;
+    configuration_.controller.initial_segment_count = kSegmentCount;
+    // Replies have their default sizes, and no copy is replaced.
+    const storage::StorageOptions defaults;
+    configuration_.storage.max_fetch_bytes = defaults.max_fetch_bytes;
+    configuration_.storage.max_fetch_chunk_count = defaults.max_fetch_chunk_count;
+    configuration_.storage.transfer_page_count = defaults.transfer_page_count / 4;
+    configuration_.storage.transfer_requests_per_peer = defaults.transfer_requests_per_peer;
+    configuration_.storage.redo_memory_bytes = 4 * kVolumeBytes;
+    configuration_.volume.max_undurable_bytes = configuration_.volume.max_queue_bytes = 4 * kVolumeBytes;
+    configuration_.controller.repair.replacement_delay = 1h;
+    configuration_.controller.repair.stall_timeout = 1h;
+  }
+
+  void RunTest(const std::function<void()>& body) {
+    cluster_.emplace(1, configuration_);
+    operator_.emplace(*cluster_);
+    cluster_->GetSimulator().RunFiber([&](Environment&) {
+      for (const char* site : {"b", "a", "c"}) {
+        engines_.emplace_back(*cluster_, fmt::format("engine-{}", site), site);
+        ASSERT_NE(WaitForWriter(20s), nullptr);
+      }
+      operator_->RequireRedundancy();
+      body();
+    });
+  }
+
+  PageEngine* WaitForWriter(Duration timeout) {
+    auto writer = engines_.end();
+    const auto has_writer = [&] {
+      return (writer = std::ranges::find_if(engines_, &PageEngine::IsPromoted)) != engines_.end();
+    };
+    return WaitUntil(has_writer, timeout) ? &*writer : nullptr;
+  }
+
+  // The contents do not compress.
+  RedoTransaction CreateTransaction(PageIndex page_count) {
+    RedoTransaction transaction;
+    std::string contents(kContentBytes, '\0');
+    for (PageIndex index = 1; index <= page_count; ++index) {
+      for (SegmentId segment = 0; segment < kSegmentCount; ++segment) {
+        for (char& byte : contents) byte = static_cast<char>(cluster_->GetSimulator().GetRandom().DrawIndex(256));
+        PageEngine::AddPage({segment, index}, contents, transaction);
+      }
+    }
+    return transaction;
+  }
+
+  SimulatedNetwork& GetNetwork() { return cluster_->GetSimulator().GetNetwork(); }
+  Machines GetNodes(std::initializer_list<const char*> names) {
+    Machines nodes;
+    for (const char* name : names) nodes.push_back(&cluster_->GetMachine(name));
+    return nodes;
+  }
+  Epoch GetEpoch() { return cluster_->ReadVolume().volume->volume_epoch().epoch(); }
+
+  // Leaves a transaction of kVolumeBytes on three nodes, and restarts the writer.
+  void CrashDuringLargeCommit() {
+    PageEngine& writer = engines_.front();
+    const Machines unreached_nodes = GetNodes({"b1", "c0", "c1"});
+    cluster_->SetIsolated(unreached_nodes, true);
+    cluster_->SetLinksBlocked({&writer.GetMachine()}, unreached_nodes, true);
+    EXPECT_FALSE(writer.Commit(CreateTransaction(kPagesPerSegment), 450ms).ok());
+    writer.GetMachine().Restart();
+    GetNetwork().ResetConnections(writer.GetMachine());
+    cluster_->SetLinksBlocked({&writer.GetMachine()}, unreached_nodes, false);
+    cluster_->SetIsolated(unreached_nodes, false);
+  }
+
+  void LimitServers(uint64_t bytes_per_second) {
+    for (PageEngine& engine : engines_) GetNetwork().LimitBandwidth({&engine.GetMachine()}, bytes_per_second);
+  }
+
+  void ExpectRecovery(Duration timeout, Epoch max_claim_count) {
+    const Epoch old_epoch = GetEpoch();
+    Sleep(100ms);
+    PageEngine* writer = WaitForWriter(timeout);
+    ASSERT_NE(writer, nullptr) << GetEpoch() - old_epoch << " recoveries started";
+    EXPECT_LE(GetEpoch() - old_epoch - 1, max_claim_count);
+    EXPECT_GT(cluster_->GetSimulator().GetProbeCount("recovery.kept_tail"), 0);
+  }
+
+  bool HasSiteCaughtUp() {
+    const auto list_scls = [&](const Machine* node) {
+      const pb::NodeStatus status = operator_->FetchNodeStatus(*node).value_or(pb::NodeStatus());
+      std::vector<uint64_t> scls;
+      for (const pb::CopyStatus& copy : status.copies()) scls.push_back(copy.scl());
+      return scls;
+    };
+    const std::vector<uint64_t> expected_scls = list_scls(&cluster_->GetMachine("b0"));
+    return expected_scls.size() == kSegmentCount &&
+           std::ranges::all_of(GetNodes({"c0", "c1"}), [&](Machine* node) { return list_scls(node) == expected_scls; });
+  }
+
+  // Site c misses kVolumeBytes, and returns behind a limited link. `disturb` runs once it is catching up.
+  void ExpectSiteToCatchUp(uint64_t bytes_per_second, const std::function<void()>& disturb = [] {}) {
+    const Machines nodes = GetNodes({"c0", "c1"});
+    std::ranges::for_each(nodes, &Machine::Kill);
+    ASSERT_EQ(engines_.front().Commit(CreateTransaction(kPagesPerSegment), 10s), absl::OkStatus());
+    Sleep(3 * configuration_.storage.max_redo_age);
+    GetNetwork().LimitBandwidth({nodes[0], nodes[1]}, bytes_per_second);
+    std::ranges::for_each(nodes, &Machine::Restart);
+    const uint64_t missed_bytes = nodes.size() * kVolumeBytes;
+    const Duration ideal_duration = Duration(1s) * missed_bytes / bytes_per_second;
+    Sleep(ideal_duration / 3);
+    disturb();
+    EXPECT_TRUE(WaitUntil([&] { return HasSiteCaughtUp(); }, ideal_duration, 1s));
+    EXPECT_LE(GetNetwork().GetLimitedBytes(*nodes[0]), missed_bytes * 6 / 5);
+
+    std::ranges::for_each(GetNodes({"a0", "a1"}), &Machine::CutPower);
+    Sleep(2s);
+    EXPECT_EQ(engines_.front().Commit(CreateTransaction(1), 10s), absl::OkStatus());
+  }
+
+  ClusterConfiguration configuration_ = CreateSmallConfiguration();
+  std::optional<SimulatedCluster> cluster_;
+  std::optional<ClusterOperator> operator_;
+  std::deque<PageEngine> engines_;
+};
+
+TEST_F(SlowLinkTest, RecoveryThatIsReadingTheTailIsNotPreempted) {
+  RunTest([&] {
+    CrashDuringLargeCommit();
+    LimitServers(400 * kKiB);
+    ExpectRecovery(20s, 1);
+  });
+}
+
+TEST_F(SlowLinkTest, RecoveryThatIsReplicatingTheTailIsNotPreempted) {
+  RunTest([&] {
+    CrashDuringLargeCommit();
+    for (Machine* node : GetNodes({"b1", "c0", "c1"})) GetNetwork().LimitBandwidth({node}, 400 * kKiB);
+    ExpectRecovery(30s, 2);
+  });
+}
+
+TEST_F(SlowLinkTest, RecoveryDeadlineDoublesUntilOneClaimOpens) {
+  RunTest([&] {
+    // 40 s, where the deadlines are 15, 30 and 60 s.
+    CrashDuringLargeCommit();
+    LimitServers(100 * kKiB);
+    ExpectRecovery(120s, 3);
+  });
+}
+
+TEST_F(SlowLinkTest, RecoveryKeepsChunksWhenItsConnectionsAreReset) {
+  configuration_.storage.max_fetch_bytes = 64 * kKiB;
+  RunTest([&] {
+    CrashDuringLargeCommit();
+    LimitServers(400 * kKiB);
+    for (int count = 0; count < 4; ++count) {
+      Sleep(2500ms);
+      for (PageEngine& engine : engines_) GetNetwork().ResetConnections(engine.GetMachine());
+    }
+    EXPECT_GT(cluster_->GetSimulator().GetProbeCount("recovery.retry"), 2);
+    EXPECT_NE(WaitForWriter(5s), nullptr);
+  });
+}
+
+TEST_F(SlowLinkTest, ReturningSiteTransfersPagesOnce) {
+  RunTest([&] {
+    ExpectSiteToCatchUp(100 * kKiB);
+    EXPECT_GT(cluster_->GetSimulator().GetProbeCount("storage.full_transfer"), 0);
+  });
+}
+
+TEST_F(SlowLinkTest, ReturningSiteFetchesChunksOnce) {
+  configuration_.storage.retained_wal_bytes = 4 * kVolumeBytes;
+  RunTest([&] {
+    ExpectSiteToCatchUp(100 * kKiB);
+    EXPECT_EQ(cluster_->GetSimulator().GetProbeCount("storage.full_transfer"), 0);
+  });
+}
+
+TEST_F(SlowLinkTest, InterruptedTransfersResume) {
+  configuration_.storage.transfer_page_count = 1;
+  configuration_.storage.transfer_requests_per_peer = 1;
+  RunTest([&] {
+    ExpectSiteToCatchUp(100 * kKiB, [&] {
+      // Sooner than any transfer can finish.
+      for (int count = 0; count < 3; ++count) {
+        for (Machine* node : GetNodes({"c0", "c1"})) GetNetwork().ResetConnections(*node);
+        Sleep(10s);
+      }
+    });
+    EXPECT_GT(cluster_->GetSimulator().GetProbeCount("storage.transfer_resumed"), 0);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
