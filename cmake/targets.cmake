@@ -6,7 +6,7 @@ file(MAKE_DIRECTORY ${HEXAD_GENERATED_DIRECTORY})
 function(hexad_add_library layer)
   cmake_parse_arguments(ARG "" "" "SOURCES;PROTOS;LIBRARIES" ${ARGN})
   foreach(proto IN LISTS ARG_PROTOS)
-    cmake_path(GET proto STEM stem)
+    cmake_path(REMOVE_EXTENSION proto OUTPUT_VARIABLE stem)
     set(output ${HEXAD_GENERATED_DIRECTORY}/${layer}/${stem}.pb)
     add_custom_command(OUTPUT ${output}.cc ${output}.h DEPENDS ${proto} protobuf::protoc
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${HEXAD_GENERATED_DIRECTORY} ${layer}/${proto})

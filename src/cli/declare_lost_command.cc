@@ -3,47 +3,50 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
-#include "runtime/synchronization.h"
 
 namespace hexad::cli {
 namespace {
-
-constexpr Duration kReplyTimeout = 2s;
-constexpr size_t kMaxConcurrentRequestCount = 64;
 
 // The processes with a disk that `targets` name, each once.
 ProcessList ResolveTargets(const ClusterConfig& config, const std::vector<std::string>& targets) {
   ProcessList processes;
   for (const std::string& target : targets) {
     bool has_match = false;
-    for (const ProcessConfig* process : config.ListProcesses(ProcessKind::kStorage)) {
-      if (process->name != target && "site-" + process->site != target) continue;
+    for (const ProcessConfig& process : config.processes) {
+      if (process.kind != ProcessKind::kStorage && process.kind != ProcessKind::kEtcd) continue;
+      if (process.name != target && "site-" + process.site != target) continue;
       has_match = true;
-      if (std::ranges::count(processes, process) == 0) processes.push_back(process);
+      if (std::ranges::count(processes, &process) == 0) processes.push_back(&process);
     }
     if (!has_match) {
-      throw CommandError("TARGET: expected a storage node or a site such as site-{}, got {:?}",
+      throw CommandError("TARGET: expected a storage node, an etcd member or a site such as site-{}, got {:?}",
                          config.ListSites().front(), target);
     }
   }
   return processes;
 }
 
-// Throws if one of `nodes` answers. Its disk is not lost, so the target is mistyped or the outage has ended.
-void CheckNodesAreDown(ClusterClient& client, const ProcessList& nodes) {
-  std::vector<std::string> running_names;
-  RunConcurrently(nodes.size(), kMaxConcurrentRequestCount, [&](size_t index) {
-    RpcClient& node_client = client.GetRpcClient(*nodes[index]);
-    if (node_client.Call<pb::NodeStatus>(pb::NodeStatusRequest(), GetTime() + kReplyTimeout).ok()) {
-      running_names.push_back(nodes[index]->name);
+// Throws if one of the nodes or members answers. Its disk is not lost, so the target is mistyped or the outage has
+// ended.
+void CheckNodesAreDown(ClusterClient& client, const ProcessList& nodes, const std::vector<std::string>& member_names) {
+  std::vector<std::string> running_names = client.ListRunningStorageNodes(nodes);
+  for (const pb::EtcdMemberState& state : client.FetchEtcdMemberStates()) {
+    if (state.phase() != pb::EtcdMemberState::LOST && std::ranges::count(member_names, state.name()) > 0) {
+      running_names.push_back(state.name());
     }
-  });
+  }
   if (running_names.empty()) return;
   throw CommandError("{} is running, so nothing was declared. Name only nodes that are down",
                      std::ranges::min(running_names));
+}
+
+// etcd may be down, so the members that wait are told directly. The storage nodes can be declared only once it is up.
+void DeclareEtcdMembersLost(ClusterClient& client, const std::vector<std::string>& names) {
+  client.FetchEtcdMemberStates(names);
+  WaitForPrecondition([&] { return client.DescribeEtcdWait(); });
+  for (const std::string& name : names) fmt::print("Declared {} lost\n", name);
 }
 
 void DeclareStorageNodesLost(ClusterClient& client, const ProcessList& nodes) {
@@ -56,8 +59,14 @@ void DeclareStorageNodesLost(ClusterClient& client, const ProcessList& nodes) {
 }
 
 void DeclareLost(ClusterClient& client, const std::vector<std::string>& targets) {
-  const ProcessList nodes = ResolveTargets(client.GetConfig(), targets);
-  CheckNodesAreDown(client, nodes);
+  ProcessList nodes;
+  std::vector<std::string> member_names;
+  for (const ProcessConfig* process : ResolveTargets(client.GetConfig(), targets)) {
+    if (process->kind == ProcessKind::kStorage) nodes.push_back(process);
+    if (process->kind == ProcessKind::kEtcd) member_names.push_back(process->name);
+  }
+  CheckNodesAreDown(client, nodes, member_names);
+  if (!member_names.empty()) DeclareEtcdMembersLost(client, member_names);
   DeclareStorageNodesLost(client, nodes);
   fmt::print("Nothing waits for these disks now. One that returns after all is used again, as an unverified disk.\n");
 }
@@ -70,7 +79,7 @@ void AddDeclareLostCommand(CLI::App& node_group) {
                    "Stop waiting for nodes that will not return with their disks. If one of the remaining disks was "
                    "restored from a snapshot, this can lose acknowledged commits",
                    [targets](const ClusterDirectory&, ClusterClient& client) { DeclareLost(client, *targets); })
-      .add_option("TARGET", *targets, "Storage nodes, or a site as site-NAME")
+      .add_option("TARGET", *targets, "Storage nodes, etcd members, or a site as site-NAME")
       ->required();
 }
 

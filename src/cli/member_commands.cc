@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "daemon/etcd_member.h"
+#include "daemon/etcd/member_identity.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "tools/local/local_cluster.h"
@@ -37,7 +37,7 @@ void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const
   RemoveFileDurably(cluster.GetProcessDirectory(member).GetBootstrapFile());
   // A request is lost if it coincides with an election, which the removal of the leader itself causes.
   WaitForPrecondition([&] {
-    const absl::Status status = RemoveEtcdIdentity(client.GetEtcd(), member);
+    const absl::Status status = RemoveEtcdIdentity(client.GetEtcd(), cluster.GetConfig(), member);
     return status.ok() ? "" : fmt::format("cannot remove the etcd member {}: {}", member.name, GetMessage(status));
   });
   if (cluster.GetConfig().is_local) {

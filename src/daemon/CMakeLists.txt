@@ -1,11 +1,18 @@
 hexad_add_library(daemon
   SOURCES
     daemon.cc
-    etcd_join_lock.cc
-    etcd_member.cc
     admin/cluster_client.cc
     admin/status_report.cc
     admin/status_text.cc
     admin/switchover.cc
+    etcd/client_port.cc
+    etcd/etcd_process.cc
+    etcd/join_lock.cc
+    etcd/member_identity.cc
+    etcd/member_survey.cc
+    etcd/raft_log.cc
+    etcd/start_rule.cc
+    etcd/supervisor.cc
+  PROTOS etcd/member_state.proto etcd/raft_records.proto
   LIBRARIES hexad_config nlohmann_json::nlohmann_json)
 target_compile_definitions(hexad_daemon PUBLIC HEXAD_VERSION="${PROJECT_VERSION}")

@@ -8,7 +8,7 @@
 #include "controller/controller.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/switchover.h"
-#include "daemon/etcd_member.h"
+#include "daemon/etcd/supervisor.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/machine.h"

@@ -36,6 +36,7 @@ hexad_add_library(runtime
     system/timer_queue.cc
     system/tls_context.cc
     system/tls_session.cc
+    system/unix_socket_network.cc
   LIBRARIES absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::status
             absl::statusor absl::strings Boost::context fmt::fmt OpenSSL::SSL spdlog::spdlog Threads::Threads)
 target_link_libraries(hexad_runtime PRIVATE PkgConfig::URING prometheus-cpp::core)

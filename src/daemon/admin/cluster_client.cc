@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "daemon/etcd/member_survey.h"
+#include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
@@ -116,6 +118,29 @@ std::vector<std::string> ClusterClient::ListUnhealthyEtcdMembers() {
   std::vector<std::string> names;
   RunConcurrently(members.size(), members.size(), [&](size_t index) {
     if (!IsEtcdMemberHealthy(environment_.GetNetwork(), *members[index])) names.push_back(members[index]->name);
+  });
+  std::ranges::sort(names);
+  return names;
+}
+
+std::vector<pb::EtcdMemberState> ClusterClient::FetchEtcdMemberStates(const std::vector<std::string>& lost_names) {
+  return MemberSurvey(environment_.GetNetwork(), config_).FetchStates(kStatusTimeout, lost_names);
+}
+
+std::string ClusterClient::DescribeEtcdWait() {
+  return DescribeMemberWait(config_, FetchEtcdMemberStates(), [this](const std::string& site) {
+    ProcessList nodes = config_.ListProcesses(ProcessKind::kStorage);
+    std::erase_if(nodes, [&site](const ProcessConfig* node) { return node->site != site; });
+    return ListRunningStorageNodes(nodes).empty();
+  });
+}
+
+std::vector<std::string> ClusterClient::ListRunningStorageNodes(const ProcessList& nodes) {
+  std::vector<std::string> names;
+  RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
+    if (GetRpcClient(*nodes[index]).Call<pb::NodeStatus>(pb::NodeStatusRequest(), GetTime() + kStatusTimeout).ok()) {
+      names.push_back(nodes[index]->name);
+    }
   });
   std::ranges::sort(names);
   return names;

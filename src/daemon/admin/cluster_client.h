@@ -9,6 +9,7 @@
 
 #include "config/cluster_directory.h"
 #include "controller/controller.pb.h"
+#include "daemon/etcd/member_state.pb.h"
 #include "metadata/cluster_store.h"
 #include "metadata/etcd_client.h"
 #include "protocol/server.pb.h"
@@ -46,6 +47,13 @@ class ClusterClient {
 
   // The names of the etcd members that do not reply, or that have no leader.
   std::vector<std::string> ListUnhealthyEtcdMembers();
+  // What etcd's members wait for after a reboot, the command that ends the wait, and its risk. Usually empty.
+  std::string DescribeEtcdWait();
+  // As MemberSurvey::FetchStates.
+  std::vector<pb::EtcdMemberState> FetchEtcdMemberStates(const std::vector<std::string>& lost_names = {});
+
+  // The names of those of `nodes` that reply, sorted.
+  std::vector<std::string> ListRunningStorageNodes(const ProcessList& nodes);
 
  private:
   SystemEnvironment& environment_;

@@ -81,6 +81,9 @@ void DropRemovedNodes(const ClusterConfig& config, pb::ClusterStatus& cluster) {
 }  // namespace
 
 std::string StatusReport::GetWriteRefusal() const {
+  const bool has_open_writer = FindWriter(servers) != nullptr && FindWriter(servers)->write_refusal().empty();
+  // Neither a failover nor a repair can start before that wait ends.
+  if (!etcd_wait.empty() && !has_open_writer) return etcd_wait;
   if (const pb::ServerStatus* writer = FindWriter(servers)) return writer->write_refusal();
   if (cluster && cluster->blocked_segments_size() > 0) return cluster->write_refusal();
   if (unhealthy_etcd_members.size() * 2 >= etcd_member_count)
@@ -116,10 +119,11 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
 
 StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
   StatusReport report{.etcd_member_count = client.GetConfig().ListProcesses(ProcessKind::kEtcd).size()};
-  const std::array<std::function<void()>, 3> queries = {
+  const std::array<std::function<void()>, 4> queries = {
       [&] { report.servers = client.FetchServerStatuses(); },
       [&] { report.cluster = client.FetchControllerStatus(include_segments); },
       [&] { report.unhealthy_etcd_members = client.ListUnhealthyEtcdMembers(); },
+      [&] { report.etcd_wait = client.DescribeEtcdWait(); },
   };
   RunConcurrently(queries.size(), queries.size(), [&](size_t index) { queries[index](); });
   if (report.cluster) DropRemovedNodes(client.GetConfig(), *report.cluster);
@@ -151,6 +155,7 @@ nlohmann::json ConvertStatusToJson(const StatusReport& report) {
   }
   json["write_refusal"] = report.GetWriteRefusal();
   json["is_writable"] = report.GetWriteRefusal().empty();
+  json["etcd_wait"] = report.etcd_wait;
   json["unhealthy_etcd_members"] = report.unhealthy_etcd_members;
   return json;
 }

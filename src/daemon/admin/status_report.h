@@ -24,6 +24,8 @@ struct StatusReport {
   std::optional<pb::ClusterStatus> cluster;
   size_t etcd_member_count = 0;
   std::vector<std::string> unhealthy_etcd_members;
+  // From ClusterClient::DescribeEtcdWait.
+  std::string etcd_wait;
 };
 
 // Suspends.

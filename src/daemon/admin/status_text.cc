@@ -49,7 +49,8 @@ std::string FormatSeconds(double seconds) {
 void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
   const pb::ServerStatus* writer = FindWriter(report.servers);
   const std::string refusal = report.GetWriteRefusal();
-  rows.push_back({"Writes", refusal.empty() ? "accepted" : "REFUSED: " + refusal});
+  const std::string acceptance = report.etcd_wait.empty() ? "accepted" : "accepted, but " + report.etcd_wait;
+  rows.push_back({"Writes", refusal.empty() ? acceptance : "REFUSED: " + refusal});
   if (report.cluster && report.cluster->blocked_segments_size() > 0) {
     rows.push_back({"Blocked segments", FormatShortList(report.cluster->blocked_segments())});
     rows.push_back({"Blocking nodes", FormatShortList(report.cluster->blocking_nodes())});

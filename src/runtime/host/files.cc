@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <thread>
+
 #include "runtime/host/command_error.h"
 
 namespace hexad {
@@ -23,6 +25,16 @@ FileDescriptor AdoptDescriptor(int number, std::string_view action) {
 DirectoryLock::DirectoryLock(const Path& directory) : descriptor_(open(directory.c_str(), O_RDONLY | O_CLOEXEC)) {
   if (!descriptor_.IsOpen() || flock(descriptor_.GetNumber(), LOCK_EX) != 0) {
     ThrowIfFileError(MakeFileError(errno, "lock", directory.native()));
+  }
+}
+
+DirectoryLock::DirectoryLock(const Path& directory, std::chrono::seconds timeout)
+    : descriptor_(AdoptDescriptor(open(directory.c_str(), O_RDONLY | O_CLOEXEC), "open " + directory.string())) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (flock(descriptor_.GetNumber(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) ThrowSystemError("lock " + directory.string());
+    if (std::chrono::steady_clock::now() >= deadline) throw CommandError("another process uses {}", directory.string());
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
 }
 

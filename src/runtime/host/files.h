@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -24,6 +25,11 @@ FileDescriptor AdoptDescriptor(int number, std::string_view action);
 class DirectoryLock {
  public:
   explicit DirectoryLock(const Path& directory);
+  // Throws if another process still holds the lock after `timeout`.
+  DirectoryLock(const Path& directory, std::chrono::seconds timeout);
+
+  // A child process that inherits it shares the lock.
+  [[nodiscard]] const FileDescriptor& GetDescriptor() const { return descriptor_; }
 
  private:
   const FileDescriptor descriptor_;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -52,15 +53,14 @@ pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, int
 
 }  // namespace
 
-void RunProgram(const CommandLine& command) {
+std::string RunProgram(const CommandLine& command) {
   const FileDescriptor output = AdoptDescriptor(memfd_create("output", MFD_CLOEXEC), "create a memory file");
   const pid_t pid = SpawnProgram(command, output, 0);
   int wait_status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0) ThrowSystemError("wait for " + command[0]);
-  if (wait_status != 0) {
-    throw CommandError("`{}` failed: {}", fmt::join(command, " "),
-                       boost::trim_copy(ReadFile(fmt::format("/proc/self/fd/{}", output.GetNumber()))));
-  }
+  std::string text = boost::trim_copy(ReadFile(fmt::format("/proc/self/fd/{}", output.GetNumber())));
+  if (wait_status != 0) throw CommandError("`{}` failed: {}", fmt::join(command, " "), text);
+  return text;
 }
 
 pid_t SpawnDetached(const CommandLine& command, const Path& log_file) {
@@ -70,13 +70,31 @@ pid_t SpawnDetached(const CommandLine& command, const Path& log_file) {
   return SpawnProgram(command, log, POSIX_SPAWN_SETPGROUP);
 }
 
-void ReplaceProcess(const CommandLine& command, const std::vector<std::string>& environment) {
+pid_t SpawnChild(const CommandLine& command, const std::vector<std::string>& environment, const Path& working_directory,
+                 const FileDescriptor& input) {
+  constexpr int kCannotRunStatus = 127;
+  const std::vector<char*> arguments = CreatePointerArray(command);
+  const std::vector<char*> variables = CreatePointerArray(environment);
+  const pid_t parent_pid = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) ThrowSystemError("run " + command[0]);
+  if (pid > 0) return pid;
+
+  // The parent has other threads, so the child must not allocate.
   sigset_t signals;
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  execvpe(command[0].c_str(), CreatePointerArray(command).data(), CreatePointerArray(environment).data());
-  ThrowSystemError("run " + command[0]);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && chdir(working_directory.c_str()) == 0 &&
+      dup2(input.GetNumber(), STDIN_FILENO) == STDIN_FILENO) {
+    close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+    execvpe(arguments[0], arguments.data(), variables.data());
+  }
+  _exit(kCannotRunStatus);
+}
+
+std::string DescribeWaitStatus(int wait_status) {
+  return WIFEXITED(wait_status) ? fmt::format("exited with status {}", WEXITSTATUS(wait_status))
+                                : fmt::format("was ended by signal {}", WTERMSIG(wait_status));
 }
 
 }  // namespace hexad

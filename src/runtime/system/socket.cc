@@ -1,5 +1,6 @@
 #include "runtime/system/socket.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include <cerrno>
@@ -115,6 +116,20 @@ absl::Status Socket::WaitForInput(TimePoint deadline) {
     return absl::DeadlineExceededError("read timed out");
   }
   return status_;
+}
+
+absl::StatusOr<size_t> Socket::Receive(std::span<char> buffer, TimePoint deadline) {
+  while (true) {
+    if (const size_t size = TryReceive(buffer); size > 0) {
+      return size;
+    }
+    HEXAD_RETURN_IF_ERROR(WaitForInput(deadline));
+  }
+}
+
+bool Socket::IsClosedByPeer() const {
+  pollfd request{.fd = GetDescriptor(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 void Socket::YieldIfBusy() {

@@ -34,6 +34,10 @@ class Socket {
   size_t TryReceive(std::span<char> buffer);
   // Suspends until epoll reports input, which may be spurious. A timeout does not fail the socket.
   absl::Status WaitForInput(TimePoint deadline);
+  // Suspends until at least one byte is available.
+  absl::StatusOr<size_t> Receive(std::span<char> buffer, TimePoint deadline);
+  // As in Stream.
+  [[nodiscard]] bool IsClosedByPeer() const;
   // Yields after a run of full reads, so that a fast peer cannot starve the loop.
   void YieldIfBusy();
 

@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -72,12 +71,7 @@ class TcpStream final : public Stream {
     if (tls_.has_value()) {
       return tls_->Read(buffer, deadline);
     }
-    while (true) {
-      if (const size_t size = socket_.TryReceive(buffer); size > 0) {
-        return size;
-      }
-      HEXAD_RETURN_IF_ERROR(socket_.WaitForInput(deadline));
-    }
+    return socket_.Receive(buffer, deadline);
   }
 
   absl::Status Write(std::string_view data, TimePoint deadline) override {
@@ -92,10 +86,7 @@ class TcpStream final : public Stream {
     return ComputeChannelBinding(tls_->GetSession());
   }
 
-  [[nodiscard]] bool IsClosedByPeer() const override {
-    pollfd request{.fd = socket_.GetDescriptor(), .events = POLLRDHUP};
-    return poll(&request, 1, 0) > 0;
-  }
+  [[nodiscard]] bool IsClosedByPeer() const override { return socket_.IsClosedByPeer(); }
 
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }
 

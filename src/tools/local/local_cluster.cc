@@ -5,7 +5,7 @@
 #include <functional>
 #include <thread>
 
-#include "daemon/etcd_member.h"
+#include "daemon/etcd/supervisor.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
 #include "runtime/host/sockets.h"
@@ -114,22 +114,15 @@ void LocalCluster::StartProcesses(const ProcessList& processes) const {
   ProcessList rejoining_members;
   for (const ProcessConfig* process : processes) {
     if (GetProcess(*process).IsRunning()) continue;
-    if (MustRejoinEtcd(*process)) {
-      rejoining_members.push_back(process);
-    } else {
-      const bool is_first_founder =
-          started.empty() && fs::exists(cluster_.GetProcessDirectory(*process).GetBootstrapFile());
-      SpawnProcess(*process);
-      started.push_back(process);
-      // A founding member first queries its peers in turn, and waits a second for each that is doing the same.
-      if (is_first_founder) WaitUntilListening(started, kListenTimeout);
-    }
+    if (MustRejoinEtcd(*process)) rejoining_members.push_back(process);
+    const bool is_first_founder =
+        started.empty() && fs::exists(cluster_.GetProcessDirectory(*process).GetBootstrapFile());
+    SpawnProcess(*process);
+    started.push_back(process);
+    // A founding member first queries its peers in turn, and waits a second for each that is doing the same.
+    if (is_first_founder) WaitUntilListening(started, kListenTimeout);
   }
-  // One at a time, because etcd refuses to join if the member list changes meanwhile.
-  for (const ProcessConfig* member : rejoining_members) {
-    SpawnProcess(*member);
-    WaitUntilListening({member}, kEtcdRejoinTimeout);
-  }
+  WaitUntilListening(rejoining_members, kEtcdRejoinTimeout);
   WaitUntilListening(started, kListenTimeout);
 }
 
@@ -155,8 +148,11 @@ void LocalCluster::SignalProcesses(const ProcessList& processes, int signal_numb
 }
 
 bool LocalCluster::WaitUntilExited(const ProcessList& processes, Duration timeout) const {
-  return WaitForEachProcess(processes, timeout, "exit",
-                            [this](const ProcessConfig* process) { return !GetProcess(*process).IsRunning(); });
+  return WaitForEachProcess(processes, timeout, "exit", [this](const ProcessConfig* process) {
+    if (GetProcess(*process).IsRunning()) return false;
+    if (process->kind == ProcessKind::kEtcd) WaitUntilEtcdHasExited(cluster_.GetProcessDirectory(*process), *process);
+    return true;
+  });
 }
 
 void LocalCluster::KillProcesses(const ProcessList& processes) const {

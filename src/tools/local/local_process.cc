@@ -71,7 +71,7 @@ void LocalProcess::Start(const CommandLine& command) const {
 
 void LocalProcess::SendSignal(int signal_number) const {
   const std::optional<pid_t> pid = FindPid();
-  if (pid && kill(*pid, signal_number) != 0 && errno != ESRCH) {
+  if (pid && killpg(*pid, signal_number) != 0 && errno != ESRCH) {
     ThrowSystemError("signal " + directory_.filename().string());
   }
 }

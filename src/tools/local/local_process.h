@@ -25,7 +25,7 @@ class LocalProcess {
   void Start(const CommandLine& command) const;
   // True also while it is paused, and until its last thread has exited.
   [[nodiscard]] bool IsRunning() const { return FindPid().has_value(); }
-  // Does nothing unless it is running.
+  // Also to its children. Does nothing unless it is running.
   void SendSignal(int signal_number) const;
 
   [[nodiscard]] Path GetLogFile() const { return directory_ / "log"; }

@@ -1,4 +1,4 @@
-#include "daemon/etcd_join_lock.h"
+#include "daemon/etcd/join_lock.h"
 
 #include <algorithm>
 

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "daemon/etcd/member_state.pb.h"
+#include "runtime/host/files.h"
+#include "runtime/http.h"
+#include "runtime/synchronization.h"
+#include "runtime/system/unix_socket_network.h"
+
+namespace hexad {
+
+// Serves an etcd member's `port`: passes requests to etcd's JSON gateway, which listens only on a private socket, and
+// answers kMemberStatePath itself. Use it on the supervisor's main loop, and keep it until the process ends.
+class EtcdClientPort {
+ public:
+  // Takes the request, and returns the reply.
+  using StateHandler = std::function<pb::EtcdMemberState(const pb::EtcdMemberState&)>;
+
+  EtcdClientPort(Network& network, const Path& socket_file, StateHandler handle_state_request);
+
+  absl::Status Listen(const std::string& address);
+
+  // Asks the member's own etcd, which answers only once it has committed a write in this run. Requests are refused
+  // until the first answer, and after MarkStopped. Suspends.
+  absl::StatusOr<bool> FetchHasLeader(TimePoint deadline);
+  void MarkStopped() { is_serving_ = false; }
+
+ private:
+  HttpResponse HandleRequest(const HttpRequest& request);
+  HttpResponse ForwardRequest(const HttpRequest& request);
+
+  Network& network_;
+  const StateHandler handle_state_request_;
+  UnixSocketNetwork etcd_network_;
+  HttpClient etcd_client_;
+  bool is_serving_ = false;
+  ConditionVariable serving_started_;
+};
+
+}  // namespace hexad

@@ -1,0 +1,185 @@
+#include "daemon/etcd/raft_log.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "daemon/etcd/raft_records.pb.h"
+#include "protocol/checksum.h"
+#include "protocol/encoding.h"
+#include "runtime/host/command_error.h"
+
+namespace hexad {
+namespace {
+
+namespace fs = std::filesystem;
+using pb::etcd::Record;
+
+// A frame is a header, a Record, and padding to a multiple of the header's size. The header holds the record's size,
+// and in its top byte kPaddingFlag plus the size of any padding. A header of zero ends a preallocated file.
+constexpr size_t kHeaderBytes = 8;
+constexpr int kPaddingShift = 56;
+constexpr uint64_t kPaddingFlag = 0x80;
+constexpr size_t kSectorBytes = 512;
+constexpr size_t kMaxRecordBytes = size_t{64} << 20;
+
+// Returns fewer bytes only at the end of the file.
+std::string ReadBytes(const FileDescriptor& file, const Path& path, uint64_t offset, size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  size_t size = 0;
+  while (size < byte_count) {
+    const ssize_t result = TEMP_FAILURE_RETRY(pread(file.GetNumber(), &bytes[size], byte_count - size, offset + size));
+    if (result < 0) ThrowSystemError("read " + path.string());
+    if (result == 0) break;
+    size += result;
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+// etcd's own test for an interrupted write: the part of `frame` in some sector is all zeros.
+bool IsTornFrame(std::string_view frame, uint64_t offset) {
+  while (!frame.empty()) {
+    const std::string_view part = frame.substr(0, kSectorBytes - offset % kSectorBytes);
+    if (part.find_first_not_of('\0') == std::string_view::npos) return true;
+    frame.remove_prefix(part.size());
+    offset += part.size();
+  }
+  return false;
+}
+
+// Differs for a copy that was put in the place of `path`, even if it got the same inode number.
+std::string ReadFileIdentity(const Path& path) {
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &attributes) != 0) return "missing";
+  return fmt::format("{}.{}.{}", attributes.stx_ino, attributes.stx_btime.tv_sec, attributes.stx_btime.tv_nsec);
+}
+
+template <typename Message>
+Message ParseData(const Record& record) {
+  Message message;
+  if (!message.ParseFromString(record.data())) throw CommandError("etcd's log has a record in an unknown format");
+  return message;
+}
+
+}  // namespace
+
+std::vector<std::string> RaftLog::ListFileNames() const {
+  std::vector<std::string> names;
+  if (!fs::exists(directory_)) return names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+    if (entry.path().extension() == ".wal") names.push_back(entry.path().filename());
+  }
+  // A name starts with a sequence number of fixed width.
+  std::ranges::sort(names);
+  return names;
+}
+
+absl::Status RaftLog::ReadNewRecords() {
+  const std::vector<std::string> names = ListFileNames();
+  if (!file_name_.empty()) return ReadFromFile({std::ranges::lower_bound(names, file_name_), names.end()});
+  // Each file repeats the metadata and the hard state, so older ones matter only while no entry has been found.
+  for (size_t file_count = 1; file_count <= names.size() && last_entry_.second == 0; ++file_count) {
+    HEXAD_RETURN_IF_ERROR(ReadFromFile(std::span(names).last(file_count)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RaftLog::ReadFromFile(std::span<const std::string> file_names) {
+  for (const std::string& name : file_names) {
+    if (std::exchange(file_name_, name) != name) offset_ = 0;
+    HEXAD_RETURN_IF_ERROR(ReadRecordsOfFile());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RaftLog::ReadRecordsOfFile() {
+  const Path path = directory_ / file_name_;
+  const FileDescriptor file = AdoptDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string());
+  while (true) {
+    const std::string header_bytes = ReadBytes(file, path, offset_, kHeaderBytes);
+    uint64_t header = 0;
+    if (std::string_view input = header_bytes; !ConsumeFixed(input, header) || header == 0) return absl::OkStatus();
+    const size_t record_bytes = header & ((uint64_t{1} << kPaddingShift) - 1);
+    if (record_bytes > kMaxRecordBytes) break;
+    const size_t frame_bytes = record_bytes + (header >> kPaddingShift) % kHeaderBytes;
+    const std::string frame = ReadBytes(file, path, offset_ + kHeaderBytes, frame_bytes);
+    if (frame.size() < frame_bytes) return absl::OkStatus();
+    if (!ApplyRecord(std::string_view(frame).substr(0, record_bytes))) {
+      if (IsTornFrame(frame, offset_ + kHeaderBytes)) return absl::OkStatus();
+      break;
+    }
+    offset_ += kHeaderBytes + frame_bytes;
+  }
+  return MakeError(absl::StatusCode::kDataLoss, "{} is damaged at offset {}", path.string(), offset_);
+}
+
+bool RaftLog::ApplyRecord(std::string_view frame) {
+  Record record;
+  if (!record.ParseFromArray(frame.data(), static_cast<int>(frame.size())) || !record.has_type()) return false;
+  if (record.type() != Record::CHECKSUM && record.checksum() != ComputeChecksum(record.data(), checksum_)) return false;
+  checksum_ = record.checksum();
+  if (record.type() == Record::METADATA) {
+    member_id_ = ParseData<pb::etcd::Metadata>(record).member_id();
+  } else if (record.type() == Record::ENTRY) {
+    // An entry replaces those with its index or a higher one.
+    const auto entry = ParseData<pb::etcd::Entry>(record);
+    last_entry_ = {entry.term(), entry.index()};
+  } else if (record.type() == Record::HARD_STATE) {
+    const auto state = ParseData<pb::etcd::HardState>(record);
+    term_ = state.term();
+    commit_index_ = state.commit_index();
+  } else if (record.type() == Record::SNAPSHOT) {
+    const auto snapshot = ParseData<pb::etcd::Snapshot>(record);
+    pending_snapshot_ = {snapshot.term(), snapshot.index()};
+  }
+  // etcd ignores a snapshot until a hard state has committed it.
+  if (pending_snapshot_.second <= commit_index_) last_snapshot_ = std::max(last_snapshot_, pending_snapshot_);
+  return true;
+}
+
+std::string RaftLog::FormatMarker() const {
+  return fmt::format("{} {} {}\n", file_name_, offset_, ReadFileIdentity(directory_ / file_name_));
+}
+
+bool RaftLog::ReachesMarker(std::string_view marker) const {
+  std::string file_name;
+  uint64_t offset = 0;
+  std::string identity;
+  return std::istringstream(std::string(marker)) >> file_name >> offset >> identity &&
+         fs::exists(directory_ / file_name) && identity == ReadFileIdentity(directory_ / file_name) &&
+         std::tie(file_name_, offset_) >= std::tie(file_name, offset);
+}
+
+void RaftLog::RaiseTerm(uint64_t term) {
+  if (term <= term_) return;
+  pb::etcd::HardState state;
+  state.set_term(term);
+  state.set_commit_index(commit_index_);
+  Record record;
+  record.set_type(Record::HARD_STATE);
+  record.set_data(state.SerializeAsString());
+  record.set_checksum(ComputeChecksum(record.data(), checksum_));
+
+  const std::string record_bytes = record.SerializeAsString();
+  const uint64_t padding_bytes = -record_bytes.size() % kHeaderBytes;
+  std::string frame;
+  AppendFixed<uint64_t>(record_bytes.size() | (padding_bytes > 0 ? (kPaddingFlag | padding_bytes) << kPaddingShift : 0),
+                        frame);
+  frame.append(record_bytes).append(padding_bytes, '\0');
+
+  // The truncation drops a torn record, as etcd's own repair would. It is synced first, so that the new record never
+  // precedes the remains of one.
+  const Path path = directory_ / file_name_;
+  const FileDescriptor file = AdoptDescriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path.string());
+  if (ftruncate(file.GetNumber(), offset_) != 0 || fsync(file.GetNumber()) != 0 ||
+      pwrite(file.GetNumber(), frame.data(), frame.size(), offset_) != std::ssize(frame) ||
+      fsync(file.GetNumber()) != 0) {
+    ThrowSystemError("append to " + path.string());
+  }
+  ThrowIfError(ReadNewRecords(), "raise the term");
+}
+
+}  // namespace hexad

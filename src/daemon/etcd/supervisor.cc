@@ -1,0 +1,347 @@
+#include "daemon/etcd/supervisor.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "daemon/admin/cluster_client.h"
+#include "daemon/etcd/client_port.h"
+#include "daemon/etcd/etcd_process.h"
+#include "daemon/etcd/member_identity.h"
+#include "daemon/etcd/member_survey.h"
+#include "daemon/etcd/raft_log.h"
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+
+namespace hexad {
+namespace {
+
+namespace fs = std::filesystem;
+using State = pb::EtcdMemberState;
+using Action = StartDecision::Action;
+
+constexpr Duration kSurveyTimeout = 2s;
+constexpr Duration kSurveyPeriod = 50ms;
+// A member that replies within this time of the others keeps its identity, which is faster than replacing it.
+constexpr Duration kLastMemberTimeout = 1s;
+// Bounds how far the marker lags the log.
+constexpr Duration kLogPollPeriod = 50ms;
+constexpr Duration kStatusPeriod = 250ms;
+constexpr Duration kShutdownTimeout = 15s;
+// For a killed etcd, which may be in a slow fsync.
+constexpr std::chrono::seconds kExitTimeout = 60s;
+constexpr size_t kStackBytes = size_t{1} << 20;
+// Every founder's log starts with entries of this term, and a first leader has a later one.
+constexpr uint64_t kFoundingTerm = 1;
+
+Path CreateDataDirectory(const ProcessDirectory& directory, const ProcessConfig& member) {
+  const Path data_directory = directory.GetDataDirectory(member);
+  fs::create_directories(data_directory);
+  // It holds the users' verifiers, and may hold etcd's socket.
+  fs::permissions(data_directory, fs::perms::owner_all);
+  return data_directory;
+}
+
+void SpawnOrExit(Environment& environment, const ProcessConfig& member, Task body) {
+  Spawn(
+      *EventLoop::GetCurrent(),
+      [&environment, &member, body = std::move(body)]() mutable {
+        try {
+          body();
+        } catch (const std::exception& error) {
+          environment.ExitProcess(fmt::format("cannot run {}: {}", member.name, error.what()));
+        }
+      },
+      kStackBytes);
+}
+
+// All of its methods run on the main loop. It lives until the process ends.
+class Supervisor {
+ public:
+  Supervisor(SystemEnvironment& environment, const ProcessDirectory& directory, const ClusterConfig& config,
+             const ProcessConfig& member)
+      : environment_(environment),
+        directory_(directory),
+        config_(config),
+        member_(member),
+        minor_version_(ReadEtcdMinorVersion(member)),
+        data_directory_(CreateDataDirectory(directory, member)),
+        data_lock_(data_directory_, kExitTimeout),
+        boot_directory_(directory.CreateBootDirectory()),
+        log_(data_directory_),
+        // The members in this site may have lost their data too, so another site is asked first.
+        client_(environment, config,
+                config.ListSites().front() == member.site ? config.ListSites().back() : config.ListSites().front()),
+        survey_(environment.GetNetwork(), config),
+        client_port_(environment.GetNetwork(), GetSocketDirectory() / kEtcdSocketName,
+                     std::bind_front(&Supervisor::HandleStateRequest, this)) {}
+
+  [[noreturn]] void Run() {
+    LoadState();
+    ThrowIfError(client_port_.Listen(member_.GetAddress()), "serve etcd's clients");
+    SpawnOrExit(environment_, member_, [this] { PollEtcdStatus(); });
+    while (true) {
+      const int wait_status = RunEtcd(WaitForLaunch());
+      if (is_stopping_ || (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM)) EndProcess(EXIT_SUCCESS);
+      if (wait_status != 0) throw CommandError("etcd {}", DescribeWaitStatus(wait_status));
+      // etcd exits with status 0 by itself only if its identity has been removed. A verified member's was removed by
+      // `hexad member replace`. An admitted one may have an old disk, with an earlier identity.
+      spdlog::warn("the identity of {} has been removed from etcd", member_.name);
+      if (state_.phase() == State::VERIFIED) EndProcess(EXIT_SUCCESS);
+      state_.set_phase(State::LOST);
+      state_.clear_waiting_run_ids();
+    }
+  }
+
+  // Suspends until the process ends, if etcd is running.
+  void Stop() {
+    is_stopping_ = true;
+    if (etcd_pid_ != 0 && kill(etcd_pid_, SIGTERM) == 0) Sleep(kShutdownTimeout);
+  }
+
+ private:
+  [[nodiscard]] Path GetSocketDirectory() const { return boot_directory_.value_or(data_directory_); }
+  [[nodiscard]] Path GetMarkerFile() const { return *boot_directory_ / "etcd_marker"; }
+  [[nodiscard]] bool MayFound() const { return fs::exists(directory_.GetBootstrapFile()); }
+
+  void LoadState() {
+    state_.set_name(member_.name);
+    state_.set_run_id(environment_.DrawRandom());
+    const absl::Status status = ReadLog();
+    if (!status.ok()) {
+      spdlog::error("{}, so {} counts as lost", GetMessage(status), member_.name);
+      RemoveFileDurably(directory_.GetBootstrapFile());
+    } else if (log_.HasState()) {
+      const bool has_marker = boot_directory_ && log_.ReachesMarker(TryReadFile(GetMarkerFile()).value_or(""));
+      state_.set_phase(has_marker ? State::VERIFIED : State::WAITING);
+    }
+    if (state_.phase() != State::VERIFIED && boot_directory_) fs::remove(GetMarkerFile());
+  }
+
+  absl::Status ReadLog() {
+    const absl::Status status = log_.ReadNewRecords();
+    state_.set_term(log_.GetTerm());
+    state_.set_last_entry_term(log_.GetLastEntry().first);
+    state_.set_last_entry_index(log_.GetLastEntry().second);
+    // Until now a failed start could be repeated.
+    if (log_.HasState() && MayFound()) RemoveFileDurably(directory_.GetBootstrapFile());
+    return status;
+  }
+
+  State HandleStateRequest(const State& request) {
+    for (const std::string& name : request.declared_lost()) {
+      const ProcessConfig* lost_member = config_.FindProcess(name);
+      if (state_.phase() == State::VERIFIED || lost_member == nullptr || lost_member->kind != ProcessKind::kEtcd ||
+          std::ranges::count(state_.declared_lost(), name) > 0) {
+        continue;
+      }
+      spdlog::warn("an operator has declared {} lost", name);
+      state_.add_declared_lost(name);
+    }
+    return state_;
+  }
+
+  // Includes this member's own state.
+  std::vector<State> SurveyMembers(Duration timeout) {
+    std::vector<State> states = survey_.FetchStates(timeout);
+    // A declaration ends with the wait, so that it cannot shorten a later one.
+    if (std::ranges::any_of(states, &State::has_leader)) state_.clear_declared_lost();
+    states.push_back(state_);
+    return states;
+  }
+
+  EtcdLaunch WaitForLaunch() {
+    if (state_.phase() == State::VERIFIED) return {.initial_cluster = ListConfiguredEtcdPeers(config_)};
+    for (;; Sleep(kSurveyPeriod)) {
+      const std::vector<State> states = SurveyMembers(kSurveyTimeout);
+      if (auto launch = MayFound() ? TryFounding(states) : TryStarting(states)) return *std::move(launch);
+    }
+  }
+
+  // A bootstrap file that was deployed again, or restored from a snapshot, must not revive an identity.
+  std::optional<EtcdLaunch> TryFounding(MemberStates states) {
+    if (std::ranges::any_of(states, [](const State& state) { return state.last_entry_term() > kFoundingTerm; })) {
+      const auto peers = client_.GetEtcd().ListMembers(GetTime() + kMemberRequestTimeout);
+      if (!peers.ok()) return LogWait("the other members have data, and no majority");
+      const auto own_entry = std::ranges::find(*peers, member_.name, &metadata::EtcdMember::name);
+      if (own_entry == peers->end() || !own_entry->client_urls.empty()) {
+        RemoveFileDurably(directory_.GetBootstrapFile());
+        return std::nullopt;
+      }
+    }
+    // An earlier attempt may have left a log without entries, which etcd would take for a member's.
+    RetireLog();
+    state_.set_phase(State::VERIFIED);
+    return EtcdLaunch{.initial_cluster = ListConfiguredEtcdPeers(config_), .is_new_cluster = true};
+  }
+
+  std::optional<EtcdLaunch> TryStarting(MemberStates states) {
+    const EtcdTopology topology = GetEtcdTopology(config_);
+    if (topology.member_count == 1 && state_.phase() == State::LOST) {
+      throw CommandError("{} has no usable data, and there is no other etcd member to rejoin", member_.name);
+    }
+    const StartDecision decision = DecideStart(topology, states, state_);
+    if (decision.action == Action::kWait) {
+      return LogWait(GetTime() < start_time_ + kSurveyTimeout ? "" : DescribeMemberWait(config_, states));
+    }
+    if (decision.action == Action::kAdmit) return TryAdmission(states, decision.term);
+
+    const auto peers = client_.GetEtcd().ListMembers(GetTime() + kMemberRequestTimeout);
+    if (!peers.ok()) return LogWait(GetMessage(peers.status()));
+    const bool has_identity = std::ranges::count(*peers, log_.GetMemberId(), &metadata::EtcdMember::id) > 0;
+    if (decision.action == Action::kResume && has_identity) {
+      spdlog::info("{} resumes, now that the members with the newest logs have a leader", member_.name);
+      return KeepIdentity(State::VERIFIED, decision.term);
+    }
+    const auto successor = std::ranges::find(*peers, member_.name, &metadata::EtcdMember::name);
+    if (log_.HasState() && !has_identity && successor != peers->end() &&
+        std::ranges::count(successor->peer_urls, GetEtcdPeerUrl(member_)) == 0) {
+      throw CommandError("{} has been replaced by a member at {}", member_.name, fmt::join(successor->peer_urls, ","));
+    }
+    return TryRejoining();
+  }
+
+  std::optional<EtcdLaunch> TryAdmission(MemberStates states, uint64_t term) {
+    const EtcdTopology topology = GetEtcdTopology(config_);
+    const SurveyCounts counts = CountSurvey(topology, states);
+    first_admission_time_ = std::min(first_admission_time_, GetTime());
+    if (counts.log_count + counts.lost_count < topology.member_count &&
+        GetTime() < first_admission_time_ + kLastMemberTimeout) {
+      return std::nullopt;
+    }
+    spdlog::info("{} starts in term {}, with one of the newest of {} logs", member_.name, term, counts.log_count);
+    state_.set_admission_term(term);
+    for (const State& state : states) {
+      if (state.phase() == State::WAITING) state_.add_waiting_run_ids(state.run_id());
+    }
+    return KeepIdentity(State::ADMITTED, term);
+  }
+
+  EtcdLaunch KeepIdentity(State::Phase phase, uint64_t term) {
+    log_.RaiseTerm(term);
+    state_.set_term(log_.GetTerm());
+    state_.set_phase(phase);
+    return {.initial_cluster = ListConfiguredEtcdPeers(config_)};
+  }
+
+  std::optional<EtcdLaunch> TryRejoining() {
+    LogWait("it rejoins etcd with a new identity");
+    auto entries = ReplaceEtcdIdentity(environment_, client_.GetEtcd(), config_, member_, [this] { RetireLog(); });
+    if (!entries.ok()) return LogWait("cannot rejoin etcd yet: " + std::string(GetMessage(entries.status())));
+    state_.set_phase(State::VERIFIED);
+    return EtcdLaunch{.initial_cluster = *std::move(entries)};
+  }
+
+  // The files stay until the next time, in case the fault model was exceeded.
+  void RetireLog() {
+    if (const Path member_directory = data_directory_ / "member"; fs::exists(member_directory)) {
+      fs::remove_all(data_directory_ / "member.retired");
+      fs::rename(member_directory, data_directory_ / "member.retired");
+      ThrowIfError(SyncDirectoryAt(data_directory_), "retire etcd's log");
+    }
+    log_ = RaftLog(data_directory_);
+    state_.set_phase(State::LOST);
+  }
+
+  std::nullopt_t LogWait(std::string_view reason) {
+    if (!reason.empty() && std::exchange(logged_reason_, std::string(reason)) != reason) {
+      spdlog::warn("{} does not vote yet: {}", member_.name, reason);
+    }
+    return std::nullopt;
+  }
+
+  // Returns etcd's wait status.
+  int RunEtcd(const EtcdLaunch& launch) {
+    if (state_.phase() == State::VERIFIED) state_.clear_declared_lost();
+    fs::remove(GetSocketDirectory() / kEtcdSocketName);
+    // The environment is minimal because etcd refuses to start if an ETCD_ variable repeats a flag.
+    etcd_pid_ = SpawnChild(CreateEtcdCommandLine(directory_, member_, minor_version_, launch),
+                           {fmt::format("GOMAXPROCS={}", member_.etcd.thread_count)}, GetSocketDirectory(),
+                           data_lock_.GetDescriptor());
+    int wait_status = 0;
+    for (bool has_exited = false; !has_exited;) {
+      Sleep(kLogPollPeriod);
+      has_exited = waitpid(etcd_pid_, &wait_status, WNOHANG) == etcd_pid_;
+      FollowLog();
+    }
+    etcd_pid_ = 0;
+    client_port_.MarkStopped();
+    return wait_status;
+  }
+
+  // Advances the marker.
+  void FollowLog() {
+    // A record that etcd is still writing can look damaged.
+    ReadLog().IgnoreError();
+    if (!boot_directory_ || state_.phase() != State::VERIFIED || !log_.HasState()) return;
+    if (std::string marker = log_.FormatMarker(); marker != saved_marker_) {
+      WriteFile(GetMarkerFile(), marker);
+      saved_marker_ = std::move(marker);
+    }
+  }
+
+  [[noreturn]] void PollEtcdStatus() {
+    while (true) {
+      const absl::StatusOr<bool> has_leader = client_port_.FetchHasLeader(GetTime() + kSurveyTimeout);
+      state_.set_has_leader(has_leader.value_or(false));
+      // With the write in its raised term, a majority has stored all that was committed before.
+      if (has_leader.ok() && state_.phase() == State::ADMITTED) {
+        state_.set_phase(State::VERIFIED);
+        state_.clear_declared_lost();
+      }
+      if (has_leader.ok()) FollowLog();
+      Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
+    }
+  }
+
+  SystemEnvironment& environment_;
+  const ProcessDirectory& directory_;
+  const ClusterConfig& config_;
+  const ProcessConfig& member_;
+  const int minor_version_;
+  const Path data_directory_;
+  // etcd inherits it, so it is free only once both processes have ended.
+  const DirectoryLock data_lock_;
+  const std::optional<Path> boot_directory_;
+
+  RaftLog log_;
+  ClusterClient client_;
+  MemberSurvey survey_;
+  EtcdClientPort client_port_;
+
+  State state_;
+  const TimePoint start_time_ = GetTime();
+  TimePoint first_admission_time_ = kNoDeadline;
+  std::string logged_reason_;
+  std::string saved_marker_;
+  // 0 unless etcd is running.
+  pid_t etcd_pid_ = 0;
+  bool is_stopping_ = false;
+};
+
+}  // namespace
+
+bool HasEtcdData(const ProcessDirectory& directory, const ProcessConfig& member) {
+  // etcd creates this directory atomically, and applies the same test.
+  const Path wal_directory = directory.GetDataDirectory(member) / "member" / "wal";
+  return fs::exists(wal_directory) && !fs::is_empty(wal_directory);
+}
+
+void WaitUntilEtcdHasExited(const ProcessDirectory& directory, const ProcessConfig& member) {
+  if (const Path data_directory = directory.GetDataDirectory(member); fs::exists(data_directory)) {
+    const DirectoryLock lock(data_directory, kExitTimeout);
+  }
+}
+
+void RunEtcdMember(const ProcessDirectory& directory, const ClusterConfig& config, const ProcessConfig& member) {
+  SystemEnvironment& environment = directory.CreateEnvironment({.max_spin_duration = 0s});
+  Supervisor* supervisor = nullptr;
+  environment.RunFiber([&] { supervisor = new Supervisor(environment, directory, config, member); });
+  environment.RunUntilSignal([&] { SpawnOrExit(environment, member, [&] { supervisor->Run(); }); },
+                             [&] { supervisor->Stop(); }, kShutdownTimeout);
+  EndProcess(EXIT_SUCCESS);
+}
+
+}  // namespace hexad
