@@ -153,6 +153,7 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadDuration("max_snapshot_age", volume.max_snapshot_age, 1s);
   table.ReadDuration("silence_timeout", volume.silence_timeout, 2 * volume.heartbeat_period);
   table.ReadSize("max_undurable_redo", volume.max_undurable_bytes, kMebibyte);
+  table.ReadBoolean("lease_reads", volume.uses_lease_reads);
   table.ReadBoolean("relays_redo", volume.forwards_redo);
   table.ReadSize("replica_backlog", volume.replica_backlog_bytes, kMebibyte);
 }

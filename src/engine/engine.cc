@@ -39,8 +39,9 @@ class BTreeEngine final : public Engine {
 
   void WaitForBarrier(const OutputBarrier& barrier, TimePoint deadline) override {
     absl::Status status;
-    if (barrier.lsn > GetVisibleLsn()) status = engine_.volume.WaitUntilDurable(barrier.lsn, deadline);
-    if (status.ok() && barrier.needs_leadership) status = engine_.volume.ConfirmLeadership(deadline);
+    // In this order the two waits overlap.
+    if (barrier.needs_leadership) status = engine_.volume.ConfirmLeadership(deadline);
+    if (status.ok() && barrier.lsn > GetVisibleLsn()) status = engine_.volume.WaitUntilDurable(barrier.lsn, deadline);
     if (!status.ok()) {
       throw Error(sql_state::kTransactionResolutionUnknown, "the outcome of the transaction is unknown: {}",
                   GetMessage(status));

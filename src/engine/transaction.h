@@ -57,7 +57,7 @@ class Cursor {
 struct OutputBarrier {
   // The newest commit that the session made or observed: it must be durable.
   Lsn lsn;
-  // A snapshot was taken without a valid lease: leadership must be confirmed.
+  // Something was read as the writer, and neither a later commit nor a lease vouches for it (I9).
   bool needs_leadership = false;
 };
 
@@ -186,9 +186,10 @@ class Transaction {
   virtual Lsn Commit() = 0;
   virtual void Rollback() = 0;
 
-  // Covers everything that this session has read or committed so far.
+  // Covers everything that this session has read or committed so far, provided that the caller releases output in the
+  // order of its barriers: a need for leadership is reported once.
   virtual OutputBarrier TakeOutputBarrier() = 0;
-  // The same without the lease check, which reads the clock.
+  // The same, but it takes nothing, and omits the lease check, which reads the clock.
   [[nodiscard]] virtual OutputBarrier GetObservations() const = 0;
   // Covers every version of the catalog that this session has read so far.
   [[nodiscard]] virtual Lsn GetObservedCatalogLsn() const = 0;

@@ -129,7 +129,7 @@ void ClientChannel::Flush() {
   if (output_.GetUnsealedBytes() == 0) return;
   if (pending_statement_ != nullptr) HoldForObservations();
   ClearPendingStatement();
-  // A valid lease proves leadership. So does a commit since the reads, once it is durable.
+  // A commit since the reads proves leadership once it is durable, and saves a round.
   if (barrier_.needs_leadership) barrier_.needs_leadership = session_->TakeOutputBarrier().needs_leadership;
   output_.Seal(barrier_);
   barrier_.needs_leadership = false;

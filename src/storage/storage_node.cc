@@ -11,6 +11,7 @@
 #include "storage/registration_monitor.h"
 #include "storage/repair/scrubber.h"
 #include "storage/service/append_receiver.h"
+#include "storage/service/leadership_service.h"
 #include "storage/service/peer_service.h"
 #include "storage/service/volume_service.h"
 #include "storage/startup.h"
@@ -56,7 +57,9 @@ class StorageNode::Components {
 
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
+    leadership_service_.AddHandlers(server_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
+      const auto tracked_stream = leadership_service_.TrackAppendStream();
       return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
     });
     server_.HandleStreams<pb::OpenRelay>([this](const pb::OpenRelay& request, Channel& channel) {
@@ -115,6 +118,7 @@ class StorageNode::Components {
   RegistrationMonitor registration_monitor_;
   VolumeService volume_service_;
   PeerService peer_service_;
+  LeadershipService leadership_service_{*store_};
   RpcServer server_;
 };
 

@@ -2,16 +2,18 @@ hexad_add_library(volume
   SOURCES
     cluster_volume.cc
     engine_check.cc
-    lsn_watermark.cc
     metadata_poller.cc
     topology.cc
     volume_metrics.cc
+    watermark.cc
     failover/election.cc
+    failover/leadership_rounds.cc
     failover/lease_keeper.cc
     failover/node_survey.cc
     failover/recovery.cc
     failover/recovery_monitor.cc
     failover/tail_analysis.cc
+    failover/writer_exit.cc
     failover/writer_term.cc
     reader/copy_verifier.cc
     reader/page_reader.cc

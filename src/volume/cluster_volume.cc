@@ -86,9 +86,7 @@ class ClusterVolume final : public Volume {
 
   Lsn Append(const RedoTransaction& transaction) override { return FindLogWriter()->Append(transaction); }
 
-  [[nodiscard]] bool HasLease() const override {
-    return FindLogWriter() != nullptr && FindTerm()->GetLease().IsValid();
-  }
+  [[nodiscard]] bool HasLease() const override { return FindLogWriter() != nullptr && FindTerm()->MayReadByLease(); }
 
   absl::Status ConfirmLeadership(TimePoint deadline) override {
     return FindLogWriter() == nullptr ? MakeNotWriterError() : FindTerm()->ConfirmLeadership(deadline);

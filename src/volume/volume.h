@@ -84,10 +84,12 @@ class Volume {
   // `transaction` is not empty. The caller orders appends that touch the same page, by holding its latch.
   virtual Lsn Append(const RedoTransaction& transaction) = 0;
 
-  // True if no other server can have become the writer yet. Check it after taking a snapshot. One clock read.
+  // True if lease reads are on and, by this server's clock, no other can have become the writer yet. Check it after
+  // taking a snapshot. Never suspends.
   [[nodiscard]] virtual bool HasLease() const = 0;
 
-  // Proves, by the lease or else by one empty commit, that this server was the writer at the time of the call.
+  // Proves that this server was the writer at the time of the call (I9). Call it before revealing what was read, unless
+  // a later commit has become durable. Suspends, usually for one round trip to storage, which concurrent calls share.
   virtual absl::Status ConfirmLeadership(TimePoint deadline) = 0;
 
   // Segments 0 to GetSegmentCount() - 1 may be written.

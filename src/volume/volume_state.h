@@ -1,10 +1,10 @@
 #pragma once
 
-#include "volume/lsn_watermark.h"
 #include "volume/metadata_poller.h"
 #include "volume/segment_positions.h"
 #include "volume/topology.h"
 #include "volume/volume_options.h"
+#include "volume/watermark.h"
 
 namespace hexad::volume {
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "runtime/check.h"
+#include "runtime/connection_refusal.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
 
@@ -232,7 +233,8 @@ absl::StatusOr<std::unique_ptr<Stream>> SimulatedNetwork::Connect(const Host& ho
   }
   const auto port = ports_.find(address);
   if (port == ports_.end()) {
-    return MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: Connection refused", address);
+    return MarkConnectionRefused(
+        MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: Connection refused", address));
   }
   const auto create_socket = [&](const Host& local, const Host& remote, std::string remote_address) {
     const SocketPointer socket = sockets_[++last_socket_id_] = std::make_shared<Socket>();

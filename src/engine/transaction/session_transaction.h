@@ -148,7 +148,7 @@ class SessionTransaction final : public Transaction {
   // For the whole session.
   Lsn observed_lsn_;
   Lsn last_commit_lsn_;
-  // The session has read as the writer since it last saw a valid lease or committed.
+  // The session has read as the writer since it last took an output barrier or committed.
   bool needs_leadership_ = false;
 
   // For the transaction.

@@ -63,8 +63,7 @@ std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {
 
 // A lease that is valid now was valid at every earlier read, so one check covers them all.
 OutputBarrier SessionTransaction::TakeOutputBarrier() {
-  if (needs_leadership_ && engine_.volume.HasLease()) needs_leadership_ = false;
-  return GetObservations();
+  return {observed_lsn_, std::exchange(needs_leadership_, false) && !engine_.volume.HasLease()};
 }
 
 Lsn SessionTransaction::GetObservedCatalogLsn() const {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "runtime/check.h"
+#include "runtime/connection_refusal.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
 #include "runtime/system/system_event_loop.h"
@@ -75,8 +76,12 @@ void Socket::RemoveRegistration() {
 }
 
 absl::Status Socket::Connect(const sockaddr* address, socklen_t address_size, TimePoint deadline) {
+  const auto fail = [this](int error_number) {
+    const absl::Status status = FailConnection(std::strerror(error_number));
+    return error_number == ECONNREFUSED ? MarkConnectionRefused(status) : status;
+  };
   if (connect(GetDescriptor(), address, address_size) != 0 && errno != EINPROGRESS) {
-    return FailConnection(std::strerror(errno));
+    return fail(errno);
   }
   if (!GetRegistration().WaitUntilWritable(deadline)) {
     return FailConnection("connect timed out", absl::StatusCode::kDeadlineExceeded);
@@ -84,7 +89,7 @@ absl::Status Socket::Connect(const sockaddr* address, socklen_t address_size, Ti
   int error_number = 0;
   socklen_t size = sizeof(error_number);
   getsockopt(GetDescriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size);
-  return error_number == 0 ? absl::OkStatus() : FailConnection(std::strerror(error_number));
+  return error_number == 0 ? absl::OkStatus() : fail(error_number);
 }
 
 bool Socket::MayHaveInput() { return status_.ok() && !GetRegistration().drained; }

@@ -37,7 +37,7 @@ SystemEventLoop::SystemEventLoop(std::string name, Duration max_spin_duration)
               std::strerror(errno));
   // Each write and each expiry is a new edge, so neither descriptor is ever read.
   AddDescriptor(wake_event_.GetNumber(), EPOLLIN | EPOLLET, nullptr);
-  AddDescriptor(timer_.GetNumber(), EPOLLIN | EPOLLET, nullptr);
+  AddDescriptor(timer_.GetNumber(), EPOLLIN | EPOLLET, &timer_state_);
   std::thread([this, name = std::move(name)] {
     pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
     RunForever();
@@ -168,13 +168,11 @@ void SystemEventLoop::SleepUntilWoken() {
   // The kernel timer only ever moves earlier. Most timers are cancelled, and one spurious wake-up per timeout period
   // is far cheaper than reprogramming the timer for each of them.
   const TimePoint deadline = timers_.GetEarliestDeadline();
-  if (armed_deadline_ <= clock_.GetTime()) {
-    armed_deadline_ = kNoDeadline;
-  }
-  if (deadline < armed_deadline_) {
-    armed_deadline_ = deadline;
-    const itimerspec setting{.it_value = ConvertToTimespec(deadline.time_since_epoch())};
-    HEXAD_CHECK(timerfd_settime(timer_.GetNumber(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  if (deadline < timer_state_.armed_deadline) {
+    timer_state_.armed_deadline = deadline;
+    // Relative, so that timers also work in a test that offsets the process's clock. Zero would disarm the timer.
+    const itimerspec setting{.it_value = ConvertToTimespec(std::max<Duration>(deadline - clock_.GetTime(), 1ns))};
+    HEXAD_CHECK(timerfd_settime(timer_.GetNumber(), 0, &setting, nullptr) == 0);
   }
 
   std::unique_lock lock(mutex_);

@@ -40,6 +40,12 @@ class SystemEventLoop final : public EventLoop {
   void RemoveDescriptor(int descriptor);
 
  private:
+  struct TimerState final : PollHandler {
+    void HandleEvents(uint32_t /*epoll_events*/) override { armed_deadline = kNoDeadline; }
+
+    TimePoint armed_deadline = kNoDeadline;
+  };
+
   void ControlEpoll(int operation, int descriptor, uint32_t epoll_events, PollHandler* handler);
   [[noreturn]] void RunForever();
   void RunTasks(std::vector<Task>& tasks);
@@ -60,7 +66,7 @@ class SystemEventLoop final : public EventLoop {
   TimerQueue timers_;
   std::vector<Task> local_tasks_;
   std::vector<Task> running_tasks_;
-  TimePoint armed_deadline_ = kNoDeadline;
+  TimerState timer_state_;
   // Raised by each idle period that spinning covered or might have covered, and lowered most by a spin that failed.
   int spin_credit_ = 0;
 

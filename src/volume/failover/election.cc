@@ -15,7 +15,7 @@ namespace {
 // How many lease waits the preferred server has to become the first writer of a new volume.
 constexpr int kFirstWriterWaitCount = 10;
 
-bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, TimePoint last_commit_time) {
+bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, const RedoFollower& follower) {
   if (!view.old_etcd_reporters.empty()) return false;
   const Duration lease_age = view.read_time - view.lease_seen_time;
   if (view.volume->volume_epoch().epoch() == 0) {
@@ -26,10 +26,14 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, Time
                               (view.lease.successor().empty() && view.volume->writer() != options.name);
     return is_successor || lease_age >= options.lease_wait / 2;
   }
-  // Only the lease's age is needed for safety. The rest avoids replacing a writer that has lost only etcd, and
-  // lets the preferred server go first after a cold start.
-  const bool goes_first = options.is_preferred_writer || last_commit_time != TimePoint();
-  return lease_age >= options.lease_wait + (goes_first ? Duration::zero() : options.lease_wait / 2) &&
+  // Safety needs only the lease's age, and only after a writer with lease reads. The rest avoids replacing a writer
+  // that has lost only etcd, and gives the preferred server priority after a cold start.
+  const bool has_lease_reads = !view.volume->writer_confirms_reads();
+  if (!has_lease_reads && follower.GetExitedWriterEpoch() == view.volume->volume_epoch().epoch()) return true;
+  const TimePoint last_commit_time = follower.GetLastCommitTime();
+  const bool has_priority = options.is_preferred_writer || last_commit_time != TimePoint();
+  return lease_age >= (has_lease_reads ? options.lease_wait : options.writer_timeout) +
+                          (has_priority ? Duration::zero() : options.lease_wait / 2) &&
          view.read_time - last_commit_time >= options.lease_wait / 2 &&
          (view.read_time - view.connected_time >= 2 * options.lease_renewal_period ||
           lease_age >= 5 * options.lease_wait);
@@ -89,7 +93,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     const std::shared_ptr<const ObservedView> view = state.metadata.WaitForView(kNoDeadline);
     if (!view->volume.has_value()) continue;
     if (view->volume->writer_token() == writer_token) return *view->volume;
-    if (!MayClaimVolume(options, *view, follower.GetLastCommitTime())) {
+    if (!MayClaimVolume(options, *view, follower)) {
       OfferToReplaceBlockedWriter(state, *view, reachable_since);
       continue;
     }
@@ -110,6 +114,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     claim.set_writer(options.name);
     claim.set_writer_address(options.peer_address);
     claim.set_writer_token(writer_token);
+    claim.set_writer_confirms_reads(!options.uses_lease_reads);
     const absl::StatusOr<metadata::Revision> revision = state.store.UpdateVolume(
         claim, pb::Lease(), view->volume_revision, view->lease_revision, GetTime() + options.lease_wait);
     if (revision.ok() &&

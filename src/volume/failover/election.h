@@ -5,8 +5,9 @@
 
 namespace hexad::volume {
 
-// Suspends until this server has raised the volume epoch in etcd, which it tries only when the previous lease has been
-// released or has expired (I9). Returns the record that it wrote, which the latest view then shows.
+// Suspends until this server has raised the volume epoch in etcd, which it tries only when the previous writer has
+// released its lease, exited or fallen silent, and any lease reads have ended (I9). Returns the record that it wrote,
+// which the latest view then shows.
 //
 // Meanwhile, if the writer reports that it cannot reach a write quorum and this server can, asks for a switchover.
 pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower);

@@ -6,13 +6,17 @@
 
 namespace hexad::volume {
 
-// Renews the writer's lease (I9), and with it publishes what the writer asks of others. Thread-safe.
+// Renews the writer's lease, which is its heartbeat in etcd and the basis of lease reads (I9), and with it publishes
+// what the writer asks of others. Thread-safe; the renewals run on the control loop.
 class LeaseKeeper {
  public:
   // Renews, on the current loop, for as long as the volume record carries `writer_token`.
   LeaseKeeper(VolumeState& state, uint64_t writer_token);
 
-  [[nodiscard]] bool IsValid() const { return !is_revoked_ && clock_.GetTime() < expiry_time_.load(); }
+  // True if the lease has at least `margin` left.
+  [[nodiscard]] bool IsValid(Duration margin = {}) const {
+    return !is_revoked_ && clock_.GetTime() + margin < expiry_time_.load();
+  }
 
   void SetWriteBlocked(bool is_write_blocked) { is_write_blocked_ = is_write_blocked; }
   void RequestSegments(uint32_t segment_count);

@@ -46,12 +46,16 @@ void WriterTerm::OpenLog(RecoveredLog log) {
   state_.segment_positions.SetPositions(log.segment_lsns);
   state_.durable_lsn.Raise(opened_lsn);
   publisher_ = std::make_unique<RedoPublisher>(state_, opened_lsn);
+  const auto handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); };
+  rounds_ = std::make_unique<LeadershipRounds>(
+      state_, claim_.writer_token(), log.volume_epoch.epoch(),
+      LeadershipRounds::Callbacks{.has_unsealed_records = [this] { return log_writer_->HasUnsealedRecords(); },
+                                  .handle_fence = handle_fence});
   log_writer_ = std::make_unique<LogWriter>(
-      state_, std::move(log),
-      LogWriter::Callbacks{
-          .handle_complete_batch = [this](const BatchPointer& batch) { publisher_->AddBatch(batch); },
-          .handle_durability = [this] { publisher_->NotifyDurability(); },
-          .handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); }});
+      state_, std::move(log), *rounds_,
+      LogWriter::Callbacks{.handle_complete_batch = [this](const BatchPointer& batch) { publisher_->AddBatch(batch); },
+                           .handle_durability = [this] { publisher_->NotifyDurability(); },
+                           .handle_fence = handle_fence});
   log_writer_->AdoptRoutes(state_.topology.ListRoutes());
   published_log_writer_ = log_writer_.get();
   lease_.RequestRenewal();
@@ -85,8 +89,9 @@ void WriterTerm::SuperviseWrites(bool is_contiguous) {
     }
     lease_.SetWriteBlocked(is_blocked);
     // Tells the replicas that this writer is alive, although its lease is not being renewed.
-    if (!lease_.IsValid() && is_promoted_ && log_writer_->GetLastLsn() == state_.durable_lsn.GetLsn()) {
-      AppendEmptyCommit(GetTime()).IgnoreError();
+    if (!lease_.IsValid(options.lease_duration / 2) && is_promoted_ &&
+        log_writer_->GetLastLsn() == state_.durable_lsn.GetLsn()) {
+      AppendEmptyCommit();
     }
     // Cut off from etcd and from storage, it cannot learn of its successor, and its clients must go and look.
     if (lease_.IsValid() || !availability.is_isolated) connected_time = GetTime();
@@ -144,8 +149,10 @@ void WriterTerm::Depose(std::string reason) {
   if (is_deposed_.exchange(true)) return;
   RecordProbe("volume.deposed");
   lease_.Revoke();
-  if (LogWriter* log_writer = GetLogWriter())
+  if (LogWriter* log_writer = GetLogWriter()) {
     log_writer->StopAdmission("writes are refused: this server is no longer the writer");
+    rounds_->Abort();
+  }
   state_.durable_lsn.Abort();
   Spawn(loop_, [this, reason = std::move(reason)] {
     const std::scoped_lock lock(listener_mutex_);
@@ -154,21 +161,18 @@ void WriterTerm::Depose(std::string reason) {
   });
 }
 
-absl::StatusOr<Lsn> WriterTerm::AppendEmptyCommit(TimePoint deadline) {
-  HEXAD_RETURN_IF_ERROR(log_writer_->AdmitWrite(deadline));
+void WriterTerm::AppendEmptyCommit() {
+  if (!log_writer_->AdmitWrite(GetTime()).ok()) return;
   std::string operations;
   AppendInitialize(operations);
   RedoTransaction transaction;
   transaction.AddRecord(kReservedPage, 0, operations);
   RecordProbe("volume.empty_commit");
-  return log_writer_->Append(transaction);
+  log_writer_->Append(transaction);
 }
 
 absl::Status WriterTerm::ConfirmLeadership(TimePoint deadline) {
-  if (lease_.IsValid()) return absl::OkStatus();
-  // A successor fences a read quorum of every segment before it opens, so no later record can reach a write quorum.
-  HEXAD_ASSIGN_OR_RETURN(const Lsn lsn, AppendEmptyCommit(deadline));
-  return state_.durable_lsn.WaitFor(lsn, deadline);
+  return MayReadByLease() ? absl::OkStatus() : rounds_->ConfirmLeadership(deadline);
 }
 
 absl::Status WriterTerm::ServeReplica(const pb::OpenRedoStream& request, Channel& channel) {

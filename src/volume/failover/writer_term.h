@@ -29,6 +29,8 @@ class WriterTerm {
   [[nodiscard]] LogWriter* GetLogWriter() const { return published_log_writer_.load(std::memory_order_acquire); }
   [[nodiscard]] LeaseKeeper& GetLease() { return lease_; }
 
+  [[nodiscard]] bool MayReadByLease() const { return state_.options.uses_lease_reads && lease_.IsValid(); }
+  // Only once GetLogWriter is not null.
   absl::Status ConfirmLeadership(TimePoint deadline);
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
   absl::Status Verify(pb::VerifyReply& reply);
@@ -38,8 +40,8 @@ class WriterTerm {
   void OpenLog(RecoveredLog log);
   [[noreturn]] void SuperviseWrites(bool is_contiguous);
   [[noreturn]] void AdvanceReadPoint();
-  // Appends a transaction that changes no engine page, and returns its LSN.
-  absl::StatusOr<Lsn> AppendEmptyCommit(TimePoint deadline);
+  // Appends a transaction that changes no engine page, unless writes are refused.
+  void AppendEmptyCommit();
   void StartSwitchover(const std::string& successor);
   // Thread-safe, and does not suspend.
   void Depose(std::string reason);
@@ -51,6 +53,7 @@ class WriterTerm {
   LeaseKeeper lease_;
   RecoveryMonitor recovery_monitor_;
   std::unique_ptr<RedoPublisher> publisher_;
+  std::unique_ptr<LeadershipRounds> rounds_;
   std::unique_ptr<LogWriter> log_writer_;
   std::atomic<LogWriter*> published_log_writer_ = nullptr;
   // Keeps the listener's promotion and deposition from overlapping.

@@ -8,6 +8,7 @@
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "volume/failover/writer_exit.h"
 
 namespace hexad::volume {
 namespace {
@@ -34,9 +35,20 @@ void RedoFollower::Run() {
       if (!is_stopped_ && std::exchange(last_failure, status) != status) {
         spdlog::warn("not following writer {}: {}", view->volume->writer(), GetMessage(status));
       }
+      if (absl::IsUnavailable(status)) CheckForWriterExit(*view->volume);
     }
     state_.metadata.WaitForView(GetTime() + state_.options.metadata_poll_period);
   }
+}
+
+// A server that has never attached leaves the claim to those with a cache, or to the preferred one after a cold start.
+void RedoFollower::CheckForWriterExit(const pb::VolumeRecord& volume) {
+  const Epoch epoch = volume.volume_epoch().epoch();
+  if (GetLastCommitTime() == TimePoint() || exited_writer_epoch_ == epoch || !HasWriterExited(state_, volume)) return;
+  RecordProbe("replica.saw_writer_exit");
+  spdlog::warn("writer {} has exited", volume.writer());
+  exited_writer_epoch_ = epoch;
+  state_.metadata.RequestRefresh();
 }
 
 void RedoFollower::Stop() {

@@ -32,8 +32,11 @@ class RedoFollower {
 
   // Thread-safe. When a commit last arrived, or TimePoint() if this process has not attached yet.
   [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
+  // Thread-safe. The last epoch whose writer this server has seen exit, or 0.
+  [[nodiscard]] Epoch GetExitedWriterEpoch() const { return exited_writer_epoch_; }
 
  private:
+  void CheckForWriterExit(const pb::VolumeRecord& volume);
   absl::Status FollowWriter(const pb::VolumeRecord& volume);
   absl::Status ApplyFrames(Channel& source, Channel& writer, Epoch epoch);
   absl::Status Attach(const pb::ReplicaAttachment& attachment);
@@ -43,6 +46,7 @@ class RedoFollower {
   VolumeState& state_;
   VolumeListener& listener_;
   std::atomic<TimePoint> last_commit_time_;
+  std::atomic<Epoch> exited_writer_epoch_ = 0;
   std::atomic<bool> is_stopped_ = false;
   // Held while the position changes.
   FiberMutex delivery_mutex_;

@@ -15,13 +15,15 @@ constexpr int kRelayTimeoutDivisor = 3;
 
 }  // namespace
 
-LogWriter::LogWriter(VolumeState& state, RecoveredLog log, Callbacks callbacks)
+LogWriter::LogWriter(VolumeState& state, RecoveredLog log, LeadershipRounds& rounds, Callbacks callbacks)
     : state_(state),
       volume_epoch_(std::move(log.volume_epoch)),
+      rounds_(rounds),
       callbacks_(std::move(callbacks)),
       buffer_(state.environment.GetClock(), GetOpenedLsn(volume_epoch_), log.segment_lsns,
               state.options.max_batch_bytes),
       tracker_(log.segment_lsns),
+      sealed_lsn_(GetOpenedLsn(volume_epoch_)),
       complete_lsn_(GetOpenedLsn(volume_epoch_)) {
   Spawn(*state.topology.GetNetworkLoops().front(), [this] { RunSealer(); });
 }
@@ -156,6 +158,8 @@ size_t LogWriter::DispatchBatch(const BatchPointer& batch) {
   size_t message_count = 0;
   {
     const std::scoped_lock lock(mutex_);
+    batch_rounds_.push_back(rounds_.BeginRound());
+    sealed_lsn_ = batch->end;
     tracker_.AddBatch(batch);
     sealed_bytes_ += batch->record_bytes;
     for (const Batch::ChunkRange& location : batch->chunks) {
@@ -213,7 +217,10 @@ void LogWriter::AdvanceDurablePoints(std::unique_lock<std::mutex> lock) {
   if (batch == nullptr) return;
   const TimePoint now = GetTime();
   Lsn durable_lsn;
+  uint64_t round = 0;
   for (; batch != nullptr; batch = tracker_.TakeCompleteBatch()) {
+    round = batch_rounds_.front();
+    batch_rounds_.pop_front();
     complete_lsn_ = batch->end;
     complete_bytes_ += batch->record_bytes;
     if (batch->ends_transaction) durable_lsn = batch->end;
@@ -227,6 +234,7 @@ void LogWriter::AdvanceDurablePoints(std::unique_lock<std::mutex> lock) {
   if (GetUndurableBytes() <= state_.options.max_undurable_bytes) admission_changed_.NotifyAll();
   lock.unlock();
   state_.durable_lsn.Raise(durable_lsn);
+  rounds_.CompleteRound(round);
   callbacks_.handle_durability();
 }
 

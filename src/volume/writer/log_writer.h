@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/server.pb.h"
+#include "volume/failover/leadership_rounds.h"
 #include "volume/failover/recovery.h"
 #include "volume/latency_window.h"
 #include "volume/volume_state.h"
@@ -31,7 +32,8 @@ class LogWriter final : private AppendStream::Owner {
     std::function<void(const Node&)> handle_fence;
   };
 
-  LogWriter(VolumeState& state, RecoveredLog log, Callbacks callbacks);
+  // Each batch is one of the `rounds`.
+  LogWriter(VolumeState& state, RecoveredLog log, LeadershipRounds& rounds, Callbacks callbacks);
 
   // Adopts the topology's new nodes and the given routes. Calls never overlap, and the first passes every route.
   void AdoptRoutes(const std::vector<RoutePointer>& routes);
@@ -51,6 +53,7 @@ class LogWriter final : private AppendStream::Owner {
   Availability MonitorNodes(Duration period);
 
   [[nodiscard]] Lsn GetLastLsn() const { return buffer_.GetLastLsn(); }
+  [[nodiscard]] bool HasUnsealedRecords() const { return sealed_lsn_.load() < GetLastLsn(); }
   [[nodiscard]] MemberSet GetMembersAt(const Route& route, Lsn lsn) const;
   // The highest AppendReply.held_percent of any reachable node.
   [[nodiscard]] uint32_t GetHeldPercent() const;
@@ -83,6 +86,7 @@ class LogWriter final : private AppendStream::Owner {
 
   VolumeState& state_;
   const pb::VolumeEpoch volume_epoch_;
+  LeadershipRounds& rounds_;
   const Callbacks callbacks_;
   RedoBuffer buffer_;
   Event health_changed_;
@@ -104,6 +108,10 @@ class LogWriter final : private AppendStream::Owner {
   // For each node and each relay group, the end of the last batch that had a chunk for it.
   std::vector<Lsn> dispatched_lsns_;
   std::vector<Lsn> relayed_lsns_;
+  // The round of each batch in `tracker_`.
+  std::deque<uint64_t> batch_rounds_;
+  // Also read without the lock.
+  std::atomic<Lsn> sealed_lsn_;
   Lsn complete_lsn_;
   // Sums of Batch::record_bytes.
   uint64_t sealed_bytes_ = 0;

@@ -35,6 +35,7 @@ volume::VolumeOptions CreateSmallVolumeOptions() {
   options.lease_renewal_period = 100ms;
   options.lease_duration = 400ms;
   options.lease_wait = 500ms;
+  options.writer_timeout = 400ms;
   options.silence_timeout = 500ms;
   options.extended_silence_timeout = 2s;
   options.max_snapshot_age = 2s;
