@@ -21,6 +21,11 @@ inline constexpr int kCopiesPerSegment = kSiteCount * kCopiesPerSite;
 
 enum class Liveness { kUnknown, kUp, kSilent, kRefusing };
 
+// The liveness of a node whose poll has ended with `status`.
+inline Liveness ClassifyFailure(const absl::Status& status) {
+  return absl::IsDeadlineExceeded(status) ? Liveness::kSilent : Liveness::kRefusing;
+}
+
 struct Node {
   // The first report of a transfer that is still running.
   struct TransferStart {

@@ -17,9 +17,13 @@ const char* GetLivenessName(Liveness liveness) {
   return kNames.at(static_cast<size_t>(liveness));
 }
 
-const char* GetHealthName(CopyHealth health) {
+bool IsDiverged(const SegmentHealth::Member& member) {
+  return member.status != nullptr && member.status->is_diverged();
+}
+
+const char* GetHealthName(const SegmentHealth::Member& member) {
   constexpr std::array kNames = {"lost", "failed", "unreachable", "filling", "unverified", "ready"};
-  return kNames.at(static_cast<size_t>(health));
+  return IsDiverged(member) ? "diverged" : kNames.at(static_cast<size_t>(member.health));
 }
 
 const char* GetRoleName(const Segment& segment, MemberSet member) {
@@ -32,22 +36,17 @@ const char* GetRoleName(const Segment& segment, MemberSet member) {
   return segment.IsJoint() && (segment.next_voters & member) == 0 ? "leaving" : "voter";
 }
 
-class StatusBuilder {
+class StorageStatusBuilder {
  public:
-  StatusBuilder(const StatusSources& sources, const pb::ClusterStatusRequest& request, TimePoint now)
-      : sources_(sources), state_(sources.state), request_(request), now_(now) {}
+  StorageStatusBuilder(const ClusterState& state, const pb::ClusterStatusRequest& request, TimePoint now)
+      : state_(state), request_(request), now_(now) {}
 
   pb::ClusterStatus Build() && {
-    status_.set_controller(sources_.options.name);
-    status_.set_active_controller(sources_.leadership.GetActiveName());
-    status_.set_etcd_error(std::string(GetMessage(sources_.leadership.GetReadStatus())));
     status_.set_has_volume(state_.GetVolume().has_value());
     status_.set_volume_epoch(state_.GetVolumeEpoch());
     status_.set_pages_per_segment(state_.GetVolume() ? state_.GetVolume()->pages_per_segment() : 0);
     AddNodes();
     AddSegments();
-    AddServers();
-    status_.set_write_refusal(DescribeWriteRefusal());
     return std::move(status_);
   }
 
@@ -64,6 +63,9 @@ class StatusBuilder {
       entry.set_address(node.record.address());
       entry.set_state(GetLivenessName(node.liveness));
       entry.set_is_draining(node.record.is_draining());
+      entry.set_refusal(node.record.refusal());
+      entry.set_reports_old_etcd(metadata::ReportsOldEtcd(node.record));
+      entry.set_is_declared_lost(node.record.is_declared_lost());
       entry.set_down_seconds(node.IsUp() ? 0 : ConvertToSeconds(now_ - node.liveness_since));
       entry.set_backlog_bytes(node.status.backlog_bytes());
       entry.set_stored_bytes(node.status.stored_bytes());
@@ -76,13 +78,6 @@ class StatusBuilder {
       pb::ClusterStatus::Site& site = sites[node.record.site()];
       site.set_node_count(site.node_count() + 1);
       site.set_live_node_count(site.live_node_count() + (node.IsUp() ? 1 : 0));
-    }
-    for (const std::string& name : sources_.options.storage_nodes) {
-      if (!state_.GetNodes().contains(name)) {
-        pb::ClusterStatus::Node& entry = *status_.add_nodes();
-        entry.set_name(name);
-        entry.set_state("unregistered");
-      }
     }
     for (auto& [name, site] : sites) {
       site.set_name(name);
@@ -99,6 +94,9 @@ class StatusBuilder {
     const auto& live_counts = status_.live_copies_by_segment();
     status_.set_min_live_copies(live_counts.empty() ? 0 : *std::ranges::min_element(live_counts));
     status_.mutable_blocking_nodes()->Add(blocking_nodes_.begin(), blocking_nodes_.end());
+    pb::ClusterStatus::ReadQuorumWait& wait = *status_.mutable_read_quorum_wait();
+    wait.mutable_awaited_nodes()->Add(awaited_nodes_.begin(), awaited_nodes_.end());
+    wait.mutable_lost_nodes()->Add(lost_nodes_.begin(), lost_nodes_.end());
   }
 
   void AddSegment(const Segment& segment) {
@@ -116,6 +114,7 @@ class StatusBuilder {
       const SegmentHealth::Member& member = health.GetMembers()[index];
       const MemberSet bit = GetMemberBit(index);
       CountCopy(*member.copy);
+      CountHealth(member);
       if (is_blocked && (bit & full_copies & segment.rule.GetVoters() & ~health.GetLiveMembers()) != 0) {
         blocking_nodes_.insert(member.copy->node());
       }
@@ -123,8 +122,50 @@ class StatusBuilder {
         AddRepair(segment, *member.node);
       }
     }
+    if (!segment.rule.IsTrustedReadQuorum(health.GetReadReplies())) {
+      AddReadQuorumWait(segment, health);
+    }
     if (!request_.omit_segments()) {
       AddSegmentDetail(segment, health);
+    }
+  }
+
+  void AddReadQuorumWait(const Segment& segment, const SegmentHealth& health) {
+    const ReadReplies replies = health.GetReadReplies(segment.voters);
+    pb::ClusterStatus::ReadQuorumWait& wait = *status_.mutable_read_quorum_wait();
+    if (wait.segment_count() == 0) {
+      wait.set_segment(segment.membership.segment());
+      wait.set_verified_count(CountMembers(replies.verified));
+      wait.set_unverified_count(CountMembers(replies.unverified));
+      wait.set_lost_count(CountMembers(replies.lost & segment.voters));
+      wait.set_is_ended_by_declaration(true);
+    }
+    wait.set_segment_count(wait.segment_count() + 1);
+    const MemberSet awaited = segment.rule.GetAwaitedVoters(replies);
+    if (!segment.rule.IsTrustedReadQuorum({replies.verified, replies.unverified, replies.lost | awaited})) {
+      wait.set_is_ended_by_declaration(false);
+    }
+    const bool needs_lost_disks =
+        !segment.rule.IsTrustedReadQuorum({replies.verified, replies.unverified | awaited, replies.lost});
+    for (size_t index = 0; index < health.GetMembers().size(); ++index) {
+      const std::string& node = health.GetMembers()[index].copy->node();
+      if ((awaited & GetMemberBit(index)) != 0) {
+        awaited_nodes_.insert(node);
+      } else if (needs_lost_disks && (replies.lost & segment.voters & GetMemberBit(index)) != 0) {
+        lost_nodes_.insert(node);
+      }
+    }
+  }
+
+  void CountHealth(const SegmentHealth::Member& member) {
+    if (IsDiverged(member)) {
+      status_.set_diverged_copy_count(status_.diverged_copy_count() + 1);
+    } else if (member.health == CopyHealth::kFailed) {
+      status_.set_failed_copy_count(status_.failed_copy_count() + 1);
+    } else if (member.health == CopyHealth::kLost) {
+      status_.set_lost_copy_count(status_.lost_copy_count() + 1);
+    } else if (member.health == CopyHealth::kUnverified) {
+      status_.set_unverified_copy_count(status_.unverified_copy_count() + 1);
     }
   }
 
@@ -148,7 +189,7 @@ class StatusBuilder {
       copy.set_id(member.copy->id());
       copy.set_node(member.copy->node());
       copy.set_site(member.copy->site());
-      copy.set_state(GetHealthName(member.health));
+      copy.set_state(GetHealthName(member));
       copy.set_role(GetRoleName(segment, GetMemberBit(index)));
       copy.set_log_only(member.copy->log_only());
       copy.set_scl(member.status == nullptr ? 0 : member.status->scl());
@@ -176,63 +217,96 @@ class StatusBuilder {
     }
   }
 
-  void AddServers() {
-    const ServerMonitor& monitor = sources_.server_monitor;
-    for (const ServerMonitor::Server& server : monitor.GetServers()) {
-      pb::ClusterStatus::Server& entry = *status_.add_servers();
-      entry.set_name(server.endpoint.name);
-      entry.set_site(server.endpoint.site);
-      entry.set_role(FormatRole(server.status ? server.status->role() : pb::ServerStatus::DOWN));
-      if (server.status) {
-        *entry.mutable_status() = *server.status;
-      }
-    }
-    if (const ServerMonitor::Server* writer = monitor.FindWriter()) {
-      status_.set_writer(writer->endpoint.name);
-    }
-    if (!monitor.GetHistory().empty()) {
-      status_.set_transactions_per_s(monitor.GetHistory().back().transactions_per_s);
-      status_.set_records_per_s(monitor.GetHistory().back().records_per_s);
-    }
-    if (request_.include_history()) {
-      for (const ServerMonitor::Sample& sample : monitor.GetHistory()) {
-        pb::ClusterStatus::Sample& entry = *status_.add_history();
-        entry.set_age_seconds(ConvertToSeconds(now_ - sample.time));
-        entry.set_transactions_per_s(sample.transactions_per_s);
-        entry.set_commit_p99_ms(sample.commit_p99_ms);
-      }
-    }
-  }
-
-  // The writer's own answer takes precedence, because this controller may be the one that is cut off.
-  [[nodiscard]] std::string DescribeWriteRefusal() const {
-    if (const ServerMonitor::Server* writer = sources_.server_monitor.FindWriter()) {
-      return writer->status->write_refusal();
-    }
-    if (!status_.has_volume()) {
-      return status_.etcd_error().empty() ? "the volume is created once the storage nodes of three sites are up"
-                                          : status_.etcd_error();
-    }
-    if (!status_.blocked_segments().empty()) {
-      return fmt::format("{} segments have fewer than four reachable copies", status_.blocked_segments_size());
-    }
-    return "no server is the writer";
-  }
-
-  const StatusSources& sources_;
   const ClusterState& state_;
   const pb::ClusterStatusRequest& request_;
   const TimePoint now_;
   pb::ClusterStatus status_;
   std::map<std::string, pb::ClusterStatus::Node*> nodes_;
   std::set<std::string> blocking_nodes_;
+  std::set<std::string> awaited_nodes_;
+  std::set<std::string> lost_nodes_;
 };
+
+void AddServers(const ServerMonitor& monitor, const pb::ClusterStatusRequest& request, TimePoint now,
+                pb::ClusterStatus& status) {
+  for (const ServerMonitor::Server& server : monitor.GetServers()) {
+    pb::ClusterStatus::Server& entry = *status.add_servers();
+    entry.set_name(server.endpoint.name);
+    entry.set_site(server.endpoint.site);
+    entry.set_role(FormatRole(server.status ? server.status->role() : pb::ServerStatus::DOWN));
+    if (server.status) {
+      *entry.mutable_status() = *server.status;
+    }
+  }
+  if (const ServerMonitor::Server* writer = monitor.FindWriter()) {
+    status.set_writer(writer->endpoint.name);
+  }
+  if (!monitor.GetHistory().empty()) {
+    status.set_transactions_per_s(monitor.GetHistory().back().transactions_per_s);
+    status.set_records_per_s(monitor.GetHistory().back().records_per_s);
+  }
+  if (request.include_history()) {
+    for (const ServerMonitor::Sample& sample : monitor.GetHistory()) {
+      pb::ClusterStatus::Sample& entry = *status.add_history();
+      entry.set_age_seconds(ConvertToSeconds(now - sample.time));
+      entry.set_transactions_per_s(sample.transactions_per_s);
+      entry.set_commit_p99_ms(sample.commit_p99_ms);
+    }
+  }
+}
+
+// The writer's own answer takes precedence, because this controller may be the one that is cut off.
+std::string DescribeWriteRefusal(const ServerMonitor& monitor, const pb::ClusterStatus& status) {
+  if (const ServerMonitor::Server* writer = monitor.FindWriter()) {
+    return writer->status->write_refusal();
+  }
+  if (!status.has_volume()) {
+    return status.etcd_error().empty() ? "the volume is created once the storage nodes of three sites are up"
+                                       : status.etcd_error();
+  }
+  if (!status.blocked_segments().empty()) {
+    return fmt::format("{} segments have fewer than four reachable copies", status.blocked_segments_size());
+  }
+  return "no server is the writer";
+}
+
+// Without etcd the memberships may be absent or outdated, so replies from the nodes prove nothing about the segments.
+std::string DescribeUnknownState(const pb::ClusterStatus& status) {
+  if (!status.etcd_error().empty()) {
+    return fmt::format("{} cannot read etcd: {}", status.controller(), status.etcd_error());
+  }
+  if (std::ranges::count(status.nodes(), GetLivenessName(Liveness::kUnknown), &pb::ClusterStatus::Node::state) > 0) {
+    return fmt::format("{} has not polled every node yet", status.controller());
+  }
+  return "";
+}
 
 }  // namespace
 
+pb::ClusterStatus BuildStorageStatus(const ClusterState& state, const pb::ClusterStatusRequest& request,
+                                     TimePoint now) {
+  return StorageStatusBuilder(state, request, now).Build();
+}
+
 pb::ClusterStatus BuildClusterStatus(const StatusSources& sources, const pb::ClusterStatusRequest& request,
                                      TimePoint now) {
-  return StatusBuilder(sources, request, now).Build();
+  pb::ClusterStatus status = BuildStorageStatus(sources.state, request, now);
+  status.set_controller(sources.options.name);
+  status.set_etcd_error(std::string(GetMessage(sources.leadership.GetReadStatus())));
+  status.set_unknown_reason(DescribeUnknownState(status));
+  if (status.etcd_error().empty()) {
+    status.set_active_controller(sources.leadership.GetActiveName());
+    for (const std::string& name : sources.options.storage_nodes) {
+      if (!sources.state.GetNodes().contains(name)) {
+        pb::ClusterStatus::Node& entry = *status.add_nodes();
+        entry.set_name(name);
+        entry.set_state("unregistered");
+      }
+    }
+  }
+  AddServers(sources.server_monitor, request, now, status);
+  status.set_write_refusal(DescribeWriteRefusal(sources.server_monitor, status));
+  return status;
 }
 
 void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
@@ -249,6 +323,10 @@ void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
   }
   sink.AddGauge("hexad_controller_changing_segments", "Segments whose membership is being changed.",
                 status.changing_segment_count());
+  sink.AddGauge("hexad_controller_unverified_copies", "Live copies that may be on an old disk.",
+                status.unverified_copy_count());
+  sink.AddGauge("hexad_controller_diverged_copies", "Copies that hold records which the open log lacks.",
+                status.diverged_copy_count());
   sink.AddGauge("hexad_controller_repairs", "Full copies that are being built.", status.repairs_size());
   sink.AddGauge("hexad_controller_log_only_copies", "Log-only copies, in any role.", status.log_only_copy_count());
   for (const pb::ClusterStatus::Site& site : status.sites()) {

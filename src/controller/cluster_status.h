@@ -15,6 +15,9 @@ struct StatusSources {
   const ServerMonitor& server_monitor;
 };
 
+// Fills in only the volume, its nodes and its segments.
+pb::ClusterStatus BuildStorageStatus(const ClusterState& state, const pb::ClusterStatusRequest& request, TimePoint now);
+
 pb::ClusterStatus BuildClusterStatus(const StatusSources& sources, const pb::ClusterStatusRequest& request,
                                      TimePoint now);
 

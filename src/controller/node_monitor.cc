@@ -57,8 +57,7 @@ void NodeMonitor::RunPeriodicPolls(Link& link) {
       if (status.ok()) {
         link.wakeup.Notify();
       } else {
-        state_.RecordFailure(link.node.record.name(),
-                             absl::IsDeadlineExceeded(status) ? Liveness::kSilent : Liveness::kRefusing, GetTime());
+        state_.RecordFailure(link.node.record.name(), ClassifyFailure(status), GetTime());
       }
     }
     SleepUntil(start_time + options_.node_poll_period);

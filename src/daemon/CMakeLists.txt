@@ -4,6 +4,8 @@ hexad_add_library(daemon
     admin/cluster_client.cc
     admin/status_report.cc
     admin/status_text.cc
+    admin/status_wait.cc
+    admin/storage_survey.cc
     admin/switchover.cc
     etcd/client_port.cc
     etcd/etcd_process.cc

@@ -100,6 +100,20 @@ def test_page_follows_load_and_failures(create_cluster, start_load, browser):
     wait_for_text(browser, "#summary", "This controller does not reply")
 
 
+def test_page_says_unknown_while_the_controller_cannot_read_etcd(create_cluster, browser):
+    cluster = create_cluster()
+    cluster.kill_processes("etcd", "controller-a")
+    cluster.start_processes("controller-a")
+    cluster.kill_processes(*cluster.list_names("storage", "c"))
+    wait_until(lambda: cluster.get_status()["unknown_reason"], "no controller knows the state")
+    # The first has stale data, and the second has none.
+    for site in "ba":
+        browser.get(f"http://127.0.0.1:{get_status_port(cluster, site)}/")
+        wait_for_text(browser, "#summary h2", "Unknown")
+        wait_for_text(browser, "#source", "Active controller: none")
+    assert "Unknown: controller-" in cluster.run_command("status").stdout
+
+
 def test_page_is_read_only(cluster):
     port = get_status_port(cluster, "a")
     assert send_request(port, "/status.json", "POST")[0] == 405

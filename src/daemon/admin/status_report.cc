@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/cluster_state.h"
+#include "daemon/admin/storage_survey.h"
 #include "protocol/server_role.h"
 #include "runtime/fiber.h"
 #include "runtime/host/progress.h"
@@ -86,13 +87,18 @@ std::string StatusReport::GetWriteRefusal() const {
   if (!etcd_wait.empty() && !has_open_writer) return etcd_wait;
   if (const pb::ServerStatus* writer = FindWriter(servers)) return writer->write_refusal();
   if (cluster && cluster->blocked_segments_size() > 0) return cluster->write_refusal();
-  if (unhealthy_etcd_members.size() * 2 >= etcd_member_count)
-    return "no server is the writer, and etcd has no majority";
+  if (!HasEtcdLeader()) return "no server is the writer, and etcd has no majority";
   if (cluster && !cluster->has_volume()) return "the volume has not been created yet";
   return "no server is the writer";
 }
 
+const pb::ClusterStatus& StatusReport::GetStorageStatus() const {
+  if (surveyed_storage) return *surveyed_storage;
+  return cluster ? *cluster : pb::ClusterStatus::default_instance();
+}
+
 std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> max_report_age) const {
+  if (std::string wait = DescribeWait(*this); !wait.empty()) return wait;
   if (std::string refusal = GetWriteRefusal(); !refusal.empty()) return refusal;
   if (!unhealthy_etcd_members.empty()) return fmt::format("{} is not healthy", unhealthy_etcd_members.front());
   const pb::ServerStatus& writer = *FindWriter(servers);
@@ -105,12 +111,16 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
     }
   }
   if (!cluster || cluster->controller() != cluster->active_controller()) return "no active controller replies";
+  if (!cluster->unknown_reason().empty()) return cluster->unknown_reason();
   for (const pb::ClusterStatus::Node& node : cluster->nodes()) {
     if (node.state() != "up") return fmt::format("the state of {} is {}", node.name(), node.state());
   }
   if (cluster->min_live_copies() < controller::kCopiesPerSegment) {
     return fmt::format("a segment has {} live copies", cluster->min_live_copies());
   }
+  if (cluster->unverified_copy_count() > 0)
+    return fmt::format("{} copies are unverified", cluster->unverified_copy_count());
+  if (cluster->diverged_copy_count() > 0) return fmt::format("{} copies have diverged", cluster->diverged_copy_count());
   if (cluster->volume_epoch() != writer.epoch() || cluster->node_report_age_seconds() > max_report_age.count()) {
     return "the controller's view is not current";
   }
@@ -118,7 +128,8 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
 }
 
 StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
-  StatusReport report{.etcd_member_count = client.GetConfig().ListProcesses(ProcessKind::kEtcd).size()};
+  StatusReport report{.etcd_member_count = client.GetConfig().ListProcesses(ProcessKind::kEtcd).size(),
+                      .is_local = client.GetConfig().is_local};
   const std::array<std::function<void()>, 4> queries = {
       [&] { report.servers = client.FetchServerStatuses(); },
       [&] { report.cluster = client.FetchControllerStatus(include_segments); },
@@ -127,6 +138,7 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
   };
   RunConcurrently(queries.size(), queries.size(), [&](size_t index) { queries[index](); });
   if (report.cluster) DropRemovedNodes(client.GetConfig(), *report.cluster);
+  if (!report.IsStorageKnown() && report.HasEtcdLeader()) report.surveyed_storage = SurveyStorageNodes(client);
   return report;
 }
 
@@ -143,7 +155,9 @@ std::string WaitUntilHealthy(ClusterClient& client, TimePoint start_time, TimePo
 
 nlohmann::json ConvertStatusToJson(const StatusReport& report) {
   nlohmann::json json = ConvertMessage(report.cluster.value_or(pb::ClusterStatus()));
-  if (!report.cluster) json["controller"] = json["min_live_copies"] = nullptr;
+  if (!report.cluster) json["controller"] = nullptr;
+  if (!report.cluster || (!report.cluster->has_volume() && !report.cluster->unknown_reason().empty()))
+    json["min_live_copies"] = nullptr;
 
   json["servers"] = nlohmann::json::array();
   for (const pb::ServerStatus& server : report.servers) json["servers"].push_back(ConvertMessage(server));
@@ -154,6 +168,7 @@ nlohmann::json ConvertStatusToJson(const StatusReport& report) {
     json[key] = writer_json[key];
   }
   json["write_refusal"] = report.GetWriteRefusal();
+  json["wait"] = DescribeWait(report);
   json["is_writable"] = report.GetWriteRefusal().empty();
   json["etcd_wait"] = report.etcd_wait;
   json["unhealthy_etcd_members"] = report.unhealthy_etcd_members;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
@@ -15,7 +18,16 @@ namespace hexad {
 struct StatusReport {
   // Empty if writes are possible.
   [[nodiscard]] std::string GetWriteRefusal() const;
-  // Empty if writes are possible, every process takes part, and every segment has six live copies. A storage node
+  [[nodiscard]] bool HasEtcdLeader() const {
+    return unhealthy_etcd_members.empty() || unhealthy_etcd_members.size() * 2 < etcd_member_count;
+  }
+  // True if a controller or the survey knows the current nodes and segments.
+  [[nodiscard]] bool IsStorageKnown() const {
+    return surveyed_storage || (cluster && cluster->unknown_reason().empty());
+  }
+  // The nodes and segments from that source. Otherwise they are as a controller last knew them, or empty.
+  [[nodiscard]] const pb::ClusterStatus& GetStorageStatus() const;
+  // Empty if nothing waits, every process takes part, and every segment has six verified copies. A storage node
   // counts only if it has answered the controller within `max_report_age`.
   [[nodiscard]] std::string DescribeHealthProblem(std::chrono::duration<double> max_report_age) const;
 
@@ -24,8 +36,12 @@ struct StatusReport {
   std::optional<pb::ClusterStatus> cluster;
   size_t etcd_member_count = 0;
   std::vector<std::string> unhealthy_etcd_members;
-  // From ClusterClient::DescribeEtcdWait.
+  // What etcd's members wait for, with the command that ends the wait and its risk. Empty unless they hold back.
   std::string etcd_wait;
+  // The command's own survey of the nodes, if no controller knows their state.
+  std::optional<pb::ClusterStatus> surveyed_storage;
+  // `hexad local` manages the processes.
+  bool is_local = false;
 };
 
 // Suspends.
@@ -37,11 +53,24 @@ std::string WaitUntilHealthy(
     ClusterClient& client, TimePoint start_time, TimePoint deadline,
     const std::function<void()>& handle_problem = [] {});
 
+// One line: what the cluster waits for, the command that ends the wait, and its risk. Empty if nothing waits.
+std::string DescribeWait(const StatusReport& report);
+
 // Lists the nodes that need attention or, with `list_all_nodes`, every node.
 std::string FormatStatusText(const StatusReport& report, bool list_all_nodes);
 nlohmann::json ConvertStatusToJson(const StatusReport& report);
 
 // For example "3 copies being built, 1.2GiB of 4GiB, about 12s left". Empty if there are none.
 std::string DescribeRepairs(const pb::ClusterStatus& cluster);
+
+// Joins the first few of `values`, and counts the others.
+template <typename Range>
+std::string FormatShortList(const Range& values) {
+  constexpr ptrdiff_t kMaxListedCount = 12;
+  const ptrdiff_t listed_count = std::min<ptrdiff_t>(std::ssize(values), kMaxListedCount);
+  const ptrdiff_t omitted_count = std::ssize(values) - listed_count;
+  return fmt::format("{}{}", fmt::join(values.begin(), values.begin() + listed_count, ", "),
+                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
+}
 
 }  // namespace hexad

@@ -31,15 +31,6 @@ std::string FormatTable(const std::vector<Row>& rows) {
   return text;
 }
 
-template <typename Range>
-std::string FormatShortList(const Range& values) {
-  constexpr ptrdiff_t kMaxListedCount = 12;
-  const ptrdiff_t listed_count = std::min<ptrdiff_t>(std::ssize(values), kMaxListedCount);
-  const ptrdiff_t omitted_count = std::ssize(values) - listed_count;
-  return fmt::format("{}{}", fmt::join(values.begin(), values.begin() + listed_count, ", "),
-                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
-}
-
 std::string FormatLsn(uint64_t value) { return fmt::format("{}", Lsn::FromValue(value)); }
 
 std::string FormatSeconds(double seconds) {
@@ -49,11 +40,15 @@ std::string FormatSeconds(double seconds) {
 void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
   const pb::ServerStatus* writer = FindWriter(report.servers);
   const std::string refusal = report.GetWriteRefusal();
-  const std::string acceptance = report.etcd_wait.empty() ? "accepted" : "accepted, but " + report.etcd_wait;
-  rows.push_back({"Writes", refusal.empty() ? acceptance : "REFUSED: " + refusal});
-  if (report.cluster && report.cluster->blocked_segments_size() > 0) {
-    rows.push_back({"Blocked segments", FormatShortList(report.cluster->blocked_segments())});
-    rows.push_back({"Blocking nodes", FormatShortList(report.cluster->blocking_nodes())});
+  const std::string wait = DescribeWait(report);
+  if (refusal.empty()) {
+    rows.push_back({"Writes", wait.empty() ? "accepted" : "accepted, BUT " + wait});
+  } else {
+    rows.push_back({"Writes", "REFUSED: " + (wait.empty() ? refusal : wait)});
+  }
+  if (const pb::ClusterStatus& storage = report.GetStorageStatus(); storage.blocked_segments_size() > 0) {
+    rows.push_back({"Blocked segments", FormatShortList(storage.blocked_segments())});
+    rows.push_back({"Blocking nodes", FormatShortList(storage.blocking_nodes())});
   } else if (writer && writer->blocked_segments_size() > 0) {
     rows.push_back({"Blocked segments", FormatShortList(writer->blocked_segments())});
     rows.push_back({"Blocking nodes", FormatShortList(writer->unreachable_nodes())});
@@ -81,6 +76,14 @@ void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
     counts.push_back(fmt::format("{} log-only copies", cluster.log_only_copy_count()));
   rows.push_back({"Segments", counts.empty() ? "none" : fmt::format("{}", fmt::join(counts, ", "))});
 
+  Row copies;
+  for (const auto& [count, state] :
+       {std::pair(cluster.unverified_copy_count(), "unverified"), std::pair(cluster.diverged_copy_count(), "diverged"),
+        std::pair(cluster.failed_copy_count(), "failed"), std::pair(cluster.lost_copy_count(), "lost")}) {
+    if (count > 0) copies.push_back(fmt::format("{} {}", count, state));
+  }
+  if (!copies.empty()) rows.push_back({"Copies", fmt::format("{}", fmt::join(copies, ", "))});
+
   Row sites;
   for (const pb::ClusterStatus::Site& site : cluster.sites()) {
     sites.push_back(fmt::format("{} {}/{}", site.name(), site.live_node_count(), site.node_count()));
@@ -96,7 +99,11 @@ void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
   rows.push_back(
       {"Storage", fmt::format("{} stored, {} of redo backlog", FormatSize(stored_bytes), FormatSize(backlog_bytes))});
   rows.push_back({"Repair", cluster.repairs().empty() ? "none" : DescribeRepairs(cluster)});
-  rows.push_back({"Controller", cluster.active_controller().empty() ? "NONE ACTIVE" : cluster.active_controller()});
+}
+
+std::string DescribeController(const StatusReport& report) {
+  if (!report.cluster) return "NONE REPLIES: no repairs run";
+  return report.cluster->active_controller().empty() ? "NONE ACTIVE" : report.cluster->active_controller();
 }
 
 std::string DescribeEtcd(const StatusReport& report) {
@@ -129,9 +136,10 @@ std::string FormatNodes(const pb::ClusterStatus& cluster, bool list_all_nodes) {
       ++omitted_count;
       continue;
     }
-    const std::string state = node.state() +
-                              (node.down_seconds() > 0 ? " for " + FormatSeconds(node.down_seconds()) : "") +
-                              (node.is_draining() ? ", draining" : "");
+    const std::string state =
+        node.state() + (node.down_seconds() > 0 ? " for " + FormatSeconds(node.down_seconds()) : "") +
+        (node.is_draining() ? ", draining" : "") + (node.is_declared_lost() ? ", declared lost" : "") +
+        (node.refusal().empty() ? "" : ", refuses its disk or etcd");
     rows.push_back({node.name(), node.site(), state, std::to_string(node.full_copy_count()),
                     FormatSize(node.stored_bytes()), FormatSize(node.backlog_bytes()),
                     FormatSize(node.available_bytes())});
@@ -160,14 +168,15 @@ std::string DescribeRepairs(const pb::ClusterStatus& cluster) {
 std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
   std::vector<Row> summary;
   AddWriteRows(report, summary);
-  if (report.cluster) {
-    AddStorageRows(*report.cluster, summary);
+  if (report.IsStorageKnown()) {
+    AddStorageRows(report.GetStorageStatus(), summary);
   } else {
-    summary.push_back({"Controller", "NONE REPLIES: no repairs run, and the state of the segments is unknown"});
+    summary.push_back({"Segments", "Unknown: " + (report.cluster ? report.cluster->unknown_reason()
+                                                                 : "neither etcd nor a controller replies")});
   }
+  summary.push_back({"Controller", DescribeController(report)});
   summary.push_back({"etcd", DescribeEtcd(report)});
-  return FormatTable(summary) + "\n" + FormatServers(report) +
-         (report.cluster ? FormatNodes(*report.cluster, list_all_nodes) : "");
+  return FormatTable(summary) + "\n" + FormatServers(report) + FormatNodes(report.GetStorageStatus(), list_all_nodes);
 }
 
 }  // namespace hexad

@@ -58,6 +58,7 @@ struct SegmentCopy {
     status.set_segment(segment);
     status.set_copy_id(id);
     status.set_membership_epoch(membership_epoch);
+    status.set_is_diverged(is_diverged);
     status.set_scl(chain.GetScl().GetValue());
     status.set_state(state.GetReportedState());
   }

@@ -256,6 +256,47 @@ TEST(OldEtcdTest, BackupFromBeforeAFailoverIsRefused) {
   });
 }
 
+TEST(OldEtcdTest, BackupIsRefusedByRunningNodes) {
+  RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
+    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
+    const auto backup = etcd.TakeSnapshot();
+    for (const std::string site : {"a", "b", "c"}) DrainNode(scenario, scenario.GetFirstVoter(site).node());
+    scenario.GetOperator().RequireRedundancy();
+    Machines others = scenario.GetServers();
+    std::ranges::copy(scenario.GetControllers(), std::back_inserter(others));
+    Scenario::CutPower(others);
+    const auto current = etcd.TakeSnapshot();
+    const uint64_t deleted_count = CountDeletedCopies(scenario);
+
+    etcd.RestoreSnapshot(backup);
+    while (etcd.TakeSnapshot().revision <= current.revision) {
+      ASSERT_EQ(scenario.GetStore().SaveUser(pb::User(), kNoDeadline), absl::OkStatus());
+    }
+    Scenario::StartStoppedMachines(others);
+    scenario.ExpectNoCommit(5s);
+    EXPECT_EQ(CountDeletedCopies(scenario), deleted_count);
+    EXPECT_TRUE(std::ranges::any_of(scenario.ReadVolume().nodes, &pb::NodeRecord::is_etcd_behind));
+    Scenario::CutPower(others);
+    etcd.RestoreSnapshot(current);
+  });
+}
+
+TEST(OldEtcdTest, BackupFromBeforeTheVolumeGrewIsRefused) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Scenario scenario(seed, CreateConfiguration(3));
+    scenario.GetSimulator().RunFiber([&](Environment&) {
+      ASSERT_TRUE(WaitUntil([&] { return scenario.FindWriter() != nullptr; }, 30s, 1ms));
+      const auto backup = scenario.GetSimulator().GetKeyValueStore().TakeSnapshot();
+      const size_t segment_count = scenario.ReadVolume().memberships.size();
+      WaitUntilTrue(scenario, "the volume has not grown",
+                    [&] { return scenario.ReadVolume().memberships.size() > segment_count; });
+      StartOnceOnOldEtcd(scenario, backup);
+      Scenario::StartStoppedMachines(scenario.GetMachines());
+      scenario.GetOperator().RequireConvergence();
+    });
+  }
+}
+
 TEST(DeclaredLostTest, DisksThatReturnAfterAllAreUsedAgain) {
   RunScenario(CreateConfiguration(), [](Scenario& scenario) {
     const Machines nodes = scenario.GetMachines({"b0", "b1", "c0", "c1"});

@@ -2,4 +2,5 @@ hexad_add_test(daemon_test
   SOURCES
     start_rule_model_test.cc
     status_report_test.cc
+    status_wait_test.cc
   LIBRARIES hexad_daemon)

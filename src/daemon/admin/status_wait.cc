@@ -1,0 +1,201 @@
+// What the cluster waits for, the command that ends the wait, and that command's risk.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "daemon/admin/status_report.h"
+
+namespace hexad {
+namespace {
+
+using Node = pb::ClusterStatus::Node;
+using Names = std::vector<std::string>;
+
+class WaitDescriber {
+ public:
+  explicit WaitDescriber(const StatusReport& report)
+      : report_(report), writer_(FindWriter(report.servers)), storage_(report.GetStorageStatus()) {}
+
+  // From the cause that explains the most to the one that explains the least.
+  [[nodiscard]] std::string Describe() const {
+    for (const auto describe :
+         {&WaitDescriber::DescribeOldEtcd, &WaitDescriber::DescribeReadQuorum, &WaitDescriber::DescribeIncompleteLog,
+          &WaitDescriber::DescribeWriteQuorum, &WaitDescriber::DescribeEtcd, &WaitDescriber::DescribeNoWriter,
+          &WaitDescriber::DescribeRefusedDisk}) {
+      if (std::string wait = (this->*describe)(); !wait.empty()) return wait;
+    }
+    return "";
+  }
+
+ private:
+  [[nodiscard]] bool AcceptsWrites() const { return writer_ != nullptr && writer_->write_refusal().empty(); }
+
+  template <typename Predicate>
+  [[nodiscard]] Names SelectNodes(const Predicate& predicate) const {
+    Names names;
+    for (const Node& node : storage_.nodes()) {
+      if (predicate(node)) names.push_back(node.name());
+    }
+    return names;
+  }
+
+  [[nodiscard]] Names ListDownNodes() const {
+    return SelectNodes([](const Node& node) { return node.state() != "up"; });
+  }
+
+  template <typename Range>
+  [[nodiscard]] Names SelectDownNodes(const Range& candidates) const {
+    const std::set<std::string> names(candidates.begin(), candidates.end());
+    return SelectNodes([&](const Node& node) { return node.state() != "up" && names.contains(node.name()); });
+  }
+
+  // Names a site instead of its nodes if `names` has all of them.
+  [[nodiscard]] std::string FormatTargets(const Names& names) const {
+    const std::set<std::string> name_set(names.begin(), names.end());
+    std::set<std::string> partial_sites = {""};
+    for (const Node& node : storage_.nodes()) {
+      if (!name_set.contains(node.name())) partial_sites.insert(node.site());
+    }
+    std::set<std::string> targets;
+    for (const Node& node : storage_.nodes()) {
+      if (name_set.contains(node.name()))
+        targets.insert(partial_sites.contains(node.site()) ? node.name() : "site-" + node.site());
+    }
+    return fmt::format("{}", fmt::join(targets, " "));
+  }
+
+  [[nodiscard]] std::string FormatStartCommand(std::string_view kind, std::string_view targets) const {
+    if (report_.is_local) return fmt::format("`hexad local start {}`", targets);
+    return fmt::format("`systemctl start hexad-{}@NAME` for {}", kind, targets);
+  }
+
+  // Starting them again does not help nodes that refuse to start.
+  [[nodiscard]] std::string DescribeNodeStart(const Names& names) const {
+    const auto refusing = std::ranges::find_if(storage_.nodes(), [&](const Node& node) {
+      return !node.refusal().empty() && std::ranges::count(names, node.name()) > 0;
+    });
+    const std::string command = FormatStartCommand("storage", FormatTargets(names)) + " (no risk)";
+    if (refusing == storage_.nodes().end()) return "Run " + command;
+    return fmt::format("{} refuses to start, because {}. Correct that, and run {}", refusing->name(),
+                       refusing->refusal(), command);
+  }
+
+  [[nodiscard]] std::string DescribeOldEtcd() const {
+    const Names reporters = SelectNodes([](const Node& node) { return node.reports_old_etcd(); });
+    if (reporters.empty()) return "";
+    return fmt::format(
+        "waiting for the current etcd: this one lacks writes that {} acted on, as after a restore from a backup. "
+        "Stop the members, put their current directories back, and run {} (no risk)",
+        FormatShortList(reporters), FormatStartCommand("etcd", "etcd"));
+  }
+
+  [[nodiscard]] std::string DescribeReadQuorum() const {
+    const pb::ClusterStatus::ReadQuorumWait& wait = storage_.read_quorum_wait();
+    if (wait.segment_count() == 0 || AcceptsWrites() || !report_.HasEtcdLeader()) return "";
+    const std::string cause = fmt::format(
+        "waiting for a read quorum of {} segment{}: segment {} has {} verified, {} unverified and {} lost copies",
+        wait.segment_count(), wait.segment_count() == 1 ? "" : "s", wait.segment(), wait.verified_count(),
+        wait.unverified_count(), wait.lost_count());
+    const Names down_nodes = SelectDownNodes(wait.awaited_nodes());
+    if (!wait.lost_nodes().empty()) {
+      const Names names(wait.lost_nodes().begin(), wait.lost_nodes().end());
+      return fmt::format(
+          "{}. Only the earlier disks of {} end the wait: stop those nodes, and put these disks back. {}", cause,
+          FormatShortList(names), DescribeNodeStart(names));
+    }
+    if (down_nodes.empty()) return cause + ". Its nodes are up, so no command is needed yet";
+    const std::string start = fmt::format("{}. {}", cause, DescribeNodeStart(down_nodes));
+    if (!wait.is_ended_by_declaration()) return start + "; too few copies answer to do without them";
+    return fmt::format(
+        "{}. If those disks are gone for good, run `hexad node declare-lost {}` instead. Risk: if an unverified disk "
+        "is "
+        "old, as after a restore from a snapshot, acknowledged commits are lost; Hexad cannot tell",
+        start, FormatTargets(down_nodes));
+  }
+
+  [[nodiscard]] std::string DescribeIncompleteLog() const {
+    const auto server = std::ranges::find_if(report_.servers, &pb::ServerStatus::is_log_incomplete);
+    if (writer_ != nullptr || server == report_.servers.end()) return "";
+    const std::string cause =
+        fmt::format("waiting for the disks that hold the rest of the log, which declare-lost cannot replace: {}",
+                    server->recovery_wait_reason());
+    if (const Names names = ListDownNodes(); !names.empty())
+      return fmt::format("{}. {}", cause, DescribeNodeStart(names));
+    return fmt::format("{}. Stop the nodes that are on old disks, put the current ones back, and run {} (no risk)",
+                       cause, FormatStartCommand("storage", "storage"));
+  }
+
+  [[nodiscard]] std::string DescribeWriteQuorum() const {
+    if (AcceptsWrites() || (writer_ == nullptr && !report_.HasEtcdLeader())) return "";
+    const bool is_writers_view = storage_.blocked_segments().empty();
+    if (is_writers_view && (writer_ == nullptr || writer_->blocked_segments().empty())) return "";
+    const int count = is_writers_view ? writer_->blocked_segments_size() : storage_.blocked_segments_size();
+    const std::string cause = fmt::format("waiting for a write quorum: {} segment{} fewer than four reachable copies",
+                                          count, count == 1 ? " has" : "s have");
+    const Names down_nodes =
+        SelectDownNodes(is_writers_view ? writer_->unreachable_nodes() : storage_.blocking_nodes());
+    if (!down_nodes.empty()) {
+      return fmt::format("{}. {}{}", cause, DescribeNodeStart(down_nodes),
+                         storage_.repairs().empty() ? "" : ", or wait for the repair");
+    }
+    if (is_writers_view) {
+      return fmt::format(
+          "{}. The writer cannot reach {}: start them, or run `hexad switchover`. Risk: open sessions end", cause,
+          FormatShortList(writer_->unreachable_nodes()));
+    }
+    if (!report_.HasEtcdLeader()) return "";
+    if (!report_.cluster) {
+      return fmt::format("{}, and no controller rebuilds them. Run {} (no risk)", cause,
+                         FormatStartCommand("controller", "controller"));
+    }
+    return cause + ". Their nodes are up and the controller rebuilds the copies, so no command is needed";
+  }
+
+  [[nodiscard]] std::string DescribeEtcd() const {
+    if (report_.HasEtcdLeader()) return "";
+    const std::string_view cause = "failover, repair and process starts wait, because etcd has no majority";
+    if (!report_.etcd_wait.empty()) return fmt::format("{}: {}", cause, report_.etcd_wait);
+    return fmt::format("{}. Run {} (no risk)", cause,
+                       FormatStartCommand("etcd", fmt::format("{}", fmt::join(report_.unhealthy_etcd_members, " "))));
+  }
+
+  [[nodiscard]] std::string DescribeNoWriter() const {
+    if (writer_ != nullptr) return "";
+    const Names down_nodes = ListDownNodes();
+    if (report_.IsStorageKnown() && !storage_.has_volume()) {
+      const std::string cause =
+          "the volume has not been created yet, which takes a controller and nodes in three sites";
+      if (!report_.cluster)
+        return fmt::format("{}. Run {} (no risk)", cause, FormatStartCommand("controller", "controller"));
+      return down_nodes.empty() ? cause : fmt::format("{}. {}", cause, DescribeNodeStart(down_nodes));
+    }
+    for (const pb::ServerStatus& server : report_.servers) {
+      if (server.role() != pb::ServerStatus::RECOVERING || server.recovery_wait_reason().empty()) continue;
+      const std::string cause =
+          fmt::format("the recovery on {} waits: {}", server.name(), server.recovery_wait_reason());
+      return fmt::format("{}. {}", cause, down_nodes.empty() ? "It retries by itself" : DescribeNodeStart(down_nodes));
+    }
+    if (std::ranges::all_of(report_.servers,
+                            [](const auto& server) { return server.role() == pb::ServerStatus::DOWN; })) {
+      return fmt::format("no server is the writer, as none is running. Run {} (no risk)",
+                         FormatStartCommand("server", "server"));
+    }
+    return "no server is the writer yet. One takes over by itself within seconds, so no command is needed";
+  }
+
+  [[nodiscard]] std::string DescribeRefusedDisk() const {
+    const Names names = SelectNodes([](const Node& node) { return !node.refusal().empty() && node.state() != "up"; });
+    return names.empty() ? "" : DescribeNodeStart(names);
+  }
+
+  const StatusReport& report_;
+  const pb::ServerStatus* writer_;
+  const pb::ClusterStatus& storage_;
+};
+
+}  // namespace
+
+std::string DescribeWait(const StatusReport& report) { return WaitDescriber(report).Describe(); }
+
+}  // namespace hexad

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <optional>
+
+#include "daemon/admin/cluster_client.h"
+
+namespace hexad {
+
+// The nodes and segments of a ClusterStatus without a controller: reads etcd, and polls every node once. Absent if etcd
+// does not answer. Suspends.
+std::optional<pb::ClusterStatus> SurveyStorageNodes(ClusterClient& client);
+
+}  // namespace hexad
