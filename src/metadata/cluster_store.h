@@ -45,6 +45,7 @@ struct NodeView {
 struct NodeRegistration {
   std::optional<pb::NodeRecord> node;
   pb::WalPosition wal_position;
+  std::optional<pb::VolumeRecord> volume;
   pb::MetadataHistory history;
 };
 

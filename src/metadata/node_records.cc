@@ -85,10 +85,14 @@ absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, co
 }
 
 absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::string& node, TimePoint deadline) {
-  const KeyValueTransaction read{.reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kHistoryKey}}};
+  const KeyValueTransaction read{
+      .reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kVolumeKey}, {kHistoryKey}}};
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
   StoredNode stored;
   HEXAD_RETURN_IF_ERROR(ParseHistory(result.reads.back(), stored.registration.history));
+  if (!result.reads[2].empty()) {
+    HEXAD_RETURN_IF_ERROR(ParseRecord(result.reads[2].front(), stored.registration.volume.emplace()));
+  }
   if (result.reads[0].empty()) {
     return stored;
   }

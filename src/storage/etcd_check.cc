@@ -35,15 +35,12 @@ bool HaveSameCuts(const pb::VolumeEpoch& left, const pb::VolumeEpoch& right) {
 
 }  // namespace
 
-absl::Status CheckHistory(const pb::MetadataPosition& position, const pb::MetadataHistory& history) {
-  if (metadata::ContainsPosition(history, position)) return absl::OkStatus();
-  return RefuseEtcd(
-      fmt::format("it lacks the membership change of revision {}, which this node has seen", position.revision()));
-}
-
 absl::Status CheckEtcdState(const pb::MetadataPosition& position, const pb::VolumeEpoch& volume_epoch,
                             const metadata::NodeView& view) {
-  HEXAD_RETURN_IF_ERROR(CheckHistory(position, view.history));
+  if (!metadata::ContainsPosition(view.history, position)) {
+    return RefuseEtcd(
+        fmt::format("it lacks the membership change of revision {}, which this node has seen", position.revision()));
+  }
   if (!view.volume || HaveSameCuts(volume_epoch, view.volume->volume_epoch())) return absl::OkStatus();
   return RefuseEtcd(fmt::format("its cuts up to epoch {} are not those of this node", volume_epoch.epoch()));
 }

@@ -5,11 +5,9 @@
 
 namespace hexad::storage {
 
-// Returns FailedPrecondition if `history` lacks the membership change at `position`, which a node has acted on.
-absl::Status CheckHistory(const pb::MetadataPosition& position, const pb::MetadataHistory& history);
-
-// The same for a whole state of etcd, which must also agree with the cuts in the node's `volume_epoch`. That epoch may
-// be the newer one, since a fence can overtake a read of etcd.
+// Returns FailedPrecondition if `view` lacks the membership change at `position`, which the node has seen, or disagrees
+// with the cuts in the node's `volume_epoch`. That epoch may be the newer one, since a fence can overtake a read of
+// etcd.
 absl::Status CheckEtcdState(const pb::MetadataPosition& position, const pb::VolumeEpoch& volume_epoch,
                             const metadata::NodeView& view);
 

@@ -24,11 +24,13 @@ void RegistrationMonitor::Start() {
 }
 
 absl::Status RegistrationMonitor::CheckRegistration() {
-  // Taken before the read, so a current etcd has it.
+  // Taken before the read, so a current etcd has them.
   const pb::MetadataPosition position = store_.GetMetadataPosition();
+  const pb::VolumeEpoch volume_epoch = store_.GetEpochs().GetVolumeEpoch();
   HEXAD_ASSIGN_OR_RETURN(const metadata::NodeRegistration registration,
                          cluster_store_.ReadNodeRegistration(options_.name, GetTime() + options_.metadata_timeout));
-  if (const absl::Status status = CheckHistory(position, registration.history); !status.ok()) {
+  const metadata::NodeView view{.volume = registration.volume, .history = registration.history};
+  if (const absl::Status status = CheckEtcdIsCurrent(position, volume_epoch, view); !status.ok()) {
     spdlog::error("ignoring etcd, because {}", GetMessage(status));
     return cluster_store_.SaveRefusal(options_.name, GetMessage(status), /*is_etcd_behind=*/true,
                                       GetTime() + options_.metadata_timeout);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/history.h"
 #include "runtime/backoff.h"
 #include "runtime/probe.h"
 #include "volume/failover/node_survey.h"
@@ -39,11 +40,35 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, cons
           lease_age >= 5 * options.lease_wait);
 }
 
+// A writer of an old etcd would fence the nodes with epochs that the current etcd lacks. The nodes report such an etcd
+// themselves, but a running one only at its next periodic check.
+absl::Status CheckEtcdIsCurrent(VolumeState& state, std::span<const pb::MetadataPosition> positions, Epoch node_epoch) {
+  const TimePoint deadline = GetTime() + state.options.silence_timeout;
+  for (const pb::MetadataPosition& position : positions) {
+    if (!metadata::ContainsPosition(state.metadata.WaitForRevision(position.revision(), deadline)->history, position)) {
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "etcd lacks the membership change of revision {}, which a node has seen", position.revision());
+    }
+  }
+  // If this server's view is merely outdated, its claim would fail anyway.
+  if (node_epoch > state.metadata.GetView()->volume->volume_epoch().epoch()) {
+    return MakeError(absl::StatusCode::kUnavailable, "a node is in epoch {}, which etcd has not shown", node_epoch);
+  }
+  return absl::OkStatus();
+}
+
 // A claim ends all verification, so without these quorums it could block a volume that the old writer would unblock.
 absl::Status CheckReadQuorums(VolumeState& state) {
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout);
   for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, pb::NodeStatusRequest());
-  return survey.CollectReadQuorums(state.topology.ListRoutes(), [](const pb::NodeStatus&) { return true; });
+  std::vector<pb::MetadataPosition> positions;
+  Epoch node_epoch = 0;
+  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(state.topology.ListRoutes(), [&](const pb::NodeStatus& status) {
+    positions.push_back(status.metadata_position());
+    node_epoch = std::max(node_epoch, status.epoch());
+    return true;
+  }));
+  return CheckEtcdIsCurrent(state, positions, node_epoch);
 }
 
 bool CanReachWriteQuorums(VolumeState& state) {

@@ -81,13 +81,19 @@ absl::Status StartSecondProcess(Scenario& scenario, const Machine& node, Machine
   return **result;
 }
 
-// Starts everything once on the etcd of `backup`, until its revision has overtaken the current one's, and then puts the
+Machines ListServersAndControllers(Scenario& scenario) {
+  Machines machines = scenario.GetServers();
+  std::ranges::copy(scenario.GetControllers(), std::back_inserter(machines));
+  return machines;
+}
+
+// Starts `machines` once on the etcd of `backup`, after its revision has overtaken the current one's, and then puts the
 // current one back.
-void StartOnceOnOldEtcd(Scenario& scenario, const SimulatedKeyValueStore::Snapshot& backup) {
+void StartOnceOnOldEtcd(Scenario& scenario, const SimulatedKeyValueStore::Snapshot& backup, const Machines& machines) {
   SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
   RestartNodesOnExit(scenario);
   scenario.RunLoad(100ms);
-  Scenario::CutPower(scenario.GetMachines());
+  Scenario::CutPower(machines);
   const SimulatedKeyValueStore::Snapshot current = etcd.TakeSnapshot();
   const uint64_t deleted_count = CountDeletedCopies(scenario);
 
@@ -95,13 +101,13 @@ void StartOnceOnOldEtcd(Scenario& scenario, const SimulatedKeyValueStore::Snapsh
   while (etcd.TakeSnapshot().revision <= current.revision) {
     ASSERT_EQ(scenario.GetStore().SaveUser(pb::User(), kNoDeadline), absl::OkStatus());
   }
-  Scenario::StartStoppedMachines(scenario.GetMachines());
+  Scenario::StartStoppedMachines(machines);
   scenario.ExpectNoCommit(5s);
   EXPECT_GT(scenario.GetSimulator().GetProbeCount("storage.etcd_refused"), 0);
   EXPECT_EQ(CountDeletedCopies(scenario), deleted_count);
   EXPECT_TRUE(std::ranges::any_of(scenario.ReadVolume().nodes, &pb::NodeRecord::is_etcd_behind));
 
-  Scenario::CutPower(scenario.GetMachines());
+  Scenario::CutPower(machines);
   etcd.RestoreSnapshot(current);
 }
 
@@ -234,7 +240,7 @@ TEST(OldEtcdTest, BackupFromBeforeCopiesMovedIsRefused) {
   RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
     const auto backup = scenario.GetSimulator().GetKeyValueStore().TakeSnapshot();
     for (const std::string site : {"a", "b", "c"}) DrainNode(scenario, scenario.GetFirstVoter(site).node());
-    StartOnceOnOldEtcd(scenario, backup);
+    StartOnceOnOldEtcd(scenario, backup, scenario.GetMachines());
   });
 }
 
@@ -242,7 +248,7 @@ TEST(OldEtcdTest, BackupFromBeforeOneCopyMovedIsRefused) {
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
     const auto backup = scenario.GetSimulator().GetKeyValueStore().TakeSnapshot();
     scenario.ReplaceCopy(scenario.GetFirstVoter("a"));
-    StartOnceOnOldEtcd(scenario, backup);
+    StartOnceOnOldEtcd(scenario, backup, scenario.GetMachines());
   });
 }
 
@@ -252,32 +258,26 @@ TEST(OldEtcdTest, BackupFromBeforeAFailoverIsRefused) {
     Machine& writer = scenario.WaitForWriter();
     writer.Kill();
     scenario.WaitForWriter(&writer);
-    StartOnceOnOldEtcd(scenario, backup);
+    StartOnceOnOldEtcd(scenario, backup, scenario.GetMachines());
   });
 }
 
-TEST(OldEtcdTest, BackupIsRefusedByRunningNodes) {
+TEST(OldEtcdTest, RunningNodesRefuseABackupFromBeforeCopiesMoved) {
   RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
-    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
-    const auto backup = etcd.TakeSnapshot();
+    const auto backup = scenario.GetSimulator().GetKeyValueStore().TakeSnapshot();
     for (const std::string site : {"a", "b", "c"}) DrainNode(scenario, scenario.GetFirstVoter(site).node());
     scenario.GetOperator().RequireRedundancy();
-    Machines others = scenario.GetServers();
-    std::ranges::copy(scenario.GetControllers(), std::back_inserter(others));
-    Scenario::CutPower(others);
-    const auto current = etcd.TakeSnapshot();
-    const uint64_t deleted_count = CountDeletedCopies(scenario);
+    StartOnceOnOldEtcd(scenario, backup, ListServersAndControllers(scenario));
+  });
+}
 
-    etcd.RestoreSnapshot(backup);
-    while (etcd.TakeSnapshot().revision <= current.revision) {
-      ASSERT_EQ(scenario.GetStore().SaveUser(pb::User(), kNoDeadline), absl::OkStatus());
-    }
-    Scenario::StartStoppedMachines(others);
-    scenario.ExpectNoCommit(5s);
-    EXPECT_EQ(CountDeletedCopies(scenario), deleted_count);
-    EXPECT_TRUE(std::ranges::any_of(scenario.ReadVolume().nodes, &pb::NodeRecord::is_etcd_behind));
-    Scenario::CutPower(others);
-    etcd.RestoreSnapshot(current);
+TEST(OldEtcdTest, RunningNodesRefuseABackupFromBeforeAFailover) {
+  RunScenario(CreateConfiguration(), [](Scenario& scenario) {
+    const auto backup = scenario.GetSimulator().GetKeyValueStore().TakeSnapshot();
+    Machine& writer = scenario.WaitForWriter();
+    writer.Kill();
+    scenario.WaitForWriter(&writer);
+    StartOnceOnOldEtcd(scenario, backup, ListServersAndControllers(scenario));
   });
 }
 
@@ -290,7 +290,7 @@ TEST(OldEtcdTest, BackupFromBeforeTheVolumeGrewIsRefused) {
       const size_t segment_count = scenario.ReadVolume().memberships.size();
       WaitUntilTrue(scenario, "the volume has not grown",
                     [&] { return scenario.ReadVolume().memberships.size() > segment_count; });
-      StartOnceOnOldEtcd(scenario, backup);
+      StartOnceOnOldEtcd(scenario, backup, scenario.GetMachines());
       Scenario::StartStoppedMachines(scenario.GetMachines());
       scenario.GetOperator().RequireConvergence();
     });
