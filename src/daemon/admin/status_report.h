@@ -19,7 +19,8 @@ struct StatusReport {
   // Empty if writes are possible.
   [[nodiscard]] std::string GetWriteRefusal() const;
   [[nodiscard]] bool HasEtcdLeader() const {
-    return unhealthy_etcd_members.empty() || unhealthy_etcd_members.size() * 2 < etcd_member_count;
+    return etcd_wait.empty() &&
+           (unhealthy_etcd_members.empty() || unhealthy_etcd_members.size() * 2 < etcd_member_count);
   }
   // True if a controller or the survey knows the current nodes and segments.
   [[nodiscard]] bool IsStorageKnown() const {

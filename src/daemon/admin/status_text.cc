@@ -42,9 +42,12 @@ void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
   const std::string refusal = report.GetWriteRefusal();
   const std::string wait = DescribeWait(report);
   if (refusal.empty()) {
-    rows.push_back({"Writes", wait.empty() ? "accepted" : "accepted, BUT " + wait});
+    rows.push_back({"Writes", wait.empty() ? "accepted" : "accepted, but " + wait});
   } else {
-    rows.push_back({"Writes", "REFUSED: " + (wait.empty() ? refusal : wait)});
+    // A writer may have a reason of its own.
+    const bool shows_refusal = wait.empty() || (writer != nullptr && refusal != wait);
+    rows.push_back({"Writes", fmt::format("REFUSED: {}{}{}", shows_refusal ? refusal : "",
+                                          shows_refusal && !wait.empty() ? "; " : "", wait)});
   }
   if (const pb::ClusterStatus& storage = report.GetStorageStatus(); storage.blocked_segments_size() > 0) {
     rows.push_back({"Blocked segments", FormatShortList(storage.blocked_segments())});

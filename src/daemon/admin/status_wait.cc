@@ -154,9 +154,8 @@ class WaitDescriber {
 
   [[nodiscard]] std::string DescribeEtcd() const {
     if (report_.HasEtcdLeader()) return "";
-    const std::string_view cause = "failover, repair and process starts wait, because etcd has no majority";
-    if (!report_.etcd_wait.empty()) return fmt::format("{}: {}", cause, report_.etcd_wait);
-    return fmt::format("{}. Run {} (no risk)", cause,
+    if (!report_.etcd_wait.empty()) return report_.etcd_wait;
+    return fmt::format("failover, repair and process starts wait, because etcd has no majority. Run {} (no risk)",
                        FormatStartCommand("etcd", fmt::format("{}", fmt::join(report_.unhealthy_etcd_members, " "))));
   }
 

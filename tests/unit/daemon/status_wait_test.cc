@@ -90,7 +90,7 @@ TEST(StatusWaitTest, RebuildingWaitsForAController) {
 
 TEST(StatusWaitTest, NamesARefusedDiskEvenWhileWritesAreAccepted) {
   EXPECT_THAT(GetFirstLine(CreateReport("vvvvvr", pb::ServerStatus::WRITER)),
-              AllOf(HasSubstr("accepted, BUT c2 refuses to start, because of a wrong directory"),
+              AllOf(HasSubstr("accepted, but c2 refuses to start, because of a wrong directory"),
                     HasSubstr("`hexad local start c2`")));
 }
 
