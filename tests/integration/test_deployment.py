@@ -11,7 +11,7 @@ import subprocess
 import psycopg
 import pytest
 
-from harness import BINARY, DEFAULT_TIMEOUT_S, REPOSITORY, Cluster, run_hexad
+from harness import BINARY, DEFAULT_TIMEOUT_S, REPOSITORY, Cluster, run_hexad, wait_until
 
 
 @pytest.mark.parametrize("arguments, expected_message", [
@@ -133,5 +133,21 @@ def test_installed_library_stores_pages_without_engine(create_cluster, tmp_path)
     addresses = [f"127.0.0.1:{cluster.get_process_config(name)['port']}" for name in ("server-a1", "etcd-a1")]
     command = [build_directory / "page_store", cluster.directory / "server-a1", *addresses]
     subprocess.run([*command, "first"], check=True)
+    cluster.allow_log_pattern("belongs to the engine")
+    cluster.run_command("local", "start", "server-b1", check=False)
+    wait_until(lambda: 'belongs to the engine "page_store"' in cluster.read_log("server-b1"), "a refusal")
     assert subprocess.check_output([*command, "second"], text=True) == "Notes:\nfirst\nsecond\n"
+
+    sql_cluster = create_cluster()
+    with sql_cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE owned (id int PRIMARY KEY); INSERT INTO owned VALUES (1), (2), (3)")
+    sql_cluster.kill_processes("server")
+    addresses = [f"127.0.0.1:{sql_cluster.get_process_config(name)['port']}" for name in ("server-a1", "etcd-a1")]
+    result = subprocess.run([command[0], sql_cluster.directory / "server-a1", *addresses, "note"],
+                            capture_output=True, text=True)
+    assert result.returncode != 0 and 'belongs to the engine "hexad-sql"' in result.stderr
+    sql_cluster.bring_up()
+    with sql_cluster.open_connection() as connection:
+        assert connection.execute("SELECT count(*) FROM owned").fetchone() == (3,)
+    sql_cluster.verify_copies()
     shutil.rmtree(prefix)

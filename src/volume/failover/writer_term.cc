@@ -36,7 +36,7 @@ void WriterTerm::Run() {
   RecoveredLog log = RecoverLog(state_, claim_, recovery_monitor_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
-  const bool is_contiguous = HasEveryRecord(state_.durable_lsn.GetLsn(), log.segment_lsns);
+  const bool is_contiguous = HasEveryRecord(log.volume_epoch, state_.durable_lsn.GetLsn(), log.segment_lsns);
   OpenLog(std::move(log));
   SuperviseWrites(is_contiguous);
 }

@@ -19,8 +19,9 @@ constexpr size_t kMaxRetainedRecordCount = size_t{1} << 16;
 
 }  // namespace
 
-bool HasEveryRecord(Lsn position, const std::vector<Lsn>& segment_lsns) {
-  return std::ranges::all_of(segment_lsns, [position](Lsn lsn) { return lsn <= position; });
+bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std::vector<Lsn>& segment_lsns) {
+  return !IsVoid(volume_epoch, position) &&
+         std::ranges::all_of(segment_lsns, [position](Lsn lsn) { return lsn <= position; });
 }
 
 void RedoFollower::Run() {
@@ -123,7 +124,9 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
   }
   std::vector<Lsn> segment_lsns(attachment.segment_lsns().size());
   std::ranges::transform(attachment.segment_lsns(), segment_lsns.begin(), &Lsn::FromValue);
-  const bool is_contiguous = position == old_position || HasEveryRecord(old_position, segment_lsns);
+  const bool is_contiguous =
+      position == old_position ||
+      HasEveryRecord(state_.metadata.GetView()->volume->volume_epoch(), old_position, segment_lsns);
   RecordProbe(is_contiguous ? "replica.resumed" : "replica.skipped");
   std::string().swap(incomplete_chunks_);
   state_.segment_positions.SetPositions(std::move(segment_lsns));

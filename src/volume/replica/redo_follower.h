@@ -13,8 +13,9 @@
 
 namespace hexad::volume {
 
-// True if a server at `position` has seen every record of a log whose segments end at `segment_lsns`.
-bool HasEveryRecord(Lsn position, const std::vector<Lsn>& segment_lsns);
+// True if a server at `position` has seen every record of a log whose segments end at `segment_lsns`, and no other.
+// Only beyond the fault model does a cut void a server's position.
+bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std::vector<Lsn>& segment_lsns);
 
 // The replica's end of the redo stream: attaches to each writer in turn, feeds the listener, and forwards
 // the redo to other replicas.

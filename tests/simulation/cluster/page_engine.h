@@ -33,6 +33,8 @@ class PageEngine : public volume::VolumeListener {
   Machine& GetMachine() { return machine_; }
   volume::VolumeOptions& GetOptions() { return options_; }
   [[nodiscard]] bool IsAttached() const { return is_attached_; }
+  // How often it was told to drop its cache at an attachment.
+  [[nodiscard]] size_t GetGapCount() const { return gap_count_; }
   [[nodiscard]] bool IsPromoted() const { return is_promoted_ && machine_.IsRunning(); }
 
   // Adds a record that replaces the page.
@@ -56,7 +58,10 @@ class PageEngine : public volume::VolumeListener {
     return status;
   }
 
-  void HandleAttachment(Lsn /*position*/, bool /*is_contiguous*/) override { is_attached_ = true; }
+  void HandleAttachment(Lsn /*position*/, bool is_contiguous) override {
+    is_attached_ = true;
+    gap_count_ += !is_contiguous;
+  }
   void HandleRedo(std::span<const RedoRecord> /*records*/, Lsn /*position*/) override {}
   void HandlePromotion(Lsn /*position*/, bool /*is_contiguous*/) override { is_promoted_ = true; }
   void HandleDeposition() override { is_promoted_ = false; }
@@ -69,6 +74,7 @@ class PageEngine : public volume::VolumeListener {
   volume::Volume* volume_ = nullptr;
   bool is_attached_ = false;
   bool is_promoted_ = false;
+  size_t gap_count_ = 0;
 };
 
 }  // namespace hexad::simulation

@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 
+#include "simulation/cluster/page_engine.h"
 #include "simulation/cluster/scripted_scenario.h"
 
 namespace hexad::simulation {
@@ -108,6 +110,35 @@ TEST(TornLogTest, WaitsForRecordsThatOnlyTheSuccessorKnowsOf) {
     writer.CutPower();
     disks.RestoreSnapshots();
     disks.ExpectRecoveryToWaitForCurrentDisk();
+  });
+}
+
+TEST(TornLogTest, ReplicaAheadOfTheOpenLogDropsItsCache) {
+  ClusterConfiguration configuration = CreateConfiguration(2);
+  configuration.server_count = 0;
+  Scenario scenario(1, configuration);
+  std::deque<PageEngine> engines;
+  scenario.GetSimulator().RunFiber([&](Environment&) {
+    PageEngine& writer = engines.emplace_back(scenario, "writer", "a");
+    ASSERT_TRUE(WaitUntil([&] { return writer.IsPromoted(); }, 20s));
+    PageEngine& replica = engines.emplace_back(scenario, "replica", "b");
+    ASSERT_TRUE(WaitUntil([&] { return replica.IsAttached(); }, 20s));
+    OldDisks disks(scenario);
+    RedoTransaction transaction;
+    PageEngine::AddPage({0, 1}, "contents", transaction);
+    ASSERT_EQ(writer.Commit(transaction, 1s), absl::OkStatus());
+    Sleep(50ms);
+
+    // Nothing that runs knows of the commit, so the log opens without it.
+    replica.GetMachine().Pause();
+    writer.GetMachine().Kill();
+    disks.RestoreSnapshots();
+    writer.GetMachine().Restart();
+    Sleep(100ms);
+    ASSERT_TRUE(WaitUntil([&] { return writer.IsPromoted(); }, 20s));
+    const size_t gap_count = replica.GetGapCount();
+    replica.GetMachine().Resume();
+    EXPECT_TRUE(WaitUntil([&] { return replica.GetGapCount() > gap_count; }, 10s));
   });
 }
 
