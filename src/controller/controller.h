@@ -11,6 +11,7 @@ namespace hexad::controller {
 
 // Creates and grows the volume, detects failures, and repairs, moves and adds copies. Each site runs one. All of them
 // observe the cluster and report its status; only the active one changes it. Must live until the process ends.
+// It creates its own loop, which owns all of its state.
 class Controller {
  public:
   Controller(Environment& environment, metadata::ClusterStore& store, ControllerOptions options);

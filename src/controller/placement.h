@@ -18,6 +18,7 @@ namespace hexad::controller {
 // copies go to different relay groups, so that a stalled relay delays only one of them.
 //
 // It counts a snapshot of the state, plus its own choices. `occupied` lists the nodes that hold a copy of the segment.
+// It belongs to the controller's loop.
 class Placement {
  public:
   using NodeList = std::span<const Node* const>;
