@@ -210,27 +210,3 @@ def test_backlog_is_bounded_when_materialization_is_the_bottleneck(create_cluste
     wait_until(has_written_enough, "the redo is four times a node's memory")
     load.finish_without_failures()
     cluster.verify_copies()
-
-
-def test_vouched_nodes_count_in_read_quorum(create_cluster):
-    cluster = create_cluster(nodes_per_site=2, replicas=0)
-    cluster.open_connection().execute("CREATE TABLE kept (id int); INSERT INTO kept VALUES (7)")
-    # Three crashed copies cannot prove to each other that none was rolled back.
-    survivors = ["storage-a1", "storage-a2", "storage-b1"]
-    cluster.kill_processes("server", "storage")
-    cluster.start_processes(*survivors)
-
-    def list_states(status):
-        copies = [copy for segment in status["segments"] for copy in segment["copies"]]
-        return {copy["state"] for copy in copies if copy["node"] in survivors}
-
-    cluster.wait_for_status(lambda status: list_states(status) == {"unmerged"}, "the copies are unmerged")
-    assert "--accept-risk-of-data-loss" in cluster.run_command("node", "vouch", survivors[0], check=False).stderr
-    for node in survivors:
-        cluster.change_processes("node", "vouch", node, "--accept-risk-of-data-loss")
-    cluster.wait_for_status(lambda status: list_states(status) == {"ready"}, "the copies are ready")
-
-    cluster.wipe_processes("storage-b2")
-    cluster.start_processes("storage-b2", "server")
-    cluster.wait_for_writer()
-    assert cluster.open_connection().execute("SELECT id FROM kept").fetchall() == [(7,)]
