@@ -5,6 +5,9 @@ P6 and I1 to I10 and I12, looking for a lost commit, a cut record that returns, 
 promises rule out. This is a review, not a proof or a model check. Its tests ran in the simulator only. It did not cover
 the engine, the etcd gateway, or the redo and page encodings.
 
+The merge and its timing assumption, which this entry relies on, were later replaced ([old_disks.md](old_disks.md)). The
+current assumptions are in the fault model of `docs/protocol.md`.
+
 ## Log-only voters
 
 The argument in `docs/protocol.md` holds under the assumptions below, after fixes 3 and 4. It rests on one invariant:
