@@ -144,6 +144,11 @@ TEST(StartModelTest, OldDiskIsNeverVerified) {
   ExpectNoViolation(SearchAllStates(StartModel{.has_second_machine = false, .has_etcd_rollback = true}), 1'000'000);
 }
 
+TEST(StartModelTest, InterruptedStartsVerifyNoOldDisk) {
+  ExpectNoViolation(SearchAllStates(StartModel{.has_interrupted_starts = true}), 2'000'000);
+  ExpectViolation(SearchAllStates(StartModel{.has_interrupted_starts = true, .has_compare_and_swap = false}), "lost");
+}
+
 TEST(StartModelTest, WeakerEvidenceVerifiesOldDisk) {
   for (const StartModel& model :
        {StartModel{

@@ -13,10 +13,13 @@ struct StartModel {
   int max_start_count = 3;
   bool has_second_machine = true;
   bool has_etcd_rollback = false;
+  // A start may end after adding its run id to the marker, with its etcd write still in flight.
+  bool has_interrupted_starts = false;
   // The others change a rule, to show what it prevents.
   bool has_run_id = true;
   // Of the run id, in etcd.
   bool checks_registration = true;
+  bool has_compare_and_swap = true;
   // Otherwise only a verified process leaves evidence.
   bool has_disk_flag = false;
   bool has_stop_record = false;
@@ -25,13 +28,16 @@ struct StartModel {
     uint8_t position, record_count, is_flag_clear, run_id;
   };  // The flag means "verified before".
   struct Evidence {
-    uint8_t is_present, position, run_id;
+    [[nodiscard]] bool NamesRun(int id) const { return is_present && (run_id == id || (starting_runs & GetBit(id))); }
+
+    uint8_t is_present, position, run_id, starting_runs;
   };  // A marker or a clean-stop record.
   struct State {
     Disk disk;
     Evidence marker, other_marker, stop_record, earlier_record;
     uint8_t is_stopped, is_unverified, acknowledged_count, start_count, registered_run_id;
-    uint8_t disk_history[64];  // A bit for each state that the disk has had.
+    uint8_t late_run_id, late_expected_run_id;  // An etcd write in flight.
+    uint8_t disk_history[64];                   // A bit for each state that the disk has had.
   };
 
   [[nodiscard]] uint64_t GetFingerprint(const State& state) const { return HashBytes(state); }
@@ -47,7 +53,8 @@ struct StartModel {
     return is_old ? "lost: the copy is verified, and lacks a commit that it acknowledged" : "";
   }
   [[nodiscard]] Evidence GetEvidence(const State& state) const {
-    return has_disk_flag || !state.is_unverified ? Evidence{true, state.disk.position, state.disk.run_id} : Evidence{};
+    return has_disk_flag || !state.is_unverified ? Evidence{true, state.disk.position, state.disk.run_id, 0}
+                                                 : Evidence{};
   }
 
   void ListSteps(const State& state, const StepVisitor<State>& try_step) const {
@@ -79,15 +86,40 @@ struct StartModel {
       next.stop_record = next.earlier_record;
       next.registered_run_id = next.earlier_record.run_id;
     });
+    try_step(state.late_run_id != 0, {"the etcd write of an interrupted start arrives"}, [&](State& next) {
+      if (!has_compare_and_swap || state.registered_run_id == state.late_expected_run_id) {
+        next.registered_run_id = state.late_run_id;
+      }
+      next.late_run_id = next.late_expected_run_id = 0;
+    });
     for (int code = 0; !is_running && state.start_count < max_start_count && code < 512; ++code) {
       if (!(state.disk_history[code / 8] & GetBit(code % 8))) continue;
       const Disk disk{static_cast<uint8_t>(code & 7), static_cast<uint8_t>(code >> 3 & 3),
                       static_cast<uint8_t>(code >> 5 & 1), static_cast<uint8_t>(code >> 6)};
-      const auto is_match = [&](Evidence evidence) { return evidence.is_present && evidence.run_id == disk.run_id; };
+      const auto is_match = [&](Evidence evidence) {
+        return evidence.NamesRun(disk.run_id) && (!checks_registration || evidence.NamesRun(state.registered_run_id));
+      };
       const bool is_stop_match = is_match(state.stop_record) && disk.position == state.stop_record.position;
-      const bool is_verified = !disk.is_flag_clear && (is_match(state.marker) || is_stop_match) &&
-                               (!checks_registration || disk.run_id == state.registered_run_id);
-      try_step(disk.position >= std::max(state.marker.position, state.stop_record.position),  // Otherwise it is lost.
+      const bool is_verified = !disk.is_flag_clear && (is_match(state.marker) || is_stop_match);
+      const bool is_lost = disk.position < std::max(state.marker.position, state.stop_record.position);
+      for (const bool has_written : {false, true}) {
+        try_step(has_interrupted_starts && !is_lost,
+                 {"a start ends {0} its writes, at WAL position {1}", has_written ? "after" : "before", disk.position},
+                 [&](State& next) {
+                   next.disk = disk;
+                   next.is_unverified = !is_verified;
+                   next.marker.starting_runs |= GetBit(++next.start_count);
+                   if (!is_verified) next.marker = {};
+                   if (has_written) {
+                     next.registered_run_id = next.disk.run_id = next.start_count;
+                     ++next.disk.position;
+                   } else {
+                     next.late_run_id = next.start_count;
+                     next.late_expected_run_id = state.registered_run_id;
+                   }
+                 });
+      }
+      try_step(!is_lost,
                {"starts {0} on a disk at WAL position {1}", is_verified ? "verified" : "unverified", disk.position},
                [&](State& next) {
                  next.disk = {disk.position, disk.record_count, has_disk_flag && !is_verified, 0};
