@@ -34,7 +34,7 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
   if (segment_.IsJoint()) {
     return AdvanceJoint(segment_, health_, options_, context_.now, context_.awaited);
   }
-  // No change can finish without a read quorum. This also disarms a controller that is cut off from the nodes.
+  // No change can finish without a read quorum. So a controller that is cut off from the nodes changes nothing.
   if (!segment_.rule.IsReadQuorum(health_.GetLiveMembers())) {
     return std::nullopt;
   }
