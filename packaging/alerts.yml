@@ -50,6 +50,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk available."}
 
+      - alert: HexadDiskReserveInUse
+        expr: hexad_storage_space_level > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is using its disk reserve, so writes that add data may be refused."}
+
+      - alert: HexadInvalidPages
+        expr: hexad_storage_invalid_pages > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} holds {{ $value }} pages to which a committed redo record did not apply."}
+
       - alert: HexadCertificateExpiring
         expr: hexad_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -99,6 +99,7 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   table.ReadDuration("max_redo_age", options.max_redo_age);
   table.ReadSize("max_replay_size", options.max_replay_bytes, kMebibyte);
   table.ReadSize("retained_wal_size", options.retained_wal_bytes, 0);
+  table.ReadSize("disk_reserve", options.disk_reserve_bytes, 64 * kMebibyte);
   table.ReadSize("repair_rate_under_load", options.loaded_transfer_bytes_per_second, kMebibyte);
   table.ReadDuration("scrub_period", options.scrub_period);
   table.ReadBoolean("use_page_cache", options.use_page_cache);

@@ -71,6 +71,8 @@ class StorageStatusBuilder {
       entry.set_stored_bytes(node.status.stored_bytes());
       entry.set_capacity_bytes(node.status.capacity_bytes());
       entry.set_available_bytes(node.status.available_bytes());
+      entry.set_is_low_on_space(node.status.space_level() != pb::SPACE_SUFFICIENT);
+      entry.set_invalid_page_count(node.status.invalid_page_count());
       if (node.IsUp()) {
         status_.set_node_report_age_seconds(
             std::max(status_.node_report_age_seconds(), ConvertToSeconds(now_ - node.status_request_time)));

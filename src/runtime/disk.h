@@ -39,7 +39,7 @@ class File {
   virtual absl::Status Write(std::span<const WriteRequest> requests) = 0;
   // fdatasync. After a failure, unsynced data may be lost even if a later Sync succeeds.
   virtual absl::Status Sync() = 0;
-  // Write followed by Sync, in one submission.
+  // Write followed by Sync, in one submission unless it extends the file.
   virtual absl::Status WriteDurably(const WriteRequest& request) = 0;
   virtual absl::Status PunchHole(uint64_t offset, uint64_t size) = 0;
   // Grows the file to at least `size` bytes and, where the file system can, reserves their blocks without writing them.
@@ -48,7 +48,8 @@ class File {
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
 };
 
-enum class FileMode { kBuffered, kDirect };
+// kDirectExisting is kDirect, but a file that does not exist is NotFound.
+enum class FileMode { kBuffered, kDirect, kDirectExisting };
 
 struct DiskSpace {
   uint64_t capacity_bytes;
@@ -61,7 +62,7 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
-  // Creates the file if it does not exist.
+  // Creates the file if it does not exist and `mode` allows it. Unavailable if the process is out of descriptors.
   virtual absl::StatusOr<std::unique_ptr<File>> OpenFile(const std::string& name, FileMode mode) = 0;
   virtual absl::Status RenameFile(const std::string& old_name, const std::string& new_name) = 0;
   virtual absl::Status RemoveFile(const std::string& name) = 0;
@@ -69,6 +70,8 @@ class Disk {
   virtual absl::StatusOr<std::vector<std::string>> ListFiles() = 0;
   virtual absl::Status SyncDirectory() = 0;
   virtual absl::StatusOr<DiskSpace> GetSpace() = 0;
+  // How many files may be open at once, leaving descriptors for connections. Does not suspend.
+  [[nodiscard]] virtual size_t GetOpenFileLimit() const = 0;
 };
 
 }  // namespace hexad

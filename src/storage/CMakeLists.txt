@@ -1,9 +1,11 @@
 hexad_add_library(storage
   SOURCES
     disk_io.cc
+    disk_space_monitor.cc
     etcd_check.cc
     file_remover.cc
     node_run.cc
+    open_file_cache.cc
     registration_monitor.cc
     retired_files.cc
     startup.cc

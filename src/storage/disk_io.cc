@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::storage {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 // Reading this many unneeded bytes costs about as much as one more request.
 constexpr uint64_t kMaxMergedGapBytes = 16 << 10;
 constexpr size_t kMaxConcurrentFiles = 8;
+// The delays before the attempts after the first. In total they are well below `disk_stall_timeout`.
+constexpr std::array kReadRetryDelays = {1ms, 10ms, 40ms, 100ms, 200ms};
 
 // Reads extents[index] into contents[index] for each of `indexes`, which are in one file and ordered by offset.
 void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> indexes, ReadMode mode,
@@ -45,7 +49,7 @@ void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> in
     requests.push_back({range.begin, std::span(buffer).subspan(range.buffer_offset, range.end - range.begin)});
   }
   File& file = *extents[indexes.front()].file;
-  const absl::Status status = mode == ReadMode::kCached ? file.ReadCached(requests) : file.Read(requests);
+  const absl::Status status = ReadWithRetries(file, requests, mode);
   if (!status.ok()) {
     spdlog::error("disk read failed: {}", status.ToString());
     return;
@@ -72,9 +76,25 @@ std::shared_ptr<File> OpenDirectFile(Environment& environment, const std::string
   return *std::move(file);
 }
 
+bool IsResourceShortage(const absl::Status& status) {
+  return absl::IsResourceExhausted(status) || absl::IsUnavailable(status);
+}
+
+absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests, ReadMode mode) {
+  absl::Status status = mode == ReadMode::kCached ? file.ReadCached(requests) : file.Read(requests);
+  for (const Duration delay : kReadRetryDelays) {
+    if (status.ok() || absl::IsNotFound(status)) break;
+    RecordProbe("storage.read_retried");
+    if (delay == kReadRetryDelays.front()) spdlog::warn("repeating a disk read: {}", GetMessage(status));
+    Sleep(delay);
+    status = file.Read(requests);
+  }
+  return status;
+}
+
 absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t size) {
   AlignedBuffer buffer(RoundUpToBlock(size), '\0');
-  if (size > 0) HEXAD_RETURN_IF_ERROR(file.Read({{ReadRequest{offset, buffer}}}));
+  if (size > 0) HEXAD_RETURN_IF_ERROR(ReadWithRetries(file, {{ReadRequest{offset, buffer}}}));
   buffer.resize(size);
   return buffer;
 }

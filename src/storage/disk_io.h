@@ -28,7 +28,17 @@ void ExitOnDiskError(Environment& environment, const absl::Status& status, std::
 // Opens or creates a file for direct I/O, or ends the process. Suspends.
 std::shared_ptr<File> OpenDirectFile(Environment& environment, const std::string& name);
 
-// Reads `size` bytes from a block-aligned `offset`. Suspends.
+// True if the disk is full or the process is out of descriptors. Neither says anything about stored data.
+bool IsResourceShortage(const absl::Status& status);
+
+// Background work reads directly: it must see damage on the disk, and must not displace the pages that servers read.
+enum class ReadMode { kDirect, kCached };
+
+// Repeats a failed read for about a third of a second. Never returns DataLoss: an I/O error does not prove that the
+// stored bytes are wrong. Suspends.
+absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests, ReadMode mode = ReadMode::kDirect);
+
+// Reads `size` bytes from a block-aligned `offset`, with retries. Suspends.
 absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t size);
 
 struct Extent {
@@ -40,11 +50,8 @@ struct Extent {
   size_t size = 0;
 };
 
-// Background work reads directly: it must see damage on the disk, and must not displace the pages that servers read.
-enum class ReadMode { kDirect, kCached };
-
-// Reads unaligned extents in parallel, merging those that are close. An extent that cannot be read is returned
-// empty, so that callers treat an I/O error like a checksum mismatch. Suspends unless every `file` is null.
+// Reads unaligned extents in parallel, merging those that are close. An extent that cannot be read despite retries
+// is returned empty. Suspends unless every `file` is null.
 std::vector<std::string> ReadExtents(std::span<const Extent> extents, ReadMode mode = ReadMode::kDirect);
 
 }  // namespace hexad::storage

@@ -19,15 +19,17 @@ struct ObsoleteFile {
 // Removes files, and frees their blocks a little at a time. Freeing a whole file at once makes a file system that is
 // mounted with `discard` stall the device, and every WAL on it, for milliseconds. See journal/wal_latency.md.
 //
-// Use it on one loop. Once it has removed a file, it must live as long as the process.
+// It belongs to the main loop. Once it has removed a file, it must live as long as the process.
 class FileRemover {
  public:
   FileRemover(Environment& environment, const StorageOptions& options);
 
   // Unlinks the file, and truncates it later, after every other holder has released the handle. A power loss may bring
-  // the name back with part of the contents, so the durable manifest must not need the file. Suspends, and a disk error
-  // ends the process.
+  // the name back with part of the contents, so the durable manifest must not need the file. Suspends. A file that
+  // is missing or cannot be removed is no error.
   void RemoveFile(ObsoleteFile obsolete_file);
+  // While set, blocks are freed at once.
+  void SetIsUrgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
  private:
   struct UnlinkedFile {
@@ -44,6 +46,7 @@ class FileRemover {
   // TruncateFiles runs while this is not empty.
   std::list<UnlinkedFile> unlinked_files_;
   uint64_t unlinked_bytes_ = 0;
+  bool is_urgent_ = false;
 };
 
 }  // namespace hexad::storage

@@ -89,6 +89,10 @@ class StorageNode::Components {
       sink.AddGauge("hexad_storage_disk_capacity_bytes", "Size of the file system.", space->capacity_bytes);
       sink.AddGauge("hexad_storage_disk_available_bytes", "Free space in the file system.", space->available_bytes);
     }
+    sink.AddGauge("hexad_storage_space_level", "0 if disk space is sufficient, 1 if low, and 2 if exhausted.",
+                  store_->GetDiskSpace().GetLevel());
+    sink.AddGauge("hexad_storage_invalid_pages", "Stored pages to which a committed record did not apply.",
+                  store_->GetInvalidPageCount());
     sink.AddGauge("hexad_storage_copies", "Segment copies on the node.", store_->GetCopies().size());
     sink.AddGauge("hexad_storage_wal_bytes", "Size of the WAL.", wal.GetFileBytes());
     sink.AddGauge("hexad_storage_page_file_bytes", "Size of the page files.", store_->GetPageFileBytes());

@@ -39,6 +39,10 @@ struct StorageOptions {
   // The newest part of the WAL is kept for lagging peers, even if it is materialized.
   uint64_t retained_wal_bytes = uint64_t{256} << 20;
 
+  // The volume stops growing when the disk has only this much space left, or a quarter of its size if that is less.
+  // It must cover the redo that arrives before the writer knows, including one whole commit.
+  uint64_t disk_reserve_bytes = uint64_t{2} << 30;
+
   size_t max_page_file_bytes = size_t{64} << 20;
   // The size of one background write. A WAL write may queue behind it in the device.
   size_t background_write_bytes = size_t{256} << 10;

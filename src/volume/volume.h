@@ -68,7 +68,8 @@ class Volume {
 
   // Reads the page as of `snapshot` from one copy, hedging and retrying as needed. Suspends, first until `snapshot`
   // is durable. Returns OutOfRange if that version has been collected, and never returns another version. A page
-  // that has not changed since `snapshot` is always readable.
+  // that has not changed since `snapshot` is always readable. Returns DataLoss if a record did not apply to the page,
+  // until a later one initializes it.
   virtual absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) = 0;
 
   // The methods below are for the writer only.

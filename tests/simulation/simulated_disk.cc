@@ -191,12 +191,14 @@ class SimulatedDisk::Inode {
 class SimulatedDisk::OpenedFile : public File {
  public:
   OpenedFile(SimulatedDisk& disk, std::string name, std::shared_ptr<Inode> inode, FileMode mode)
-      : disk_(disk), name_(std::move(name)), inode_(std::move(inode)), mode_(mode) {}
+      : disk_(disk), name_(std::move(name)), inode_(std::move(inode)), mode_(mode), token_(disk.handle_token_) {
+    disk.peak_open_file_count_ = std::max<size_t>(disk.peak_open_file_count_, token_.use_count() - 1);
+  }
 
   absl::Status Read(std::span<const ReadRequest> requests) override {
     return RunRequests(requests, [&](const ReadRequest& request) {
       HEXAD_RETURN_IF_ERROR(CheckAlignment(request.offset, request.buffer));
-      HEXAD_RETURN_IF_ERROR(disk_.InjectIoError(name_, /*is_read=*/true));
+      HEXAD_RETURN_IF_ERROR(disk_.InjectIoError(name_, request.offset, /*is_read=*/true));
       inode_->Read(request);
       return absl::OkStatus();
     });
@@ -205,7 +207,7 @@ class SimulatedDisk::OpenedFile : public File {
   absl::Status Write(std::span<const WriteRequest> requests) override {
     return RunRequests(requests, [&](const WriteRequest& request) {
       HEXAD_RETURN_IF_ERROR(CheckAlignment(request.offset, request.data));
-      HEXAD_RETURN_IF_ERROR(disk_.InjectIoError(name_, /*is_read=*/false));
+      HEXAD_RETURN_IF_ERROR(disk_.InjectIoError(name_, request.offset, /*is_read=*/false));
       const uint64_t new_bytes = inode_->CountUnallocatedBytes(request);
       if (new_bytes > 0 && disk_.GetUsedBytes() + new_bytes > disk_.options_.capacity_bytes) {
         return absl::ResourceExhaustedError("write: No space left on device");
@@ -282,7 +284,7 @@ class SimulatedDisk::OpenedFile : public File {
 
   [[nodiscard]] absl::Status CheckAlignment(uint64_t offset, std::span<const char> buffer) const {
     const uint64_t bits = offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data());
-    if (mode_ == FileMode::kDirect && bits % kDiskBlockBytes != 0) {
+    if (mode_ != FileMode::kBuffered && bits % kDiskBlockBytes != 0) {
       return MakeError(absl::StatusCode::kInvalidArgument, "direct I/O of {} bytes at offset {} is not aligned",
                        buffer.size(), offset);
     }
@@ -293,6 +295,7 @@ class SimulatedDisk::OpenedFile : public File {
   std::string name_;
   std::shared_ptr<Inode> inode_;
   FileMode mode_;
+  std::shared_ptr<bool> token_;
 };
 
 void SimulatedDisk::BeginOperation() {
@@ -302,8 +305,8 @@ void SimulatedDisk::BeginOperation() {
   }
 }
 
-absl::Status SimulatedDisk::InjectIoError(const std::string& name, bool is_read) {
-  if (!name.starts_with(io_errors_.name_prefix)) {
+absl::Status SimulatedDisk::InjectIoError(const std::string& name, uint64_t offset, bool is_read) {
+  if (!name.starts_with(io_errors_.name_prefix) || offset >= io_errors_.end_offset) {
     return absl::OkStatus();
   }
   const double probability = is_read ? io_errors_.read_probability : io_errors_.write_probability;
@@ -327,6 +330,9 @@ absl::StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string&
   BeginOperation();
   WaitForDevice(options_.access_latency);
   if (!directory_.contains(name)) {
+    if (mode == FileMode::kDirectExisting) {
+      return MakeError(absl::StatusCode::kNotFound, "cannot open {}: No such file or directory", name);
+    }
     directory_[name] = std::make_shared<Inode>();
     RecordDirectoryChange();
   }

@@ -19,6 +19,8 @@ struct DiskOptions {
   LatencyModel access_latency{20us, 200us};
   LatencyModel sync_latency{100us, 1ms};
   uint64_t capacity_bytes = uint64_t{1} << 40;
+  // Reported, and not enforced.
+  size_t open_file_limit = 256;
 };
 
 // Failures with EIO. They belong to the disk, so they outlast processes and power losses.
@@ -30,6 +32,8 @@ struct IoErrors {
   double write_probability = 0;
   // Only the files that were opened under a name with this prefix are affected.
   std::string name_prefix;
+  // Only the requests that start below this offset are affected, as by bad sectors.
+  uint64_t end_offset = UINT64_MAX;
 };
 
 // A machine's data directory: a volatile cache, which outlives processes, above durable contents. The methods that
@@ -55,11 +59,14 @@ class SimulatedDisk : public Disk {
   absl::StatusOr<std::vector<std::string>> ListFiles() override;
   absl::Status SyncDirectory() override;
   absl::StatusOr<DiskSpace> GetSpace() override;
+  [[nodiscard]] size_t GetOpenFileLimit() const override { return options_.open_file_limit; }
 
   // Latencies and the capacity may be changed at any time. Beyond the capacity, allocating a block fails.
   DiskOptions& GetOptions() { return options_; }
   [[nodiscard]] uint64_t GetUsedBytes() const;
   [[nodiscard]] uint64_t GetOperationCount() const { return operation_count_; }
+  // The most handles that have existed at once. It includes those of killed processes.
+  [[nodiscard]] size_t GetPeakOpenFileCount() const { return peak_open_file_count_; }
   // The names and sizes of the files.
   [[nodiscard]] std::map<std::string, uint64_t> GetFileSizes() const;
   void SetSyncObserver(SyncObserver observer) { sync_observer_ = std::move(observer); }
@@ -98,7 +105,7 @@ class SimulatedDisk : public Disk {
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
 
   void BeginOperation();
-  absl::Status InjectIoError(const std::string& name, bool is_read);
+  absl::Status InjectIoError(const std::string& name, uint64_t offset, bool is_read);
   void WaitForDevice(const LatencyModel& latency);
   void RecordDirectoryChange() { unsynced_directories_.emplace(++directory_version_, directory_); }
 
@@ -114,6 +121,9 @@ class SimulatedDisk : public Disk {
   bool next_sync_fails_ = false;
   IoErrors io_errors_;
   uint64_t io_error_count_ = 0;
+  // Each handle holds a reference, as it may outlive the disk.
+  std::shared_ptr<bool> handle_token_ = std::make_shared<bool>();
+  size_t peak_open_file_count_ = 0;
   uint64_t operation_count_ = 0;
   SyncObserver sync_observer_;
   std::function<void()> operation_observer_;

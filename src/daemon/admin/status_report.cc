@@ -114,6 +114,13 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
   if (!cluster->unknown_reason().empty()) return cluster->unknown_reason();
   for (const pb::ClusterStatus::Node& node : cluster->nodes()) {
     if (node.state() != "up") return fmt::format("the state of {} is {}", node.name(), node.state());
+    if (node.invalid_page_count() > 0) {
+      return fmt::format("{} holds {} pages to which a committed redo record did not apply; its log names them",
+                         node.name(), node.invalid_page_count());
+    }
+    if (node.is_low_on_space()) {
+      return fmt::format("{} is low on disk space; delete data, or add a node to site {}", node.name(), node.site());
+    }
   }
   if (cluster->min_live_copies() < controller::kCopiesPerSegment) {
     return fmt::format("a segment has {} live copies", cluster->min_live_copies());

@@ -19,6 +19,9 @@ absl::StatusCode GetStatusCode(int error_number) {
     case EDQUOT:
     case EFBIG:
       return absl::StatusCode::kResourceExhausted;
+    case EMFILE:
+    case ENFILE:
+      return absl::StatusCode::kUnavailable;
     case ENOENT:
       return absl::StatusCode::kNotFound;
     case EACCES:

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -65,7 +66,9 @@ absl::StatusOr<std::vector<std::string>> ListRegularFiles(const fs::path& direct
   std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::end(entry); entry.increment(error)) {
-    if (std::error_code ignored; entry->is_regular_file(ignored)) {
+    // A file that cannot be examined is listed, so that an I/O error does not pass for a missing file.
+    std::error_code type_error;
+    if (entry->is_regular_file(type_error) || (type_error && type_error != std::errc::no_such_file_or_directory)) {
       names.push_back(entry->path().filename());
     }
   }
@@ -84,13 +87,14 @@ class SystemDisk final : public Disk {
 
   absl::StatusOr<std::unique_ptr<File>> OpenFile(const std::string& name, FileMode mode) override {
     return pool_.RunFunction([&]() -> absl::StatusOr<std::unique_ptr<File>> {
-      FileDescriptor file(openat(directory_.GetNumber(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+      const int flags = O_RDWR | O_CLOEXEC | (mode == FileMode::kDirectExisting ? 0 : O_CREAT);
+      FileDescriptor file(openat(directory_.GetNumber(), name.c_str(), flags, 0600));
       if (!file.IsOpen()) {
         return CheckResult(-1, "open", name);
       }
       struct flock lock = MakeInUseLock(F_RDLCK);
       HEXAD_RETURN_IF_ERROR(CheckResult(fcntl(file.GetNumber(), F_OFD_SETLK, &lock), "lock", name));
-      if (mode == FileMode::kDirect && fcntl(file.GetNumber(), F_SETFL, O_DIRECT) != 0) {
+      if (mode != FileMode::kBuffered && fcntl(file.GetNumber(), F_SETFL, O_DIRECT) != 0) {
         std::call_once(direct_io_warning_,
                        [&] { spdlog::warn("{} does not support O_DIRECT; using the page cache", path_.native()); });
       }
@@ -130,6 +134,13 @@ class SystemDisk final : public Disk {
     struct statvfs space{};
     HEXAD_RETURN_IF_ERROR(CheckResult(fstatvfs(directory_.GetNumber(), &space), "get the free space of", ""));
     return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+  }
+
+  // Files get half of the descriptors, and each takes two.
+  [[nodiscard]] size_t GetOpenFileLimit() const override {
+    rlimit limit{};
+    HEXAD_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+    return limit.rlim_cur / 4;
   }
 
  private:

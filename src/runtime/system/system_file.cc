@@ -59,7 +59,7 @@ absl::Status SystemFile::TransferFully(std::span<DiskOperation> operations) {
       operation.offset += operation.result;
       operation.buffer = operation.buffer.subspan(operation.result);
       // A direct read cannot continue from an unaligned offset, and stops at one only at the end of the file.
-      const bool is_direct = mode_ == FileMode::kDirect && operation.descriptor == descriptor_.GetNumber();
+      const bool is_direct = mode_ != FileMode::kBuffered && operation.descriptor == descriptor_.GetNumber();
       if (is_read && (operation.result == 0 || (is_direct && operation.result % kDiskBlockBytes != 0))) {
         std::ranges::fill(operation.buffer, 0);
       } else if (!operation.buffer.empty()) {
@@ -99,6 +99,11 @@ absl::Status SystemFile::Write(std::span<const WriteRequest> requests) {
   }
   absl::Status status = TransferFully(operations);
   ++modification_count_;
+  for (const WriteRequest& request : requests) {
+    if (status.ok() && !request.data.empty()) {
+      RaiseKnownSize(request.offset + request.data.size());
+    }
+  }
   return status;
 }
 
@@ -115,8 +120,9 @@ absl::Status SystemFile::Sync() {
 }
 
 absl::Status SystemFile::WriteDurably(const WriteRequest& request) {
-  // RWF_DSYNC covers only its own range, so it equals Write and Sync only if the rest of the file is durable.
-  if (synced_modification_count_ != modification_count_) {
+  // RWF_DSYNC covers only its own range, so it equals Write and Sync only if the rest of the file is durable. And on
+  // ext4 before Linux 6.1.64 and 6.7 (commit 91562895f803), a direct write is synced before it updates the file's size.
+  if (request.offset + request.data.size() > known_size_ || synced_modification_count_ != modification_count_) {
     HEXAD_RETURN_IF_ERROR(Write({&request, 1}));
     return Sync();
   }
@@ -164,7 +170,18 @@ absl::Status SystemFile::Allocate(uint64_t size) {
     HEXAD_ASSIGN_OR_RETURN(const uint64_t old_size, GetSize());
     return Resize(std::max(old_size, size));
   }
-  return error_number == 0 ? absl::OkStatus() : MakeFileError(error_number, "allocate", path_);
+  if (error_number != 0) {
+    return MakeFileError(error_number, "allocate", path_);
+  }
+  RaiseKnownSize(size);
+  return absl::OkStatus();
+}
+
+// If concurrent calls store out of order, the size is too low, which costs only one more Sync.
+void SystemFile::RaiseKnownSize(uint64_t size) {
+  if (size > known_size_) {
+    known_size_ = size;
+  }
 }
 
 absl::Status SystemFile::Resize(uint64_t size) {
@@ -172,6 +189,7 @@ absl::Status SystemFile::Resize(uint64_t size) {
     return ftruncate(descriptor_.GetNumber(), size) == 0 ? absl::OkStatus() : MakeFileError(errno, "resize", path_);
   });
   ++modification_count_;
+  known_size_ = status.ok() ? size : 0;
   return status;
 }
 
@@ -181,6 +199,7 @@ absl::StatusOr<uint64_t> SystemFile::GetSize() {
     if (fstat(descriptor_.GetNumber(), &attributes) != 0) {
       return MakeFileError(errno, "stat", path_);
     }
+    RaiseKnownSize(attributes.st_size);
     return attributes.st_size;
   });
 }

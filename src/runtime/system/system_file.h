@@ -12,6 +12,7 @@
 
 namespace hexad {
 
+// Any loop may use it.
 class SystemFile final : public File {
  public:
   // `cached_descriptor` is the same file, open for reading without O_DIRECT.
@@ -35,6 +36,7 @@ class SystemFile final : public File {
   // Executes reads or writes, and continues each partial one until it is complete.
   absl::Status TransferFully(std::span<DiskOperation> operations);
   absl::Status WriteZeros(uint64_t offset, uint64_t size);
+  void RaiseKnownSize(uint64_t size);
 
   FileDescriptor descriptor_;
   FileDescriptor cached_descriptor_;
@@ -47,6 +49,8 @@ class SystemFile final : public File {
   // unsynced data in the page cache.
   std::atomic<uint64_t> modification_count_ = 1;
   std::atomic<uint64_t> synced_modification_count_ = 0;
+  // The file is at least this long.
+  std::atomic<uint64_t> known_size_ = 0;
 };
 
 }  // namespace hexad

@@ -101,7 +101,7 @@ ChunkLog::ChunkContents ChunkLog::VerifyChunks(SegmentCopy& copy, std::span<cons
     if (chunk.end <= copy.chain.GetBase()) {
       copy.chain.TrimStart(GetWalFile(chunk.position) + 1);
     } else if (!IsVoid(epochs_.GetVolumeEpoch(), chunk.end)) {
-      copies_.FailCopy(copy, GetMessage(error));
+      copies_.FailUnreadableCopy(copy, GetMessage(error));
     }
     return error;
   }

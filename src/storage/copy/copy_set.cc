@@ -8,6 +8,16 @@
 #include "runtime/probe.h"
 
 namespace hexad::storage {
+namespace {
+
+// Leaves `copy.pages` as it is, because the background loop may be reading it.
+void ReleaseMemory(SegmentCopy& copy) {
+  copy.chain = ChunkChain();
+  copy.damaged_pages.clear();
+  AlignRedoWithChain(copy);
+}
+
+}  // namespace
 
 pb::CopyRecord CreateCopyRecord(SegmentId segment, uint64_t copy_id, bool is_log_only) {
   pb::CopyRecord record;
@@ -48,26 +58,57 @@ CopyPointer CopySet::InsertCopy(const pb::CopyRecord& record) {
 void CopySet::RemoveCopy(SegmentId segment) {
   const auto entry = copies_.extract(segment);
   if (entry.empty()) return;
-  DiscardContents(*entry.mapped());
-  entry.mapped()->state.MarkRemoved();
+  SegmentCopy& copy = *entry.mapped();
+  copy.pages.AbandonFiles(obsolete_files_);
+  if (const auto retained = retained_files_.extract(segment); retained && copy.pages.ListFiles().empty()) {
+    for (const pb::PageFileRecord& file : retained.mapped().record.page_files()) {
+      obsolete_files_.push_back({GetPageFileName(copy.id, file.number())});
+    }
+  }
+  ReleaseMemory(copy);
+  copy.state.MarkRemoved();
 }
 
 void CopySet::FailCopy(SegmentCopy& copy, std::string_view reason) {
   if (!copy.IsUsable()) return;
+  FailUnreadableCopy(copy, reason);
+  retained_files_.at(copy.segment).record.set_is_failed(true);
+}
+
+void CopySet::FailUnreadableCopy(SegmentCopy& copy, std::string_view reason) {
+  if (!copy.IsUsable()) return;
   RecordProbe("storage.copy_failed");
-  spdlog::error("copy {:016x} of segment {} has failed: {}", copy.id, copy.segment, reason);
-  DiscardContents(copy);
+  spdlog::error("copy {:016x} of segment {} has failed, and keeps its files until it is replaced: {}", copy.id,
+                copy.segment, reason);
+  RetainFiles(DescribeCopy(copy), GetFirstNeededFile(copy));
+  ReleaseMemory(copy);
   copy.state.MarkFailed();
   NotifyChange();
 }
 
-// Leaves `copy.pages` as it is, because the background loop may be reading it.
-void CopySet::DiscardContents(SegmentCopy& copy) {
-  if (!copy.IsUsable()) return;
-  copy.pages.AbandonFiles(obsolete_files_);
-  copy.chain = ChunkChain();
-  copy.damaged_pages.clear();
-  AlignRedoWithChain(copy);
+void CopySet::RetainFiles(const pb::CopyRecord& record, WalFileNumber first_wal_file) {
+  retained_files_[record.segment()] = {record, first_wal_file};
+}
+
+pb::CopyRecord CopySet::DescribeCopy(const SegmentCopy& copy) const {
+  if (const auto retained = retained_files_.find(copy.segment); retained != retained_files_.end()) {
+    pb::CopyRecord record = retained->second.record;
+    record.set_is_diverged(copy.is_diverged);
+    return record;
+  }
+  pb::CopyRecord record = CreateCopyRecord(copy.segment, copy.id, copy.is_log_only);
+  record.set_base_lsn(copy.manifest_base.lsn.GetValue());
+  record.set_base_record_count(copy.manifest_base.record_count);
+  for (pb::PageFileRecord& file : copy.pages.ListFiles()) *record.add_page_files() = std::move(file);
+  return record;
+}
+
+// Follows the chain's base and not the newer `manifest_base`, because the chunks above the base must stay readable.
+WalFileNumber CopySet::GetFirstNeededFile(const SegmentCopy& copy) const {
+  if (const auto retained = retained_files_.find(copy.segment); retained != retained_files_.end()) {
+    return retained->second.first_wal_file;
+  }
+  return std::min(copy.chain.GetOldestFile(copy.chain.GetBase()), copy.chain.GetOldestDetachedFile());
 }
 
 void CopySet::ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> pages) {
@@ -94,9 +135,15 @@ uint64_t CopySet::GetIndexedBytes() const {
   return total_bytes;
 }
 
+uint64_t CopySet::GetInvalidPageCount() const {
+  uint64_t page_count = 0;
+  for (const auto& [segment, copy] : copies_) page_count += copy->IsUsable() ? copy->pages.GetInvalidPages().size() : 0;
+  return page_count;
+}
+
 uint64_t CopySet::GetPageFileBytes() const {
   uint64_t total_bytes = 0;
-  for (const auto& [segment, copy] : copies_) total_bytes += copy->IsUsable() ? copy->pages.GetStoredBytes() : 0;
+  for (const auto& [segment, copy] : copies_) total_bytes += copy->pages.GetStoredBytes();
   return total_bytes;
 }
 

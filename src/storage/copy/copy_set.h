@@ -13,7 +13,11 @@ namespace hexad::storage {
 // The node's copies, at most one for each segment. It belongs to the main loop.
 class CopySet {
  public:
-  CopySet(Environment& environment, const StorageOptions& options) : environment_(environment), options_(options) {}
+  CopySet(Environment& environment, const StorageOptions& options)
+      : environment_(environment),
+        options_(options),
+        open_files_(environment.GetDisk()),
+        disk_space_(environment.GetDisk(), options) {}
 
   [[nodiscard]] Environment& GetEnvironment() const { return environment_; }
   [[nodiscard]] const StorageOptions& GetOptions() const { return options_; }
@@ -25,8 +29,19 @@ class CopySet {
   [[nodiscard]] CopyPointer FindCopy(SegmentId segment, uint64_t copy_id) const;
   // Replaces any other copy of the segment, in memory only. CopyStore::CreateCopy also logs the change.
   CopyPointer InsertCopy(const pb::CopyRecord& record);
+  // Deletes the copy's files. Only this does, also on behalf of InsertCopy.
   void RemoveCopy(SegmentId segment);
+
+  // The copy stops voting for good. Its page files and its part of the WAL stay until it is removed.
   void FailCopy(SegmentCopy& copy, std::string_view reason);
+  // The same, but the next start tries to load the copy again.
+  void FailUnreadableCopy(SegmentCopy& copy, std::string_view reason);
+  // For a copy that failed before it was loaded: keeps the files of `record`, and the WAL from `first_wal_file` on.
+  void RetainFiles(const pb::CopyRecord& record, WalFileNumber first_wal_file);
+  // What a manifest is to say about the copy, and the oldest WAL file that it needs (UINT32_MAX if none).
+  [[nodiscard]] pb::CopyRecord DescribeCopy(const SegmentCopy& copy) const;
+  [[nodiscard]] WalFileNumber GetFirstNeededFile(const SegmentCopy& copy) const;
+
   void ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> pages);
   // Raises each SCL over the chunks below `durable_position`, and verifies the copies that reach their targets.
   void AdvanceScls(WalPosition durable_position);
@@ -37,15 +52,29 @@ class CopySet {
 
   [[nodiscard]] uint64_t GetIndexedBytes() const;
   [[nodiscard]] uint64_t GetPageFileBytes() const;
+  [[nodiscard]] uint64_t GetInvalidPageCount() const;
+  [[nodiscard]] OpenFileCache& GetOpenFiles() { return open_files_; }
+  [[nodiscard]] DiskSpaceMonitor& GetDiskSpace() { return disk_space_; }
+  // The caller holds a PageWriteLock. Any loop may call it.
+  [[nodiscard]] PageFileWriter CreatePageWriter(const SegmentCopy& copy, SpaceUse space_use) {
+    return copy.pages.CreateWriter({open_files_, disk_space_, space_use});
+  }
   [[nodiscard]] RedoBlockPool& GetBlockPool() { return block_pool_; }
   // To be removed after the next manifest is durable.
   [[nodiscard]] std::vector<ObsoleteFile>& GetObsoleteFiles() { return obsolete_files_; }
 
  private:
-  void DiscardContents(SegmentCopy& copy);
+  struct RetainedFiles {
+    pb::CopyRecord record;
+    WalFileNumber first_wal_file;
+  };
 
   Environment& environment_;
   const StorageOptions& options_;
+  OpenFileCache open_files_;
+  DiskSpaceMonitor disk_space_;
+  // For each failed copy.
+  std::map<SegmentId, RetainedFiles> retained_files_;
   std::vector<ObsoleteFile> obsolete_files_;
   RedoBlockPool block_pool_;
   std::map<SegmentId, CopyPointer> copies_;

@@ -8,6 +8,7 @@
 #include "protocol/format_version.h"
 #include "rpc/channel.h"
 #include "runtime/check.h"
+#include "storage/disk_io.h"
 
 namespace hexad::storage {
 namespace {
@@ -20,7 +21,7 @@ absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk, uint32_t& format_version) 
   HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(kManifestFileName), FileMode::kBuffered));
   HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   std::string contents(size, '\0');
-  HEXAD_RETURN_IF_ERROR(file->Read({{ReadRequest{0, contents}}}));
+  HEXAD_RETURN_IF_ERROR(ReadWithRetries(*file, {{ReadRequest{0, contents}}}));
 
   std::string_view bytes = contents;
   uint32_t checksum = 0;

@@ -1,5 +1,7 @@
 #include "storage/copy/manifest_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <mutex>
 #include <set>
@@ -10,20 +12,6 @@
 #include "storage/copy/manifest.h"
 
 namespace hexad::storage {
-namespace {
-
-pb::CopyRecord DescribeCopy(const SegmentCopy& copy) {
-  pb::CopyRecord record = CreateCopyRecord(copy.segment, copy.id, copy.is_log_only);
-  record.set_is_diverged(copy.is_diverged);
-  record.set_is_failed(copy.state.IsFailed());
-  if (copy.state.IsFailed()) return record;
-  record.set_base_lsn(copy.manifest_base.lsn.GetValue());
-  record.set_base_record_count(copy.manifest_base.record_count);
-  for (pb::PageFileRecord& file : copy.pages.ListFiles()) *record.add_page_files() = std::move(file);
-  return record;
-}
-
-}  // namespace
 
 ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, FileRemover& file_remover,
                              EpochState& epochs, RecordIndexer& indexer, ChunkLog& chunk_log)
@@ -63,17 +51,19 @@ absl::Status ManifestStore::RemoveUnusedPageFiles() {
 
 void ManifestStore::LoadCopy(const pb::CopyRecord& record) {
   SegmentCopy& copy = *copies_.InsertCopy(record);
+  // Nothing is installed before every index has been read, as installing makes older files obsolete.
+  std::vector<PageFile> files;
   for (const pb::PageFileRecord& file_record : record.page_files()) {
-    if (!copy.state.IsFailed()) {
-      const absl::StatusOr<PageFile> file = LoadPageFile(environment_, copy.id, file_record);
-      if (file.ok()) {
-        copy.pages.InstallFile(*file, copies_.GetObsoleteFiles());
-      } else {
-        copies_.FailCopy(copy, GetMessage(file.status()));
-      }
+    if (!copy.IsUsable()) break;
+    absl::StatusOr<PageFile> file = LoadPageFile(copies_.GetOpenFiles(), copy.id, file_record);
+    if (file.ok()) {
+      files.push_back(*std::move(file));
+    } else {
+      copies_.FailUnreadableCopy(copy, GetMessage(file.status()));
     }
-    if (copy.state.IsFailed()) copies_.GetObsoleteFiles().push_back({GetPageFileName(copy.id, file_record.number())});
   }
+  if (!copy.IsUsable()) return copies_.RetainFiles(record, manifest_.first_wal_file());
+  for (const PageFile& file : files) copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
 }
 
 bool ManifestStore::BindToVolume(uint64_t volume_id) {
@@ -120,13 +110,10 @@ void ManifestStore::DiscardChunks(SegmentCopy& copy, ChainPoint base) {
   CheckChain(copies_, copy);
 }
 
-// Follows the chains' bases and not the newer `manifest_base`, because a chain's chunks above its base must stay
-// readable. ReleaseFiles catches up with the difference.
 WalFileNumber ManifestStore::GetFirstNeededFile() const {
   WalFileNumber first_file = GetWalFile(wal_.GetDurablePosition());
   for (const auto& [segment, copy] : copies_.GetCopies()) {
-    const ChunkChain& chain = copy->chain;
-    first_file = std::min({first_file, chain.GetOldestFile(chain.GetBase()), chain.GetOldestDetachedFile()});
+    first_file = std::min(first_file, copies_.GetFirstNeededFile(*copy));
   }
   return first_file;
 }
@@ -151,15 +138,33 @@ void ManifestStore::SaveManifest() {
   manifest_.set_first_wal_file(GetFirstNeededFile());
   manifest_.set_wal_position(wal_.GetAppendPosition());
   manifest_.clear_copies();
-  for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = DescribeCopy(*copy);
+  for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = copies_.DescribeCopy(*copy);
   std::vector<ObsoleteFile> obsolete_files = std::exchange(copies_.GetObsoleteFiles(), {});
 
   wal_.WaitUntilDurable(manifest_.wal_position());
-  ExitOnDiskError(environment_, WriteManifest(environment_.GetDisk(), manifest_), kManifestFileName);
+  absl::Status status = WriteManifest(environment_.GetDisk(), manifest_);
+  if (IsResourceShortage(status)) spdlog::error("the manifest cannot be saved yet: {}", GetMessage(status));
+  while (IsResourceShortage(status)) {
+    RecordProbe("storage.manifest_write_refused");
+    Sleep(copies_.GetOptions().maintenance_period);
+    status = WriteManifest(environment_.GetDisk(), manifest_);
+  }
+  ExitOnDiskError(environment_, status, kManifestFileName);
 
-  wal_.ReleaseFiles(manifest_.first_wal_file());
-  for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimStart(wal_.GetFirstFile());
+  durable_first_wal_file_ = manifest_.first_wal_file();
+  ReleaseWalFiles();
   for (ObsoleteFile& file : obsolete_files) file_remover_.RemoveFile(std::move(file));
+}
+
+void ManifestStore::ReleaseWalFiles() {
+  wal_.ReleaseFiles(durable_first_wal_file_);
+  for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimStart(wal_.GetFirstFile());
+}
+
+void ManifestStore::LimitSpareSpace(std::optional<uint64_t> max_wal_bytes) {
+  file_remover_.SetIsUrgent(max_wal_bytes.has_value());
+  wal_.SetSpareSpaceLimit(max_wal_bytes);
+  if (max_wal_bytes) ReleaseWalFiles();
 }
 
 }  // namespace hexad::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "storage/copy/chunk_log.h"
@@ -32,13 +33,17 @@ class ManifestStore {
   void DiscardChunks(SegmentCopy& copy, ChainPoint base);
   // Saves the manifest, if that frees any file. Suspends.
   void ReleaseFiles();
+  // While `max_wal_bytes` is set, at most that much of the WAL is kept for peers, and unused files are freed at once.
+  void LimitSpareSpace(std::optional<uint64_t> max_wal_bytes);
 
   [[nodiscard]] uint64_t GetPageWriteCount() const { return page_write_count_; }
 
  private:
   void LoadCopy(const pb::CopyRecord& record);
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
+  // Waits while the disk is full.
   void SaveManifest();
+  void ReleaseWalFiles();
 
   Environment& environment_;
   CopySet& copies_;
@@ -48,6 +53,8 @@ class ManifestStore {
   RecordIndexer& indexer_;
   ChunkLog& chunk_log_;
   pb::Manifest manifest_;
+  // As in the last manifest that this process has made durable.
+  WalFileNumber durable_first_wal_file_ = 0;
   FiberMutex manifest_mutex_;
   uint64_t page_write_count_ = 0;
 };

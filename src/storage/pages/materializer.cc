@@ -1,5 +1,7 @@
 #include "storage/pages/materializer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/fiber.h"
@@ -39,6 +41,11 @@ constexpr int kIdleSlowdown = 20;
 
 constexpr int kIndexerPollsPerPeriod = 50;
 
+// While the node is reclaiming disk space, the WAL that it keeps for peers is at most this fraction of its reserve, and
+// redo is materialized this many times sooner.
+constexpr uint64_t kSpareWalDivisor = 16;
+constexpr int kReclaimingAgeDivisor = 32;
+
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
 constexpr size_t kPrefetchDistance = 8;
@@ -47,18 +54,26 @@ bool CanWritePages(const SegmentCopy& copy) {
   return copy.HasPages() && !copy.IsWritingPages() && copy.damaged_pages.empty();
 }
 
-// Replaces `image` with the result of applying the records of grouped.pages[index]. Returns false if that fails.
+// Replaces `image` with the result of applying the records of grouped.pages[index], or clears it if it already
+// includes them. Returns false if it is damaged.
 bool ApplyRecords(SegmentId segment, const RedoSnapshot& redo, const PageRecords& grouped, size_t index,
                   std::string& image) {
   Page page;
   if (!DecodePageImage(image, page)) return false;
+  const Lsn stored_lsn = page.lsn;
   for (size_t offset = grouped.offsets[index]; offset < grouped.offsets[index + 1]; ++offset) {
     if (offset + kPrefetchDistance < grouped.records.size()) {
       redo.PrefetchRecord(grouped.records[offset + kPrefetchDistance]);
     }
-    if (!ApplyIfNewer(redo.GetRecord(grouped.records[offset]), page).ok()) return false;
+    if (const absl::Status status = ApplyIfNewer(redo.GetRecord(grouped.records[offset]), page); !status.ok()) {
+      spdlog::error("a page is invalid until it is initialized again: {}", GetMessage(status));
+    }
   }
-  EncodePageImage({segment, grouped.pages[index]}, page, image);
+  if (page.lsn == stored_lsn) {
+    image.clear();
+  } else {
+    EncodePageImage({segment, grouped.pages[index]}, page, image);
+  }
   return true;
 }
 
@@ -77,6 +92,7 @@ void Materializer::RunMaintenance() {
   while (true) {
     MeasureRedoRate();
     MeasureBacklog();
+    MeasureDiskSpace();
     pool.AdjustReserve(background_loop_, std::min(kMaxReserveBytes, options_.redo_memory_bytes / kReserveDivisor));
     measurement_event_.Notify();
     // These wake-ups would be a large part of an idle node's cost.
@@ -105,6 +121,15 @@ void Materializer::MeasureBacklog() {
   UpdatePace();
 }
 
+void Materializer::MeasureDiskSpace() {
+  DiskSpaceMonitor& space = store_.GetDiskSpace();
+  const pb::SpaceLevel old_level = space.GetLevel();
+  space.MeasureSpace(backlog_.total_bytes);
+  if (space.GetLevel() != old_level) store_.NotifyChange();
+  store_.GetManifests().LimitSpareSpace(space.IsReclaiming() ? std::optional(space.GetReserveBytes() / kSpareWalDivisor)
+                                                             : std::nullopt);
+}
+
 void Materializer::MeasureRedoRate() {
   const uint64_t total_bytes = store_.GetChunkLog().GetReceivedRedoBytes();
   const double rate =
@@ -115,12 +140,14 @@ void Materializer::MeasureRedoRate() {
 
 void Materializer::UpdatePace() {
   const double fill_ratio = static_cast<double>(backlog_.total_bytes) / static_cast<double>(options_.redo_memory_bytes);
-  const double slack =
-      is_idle_ ? 0 : std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
+  const double pause_ratio =
+      is_idle_ || store_.GetDiskSpace().IsReclaiming()
+          ? 0
+          : std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
   const double pages_per_second = std::max(static_cast<double>(options_.min_pages_per_second),
                                            kMinSpeedRatio * redo_bytes_per_second_ / redo_bytes_per_page_);
-  page_interval_ = std::chrono::duration_cast<Duration>(1s * slack / pages_per_second);
-  sort_pause_ = std::chrono::duration_cast<Duration>(kMaxSortPause * slack);
+  page_interval_ = std::chrono::duration_cast<Duration>(1s * pause_ratio / pages_per_second);
+  sort_pause_ = std::chrono::duration_cast<Duration>(kMaxSortPause * pause_ratio);
 }
 
 double Materializer::GetPressure() const {
@@ -143,16 +170,14 @@ void Materializer::RunJobs() {
   while (true) {
     MeasureBacklog();
     const CopyPointer selected = SelectCopyToMaterialize();
-    if (selected != nullptr) MaterializeCopy(*selected);
+    bool has_progress = selected != nullptr && MaterializeCopy(*selected);
     // Cleaning alternates with materialization, so that disk use follows the live data even under overload.
-    const std::vector<CopyPointer> copies = store_.ListCopies();
-    const auto dirty = std::ranges::find_if(
-        copies, [](const CopyPointer& copy) { return CanWritePages(*copy) && copy->pages.NeedsCleaning(); });
-    if (dirty != copies.end()) CleanCopy(**dirty);
+    const CopyPointer dirty = SelectCopyToClean();
+    has_progress |= dirty != nullptr && CleanCopy(*dirty);
     store_.GetManifests().ReleaseFiles();
-    if (selected != nullptr || dirty != copies.end()) continue;
+    if (has_progress) continue;
     // Under pressure, redo that is only in the WAL is being indexed, and commits may be waiting for this node.
-    const bool awaits_indexer = GetPressure() > kStartPressure;
+    const bool awaits_indexer = selected == nullptr && GetPressure() > kStartPressure;
     measurement_event_.Wait(awaits_indexer ? GetTime() + options_.maintenance_period / kIndexerPollsPerPeriod
                                            : kNoDeadline);
   }
@@ -162,7 +187,19 @@ Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
   return std::min(copy.indexed_lsn, store_.GetEpochs().GetMaterializableLsn(copy));
 }
 
+CopyPointer Materializer::SelectCopyToClean() const {
+  const DiskSpaceMonitor& space = store_.GetDiskSpace();
+  if (!space.HasSpace(SpaceUse::kCleaning, kMaxPageImageBytes)) return nullptr;
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (CanWritePages(*copy) && copy->pages.NeedsCleaning(space.IsReclaiming())) return copy;
+  }
+  return nullptr;
+}
+
 CopyPointer Materializer::SelectCopyToMaterialize() const {
+  const DiskSpaceMonitor& space = store_.GetDiskSpace();
+  if (!space.HasSpace(SpaceUse::kPageWrite, kMaxPageImageBytes)) return nullptr;
+  const Duration max_age = options_.max_redo_age / (space.IsReclaiming() ? kReclaimingAgeDivisor : 1);
   const bool is_memory_full = backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
   const double threshold_ratio = 1 - kMaxThresholdJitter * static_cast<uint8_t>(store_.GetIncarnation()) / UINT8_MAX;
   const bool needs_memory =
@@ -177,7 +214,7 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
     const Lsn target = GetTargetLsn(*copy);
     const WalFileNumber oldest_file = chain.GetOldestFile(chain.GetBase());
     if (oldest_file < first_replay_file && chain.GetOldestFile(target) > oldest_file) return copy;
-    const bool is_old = GetTime() - copy->materialization_time > threshold_ratio * options_.max_redo_age;
+    const bool is_old = GetTime() - copy->materialization_time > threshold_ratio * max_age;
     const uint64_t bytes = chain.GetRedoBytes(chain.GetBase(), target);
     if ((needs_memory || is_old) && bytes > selected_bytes) {
       selected = copy;
@@ -187,7 +224,7 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
   return selected;
 }
 
-void Materializer::MaterializeCopy(SegmentCopy& copy) {
+bool Materializer::MaterializeCopy(SegmentCopy& copy) {
   const PageWriteLock lock(copy);
   const Lsn base = copy.chain.GetBase();
   const Lsn target = GetTargetLsn(copy);
@@ -200,7 +237,7 @@ void Materializer::MaterializeCopy(SegmentCopy& copy) {
   RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end, [&] { Sleep(sort_pause_); }); });
   redo_bytes_per_page_ = redo_bytes / static_cast<double>(grouped.pages.size());
   UpdatePace();
-  RewritePages(copy, grouped.pages, target, [&](size_t first_index, StoredImages& batch) {
+  return RewritePages(copy, grouped.pages, target, SpaceUse::kPageWrite, [&](size_t first_index, StoredImages& batch) {
     for (size_t index = 0; index < batch.images.size(); ++index) {
       if (!ApplyRecords(copy.segment, redo, grouped, first_index + index, batch.images[index])) {
         batch.damaged_pages.push_back(grouped.pages[first_index + index]);
@@ -209,23 +246,33 @@ void Materializer::MaterializeCopy(SegmentCopy& copy) {
   });
 }
 
-void Materializer::CleanCopy(SegmentCopy& copy) {
+bool Materializer::CleanCopy(SegmentCopy& copy) {
   RecordProbe("storage.pages_cleaned");
   const PageWriteLock lock(copy);
+  const bool is_reclaiming = store_.GetDiskSpace().IsReclaiming();
   std::vector<PageIndex> pages;
-  RunOnLoop(background_loop_, [&] { pages = copy.pages.ListPagesToClean(); });
-  RewritePages(copy, pages, copy.chain.GetBase(), [](size_t, StoredImages&) {});
+  uint64_t image_bytes = 0;
+  RunOnLoop(background_loop_, [&] {
+    pages = copy.pages.ListPagesToClean(is_reclaiming);
+    image_bytes = copy.pages.GetImageBytes(pages);
+  });
+  // Copying only a part of a file would take space and free none.
+  if (!store_.GetDiskSpace().HasSpace(SpaceUse::kCleaning, image_bytes)) return false;
+  return RewritePages(copy, pages, copy.chain.GetBase(), SpaceUse::kCleaning, [](size_t, StoredImages&) {});
 }
 
-void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base,
+bool Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, SpaceUse space_use,
                                 const TransformImages& transform) {
   std::vector<PageIndex> damaged_pages;
-  std::vector<PageFile> files;
+  absl::StatusOr<std::vector<PageFile>> files;
+  bool has_space = true;
   RunOnLoop(background_loop_, [&] {
-    PageFileWriter writer = copy.pages.CreateWriter();
+    PageFileWriter writer = store_.CreatePageWriter(copy, space_use);
     const size_t batch_size = options_.batch_page_count;
     TimePoint next_start_time;
     RunConcurrently((pages.size() + batch_size - 1) / batch_size, kBatchConcurrency, [&](size_t batch_index) {
+      // Each failed read takes all of its retries, so a disk that fails every read must not be asked for every page.
+      if (!has_space || damaged_pages.size() >= kBatchConcurrency * batch_size) return;
       const TimePoint start_time = std::max(next_start_time, GetTime());
       next_start_time = start_time + page_interval_.load() * batch_size;
       SleepUntil(start_time);
@@ -235,7 +282,9 @@ void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
       if (batch.damaged_pages.empty()) transform(first_index, batch);
       damaged_pages.insert(damaged_pages.end(), batch.damaged_pages.begin(), batch.damaged_pages.end());
       if (!damaged_pages.empty()) return;
-      for (const std::string& image : batch.images) writer.AddImage(image);
+      for (const std::string& image : batch.images) {
+        if (has_space && !image.empty() && !writer.AddImage(image)) has_space = false;
+      }
     });
     if (damaged_pages.empty()) {
       files = writer.Finish();
@@ -243,11 +292,11 @@ void Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
       writer.Discard();
     }
   });
-  if (damaged_pages.empty()) {
-    store_.GetManifests().CommitPages(copy, files, copy.chain.FindPoint(base));
-  } else {
-    store_.ReportDamagedPages(copy, damaged_pages);
-  }
+  store_.ReportDamagedPages(copy, damaged_pages);
+  if (!files.ok() || (!has_space && files->empty())) return false;
+  if (!has_space) RecordProbe("storage.pages_written_in_part");
+  store_.GetManifests().CommitPages(copy, *files, has_space ? copy.chain.FindPoint(base) : copy.manifest_base);
+  return true;
 }
 
 }  // namespace hexad::storage

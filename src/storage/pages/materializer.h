@@ -38,11 +38,13 @@ class Materializer {
   [[nodiscard]] bool IsOverloaded() const;
 
  private:
-  // Changes the images of pages[first_index] and onward. Appends the pages for which that fails to `damaged_pages`.
+  // Changes the images of pages[first_index] and onward. Appends the pages for which that fails to `damaged_pages`,
+  // and clears the images that need not be written.
   using TransformImages = std::function<void(size_t first_index, StoredImages& batch)>;
 
   void RunMaintenance();
   void MeasureBacklog();
+  void MeasureDiskSpace();
   void MeasureRedoRate();
   [[nodiscard]] double GetPressure() const;
   void UpdatePace();
@@ -50,10 +52,14 @@ class Materializer {
   void RunJobs();
   [[nodiscard]] Lsn GetTargetLsn(const SegmentCopy& copy) const;
   [[nodiscard]] CopyPointer SelectCopyToMaterialize() const;
-  void MaterializeCopy(SegmentCopy& copy);
-  void CleanCopy(SegmentCopy& copy);
-  // Writes new images of `pages` on the background loop, and commits them with `base` unless one is damaged.
-  void RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, const TransformImages& transform);
+  [[nodiscard]] CopyPointer SelectCopyToClean() const;
+  // These return false if they have committed nothing.
+  bool MaterializeCopy(SegmentCopy& copy);
+  bool CleanCopy(SegmentCopy& copy);
+  // Writes new images of `pages` on the background loop, and commits them with `base` unless one is damaged. If space
+  // runs out, it commits the images so far and keeps the base, so that cleaning can free their predecessors.
+  bool RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, SpaceUse space_use,
+                    const TransformImages& transform);
 
   CopyStore& store_;
   const StorageOptions& options_;

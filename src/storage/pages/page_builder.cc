@@ -33,7 +33,7 @@ absl::StatusOr<std::vector<Page>> ReadStoredPages(CopyStore& store, SegmentCopy&
 }
 
 // Adds the number of records to `record_count`.
-absl::Status ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page& page, size_t& record_count) {
+void ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page& page, size_t& record_count) {
   std::vector<RedoAddress> addresses;
   for (RedoAddress address = last_record; address != 0; address = redo.GetPreviousRecord(address)) {
     redo.PrefetchRecord(address);
@@ -44,11 +44,10 @@ absl::Status ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_reco
     if (addresses.size() % kRecordsPerYield == 0) Yield();
   }
   for (size_t count = addresses.size(); count > 0; --count) {
-    HEXAD_RETURN_IF_ERROR(ApplyIfNewer(redo.GetRecord(addresses[count - 1]), page));
+    ApplyIfNewer(redo.GetRecord(addresses[count - 1]), page).IgnoreError();
     if (count % kRecordsPerYield == 0) Yield();
   }
   record_count += addresses.size();
-  return absl::OkStatus();
 }
 
 // The chunks that are not indexed, and may have a record of `pages` at or below `lsn`.
@@ -77,7 +76,7 @@ absl::Status ApplyUnindexedChunks(CopyStore& store, SegmentCopy& copy, std::span
     for (const RedoRecord& record : records) {
       const auto page = std::ranges::find(pages, record.page.index);
       if (page == pages.end() || record.lsn > lsn) continue;
-      if (!ApplyIfNewer(record, results[page - pages.begin()]).ok()) return ReportDamage(store, copy, {page, 1});
+      ApplyIfNewer(record, results[page - pages.begin()]).IgnoreError();
     }
   }
   return absl::OkStatus();
@@ -92,7 +91,20 @@ bool HasRoomForBuiltPage(CopyStore& store) {
 }  // namespace
 
 absl::Status ApplyIfNewer(const RedoRecord& record, Page& page) {
-  return record.lsn > page.lsn ? ApplyRedo(record, page) : absl::OkStatus();
+  if (record.lsn <= page.lsn) return absl::OkStatus();
+  if (IsPageInvalid(page) && !InitializesPage(record.operations)) [[unlikely]] {
+    page.lsn = record.lsn;
+    return absl::OkStatus();
+  }
+  absl::Status status = ApplyRedo(record, page);
+  SetPageInvalid(page, !status.ok());
+  if (!status.ok()) [[unlikely]] {
+    RecordProbe("storage.page_invalid");
+    page.lsn = record.lsn;
+    // A read skips the records before an initialization, so the version must not depend on them.
+    page.version = 0;
+  }
+  return status;
 }
 
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
@@ -117,9 +129,7 @@ absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy,
 
   size_t record_count = 0;
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (!ApplyIndexedRecords(redo, last_records[index], results[index], record_count).ok()) {
-      return ReportDamage(store, copy, pages.subspan(index, 1));
-    }
+    ApplyIndexedRecords(redo, last_records[index], results[index], record_count);
   }
   if (uses_built_page && generation == copy.built_pages.GetGeneration() &&
       (was_built || (record_count >= store.GetOptions().min_built_page_record_count && HasRoomForBuiltPage(store)))) {

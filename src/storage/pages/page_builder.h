@@ -8,12 +8,15 @@
 namespace hexad::storage {
 
 // Reads pages of a copy whose chain has every record up to `lsn`, which no cut can void. Each result is the stored
-// page with its records up to `lsn` applied, so it is newer than `lsn` if the stored page is. Returns Unavailable if
-// a page is damaged, and schedules its repair. Suspends if it must. kCached also uses and fills the copy's built pages.
+// page with its records up to `lsn` applied, so it is newer than `lsn` if the stored page is. It may be invalid.
+// Returns Unavailable if a page is damaged, and schedules its repair. Suspends if it must. kCached also uses and fills
+// the copy's built pages.
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
                                             Lsn lsn, ReadMode mode = ReadMode::kDirect);
 
-// Applies a record, unless the page already includes it.
+// Applies a record, unless the page already includes it. If it does not apply, the page becomes invalid and the cause
+// is returned. An invalid page takes only the LSN of later records, until one initializes it. The result depends only
+// on the log, so all copies agree on it.
 absl::Status ApplyIfNewer(const RedoRecord& record, Page& page);
 
 }  // namespace hexad::storage

@@ -1,11 +1,14 @@
 #include "storage/pages/page_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cstring>
 #include <mutex>
 #include <utility>
 
 #include "protocol/checksum.h"
 #include "runtime/check.h"
+#include "runtime/probe.h"
 #include "runtime/synchronization.h"
 #include "storage/pages/page_image.h"
 
@@ -17,9 +20,9 @@ std::string GetPageFileName(uint64_t copy_id, uint64_t number) {
   return fmt::format("{}{:016x}-{:010}", kPageFilePrefix, copy_id, number);
 }
 
-absl::StatusOr<PageFile> LoadPageFile(Environment& environment, uint64_t copy_id, const pb::PageFileRecord& record) {
+absl::StatusOr<PageFile> LoadPageFile(OpenFileCache& open_files, uint64_t copy_id, const pb::PageFileRecord& record) {
   const std::string name = GetPageFileName(copy_id, record.number());
-  PageFile file{record, OpenDirectFile(environment, name), std::vector<PageFileEntry>(record.image_count())};
+  PageFile file{record, open_files.CreateHandle(name), std::vector<PageFileEntry>(record.image_count())};
   HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer index,
                          ReadBlocks(*file.file, record.index_offset(), file.entries.size() * sizeof(PageFileEntry)));
   if (ComputeChecksum({index.data(), index.size()}) != record.index_checksum()) {
@@ -35,18 +38,26 @@ struct PageFileWriter::Output {
   std::string name;
   PageFile contents;
   FiberMutex open_mutex;
+  // Open from the first write until the last is durable.
+  std::unique_ptr<File> file;
+  size_t running_write_count = 0;
   // The bytes from `buffer_offset` on, which are not yet being written.
   AlignedBuffer buffer{kPageFileFormatTag.data(), kPageFileFormatTag.size()};
   uint64_t buffer_offset = 0;
 };
 
-PageFileWriter::PageFileWriter(Environment& environment, const StorageOptions& options, uint64_t copy_id,
-                               uint64_t first_number)
-    : environment_(environment), options_(options), copy_id_(copy_id), first_number_(first_number) {}
+PageFileWriter::PageFileWriter(Environment& environment, const StorageOptions& options,
+                               const PageWriteResources& resources, uint64_t copy_id, uint64_t first_number)
+    : environment_(environment),
+      options_(options),
+      resources_(resources),
+      copy_id_(copy_id),
+      first_number_(first_number) {}
 
 PageFileWriter::~PageFileWriter() = default;
 
-void PageFileWriter::AddImage(std::string_view image) {
+bool PageFileWriter::AddImage(std::string_view image) {
+  if (!status_.ok() || !resources_.space.TryConsume(resources_.space_use, image.size())) return false;
   if (outputs_.empty() || outputs_.back()->GetSize() >= options_.max_page_file_bytes) {
     const uint64_t number = first_number_ + outputs_.size();
     Output& output = *outputs_.emplace_back(std::make_unique<Output>());
@@ -55,7 +66,8 @@ void PageFileWriter::AddImage(std::string_view image) {
   }
   Output& output = *outputs_.back();
   const PageImageHeader header = GetPageImageHeader(image);
-  output.contents.entries.push_back({header.page_index, static_cast<uint32_t>(image.size()), header.lsn});
+  output.contents.entries.push_back(
+      {header.page_index, static_cast<uint16_t>(image.size()), static_cast<uint16_t>(header.is_invalid), header.lsn});
   output.buffer.append(image.data(), image.size());
   if (output.GetSize() >= options_.max_page_file_bytes) {
     AppendIndex(output);
@@ -63,6 +75,7 @@ void PageFileWriter::AddImage(std::string_view image) {
   } else if (output.buffer.size() >= options_.background_write_bytes) {
     WriteBlocks(output);
   }
+  return true;
 }
 
 void PageFileWriter::AppendIndex(Output& output) {
@@ -85,21 +98,37 @@ void PageFileWriter::WriteBlocks(Output& output) {
   }
   output.buffer.append(blocks, size);
   const WriteRequest request{std::exchange(output.buffer_offset, output.buffer_offset + size), {blocks.data(), size}};
-  {
-    const std::scoped_lock lock(output.open_mutex);
-    if (output.contents.file == nullptr) output.contents.file = OpenDirectFile(environment_, output.name);
+  ++output.running_write_count;
+  if (const std::scoped_lock lock(output.open_mutex); output.file == nullptr && status_.ok()) {
+    absl::StatusOr<std::unique_ptr<File>> file = environment_.GetDisk().OpenFile(output.name, FileMode::kDirect);
+    RecordStatus(file.status(), output.name);
+    if (file.ok()) output.file = *std::move(file);
   }
-  ExitOnDiskError(environment_, output.contents.file->Write({&request, 1}), output.name);
+  if (status_.ok()) RecordStatus(output.file->Write({&request, 1}), output.name);
+  // A complete file joins the cache at once, because a transfer writes hundreds.
+  if (--output.running_write_count > 0 || output.contents.record.image_count() == 0) return;
+  if (status_.ok()) RecordStatus(output.file->Sync(), output.name);
+  output.contents.file = resources_.open_files.CreateHandle(output.name, std::move(output.file));
 }
 
-std::vector<PageFile> PageFileWriter::Finish() {
+void PageFileWriter::RecordStatus(const absl::Status& status, std::string_view file_name) {
+  if (!IsResourceShortage(status)) ExitOnDiskError(environment_, status, file_name);
+  status_.Update(status);
+}
+
+absl::StatusOr<std::vector<PageFile>> PageFileWriter::Finish() {
+  if (!outputs_.empty() && outputs_.back()->contents.record.image_count() == 0) {
+    AppendIndex(*outputs_.back());
+    WriteBlocks(*outputs_.back());
+  }
+  if (!status_.ok()) {
+    RecordProbe("storage.page_write_refused");
+    spdlog::warn("page files will be written again later: {}", GetMessage(status_));
+    Discard();
+    return status_;
+  }
   std::vector<PageFile> files;
   for (const std::unique_ptr<Output>& output : std::exchange(outputs_, {})) {
-    if (output->contents.record.image_count() == 0) {
-      AppendIndex(*output);
-      WriteBlocks(*output);
-    }
-    ExitOnDiskError(environment_, output->contents.file->Sync(), output->name);
     files.push_back(std::move(output->contents));
   }
   if (!files.empty()) ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
@@ -108,8 +137,8 @@ std::vector<PageFile> PageFileWriter::Finish() {
 
 void PageFileWriter::Discard() {
   for (const std::unique_ptr<Output>& output : std::exchange(outputs_, {})) {
-    if (output->contents.file == nullptr) continue;
-    ExitOnDiskError(environment_, environment_.GetDisk().RemoveFile(output->name), output->name);
+    const absl::Status status = environment_.GetDisk().RemoveFile(output->name);
+    if (!absl::IsNotFound(status)) ExitOnDiskError(environment_, status, output->name);
   }
 }
 

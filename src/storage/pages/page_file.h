@@ -13,7 +13,9 @@
 
 #include "protocol/page.h"
 #include "storage/disk_io.h"
+#include "storage/disk_space_monitor.h"
 #include "storage/manifest.pb.h"
+#include "storage/open_file_cache.h"
 #include "storage/storage_options.h"
 
 namespace hexad::storage {
@@ -23,7 +25,9 @@ inline constexpr std::string_view kPageFileFormatTag = "HXPAGES1";
 
 struct PageFileEntry {
   PageIndex page_index = 0;
-  uint32_t image_bytes = 0;
+  uint16_t image_bytes = 0;
+  // 0 or 1, as in the image's header.
+  uint16_t is_invalid = 0;
   Lsn lsn;
 };
 
@@ -35,20 +39,28 @@ struct PageFile {
 
 std::string GetPageFileName(uint64_t copy_id, uint64_t number);
 
-// Opens a file and reads its index. Returns DataLoss if that is damaged or missing. Suspends.
-absl::StatusOr<PageFile> LoadPageFile(Environment& environment, uint64_t copy_id, const pb::PageFileRecord& record);
+// Reads a file's index. Returns DataLoss if that is damaged, and NotFound if the file is missing. Suspends.
+absl::StatusOr<PageFile> LoadPageFile(OpenFileCache& open_files, uint64_t copy_id, const pb::PageFileRecord& record);
+
+// What a PageFileWriter draws on.
+struct PageWriteResources {
+  OpenFileCache& open_files;
+  DiskSpaceMonitor& space;
+  SpaceUse space_use;
+};
 
 // Writes images to new files, sequentially and in small pieces. The fibers of one loop may share it. Every method
-// suspends, and a disk error ends the process.
+// suspends. A disk error ends the process, unless it is a shortage of space or descriptors.
 class PageFileWriter {
  public:
-  PageFileWriter(Environment& environment, const StorageOptions& options, uint64_t copy_id, uint64_t first_number);
+  PageFileWriter(Environment& environment, const StorageOptions& options, const PageWriteResources& resources,
+                 uint64_t copy_id, uint64_t first_number);
   ~PageFileWriter();
 
-  // `image` is valid, and is the only one of its page.
-  void AddImage(std::string_view image);
-  // Call one of these once every AddImage has returned. Finish makes the files durable.
-  std::vector<PageFile> Finish();
+  // `image` is valid, and is the only one of its page. Returns false, and omits it, if there is no space for it.
+  [[nodiscard]] bool AddImage(std::string_view image);
+  // Call one of these once every AddImage has returned. Finish makes the files durable, or discards them and fails.
+  absl::StatusOr<std::vector<PageFile>> Finish();
   void Discard();
 
  private:
@@ -56,11 +68,15 @@ class PageFileWriter {
 
   void WriteBlocks(Output& output);
   void AppendIndex(Output& output);
+  void RecordStatus(const absl::Status& status, std::string_view file_name);
 
   Environment& environment_;
   const StorageOptions& options_;
+  const PageWriteResources resources_;
   const uint64_t copy_id_;
   const uint64_t first_number_;
+  // The first failure, after which nothing more is written.
+  absl::Status status_;
   std::vector<std::unique_ptr<Output>> outputs_;
 };
 

@@ -27,7 +27,7 @@ void EncodePageImage(PageId id, const Page& page, std::string& image) {
   } else {
     std::memcpy(body, &page, kPageBytes);
   }
-  PageImageHeader header{0, id.index, page.lsn};
+  PageImageHeader header{.page_index = id.index, .is_invalid = IsPageInvalid(page), .lsn = page.lsn};
   std::memcpy(image.data(), &header, kHeaderBytes);
   header.checksum = ComputeImageChecksum(id.segment, image);
   std::memcpy(image.data(), &header, kHeaderBytes);
@@ -36,7 +36,7 @@ void EncodePageImage(PageId id, const Page& page, std::string& image) {
 bool IsValidPageImage(SegmentId segment, std::string_view image) {
   if (image.size() <= kHeaderBytes || image.size() > kMaxPageImageBytes) return false;
   const PageImageHeader header = GetPageImageHeader(image);
-  return header.page_index < kMaxSegmentPageCount && header.checksum == ComputeImageChecksum(segment, image);
+  return header.unused_flags == 0 && header.checksum == ComputeImageChecksum(segment, image);
 }
 
 PageImageHeader GetPageImageHeader(std::string_view image) {

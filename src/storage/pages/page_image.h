@@ -1,6 +1,6 @@
 // A page as it is stored and transferred:
 //
-//   0 checksum   4 page index   8 page LSN   16 the Page, LZ4-compressed unless it has kPageBytes bytes
+//   0 checksum   4 page index   7 flags   8 page LSN   16 the Page, LZ4-compressed unless it has kPageBytes bytes
 //
 // The checksum is seeded with the segment, so an image is valid for one PageId only.
 #pragma once
@@ -18,9 +18,16 @@ inline constexpr PageIndex kMaxSegmentPageCount = PageIndex{1} << 24;
 
 struct PageImageHeader {
   uint32_t checksum = 0;
-  PageIndex page_index = 0;
+  PageIndex page_index : 24 = 0;
+  // Repeats IsPageInvalid, so that the image need not be decompressed.
+  uint32_t is_invalid : 1 = 0;
+  uint32_t unused_flags : 7 = 0;
   Lsn lsn;
 };
+
+// True if a record did not apply to the page, and none has initialized it since. Servers never receive such a page.
+inline bool IsPageInvalid(const Page& page) { return page.reserved != 0; }
+inline void SetPageInvalid(Page& page, bool is_invalid) { page.reserved = is_invalid ? 1 : 0; }
 
 inline constexpr size_t kMaxPageImageBytes = sizeof(PageImageHeader) + kPageBytes;
 

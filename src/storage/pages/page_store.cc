@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/check.h"
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
@@ -12,6 +13,8 @@ constexpr PageIndex kGroupPageCount = 16;
 // A file is small below this fraction of the maximum size. When there are too many, the smallest half are merged.
 constexpr size_t kSmallFileDivisor = 4;
 constexpr size_t kMaxSmallFileCount = 32;
+// Divides the tolerated amount of dead images while the node is reclaiming space.
+constexpr uint64_t kReclaimingGarbageDivisor = 8;
 
 bool IsSmallFile(uint64_t image_bytes, const StorageOptions& options) {
   return image_bytes < options.max_page_file_bytes / kSmallFileDivisor;
@@ -39,6 +42,21 @@ StoredImages PageStore::ReadImages(std::span<const PageIndex> pages, ReadMode mo
     }
   }
   return stored;
+}
+
+absl::Status PageStore::CheckFiles(std::span<const PageIndex> pages) const {
+  std::set<size_t> slot_indexes;
+  for (const PageIndex page : pages) {
+    if (page < locations_.size() && locations_[page].size > 0) slot_indexes.insert(locations_[page].slot);
+  }
+  // Copied, because the slots may change during a read.
+  std::vector<Slot> slots;
+  slots.reserve(slot_indexes.size());
+  for (const size_t index : slot_indexes) slots.push_back(slots_[index]);
+  for (const Slot& slot : slots) {
+    HEXAD_RETURN_IF_ERROR(ReadBlocks(*slot.file, slot.record.index_offset(), kDiskBlockBytes).status());
+  }
+  return absl::OkStatus();
 }
 
 std::vector<PageIndex> PageStore::ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const {
@@ -71,6 +89,11 @@ void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obs
     location = {slot_index, kPageFileFormatTag.size() + slot.image_bytes, entry.image_bytes};
     slot.image_bytes += entry.image_bytes;
     slot.live_bytes += entry.image_bytes;
+    if (entry.is_invalid != 0) {
+      invalid_pages_.insert(entry.page_index);
+    } else {
+      invalid_pages_.erase(entry.page_index);
+    }
     Lsn& group_lsn = group_lsns_[entry.page_index / kGroupPageCount];
     group_lsn = std::max(group_lsn, entry.lsn);
     highest_lsn_ = std::max(highest_lsn_, entry.lsn);
@@ -96,9 +119,10 @@ void PageStore::AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const {
   }
 }
 
-std::vector<size_t> PageStore::SelectFilesToClean() const {
+std::vector<size_t> PageStore::SelectFilesToClean(bool is_reclaiming) const {
   const auto max_garbage_bytes =
-      std::max<uint64_t>(options_.min_garbage_bytes, static_cast<uint64_t>(options_.max_garbage_ratio * live_bytes_));
+      std::max<uint64_t>(options_.min_garbage_bytes, static_cast<uint64_t>(options_.max_garbage_ratio * live_bytes_)) /
+      (is_reclaiming ? kReclaimingGarbageDivisor : 1);
   uint64_t garbage_bytes = stored_bytes_ - live_bytes_;
   std::vector<size_t> candidates;
   if (garbage_bytes <= max_garbage_bytes && small_file_count_ <= kMaxSmallFileCount) return candidates;
@@ -121,15 +145,17 @@ std::vector<size_t> PageStore::SelectFilesToClean() const {
       const Slot& slot = slots_[candidates[count++]];
       garbage_bytes -= slot.image_bytes - slot.live_bytes;
       copied_bytes += slot.live_bytes;
+      // Space for a second file is certain only once the first has been freed.
+      if (is_reclaiming) break;
     }
   }
   candidates.resize(count);
   return candidates;
 }
 
-std::vector<PageIndex> PageStore::ListPagesToClean() const {
+std::vector<PageIndex> PageStore::ListPagesToClean(bool is_reclaiming) const {
   std::vector<bool> is_selected(slots_.size());
-  for (const size_t index : SelectFilesToClean()) is_selected[index] = true;
+  for (const size_t index : SelectFilesToClean(is_reclaiming)) is_selected[index] = true;
   std::vector<PageIndex> pages;
   for (PageIndex page = 0; page < GetPageLimit(); ++page) {
     if (locations_[page].size > 0 && is_selected[locations_[page].slot]) pages.push_back(page);

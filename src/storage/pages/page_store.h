@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,6 +28,11 @@ class PageStore {
 
   // Suspends, after it has located the images.
   [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages, ReadMode mode = ReadMode::kDirect) const;
+  // Reads another block of each file that holds one of `pages`. An error means that more than those pages is
+  // unreadable. Suspends.
+  [[nodiscard]] absl::Status CheckFiles(std::span<const PageIndex> pages) const;
+  // The stored pages for which IsPageInvalid holds.
+  [[nodiscard]] const std::set<PageIndex>& GetInvalidPages() const { return invalid_pages_; }
   // The stored pages in [begin, end), except some whose LSN is at most `changed_after`.
   [[nodiscard]] std::vector<PageIndex> ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const;
   // `pages` are stored.
@@ -38,16 +44,18 @@ class PageStore {
   [[nodiscard]] Lsn GetHighestLsn() const { return highest_lsn_; }
 
   // At most one writer may exist, until its files are installed or discarded.
-  [[nodiscard]] PageFileWriter CreateWriter() const { return {environment_, options_, copy_id_, next_file_number_}; }
+  [[nodiscard]] PageFileWriter CreateWriter(const PageWriteResources& resources) const {
+    return {environment_, options_, resources, copy_id_, next_file_number_};
+  }
   // Makes the file's images current. Appends the files that this leaves unused to `obsolete_files`.
   void InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obsolete_files);
   // Appends every file to `obsolete_files`. They stay readable as long as the store exists.
   void AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const;
 
-  // True if there are too many dead images, or too many small files.
-  [[nodiscard]] bool NeedsCleaning() const { return !SelectFilesToClean().empty(); }
+  // True if there are too many dead images, or too many small files. `is_reclaiming` tolerates fewer dead images.
+  [[nodiscard]] bool NeedsCleaning(bool is_reclaiming) const { return !SelectFilesToClean(is_reclaiming).empty(); }
   // The pages that must be written again to free the files that are most worth it.
-  [[nodiscard]] std::vector<PageIndex> ListPagesToClean() const;
+  [[nodiscard]] std::vector<PageIndex> ListPagesToClean(bool is_reclaiming) const;
 
   // Oldest first.
   [[nodiscard]] std::vector<pb::PageFileRecord> ListFiles() const;
@@ -69,7 +77,7 @@ class PageStore {
     uint64_t live_bytes = 0;
   };
 
-  [[nodiscard]] std::vector<size_t> SelectFilesToClean() const;
+  [[nodiscard]] std::vector<size_t> SelectFilesToClean(bool is_reclaiming) const;
 
   Environment& environment_;
   const StorageOptions& options_;
@@ -81,6 +89,7 @@ class PageStore {
   // The highest page LSN in each group of consecutive pages.
   std::vector<Lsn> group_lsns_;
   Lsn highest_lsn_;
+  std::set<PageIndex> invalid_pages_;
   std::vector<Slot> slots_;
   uint64_t next_file_number_ = 1;
   uint64_t stored_bytes_ = 0;

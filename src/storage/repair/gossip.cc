@@ -317,7 +317,8 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   pb::ReadTailRequest::Range& range = *request.add_ranges();
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
-  while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded()) {
+  while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded() &&
+         store_.GetDiskSpace().HasSpace(SpaceUse::kGossip)) {
     throttle_.WaitForBudget(options_.background_write_bytes);
     // Voters go before learners. After the deadline, the next round shows whether the peer still answers.
     if (!source.peer->chunk_requests.Acquire(copy.state.GetReportedState() == pb::COPY_FILLING,

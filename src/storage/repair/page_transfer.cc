@@ -16,6 +16,10 @@ ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
   return std::ranges::min_element(sources, {}, &PeerCopy::GetBase)->GetBasePoint();
 }
 
+SpaceUse GetSpaceUse(const SegmentCopy& copy) {
+  return copy.state.IsFilling() ? SpaceUse::kNewCopy : SpaceUse::kPageWrite;
+}
+
 }  // namespace
 
 struct PageTransfer::Job {
@@ -25,6 +29,8 @@ struct PageTransfer::Job {
   // Used on the background loop only.
   PageFileWriter writer;
   size_t running_count = 0;
+  // Once false, no stripe succeeds, because one may have been written in part.
+  bool has_space = true;
   ConditionVariable stripe_condition;
 };
 
@@ -37,6 +43,8 @@ PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, Even
       transfer_slots_(options.max_transfer_count) {}
 
 bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
+  if (!store_.GetDiskSpace().HasSpace(GetSpaceUse(copy), kMaxPageImageBytes * options_.transfer_page_count))
+    return false;
   if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return false;
   // The chain may have grown during the wait.
   const bool is_needed = copy.HasPages() && copy.chain.GetTail() < GetLowestBase(sources).lsn;
@@ -66,7 +74,7 @@ TransferPlan PageTransfer::PlanTransfer(SegmentCopy& copy, std::span<const PeerC
 bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) {
   const PageWriteLock lock(copy);
   const TimePoint start_time = GetTime();
-  Job job{copy, PlanTransfer(copy, sources), copy.pages.CreateWriter()};
+  Job job{copy, PlanTransfer(copy, sources), store_.CreatePageWriter(copy, GetSpaceUse(copy))};
   const uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
   copy.transfer.emplace().set_segment(copy.segment);
   copy.transfer->set_total_bytes(job.plan.total_stripe_count * stripe_bytes);
@@ -76,18 +84,18 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   RunConcurrently(fiber_count, fiber_count, [&](size_t index) { FetchStripes(job, sources[index % sources.size()]); });
 
   // Pages that are newer than the base are valid, so an incomplete transfer stores them too.
-  const bool is_complete = job.plan.stripes.empty();
-  std::vector<PageFile> files;
+  absl::StatusOr<std::vector<PageFile>> files;
   RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
-  if (is_complete || !files.empty()) {
-    store_.GetManifests().CommitPages(copy, files, is_complete ? job.plan.new_base : copy.manifest_base);
+  const bool is_complete = files.ok() && job.plan.stripes.empty();
+  if (is_complete || (files.ok() && !files->empty())) {
+    store_.GetManifests().CommitPages(copy, *files, is_complete ? job.plan.new_base : copy.manifest_base);
   }
   if (is_complete) {
     spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment,
                  job.plan.new_base.lsn, sources.size(), (GetTime() - start_time) / 1ms);
   } else {
     RecordProbe("storage.transfer_interrupted");
-    if (copy.damaged_pages.empty()) copy.unfinished_transfer = std::move(job.plan);
+    if (files.ok() && copy.damaged_pages.empty()) copy.unfinished_transfer = std::move(job.plan);
   }
   copy.transfer.reset();
   return is_complete;
@@ -138,15 +146,19 @@ absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& sou
       if (!IsValidPageImage(job.copy.segment, image)) return absl::DataLossError("a page image has a wrong checksum");
       received_bytes += image.size();
     }
-    for (const std::string& image : reply.images()) job.writer.AddImage(image);
     progress = reply.progress();
+    for (const std::string& image : reply.images()) {
+      if (job.has_space && !job.writer.AddImage(image)) job.has_space = false;
+      if (!job.has_space) return absl::ResourceExhaustedError("the disk has no space for the pages");
+    }
     return absl::OkStatus();
   };
   absl::Status status;
   RunOnLoop(background_loop_, [&] { status = fetch_and_write(); });
-  HEXAD_RETURN_IF_ERROR(status);
-  // The images may be newer than this node's minimum read point, but not than the source's.
+  // The images may be newer than this node's minimum read point, but not than the source's. A stripe that
+  // found no space has stored some of them.
   store_.GetEpochs().AdoptProgress(progress);
+  HEXAD_RETURN_IF_ERROR(status);
   return received_bytes;
 }
 

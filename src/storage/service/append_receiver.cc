@@ -102,7 +102,7 @@ absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
 absl::Status AppendReceiver::ProcessChunks(std::string_view payload) {
   HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
   store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
-  if (materializer_.IsOverloaded()) {
+  if (materializer_.IsOverloaded() || store_.GetDiskSpace().GetLevel() == pb::SPACE_EXHAUSTED) {
     RecordProbe("storage.chunks_discarded");
     HEXAD_RETURN_IF_ERROR(RequestChunksFromPeers(frame.chunks));
   } else if (!frame.chunks.empty()) {
@@ -155,6 +155,7 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   }
   reply.set_frame_count(frame_count_);
   reply.set_held_percent(materializer_.GetHeldPercent());
+  reply.set_space_level(store_.GetDiskSpace().GetLevel());
 
   reported_copies_.resize(store_.GetCopies().size());
   auto reported = reported_copies_.begin();

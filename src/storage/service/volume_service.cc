@@ -8,6 +8,7 @@
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "storage/pages/page_builder.h"
+#include "storage/pages/page_image.h"
 
 namespace hexad::storage {
 namespace {
@@ -133,6 +134,12 @@ absl::StatusOr<std::vector<Page>> VolumeService::ReadVersion(const pb::SegmentVe
     return MakeError(absl::StatusCode::kOutOfRange, "page {} of segment {} is stored at {}, above snapshot_lsn {}",
                      pages[index], copy->segment, results[index].lsn, snapshot_lsn);
   }
+  if (const auto page = std::ranges::find_if(results, IsPageInvalid); page != results.end()) {
+    return MakeError(absl::StatusCode::kDataLoss,
+                     "page {} of segment {} is invalid until it is initialized again, because a committed redo record "
+                     "did not apply to it. The log of node {} names the record",
+                     pages[page - results.begin()], copy->segment, options_.name);
+  }
   return results;
 }
 
@@ -177,6 +184,9 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   HEXAD_ASSIGN_OR_RETURN(const DiskSpace space, environment_.GetDisk().GetSpace());
   reply.set_capacity_bytes(space.capacity_bytes);
   reply.set_available_bytes(space.available_bytes);
+  reply.set_space_level(store_.GetDiskSpace().GetLevel());
+  reply.set_reserve_bytes(store_.GetDiskSpace().GetReserveBytes());
+  reply.set_invalid_page_count(store_.GetInvalidPageCount());
 
   store_.GetEpochs().WaitUntilEpochIsDurable();
   reply.set_incarnation(store_.GetIncarnation());

@@ -1,5 +1,7 @@
 #include "storage/wal/wal.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/check.h"
@@ -14,6 +16,8 @@ constexpr size_t kMaxBufferedGroups = 4;
 constexpr uint64_t kFileSizeDivisor = 4;
 // Zero-filling of the next file ends when this fraction of the current one is left, so that it is ready in time.
 constexpr uint64_t kFileReserveDivisor = 8;
+// A file that found no space is created again after this many maintenance periods.
+constexpr int kFileRetryPeriodCount = 10;
 constexpr int kLatencySampleCount = 8;
 // A longer write, such as one during which the process was paused, says nothing about the next.
 constexpr Duration kMaxLatencySample = 10ms;
@@ -24,26 +28,39 @@ Wal::Wal(Environment& environment, const StorageOptions& options, uint64_t incar
     : environment_(environment), options_(options), incarnation_(incarnation), file_remover_(file_remover) {}
 
 void Wal::Create(Environment& environment, const StorageOptions& options) {
-  CreateFile(environment, options, kFirstWalFile, options.min_wal_file_bytes, [](uint64_t) { return true; });
+  const absl::StatusOr<WalFile> file =
+      CreateFile(environment, options, kFirstWalFile, options.min_wal_file_bytes, [](uint64_t) { return true; });
+  ExitOnDiskError(environment, file.status(), GetWalFileName(kFirstWalFile));
   ExitOnDiskError(environment, environment.GetDisk().SyncDirectory(), "the data directory");
 }
 
 // Blocks that are only allocated also read as zeros, but the commit that first writes one must update the extent map.
-Wal::WalFile Wal::CreateFile(Environment& environment, const StorageOptions& options, WalFileNumber number,
-                             uint64_t size, absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget) {
+absl::StatusOr<Wal::WalFile> Wal::CreateFile(Environment& environment, const StorageOptions& options,
+                                             WalFileNumber number, uint64_t size,
+                                             absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget) {
   const std::string name = GetWalFileName(number);
-  WalFile file{number, OpenDirectFile(environment, name), RoundUpToBlock(size)};
-  ExitOnDiskError(environment, file.file->Allocate(file.size), name);
-  const AlignedBuffer zeros(RoundDownToBlock(options.background_write_bytes), '\0');
-  for (uint64_t offset = 0; offset < file.size; offset += zeros.size()) {
-    const WriteRequest request{offset, std::span(zeros).first(std::min<uint64_t>(zeros.size(), file.size - offset))};
-    if (!wait_for_fill_budget(request.data.size())) {
-      RecordProbe("storage.wal_fill_abandoned");
-      break;
+  WalFile file{number, nullptr, RoundUpToBlock(size)};
+  const auto create_and_fill = [&]() -> absl::Status {
+    HEXAD_ASSIGN_OR_RETURN(file.file, environment.GetDisk().OpenFile(name, FileMode::kDirect));
+    HEXAD_RETURN_IF_ERROR(file.file->Allocate(file.size));
+    const AlignedBuffer zeros(RoundDownToBlock(options.background_write_bytes), '\0');
+    for (uint64_t offset = 0; offset < file.size; offset += zeros.size()) {
+      const WriteRequest request{offset, std::span(zeros).first(std::min<uint64_t>(zeros.size(), file.size - offset))};
+      if (!wait_for_fill_budget(request.data.size())) {
+        RecordProbe("storage.wal_fill_abandoned");
+        break;
+      }
+      HEXAD_RETURN_IF_ERROR(file.file->Write({&request, 1}));
     }
-    ExitOnDiskError(environment, file.file->Write({&request, 1}), name);
+    return file.file->Sync();
+  };
+  const absl::Status status = create_and_fill();
+  if (IsResourceShortage(status)) {
+    RecordProbe("storage.wal_file_refused");
+    environment.GetDisk().RemoveFile(name).IgnoreError();
+    return status;
   }
-  ExitOnDiskError(environment, file.file->Sync(), name);
+  ExitOnDiskError(environment, status, name);
   return file;
 }
 
@@ -198,7 +215,7 @@ void Wal::WriteGroups() {
     group.Seal(incarnation_);
     WalFile& file = files_.at(GetWalFile(group.GetPosition()));
     const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
-    const absl::Status status = file.file->WriteDurably({GetWalOffset(group.GetPosition()), group.GetBytes()});
+    const absl::Status status = WriteGroup(*file.file, group);
     write_latency_ += (std::min(GetTime() - *start_time, kMaxLatencySample) - write_latency_) / kLatencySampleCount;
     request_start_times_.erase(start_time);
     if (!status.ok()) ExitOnDiskError(environment_, status, GetWalFileName(file.number));
@@ -214,30 +231,43 @@ void Wal::WriteGroups() {
   }
 }
 
+// Repeating the whole write is safe, unlike repeating only a sync: it relies on nothing that the kernel has kept.
+absl::Status Wal::WriteGroup(File& file, const WalGroupBuilder& group) {
+  for (bool is_first = true;; is_first = false) {
+    absl::Status status = file.WriteDurably({GetWalOffset(group.GetPosition()), group.GetBytes()});
+    if (!absl::IsResourceExhausted(status) || is_stopped_) return status;
+    RecordProbe("storage.wal_write_refused");
+    if (is_first) spdlog::error("the disk is full, and the WAL waits for space: {}", GetMessage(status));
+    Sleep(options_.maintenance_period);
+  }
+}
+
 void Wal::PrepareFiles() {
   while (true) {
-    if (!next_file_) {
-      next_file_ = PrepareNextFile();
-    } else if (released_files_.size() > options_.max_recycled_wal_files) {
+    if (!next_file_) next_file_ = PrepareNextFile();
+    if (released_files_.size() > (spare_space_limit_ ? 0 : options_.max_recycled_wal_files)) {
       WalFile file = std::move(released_files_.front());
       released_files_.pop_front();
       file_remover_.RemoveFile({GetWalFileName(file.number), std::move(file.file)});
     } else {
-      file_work_event_.Wait();
+      file_work_event_.Wait(next_file_ ? kNoDeadline : GetTime() + kFileRetryPeriodCount * options_.maintenance_period);
     }
   }
 }
 
-Wal::WalFile Wal::PrepareNextFile() {
+std::optional<Wal::WalFile> Wal::PrepareNextFile() {
   const WalFileNumber number = files_.rbegin()->first + 1;
-  const uint64_t size =
-      std::clamp<uint64_t>(GetFileBytes() / kFileSizeDivisor, options_.min_wal_file_bytes, options_.max_wal_file_bytes);
+  const uint64_t max_size = std::max<uint64_t>(options_.min_wal_file_bytes, spare_space_limit_.value_or(UINT64_MAX));
+  const uint64_t size = std::clamp<uint64_t>(std::min(GetFileBytes() / kFileSizeDivisor, max_size),
+                                             options_.min_wal_file_bytes, options_.max_wal_file_bytes);
   WalFile file;
-  const auto recyclable =
-      std::ranges::find_if(released_files_, [&](const WalFile& released) { return 2 * released.size >= size; });
+  const auto recyclable = std::ranges::find_if(
+      released_files_, [&](const WalFile& released) { return 2 * released.size >= size && released.size <= max_size; });
   if (recyclable == released_files_.end()) {
-    file =
+    absl::StatusOr<WalFile> new_file =
         CreateFile(environment_, options_, number, size, [this](uint64_t bytes) { return WaitForFillBudget(bytes); });
+    if (!new_file.ok()) return std::nullopt;
+    file = *std::move(new_file);
   } else {
     RecordProbe("storage.wal_file_recycled");
     file = std::move(*recyclable);
@@ -276,8 +306,22 @@ std::vector<std::string> Wal::Read(std::span<const WalExtent> extents) {
   return payloads;
 }
 
+absl::Status Wal::CheckReadable() {
+  const std::shared_ptr<File> last_file = files_.at(GetWalFile(durable_position_)).file;
+  const uint64_t last_offset = std::max(GetWalOffset(durable_position_), kDiskBlockBytes) - kDiskBlockBytes;
+  if (ReadBlocks(*last_file, last_offset, kDiskBlockBytes).ok()) return absl::OkStatus();
+  const std::shared_ptr<File> first_file = files_.begin()->second.file;
+  return ReadBlocks(*first_file, 0, kDiskBlockBytes).status();
+}
+
+void Wal::SetSpareSpaceLimit(std::optional<uint64_t> max_bytes) {
+  if (max_bytes && !spare_space_limit_) file_work_event_.Notify();
+  spare_space_limit_ = max_bytes;
+}
+
 void Wal::ReleaseFiles(WalFileNumber first_needed_file) {
-  const WalFileNumber first_kept_file = std::min(first_needed_file, FindFileWithin(options_.retained_wal_bytes));
+  const uint64_t retained_bytes = std::min(options_.retained_wal_bytes, spare_space_limit_.value_or(UINT64_MAX));
+  const WalFileNumber first_kept_file = std::min(first_needed_file, FindFileWithin(retained_bytes));
   while (GetFirstFile() < first_kept_file) {
     released_files_.push_back(std::move(files_.extract(files_.begin()).mapped()));
     file_work_event_.Notify();

@@ -22,12 +22,12 @@ struct WalExtent {
   size_t size;
 };
 
-// The node's write-ahead log, with group commit. Use it on one loop.
+// The node's write-ahead log, with group commit. It belongs to the main loop.
 //
 // One write is in flight at a time, so only the last group can be torn. Files are recycled, or zero-filled ahead
 // of need, so that a commit changes no extent map. A WAL that grows faster than `wal_fill_bytes_per_second` uses
-// blocks that are only allocated: its groups are large, so the map costs less than writing every byte twice. A failed
-// write or sync ends the process.
+// blocks that are only allocated: its groups are large, so the map costs less than writing every byte twice. A write
+// that finds the disk full is repeated until it succeeds. Any other failed write or sync ends the process.
 class Wal {
  public:
   Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation, FileRemover& file_remover);
@@ -37,7 +37,7 @@ class Wal {
 
   // Replays every entry from `first_file` on, and makes them durable. Returns DataLoss if a file is missing, a group
   // other than the last is damaged or the WAL ends below `known_position`, and FailedPrecondition for an intact group
-  // of an unknown version. After either it has changed no file. Suspends.
+  // of an unknown version. An I/O error is neither. After any of these it has changed no file. Suspends.
   absl::Status Recover(WalFileNumber first_file, WalPosition known_position,
                        absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry);
   // Starts writing, after Recover. `on_durable` runs whenever the durable position advances.
@@ -61,6 +61,11 @@ class Wal {
   // unless all are still buffered.
   std::vector<std::string> Read(std::span<const WalExtent> extents);
 
+  // Fails only if the disk can read neither the first block of the WAL nor the last. Suspends.
+  absl::Status CheckReadable();
+
+  // While `max_bytes` is set, at most that much is kept for peers, files are no larger, and none is kept for recycling.
+  void SetSpareSpaceLimit(std::optional<uint64_t> max_bytes);
   // Recycles the files below `first_needed_file`, except those kept for `retained_wal_bytes`.
   void ReleaseFiles(WalFileNumber first_needed_file);
   [[nodiscard]] WalFileNumber GetFirstFile() const { return files_.begin()->first; }
@@ -79,14 +84,18 @@ class Wal {
   };
 
   // Calls `wait_for_fill_budget` with the size of each write of zeros, and stops writing them once it returns false.
-  static WalFile CreateFile(Environment& environment, const StorageOptions& options, WalFileNumber number,
-                            uint64_t size, absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget);
+  // Returns only errors for which IsResourceShortage holds.
+  static absl::StatusOr<WalFile> CreateFile(Environment& environment, const StorageOptions& options,
+                                            WalFileNumber number, uint64_t size,
+                                            absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget);
   absl::Status ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
                           AlignedBuffer& last_group);
   void OpenGroup();
   void WriteGroups();
   void PrepareFiles();
-  WalFile PrepareNextFile();
+  absl::Status WriteGroup(File& file, const WalGroupBuilder& group);
+  // Returns nothing if the disk is full.
+  std::optional<WalFile> PrepareNextFile();
   bool WaitForFillBudget(uint64_t bytes);
 
   Environment& environment_;
@@ -99,6 +108,7 @@ class Wal {
   std::optional<WalFile> next_file_;
   bool is_file_nearly_full_ = false;
   std::deque<WalFile> released_files_;
+  std::optional<uint64_t> spare_space_limit_;
   Event file_work_event_;
 
   // The groups that are not yet durable. The first may be in flight; only the last takes entries.

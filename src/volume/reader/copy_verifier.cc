@@ -32,7 +32,7 @@ absl::StatusOr<Digests> ReadDigests(const Node& node, const pb::DigestPagesReque
       }
       return digests;
     }
-    if (absl::IsOutOfRange(reply.status()) || GetTime() + kRetryDelay >= deadline) {
+    if (absl::IsOutOfRange(reply.status()) || absl::IsDataLoss(reply.status()) || GetTime() + kRetryDelay >= deadline) {
       return MakeError(reply.status().code(), "cannot read segment {} on {}: {}", request.version().segment(),
                        node.name, GetMessage(reply.status()));
     }

@@ -45,6 +45,9 @@ struct PageReader::Round {
   MemberSet outstanding = 0;
   MemberSet overdue = 0;
   absl::Status failure;
+  // The copies on which the page is invalid, and the reply of one.
+  MemberSet invalid = 0;
+  absl::Status invalid_status;
   Event request_ended;
 };
 
@@ -61,7 +64,7 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
       const Lsn required_scl = state_.segment_positions.GetPosition(page_id.segment);
       request.mutable_version()->set_required_scl(required_scl.GetValue());
       status = RunRound(*route, request, get_members_at(*route, required_scl), page, deadline);
-      if (status.ok() || absl::IsOutOfRange(status)) return status;
+      if (status.ok() || absl::IsOutOfRange(status) || absl::IsDataLoss(status)) return status;
     }
     if (GetTime() + retry_delay >= deadline) {
       return MakeError(absl::StatusCode::kDeadlineExceeded, "no copy of segment {} served page {}: {}", page_id.segment,
@@ -96,6 +99,9 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
       const bool has_refusal = !round->failure.ok();
       if (now >= deadline ||
           (candidates == 0 && (round->outstanding == 0 || (has_refusal && now >= hedge_time + kMaxRetryDelay)))) {
+        // One copy's fault can make a page invalid there, but not on a read quorum.
+        if (route.rule.IsReadQuorum(round->invalid)) return round->invalid_status;
+        if (absl::IsDataLoss(round->failure)) return absl::UnavailableError(round->failure.message());
         return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
       }
       if (candidates != 0) {
@@ -144,6 +150,10 @@ void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& 
         RecordOutcome(load, status, now - start_time, now);
         round->outstanding &= ~GetMemberBit(member);
         if (!status.ok()) {
+          if (absl::IsDataLoss(body.status())) {
+            round->invalid |= GetMemberBit(member);
+            round->invalid_status = status;
+          }
           // A collected version stays collected, so that outcome ends the read unless another copy still has it.
           if (!absl::IsOutOfRange(round->failure)) round->failure = status;
         } else if (!round->has_page) {
@@ -200,7 +210,8 @@ size_t PageReader::ChooseMember(const Route& route, PageIndex page, MemberSet ca
 
 void PageReader::RecordOutcome(NodeLoad& load, const absl::Status& status, Duration latency, TimePoint now) {
   --load.outstanding_count;
-  if (absl::IsOutOfRange(status)) return;
+  // These are about one page, and not about the node.
+  if (absl::IsOutOfRange(status) || absl::IsDataLoss(status)) return;
   if (!status.ok()) {
     load.avoid_until = now + kMinAvoidance * (1 << load.consecutive_failure_count);
     load.consecutive_failure_count = std::min(load.consecutive_failure_count + 1, kMaxAvoidanceDoublings);

@@ -4,6 +4,7 @@ hexad_add_test(runtime_test
     boot_directory_test.cc
     certificates_test.cc
     disk_test.cc
+    durable_write_test.cc
     fiber_test.cc
     http_test.cc
     metrics_test.cc

@@ -1,8 +1,12 @@
 hexad_add_test(storage_test
   SOURCES
+    disk_errors_test.cc
+    disk_space_test.cc
     file_remover_test.cc
+    invalid_page_test.cc
     node_run_test.cc
-    startup_test.cc storage_node_test.cc
+    startup_test.cc
+    storage_node_test.cc
     test_cluster.cc
     copy/divergence_test.cc
     copy/redo_block_pool_test.cc

@@ -19,7 +19,7 @@ class LogModel {
     const Lsn previous = tail_;
     for (size_t count = 0; count < record_count; ++count) {
       const PageIndex index = random_() % page_count;
-      std::string bytes(1 + random_() % 64, '\0');
+      std::string bytes(1 + random_() % max_write_bytes_, '\0');
       for (char& byte : bytes) byte = static_cast<char>(random_());
       std::string operations;
       if (random_() % 32 == 0) AppendInitialize(operations);
@@ -35,6 +35,20 @@ class LogModel {
     return chunk;
   }
 
+  // A chunk with one record, which need not apply. The model keeps no contents for the page.
+  std::string CreateUncheckedChunk(PageIndex index, uint16_t page_version, std::string_view operations) {
+    pages_.erase(index);
+    ChunkBuilder builder;
+    const Lsn previous = tail_;
+    tail_ = last_lsn_ = last_lsn_ + 1;
+    builder.AddRecord({tail_, {0, index}, page_version, true, operations});
+    std::string chunk;
+    builder.FinishChunk(0, previous, tail_, /*should_compress=*/true, chunk);
+    return chunk;
+  }
+
+  // Larger writes make the pages less compressible.
+  void SetMaxWriteBytes(size_t bytes) { max_write_bytes_ = bytes; }
   void OpenEpoch(Epoch epoch) { last_lsn_ = Lsn(epoch, 0); }
 
   [[nodiscard]] Lsn GetTail() const { return tail_; }
@@ -42,6 +56,7 @@ class LogModel {
 
  private:
   std::mt19937_64 random_{1};
+  size_t max_write_bytes_ = 64;
   Lsn last_lsn_;
   Lsn tail_;
   std::map<PageIndex, Page> pages_;

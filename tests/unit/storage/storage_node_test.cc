@@ -23,11 +23,6 @@ class StorageNodeTest : public testing::Test, protected TestCluster {
     return Call<pb::FenceReply>(node, request);
   }
 
-  void WaitUntilMaterialized(size_t node) {
-    Sleep(2 * GetOptions().maintenance_period);
-    ASSERT_TRUE(WaitUntil([&] { return GetNodeStatus(node).backlog_bytes() == 0; }, 20s));
-  }
-
   void ExpectDiskIsDiscarded(uint64_t old_incarnation) {
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     const pb::NodeStatus status = GetNodeStatus(0);
@@ -221,19 +216,6 @@ TEST_F(StorageNodeTest, FailedSyncEndsTheProcessWithoutAnAcknowledgement) {
     ASSERT_TRUE(WaitUntil([&] { return !GetMachine(0).IsRunning(); }, 1s));
     EXPECT_THAT(GetMachine(0).GetExitReason(), HasSubstr("disk operation failed on wal-"));
     EXPECT_EQ(GetLastReply(0).frame_count(), 2);
-  });
-}
-
-TEST_F(StorageNodeTest, FullDiskEndsTheProcessAndLosesNothing) {
-  RunTest([&] {
-    CommitChunks(kVoters, 10);
-    simulation::SimulatedDisk& disk = GetMachine(0).GetDisk();
-    const uint64_t capacity_bytes = std::exchange(disk.GetOptions().capacity_bytes, disk.GetUsedBytes());
-    ASSERT_TRUE(WaitUntil([&] { return !GetMachine(0).IsRunning(); }, 10s));
-    EXPECT_THAT(GetMachine(0).GetExitReason(), HasSubstr("the disk is full"));
-    disk.GetOptions().capacity_bytes = capacity_bytes;
-    ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_TRUE(HasPages(0));
   });
 }
 

@@ -220,6 +220,11 @@ bool TestCluster::WaitUntilLevel(size_t node, Duration timeout) {
   return WaitUntil(is_level, timeout, 1ms);
 }
 
+void TestCluster::WaitUntilMaterialized(size_t node) {
+  Sleep(2 * options_.maintenance_period);
+  ASSERT_TRUE(WaitUntil([&] { return GetNodeStatus(node).backlog_bytes() == 0; }, 20s));
+}
+
 pb::SegmentVersion TestCluster::GetVersion(size_t node, Lsn lsn) {
   pb::SegmentVersion version;
   version.set_copy_id(GetCopyId(node));

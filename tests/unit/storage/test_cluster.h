@@ -74,6 +74,7 @@ class TestCluster {
   pb::CopyStatus GetCopyStatus(size_t node);
   // Waits until the copy is complete, verified or not, with the model's tail as its SCL.
   bool WaitUntilLevel(size_t node, Duration timeout = 10s);
+  void WaitUntilMaterialized(size_t node);
   pb::SegmentVersion GetVersion(size_t node, Lsn lsn);
   // Reads every page of `model` at its tail.
   testing::AssertionResult HasPages(size_t node, const LogModel& model);

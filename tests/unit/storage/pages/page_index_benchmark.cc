@@ -34,7 +34,7 @@ void MeasureIndexes(Environment& environment) {
   for (PageIndex page_count = 0; page_count < kPagesPerSegment;) {
     file.record.set_number(page_count / pages_per_file + 1);
     file.entries.clear();
-    while (file.entries.size() < pages_per_file) file.entries.push_back({page_count++, kPageBytes, Lsn(1, 1)});
+    while (file.entries.size() < pages_per_file) file.entries.push_back({page_count++, kPageBytes, 0, Lsn(1, 1)});
     std::vector<ObsoleteFile> obsolete_files;
     for (PageStore& store : stores) store.InstallFile(file, obsolete_files);
     if (page_count % (kPagesPerSegment / 8) != 0) continue;

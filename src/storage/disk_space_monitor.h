@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "protocol/storage.pb.h"
+#include "runtime/disk.h"
+#include "storage/storage_options.h"
+
+namespace hexad::storage {
+
+// Each use stops when only this many eighths of the reserve are available. Work that frees space stops last, so that a
+// node can always recover by itself. See journal/disk_faults.md.
+enum class SpaceUse {
+  kCleaning = 1,
+  // Materialization, page repair, and the transfer to a copy that has fallen behind.
+  kPageWrite = 2,
+  // Recovery and membership changes need the copies to exchange their tails.
+  kGossip = 3,
+  kAppend = 4,
+  kNewCopy = 7,
+};
+
+// Divides the last free space of the disk among its uses. It belongs to the main loop, but any loop may call HasSpace
+// and TryConsume.
+class DiskSpaceMonitor {
+ public:
+  DiskSpaceMonitor(Disk& disk, const StorageOptions& options) : disk_(disk), options_(options) {}
+
+  // `backlog_bytes` is the redo that has yet to become pages. Suspends.
+  void MeasureSpace(uint64_t backlog_bytes);
+
+  [[nodiscard]] pb::SpaceLevel GetLevel() const { return level_; }
+  [[nodiscard]] uint64_t GetReserveBytes() const { return reserve_bytes_; }
+  // True within twice the reserve, where the node gives up speed to keep its WAL and its dead images small.
+  [[nodiscard]] bool IsReclaiming() const { return is_reclaiming_; }
+
+  [[nodiscard]] bool HasSpace(SpaceUse use, uint64_t bytes = 0) const;
+  // Counts `bytes` as used until the next measurement, if there is space for them.
+  [[nodiscard]] bool TryConsume(SpaceUse use, uint64_t bytes);
+
+ private:
+  Disk& disk_;
+  const StorageOptions& options_;
+  std::atomic<int64_t> available_bytes_ = INT64_MAX;
+  std::atomic<int64_t> reserve_bytes_ = 0;
+  pb::SpaceLevel level_ = pb::SPACE_SUFFICIENT;
+  bool is_reclaiming_ = false;
+};
+
+}  // namespace hexad::storage

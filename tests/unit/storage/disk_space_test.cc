@@ -1,0 +1,134 @@
+// One node on a disk that fills up.
+#include <gmock/gmock.h>
+
+#include "unit/storage/test_cluster.h"
+
+namespace hexad::storage {
+namespace {
+
+using simulation::WaitUntil;
+
+class DiskSpaceTest : public testing::Test, protected TestCluster {
+ protected:
+  static constexpr uint64_t kReserveBytes = 192 << 10;
+
+  DiskSpaceTest() { GetOptions().disk_reserve_bytes = kReserveBytes; }
+
+  void SetAvailableBytes(uint64_t bytes) {
+    simulation::SimulatedDisk& disk = GetMachine(0).GetDisk();
+    disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + bytes;
+  }
+  bool WaitForLevel(pb::SpaceLevel level) {
+    return WaitUntil([&] { return GetNodeStatus(0).space_level() == level; }, 10s);
+  }
+};
+
+TEST_F(DiskSpaceTest, FullDiskKeepsServingAndCatchesUpOnceThereIsSpace) {
+  RunTest([&] {
+    CommitChunks(kVoters, 10);
+    const LogModel stored_version = GetModel();
+    SetAvailableBytes(0);
+    ASSERT_TRUE(WaitForLevel(pb::SPACE_EXHAUSTED));
+    for (int count = 0; count < 2; ++count) {
+      Sleep(10s);
+      ASSERT_TRUE(GetMachine(0).IsRunning()) << GetMachine(0).GetExitReason();
+      EXPECT_TRUE(HasPages(0));
+      ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    }
+    ASSERT_TRUE(WaitForLevel(pb::SPACE_EXHAUSTED));
+    const std::string chunk = GetModel().CreateChunk(20, kPageCount);
+    SendChunks(kVoters, chunk);
+    Sleep(5s);
+    EXPECT_EQ(GetLastReply(0).space_level(), pb::SPACE_EXHAUSTED);
+    EXPECT_EQ(GetCopyStatus(0).scl(), stored_version.GetTail().GetValue());
+
+    SetAvailableBytes(100 * kReserveBytes);
+    CommitChunks(kVoters, 10);
+    WaitUntilMaterialized(0);
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+// The node has no warning: the disk fills between two of its measurements, at each step in turn.
+TEST(DiskSpaceCrashTest, NoWriteThatFindsTheDiskFullEndsTheProcess) {
+  std::map<std::string, uint64_t> probe_counts = {{"storage.wal_file_refused", 0},
+                                                  {"storage.wal_write_refused", 0},
+                                                  {"storage.page_write_refused", 0},
+                                                  {"storage.manifest_write_refused", 0}};
+  for (uint64_t operation_count = 1; operation_count < 400 && !testing::Test::HasFailure(); operation_count += 7) {
+    TestCluster cluster(operation_count);
+    cluster.GetOptions().max_redo_age = 100ms;
+    cluster.RunTest([&] {
+      simulation::SimulatedDisk& disk = cluster.GetMachine(0).GetDisk();
+      const uint64_t full_count = disk.GetOperationCount() + operation_count;
+      disk.SetOperationObserver([&] {
+        if (disk.GetOperationCount() == full_count) disk.GetOptions().capacity_bytes = 1;
+      });
+      for (int count = 0; count < 100; ++count) {
+        cluster.SendChunks({0}, LogModel(cluster.GetModel()).CreateChunk(20, TestCluster::kPageCount));
+        cluster.CommitChunks({1, 2, 3, 4}, 1);
+        cluster.SendChunks({0}, "");
+        Sleep(5ms);
+      }
+      Sleep(3s);
+      ASSERT_TRUE(cluster.GetMachine(0).IsRunning()) << cluster.GetMachine(0).GetExitReason();
+      disk.SetOperationObserver({});
+      disk.GetOptions().capacity_bytes = simulation::DiskOptions().capacity_bytes;
+      ASSERT_TRUE(cluster.WaitUntilLevel(0));
+      cluster.GetMachine(0).CutPower();
+      ASSERT_EQ(cluster.RestartNode(0), absl::OkStatus());
+      EXPECT_TRUE(cluster.HasPages(0));
+    });
+    for (auto& [name, count] : probe_counts) count += cluster.GetSimulator().GetProbeCount(name);
+  }
+  for (const auto& [name, count] : probe_counts) EXPECT_GT(count, 0) << name;
+}
+
+TEST_F(DiskSpaceTest, RewritesMorePagesThanTheFreeSpaceHolds) {
+  GetOptions().redo_memory_bytes = size_t{8} << 20;
+  RunTest([&] {
+    GetModel().SetMaxWriteBytes(2000);
+    CommitChunks({0}, 150);
+    GetModel().SetMaxWriteBytes(16);
+    WaitUntilMaterialized(0);
+    // Reclaiming first, so that the free space cannot grow during the test.
+    SetAvailableBytes(kReserveBytes);
+    Sleep(10s);
+    ASSERT_GT(GetFileBytes(0, "pages-"), 2 * kReserveBytes);
+    SetAvailableBytes(kReserveBytes * 7 / 8);
+    ASSERT_TRUE(WaitForLevel(pb::SPACE_LOW));
+    CommitChunks({0}, 1, 500);
+    WaitUntilMaterialized(0);
+    EXPECT_GT(GetSimulator().GetProbeCount("storage.pages_written_in_part"), 0);
+    EXPECT_EQ(GetSimulator().GetProbeCount("storage.page_write_refused"), 0);
+    EXPECT_TRUE(HasPages(0));
+    GetMachine(0).CutPower();
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(DiskSpaceTest, InitializingPagesReturnsTheirSpace) {
+  RunTest([&] {
+    GetModel().SetMaxWriteBytes(2000);
+    CommitChunks({0}, 150);
+    GetModel().SetMaxWriteBytes(16);
+    WaitUntilMaterialized(0);
+    SetAvailableBytes(kReserveBytes);
+    Sleep(10s);
+    SetAvailableBytes(kReserveBytes * 7 / 8);
+    ASSERT_TRUE(WaitForLevel(pb::SPACE_LOW));
+    std::string operations;
+    AppendInitialize(operations);
+    std::string chunks;
+    for (PageIndex page = 0; page < kPageCount; ++page) chunks += GetModel().CreateUncheckedChunk(page, 0, operations);
+    SendChunks({0}, chunks);
+    CommitChunks({0}, 1, 1);
+    EXPECT_TRUE(WaitForLevel(pb::SPACE_SUFFICIENT));
+    WaitUntilMaterialized(0);
+    EXPECT_LT(GetFileBytes(0, "pages-"), 4 * kPageBytes);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::storage
