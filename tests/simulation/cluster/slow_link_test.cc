@@ -83,6 +83,8 @@ class SlowLinkTest : public testing::Test {
     cluster_->SetIsolated(unreached_nodes, true);
     cluster_->SetLinksBlocked({&writer.GetMachine()}, unreached_nodes, true);
     EXPECT_FALSE(writer.Commit(CreateTransaction(kPagesPerSegment), 450ms).ok());
+    // The other three nodes are a read quorum too. If they answered the fence first, the tail would rightly be cut.
+    unreached_nodes.front()->GetDisk().Stall(200ms);
     writer.GetMachine().Restart();
     GetNetwork().ResetConnections(writer.GetMachine());
     cluster_->SetLinksBlocked({&writer.GetMachine()}, unreached_nodes, false);
