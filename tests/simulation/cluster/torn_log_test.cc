@@ -113,7 +113,7 @@ TEST(TornLogTest, WaitsForRecordsThatOnlyTheSuccessorKnowsOf) {
   });
 }
 
-TEST(TornLogTest, ReplicaAheadOfTheOpenLogDropsItsCache) {
+TEST(TornLogTest, ReplicaAndCopyAheadOfTheOpenLogAreRebuilt) {
   ClusterConfiguration configuration = CreateConfiguration(2);
   configuration.server_count = 0;
   Scenario scenario(1, configuration);
@@ -127,7 +127,8 @@ TEST(TornLogTest, ReplicaAheadOfTheOpenLogDropsItsCache) {
     RedoTransaction transaction;
     PageEngine::AddPage({0, 1}, "contents", transaction);
     ASSERT_EQ(writer.Commit(transaction, 1s), absl::OkStatus());
-    Sleep(50ms);
+    Sleep(3 * configuration.storage.max_redo_age);
+    const pb::Copy current_copy = scenario.ReadVolume().memberships.at(0).voters(0);
 
     // Nothing that runs knows of the commit, so the log opens without it.
     replica.GetMachine().Pause();
@@ -139,6 +140,13 @@ TEST(TornLogTest, ReplicaAheadOfTheOpenLogDropsItsCache) {
     const size_t gap_count = replica.GetGapCount();
     replica.GetMachine().Resume();
     EXPECT_TRUE(WaitUntil([&] { return replica.GetGapCount() > gap_count; }, 10s));
+
+    // The sixth disk has materialized the commit.
+    Scenario::StartStoppedMachines(scenario.GetMachines());
+    scenario.GetOperator().RequireRedundancy();
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.copy_diverged"), 1);
+    EXPECT_EQ(std::ranges::count(scenario.ReadVolume().memberships.at(0).voters(), current_copy.id(), &pb::Copy::id),
+              0);
   });
 }
 

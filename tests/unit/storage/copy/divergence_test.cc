@@ -1,5 +1,6 @@
 // Record counts, and copies that hold records which the open log does not.
 #include "storage/copy/manifest.h"
+#include "storage/pages/page_file.h"
 #include "storage/repair/peer_directory.h"
 #include "unit/storage/test_cluster.h"
 
@@ -37,6 +38,8 @@ class DivergenceTest : public testing::Test, protected TestCluster {
   }
 
   void ExpectNodeZeroToStayFailed() {
+    const std::vector<std::string> page_files = ListFiles(0, kPageFilePrefix);
+    ASSERT_FALSE(page_files.empty());
     for (int start_count = 0; start_count < 2; ++start_count) {
       ASSERT_TRUE(WaitUntil([&] { return GetCopyStatus(0).state() == pb::COPY_FAILED; }, 5s));
       pb::ReadPageRequest read;
@@ -51,6 +54,7 @@ class DivergenceTest : public testing::Test, protected TestCluster {
       CommitChunks(kOtherVoters, 300);
       WaitForMaterialization();
       EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_FAILED);
+      EXPECT_EQ(ListFiles(0, kPageFilePrefix), page_files);
       ASSERT_EQ(RestartNode(0), absl::OkStatus());
     }
     for (const size_t node : kOtherVoters) EXPECT_TRUE(HasPages(node));
