@@ -27,7 +27,7 @@ class MemoryQuota {
 };
 
 // One holder's share of a quota, rounded down to whole units. So a small holder touches nothing shared, and is never
-// refused because of large ones.
+// refused because of large ones. For one fiber.
 class MemoryCharge {
  public:
   static constexpr size_t kUnitBytes = size_t{128} << 10;

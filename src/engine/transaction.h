@@ -45,7 +45,8 @@ struct KeyRange {
 };
 
 // Streams a range in bounded memory. It sees its statement's snapshot and the transaction's writes from before it
-// was opened, also if later statements run meanwhile. It must be destroyed before the transaction ends.
+// was opened, also if later statements run meanwhile. It must be destroyed before the transaction ends. Its session's
+// fiber owns it.
 class Cursor {
  public:
   virtual ~Cursor() = default;

@@ -28,6 +28,7 @@ struct Login {
   std::vector<std::pair<std::string, std::string>> parameters;
 };
 
+// Its connection's fiber owns it.
 class Handshake {
  public:
   Handshake(Stream& stream, MessageReader& reader, const engine::Engine& engine, UserCache& users,

@@ -22,7 +22,7 @@ namespace hexad::server {
 //
 // Single-row writes that are followed by more buffered statements run with their locks deferred (engine/transaction.h).
 // Their output stays unflushed until the locks are taken. If anything but one written row comes of any of them, they
-// are undone, and their messages are handled again in the ordinary way.
+// are undone, and their messages are handled again in the ordinary way. Its session's fiber owns it.
 class QueryProcessor {
  public:
   QueryProcessor(sql::Session& session, ClientChannel& channel, const FrontendOptions& options)

@@ -25,7 +25,7 @@ using CopyField = std::optional<std::string_view>;
 
 // Splits a byte stream into rows of unescaped fields, in memory bounded by one row. Like PostgreSQL, it takes the
 // line ending (LF, CRLF or CR) from the first line. It also skips a UTF-8 byte order mark, and refuses data after the
-// end-of-data marker instead of ignoring it.
+// end-of-data marker instead of ignoring it. Its session's fiber owns it.
 class CopyReader {
  public:
   static constexpr size_t kDefaultMaxRowBytes = size_t{64} << 20;

@@ -26,7 +26,7 @@ struct ResultColumn {
   Type type;
 };
 
-// The client's side of a session. Methods may suspend for backpressure, and may throw.
+// The client's side of a session. Methods may suspend for backpressure, and may throw. Its session's fiber owns it.
 class Client {
  public:
   virtual ~Client() = default;
@@ -45,7 +45,7 @@ class Client {
 // One parsed statement, not yet analyzed.
 class ParsedStatement;
 
-// An analyzed statement. It plans again by itself after a schema change.
+// An analyzed statement. It plans again by itself after a schema change. Its session's fiber owns it.
 class PreparedStatement {
  public:
   virtual ~PreparedStatement() = default;
@@ -69,7 +69,8 @@ struct ExecutionResult {
   bool is_rollback = false;
 };
 
-// A statement with its parameters and execution state. Reusable through Session::Bind, to avoid allocation.
+// A statement with its parameters and execution state. Reusable through Session::Bind, to avoid allocation. Its
+// session's fiber owns it.
 class Portal {
  public:
   virtual ~Portal() = default;

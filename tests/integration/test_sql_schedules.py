@@ -80,7 +80,11 @@ class Server:
             waits = {self.sessions_by_pid.get(waiter): Wait(self.sessions_by_pid[blocker])
                      for waiter, blocker in self.observer.execute_checked(self.waits_query) if blocker}
             if all(session in waits and waits[session].blocker != session for session in running):
-                self.outcomes.update(waits)
+                for session in running:
+                    # Reinsertion keeps the waits in the order in which they began.
+                    if self.outcomes[session] != waits[session]:
+                        del self.outcomes[session]
+                        self.outcomes[session] = waits[session]
                 return
 
     def cancel_statement(self, session):
@@ -119,8 +123,8 @@ class Session:
     has_changed_id: bool = False
     # Another transaction has committed a change of `id` during the statement.
     has_missed_id_change: bool = False
-    # The committed unique keys when the statement was sent.
-    initial_keys: set | None = None
+    # The committed row versions when the statement was sent.
+    initial_versions: set | None = None
 
 
 class Schedule:
@@ -169,10 +173,10 @@ class Schedule:
         session = self.sessions[index]
         self.log.append(f"{index}: {statement.text}")
         session.statement, session.has_missed_id_change = statement, False
-        session.initial_keys = self.fetch_committed_keys()
+        session.initial_versions = self.fetch_committed_versions()
         session.has_changed_id |= statement.changes_id
         if self.isolation == REPEATABLE_READ and session.snapshot_keys is None and "items" in statement.text:
-            session.snapshot_keys = session.initial_keys
+            session.snapshot_keys = collect_keys(session.initial_versions)
         if statement.text == "COMMIT" and session.has_changed_id:
             for other_session in self.sessions:
                 other_session.has_missed_id_change = True
@@ -194,12 +198,16 @@ class Schedule:
     def fetch_committed_keys(self, suffix=""):
         return collect_keys(self.reference.observer.execute_checked(READ_ALL + suffix))
 
+    def fetch_committed_versions(self):
+        return set(self.reference.observer.execute_checked("SELECT id, tag, xmin FROM items"))
+
     def resolve_outcome(self):
         """Compares the outcome of one statement. Returns False once all remaining statements wait alike."""
         for server in self.servers:
             server.wait_until_quiescent()
         outcomes = {index: (self.hexad.outcomes[index], outcome) for index, outcome in self.reference.outcomes.items()}
-        for index, (actual, expected) in outcomes.items():
+        # Newest wait first: it has closed the cycle, and its failure may have led to another deadlock.
+        for index, (actual, expected) in reversed(outcomes.items()):
             if get_sql_state(actual) == "40P01" and index in self.reference.list_blockers(index):
                 self.reference.cancel_statement(index)
                 self.reference.outcomes[index].sql_state = "40P01"
@@ -248,17 +256,17 @@ class Schedule:
         """
         session = self.sessions[index]
         statement = session.statement
+        if statement.conflict_target and get_sql_state(expected) == "23505":
+            added_keys = collect_keys(self.fetch_committed_versions() - session.initial_versions) & statement.new_keys
+            if any(column == statement.conflict_target for column, _ in added_keys):
+                return index, "conflict inserted during a wait"
+
         if get_sql_state(actual) == "40001" and get_sql_state(expected) != "40001":
             if self.isolation == READ_COMMITTED:
                 is_permitted = self.schema.has_primary_key and session.has_missed_id_change
                 return (index, "changed primary key") if is_permitted and not self.skips_snapshot(statement) else None
             erased_keys = session.snapshot_keys - self.fetch_committed_keys()
             return (index, "reused key") if self.list_unique_keys(statement) & erased_keys else None
-
-        if statement.conflict_target and get_sql_state(expected) == "23505":
-            added_keys = (self.fetch_committed_keys() - session.initial_keys) & statement.new_keys
-            if any(column == statement.conflict_target for column, _ in added_keys):
-                return index, "conflict inserted during a wait"
 
         hexad_blocker, reference_blocker = (server.get_blocker(index) for server in self.servers)
         is_deadlock = get_sql_state(actual) == "40P01"

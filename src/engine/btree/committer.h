@@ -10,7 +10,7 @@
 namespace hexad::engine {
 
 // Loads the pages that a commit needs. Normally that is enough, since they were just used. If attempts keep finding
-// them evicted, the commit pins them as well.
+// them evicted, the commit pins them as well. For one fiber.
 class PageLoader {
  public:
   PageLoader(BufferPool& pool, LoopIndex loop, FiberMutex& large_commit_mutex)

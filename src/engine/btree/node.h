@@ -79,7 +79,8 @@ struct CellPosition {
 };
 
 // A binary search of a page that is not in the processor's cache is a chain of dependent misses. This one divides
-// its range into eight parts at a time and prefetches all their boundaries, which overlaps three misses in one.
+// its range into eight parts at a time and prefetches all their boundaries, which overlaps three misses in one. For one
+// fiber.
 class CellSearch {
  public:
   CellSearch() = default;

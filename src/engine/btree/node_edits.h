@@ -40,7 +40,7 @@ bool FitsInNode(std::span<const EditedCell> cells);
 // Divides `cells`, which overfill `node`, into pieces that each fit in a page. Sets `piece_ends` to their end indexes.
 void ChooseSplitPoints(const Page& node, std::span<const EditedCell> cells, std::vector<size_t>& piece_ends);
 
-// Reusable, so that encoding allocates nothing. Each result is valid until the next call.
+// Reusable, so that encoding allocates nothing. Each result is valid until the next call. One loop owns it.
 class NodeEncoder {
  public:
   // The result must fit in the page.

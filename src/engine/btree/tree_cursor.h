@@ -13,7 +13,8 @@ namespace hexad::engine {
 // Streams the committed entries of a range at a snapshot, which the caller holds.
 //
 // Each descent lists the next leaves under one parent, twice as many as the last time, so a short scan touches few
-// pages and a long one reads ahead. The current leaf is a private copy, so no latch is held between calls.
+// pages and a long one reads ahead. The current leaf is a private copy, so no latch is held between calls. For one
+// fiber.
 class TreeCursor {
  public:
   // Empty leaves are reported to `maintenance`, unless it is null.

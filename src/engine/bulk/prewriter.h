@@ -20,7 +20,7 @@
 
 namespace hexad::engine {
 
-// For one session.
+// Its session's fiber owns it.
 class Prewriter {
  public:
   Prewriter(Components& engine, const CallContext& context, SnapshotReader& reader, const WriteSet& write_set);

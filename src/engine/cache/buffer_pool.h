@@ -137,7 +137,7 @@ class BufferPool {
   ConditionVariable capacity_available_;
 };
 
-// Keeps a window of loads in progress ahead of a reader that goes through a list of pages in order.
+// Keeps a window of loads in progress ahead of a reader that goes through a list of pages in order. For one fiber.
 class ReadAhead {
  public:
   ReadAhead(BufferPool& pool, LoopIndex loop, Access access) : pool_(pool), loop_(loop), access_(access) {}

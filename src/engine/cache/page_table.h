@@ -20,7 +20,7 @@ inline uint64_t MixBits(uint64_t value) {
 inline uint64_t HashPageId(PageId page_id) { return MixBits(MixBits(std::bit_cast<uint64_t>(page_id))); }
 
 // Maps page ids to frames. Lookups write nothing, and since entries never move they miss no page that stays cached.
-// The caller serializes insertions of the same page.
+// The caller serializes insertions of the same page. Shared by all loops.
 class PageTable {
  public:
   PageTable(const MappedArray<Frame>& frames, const MappedArray<Page>& pages, size_t frame_count)

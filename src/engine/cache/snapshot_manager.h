@@ -10,7 +10,7 @@ namespace hexad::engine {
 
 class SnapshotManager;
 
-// A position at the end of a transaction. While it is held, the page versions that it sees are kept.
+// A position at the end of a transaction. While it is held, the page versions that it sees are kept. One fiber owns it.
 class Snapshot : public boost::intrusive::list_base_hook<> {
  public:
   explicit Snapshot(SnapshotManager& manager) : manager_(manager) {}

@@ -10,7 +10,8 @@ namespace hexad::engine {
 struct LockOwner;
 
 // Maps the hashes of held locks to their holders. The first two entries are inline. The rest, which bulk transactions
-// cause, are in a table with linear probing, so that a lookup costs at most one more cache miss.
+// cause, are in a table with linear probing, so that a lookup costs at most one more cache miss. Shared by all loops,
+// under the lock of its shard.
 class LockHolderTable {
  public:
   // Where the lock's holder is stored, or null if it is free.

@@ -113,7 +113,7 @@ class WaitGraph {
   absl::flat_hash_map<const LockOwner*, BlockerLister> waits_;
 };
 
-// One wait for one lock. Use it with none of the locks held that `list_blockers` takes.
+// One wait for one lock. Use it with none of the locks held that `list_blockers` takes. The waiting fiber owns it.
 class LockWaiter {
  public:
   LockWaiter(WaitGraph& graph, LockOwner& owner, const LockWaitLimits& limits, BlockerLister list_blockers);

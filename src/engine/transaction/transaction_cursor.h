@@ -14,7 +14,8 @@ struct TreeVersion {
   Lsn lsn;
 };
 
-// Merges a snapshot's entries with the writes that its transaction had made when the cursor was opened.
+// Merges a snapshot's entries with the writes that its transaction had made when the cursor was opened. Its session's
+// fiber owns it.
 class TransactionCursor final : public Cursor {
  public:
   struct Source {

@@ -20,7 +20,7 @@ namespace hexad::engine {
 uint64_t HashKey(TreeId tree, std::string_view key);
 
 // The keys that a transaction has locked or written, and its writes. Both are append-only logs, so a savepoint or a
-// cursor's view is just a position in them.
+// cursor's view is just a position in them. Its session's fiber owns it.
 class WriteSet {
  public:
   static constexpr uint32_t kNone = UINT32_MAX;

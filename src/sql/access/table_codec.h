@@ -33,7 +33,8 @@ struct IndexEntry {
 std::string_view DecodeIndexEntry(const Table& table, const Index& index, std::string_view key, std::string_view value,
                                   std::span<Value> row);
 
-// Converts between rows and their stored form, for a set of columns that is fixed in advance.
+// Converts between rows and their stored form, for a set of columns that is fixed in advance. Its session's fiber owns
+// it.
 class RowCodec {
  public:
   RowCodec() = default;

@@ -42,7 +42,7 @@ struct ScanPlan {
   bool can_bypass_index = false;
 };
 
-// Can be opened again for each execution, and then allocates nothing for a lookup by key.
+// Can be opened again for each execution, and then allocates nothing for a lookup by key. Its session's fiber owns it.
 class TableScanner {
  public:
   TableScanner(const ScanPlan& plan, ExecutionContext& context)

@@ -11,6 +11,7 @@
 
 namespace hexad::sql {
 
+// Its session's fiber owns it.
 class TableWriter {
  public:
   // UpdateRow applies `assignments`.

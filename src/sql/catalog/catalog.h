@@ -42,7 +42,8 @@ class CatalogCache {
   std::shared_ptr<const Catalog> catalog_;
 };
 
-// A session's view of the schema: the committed version, with its transaction's own changes.
+// A session's view of the schema: the committed version, with its transaction's own changes. Its session's fiber owns
+// it.
 class SessionCatalog {
  public:
   SessionCatalog(CatalogCache& cache, engine::Transaction& transaction) : cache_(cache), transaction_(transaction) {}

@@ -37,6 +37,7 @@ struct Assignment {
 // The name of a user table. Throws `sql_state` if it is qualified by another schema.
 std::string_view GetUserRelationName(const ast::Relation& relation, const char* sql_state);
 
+// Its session's fiber owns it.
 class Binder {
  public:
   // Extends `parameter_types` as needed, and replaces its kUnknown entries. If it is null, parameters are errors.

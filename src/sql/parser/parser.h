@@ -28,6 +28,7 @@ struct ParsedQuery {
   std::shared_ptr<const ParseTree> tree;
 };
 
+// Its session's fiber owns it.
 class ParsedStatement {
  public:
   ParsedStatement(std::shared_ptr<const ParsedQuery> query, const ast::Node& root)
@@ -46,7 +47,7 @@ class ParsedStatement {
   const ast::Node* root_;
 };
 
-// One session's parser.
+// Its session's fiber owns it.
 class Parser {
  public:
   // The cache is emptied when it exceeds `cache_bytes`.

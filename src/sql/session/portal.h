@@ -12,7 +12,7 @@ namespace hexad::sql {
 
 class SessionPortal;
 
-// What the portals of one session have to know about its transactions.
+// What the portals of one session have to know about its transactions. Its session's fiber owns it.
 class PortalSet {
  public:
   // Suspended portals hold cursors, so the first of these precedes each statement, and the second a transaction's end.
@@ -41,6 +41,7 @@ class PortalSet {
   std::vector<SessionPortal*> suspended_portals_;
 };
 
+// Its session's fiber owns it.
 class SessionPortal final : public Portal {
  public:
   enum class State { kClosed, kBound, kSuspended, kFinished };

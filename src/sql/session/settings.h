@@ -49,7 +49,7 @@ bool ParseBooleanSetting(std::string_view name, std::string_view text);
 engine::Isolation ParseIsolation(std::string_view name, std::string_view text);
 
 // Changes are transactional. Values are immutable and shared between states, so a transaction that changes no setting
-// pays nothing.
+// pays nothing. Its session's fiber owns it.
 class Settings {
  public:
   struct State {

@@ -9,6 +9,7 @@
 
 namespace hexad::sql {
 
+// Its session's fiber owns it.
 class TransactionBlock {
  public:
   TransactionBlock(ExecutionContext& context, PortalSet& portals) : context_(context), portals_(portals) {}

@@ -11,7 +11,8 @@
 
 namespace hexad::sql {
 
-// The rows of one execution. It refers to its plan, and must be destroyed before its transaction ends.
+// The rows of one execution. It refers to its plan, and must be destroyed before its transaction ends. Its session's
+// fiber owns it.
 class RowStream {
  public:
   virtual ~RowStream() = default;
@@ -42,6 +43,7 @@ struct Outcome {
   std::string_view tag;
 };
 
+// Its session's fiber owns it.
 class Plan {
  public:
   Plan(StatementClass statement_class, std::string_view tag, bool has_row_count)

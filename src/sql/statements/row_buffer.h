@@ -14,7 +14,7 @@
 
 namespace hexad::sql {
 
-// Accounts for the memory of one operation.
+// Accounts for the memory of one operation. Its session's fiber owns it.
 class MemoryBudget {
  public:
   // `operation` is a literal that names it in the error.
@@ -56,6 +56,7 @@ class RowBuffer final : public RowStream {
   Row row_;
 };
 
+// Its session's fiber owns it.
 class KeySet {
  public:
   KeySet(const ExecutionContext& context, std::string_view operation) : budget_(context, operation) {}
@@ -69,7 +70,7 @@ class KeySet {
   absl::flat_hash_set<std::string> keys_;
 };
 
-// Sorts payloads by keys in memcmp order, with a limit and within the work memory.
+// Sorts payloads by keys in memcmp order, with a limit and within the work memory. Its session's fiber owns it.
 class Sorter {
  public:
   // If `limit` is given, only that many of the first entries are needed, and memory is proportional to it.

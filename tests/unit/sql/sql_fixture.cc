@@ -40,7 +40,9 @@ std::string TestClient::Query(std::string_view text) {
   std::string response;
   const auto run_statements = [&] {
     for (auto& statement : session_->Parse(text)) {
-      response = ExecuteOrThrow(*Bind(session_->Prepare("", std::move(statement), {})), 0);
+      const std::unique_ptr<Portal> portal = Bind(session_->Prepare("", std::move(statement), {}));
+      response = ExecuteOrThrow(*portal, 0);
+      portal_statements_.erase(portal.get());
     }
     session_->CommitImplicitTransaction();
   };
