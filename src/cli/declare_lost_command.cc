@@ -28,14 +28,16 @@ ProcessList ResolveTargets(const ClusterConfig& config, const std::vector<std::s
   return processes;
 }
 
-// Throws if one of the nodes or members answers. Its disk is not lost, so the target is mistyped or the outage has
-// ended.
-void CheckNodesAreDown(ClusterClient& client, const ProcessList& nodes, const std::vector<std::string>& member_names) {
+// Throws if a process that `targets` requires to be down answers. Its disk is not lost, so the target is mistyped or
+// the outage has ended. A site's etcd members may have outlived its storage nodes, and are only dropped from
+// `member_names`.
+void ExcludeRunningProcesses(ClusterClient& client, const std::vector<std::string>& targets, const ProcessList& nodes,
+                             std::vector<std::string>& member_names) {
   std::vector<std::string> running_names = client.ListRunningStorageNodes(nodes);
   for (const pb::EtcdMemberState& state : client.FetchEtcdMemberStates()) {
-    if (state.phase() != pb::EtcdMemberState::LOST && std::ranges::count(member_names, state.name()) > 0) {
-      running_names.push_back(state.name());
-    }
+    if (state.phase() == pb::EtcdMemberState::LOST) continue;
+    std::erase(member_names, state.name());
+    if (std::ranges::count(targets, state.name()) > 0) running_names.push_back(state.name());
   }
   if (running_names.empty()) return;
   throw CommandError("{} is running, so nothing was declared. Name only nodes that are down",
@@ -65,7 +67,7 @@ void DeclareLost(ClusterClient& client, const std::vector<std::string>& targets)
     if (process->kind == ProcessKind::kStorage) nodes.push_back(process);
     if (process->kind == ProcessKind::kEtcd) member_names.push_back(process->name);
   }
-  CheckNodesAreDown(client, nodes, member_names);
+  ExcludeRunningProcesses(client, targets, nodes, member_names);
   if (!member_names.empty()) DeclareEtcdMembersLost(client, member_names);
   DeclareStorageNodesLost(client, nodes);
   fmt::print("Nothing waits for these disks now. One that returns after all is used again, as an unverified disk.\n");
