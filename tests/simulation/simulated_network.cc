@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "runtime/check.h"
-#include "runtime/connection_refusal.h"
+#include "runtime/connect_error.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
 
@@ -233,8 +233,9 @@ absl::StatusOr<std::unique_ptr<Stream>> SimulatedNetwork::Connect(const Host& ho
   }
   const auto port = ports_.find(address);
   if (port == ports_.end()) {
-    return MarkConnectionRefused(
-        MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: Connection refused", address));
+    return MarkConnectError(
+        MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: Connection refused", address),
+        ConnectError::kRefused);
   }
   const auto create_socket = [&](const Host& local, const Host& remote, std::string remote_address) {
     const SocketPointer socket = sockets_[++last_socket_id_] = std::make_shared<Socket>();
@@ -305,6 +306,10 @@ void SimulatedNetwork::DeliverSegments(const SocketPointer& socket) {
     if (segment.arrival_time > scheduler_.GetTime()) {
       socket->is_delivery_scheduled = true;
       scheduler_.ScheduleAt(segment.arrival_time, [this, socket] { DeliverSegments(socket); });
+      return;
+    }
+    if (const auto limit = max_packet_bytes_.find({socket->host, socket->peer_host});
+        limit != max_packet_bytes_.end() && segment.size > limit->second) {
       return;
     }
     socket->delivered_offset += segment.size;
@@ -382,6 +387,7 @@ void SimulatedNetwork::UnblockLink(const Host& source, const Host& destination) 
 
 void SimulatedNetwork::UnblockAllLinks() {
   block_counts_.clear();
+  max_packet_bytes_.clear();
   HandleLinkChange();
 }
 

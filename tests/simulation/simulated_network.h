@@ -51,6 +51,10 @@ class SimulatedNetwork {
   // Blocks one direction. Calls nest, so that overlapping partitions are independent.
   void BlockLink(const Host& source, const Host& destination);
   void UnblockLink(const Host& source, const Host& destination);
+  // Until UnblockAllLinks, a write of over `max_bytes` stalls its connection, as on a path with a wrong MTU.
+  void BlockLargePackets(const Host& source, const Host& destination, size_t max_bytes) {
+    max_packet_bytes_[{&source, &destination}] = max_bytes;
+  }
   void UnblockAllLinks();
   [[nodiscard]] bool IsLinkOpen(const Host& source, const Host& destination) const;
 
@@ -105,6 +109,7 @@ class SimulatedNetwork {
   uint64_t last_socket_id_ = 0;
   absl::flat_hash_map<std::pair<const Host*, const Host*>, int> block_counts_;
   absl::flat_hash_map<const Host*, std::shared_ptr<LimitedLink>> limited_links_;
+  absl::flat_hash_map<std::pair<const Host*, const Host*>, size_t> max_packet_bytes_;
   bool is_link_check_scheduled_ = false;
   uint64_t sent_bytes_ = 0;
   ConnectObserver connect_observer_;

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "runtime/check.h"
-#include "runtime/connection_refusal.h"
+#include "runtime/connect_error.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
 #include "runtime/system/system_event_loop.h"
@@ -78,7 +78,7 @@ void Socket::RemoveRegistration() {
 absl::Status Socket::Connect(const sockaddr* address, socklen_t address_size, TimePoint deadline) {
   const auto fail = [this](int error_number) {
     const absl::Status status = FailConnection(std::strerror(error_number));
-    return error_number == ECONNREFUSED ? MarkConnectionRefused(status) : status;
+    return error_number == ECONNREFUSED ? MarkConnectError(status, ConnectError::kRefused) : status;
   };
   if (connect(GetDescriptor(), address, address_size) != 0 && errno != EINPROGRESS) {
     return fail(errno);

@@ -15,6 +15,8 @@ namespace {
 
 // How many lease waits the preferred server has to become the first writer of a new volume.
 constexpr int kFirstWriterWaitCount = 10;
+// More than a jumbo frame.
+constexpr size_t kLargeMessageBytes = 10'000;
 
 bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, const RedoFollower& follower) {
   if (!view.old_etcd_reporters.empty()) return false;
@@ -71,10 +73,12 @@ absl::Status CheckReadQuorums(VolumeState& state) {
   return CheckEtcdIsCurrent(state, positions, node_epoch);
 }
 
-bool CanReachWriteQuorums(VolumeState& state) {
+bool CanReachWriteQuorums(VolumeState& state, size_t padding_bytes = 0) {
   const std::vector<RoutePointer> routes = state.topology.ListRoutes();
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout / 2);
-  for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, pb::NodeStatusRequest());
+  pb::NodeStatusRequest request;
+  request.mutable_padding()->resize(padding_bytes);
+  for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, request);
   while (survey.CollectReplies([](const pb::NodeStatus&) { return true; })) {
   }
   return std::ranges::all_of(routes, [&](const RoutePointer& route) {
@@ -95,6 +99,9 @@ void OfferToReplaceBlockedWriter(VolumeState& state, const ObservedView& view, T
   }
   reachable_since = std::min(reachable_since, GetTime());
   if (view.lease_seen_time - reachable_since < state.options.lease_wait) return;
+  reachable_since = kNoDeadline;
+  // This server may share the writer's fault, on a path that drops only large packets.
+  if (!CanReachWriteQuorums(state, kLargeMessageBytes)) return;
   RecordProbe("election.blocked_writer");
   spdlog::warn("writer {} cannot reach a write quorum and this server can: requesting a switchover",
                view.volume->writer());
@@ -102,7 +109,6 @@ void OfferToReplaceBlockedWriter(VolumeState& state, const ObservedView& view, T
   request.set_epoch(view.volume->volume_epoch().epoch());
   request.set_successor(state.options.name);
   state.store.RequestSwitchover(request, GetTime() + state.options.lease_wait).IgnoreError();
-  reachable_since = kNoDeadline;
 }
 
 }  // namespace

@@ -12,11 +12,20 @@
 namespace hexad::volume {
 namespace {
 
-constexpr Duration kTailReadTimeout = 10s;
+constexpr Duration kMaxTailReadTimeout = 10s;
 constexpr size_t kConcurrentTailReadCount = 64;
 constexpr Duration kGossipPollInterval = 5ms;
 constexpr BackoffPolicy kRetryPolicy{.initial_delay = 50ms, .max_delay = 400ms};
 constexpr Duration kLateFenceTimeout = 200ms;
+
+// What an attempt whose tail read stalled passes on to the next.
+struct TailReadPolicy {
+  // Without progress.
+  Duration timeout;
+  // The next attempt treats this site as down. Its small replies may arrive and its large ones never, and its copies
+  // would then always be chosen as the ones that have the most.
+  std::optional<std::string> stalled_site;
+};
 
 // One attempt at finding a cut whose records all have a write quorum. Nothing is published, so after a failure
 // another attempt may choose another cut in the same epoch.
@@ -24,11 +33,13 @@ class RecoveryAttempt {
  public:
   // The routes are fixed before any node is asked. A reply that preceded a membership change could otherwise count
   // in a read quorum of the new set, although its copy did not yet hold what the old set had acknowledged.
-  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch, TailAnalysis& tail, RecoveryMonitor& monitor)
+  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch, TailAnalysis& tail, RecoveryMonitor& monitor,
+                  TailReadPolicy& read_policy)
       : state_(state),
         volume_epoch_(volume_epoch),
         tail_(tail),
         monitor_(monitor),
+        read_policy_(read_policy),
         routes_(state.topology.ListRoutes()),
         fences_(GetTime() + state.options.silence_timeout) {}
 
@@ -57,7 +68,10 @@ class RecoveryAttempt {
   absl::Status FenceReadQuorums() {
     pb::FenceRequest request;
     *request.mutable_volume_epoch() = volume_epoch_;
-    for (const Node* node : state_.topology.ListNodes()) fences_.StartCall(*node, request);
+    const std::optional<std::string> skipped_site = std::exchange(read_policy_.stalled_site, std::nullopt);
+    for (const Node* node : state_.topology.ListNodes()) {
+      if (node->site != skipped_site) fences_.StartCall(*node, request);
+    }
     return fences_.CollectReadQuorums(routes_, [this](const pb::FenceReply& reply) { return AcceptFence(reply); });
   }
 
@@ -118,8 +132,13 @@ class RecoveryAttempt {
     }
     tail_.SetSegmentEnds(std::move(segment_ends));
     absl::Status status;
-    RunConcurrently(nodes.size(), kConcurrentTailReadCount,
-                    [&](size_t index) { status.Update(ReadRanges(*nodes[index], requests[index])); });
+    RunConcurrently(nodes.size(), kConcurrentTailReadCount, [&](size_t index) {
+      if (read_policy_.stalled_site == nodes[index]->site) return;
+      const absl::Status node_status = ReadRanges(*nodes[index], requests[index]);
+      if (absl::IsDeadlineExceeded(node_status)) read_policy_.stalled_site = nodes[index]->site;
+      status.Update(node_status);
+    });
+    if (read_policy_.stalled_site) read_policy_.timeout = std::min(2 * read_policy_.timeout, kMaxTailReadTimeout);
     // DataLoss is reserved for an incomplete log.
     return status.ok() ? status
                        : MakeError(absl::StatusCode::kUnavailable, "cannot read the tail: {}", GetMessage(status));
@@ -138,7 +157,7 @@ class RecoveryAttempt {
       }
       if (request.ranges().empty()) return absl::OkStatus();
       HEXAD_ASSIGN_OR_RETURN(const auto reply, node.GetClient()->CallWithProgressTimeout<pb::ReadTailReply>(
-                                                   request, kTailReadTimeout, record_progress));
+                                                   request, read_policy_.timeout, record_progress));
       if (reply.chunks().empty()) {
         return MakeError(absl::StatusCode::kUnavailable, "{} no longer has the tail that it reported", node.name);
       }
@@ -220,6 +239,7 @@ class RecoveryAttempt {
   const pb::VolumeEpoch& volume_epoch_;
   TailAnalysis& tail_;
   RecoveryMonitor& monitor_;
+  TailReadPolicy& read_policy_;
   const std::vector<RoutePointer> routes_;
   NodeSurvey<pb::FenceReply> fences_;
   // By copy id.
@@ -248,9 +268,10 @@ RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, Recov
   // The position that this server reached as a replica is a VDL too, and its cache depends on it.
   TailAnalysis tail(std::max(GetOpenedLsn(claim.volume_epoch()), state.durable_lsn.GetLsn()));
   Backoff backoff(state.environment, kRetryPolicy);
+  TailReadPolicy read_policy{.timeout = state.options.silence_timeout};
   monitor.Start();
   while (true) {
-    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(state, claim.volume_epoch(), tail, monitor).Run();
+    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(state, claim.volume_epoch(), tail, monitor, read_policy).Run();
     if (log.ok()) {
       PublishCut(state, claim, log->volume_epoch);
       monitor.Stop();

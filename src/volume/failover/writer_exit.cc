@@ -4,22 +4,23 @@
 
 #include "protocol/server.pb.h"
 #include "runtime/backoff.h"
-#include "runtime/connection_refusal.h"
+#include "runtime/connect_error.h"
 #include "volume/failover/node_survey.h"
 
 namespace hexad::volume {
 namespace {
 
-// An exiting process closes its connections and its listener one after another.
-constexpr BackoffPolicy kCheckBackoff{.initial_delay = 4ms, .max_delay = 32ms};
-constexpr int kMaxCheckCount = 4;
+// An exiting process closes its connections and its listener one after another, and a busy node first works through
+// the frames that it has received.
+constexpr BackoffPolicy kCheckBackoff{.initial_delay = 2ms, .max_delay = 16ms};
+constexpr int kMaxCheckCount = 16;
 
 // Empty if the connection was reset, which shows nothing.
 std::optional<bool> IsWriterAbsentFromAddress(VolumeState& state, const std::string& address) {
   RpcClient client(state.environment.GetNetwork(), *EventLoop::GetCurrent(), address);
   const absl::StatusOr<pb::ServerStatus> status =
       client.Call<pb::ServerStatus>(pb::ServerStatusRequest(), GetTime() + state.options.heartbeat_period);
-  if (IsConnectionRefused(status.status())) return true;
+  if (HasConnectError(status.status(), ConnectError::kRefused)) return true;
   if (!status.ok()) return absl::IsUnavailable(status.status()) ? std::nullopt : std::optional(false);
   return status->role() != pb::ServerStatus::WRITER && status->role() != pb::ServerStatus::RECOVERING;
 }
@@ -48,7 +49,8 @@ bool HasWriterExited(VolumeState& state, const pb::VolumeRecord& volume) {
     const std::optional<bool> is_absent = IsWriterAbsentFromAddress(state, volume.writer_address());
     if (is_absent == false) return false;
     if (is_absent == true && HasReadQuorumWithoutAppendStream(state.options, *route)) return true;
-    if (check_count == kMaxCheckCount) return false;
+    const bool has_successor = state.metadata.GetView()->volume->writer_token() != volume.writer_token();
+    if (has_successor || check_count == kMaxCheckCount) return false;
     backoff.SleepBeforeRetry();
   }
 }

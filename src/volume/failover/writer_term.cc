@@ -82,7 +82,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous) {
   TimePoint connected_time = GetTime();
   while (true) {
     const Availability availability = log_writer_->MonitorNodes(period);
-    const bool is_blocked = !availability.blocked_segments.empty();
+    const bool is_blocked = availability.IsBlocked();
     if (std::exchange(was_blocked, is_blocked) != is_blocked) {
       RecordProbe("volume.write_refusal_changed");
       spdlog::warn("{}", is_blocked ? availability.DescribeRefusal() : "writes are accepted again");

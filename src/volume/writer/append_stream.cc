@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/chunk.h"
+#include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -65,6 +66,13 @@ void AppendStream::DiscardQueue() {
   needs_resend_ = true;
 }
 
+void AppendStream::MarkReachable() {
+  if (std::exchange(has_logged_failure_, false)) spdlog::info("storage node {} is reachable", node_.name);
+  if (silence_timer_) node_.loop.CancelTimer(*std::exchange(silence_timer_, std::nullopt));
+  silent_since_ = kNoDeadline;
+  owner_.HandleHealthChange();
+}
+
 void AppendStream::MarkUnreachable(TimePoint silent_since, const absl::Status& cause) {
   if (!std::exchange(has_logged_failure_, true)) {
     spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(cause));
@@ -76,14 +84,17 @@ void AppendStream::MarkUnreachable(TimePoint silent_since, const absl::Status& c
 }
 
 void AppendStream::Run() {
+  // The limit is low, because a commit may be waiting for this node.
+  Backoff backoff(GetTime().time_since_epoch().count(),
+                  {.initial_delay = options_.heartbeat_period / 8, .max_delay = options_.heartbeat_period});
   while (true) {
     last_answer_time_ = GetTime();
     if (relay_group_.IsEnabled()) RunRelayedConnections();
     const absl::Status status = RunDirectConnection();
     if (status.ok()) continue;
+    if (silent_since_.load() == kNoDeadline) backoff.Reset();
     MarkUnreachable(absl::IsDeadlineExceeded(status) ? last_answer_time_ : TimePoint::min(), status);
-    // After a timeout the node has had its pause already.
-    if (!absl::IsDeadlineExceeded(status)) Sleep(options_.heartbeat_period / 2);
+    backoff.SleepBeforeRetry();
   }
 }
 
@@ -144,13 +155,11 @@ void AppendStream::ReplaceDirectConnections() {
 absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply_deadline) {
   send_times_.clear();
   answered_frame_count_ = last_chunk_frame_number_ = 0;
+  first_redo_frame_number_ = UINT64_MAX;
   HEXAD_RETURN_IF_ERROR(ReceiveReply(channel, first_reply_deadline));
   incarnation_ = reply_.incarnation();
-  if (std::exchange(has_logged_failure_, false)) spdlog::info("storage node {} is reachable", node_.name);
-  if (silence_timer_) node_.loop.CancelTimer(*std::exchange(silence_timer_, std::nullopt));
   last_answer_time_ = GetTime();
-  silent_since_ = kNoDeadline;
-  owner_.HandleHealthChange();
+  if (!has_timed_out_) MarkReachable();
 
   is_connected_ = true;
   Event sender_finished;
@@ -159,6 +168,7 @@ absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply
     sender_finished.Notify();
   });
   const absl::Status status = ReceiveReplies(channel);
+  has_timed_out_ |= absl::IsDeadlineExceeded(status);
   owner_.HandleDisconnection(node_);
   is_connected_ = false;
   channel.Close();
@@ -193,6 +203,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     if (send_times_.size() >= kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
     for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
     last_answer_time_ = GetTime();
+    if (answered_frame_count_ >= first_redo_frame_number_ && std::exchange(has_timed_out_, false)) MarkReachable();
   }
   held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
   owner_.HandleReply(node_, reply_);
@@ -246,7 +257,9 @@ void AppendStream::QueueFrame(Channel& channel) {
   queue_offset_ += chunks.size();
   if (queue_offset_ >= queue_.size() / 2) queue_.erase(0, std::exchange(queue_offset_, 0));
   send_times_.push_back(GetTime());
-  if (!chunks.empty()) last_chunk_frame_number_ = answered_frame_count_ + send_times_.size();
+  const uint64_t frame_number = answered_frame_count_ + send_times_.size();
+  first_redo_frame_number_ = std::min(first_redo_frame_number_, frame_number);
+  if (!chunks.empty()) last_chunk_frame_number_ = frame_number;
   sent_bytes_.fetch_add(channel.GetQueuedBytes(), std::memory_order_relaxed);
   sent_frame_count_.fetch_add(1, std::memory_order_relaxed);
 }

@@ -80,6 +80,7 @@ class AppendStream {
   void QueueTargetsFrame(Channel& channel);
   void DiscardQueue();
   void StartSilenceTimer();
+  void MarkReachable();
   void MarkUnreachable(TimePoint silent_since, const absl::Status& cause);
 
   Network& network_;
@@ -96,6 +97,10 @@ class AppendStream {
   // Bounds the time for which a node stays reachable while relays and then a direct connection are tried.
   std::optional<EventLoop::TimerId> silence_timer_;
   bool has_logged_failure_ = false;
+  // A frame went unanswered. A new connection proves little then, as its first messages are small, so the node stays
+  // unreachable until it answers the first redo frame, which carries any chunk that still lacks a quorum.
+  bool has_timed_out_ = false;
+  uint64_t first_redo_frame_number_ = 0;
   bool is_connected_ = false;
   // While set, nothing is queued: the owner will supply every chunk that matters.
   bool needs_resend_ = true;

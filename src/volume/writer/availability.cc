@@ -26,7 +26,11 @@ MemberSet SelectCoveredMembers(const QuorumRule& rule, MemberSet answering) {
 }  // namespace
 
 std::string Availability::DescribeRefusal() const {
-  if (blocked_segments.empty()) return "";
+  if (blocked_segments.empty()) {
+    return is_stalled ? "writes are refused: storage nodes answer, but no pending commit has completed for over four "
+                        "times silence_timeout"
+                      : "";
+  }
   const std::span listed_nodes(unreachable_nodes.data(), std::min(unreachable_nodes.size(), kMaxListedNodeCount));
   return fmt::format(
       "writes are refused: {} segments (first: {}) have fewer than four reachable copies; "

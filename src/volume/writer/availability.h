@@ -11,12 +11,15 @@
 namespace hexad::volume {
 
 struct Availability {
-  // The segments that lack a reachable write quorum. Writes are refused unless this is empty.
+  // The segments that lack a reachable write quorum. Any one refuses all writes.
   std::vector<SegmentId> blocked_segments;
   std::vector<std::string> unreachable_nodes;
   // Some segment lacks even a reachable read quorum, as when this server's site is cut off.
   bool is_isolated = false;
+  // Redo is pending and none has become complete for long, whatever the nodes answer.
+  bool is_stalled = false;
 
+  [[nodiscard]] bool IsBlocked() const { return is_stalled || !blocked_segments.empty(); }
   // Why writes are refused, or an empty string.
   [[nodiscard]] std::string DescribeRefusal() const;
 };

@@ -12,6 +12,8 @@ namespace {
 
 // A silent relay is replaced within this fraction of `silence_timeout`, so that its nodes stay reachable.
 constexpr int kRelayTimeoutDivisor = 3;
+// Pending redo without progress for this many silence timeouts refuses writes. Availability::DescribeRefusal names it.
+constexpr int kStallTimeoutCount = 4;
 
 }  // namespace
 
@@ -69,7 +71,7 @@ uint64_t LogWriter::GetUndurableBytes() const {
 
 absl::Status LogWriter::GetRefusal() const {
   if (!stop_reason_.empty()) return absl::UnavailableError(stop_reason_);
-  if (!availability_.blocked_segments.empty()) return absl::UnavailableError(availability_.DescribeRefusal());
+  if (availability_.IsBlocked()) return absl::UnavailableError(availability_.DescribeRefusal());
   return absl::OkStatus();
 }
 
@@ -216,6 +218,7 @@ void LogWriter::AdvanceDurablePoints(std::unique_lock<std::mutex> lock) {
   BatchPointer batch = tracker_.TakeCompleteBatch();
   if (batch == nullptr) return;
   const TimePoint now = GetTime();
+  last_completion_time_ = now;
   Lsn durable_lsn;
   uint64_t round = 0;
   for (; batch != nullptr; batch = tracker_.TakeCompleteBatch()) {
@@ -256,9 +259,13 @@ Availability LogWriter::MonitorNodes(Duration period) {
       EvaluateAvailability(routes, unusable_members, health, now - state_.options.extended_silence_timeout);
 
   lock.lock();
+  if (const Batch* oldest = tracker_.GetOldestBatch()) {
+    availability.is_stalled = now - std::max(oldest->append_time, last_completion_time_) >
+                              kStallTimeoutCount * state_.options.silence_timeout;
+  }
   availability_ = availability;
   is_refusing_ = !GetRefusal().ok();
-  if (!availability.blocked_segments.empty()) {
+  if (availability.IsBlocked()) {
     is_admitting_freely_ = false;
     admission_changed_.NotifyAll();
   }

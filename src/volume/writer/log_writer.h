@@ -123,6 +123,7 @@ class LogWriter final : private AppendStream::Owner {
   std::string stop_reason_;
   Duration smoothed_latency_{};
   LatencyWindow commit_latencies_;
+  TimePoint last_completion_time_;
   TimePoint last_resend_time_;
 };
 

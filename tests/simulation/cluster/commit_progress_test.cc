@@ -1,0 +1,77 @@
+// Faults under which heartbeats pass and commits do not.
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/scripted_scenario.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr size_t kMaxPacketBytes = 300;
+
+ClusterConfiguration CreateConfiguration(size_t server_count) {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.server_count = server_count;
+  return configuration;
+}
+
+void DropLargePacketsFromSite(Scenario& scenario, const std::string& site) {
+  for (const Machine* source : scenario.ListMachinesInSite(site)) {
+    for (const Machine* destination : scenario.GetMachines()) {
+      if (destination->site == site) continue;
+      scenario.GetSimulator().GetNetwork().BlockLargePackets(*source, *destination, kMaxPacketBytes);
+    }
+  }
+}
+
+void ExpectLastingRefusal(Scenario& scenario, const Machine& writer, const std::string& cause) {
+  for (int sample_index = 0; sample_index < 30; ++sample_index) {
+    EXPECT_THAT(scenario.GetOperator().FetchServerStatus(writer).value().write_refusal(), testing::HasSubstr(cause));
+    Sleep(70ms);
+  }
+}
+
+TEST(CommitProgressTest, WriterWhoseLargePacketsAreDroppedYieldsOnceToAnotherSite) {
+  // The writer's site has a replica too.
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    const Machine& writer = scenario.WaitForWriter();
+    const uint32_t epoch = scenario.ReadVolume().volume->volume_epoch().epoch();
+    DropLargePacketsFromSite(scenario, writer.site);
+    scenario.RunLoad(200ms);
+    scenario.GetOperator().RequireCommit(3s);
+    EXPECT_NE(scenario.WaitForWriter().site, writer.site);
+    scenario.ExpectUninterruptedCommits(3s, 1s);
+    EXPECT_EQ(scenario.ReadVolume().volume->volume_epoch().epoch(), epoch + 2);
+  });
+}
+
+TEST(CommitProgressTest, ReplicaWithTheSameFaultDoesNotTakeOver) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    const Machine& writer = scenario.WaitForWriter();
+    for (Machine* server : scenario.GetServers()) {
+      if (server->site != writer.site) server->Kill();
+    }
+    const uint32_t epoch = scenario.ReadVolume().volume->volume_epoch().epoch();
+    DropLargePacketsFromSite(scenario, writer.site);
+    scenario.RunLoad(2 * scenario.GetConfiguration().volume.silence_timeout);
+    ExpectLastingRefusal(scenario, writer, "fewer than four reachable copies");
+    Sleep(5s);
+    EXPECT_EQ(scenario.ReadVolume().volume->volume_epoch().epoch(), epoch);
+  });
+}
+
+TEST(CommitProgressTest, WriterWhoseAcknowledgementsDoNotCountRefusesWrites) {
+  ClusterConfiguration configuration = CreateConfiguration(1);
+  configuration.node_counts.fill(3);
+  RunScenario(configuration, [](Scenario& scenario) {
+    const Machine& writer = scenario.WaitForWriter();
+    // Every node answers, under a membership that the writer cannot read (I10).
+    scenario.GetSimulator().GetKeyValueStore().BlockHost(writer);
+    scenario.ReplaceCopy(scenario.GetFirstVoter("b"));
+    scenario.RunLoad(5 * scenario.GetConfiguration().volume.silence_timeout);
+    ExpectLastingRefusal(scenario, writer, "no pending commit has completed");
+    scenario.GetSimulator().GetKeyValueStore().UnblockHost(writer);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
