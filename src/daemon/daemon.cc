@@ -10,6 +10,7 @@
 #include "daemon/admin/switchover.h"
 #include "daemon/etcd/supervisor.h"
 #include "runtime/fiber.h"
+#include "runtime/fiber_stack.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/machine.h"
 #include "runtime/http.h"
@@ -127,7 +128,7 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
   daemon.Run(start, [] {});
 }
 
-// Without a switchover, commits would pause until the lease has expired.
+// Without a switchover, the commits in progress would have an unknown outcome.
 void HandOverWriterRole(ClusterClient& client, const ProcessConfig& process) {
   const pb::ServerStatus status = client.FetchServerStatus(process);
   if (status.role() != pb::ServerStatus::WRITER) return;
@@ -142,10 +143,24 @@ void HandOverWriterRole(ClusterClient& client, const ProcessConfig& process) {
   }
 }
 
+// What remains after three descriptors for each loop and for each storage node, and a reserve for etcd, the other
+// servers, metrics and nodes that join later.
+size_t CountClientDescriptors(const server::ServerOptions& options, size_t node_count) {
+  constexpr size_t kMinReserve = 256;
+  constexpr size_t kMaxReserve = 2048;
+  const size_t limit = GetDescriptorLimit();
+  const size_t loop_count =
+      options.frontend.session_thread_count + options.volume.network_thread_count + options.volume.read_thread_count;
+  return limit - std::min(limit, 3 * (loop_count + node_count) + std::clamp(limit / 8, kMinReserve, kMaxReserve));
+}
+
 [[noreturn]] void RunServer(Daemon& daemon, const ProcessConfig& process) {
   server::ServerOptions options = process.server;
   options.volume.is_preferred_writer =
       daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kServer).front()->name == process.name;
+  options.frontend.client_descriptor_count =
+      CountClientDescriptors(options, daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kStorage).size());
+  options.frontend.max_stack_count = GetStackCapacity();
   auto& server = daemon.CreateComponent<server::Server>(std::move(options));
   daemon.Run([&server] { return server.Start(); }, [&] { HandOverWriterRole(daemon.GetClient(), process); });
 }

@@ -1,6 +1,7 @@
 hexad_add_library(rpc
   SOURCES
     channel.cc
+    reconnect_policy.cc
     relay_client.cc
     relay_format.cc
     relay_server.cc

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/btree_map.h"
+#include "rpc/reconnect_policy.h"
 #include "rpc/rpc_format.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
@@ -10,10 +11,6 @@
 namespace hexad {
 namespace {
 
-constexpr Duration kConnectTimeout = 2s;
-// A call that times out on a connection silent for this long closes it, so that the next call does not wait for
-// TCP's retransmission backoff after a partition heals.
-constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kIdleTimeout = 120s;
 constexpr Duration kProgressCheckPeriod = 200ms;
 
@@ -23,7 +20,10 @@ constexpr Duration kProgressCheckPeriod = 200ms;
 class RpcClient::State : public std::enable_shared_from_this<State> {
  public:
   State(Network& network, EventLoop& loop, std::string address)
-      : loop(loop), address(std::move(address)), network_(network) {}
+      : loop(loop),
+        address(std::move(address)),
+        network_(network),
+        reconnection_(loop.GetClock().GetTime().time_since_epoch().count()) {}
 
   void StartCall(std::string type_name, std::string body, TimePoint deadline, Callback callback,
                  std::optional<Progress> progress) {
@@ -60,10 +60,15 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   };
 
   void RunConnection() {
-    absl::StatusOr<std::unique_ptr<Stream>> stream = network_.Connect(address, GetTime() + kConnectTimeout);
+    if (GetTime() < reconnection_.GetNextAttemptTime()) SleepUntil(reconnection_.GetNextAttemptTime());
+    absl::StatusOr<std::unique_ptr<Stream>> stream = absl::CancelledError("the client was closed");
+    if (!is_closed_) stream = network_.Connect(address, GetTime() + reconnection_.GetConnectTimeout());
     is_connecting_ = false;
     if (is_closed_) return;
-    if (!stream.ok()) return Disconnect(stream.status());
+    if (!stream.ok()) {
+      reconnection_.RecordConnectFailure(stream.status(), GetTime());
+      return Disconnect(stream.status());
+    }
     const auto channel = std::make_shared<Channel>(*std::move(stream));
     channel_ = channel;
     is_flushing_ = false;
@@ -84,6 +89,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
                          GetMessage(reply.status()));
       }
       if (reply->call_id == kConnectionCallId && !reply->body.ok()) return reply->body.status();
+      reconnection_.RecordReply();
       is_awaiting_reply_ = false;
       silent_since_ = GetTime();
       seen_large_frame_bytes_ = GetLargeFrameBytes();
@@ -131,11 +137,14 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     if (std::exchange(seen_large_frame_bytes_, GetLargeFrameBytes()) != GetLargeFrameBytes()) silent_since_ = GetTime();
     const absl::Status status = MakeError(absl::StatusCode::kDeadlineExceeded, "{} did not reply in time", address);
     FinishCall(call_id, status);
-    if (channel_ != nullptr && GetTime() - silent_since_ >= kSilenceTimeout) Disconnect(status);
+    if (channel_ != nullptr && GetTime() - silent_since_ >= reconnection_.GetSilenceTimeout()) Disconnect(status);
   }
 
   void Disconnect(const absl::Status& status) {
-    if (channel_ != nullptr) std::exchange(channel_, nullptr)->Close();
+    if (channel_ != nullptr) {
+      std::exchange(channel_, nullptr)->Close();
+      reconnection_.RecordDisconnection(GetTime());
+    }
     is_awaiting_reply_ = false;
     seen_large_frame_bytes_ = 0;
     for (auto& [call_id, call] : std::exchange(calls_, {})) {
@@ -145,6 +154,7 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   }
 
   Network& network_;
+  ReconnectPolicy reconnection_;
   std::shared_ptr<Channel> channel_;
   absl::btree_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = kConnectionCallId;

@@ -15,6 +15,7 @@
 namespace hexad {
 
 // Multiplexes calls to one RpcServer over one connection, which it opens on demand and closes when idle or silent.
+// It makes one connection attempt at a time, and calls wait for the backoff between attempts (ReconnectPolicy).
 // Thread-safe. A call is never retried. It ends with the handler's status, with Unavailable (connection refused or
 // lost) or with DeadlineExceeded. Destroying the client fails its pending calls.
 class RpcClient {

@@ -26,6 +26,7 @@ hexad_add_library(runtime
     system/boot_directory.cc
     system/disk_executor.cc
     system/file_descriptor.cc
+    system/log_sink.cc
     system/openssl_support.cc
     system/socket.cc
     system/system_disk.cc

@@ -9,6 +9,7 @@
 namespace hexad {
 
 // Bump allocation of bytes with stable addresses. Clearing it keeps the first block, so reuse allocates nothing.
+// Not thread-safe: it belongs to its owner's loop.
 class Arena {
  public:
   struct Position {

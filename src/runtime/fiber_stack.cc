@@ -6,8 +6,12 @@
 #endif
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
+#include <cstdint>
 #include <cstring>
+#include <fstream>
 #include <map>
 #include <vector>
 
@@ -22,6 +26,11 @@ constexpr size_t kGuardBytes = size_t{64} << 10;
 constexpr size_t kPoolCapacityBytes = size_t{64} << 20;
 // MADV_GUARD_INSTALL of Linux 6.13, which Debian 12's headers lack.
 constexpr int kInstallGuardAdvice = 102;
+constexpr size_t kDefaultMaxMapCount = 65530;
+// For the heap, threads and libraries.
+constexpr size_t kReservedMapCount = 4096;
+// All pools together hold at most this fraction of GetStackCapacity.
+constexpr size_t kPooledStackDivisor = 8;
 
 std::span<char> MapStack(size_t size) {
   void* mapping = mmap(nullptr, kGuardBytes + size, PROT_READ | PROT_WRITE,
@@ -46,25 +55,71 @@ void UnmapStack(std::span<char> stack) {
   munmap(stack.data() - kGuardBytes, kGuardBytes + stack.size());
 }
 
+bool HasGuardMarkers() {
+  void* mapping = mmap(nullptr, kGuardBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) {
+    return false;
+  }
+  const bool has_markers = madvise(mapping, kGuardBytes, kInstallGuardAdvice) == 0;
+  munmap(mapping, kGuardBytes);
+  return has_markers;
+}
+
+// The sum of every StackList::capacity.
+std::atomic<size_t> total_pool_capacity;
+
+struct StackList {
+  // Returns whether the list may take one more stack. Only growth touches shared state.
+  bool TryReserveEntry(size_t stack_bytes) {
+    if (stacks.size() < capacity) {
+      return true;
+    }
+    if (capacity * stack_bytes >= kPoolCapacityBytes ||
+        (capacity > 0 && total_pool_capacity >= GetStackCapacity() / kPooledStackDivisor)) {
+      return false;
+    }
+    ++total_pool_capacity;
+    ++capacity;
+    return true;
+  }
+
+  std::vector<char*> stacks;
+  size_t capacity = 0;
+};
+
 struct StackPool {
   ~StackPool() {
-    for (const auto& [size, stacks] : stacks_by_size) {
-      for (char* base : stacks) {
+    for (const auto& [size, list] : stacks_by_size) {
+      total_pool_capacity -= list.capacity;
+      for (char* base : list.stacks) {
         UnmapStack({base, size});
       }
     }
   }
 
-  std::map<size_t, std::vector<char*>> stacks_by_size;
+  std::map<size_t, StackList> stacks_by_size;
 };
 
 thread_local StackPool pool;
 
 }  // namespace
 
+size_t ComputeStackCapacity(size_t max_map_count) {
+  return (max_map_count - std::min(kReservedMapCount, max_map_count / 2)) / 2;
+}
+
+size_t GetStackCapacity() {
+  static const size_t kCapacity = [] {
+    size_t max_map_count = 0;
+    const bool is_known = static_cast<bool>(std::ifstream("/proc/sys/vm/max_map_count") >> max_map_count);
+    return HasGuardMarkers() ? SIZE_MAX : ComputeStackCapacity(is_known ? max_map_count : kDefaultMaxMapCount);
+  }();
+  return kCapacity;
+}
+
 std::span<char> AllocateStack(size_t size) {
   size = (size + kGuardBytes - 1) / kGuardBytes * kGuardBytes;
-  std::vector<char*>& stacks = pool.stacks_by_size[size];
+  std::vector<char*>& stacks = pool.stacks_by_size[size].stacks;
   if (stacks.empty()) {
     return MapStack(size);
   }
@@ -77,9 +132,8 @@ void ReleaseStack(std::span<char> stack) {
 #ifdef __SANITIZE_ADDRESS__
   __asan_unpoison_memory_region(stack.data(), stack.size());
 #endif
-  std::vector<char*>& stacks = pool.stacks_by_size[stack.size()];
-  if (stacks.size() * stack.size() < kPoolCapacityBytes) {
-    stacks.push_back(stack.data());
+  if (StackList& list = pool.stacks_by_size[stack.size()]; list.TryReserveEntry(stack.size())) {
+    list.stacks.push_back(stack.data());
   } else {
     UnmapStack(stack);
   }

@@ -11,4 +11,9 @@ std::span<char> AllocateStack(size_t size);
 // Keeps `stack` in the calling thread's bounded pool, or unmaps it.
 void ReleaseStack(std::span<char> stack);
 
+// How many stacks a process can map under `max_map_count`, if each takes two mappings.
+size_t ComputeStackCapacity(size_t max_map_count);
+// The same for this process. Unlimited from Linux 6.13 on, where adjacent stacks share a mapping.
+size_t GetStackCapacity();
+
 }  // namespace hexad

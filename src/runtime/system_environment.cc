@@ -2,10 +2,10 @@
 
 #include <sched.h>
 #include <semaphore.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
@@ -20,6 +20,7 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/system/boot_directory.h"
+#include "runtime/system/log_sink.h"
 #include "runtime/system/system_disk.h"
 #include "runtime/system/system_event_loop.h"
 #include "runtime/system/system_network.h"
@@ -231,7 +232,8 @@ absl::Status ConfigureLogging(const std::string& level) {
     return MakeError(absl::StatusCode::kInvalidArgument,
                      "log level \"{}\" is not trace, debug, info, warning, error, critical or off", level);
   }
-  auto logger = std::make_shared<spdlog::logger>("hexad", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  static const std::shared_ptr<NonBlockingLogSink> kSink = NonBlockingLogSink::Create(STDERR_FILENO);
+  auto logger = std::make_shared<spdlog::logger>("hexad", kSink);
   logger->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   logger->set_level(parsed_level);
   spdlog::set_default_logger(std::move(logger));

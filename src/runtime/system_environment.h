@@ -61,7 +61,8 @@ absl::StatusOr<SystemEnvironment*> CreateSystemEnvironment(const SystemOptions& 
 // Use this instead of returning from main.
 [[noreturn]] void EndProcess(int exit_code);
 
-// Sends the log to stderr, with UTC timestamps. `level` is trace, debug, info, warning, error, critical or off.
+// Sends the log to stderr, with UTC timestamps, and never blocks a caller that logs.
+// `level` is trace, debug, info, warning, error, critical or off.
 absl::Status ConfigureLogging(const std::string& level);
 
 }  // namespace hexad

@@ -4,6 +4,7 @@ hexad_add_library(server
   SOURCES
     client_channel.cc
     connection.cc
+    connection_limits.cc
     frontend.cc
     handshake.cc
     loop_balancer.cc

@@ -19,6 +19,7 @@ namespace hexad::server {
 // By default a message is held for all that the session had observed when it was produced. The exceptions are narrow:
 // see AppendCommandComplete and AppendError.
 // Once the output queue is closed, every method that may suspend throws 08006, to unwind the session.
+// It belongs to its connection's current loop.
 class ClientChannel final : public sql::Client {
  public:
   // The state before a message was handled.

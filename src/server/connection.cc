@@ -7,12 +7,17 @@
 #include "runtime/probe.h"
 
 namespace hexad::server {
+namespace {
+
+// In disconnection checks. Each costs a system call for every idle session.
+constexpr uint64_t kReachabilityCheckInterval = 4;
+
+}  // namespace
 
 void ConnectionRegistry::Add(CancelKey key, const std::shared_ptr<Connection>& connection) {
   const std::scoped_lock lock(mutex_);
-  if (entries_.size() >= max_connections_) {
-    throw engine::Error(sql_state::kTooManyConnections, "too many clients already: max_connections is {}",
-                        max_connections_);
+  if (entries_.size() >= limits_.session_count) {
+    throw engine::Error(sql_state::kTooManyConnections, "too many clients already: {}", limits_.cause);
   }
   entries_.emplace(key.session_id, Entry{key.secret, connection});
 }
@@ -81,7 +86,14 @@ bool Connection::ServeSession(absl::FunctionRef<bool()> should_move) {
 void Connection::CloseIfDisconnected() {
   const uint64_t message_count = channel_.GetReceivedMessageCount();
   const bool has_progressed = std::exchange(checked_message_count_, message_count) != message_count;
-  if (has_progressed || channel_.IsIdle() || !stream_->IsClosedByPeer()) return;
+  unchanged_check_count_ = has_progressed ? 0 : unchanged_check_count_ + 1;
+  if (has_progressed) return;
+  if (unchanged_check_count_ % kReachabilityCheckInterval == 0 && stream_->IsPeerUnreachable()) {
+    spdlog::info("closing the connection of client {}: its host does not answer", stream_->GetPeerAddress());
+    stream_->Close();
+  } else if (channel_.IsIdle() || !stream_->IsClosedByPeer()) {
+    return;
+  }
   RecordProbe("server.disconnected_during_statement");
   output_.Close(std::nullopt);
   CancelStatement();

@@ -11,6 +11,7 @@
 #include "engine/engine.h"
 #include "runtime/event_loop.h"
 #include "server/client_channel.h"
+#include "server/connection_limits.h"
 #include "server/handshake.h"
 #include "server/output_queue.h"
 #include "server/query_processor.h"
@@ -24,9 +25,9 @@ class Connection;
 // The connections that have a session. Thread-safe.
 class ConnectionRegistry {
  public:
-  explicit ConnectionRegistry(size_t max_connections) : max_connections_(max_connections) {}
+  explicit ConnectionRegistry(const ConnectionLimits& limits) : limits_(limits) {}
 
-  // Throws 53300 if `max_connections` are registered.
+  // Throws 53300 if `limits.session_count` are registered.
   void Add(CancelKey key, const std::shared_ptr<Connection>& connection);
   void Remove(engine::SessionId session_id);
   // Returns null unless both parts of `key` match.
@@ -39,7 +40,7 @@ class ConnectionRegistry {
     std::shared_ptr<Connection> connection;
   };
 
-  const size_t max_connections_;
+  const ConnectionLimits& limits_;
   std::mutex mutex_;
   std::map<engine::SessionId, Entry> entries_;
 };
@@ -50,7 +51,8 @@ struct ConnectionContext {
   engine::Engine& engine;
   sql::Database& database;
   UserCache& users;
-  ConnectionRegistry registry{options.max_connections};
+  const ConnectionLimits limits = ComputeConnectionLimits(options);
+  ConnectionRegistry registry{limits};
   engine::MemoryQuota input_quota{options.total_input_bytes, "total_input_memory"};
   std::atomic<uint64_t> refused_login_count = 0;
   std::atomic<uint64_t> unknown_outcome_count = 0;
@@ -72,7 +74,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   // From now on, only `loop` may use this connection.
   void SetLoop(EventLoop& loop) { loop_ = &loop; }
   // A session does not read while it runs a statement, so it would keep its locks until the statement ends. This ends
-  // it if it has been handling one message since the previous call, and its client has disconnected.
+  // it if it has been handling one message since the previous call, and its client has disconnected. It also ends a
+  // session in any state whose client's host has vanished.
   void CloseIfDisconnected();
 
  private:
@@ -101,6 +104,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   // Empty while the sender runs.
   std::optional<SenderResult> sender_result_ = SenderResult::kPaused;
   uint64_t checked_message_count_ = 0;
+  // The calls to CloseIfDisconnected since the last message.
+  uint64_t unchanged_check_count_ = 0;
   ConditionVariable sender_finished_;
 };
 

@@ -13,7 +13,7 @@ Frontend::Frontend(Environment& environment, engine::Engine& engine, sql::Databa
       options_(std::move(options)),
       users_(std::move(user_source), options_),
       context_{options_, engine, database, users_},
-      handshake_slots_(options_.max_connections) {}
+      connection_slots_(context_.limits.connection_count) {}
 
 absl::Status Frontend::Start() {
   if (options_.session_thread_count == 0 || options_.max_connections == 0) {
@@ -32,17 +32,20 @@ absl::Status Frontend::Start() {
   environment_.GetMetrics().AddCollector([this](MetricSink& sink) { CollectMetrics(sink); });
   Spawn([this] { users_.RefreshForever(); });
   Spawn([this] { AcceptForever(); });
+  if (context_.limits.session_count < options_.max_connections) {
+    spdlog::warn("max_connections is {}, but {}", options_.max_connections, context_.limits.cause);
+  }
   spdlog::info("listening for clients on {}", options_.client_address);
   return absl::OkStatus();
 }
 
 void Frontend::AcceptForever() {
   while (true) {
-    handshake_slots_.Acquire();
+    connection_slots_.Acquire();
     absl::StatusOr<std::unique_ptr<Stream>> stream = listener_->Accept();
     if (!stream.ok()) {
       spdlog::warn("cannot accept a client: {}", GetMessage(stream.status()));
-      handshake_slots_.Release();
+      connection_slots_.Release();
       Sleep(options_.accept_retry_period);
       continue;
     }
@@ -55,10 +58,11 @@ void Frontend::AcceptForever() {
 }
 
 void Frontend::ServeConnection(std::unique_ptr<Stream> stream, const LoopBalancer::Placement& placement) {
-  const auto connection = std::make_shared<Connection>(context_, std::move(stream));
-  const bool is_authenticated = connection->Authenticate();
-  handshake_slots_.Release();
-  if (is_authenticated) {
+  const std::shared_ptr<Connection> connection(new Connection(context_, std::move(stream)), [this](Connection* closed) {
+    delete closed;
+    connection_slots_.Release();
+  });
+  if (connection->Authenticate()) {
     ServeSession(connection, placement);
   } else {
     balancer_->RemoveConnection(placement);

@@ -40,8 +40,8 @@ class Frontend {
   const FrontendOptions options_;
   UserCache users_;
   ConnectionContext context_;
-  // Bounds the connections that have not yet authenticated. Further ones wait in the kernel's accept queue.
-  Semaphore handshake_slots_;
+  // One for each open connection (ConnectionLimits::connection_count).
+  Semaphore connection_slots_;
   std::unique_ptr<Listener> listener_;
   std::deque<SessionLoop> session_loops_;
   std::optional<LoopBalancer> balancer_;

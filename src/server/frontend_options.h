@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 
 #include "runtime/clock.h"
@@ -13,6 +14,9 @@ struct FrontendOptions {
   size_t session_thread_count = 4;
   // Bounds authenticated connections. As many again may be starting up or cancelling.
   size_t max_connections = 10'000;
+  // The descriptors that clients may use, and the fiber stacks of the whole process. Either may lower the bound.
+  size_t client_descriptor_count = SIZE_MAX;
+  size_t max_stack_count = SIZE_MAX;
   // Refuses logins on connections without TLS.
   bool require_tls = true;
 

@@ -103,6 +103,7 @@ inline std::optional<Message> ConsumeMessage(std::string_view& bytes, Framing fr
 
 // Buffers a stream and splits it into messages. The buffer grows with the bytes that arrive, never with the length
 // that a header claims, and shrinks again after a large message.
+// It belongs to its connection's current loop.
 class MessageReader {
  public:
   MessageReader(Stream& stream, engine::MemoryQuota& quota) : stream_(stream), charge_(quota) {}

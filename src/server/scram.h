@@ -28,6 +28,7 @@ struct ScramVerifier {
 };
 
 // The server's side of one exchange. Malformed messages throw engine::Error.
+// It belongs to the fiber that runs the login.
 class ScramExchange {
  public:
   // `channel_binding` is the tls-server-end-point data, or empty without TLS. `nonce` is printable, without commas.

@@ -21,6 +21,7 @@ struct ServerOptions {
 
 // One database server: a volume, an engine on it, and the PostgreSQL protocol in front. It starts as a replica and
 // may be promoted. Never destroyed after Start.
+// It belongs to the loop that calls Start; its components create their own.
 class Server {
  public:
   Server(Environment& environment, metadata::ClusterStore& store, ServerOptions options);

@@ -1,6 +1,7 @@
 #include "runtime/host/machine.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -45,6 +46,11 @@ MachineResources DetectMachineResources() {
     }
   }
   return resources;
+}
+
+size_t GetDescriptorLimit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : SIZE_MAX;
 }
 
 ProcessUsage MeasureProcessUsage() {

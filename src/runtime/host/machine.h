@@ -13,6 +13,9 @@ struct MachineResources {
 // What this process may use, given its CPU affinity and the limits of its control group (cgroup v2).
 MachineResources DetectMachineResources();
 
+// RLIMIT_NOFILE.
+size_t GetDescriptorLimit();
+
 struct ProcessUsage {
   double cpu_seconds = 0;
   uint64_t resident_bytes = 0;

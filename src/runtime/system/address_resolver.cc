@@ -5,10 +5,11 @@
 #include <array>
 #include <charconv>
 #include <cstring>
-#include <memory>
+#include <utility>
 
 #include "runtime/check.h"
 #include "runtime/fiber_context.h"
+#include "runtime/system/system_clock.h"
 
 namespace hexad {
 namespace {
@@ -65,32 +66,41 @@ std::string FormatAddress(const SocketAddress& address) {
                                                : fmt::format("{}:{}", host.data(), port.data());
 }
 
-absl::StatusOr<std::vector<SocketAddress>> AddressResolver::ResolveAddress(const std::string& address,
-                                                                           TimePoint deadline) {
+AddressResolver::Result AddressResolver::LookUpName(const std::string& host, const std::string& port) {
+  return LookUpHost({host, port}, 0);
+}
+
+AddressResolver::Result AddressResolver::ResolveAddress(const std::string& address, TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(const HostAndPort parts, SplitAddress(address));
   if (auto addresses = LookUpHost(parts, AI_NUMERICHOST); addresses.ok()) {
     return addresses;
   }
   if (!Fiber::IsRunning()) {
-    return LookUpHost(parts, 0);
+    return look_up_name_(parts.host, parts.port);
   }
 
-  // getaddrinfo cannot be cancelled, so the lookup may outlive this call. One that has not started is skipped.
-  struct Lookup {
-    absl::StatusOr<std::vector<SocketAddress>> result;
-    Event finished;
-  };
-  const auto lookup = std::make_shared<Lookup>();
-  pool_.SubmitTask([parts, weak_lookup = std::weak_ptr(lookup)] {
-    if (const auto pending_lookup = weak_lookup.lock()) {
-      pending_lookup->result = LookUpHost(parts, 0);
-      pending_lookup->finished.Notify();
-    }
-  });
-  if (!lookup->finished.Wait(deadline)) {
+  std::unique_lock lock(mutex_);
+  Entry& entry = entries_[address];
+  const bool has_answer = entry.result.ok();
+  if ((!has_answer || SystemClock().GetTime() >= entry.refresh_time) && !std::exchange(entry.is_lookup_running, true)) {
+    BlockingPool& pool = has_answer ? refresh_pool_ : first_lookup_pool_;
+    pool.SubmitTask([this, parts, &entry] { RunLookup(parts.host, parts.port, entry); });
+  }
+  if (!has_answer && !entry.lookup_finished.Wait(lock, deadline)) {
     return MakeError(absl::StatusCode::kDeadlineExceeded, "cannot resolve {}: timed out", parts.host);
   }
-  return std::move(lookup->result);
+  return entry.result;
+}
+
+void AddressResolver::RunLookup(const std::string& host, const std::string& port, Entry& entry) {
+  Result result = look_up_name_(host, port);
+  const std::scoped_lock lock(mutex_);
+  if (result.ok() || !entry.result.ok()) {
+    entry.result = std::move(result);
+  }
+  entry.refresh_time = SystemClock().GetTime() + kRefreshPeriod;
+  entry.is_lookup_running = false;
+  entry.lookup_finished.NotifyAll();
 }
 
 }  // namespace hexad

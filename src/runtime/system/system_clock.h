@@ -6,6 +6,7 @@
 
 namespace hexad {
 
+// Thread-safe.
 class SystemClock final : public Clock {
  public:
   [[nodiscard]] TimePoint GetTime() const override {

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "runtime/check.h"
+#include "runtime/connect_error.h"
 #include "runtime/fiber.h"
 #include "runtime/system/socket.h"
 #include "runtime/system/tls_session.h"
@@ -20,6 +21,8 @@ namespace {
 
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr int kKeepaliveProbeCount = 3;
+// TCP_RTO_MAX_MS of Linux 6.15, which Debian 12's headers lack.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
 // The kernel lowers this to net.core.somaxconn.
 constexpr int kListenBacklog = 65535;
 
@@ -43,6 +46,10 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
   // This timeout also ends a connection whose live peer does not read, which an SQL client is entitled to do.
   if (security == Security::kMutualTls) {
     SetSocketOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, peer_timeout / 1ms);
+  } else {
+    // Otherwise the probes of a closed window, by which IsPeerUnreachable tells such a client from a vanished one,
+    // back off to two minutes.
+    SetSocketOption(descriptor, IPPROTO_TCP, kMaxRetransmissionTimeoutOption, probe_period_seconds * 1000);
   }
   return descriptor;
 }
@@ -88,12 +95,27 @@ class TcpStream final : public Stream {
 
   [[nodiscard]] bool IsClosedByPeer() const override { return socket_.IsClosedByPeer(); }
 
+  // The kernel sends no keepalive probe while data is unacknowledged, and retransmits it for 15 minutes.
+  [[nodiscard]] bool IsPeerUnreachable() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (getsockopt(socket_.GetDescriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+      return false;
+    }
+    // A sixth of the timeout is left for the caller's polling.
+    return (info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2) &&
+           info.tcpi_last_ack_recv * 1ms >= options_.tcp_user_timeout * 5 / 6;
+  }
+
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }
 
  private:
   absl::Status CompleteHandshake(TimePoint deadline) {
     const absl::Status status = tls_->CompleteHandshake(deadline);
-    return absl::IsDeadlineExceeded(status) ? socket_.FailConnection("TLS handshake timed out", status.code()) : status;
+    return absl::IsDeadlineExceeded(status)
+               ? MarkConnectError(socket_.FailConnection("TLS handshake timed out", status.code()),
+                                  ConnectError::kHandshakeTimeout)
+               : status;
   }
 
   Socket socket_;

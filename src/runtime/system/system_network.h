@@ -10,6 +10,7 @@
 
 namespace hexad {
 
+// Thread-safe. A stream or listener belongs to the loop that last used it.
 class SystemNetwork final : public Network {
  public:
   SystemNetwork(const SystemOptions& options, TlsContext& tls_context) : options_(options), tls_context_(tls_context) {}

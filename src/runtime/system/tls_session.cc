@@ -2,9 +2,14 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
+#include <array>
 #include <utility>
 
 #include "runtime/check.h"
+#include "runtime/host/machine.h"
+#include "runtime/system/blocking_pool.h"
+#include "runtime/system/system_clock.h"
 #include "runtime/system/tls_context.h"
 
 namespace hexad {
@@ -13,6 +18,18 @@ namespace {
 // A Write up to this size is one send. A larger one would not fit a socket buffer anyway.
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 constexpr size_t kMaxRetainedOutputBytes = size_t{256} << 10;
+constexpr size_t kHandshakeReadBytes = 4096;
+// Each pool may take this fraction of the cores.
+constexpr size_t kCoresPerHandshakeThread = 4;
+
+// Peers have their own, so that they do not wait behind thousands of logins.
+BlockingPool& GetHandshakePool(const SSL& session) {
+  static const size_t kThreadCount =
+      std::max<size_t>(1, DetectMachineResources().core_count / kCoresPerHandshakeThread);
+  static BlockingPool& peer_pool = *new BlockingPool("tls-peers", kThreadCount);
+  static BlockingPool& client_pool = *new BlockingPool("tls-clients", kThreadCount);
+  return (SSL_get_verify_mode(&session) & SSL_VERIFY_PEER) != 0 ? peer_pool : client_pool;
+}
 
 }  // namespace
 
@@ -30,7 +47,7 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "hexad socket");
     BIO_meth_set_read(method, [](BIO* bio, char* buffer, int capacity) {
       TlsSession& self = *static_cast<TlsSession*>(BIO_get_data(bio));
-      const size_t size = self.socket_.TryReceive({buffer, static_cast<size_t>(capacity)});
+      const size_t size = self.TakeInput({buffer, static_cast<size_t>(capacity)});
       BIO_clear_retry_flags(bio);
       if (size == 0) {
         // Also after a socket failure, which the caller then finds in the socket's status.
@@ -51,16 +68,19 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
 }
 
 void TlsSession::CheckFailedCall() {
-  if (std::exchange(needs_input_, false)) {
-    return;
+  if (!std::exchange(needs_input_, false)) {
+    socket_.FailConnection(DescribeFailure()).IgnoreError();
   }
+}
+
+std::string TlsSession::DescribeFailure() const {
   std::string cause = (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0 && ERR_peek_error() == 0
                           ? "closed by the peer"
                           : "TLS failed: " + TakeOpenSslError();
   if (const long result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
     cause += fmt::format(" ({})", X509_verify_cert_error_string(result));
   }
-  socket_.FailConnection(cause).IgnoreError();
+  return cause;
 }
 
 absl::Status TlsSession::CompleteHandshake(TimePoint deadline) {
@@ -80,24 +100,61 @@ absl::Status TlsSession::CompleteHandshake(TimePoint deadline) {
 }
 
 absl::Status TlsSession::RunHandshake(TimePoint deadline) {
-  while (socket_.GetStatus().ok()) {
-    needs_input_ = false;
-    const bool is_complete = SSL_do_handshake(session_.get()) == 1;
-    if (!is_complete && !needs_input_) {
-      // The alert tells the peer why. The error queue is per thread, so this must not suspend.
+  while (!handshake_complete_) {
+    // Only a client's first step needs no input.
+    if (needs_input_ || SSL_is_server(session_.get()) == 1) {
+      HEXAD_RETURN_IF_ERROR(ReceiveHandshakeInput(deadline));
+    }
+    const absl::StatusOr<bool> is_complete =
+        GetHandshakePool(*session_).RunFunction([&] { return RunHandshakeStep(deadline); });
+    if (!is_complete.ok()) {
+      // The alert tells the peer why.
       send(socket_.GetDescriptor(), output_.data(), output_.size(), MSG_NOSIGNAL);
-      CheckFailedCall();
+      return socket_.FailConnection(GetMessage(is_complete.status()), is_complete.status().code());
     }
     HEXAD_RETURN_IF_ERROR(FlushOutput(deadline));
-    if (is_complete) {
-      handshake_complete_ = true;
-      break;
-    }
-    if (!socket_.MayHaveInput()) {
-      HEXAD_RETURN_IF_ERROR(socket_.WaitForInput(deadline));
-    }
+    handshake_complete_ = *is_complete;
   }
   return socket_.GetStatus();
+}
+
+absl::Status TlsSession::ReceiveHandshakeInput(TimePoint deadline) {
+  std::array<char, kHandshakeReadBytes> buffer;
+  while (true) {
+    if (const size_t size = socket_.TryReceive(buffer); size > 0) {
+      handshake_input_.append(buffer.data(), size);
+      return absl::OkStatus();
+    }
+    HEXAD_RETURN_IF_ERROR(socket_.WaitForInput(deadline));
+  }
+}
+
+absl::StatusOr<bool> TlsSession::RunHandshakeStep(TimePoint deadline) {
+  // In a storm the queue is long, and a signature for a peer that has given up meanwhile would only lengthen it. Later
+  // steps do run, as the peer may have sent an alert or data before it closed.
+  if (SSL_in_before(session_.get()) == 1) {
+    if (socket_.IsClosedByPeer()) {
+      return absl::UnavailableError("closed by the peer before its TLS handshake began");
+    }
+    if (SSL_is_server(session_.get()) == 0 && SystemClock().GetTime() >= deadline) {
+      return absl::DeadlineExceededError("TLS handshake timed out");
+    }
+  }
+  needs_input_ = false;
+  const bool is_complete = SSL_do_handshake(session_.get()) == 1;
+  if (!is_complete && !needs_input_) {
+    return absl::UnavailableError(DescribeFailure());
+  }
+  return is_complete;
+}
+
+size_t TlsSession::TakeInput(std::span<char> buffer) {
+  if (handshake_complete_ && handshake_input_.empty()) [[likely]] {
+    return socket_.TryReceive(buffer);
+  }
+  const size_t size = handshake_input_.copy(buffer.data(), buffer.size());
+  handshake_input_.erase(0, size).shrink_to_fit();
+  return size;
 }
 
 absl::StatusOr<size_t> TlsSession::Read(std::span<char> buffer, TimePoint deadline) {
@@ -105,8 +162,8 @@ absl::StatusOr<size_t> TlsSession::Read(std::span<char> buffer, TimePoint deadli
   while (true) {
     size_t total_size = 0;
     // SSL_read returns one record at a time.
-    while (total_size < buffer.size() &&
-           (SSL_has_pending(session_.get()) == 1 || (total_size == 0 && socket_.MayHaveInput()))) {
+    while (total_size < buffer.size() && (SSL_has_pending(session_.get()) == 1 || !handshake_input_.empty() ||
+                                          (total_size == 0 && socket_.MayHaveInput()))) {
       size_t size = 0;
       needs_input_ = false;
       if (SSL_read_ex(session_.get(), buffer.data() + total_size, buffer.size() - total_size, &size) != 1) {

@@ -14,6 +14,9 @@ namespace hexad {
 
 // TLS over a Socket, with the contracts of Stream. OpenSSL itself never suspends: its input comes from non-blocking
 // receives and its output goes to a buffer, so one fiber may read while another writes.
+//
+// It belongs to the socket's loop, but the handshake's computations run on a few threads that the process shares, so a
+// storm of connections delays no established one.
 class TlsSession {
  public:
   TlsSession(Socket& socket, OpenSslPointer<SSL> session, uint64_t records_per_key);
@@ -31,6 +34,12 @@ class TlsSession {
   static const BIO_METHOD* GetBioMethod();
 
   absl::Status RunHandshake(TimePoint deadline);
+  absl::Status ReceiveHandshakeInput(TimePoint deadline);
+  // Runs on a handshake thread, while the fiber that owns the handshake waits. Returns whether it is complete.
+  absl::StatusOr<bool> RunHandshakeStep(TimePoint deadline);
+  size_t TakeInput(std::span<char> buffer);
+  // Call on the thread of the OpenSSL call that failed.
+  [[nodiscard]] std::string DescribeFailure() const;
   absl::Status FlushOutput(TimePoint deadline);
   // Handles an OpenSSL call that failed: fails the socket unless the call only needs more input.
   void CheckFailedCall();
@@ -39,6 +48,8 @@ class TlsSession {
   const OpenSslPointer<SSL> session_;
   const uint64_t records_per_key_;
 
+  // Received during the handshake, and not yet read by OpenSSL.
+  std::string handshake_input_;
   std::string output_;
   uint64_t record_count_with_key_ = 0;
   bool needs_input_ = false;

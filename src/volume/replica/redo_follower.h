@@ -19,6 +19,7 @@ bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std
 
 // The replica's end of the redo stream: attaches to each writer in turn, feeds the listener, and forwards
 // the redo to other replicas.
+// It belongs to the loop that serves peers, except where a method says otherwise.
 class RedoFollower {
  public:
   RedoFollower(VolumeState& state, VolumeListener& listener) : state_(state), listener_(listener), backlog_(state) {}

@@ -95,6 +95,50 @@ TEST_F(RpcTest, DistinguishesSilenceFromRefusalAndReconnects) {
   });
 }
 
+// Returns how often a client connects while it starts a call every millisecond.
+size_t CountConnectionAttempts(simulation::Simulator& simulator, RpcClient& client, Duration duration) {
+  size_t attempt_count = 0;
+  simulator.GetNetwork().SetConnectObserver(
+      [&](const simulation::Host&, const std::string&, bool is_start) { attempt_count += is_start ? 1 : 0; });
+  for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time; Sleep(1ms)) {
+    client.StartCall(pb::ReadPageRequest(), GetTime() + 100ms, [](const absl::StatusOr<std::string_view>&) {});
+  }
+  simulator.GetNetwork().SetConnectObserver(nullptr);
+  return attempt_count;
+}
+
+TEST_F(RpcTest, BacksOffFromSilentServerAndResumesWithIt) {
+  RunWithClient([this](RpcClient& client) {
+    server_.Pause();
+    EXPECT_LE(CountConnectionAttempts(simulator_, client, 30s), 7);
+    server_.Resume();
+    EXPECT_TRUE(ReadPage(client, 1).ok());
+  });
+}
+
+TEST_F(RpcTest, BacksOffFromAbsentServerAndFindsItSoonAfterItsStart) {
+  RunWithClient([this](RpcClient& client) {
+    server_.Kill();
+    EXPECT_LE(CountConnectionAttempts(simulator_, client, 10s), 400);
+    server_.Restart();
+    Sleep(10ms);
+    const TimePoint start_time = GetTime();
+    EXPECT_TRUE(ReadPage(client, 1).ok());
+    EXPECT_LT(GetTime() - start_time, 60ms);
+  });
+}
+
+TEST_F(RpcTest, BacksOffFromServerThatClosesEveryConnection) {
+  server_.Kill();
+  server_.Start([](Environment& environment) {
+    const std::unique_ptr<Listener> listener = environment.GetNetwork().Listen(kAddress, Security::kMutualTls).value();
+    while (listener->Accept().ok()) {
+    }
+  });
+  simulator_.RunFor(10ms);
+  RunWithClient([this](RpcClient& client) { EXPECT_LE(CountConnectionAttempts(simulator_, client, 10s), 26); });
+}
+
 TEST_F(RpcTest, RefusesNewerVersionsOversizedFramesAndOtherProtocols) {
   EXPECT_THAT(SendRawBytes(std::string("\x06\0\0\0hexad\x63", 10)), HasSubstr("protocol version 99"));
   EXPECT_THAT(SendRawBytes("GET / HTTP/1.1\r\n\r\n"), HasSubstr("exceeds the limit"));

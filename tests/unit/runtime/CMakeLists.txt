@@ -1,5 +1,6 @@
 hexad_add_test(runtime_test
   SOURCES
+    address_resolver_test.cc
     backoff_test.cc
     boot_directory_test.cc
     certificates_test.cc
@@ -7,6 +8,7 @@ hexad_add_test(runtime_test
     durable_write_test.cc
     fiber_test.cc
     http_test.cc
+    log_sink_test.cc
     metrics_test.cc
     network_test.cc
     process_test.cc
