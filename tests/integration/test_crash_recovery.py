@@ -5,6 +5,8 @@ import time
 
 import pytest
 
+from harness import wait_until
+
 CRASH_COUNT = 4
 
 
@@ -22,14 +24,16 @@ def test_repeated_crashes_lose_nothing(create_cluster, start_load, target, repli
 
 
 def test_crash_during_recovery_loses_nothing(create_cluster, start_load):
-    cluster = create_cluster(replicas=0)
+    cluster = create_cluster(replicas=0, nodes_per_site=2)
     load = start_load(cluster.dsn)
-    cluster.kill_processes("server-a1")
-    # Without a read quorum, the next recovery raises the epoch and then cannot finish.
-    stalled_nodes = cluster.list_names("storage", "b") + cluster.list_names("storage", "c")
+    # The last records reach only three copies, so the next recovery fences those, keeps the tail, and cannot finish.
+    stalled_nodes = ["storage-b2", "storage-c1", "storage-c2"]
     cluster.pause_processes(*stalled_nodes)
+    cluster.wait_for_status(lambda status: status["writer"] and not status["is_writable"], "writes are refused")
+    cluster.kill_processes("server-a1")
     cluster.start_processes("server-a1")
     cluster.wait_for_status(lambda status: status["servers"][0]["role"] == "recovering", "the recovery has begun")
+    wait_until(lambda: "has no write quorum" in cluster.read_log("server-a1"), "the recovery waits for the tail")
     cluster.kill_processes("server-a1")
     cluster.resume_processes(*stalled_nodes)
     cluster.start_processes("server-a1")
