@@ -30,8 +30,8 @@ absl::StatusOr<fs::path> CreateParentDirectory() {
   // systemd separates several directories with colons.
   const char* variable = std::getenv("RUNTIME_DIRECTORY");
   const std::string runtime_directories = variable != nullptr ? variable : "";
-  const fs::path parent = runtime_directories.empty() ? fmt::format("/dev/shm/hexad-{}", geteuid())
-                                                      : runtime_directories.substr(0, runtime_directories.find(':'));
+  fs::path parent = runtime_directories.empty() ? fmt::format("/dev/shm/hexad-{}", geteuid())
+                                                : runtime_directories.substr(0, runtime_directories.find(':'));
   HEXAD_RETURN_IF_ERROR(CreatePrivateDirectory(parent));
   struct stat attributes{};
   struct statfs file_system{};

@@ -179,7 +179,7 @@ TEST(OldDisksTest, LiveWriterVerifiesAnOldSiteWhileAnotherIsDown) {
     configuration.storage.gossip_period = 1h;
     configuration.volume.relay_groups_per_site = 1;
     if (is_relayed) configuration.volume.min_relayed_node_count = 0;
-    RunScenario(configuration, [](Scenario& scenario) {
+    RunScenario(configuration, [&](Scenario& scenario) {
       Scenario::CutPower(scenario.GetControllers());
       const Machines old_nodes = scenario.GetMachines({"c0", "c1"});
       const std::array snapshots = {old_nodes[0]->GetDisk().TakeSnapshot(), old_nodes[1]->GetDisk().TakeSnapshot()};
@@ -190,6 +190,8 @@ TEST(OldDisksTest, LiveWriterVerifiesAnOldSiteWhileAnotherIsDown) {
       Sleep(200ms);
       Scenario::CutPower(old_nodes);
       for (size_t index = 0; index < 2; ++index) old_nodes[index]->GetDisk().RestoreSnapshot(snapshots[index]);
+      // The writer then reaches c1 only through c0.
+      if (is_relayed) scenario.SetLinksBlocked({scenario.FindWriter()}, {old_nodes[1]}, true);
       Scenario::StartStoppedMachines(old_nodes);
       for (const Machine* node : old_nodes) RequireVerifiedCopies(scenario, *node);
 
