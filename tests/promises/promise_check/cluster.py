@@ -1,11 +1,13 @@
 """A local cluster, operated through the `hexad` commands and the files in its directory."""
 
+import itertools
 import json
 import logging
 import os
 import subprocess
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -28,17 +30,27 @@ def read_stat_fields(task_directory: Path) -> list[str]:
     return (task_directory / "stat").read_text().rpartition(")")[2].split()
 
 
+def list_tasks(process_id: int) -> list[Path]:
+    """Returns the directories of the threads of a process, and of its descendants, such as a member's etcd."""
+    tasks = list(Path(f"/proc/{process_id}/task").iterdir())
+    child_ids = [int(child_id) for task in tasks for child_id in (task / "children").read_text().split()]
+    return tasks + [task for child_id in child_ids for task in list_tasks(child_id)]
+
+
 class Cluster:
     def __init__(self, binary: Path, directory: Path, time_scale: float) -> None:
         self.directory = directory
         self.processes: dict[str, Process] = {}
         self.namespaces: dict[str, str] = {}  # By site.
         self.environments: dict[str, dict[str, str]] = {}  # Additional variables for a process's next starts.
-        self.may_exit: set[str] = set()  # Processes that a fault has given cause to exit.
+        self.corrupted_nodes: set[str] = set()  # They may exit at any time, and refuse their directories.
+        self.pause_ids: dict[str, int] = {}  # By paused process. An id lasts until the process is resumed or ends.
         self.unexpected_exits: list[str] = []
         self._binary = binary
         self._command_timeout = 120 * time_scale
         self._started: set[str] = set()
+        self._may_exit: set[str] = set()
+        self._pause_counter = itertools.count()
         self._start_commands: list[subprocess.Popen[bytes]] = []
 
     def run_command(self, *arguments: str) -> tuple[bool, str]:
@@ -119,16 +131,29 @@ class Cluster:
     def is_running(self, name: str) -> bool:
         return self._find_process_id(name) is not None
 
+    @contextmanager
+    def allow_exit(self, names: list[str]) -> Iterator[None]:
+        """A fault gives these processes cause to exit."""
+        self._may_exit.update(names)
+        yield
+        self._may_exit.difference_update(names)
+
     def apply_action(self, action: str, names: Iterable[str]) -> None:
-        """`action` is kill, stop, wipe, pause or resume. Except by wipe, processes that are not running are skipped."""
+        """`action` is kill, stop, pause or resume, which skip processes that are not running, or cut_power or wipe."""
         self._detect_exits()
-        targets = [name for name in names if action == "wipe" or self.is_running(name)]
+        targets = [name for name in names if action in ("cut_power", "wipe") or self.is_running(name)]
         if not targets:
             return
         logging.info("%s %s", action, " ".join(targets))
-        if action in ("kill", "stop", "wipe"):
+        for name in targets:
+            if action == "pause":
+                self.pause_ids.setdefault(name, next(self._pause_counter))
+            else:
+                self.pause_ids.pop(name, None)
+        if action not in ("pause", "resume"):
             self._started.difference_update(targets)
-        is_successful, output = self.run_command("local", action, *targets)
+        command = ["kill", "--power-loss"] if action == "cut_power" else [action]
+        is_successful, output = self.run_command("local", *command, *targets)
         if not is_successful:
             logging.warning("%s failed: %s", action, output)
 
@@ -139,7 +164,7 @@ class Cluster:
             if (process_id := self._find_process_id(name)) is None:
                 return True
             try:
-                return all(read_stat_fields(task)[0] in "TZ" for task in Path(f"/proc/{process_id}/task").iterdir())
+                return all(read_stat_fields(task)[0] in "TZ" for task in list_tasks(process_id))
             except (FileNotFoundError, ProcessLookupError):
                 return False
 
@@ -177,7 +202,7 @@ class Cluster:
             self._started.remove(name)
             last_lines = (self.directory / name / "log").read_text(errors="replace").splitlines()[-3:]
             logging.warning("%s has exited: %s", name, last_lines)
-            if name not in self.may_exit:
+            if name not in self._may_exit | self.corrupted_nodes:
                 self.unexpected_exits.append(f"{name}: {last_lines}")
 
     def _read_pid_file(self, name: str) -> list[str]:

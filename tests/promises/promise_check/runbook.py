@@ -31,7 +31,6 @@ class Operator:
         self.cluster = cluster
         self.time_scale = time_scale
         self.recorder = workload.recorder
-        self.vouch_count = 0
         self._availability_timeout = 30 * time_scale
         self._repair_timeout = 120 * time_scale
 
@@ -64,38 +63,34 @@ class Operator:
             self.save_status(f"no commit: {situation}")
 
     def resume_all(self) -> None:
-        self.cluster.require_command("local", "resume", "all")
+        self.cluster.apply_action("resume", self.cluster.processes)
         self.cluster.start_processes(self.cluster.processes)
 
-    def recover_from_damage(self, damaged_names: set[str]) -> None:
-        """Empties a damaged disk that its node refuses, and vouches for intact disks if too few peers remain (I6)."""
+    def recover_from_damage(self) -> None:
+        """Every node runs, so no wait needs an operator. It only empties a corrupt disk that its node refuses."""
         with self.expect("P1", "all processes restarted after a loss of data", Requirement.AVAILABLE):
             for _ in range(12):
                 if self.wait_for_commit(10 * self.time_scale):
                     break
                 self._empty_refused_disks()
-                status = self.save_status("no commit after a loss of data")
-                unmerged_nodes = sorted(
-                    {
-                        copy["node"]
-                        for segment in status["segments"]
-                        for copy in segment["copies"]
-                        if copy["state"] == "unmerged"
-                    }
-                    - damaged_names
-                )
-                for node in unmerged_nodes:
-                    logging.info("vouch for %s", node)
-                    self.cluster.run_command("node", "vouch", node, "--accept-risk-of-data-loss")  # Also restarts it.
-                    self.vouch_count += 1
+                self.save_status("no commit after a loss of data")
         self.verify_volume(is_under_load=True)
-        self.cluster.may_exit.clear()
+        self.cluster.corrupted_nodes.clear()
 
     def cancel_drain(self, node: str) -> None:
         wait_until(
             lambda: self.cluster.run_command("node", "drain", node, "--cancel")[0],
             self._repair_timeout,
             f"the drain of {node} is cancelled",
+        )
+
+    def declare_lost(self, target: str) -> None:
+        """Repeats the command until enough of the processes that must hear it have started."""
+        logging.info("declare %s lost", target)
+        wait_until(
+            lambda: self.cluster.run_command("node", "declare-lost", target)[0],
+            self._repair_timeout,
+            f"{target} is declared lost",
         )
 
     def wait_for_health(self) -> None:
@@ -133,6 +128,6 @@ class Operator:
         return status
 
     def _empty_refused_disks(self) -> None:
-        refusing_nodes = [name for name in self.cluster.may_exit if not self.cluster.is_running(name)]
+        refusing_nodes = [name for name in self.cluster.corrupted_nodes if not self.cluster.is_running(name)]
         self.cluster.apply_action("wipe", refusing_nodes)
         self.cluster.start_processes(refusing_nodes)

@@ -152,7 +152,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
     for description in cluster.unexpected_exits:
         workload.recorder.record_violation("process", "unexpected_exit", description)
     workload.recorder.history.violations += audits.check_logs(output_directory)
-    return workload.recorder.history, figures | {"faults": dict(schedule.counts), "vouches": operator.vouch_count}
+    return workload.recorder.history, figures | {"faults": dict(schedule.counts)}
 
 
 def delete_data(output_directory: Path) -> None:

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from .cluster import SITES
+from .disk_faults import restore_snapshots, take_snapshots
 from .history import Requirement
 from .runbook import Operator
 
@@ -25,7 +26,7 @@ def expect_commits(operator: Operator, promise: str, situation: str, duration: f
 def lose_site(operator: Operator, generator: random.Random) -> None:
     cluster = operator.cluster
     site = generator.choice([cluster.processes[operator.get_writer()].site, generator.choice(SITES)])
-    action = generator.choice(["kill", "pause"] + (["partition"] * 2 if cluster.namespaces else []))
+    action = generator.choice(["kill", "cut_power", "pause"] + (["partition"] * 2 if cluster.namespaces else []))
     if action == "partition":
         cluster.require_command("local", "partition", site)
     else:
@@ -77,4 +78,52 @@ def move_copies(operator: Operator, generator: random.Random) -> None:
     operator.cancel_drain(node)
 
 
-SCENARIOS: list[Scenario] = [lose_site, lose_site_and_node, lose_write_quorum, lose_writer, lose_etcd, move_copies]
+def hide_commits_behind_old_site(operator: Operator, generator: random.Random) -> None:
+    """One site misses commits, and another loses them by a restore of all its disks. The third returns last.
+
+    No result is required meanwhile. The history shows whether a writer has opened without those commits.
+    """
+    cluster = operator.cluster
+    lagging_site, old_site, current_site = generator.sample(SITES, 3)
+    old_names = cluster.select_names("storage", old_site) + cluster.select_names("etcd", old_site)
+    # Controllers record the WAL positions, which reveal a rollback of more than a few seconds.
+    controllers = cluster.select_names("controller") if generator.random() < 0.7 else []
+    cluster.apply_action("kill", sorted({*cluster.select_names(site=lagging_site), *controllers}))
+    operator.expect_commit("P2", "kill of a site")
+    take_snapshots(cluster, old_names)
+    expect_commits(operator, "P2", "kill of a site", 0.5)
+    cluster.apply_action("cut_power", cluster.processes)
+    restore_snapshots(cluster, old_names)
+    first_names = [name for name, process in cluster.processes.items() if process.site != current_site]
+    cluster.start_processes(name for name in generator.sample(first_names, len(first_names)) if name not in controllers)
+    time.sleep(3 * operator.time_scale)
+    # Now only the storage nodes' rule stands between the servers and the old disks.
+    cluster.start_processes(cluster.select_names("etcd", current_site))
+    time.sleep(6 * operator.time_scale)
+    operator.resume_all()
+    operator.recover_from_damage()
+
+
+def destroy_site_in_power_loss(operator: Operator, generator: random.Random) -> None:
+    """No copy is verified and a site is gone, so writes resume once that site is declared lost."""
+    cluster = operator.cluster
+    site = generator.choice(SITES)
+    cluster.apply_action("cut_power", cluster.processes)
+    cluster.apply_action("wipe", cluster.select_names(site=site))
+    cluster.start_processes(name for name, process in cluster.processes.items() if process.site != site)
+    operator.declare_lost(f"site-{site}")
+    operator.expect_commit("P1", "a site declared lost after a power loss")
+    operator.resume_all()
+    operator.recover_from_damage()
+
+
+SCENARIOS: list[Scenario] = [
+    lose_site,
+    lose_site_and_node,
+    lose_write_quorum,
+    lose_writer,
+    lose_etcd,
+    move_copies,
+    hide_commits_behind_old_site,
+    destroy_site_in_power_loss,
+]

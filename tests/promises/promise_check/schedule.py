@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from typing import TypeVar
 
 from .cluster import SITES
-from .faults import Episode, Fault, Steps
+from .episode import Episode, Fault, Steps
 from .runbook import Operator
 from .scenarios import SCENARIOS, Scenario
 
@@ -71,7 +71,7 @@ class Schedule:
         for node in sorted(episode.draining_names):
             self._operator.cancel_drain(node)
         if episode.damaged_names:
-            self._operator.recover_from_damage(episode.damaged_names)
+            self._operator.recover_from_damage()
         self._operator.expect_commit("P2", "all faults ended")
 
 
