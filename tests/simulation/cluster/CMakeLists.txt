@@ -1,6 +1,6 @@
 # The production cluster on the simulated Environment.
 add_library(hexad_simulated_cluster STATIC
-  cluster_operator.cc configuration.cc durability_checker.cc fault_injector.cc history.cc random_scenario.cc
+  cluster_operator.cc configuration.cc durability_checker.cc history.cc random_scenario.cc
   simulated_cluster.cc workload.cc
   faults/data_faults.cc faults/disk_faults.cc faults/episodes.cc faults/fault_budget.cc faults/fault_context.cc
   faults/fault_schedule.cc faults/network_faults.cc faults/operator_faults.cc faults/process_faults.cc)
@@ -11,13 +11,19 @@ add_executable(hexad_simulate simulate_main.cc)
 # HEXAD_MIMALLOC is empty in a sanitizer build.
 target_link_libraries(hexad_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2)
+# The seeds must also reach the worst cases of the fault model. Probes are printed in alphabetical order.
+set_tests_properties(Simulation.FixedSeeds PROPERTIES PASS_REGULAR_EXPRESSION
+  "budget.2_old_1_lost.*fault.most_directories_empty.*fault.older_etcd.*hidden_commit.without_writer.*200 runs, 0 failed")
+add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2)
+set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULAR_EXPRESSION
+  "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
 
 add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 
 hexad_add_test(simulated_cluster_test
-  SOURCES availability_test.cc disk_identity_test.cc durability_hazards_test.cc history_test.cc read_hazards_test.cc relay_test.cc
+  SOURCES availability_test.cc disk_identity_test.cc durability_hazards_test.cc faults/fault_budget_test.cc history_test.cc read_hazards_test.cc relay_test.cc
           old_disks_test.cc scripted_scenario.cc
           engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc leadership_test.cc

@@ -73,5 +73,14 @@ TEST_F(HistoryTest, DetectsRefusedTransaction) {
   EXPECT_THAT(ReadHeads(true, {{0, id}}), HasSubstr("refused"));
 }
 
+TEST_F(HistoryTest, LostSuffixMustStillLeavePrefix) {
+  const TransactionId first = CommitTransaction(Lsn(1, 10), {{0, 0}});
+  const TransactionId second = CommitTransaction(Lsn(1, 20), {{1, 0}});
+  ASSERT_TRUE(history.ConfirmTransaction(second).ok());
+  history.AllowLostSuffix();
+  EXPECT_EQ(ReadHeads(true, {{0, first}, {1, 0}}, Lsn(3, 0)), "OK");
+  EXPECT_THAT(ReadHeads(true, {{0, 0}, {1, second}}), HasSubstr("not a prefix"));
+}
+
 }  // namespace
 }  // namespace hexad::simulation

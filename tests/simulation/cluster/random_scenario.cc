@@ -1,46 +1,16 @@
 #include "simulation/cluster/random_scenario.h"
 
+#include <algorithm>
 #include <numeric>
 
-#include "simulation/cluster/fault_injector.h"
+#include "runtime/check.h"
 #include "simulation/cluster/faults/episodes.h"
 #include "simulation/cluster/faults/fault_schedule.h"
 
 namespace hexad::simulation {
 namespace {
 
-void RunFaultRounds(SimulatedCluster& cluster, ClusterOperator& cluster_operator, FaultInjector& injector) {
-  Random& random = cluster.GetSimulator().GetRandom();
-  // The other seeds also disturb the creation of the volume.
-  if (random.DrawBoolean(0.85)) {
-    cluster_operator.RequireCommit();
-    cluster.GetWorkload().StartBurst(20ms);
-  }
-  for (int64_t round_count = random.DrawInteger(1, 2); round_count > 0; --round_count) {
-    injector.InjectFaults(random.DrawDuration(1s, 4s));
-    cluster_operator.CheckMemoryBounds();
-    if (cluster.ReadVolume().volume && random.DrawBoolean(0.4)) {
-      // P2: with one site down, writes continue.
-      injector.StartSiteOutage();
-      // The exception is the cost of I6, which only the site's return ends here.
-      cluster_operator.RequireCommit(ClusterOperator::kProgressTimeout, [&] {
-        if (cluster_operator.IsWaitingForUnverifiedCopies()) injector.EndFaults();
-      });
-      Sleep(random.DrawDuration({}, 1500ms));
-    }
-    injector.EndFaults();
-    if (round_count > 1 && random.DrawBoolean()) {
-      cluster_operator.RequireRedundancy();
-      injector.ChooseVictims();
-    }
-  }
-  if (random.DrawBoolean(0.1)) {
-    injector.RetireVictimNode();
-  }
-  cluster_operator.RequireConvergence();
-}
-
-void RunWideFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel fault_model) {
+void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel fault_model) {
   Random& random = context.random;
   ClusterOperator& cluster_operator = context.cluster_operator;
   Spawn([&context] {
@@ -75,6 +45,10 @@ void RunWideFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultMod
     RetireNode(context);
   }
   cluster_operator.RequireConvergence();
+  // These are the defences beyond the fault model. Within it, they would hide a loss of data behind a wait.
+  for (const char* probe : {"recovery.incomplete_log", "storage.copy_diverged"}) {
+    HEXAD_CHECK(context.simulator.GetProbeCount(probe) == 0, "probe {} ran within the fault model", probe);
+  }
   if (fault_model == FaultModel::kBeyond || random.DrawBoolean(0.1)) {
     ExceedFaultModel(context);
   }
@@ -89,14 +63,9 @@ ScenarioResult RunRandomScenario(uint64_t seed, FaultModel fault_model, bool is_
   SimulatedCluster cluster(random.DrawBits(), configuration);
   ClusterOperator cluster_operator(cluster);
   Simulator& simulator = cluster.GetSimulator();
-  if (fault_model == FaultModel::kNarrow) {
-    FaultInjector injector(cluster, cluster_operator);
-    simulator.RunFiber([&](Environment&) { RunFaultRounds(cluster, cluster_operator, injector); });
-  } else {
-    FaultContext context(cluster, cluster_operator);
-    FaultSchedule schedule(context);
-    simulator.RunFiber([&](Environment&) { RunWideFaultRounds(context, schedule, fault_model); });
-  }
+  FaultContext context(cluster, cluster_operator);
+  FaultSchedule schedule(context);
+  simulator.RunFiber([&](Environment&) { RunFaultRounds(context, schedule, fault_model); });
 
   ScenarioResult result{simulator.GetScheduler().GetTraceHash(), simulator.GetProbeCounts()};
   const WorkloadCounters& counters = cluster.GetWorkload().GetCounters();

@@ -7,11 +7,9 @@
 namespace hexad::simulation {
 
 enum class FaultModel {
-  // Data is destroyed only in one site and on one more node, and only one disk is old.
-  kNarrow,
   // The whole fault model of docs/protocol.md. A tenth of the seeds then exceed it.
   kWide,
-  // Every seed exceeds the fault model, after few other faults.
+  // Every seed exceeds the fault model, with no other faults before.
   kBeyond,
 };
 

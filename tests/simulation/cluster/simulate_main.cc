@@ -26,7 +26,7 @@ struct Arguments {
   uint64_t seed_count = 1;
   size_t job_count = 1;
   size_t max_failure_count = 20;
-  FaultModel fault_model = FaultModel::kNarrow;
+  FaultModel fault_model = FaultModel::kWide;
   bool is_verbose = false;
   bool checks_replay = false;
 };
@@ -163,9 +163,8 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", arguments.job_count, "How many seeds to run at a time")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", arguments.max_failure_count, "Start no more seeds after this many failures")
       ->check(CLI::PositiveNumber);
-  const std::map<std::string, FaultModel> fault_models{
-      {"narrow", FaultModel::kNarrow}, {"wide", FaultModel::kWide}, {"beyond", FaultModel::kBeyond}};
-  app.add_option("--fault-model", arguments.fault_model, "Which faults to draw")
+  const std::map<std::string, FaultModel> fault_models{{"wide", FaultModel::kWide}, {"beyond", FaultModel::kBeyond}};
+  app.add_option("--fault-model", arguments.fault_model, "wide, or beyond: exceed the fault model in every seed")
       ->transform(CLI::CheckedTransformer(fault_models));
   app.add_flag("--verbose", arguments.is_verbose, "Write the log to stderr, with virtual times and process names");
   app.add_flag("--check-replay", arguments.checks_replay, "Run each seed twice, and require identical event traces");

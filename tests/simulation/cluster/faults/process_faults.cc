@@ -8,12 +8,14 @@ namespace hexad::simulation {
 
 namespace {
 
-void HoldMachines(FaultContext& context, const Machines& machines, void (Machine::*pause)()) {
+void BeginPause(FaultContext& context, const Machines& machines, void (Machine::*pause)()) {
   for (Machine* machine : machines) {
     ++context.GetState(*machine).pause_count;
     (machine->*pause)();
   }
-  context.HoldFault();
+}
+
+void EndPause(FaultContext& context, const Machines& machines) {
   LogFault("fault.resume", machines);
   for (Machine* machine : machines) {
     if (--context.GetState(*machine).pause_count == 0) {
@@ -66,7 +68,9 @@ void CrashAtDiskOperation(FaultContext& context) {
 void PauseMachines(FaultContext& context) {
   const Machines machines = context.DrawMachines();
   LogFault("fault.pause", machines);
-  HoldMachines(context, machines, &Machine::Pause);
+  BeginPause(context, machines, &Machine::Pause);
+  context.HoldFault();
+  EndPause(context, machines);
 }
 
 // A suspended writer wakes with a lease that its own clock still calls valid.
@@ -75,7 +79,16 @@ void SuspendMachines(FaultContext& context) {
   const Machines machines =
       writer != nullptr && context.random.DrawBoolean() ? Machines{writer} : context.DrawMachines();
   LogFault("fault.stopped_clock", machines);
-  HoldMachines(context, machines, &Machine::Suspend);
+  BeginPause(context, machines, &Machine::Suspend);
+  // They then wake before any message can tell them of a successor.
+  const Machines isolated = context.random.DrawBoolean() ? machines : Machines();
+  context.cluster.SetIsolated(isolated, true);
+  context.HoldFault();
+  context.HoldFault(context.random.DrawChoice<Duration>({0s, 1s}));
+  EndPause(context, machines);
+  context.cluster.GetWorkload().StartBurst(10ms);
+  Sleep(10ms);
+  context.cluster.SetIsolated(isolated, false);
 }
 
 // Without a controller no WAL position is recorded, so every rollback is silent, and nothing is repaired.

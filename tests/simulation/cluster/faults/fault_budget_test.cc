@@ -1,0 +1,49 @@
+#include "simulation/cluster/faults/fault_budget.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scripted_scenario.h"
+
+namespace hexad::simulation {
+namespace {
+
+TEST(FaultBudgetTest, AllowsThreeFaultsOfWhichTwoAreSilent) {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.node_counts.fill(3);
+  const auto script = [](Scenario& scenario) {
+    FaultBudget budget(scenario, scenario.GetOperator());
+    EXPECT_FALSE(budget.IsAllowed(scenario.GetMachines({"a0", "b0", "c0"}), Damage::kOld));
+    EXPECT_TRUE(budget.IsAllowed(scenario.GetMachines({"a0", "b0", "c0"}), Damage::kLost));
+    // A whole site counts as two.
+    EXPECT_TRUE(budget.BeginFault(scenario.ListNodesInSite("a"), Damage::kOld));
+    EXPECT_FALSE(budget.BeginFault(scenario.GetMachines({"b0"}), Damage::kOld));
+    EXPECT_TRUE(budget.BeginFault(scenario.GetMachines({"b0"}), Damage::kLost));
+    EXPECT_FALSE(budget.BeginFault(scenario.GetMachines({"c0"}), Damage::kLost));
+  };
+  RunScenario(configuration, script, 1);
+}
+
+TEST(FaultBudgetTest, OldDiskCountsUntilWriterVerifiesIt) {
+  const auto script = [](Scenario& scenario) {
+    FaultBudget budget(scenario, scenario.GetOperator());
+    const Machines nodes = scenario.GetMachines({"a0"});
+    ASSERT_TRUE(budget.BeginFault(nodes, Damage::kOld));
+    budget.ReleaseRepairedNodes();
+    EXPECT_TRUE(budget.HasDamage()) << "the fault is still in progress";
+    Scenario::CutPower(scenario.GetServers());
+    nodes[0]->CutPower();
+    nodes[0]->Restart();
+    budget.EndFault(nodes);
+    Sleep(2s);
+    budget.ReleaseRepairedNodes();
+    EXPECT_TRUE(budget.HasDamage()) << "there is no writer";
+    Scenario::StartStoppedMachines(scenario.GetServers());
+    scenario.GetOperator().RequireRedundancy();
+    budget.ReleaseRepairedNodes();
+    EXPECT_FALSE(budget.HasDamage());
+  };
+  RunScenario(CreateSmallConfiguration(), script, 1);
+}
+
+}  // namespace
+}  // namespace hexad::simulation
