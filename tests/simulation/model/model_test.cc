@@ -128,14 +128,14 @@ INSTANTIATE_TEST_SUITE_P(, LargerLayoutTest, testing::Range<size_t>(0, kLargerLa
 TEST(SegmentModelTest, DISABLED_RecoveryDuringReplacementKeepsCommits) {
   ExpectNoViolation(
       SearchSegment(
-          {.layout = kReplaceCopy, .appending_writer_count = 1, .max_rollback_count = 2, .has_atomic_replies = true}),
+          {.layout = kReplaceCopy, .appending_writer_count = 1, .max_rollback_count = 2, .has_simple_recovery = true}),
       1'000'000);
 }
 
-TEST(SegmentModelTest, DISABLED_RecoveryOfTenVotersKeepsCommits) {
+TEST(SegmentModelTest, RecoveryOfTenVotersKeepsCommits) {
   ExpectNoViolation(
       SearchSegment(
-          {.layout = kTenVoters, .appending_writer_count = 1, .max_rollback_count = 2, .has_atomic_replies = true}),
+          {.layout = kTenVoters, .appending_writer_count = 1, .max_rollback_count = 2, .has_simple_recovery = true}),
       1'000'000);
 }
 

@@ -135,7 +135,7 @@ SegmentModel::Copy SegmentModel::StartUnverified(const State& state, Copy copy) 
 bool SegmentModel::NormalizeState(State& state) const {
   Mask pending[3] = {};
   for (const Writer& writer : state.writers) {
-    for (int membership = writer.membership; membership <= kNew; ++membership) {
+    for (int membership = writer.membership; membership <= kNew && !writer.is_crashed; ++membership) {
       pending[membership] |= writer.log & ~writer.pgcl;
     }
   }

@@ -53,8 +53,9 @@ struct SegmentModelOptions {
   // Otherwise any copy may count as lost in one attempt and be back in the next, as when a node starts once on an
   // empty directory, or is wrongly declared lost.
   bool is_loss_permanent = false;
-  // An attempt gets all of its replies in one step, so that a recovery in a larger layout can be searched in full.
-  bool has_atomic_replies = false;
+  // Bounds that let a recovery in a larger layout be searched in full. An attempt gets all of its replies in one step.
+  // The first writer has crashed by the time of the claim, and disks are rolled back only before then.
+  bool has_simple_recovery = false;
   // Only violations whose text starts with this are reported.
   std::string_view property;
   WeakenedRule weakened_rule = WeakenedRule::kNone;

@@ -73,6 +73,7 @@ void SegmentModel::ListWriterSteps(const State& state, const StepVisitor<State>&
   try_step(state.claim_count < options_.recovery_count, {"{0} claims the volume", kWriterNames[state.claim_count + 1]},
            [&](State& next) {
              next.epoch = 2 * ++next.claim_count - 1;
+             next.writers[0].is_crashed |= options_.has_simple_recovery ? 1 : 0;
              ResetAttempt(next, kRecovery, {kReading, state.membership, 0});
              ResetAttempt(next, kChange);
            });
@@ -91,7 +92,7 @@ void SegmentModel::ListWriterSteps(const State& state, const StepVisitor<State>&
 void SegmentModel::ListAttemptSteps(const State& state, int attempt_index, const StepVisitor<State>& try_step) const {
   const Attempt& attempt = state.attempts[attempt_index];
   if (attempt.phase == kReading) {
-    if (options_.has_atomic_replies) return ListAtomicReplySteps(state, attempt_index, try_step);
+    if (options_.has_simple_recovery) return ListAtomicReplySteps(state, attempt_index, try_step);
     return try_step(
         HasReadQuorum(state, attempt_index),
         {"{0} has a read quorum, with {1} record(s)", kAttemptNames[attempt_index], std::popcount(attempt.log)},
@@ -142,7 +143,7 @@ void SegmentModel::ListCopySteps(const State& state, int index, const StepVisito
   const Copy& copy = state.copies[index];
   const char* name = names_[index].c_str();
   for (const int attempt_index : {kRecovery, kChange}) {
-    try_step(!options_.has_atomic_replies && CanReply(state, attempt_index, index),
+    try_step(!options_.has_simple_recovery && CanReply(state, attempt_index, index),
              {attempt_index == kRecovery ? "{0} is fenced and replies" : "{0} replies in step 3", name},
              [&](State& next) { AddReply(next, attempt_index, index); });
   }
@@ -194,6 +195,7 @@ void SegmentModel::ListFaultSteps(const State& state, int index, const StepVisit
   try_step(options_.is_loss_permanent && options_.max_lost_count > 0, {"{0} is wiped or declared lost", name},
            [&](State& next) { next.copies[index].is_lost = true; });
   if (state.rollback_count == options_.max_rollback_count) return;
+  if (options_.has_simple_recovery && state.claim_count > 0) return;
   const Copy intact = StartUnverified(state, copy);
   for (int writer_index = 0; writer_index < 3; ++writer_index) {
     for (Mask log = state.writers[writer_index].log; IsOpen(state, writer_index); log -= std::bit_floor(log)) {

@@ -119,6 +119,12 @@ void StartMostNodesOnEmptyDirectories(FaultContext& context) {
     RunOnEmptyDirectories(context, nodes, [&] { Sleep(context.random.DrawDuration(100ms, 2s)); });
     context.budget.EndFault(nodes);
     context.ReleaseInAnyOrder(nodes);
+    // Until a node has registered its own directory again, it counts as lost, which the budget was not charged for.
+    context.cluster_operator.RequireCondition([&] {
+      return context.cluster_operator.FetchNodeStatuses().size() == cluster.GetNodes().size()
+                 ? absl::OkStatus()
+                 : absl::UnavailableError("a node does not answer on its own directory");
+    });
   } else {
     context.ReleaseMachines(cluster.GetMachines());
   }
