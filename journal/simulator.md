@@ -15,7 +15,7 @@ each, so that 100,000 seeds fit in ten minutes on 24 cores.
 | Timers | One scheduler event for each; or one for each loop | One for each loop, since nearly every timer is a timeout that gets cancelled. The first was not measured |
 | Oracle | Search for a linearization; or have each transaction record its predecessors | Predecessors. Every check is then a comparison, made when the result arrives, so the log ends at the violation |
 | "On four copies" | Ask the nodes; or search the synced bytes for a random marker | The marker, because it trusts no storage code |
-| Fault budget | Track which copies each fault destroys; or fix the victims until the cluster is whole again | Fixed victims: one site and one node. It cannot exceed P1, and needs no model of repair |
+| Fault budget | Track which copies each fault destroys; or fix the victims until the cluster is whole again | Fixed victims at first: one site and one node. That missed the worst faults, so it is tracked now; see below |
 | Timeouts | Defaults; or shrunken | About a quarter of the defaults. Idle polling is what costs CPU, so virtual seconds are the budget |
 
 A seed averages about 8 virtual seconds, 42,000 events, 80 commits and 300 reads. That is few commits, so clients skip
@@ -53,6 +53,12 @@ been run on a single build. 300 seeds passed under AddressSanitizer and Undefine
   three survivors of a site plus a node. That is I6 as designed, and an operator should expect it after such a loss.
 - The first durability check counted any four disks. It cannot see a writer with an outdated membership, whose commits
   are lost only after a further, precise failure. It now counts current voters.
+
+## The wider fault model
+
+On release 0.1.0, which passed 100,000 seeds of the faults above, 118 of 1,000 seeds fail once two disks may be old and
+directories may be misplaced, 44 of them with lost or torn commits. [fault_model_testing.md](fault_model_testing.md) has the
+design and the numbers.
 
 ## Deliberate bugs
 

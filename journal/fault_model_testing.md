@@ -1,0 +1,53 @@
+# Testing the whole fault model
+
+## Problem
+
+100,000 seeds and 130 minutes of the promise check passed on release 0.1.0, and directed tests then lost acknowledged
+commits within minutes. The random faults had the design's assumption built in: one old disk at a time, because "I6 covers
+one undetected rollback". A test whose fault model is derived from the mechanism cannot find that the mechanism is too
+weak. The new faults were written from the stated fault model, before the code that meets it.
+
+## What the wider model finds on 0.1.0
+
+Seeds 1 to 1,000, before any fix, and without the I/O errors, which the simulated disk did not have yet.
+
+| Faults | Seeds that fail | Of those |
+|---|---|---|
+| The old ones | 0 of 1,000 | |
+| The whole fault model | 118 of 1,000 | 44 with a lost, stale or torn result; 68 in which a node refuses an intact directory; 6 without progress |
+| Beyond the fault model | 31 of 500 | All open with a torn transaction or a gap |
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Budget | Fixed victims; by copy; by node | By node. Fixed victims never let a fault follow the verification of another. By copy allows more, but the controller may later put any faulty nodes into one segment, which the injector cannot prevent |
+| When a fault ends | After a delay; when the node says so | When its copies are reported verified or have left, the volume is open, and no membership is joint. A wrong report frees the budget early, so that defect shows as lost data |
+| Reaching the worst case | Independent faults; one fault that builds it | Both. The directed fault leaves an acknowledged commit on stopped copies alone, with no writer, in about a fifth of the seeds |
+| Checking verification | Compare a verified copy's SCL with the acknowledged commits; only what clients see | Clients only. The comparison would repeat the design's rules on markers in the test |
+| Any number of empty directories | Within the overlapping faults; alone | Alone, and only so many that no segment has a read quorum. Otherwise repair moves copies onto the temporary directories, and putting the real ones back is itself a loss |
+| An older etcd | Any backup; one that most nodes are ahead of | The second. A backup that lacks nothing may rightly be continued, and the former etcd is then the old one |
+
+The cost per seed stayed about the same: 0.12 s of CPU before, and 0.13 to 0.15 s with the new faults.
+
+## The models
+
+The segment model takes its quorums from `QuorumRule`, and one test compares that with the definition for all 4^10 replies of
+ten voters. A full search of a recovery in a larger layout did not end: even without faults, a replacement has 13.6
+million states. Collecting each attempt's replies in one step was not enough (over 6 GB after six minutes). With the first writer
+crashed by the claim and at most two rollbacks before it, ten voters take 5.2 million states and 24 s. The unbounded case has
+random walks: 300,000 of 50 steps in each of five layouts found nothing, and 4,000 suffice to find a weakened rule.
+
+Two results bear on the design:
+
+- Comparing etcd revisions does not detect a backup. It goes on counting, and passes the stored revision after a few lease
+  renewals. The history of terms does detect it.
+- A start on an empty directory uses up a fault even if the real directory is intact. One old disk and three nodes with a
+  missing mount lose a commit, because three lost copies make the other three a read quorum.
+
+## Wrong guesses
+
+- Stopping the writer's clock was not enough to get a stale read: 1 seed in thousands did, with lease reads. The woken writer
+  heard of its successor before a client read. It now often wakes cut off, into a burst of reads.
+- After many empty directories had been put back, the budget took the nodes for healthy at once. One that has not started
+  again is still registered with its temporary directory, and so is lost. Two seeds in the first 5,000 exceeded the model that way.
