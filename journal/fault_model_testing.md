@@ -35,7 +35,8 @@ The cost per seed stayed about the same: 0.12 s of CPU before, and 0.13 to 0.15 
 The segment model takes its quorums from `QuorumRule`, and one test compares that with the definition for all 4^10 replies of
 ten voters. A full search of a recovery in a larger layout did not end: even without faults, a replacement has 13.6
 million states. Collecting each attempt's replies in one step was not enough (over 6 GB after six minutes). With the first writer
-crashed by the claim and at most two rollbacks before it, ten voters take 5.2 million states and 24 s. The unbounded case has
+crashed by the claim and at most two rollbacks before it, ten voters take 5.2 million states and 24 s, and a
+replacement 24 million and 158 s. Neither has a violation. The unbounded case has
 random walks: 300,000 of 50 steps in each of five layouts found nothing, and 4,000 suffice to find a weakened rule.
 
 Two results bear on the design:
