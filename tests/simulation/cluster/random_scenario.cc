@@ -46,7 +46,7 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
   }
   cluster_operator.RequireConvergence();
   // These are the defences beyond the fault model. Within it, they would hide a loss of data behind a wait.
-  for (const char* probe : {"recovery.incomplete_log", "storage.copy_diverged"}) {
+  for (const char* probe : {"recovery.incomplete_log", "storage.copy_diverged", "storage.page_invalid"}) {
     HEXAD_CHECK(context.simulator.GetProbeCount(probe) == 0, "probe {} ran within the fault model", probe);
   }
   if (fault_model == FaultModel::kBeyond || random.DrawBoolean(0.1)) {
