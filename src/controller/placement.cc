@@ -13,6 +13,8 @@ namespace {
 
 // In a smaller site, separating relay groups would restrict the choice of nodes too much, and writers use no relays.
 constexpr size_t kMinRelayedSiteNodeCount = 2 * kRelayGroupsPerSite;
+// A copy moves only to a node that has this many times its disk reserve available, so that it does not move back.
+constexpr uint64_t kMinReserveCount = 2;
 
 }  // namespace
 
@@ -27,7 +29,8 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
       tier = Tier::kDraining;
     } else if (!node.IsServing()) {
       tier = Tier::kDown;
-    } else if (node.status.available_bytes() < options.min_available_share * node.status.capacity_bytes()) {
+    } else if (node.status.available_bytes() < options.min_available_share * node.status.capacity_bytes() ||
+               node.status.available_bytes() < kMinReserveCount * node.status.reserve_bytes()) {
       tier = Tier::kLowOnSpace;
     }
     const bool is_stable = tier <= Tier::kLowOnSpace && now - node.liveness_since >= options.rebalance_delay;
@@ -159,6 +162,7 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
   }
   Candidate& source = *entry->second;
   SiteCandidates& site = sites_[source_node.record.site()];
+  if (source_node.status.space_level() != pb::SPACE_SUFFICIENT) return PlaceForSpace(source, site, occupied);
   const auto is_improvement = [&](double target_load, double load_after_move) {
     // The second condition keeps a copy from moving back and forth.
     return source.GetLoad() - target_load > options_.rebalance_tolerance * site.mean_load &&
@@ -169,6 +173,26 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
   }
   Candidate* target = ChooseCandidate(site, Purpose::kMove, occupied, /*needs_stable_node=*/true);
   if (target == nullptr || !is_improvement(target->GetLoad(), target->GetLoad(1))) {
+    return std::nullopt;
+  }
+  --source.full_count;
+  pb::Copy copy = CreateCopy(*target, Purpose::kMove);
+  SummarizeSite(site);
+  return copy;
+}
+
+std::optional<pb::Copy> Placement::PlaceForSpace(Candidate& source, SiteCandidates& site, NodeList occupied) {
+  const pb::NodeStatus& status = source.node->status;
+  const uint64_t copy_bytes = status.stored_bytes() / std::max(status.copies_size(), 1);
+  std::vector<const Node*> excluded(occupied.begin(), occupied.end());
+  for (const Candidate& candidate : site.candidates) {
+    const pb::NodeStatus& target_status = candidate.node->status;
+    if (target_status.available_bytes() < target_status.reserve_bytes() + (candidate.incoming_count + 1) * copy_bytes) {
+      excluded.push_back(candidate.node);
+    }
+  }
+  Candidate* target = ChooseCandidate(site, Purpose::kMove, excluded, /*needs_stable_node=*/true);
+  if (target == nullptr) {
     return std::nullopt;
   }
   --source.full_count;

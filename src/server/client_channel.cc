@@ -95,7 +95,8 @@ void ClientChannel::AppendCommandComplete(const sql::PreparedStatement& statemen
 }
 
 void ClientChannel::AppendError(const engine::Error& error) {
-  if (std::string_view(error.sql_state) == sql_state::kCannotConnectNow) {
+  if (const std::string_view code = error.sql_state;
+      code == sql_state::kCannotConnectNow || code == sql_state::kDiskFull) {
     HoldFor({.lsn = pending_catalog_lsn_});
     session_->DiscardObservations(barrier_);
   } else {

@@ -79,7 +79,8 @@ class ClientChannel final : public sql::Client {
   // A bare write's tag needs no barrier: its transaction's commit follows whatever it observed in the log.
   // Nor does a rollback's, after which the observations that no output carries are discarded.
   void AppendCommandComplete(const sql::PreparedStatement& statement, const sql::ExecutionResult& result);
-  // Follows Session::AbortStatement. A refusal (57P03) is treated like a rollback: it describes the volume, not data.
+  // Follows Session::AbortStatement. A refusal (57P03, 53100) is treated like a rollback: it describes the volume, not
+  // data.
   void AppendError(const engine::Error& error);
   // Flushes. Between transactions, it also waits for the client to read, because no lock is held then.
   void SendReadyForQuery();

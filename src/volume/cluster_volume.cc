@@ -79,6 +79,11 @@ class ClusterVolume final : public Volume {
     return log_writer == nullptr ? MakeNotWriterError() : log_writer->CheckWriteAvailability();
   }
 
+  absl::Status CheckSpace() override {
+    LogWriter* log_writer = FindLogWriter();
+    return log_writer == nullptr ? MakeNotWriterError() : log_writer->CheckSpace();
+  }
+
   absl::Status AdmitWrite(TimePoint deadline) override {
     LogWriter* log_writer = FindLogWriter();
     return log_writer == nullptr ? MakeNotWriterError() : log_writer->AdmitWrite(deadline);

@@ -77,6 +77,12 @@ class Volume {
   // Returns Unavailable, naming the cause, while writes are refused. Never suspends, and is otherwise an atomic load.
   virtual absl::Status CheckWriteAvailability() = 0;
 
+  // Call before an Append that adds data. Returns ResourceExhausted while the storage nodes are using their disk
+  // reserves, which are for commits that delete data. A record that only initializes a page frees its disk space. If
+  // the reserves run out too, the methods above and below return ResourceExhausted. Costs what CheckWriteAvailability
+  // does.
+  virtual absl::Status CheckSpace() { return absl::OkStatus(); }
+
   // Call before every Append, with no latch held. Suspends while too much redo lacks a quorum. Returns Unavailable,
   // naming the cause, while writes are refused; the caller must then not append.
   virtual absl::Status AdmitWrite(TimePoint deadline) = 0;

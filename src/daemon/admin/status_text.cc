@@ -42,7 +42,8 @@ void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
   const std::string refusal = report.GetWriteRefusal();
   const std::string wait = DescribeWait(report);
   if (refusal.empty()) {
-    rows.push_back({"Writes", wait.empty() ? "accepted" : "accepted, but " + wait});
+    const std::string limitation = wait.empty() && writer != nullptr ? writer->growth_refusal() : wait;
+    rows.push_back({"Writes", limitation.empty() ? "accepted" : "accepted, but " + limitation});
   } else {
     // A writer may have a reason of its own.
     const bool shows_refusal = wait.empty() || (writer != nullptr && refusal != wait);

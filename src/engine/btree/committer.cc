@@ -63,7 +63,8 @@ class Committer::ReserveClaim {
 
 void ThrowIfRefused(const absl::Status& admission) {
   if (admission.ok()) return;
-  throw Error(sql_state::kCannotConnectNow, "the write was refused and rolled back: {}", GetMessage(admission));
+  throw Error(absl::IsResourceExhausted(admission) ? sql_state::kDiskFull : sql_state::kCannotConnectNow,
+              "the write was refused and rolled back: {}", GetMessage(admission));
 }
 
 Committer::Committer(Environment& environment, volume::Volume& volume, const EngineOptions& options,
@@ -101,6 +102,7 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
         WaitForReserve(reserve, required_page_count, loader.GetContext(), deadline);
       }
       ThrowIfRefused(volume_.AdmitWrite(deadline));
+      if (plan.may_grow_volume) ThrowIfRefused(volume_.CheckSpace());
       Lsn commit_lsn;
       failure = RunAttempt(*state.write, plan, commit_lsn);
       if (!failure) return commit_lsn;

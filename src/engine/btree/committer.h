@@ -49,6 +49,8 @@ struct CommitPlan {
   absl::FunctionRef<void(AtomicWrite&)> describe_changes;
   // Roughly how many bytes the commit adds to the database.
   size_t added_bytes = 0;
+  // The commit is refused while the volume is low on space.
+  bool may_grow_volume = false;
 };
 
 // Runs attempts of a commit until one succeeds, and does all the waiting between them. Thread-safe.
@@ -89,7 +91,7 @@ class Committer {
   FiberMutex large_commit_mutex_;
 };
 
-// Throws 57P03 unless `admission`, the volume's answer to a write, is OK.
+// Throws 57P03 unless `admission`, the volume's answer to a write, is OK, or 53100 if that is ResourceExhausted.
 void ThrowIfRefused(const absl::Status& admission);
 
 }  // namespace hexad::engine

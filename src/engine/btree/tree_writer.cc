@@ -63,7 +63,10 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
                              absl::FunctionRef<void(AtomicWrite&)> describe_more) {
   SortWrites(writes);
   size_t added_bytes = 0;
+  bool may_grow_volume = false;
   for (const TreeWrite& write : writes) {
+    // Even an update of equal size can make its page less compressible. Dropping a tree changes the first two trees.
+    may_grow_volume |= !write.is_erase && write.tree > kCatalogTree;
     if (!write.is_erase && !write.hint.position.is_match) added_bytes += GetStoredLeafBytes(write.key, write.value);
     if (write.graft != nullptr)
       added_bytes += write.graft->leaves.size() * (write.key.size() + kEstimatedOverheadBytes);
@@ -82,7 +85,7 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
     describe_more(write);
     state.planner.DescribeWrites(pool_, write, writes);
   };
-  const Lsn commit_lsn = committer_.Commit(loop, {load_pages, describe_changes, added_bytes});
+  const Lsn commit_lsn = committer_.Commit(loop, {load_pages, describe_changes, added_bytes, may_grow_volume});
   for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
   for (const TreeWrite* const write : state.planner.GetStampResets()) {
     stamp_resets_.AddReset(write->tree, HashKey(write->tree, write->key), write->erasure, commit_lsn);

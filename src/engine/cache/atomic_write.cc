@@ -81,15 +81,14 @@ Lsn AtomicWrite::Publish() {
   HEXAD_CHECK(latched_frames_.size() == record_frames_.size() + freed_frames_.size());
   if (record_frames_.empty()) return {};
 
+  const size_t frame_operation_bytes = redo_.GetOperations().size();
+  if (!freed_pages_.empty()) DiscardFreedPages();
   const Lsn first_lsn = volume_.Append(redo_);
-  const Lsn last_lsn = first_lsn + (record_frames_.size() - 1);
+  const Lsn last_lsn = first_lsn + (redo_.GetEntries().size() - 1);
   snapshots_.SetLastCommitLsn(loop_, last_lsn);
   if (is_schema_change_) snapshots_.SetSchemaLsn(last_lsn);
-  if (!freed_pages_.empty()) {
-    std::ranges::sort(freed_pages_);
-    allocator_.ReturnPages(freed_pages_);
-  }
-  ApplyRecords(first_lsn, last_lsn);
+  if (!freed_pages_.empty()) allocator_.ReturnPages(freed_pages_);
+  ApplyRecords(redo_.GetOperations().substr(0, frame_operation_bytes), first_lsn, last_lsn);
   for (Frame* const frame : freed_frames_) frame->UnlatchExclusive();
   reserve_.page_ids.resize(reserve_.page_ids.size() - new_pages_.size());
   Clear();
@@ -172,11 +171,19 @@ void AtomicWrite::UpdateBitmap(PageGroup group, std::span<const std::pair<PageId
   AddRecord(frame, operations_);
 }
 
+// An initialized page is stored in about 60 bytes. These records need no latch, and are not applied to the cache: only
+// older snapshots read a freed page, and its next use initializes it again.
+void AtomicWrite::DiscardFreedPages() {
+  std::ranges::sort(freed_pages_);
+  operations_.clear();
+  AppendInitialize(operations_);
+  for (const PageId page_id : freed_pages_) redo_.AddRecord(page_id, 0, operations_);
+}
+
 // In reverse, so that the pages that most commits need (bitmaps and inner nodes) are released first. Releasing a page
 // early exposes nothing partial: whoever goes on to another page of this commit waits for that page's latch.
-void AtomicWrite::ApplyRecords(Lsn first_lsn, Lsn last_lsn) {
+void AtomicWrite::ApplyRecords(std::string_view operations, Lsn first_lsn, Lsn last_lsn) {
   constexpr size_t kPrefetchDistance = 4;
-  std::string_view operations = redo_.GetOperations();
   for (size_t index = record_frames_.size(); index-- > 0;) {
     // A large commit's pages have left the processor's cache since they were planned.
     if (index >= 3 * kPrefetchDistance) {

@@ -76,7 +76,9 @@ class AtomicWrite {
   void LatchNewPages();
   void UpdateBitmaps();
   void UpdateBitmap(PageGroup group, std::span<const std::pair<PageId, bool>> changes);
-  void ApplyRecords(Lsn first_lsn, Lsn last_lsn);
+  void DiscardFreedPages();
+  // `operations` are those of the records that have frames.
+  void ApplyRecords(std::string_view operations, Lsn first_lsn, Lsn last_lsn);
   void Clear();
 
   volume::Volume& volume_;
@@ -87,7 +89,7 @@ class AtomicWrite {
   PageReserve reserve_;
 
   RedoTransaction redo_;
-  // Parallel to the entries of `redo_`.
+  // Parallel to the entries of `redo_`, except the last ones, which discard the freed pages.
   std::vector<Frame*> record_frames_;
   std::vector<Frame*> latched_frames_;
   std::vector<Frame*> freed_frames_;

@@ -2,7 +2,8 @@
 //
 // The bitmaps in the volume are the truth, and a commit flips the bits of the pages that it allocates or frees. This
 // class only reserves, in memory, pages whose bits are clear, so a crash leaks nothing. It prefers freed pages to
-// unused ones, and takes unused ones from `stripe_width` segments in turn.
+// unused ones, and takes unused ones from `stripe_width` segments in turn. A free page takes almost no disk space,
+// because the commit that frees it also initializes it.
 #pragma once
 
 #include <cstdint>

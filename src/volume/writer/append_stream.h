@@ -22,6 +22,7 @@ struct NodeHealth {
   // 0 until the node has answered.
   uint64_t incarnation = 0;
   uint32_t held_percent = 0;
+  pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
 };
 
 // Carries all of one node's chunks, and its acknowledgements. It reconnects for as long as the process lives.
@@ -60,7 +61,7 @@ class AppendStream {
   void ResendIfIdle();
 
   // These are thread-safe.
-  [[nodiscard]] NodeHealth GetHealth() const { return {silent_since_, incarnation_, held_percent_}; }
+  [[nodiscard]] NodeHealth GetHealth() const { return {silent_since_, incarnation_, held_percent_, space_level_}; }
   [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
@@ -123,6 +124,7 @@ class AppendStream {
   std::atomic<bool> is_relayed_ = false;
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<uint32_t> held_percent_ = 0;
+  std::atomic<pb::SpaceLevel> space_level_ = pb::SPACE_SUFFICIENT;
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> sent_frame_count_ = 0;
 };

@@ -23,30 +23,65 @@ MemberSet SelectCoveredMembers(const QuorumRule& rule, MemberSet answering) {
   return covered;
 }
 
+// One full disk refuses nothing while the other copies can commit, so that no single node can stop the volume. Two do:
+// the volume would otherwise grow on a bare quorum, and leave copies behind that can never catch up.
+pb::SpaceLevel EvaluateSpace(const QuorumRule& rule, MemberSet answering, MemberSet low, MemberSet exhausted) {
+  if (exhausted != 0 && !IsCommitQuorum(rule, answering & ~exhausted)) return pb::SPACE_EXHAUSTED;
+  const MemberSet low_full_copies = low & rule.GetFullCopies();
+  const bool has_space = low_full_copies == 0 || (std::has_single_bit(low_full_copies) &&
+                                                  rule.IsWriteQuorum(answering & ~low & rule.GetFullCopies()));
+  return has_space ? pb::SPACE_SUFFICIENT : pb::SPACE_LOW;
+}
+
+std::vector<std::string> ListNames(std::span<const Node* const> nodes) {
+  std::vector<std::string> names;
+  for (const Node* node : nodes) {
+    if (node != nullptr) names.push_back(node->name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::string FormatNodeList(std::span<const std::string> names) {
+  const std::span listed_names = names.first(std::min(names.size(), kMaxListedNodeCount));
+  return fmt::format("{}{}", fmt::join(listed_names, ", "),
+                     listed_names.size() < names.size() ? " and more nodes" : "");
+}
+
 }  // namespace
 
 std::string Availability::DescribeRefusal() const {
-  if (blocked_segments.empty()) {
-    return is_stalled ? "writes are refused: storage nodes answer, but no pending commit has completed for over four "
-                        "times silence_timeout"
-                      : "";
+  if (is_stalled && blocked_segments.empty()) {
+    return "writes are refused: storage nodes answer, but no pending commit has completed for over four times "
+           "silence_timeout";
   }
-  const std::span listed_nodes(unreachable_nodes.data(), std::min(unreachable_nodes.size(), kMaxListedNodeCount));
+  if (blocked_segments.empty()) return space_level == pb::SPACE_EXHAUSTED ? DescribeSpaceShortage() : "";
   return fmt::format(
       "writes are refused: {} segments (first: {}) have fewer than four reachable copies; "
-      "unreachable copies are on {}{}",
-      blocked_segments.size(), blocked_segments.front(), fmt::join(listed_nodes, ", "),
-      listed_nodes.size() < unreachable_nodes.size() ? " and more nodes" : "");
+      "unreachable copies are on {}",
+      blocked_segments.size(), blocked_segments.front(), FormatNodeList(unreachable_nodes));
+}
+
+std::string Availability::DescribeSpaceShortage() const {
+  if (space_level == pb::SPACE_EXHAUSTED) {
+    return fmt::format("writes are refused: the disks of {} are full; free space on them, or add storage nodes",
+                       FormatNodeList(full_nodes));
+  }
+  return fmt::format("writes that add data are refused: {} are low on disk space; delete data, or add storage nodes",
+                     FormatNodeList(full_nodes));
 }
 
 Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
                                   std::span<const NodeHealth> health, TimePoint extended_silence_start) {
   Availability availability;
   std::vector<const Node*> unreachable_nodes(health.size());
+  std::vector<const Node*> full_nodes(health.size());
   for (const RoutePointer& route : routes) {
     const QuorumRule& rule = route->rule;
     MemberSet answering = 0;
     MemberSet stalled = 0;
+    MemberSet low = 0;
+    MemberSet exhausted = 0;
     for (size_t index = 0; index < route->nodes.size(); ++index) {
       const MemberSet member = GetMemberBit(index);
       const pb::Copy& copy = rule.GetMembers()[index];
@@ -56,6 +91,8 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
                           (unusable_members[route->segment] & member) == 0;
       if (exists && node_health.silent_since == kNoDeadline) {
         answering |= member;
+        if (node_health.space_level != pb::SPACE_SUFFICIENT) low |= member & rule.GetVoters();
+        if (node_health.space_level == pb::SPACE_EXHAUSTED) exhausted |= member;
       } else if ((rule.GetVoters() & member) != 0) {
         unreachable_nodes[node->index] = node;
         if (exists && node_health.silent_since > extended_silence_start) stalled |= member;
@@ -65,12 +102,17 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     if (!IsCommitQuorum(rule, answering) || !rule.IsWriteQuorum((answering | stalled) & rule.GetFullCopies())) {
       availability.blocked_segments.push_back(route->segment);
       availability.is_isolated |= !rule.IsReadQuorum(answering);
+    } else if (const pb::SpaceLevel level = EvaluateSpace(rule, answering, low, exhausted);
+               level != pb::SPACE_SUFFICIENT) {
+      availability.space_level = std::max(availability.space_level, level);
+      for (; low != 0; low &= low - 1) {
+        const Node* node = route->nodes[std::countr_zero(low)];
+        full_nodes[node->index] = node;
+      }
     }
   }
-  for (const Node* node : unreachable_nodes) {
-    if (node != nullptr) availability.unreachable_nodes.push_back(node->name);
-  }
-  std::ranges::sort(availability.unreachable_nodes);
+  availability.unreachable_nodes = ListNames(unreachable_nodes);
+  availability.full_nodes = ListNames(full_nodes);
   return availability;
 }
 

@@ -19,9 +19,16 @@ struct Availability {
   // Redo is pending and none has become complete for long, whatever the nodes answer.
   bool is_stalled = false;
 
+  // The worst over all segments. SPACE_LOW refuses the commits that add data, and SPACE_EXHAUSTED all.
+  pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
+  // The nodes that cause it.
+  std::vector<std::string> full_nodes;
+
   [[nodiscard]] bool IsBlocked() const { return is_stalled || !blocked_segments.empty(); }
-  // Why writes are refused, or an empty string.
+  // Why all writes are refused, or an empty string.
   [[nodiscard]] std::string DescribeRefusal() const;
+  // Requires a `space_level` other than SPACE_SUFFICIENT.
+  [[nodiscard]] std::string DescribeSpaceShortage() const;
 };
 
 // `health` is indexed by Node::index, and `unusable_members` by segment. A full copy in a site where a log-only

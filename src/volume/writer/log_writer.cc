@@ -1,5 +1,7 @@
 #include "volume/writer/log_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "protocol/cuts.h"
@@ -72,7 +74,19 @@ uint64_t LogWriter::GetUndurableBytes() const {
 absl::Status LogWriter::GetRefusal() const {
   if (!stop_reason_.empty()) return absl::UnavailableError(stop_reason_);
   if (availability_.IsBlocked()) return absl::UnavailableError(availability_.DescribeRefusal());
+  if (availability_.space_level == pb::SPACE_EXHAUSTED)
+    return absl::ResourceExhaustedError(availability_.DescribeSpaceShortage());
   return absl::OkStatus();
+}
+
+absl::Status LogWriter::CheckSpace() {
+  if (!is_refusing_growth_.load(std::memory_order_relaxed)) [[likely]] {
+    return absl::OkStatus();
+  }
+  const std::scoped_lock lock(mutex_);
+  if (availability_.space_level == pb::SPACE_SUFFICIENT) return absl::OkStatus();
+  RecordProbe("volume.growth_refused");
+  return absl::ResourceExhaustedError(availability_.DescribeSpaceShortage());
 }
 
 absl::Status LogWriter::CheckWriteAvailability() {
@@ -259,13 +273,19 @@ Availability LogWriter::MonitorNodes(Duration period) {
       EvaluateAvailability(routes, unusable_members, health, now - state_.options.extended_silence_timeout);
 
   lock.lock();
-  if (const Batch* oldest = tracker_.GetOldestBatch()) {
+  // Full disks explain a stall, and another writer would not end it.
+  if (const Batch* oldest = tracker_.GetOldestBatch(); oldest && availability.space_level != pb::SPACE_EXHAUSTED) {
     availability.is_stalled = now - std::max(oldest->append_time, last_completion_time_) >
                               kStallTimeoutCount * state_.options.silence_timeout;
   }
+  const bool has_space = availability.space_level == pb::SPACE_SUFFICIENT;
+  if (availability.space_level != availability_.space_level) {
+    spdlog::warn("{}", has_space ? "disk space no longer restricts writes" : availability.DescribeSpaceShortage());
+  }
   availability_ = availability;
   is_refusing_ = !GetRefusal().ok();
-  if (availability.IsBlocked()) {
+  is_refusing_growth_ = !has_space;
+  if (is_refusing_) {
     is_admitting_freely_ = false;
     admission_changed_.NotifyAll();
   }
@@ -305,6 +325,7 @@ void LogWriter::FillStatus(pb::ServerStatus& status) {
   status.set_complete_lsn(complete_lsn_.GetValue());
   status.set_min_read_point(min_read_point_.load().GetValue());
   status.set_write_refusal(stop_reason_.empty() ? availability_.DescribeRefusal() : stop_reason_);
+  if (is_refusing_growth_) status.set_growth_refusal(availability_.DescribeSpaceShortage());
   status.mutable_blocked_segments()->Add(availability_.blocked_segments.begin(), availability_.blocked_segments.end());
   for (const std::string& node : availability_.unreachable_nodes) status.add_unreachable_nodes(node);
   for (const auto& stream : streams_) {

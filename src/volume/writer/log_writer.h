@@ -40,6 +40,7 @@ class LogWriter final : private AppendStream::Owner {
 
   // As in Volume.
   absl::Status CheckWriteAvailability();
+  absl::Status CheckSpace();
   absl::Status AdmitWrite(TimePoint deadline);
   Lsn Append(const RedoTransaction& transaction);
   [[nodiscard]] uint32_t GetSegmentCount() const { return segment_count_.load(std::memory_order_acquire); }
@@ -94,6 +95,7 @@ class LogWriter final : private AppendStream::Owner {
   // Read by every commit and seldom written.
   alignas(64) std::atomic<bool> is_admitting_freely_ = false;
   std::atomic<bool> is_refusing_ = false;
+  std::atomic<bool> is_refusing_growth_ = false;
   std::atomic<uint32_t> segment_count_ = 0;
   std::atomic<Lsn> min_read_point_;
 

@@ -29,6 +29,7 @@ class ObservedVolume : public volume::Volume {
     return target_.ReadPage(page_id, snapshot, page, deadline);
   }
   absl::Status CheckWriteAvailability() override { return target_.CheckWriteAvailability(); }
+  absl::Status CheckSpace() override { return target_.CheckSpace(); }
   absl::Status AdmitWrite(TimePoint deadline) override { return target_.AdmitWrite(deadline); }
   [[nodiscard]] bool HasLease() const override { return target_.HasLease(); }
   absl::Status ConfirmLeadership(TimePoint deadline) override { return target_.ConfirmLeadership(deadline); }

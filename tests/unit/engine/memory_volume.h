@@ -46,6 +46,7 @@ class MemoryStorage {
   // Makes everything appended so far durable, even while paused.
   void MakeDurable();
   void SetWritesRefused(bool are_refused);
+  void SetSpaceLow(bool is_low) { is_space_low_ = is_low; }
   // Without the lease, ConfirmLeadership waits until it returns or the writer crashes.
   void SetLease(bool has_lease);
   // RequestSegments grows the volume no further than this.
@@ -88,6 +89,7 @@ class MemoryStorage {
   Lsn durable_lsn_;
   bool is_durability_paused_ = false;
   std::atomic<bool> are_writes_refused_ = false;
+  std::atomic<bool> is_space_low_ = false;
   std::atomic<bool> has_lease_ = true;
   std::atomic<uint32_t> segment_count_ = 1;
   uint32_t max_segment_count_ = UINT32_MAX;
@@ -116,6 +118,9 @@ class MemoryVolume final : public Volume {
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override;
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override;
   absl::Status CheckWriteAvailability() override;
+  absl::Status CheckSpace() override {
+    return storage_.is_space_low_ ? absl::ResourceExhaustedError("low on disk space") : absl::OkStatus();
+  }
   absl::Status AdmitWrite(TimePoint /*deadline*/) override { return CheckWriteAvailability(); }
   Lsn Append(const RedoTransaction& transaction) override;
   [[nodiscard]] bool HasLease() const override { return storage_.has_lease_ && !is_deposed_; }

@@ -186,6 +186,71 @@ TEST_F(SpaceTest, FullVolumeRefusesGrowthButNotUpdates) {
   });
 }
 
+TEST_F(SpaceTest, LowDiskSpaceRefusesGrowthWithoutAnLsnAndAdmitsDeletions) {
+  RunTest([&] {
+    LoadRows(tree, 3000);
+    Sleep(1s);
+    storage->SetSpaceLow(true);
+    const size_t record_count = storage->GetStatistics().record_count;
+    for (const uint64_t row : {0, 5000}) {
+      const auto erase_and_put = [&](Transaction& transaction) {
+        transaction.Erase(tree, MakeKey(1));
+        transaction.Put(tree, MakeKey(row), "new");
+      };
+      EXPECT_EQ(GetSqlState([&] { writer->Run(erase_and_put); }), "53100");
+    }
+    EXPECT_EQ(storage->GetStatistics().record_count, record_count);
+    writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, 0, 1000); });
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree), 2000);
+    writer->Run([&](Transaction& transaction) { transaction.DropTree(tree); });
+    Sleep(1s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("0 trees"));
+  });
+}
+
+TEST_F(SpaceTest, FreedPagesAreEmptyInTheVolumeAndStillServeOlderSnapshots) {
+  RunTest([&] {
+    const auto count_nonempty_pages = [&] {
+      size_t page_count = 0;
+      for (SegmentId segment = 0; segment < writer->volume.GetSegmentCount(); ++segment) {
+        for (PageIndex index = 0; index < writer->volume.GetGeometry().pages_per_segment; ++index) {
+          Page page;
+          EXPECT_TRUE(
+              writer->volume.ReadPage({segment, index}, writer->volume.GetDurableLsn(), page, kNoDeadline).ok());
+          page_count += page.payload != Page{}.payload ? 1 : 0;
+        }
+      }
+      return page_count;
+    };
+    const std::string large_value(100 * kPageBytes, 'v');
+    LoadRows(tree, 20000);
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, "large", large_value); });
+    const size_t full_count = count_nonempty_pages();
+    const auto old_reader = writer->Begin();
+    ASSERT_EQ(CountEntries(*old_reader, tree), 20001);
+
+    writer->Run([&](Transaction& transaction) { transaction.Erase(tree, "large"); });
+    EXPECT_LE(count_nonempty_pages(), full_count - 100);
+    writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, 0, 15000); });
+    Sleep(1s);
+    EXPECT_LE(count_nonempty_pages(), (full_count - 100) / 3);
+    // Evicts the freed pages.
+    const TreeId other_tree = writer->CreateTree();
+    LoadRows(other_tree, 100000);
+    EXPECT_EQ(CountEntries(*old_reader, tree), 20001);
+    EXPECT_TRUE(GetValue(*old_reader, tree, "large") == large_value);
+    old_reader->Rollback();
+
+    writer->Run([&](Transaction& transaction) {
+      transaction.DropTree(tree);
+      transaction.DropTree(other_tree);
+    });
+    Sleep(5s);
+    // The format page, the directory and the bitmaps.
+    EXPECT_LE(count_nonempty_pages(), 3 + writer->volume.GetSegmentCount());
+  });
+}
+
 TEST_F(SpaceTest, ScanKeepsTheWorkingSetAndReadsEachPageOnce) {
   RunTest([&] {
     const TreeId large_tree = writer->CreateTree();

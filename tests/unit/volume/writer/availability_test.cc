@@ -34,6 +34,25 @@ TEST_F(AvailabilityTest, RefusesBelowFourCopiesAndNamesTheNodes) {
   EXPECT_TRUE(Evaluate(kSixCopies).is_isolated);
 }
 
+TEST_F(AvailabilityTest, OneFullDiskRefusesNothingWhileTheOthersAreAQuorum) {
+  health_[0].space_level = pb::SPACE_EXHAUSTED;
+  health_[8].silent_since = kRefused;
+  EXPECT_EQ(Evaluate(kSixCopies).space_level, pb::SPACE_SUFFICIENT);
+  health_[9].silent_since = kRefused;
+  EXPECT_THAT(Evaluate(kSixCopies).DescribeRefusal(), testing::HasSubstr("the disks of node0 are full"));
+  health_[0].space_level = pb::SPACE_LOW;
+  EXPECT_EQ(Evaluate(kSixCopies).space_level, pb::SPACE_LOW);
+  EXPECT_EQ(Evaluate(kSixCopies).DescribeRefusal(), "");
+}
+
+TEST_F(AvailabilityTest, TwoFullDisksRefuseGrowthAndThreeRefuseEverything) {
+  health_[0].space_level = health_[4].space_level = pb::SPACE_EXHAUSTED;
+  EXPECT_THAT(Evaluate(kSixCopies).DescribeSpaceShortage(), testing::HasSubstr("node0, node4 are low on disk space"));
+  health_[8].space_level = pb::SPACE_EXHAUSTED;
+  EXPECT_EQ(Evaluate(kSixCopies).space_level, pb::SPACE_EXHAUSTED);
+  EXPECT_TRUE(Evaluate(kSixCopies).blocked_segments.empty());
+}
+
 TEST_F(AvailabilityTest, LogOnlyVotersHideAStallButNotADeadNode) {
   health_[8].silent_since = health_[9].silent_since = kRecently;
   health_[4].silent_since = kRecently;
