@@ -47,7 +47,8 @@ Connection::Connection(ConnectionContext& context, std::unique_ptr<Stream> strea
 
 bool Connection::Authenticate() {
   try {
-    auto result = Handshake(*stream_, reader_, context_.engine, context_.users, context_.options).Run();
+    auto result =
+        Handshake(*stream_, reader_, context_.engine, context_.users, context_.login_throttle, context_.options).Run();
     if (auto* login = std::get_if<Login>(&result)) {
       login_ = std::move(*login);
       return true;

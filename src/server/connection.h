@@ -53,6 +53,7 @@ struct ConnectionContext {
   UserCache& users;
   const ConnectionLimits limits = ComputeConnectionLimits(options);
   ConnectionRegistry registry{limits};
+  LoginThrottle login_throttle{options.max_concurrent_logins, options.login_slot_timeout};
   engine::MemoryQuota input_quota{options.total_input_bytes, "total_input_memory"};
   std::atomic<uint64_t> refused_login_count = 0;
   std::atomic<uint64_t> unknown_outcome_count = 0;

@@ -22,7 +22,10 @@ struct FrontendOptions {
 
   // How long output waits for durability before the client gets 08007 (outcome unknown).
   Duration commit_timeout = 30s;
-  // Bounds the time from accepting a connection to the end of its login.
+  // See LoginThrottle.
+  size_t max_concurrent_logins = 256;
+  Duration login_slot_timeout = 2s;
+  // Bounds the time from accepting a connection to its request for TLS, and from its admission to the end of its login.
   Duration authentication_timeout = 10s;
   // How long a closing connection waits for its client to read the last messages.
   Duration close_timeout = 2s;

@@ -37,12 +37,13 @@ void CheckDatabaseName(std::string_view name) {
 }  // namespace
 
 Handshake::Handshake(Stream& stream, MessageReader& reader, const engine::Engine& engine, UserCache& users,
-                     const FrontendOptions& options)
+                     LoginThrottle& throttle, const FrontendOptions& options)
     : stream_(stream),
       reader_(reader),
       engine_(engine),
       users_(users),
       options_(options),
+      throttle_(throttle),
       deadline_(GetTime() + options.authentication_timeout) {}
 
 std::variant<Login, CancelKey> Handshake::Run() {
@@ -75,6 +76,7 @@ std::string_view Handshake::ReadMessage(Framing framing) {
         throw engine::Error(sql_state::kProtocolViolation, "expected a SASL response, got message type {:#04x}",
                             static_cast<uint8_t>(message->type));
       }
+      if (login_slot_) login_slot_->RecordProgress();
       return message->payload;
     }
     const absl::Status status = reader_.Fill(deadline_);
@@ -93,6 +95,8 @@ void Handshake::StartTls() {
   if (!reader_.GetBufferedBytes().empty()) {
     throw engine::Error(sql_state::kProtocolViolation, "received unencrypted data after the SSL request");
   }
+  login_slot_.emplace(throttle_);
+  deadline_ = GetTime() + options_.authentication_timeout;
   output_ = "S";
   SendOutput();
   absl::StatusOr<std::string> channel_binding = stream_.AcceptTls(deadline_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -9,6 +10,7 @@
 
 #include "engine/engine.h"
 #include "server/frontend_options.h"
+#include "server/login_throttle.h"
 #include "server/message_reader.h"
 #include "server/user_cache.h"
 
@@ -29,10 +31,11 @@ struct Login {
 };
 
 // Its connection's fiber owns it.
+// One login. It belongs to the fiber that runs it.
 class Handshake {
  public:
   Handshake(Stream& stream, MessageReader& reader, const engine::Engine& engine, UserCache& users,
-            const FrontendOptions& options);
+            LoginThrottle& throttle, const FrontendOptions& options);
 
   // Returns an authenticated login, for which AuthenticationOk has been sent, or a request to cancel. Throws
   // engine::Error, which the caller sends; 08006 means that the stream has failed. Suspends.
@@ -50,7 +53,9 @@ class Handshake {
   const engine::Engine& engine_;
   UserCache& users_;
   const FrontendOptions& options_;
-  const TimePoint deadline_;
+  LoginThrottle& throttle_;
+  std::optional<LoginThrottle::Slot> login_slot_;
+  TimePoint deadline_;
 
   std::string output_;
   bool is_encrypted_ = false;
