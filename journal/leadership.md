@@ -1,0 +1,57 @@
+# Reads on the writer without a clock
+
+The writer answered reads while its lease was valid on its own clock. A suspended virtual machine's clock stops, so it
+woke with a valid lease after its successor had committed, and returned the old value in 3 of 40 reads. With its site also
+cut off, so that nothing tells it of the successor, all five queries of `tests/integration/test_leadership.py` give a
+wrong answer under `lease_reads = true`: three old values, a false duplicate key, and a false "no such table".
+
+## Options
+
+| Proof that this server is the writer | Verdict |
+|---|---|
+| The lease | Free, and wrong when a clock stops. Kept as `lease_reads`, off by default |
+| One empty commit, the old fallback | Right, but a read costs a disk write on four copies, and fails with three |
+| Heartbeats on the append streams | Not built. A node answers a frame only once its WAL is durable, and never reports a copy that it has dropped, so replaced copies would vouch for a deposed writer |
+| The next batch; else a probe of one segment; else etcd | Chosen. See I9 in `docs/protocol.md` |
+
+## Cost
+
+One machine with 32 cores, **shared with other work at a load average of 60 to 80**, so only the ratios mean much. Six
+nodes, three alternating runs of a few seconds. Reads are prepared point reads from `pgbench`. Writes are `hexad bench` at
+50,000 row changes/s. CPU is the writer's.
+
+| | Lease reads | Rounds (the default) | Rounds on connections of their own |
+|---|---|---|---|
+| Lone read, median, µs | 44, 30, 35 | 437, 546, 459 | 446, 288, 380 |
+| Reads/s on 64 connections, thousands | 61, 65, 35 | 19, 31, 18 | 29, 30, 19 |
+| CPU per read there, µs | 20, 23, 19 | 54, 55, 61 | 54, 47, 43 |
+| CPU per row change, writes only, µs | 18.8, 15.9, 13.7 | 17.9, 18.5, 15.4 | 17.8, 21.5, 15.7 |
+| Median of 5,000 reads/s beside the writes, ms | 0.8, 1.3, 2.3 | 7.9, 6.9, 5.4 | 9.7, 3.9, 7.8 |
+| Median commit in those runs, ms | 3.9, 5.6, 8.0 | 8.0, 6.7, 5.3 | 9.8, 3.7, 7.1 |
+| From SIGKILL of the writer to the next open epoch, ms | 2017, 2021, 1954 | 89, 80, 109 | 98, 45, 85 |
+
+Writes need no round of their own; a batch adds one counter and one watermark, which these runs cannot resolve. Reads on
+the writer pay: a round trip when idle, and **as long as a commit under write load**. Replicas are unaffected. Probing at
+once under load would give reads a round trip instead, for six more messages a round. It has not been measured.
+
+Connections of their own, on the rounds' loop, save two thread hops and perhaps a fifth of the CPU per read. But a new
+writer then needs six TLS handshakes before its first read, beyond the limit on connection attempts, which two tests of
+failover caught. That variant differed only in an `RpcClient` for each `Witness`.
+
+## Detecting a dead writer
+
+A needless failover costs more than a late one, so a replica needs two signs: the writer's address refuses it or holds
+another process, and a read quorum of nodes has no append stream. A refusal alone could be one firewall rule.
+
+- The first version took any broken connection for a refusal. Bursts of resets then caused a failover in 4 of 4 seeds.
+- Four checks over 20 ms missed the exit in 1 of 12 kills, as the nodes' streams ended about 30 ms later. The next check
+  came with the next poll of etcd, at 130 ms. There are now up to 16.
+- A silent writer is replaced after 1.5 s instead of 2 s. Its empty commits, which tell replicas that it lives while etcd is
+  down, began only when the lease had lapsed, which is now too late. They begin at half the lease.
+
+## Wrong guesses
+
+- A session's need for leadership was cleared only by a lease or a commit. Without leases, one read would have made every
+  later `BEGIN` wait for a round. Taking the output barrier now clears it.
+- libfaketime did not work at first. It deadlocks with mimalloc, which reads the clock inside `malloc`, and absolute
+  `timerfd` deadlines never fired under it. The loops now arm relative ones.
