@@ -125,6 +125,17 @@ void StartMostNodesOnEmptyDirectories(FaultContext& context) {
                  ? absl::OkStatus()
                  : absl::UnavailableError("a node does not answer on its own directory");
     });
+    // A writer may have opened meanwhile, and a segment that it requested then has copies on the discarded directories.
+    const metadata::VolumeView later_view = cluster.ReadVolume();
+    for (const pb::Membership& membership : std::span(later_view.memberships).subspan(view.memberships.size())) {
+      for (const pb::Copy& copy : membership.voters()) {
+        const Machines node = {&cluster.GetMachine(copy.node())};
+        const auto record = std::ranges::find(later_view.nodes, copy.node(), &pb::NodeRecord::name);
+        if (record->incarnation() != copy.incarnation() && context.budget.BeginFault(node, Damage::kLost)) {
+          context.budget.EndFault(node);
+        }
+      }
+    }
   } else {
     context.ReleaseMachines(cluster.GetMachines());
   }
