@@ -17,6 +17,7 @@ hexad_add_library(engine
     bulk/tree_loader.cc
     cache/atomic_write.cc
     cache/buffer_pool.cc
+    cache/buffer_pool_cells.cc
     cache/frame_pool.cc
     cache/page_allocator.cc
     cache/snapshot_manager.cc

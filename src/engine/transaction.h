@@ -97,6 +97,8 @@ class Transaction {
   // The same, for a key that will be locked. If it is present and locked, the wait may come before the transaction's
   // first row lock instead of after it.
   virtual void PrefetchForUpdate(TreeId tree, std::string_view key) = 0;
+  // The same, for the start of a scan, which needs the whole leaf.
+  virtual void PrefetchRange(TreeId tree, std::string_view start) = 0;
   // For a bulk statement that is about to lock `keys`. Prefetches only the locks. Never suspends or throws.
   virtual void PrefetchLocks(TreeId tree, std::span<const std::string> keys) = 0;
 

@@ -4,7 +4,9 @@ hexad_add_library(protocol
     checksum.cc
     chunk.cc
     cuts.cc
+    partial_page.cc
     quorum.cc
+    read_batch.cc
     redo_operations.cc
     slotted_page.cc
   PROTOS cluster.proto server.proto storage.proto

@@ -37,7 +37,7 @@ inline constexpr size_t kPagePayloadBytes = kPageBytes - 16;
 struct Page {
   // The last record applied.
   Lsn lsn;
-  // Used by storage nodes, for pages on disk. Meaningless elsewhere.
+  // This and `reserved` are zero, except in a partial page (protocol/partial_page.h).
   uint32_t checksum;
   // Records applied since the page was last initialized, modulo 2^16: the link of the page's chain.
   uint16_t version;

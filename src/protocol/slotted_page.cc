@@ -101,12 +101,16 @@ bool InsertSlots(Page& page, size_t index, size_t count, size_t total_cell_bytes
 }
 
 void FillCell(Page& page, size_t index, std::string_view cell) {
+  std::copy(cell.begin(), cell.end(), AllocateCell(page, index, cell.size()));
+}
+
+char* AllocateCell(Page& page, size_t index, size_t size) {
   Header header = LoadHeader(page);
-  header.heap_bytes += cell.size();
+  header.heap_bytes += size;
   const size_t offset = kPagePayloadBytes - header.heap_bytes;
-  std::copy(cell.begin(), cell.end(), page.payload.data() + offset);
-  StoreSlot(page, index, {static_cast<uint16_t>(offset), static_cast<uint16_t>(cell.size())});
+  StoreSlot(page, index, {static_cast<uint16_t>(offset), static_cast<uint16_t>(size)});
   StoreHeader(page, header);
+  return page.payload.data() + offset;
 }
 
 bool RemoveCells(Page& page, size_t index, size_t count) {

@@ -63,6 +63,8 @@ bool IsWellFormedSlottedPage(const Page& page);
 bool InsertSlots(Page& page, size_t index, size_t count, size_t total_cell_bytes);
 // Sets a cell that InsertSlots has just created, within the `total_cell_bytes` that it was given.
 void FillCell(Page& page, size_t index, std::string_view cell);
+// The same for a cell of `size` bytes, which the caller then writes at the returned address.
+char* AllocateCell(Page& page, size_t index, size_t size);
 
 bool RemoveCells(Page& page, size_t index, size_t count);
 

@@ -15,6 +15,8 @@ hexad_add_library(volume
     failover/tail_analysis.cc
     failover/writer_exit.cc
     failover/writer_term.cc
+    reader/batch_reader.cc
+    reader/copy_selector.cc
     reader/copy_verifier.cc
     reader/page_reader.cc
     replica/redo_backlog.cc

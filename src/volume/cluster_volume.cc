@@ -8,6 +8,7 @@
 #include "volume/engine_check.h"
 #include "volume/failover/election.h"
 #include "volume/failover/writer_term.h"
+#include "volume/reader/batch_reader.h"
 #include "volume/reader/page_reader.h"
 #include "volume/replica/redo_follower.h"
 #include "volume/volume_metrics.h"
@@ -48,6 +49,7 @@ class ClusterVolume final : public Volume {
     Spawn(control_loop, [this] { state_.metadata.Run(); });
     Spawn(control_loop, [this, &listener] { RunRoles(listener); });
     Spawn(control_loop, [this] { RefreshConnections(); });
+    Spawn(*state_.topology.GetCallLoops().front(), [this] { batch_reader_.Run(); });
     EventLoop& peer_loop = state_.environment.CreateEventLoop("volume-peers");
     Spawn(peer_loop, [this] {
       ServePeers();
@@ -68,10 +70,16 @@ class ClusterVolume final : public Volume {
 
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override {
     HEXAD_RETURN_IF_ERROR(WaitUntilDurable(snapshot, deadline));
-    return page_reader_.ReadPage(page_id, snapshot, page, deadline, [this](const Route& route, Lsn lsn) {
-      const LogWriter* log_writer = FindLogWriter();
-      return log_writer == nullptr ? ~MemberSet{0} : log_writer->GetMembersAt(route, lsn);
-    });
+    return page_reader_.ReadPage(page_id, snapshot, page, deadline,
+                                 std::bind_front(&ClusterVolume::GetMembersAt, this));
+  }
+
+  void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
+                 ReadCallback callback) override {
+    if (min_snapshot <= GetDurableLsn()) {
+      return batch_reader_.StartRead(page_id, query, min_snapshot, page, std::move(callback));
+    }
+    state_.topology.GetCallLoops().front()->Post([callback = std::move(callback)]() mutable { callback(false); });
   }
 
   absl::Status CheckWriteAvailability() override {
@@ -107,6 +115,11 @@ class ClusterVolume final : public Volume {
   [[nodiscard]] LogWriter* FindLogWriter() const {
     const WriterTerm* term = FindTerm();
     return term == nullptr ? nullptr : term->GetLogWriter();
+  }
+
+  [[nodiscard]] MemberSet GetMembersAt(const Route& route, Lsn lsn) const {
+    const LogWriter* log_writer = FindLogWriter();
+    return log_writer == nullptr ? ~MemberSet{0} : log_writer->GetMembersAt(route, lsn);
   }
 
   void HandleView(const metadata::VolumeView& view) {
@@ -177,14 +190,17 @@ class ClusterVolume final : public Volume {
     if (view->volume.has_value()) status.set_epoch(view->volume->volume_epoch().epoch());
     status.set_revision(view->revision);
     status.set_durable_lsn(GetDurableLsn().GetValue());
-    status.set_page_reads(page_reader_.GetReadCount());
-    status.set_page_read_requests(page_reader_.GetRequestCount());
+    status.set_page_reads(read_counters_.read_count);
+    status.set_page_read_requests(read_counters_.request_count);
+    status.set_read_bytes_received(read_counters_.received_bytes);
     if (WriterTerm* term = FindTerm()) term->FillStatus(status);
     return status;
   }
 
   VolumeState state_;
-  PageReader page_reader_{state_};
+  ReadCounters read_counters_;
+  PageReader page_reader_{state_, read_counters_};
+  BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;
   std::optional<RedoFollower> follower_;
   // Set on the control loop; other loops use the pointer.

@@ -78,6 +78,7 @@ class Topology {
   std::vector<RoutePointer> ApplyView(const metadata::VolumeView& view);
 
   [[nodiscard]] const std::vector<EventLoop*>& GetNetworkLoops() const { return network_loops_; }
+  [[nodiscard]] const std::vector<EventLoop*>& GetCallLoops() const { return call_loops_; }
   [[nodiscard]] std::vector<Node*> ListNodes() const;
   // In segment order.
   [[nodiscard]] std::vector<RoutePointer> ListRoutes() const;

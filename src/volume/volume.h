@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
+#include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "protocol/read_batch.h"
 #include "protocol/redo_record.h"
 #include "runtime/clock.h"
 
@@ -52,6 +55,9 @@ struct VolumeGeometry {
 // Thread-safe. Usable from the first HandleAttachment or HandlePromotion on.
 class Volume {
  public:
+  // Runs on any loop, and must not suspend.
+  using ReadCallback = absl::AnyInvocable<void(bool is_valid)>;
+
   virtual ~Volume() = default;
 
   // Begins following or competing for the writer role. Call once, from a fiber; returns at once.
@@ -71,6 +77,13 @@ class Volume {
   // that has not changed since `snapshot` is always readable. Returns DataLoss if a record did not apply to the page,
   // until a later one initializes it.
   virtual absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) = 0;
+
+  // Reads the page, or with `query` one cell of it, as of some durable LSN from `min_snapshot` on. Concurrent reads
+  // share messages. Never suspends. `callback` runs once, within seconds and not during this call, and `page` must live
+  // until then. A cell read leaves a partial page or the whole one. A read fails unless one of a few copies can serve
+  // it at once: use ReadPage then.
+  virtual void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
+                         ReadCallback callback) = 0;
 
   // The methods below are for the writer only.
 

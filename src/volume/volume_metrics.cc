@@ -10,6 +10,7 @@ void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink) {
   sink.AddGauge("hexad_server_is_writer", "1 on the writer, 0 on other servers.", is_writer ? 1 : 0);
   sink.AddGauge("hexad_volume_epoch", "The newest volume epoch that this server has seen.", status.epoch());
   add_counter("hexad_page_reads_total", "Pages read from storage.", status.page_reads());
+  add_counter("hexad_read_received_bytes_total", "Replies to reads of pages and cells.", status.read_bytes_received());
   add_counter("hexad_page_read_requests_total", "Page read requests, hedges and retries included.",
               status.page_read_requests());
   if (!is_writer) return;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "engine/btree/key_order.h"
+#include "runtime/check.h"
 #include "runtime/processor.h"
 
 namespace hexad::engine {
@@ -75,6 +76,10 @@ void CellSearch::NarrowRange(const Page& node, std::string_view key) {
 }
 
 CellPosition SearchCells(const Page& node, std::string_view key) {
+  if (IsPartialPage(node)) {
+    HEXAD_CHECK(GetPartialKey(node) == key, "a partial page was searched for another key");
+    return GetPartialPosition(node);
+  }
   CellSearch search(node);
   while (!search.IsFinished()) {
     search.PrefetchPivots(node);

@@ -3,8 +3,8 @@
 //   leaf cell:   header, key, stamp, value (or an overflow reference)
 //   inner cell:  header, key, child page id
 //
-// The header is (key size << 1 | is_overflow), in one byte if below 128 and otherwise in two. An inner cell's key is
-// the inclusive lower bound of its child, so a node's first key is its own lower bound. Nodes have no sibling links.
+// The header and the key are as in protocol/keyed_cell.h, whose flag is `is_overflow`. An inner cell's key is the
+// inclusive lower bound of its child, so a node's first key is its own lower bound. Nodes have no sibling links.
 #pragma once
 
 #include <cstddef>
@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "engine/cache/layout.h"
+#include "protocol/partial_page.h"
 #include "runtime/arena.h"
 
 namespace hexad::engine {
@@ -22,17 +23,8 @@ using Stamp = uint16_t;
 
 // A larger value moves to overflow pages, so that any two cells fit in a leaf.
 inline constexpr size_t kMaxLeafCellBytes = kSlottedCapacityBytes / 2 - kSlotBytes;
-inline constexpr size_t kMaxCellHeaderBytes = 2;
 
 static_assert(3 * (kMaxCellHeaderBytes + kMaxKeyBytes + kPageIdBytes + kSlotBytes) <= kSlottedCapacityBytes);
-
-inline std::string_view GetCellKey(std::string_view cell) {
-  const size_t first = static_cast<uint8_t>(cell[0]);
-  if (first < 0x80) [[likely]] {
-    return {cell.data() + 1, first >> 1};
-  }
-  return {cell.data() + 2, ((first & 0x7f) | size_t{static_cast<uint8_t>(cell[1])} << 7) >> 1};
-}
 
 inline std::string_view GetKey(const Page& node, size_t index) { return GetCellKey(GetCell(node, index)); }
 
@@ -69,14 +61,10 @@ inline bool FitsInLeaf(std::string_view key, std::string_view value) {
 std::string_view BuildLeafCell(Arena& arena, const LeafEntry& entry, Stamp stamp);
 std::string_view BuildInnerCell(Arena& arena, std::string_view key, PageId child);
 
-struct CellPosition {
-  // In an inner node, the cell whose child covers the search key.
-  [[nodiscard]] size_t GetChildIndex() const { return is_match || index == 0 ? index : index - 1; }
-
-  // The first cell whose key is not less than the search key, or the cell count.
-  uint16_t index = 0;
-  bool is_match = false;
-};
+// In an inner node, the cell whose child covers the search key.
+inline size_t GetChildIndex(CellPosition position) {
+  return position.is_match || position.index == 0 ? position.index : position.index - 1;
+}
 
 // A binary search of a page that is not in the processor's cache is a chain of dependent misses. This one divides
 // its range into eight parts at a time and prefetches all their boundaries, which overlaps three misses in one. For one
@@ -99,8 +87,9 @@ class CellSearch {
   bool is_match_ = false;
 };
 
+// `node` may be a partial page that covers `key`.
 CellPosition SearchCells(const Page& node, std::string_view key);
 
-inline size_t FindChildIndex(const Page& node, std::string_view key) { return SearchCells(node, key).GetChildIndex(); }
+inline size_t FindChildIndex(const Page& node, std::string_view key) { return GetChildIndex(SearchCells(node, key)); }
 
 }  // namespace hexad::engine

@@ -5,23 +5,37 @@
 namespace hexad::engine {
 
 PageView SnapshotReader::ReadPage(PageId page_id, Lsn snapshot) {
-  if (use_count_ > 0) {
-    for (OldVersion& version : old_versions_) {
-      if (version.page_id != page_id || version.snapshot != snapshot) continue;
-      version.last_use = ++use_count_;
-      return {{}, *version.page};
-    }
+  if (const Page* const page = FindOldVersion(page_id, snapshot)) return {{}, *page};
+  return GetVersion(pool_.LatchShared(page_id, context_), snapshot);
+}
+
+PageView SnapshotReader::ReadCell(PageId page_id, std::string_view key, Lsn snapshot) {
+  if (const Page* const page = FindOldVersion(page_id, snapshot)) return {{}, *page};
+  if ((uncached_cell_ = pool_.TryReadUncachedCell(page_id, key, snapshot, context_))) return {{}, *uncached_cell_};
+  return GetVersion(pool_.LatchLeafShared(page_id, key, context_), snapshot);
+}
+
+const Page* SnapshotReader::FindOldVersion(PageId page_id, Lsn snapshot) {
+  if (use_count_ == 0) return nullptr;
+  for (OldVersion& version : old_versions_) {
+    if (version.page_id != page_id || version.snapshot != snapshot) continue;
+    version.last_use = ++use_count_;
+    return version.page.get();
   }
-  SharedLatch latch = pool_.LatchShared(page_id, context_);
+  return nullptr;
+}
+
+PageView SnapshotReader::GetVersion(SharedLatch latch, Lsn snapshot) {
   if (const Page& page = latch.GetPage(); page.lsn <= snapshot) return {std::move(latch), page};
 
+  const PageId page_id = latch.GetFrame().GetPageId();
   OldVersion& version = *std::ranges::min_element(old_versions_, {}, &OldVersion::last_use);
   if (version.page == nullptr) version.page = std::make_unique_for_overwrite<Page>();
   version.last_use = ++use_count_;
-  // The entry names no page until the read has succeeded.
+  // The entry names no page until the read has succeeded, nor one that would serve only one key.
   version.page_id = kReservedPage;
   pool_.ReadOldVersion(latch, snapshot, context_, *version.page);
-  version.page_id = page_id;
+  if (!IsPartialPage(*version.page)) version.page_id = page_id;
   version.snapshot = snapshot;
   return {{}, *version.page};
 }
@@ -36,11 +50,14 @@ void SnapshotReader::CopyPage(PageId page_id, Lsn snapshot, Access access, Page&
 }
 
 PageView SnapshotReader::ReadLeaf(PageId root, std::string_view key, Lsn snapshot) {
-  for (PageId page_id = root;;) {
+  PageId page_id = root;
+  for (size_t level = SIZE_MAX; level > 1;) {
     PageView view = ReadPage(page_id, snapshot);
-    if (GetLevel(view.page) == 0) return view;
+    level = GetLevel(view.page);
+    if (level == 0) return view;
     page_id = GetChild(view.page, FindChildIndex(view.page, key));
   }
+  return ReadCell(page_id, key, snapshot);
 }
 
 PageView SnapshotReader::ReadHintedLeaf(PageId root, std::string_view key, Lsn snapshot, const LeafHint& hint) {
@@ -102,6 +119,7 @@ void SnapshotReader::ExpandReference(Lsn snapshot, std::string& value) {
 }
 
 void SnapshotReader::DiscardOldVersions() {
+  uncached_cell_ = nullptr;
   if (std::exchange(use_count_, 0) > 0) old_versions_ = {};
 }
 

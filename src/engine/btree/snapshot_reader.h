@@ -38,7 +38,7 @@ class SnapshotReader {
   PageView ReadPage(PageId page_id, Lsn snapshot);
   void CopyPage(PageId page_id, Lsn snapshot, Access access, Page& result);
 
-  // The leaf that covers `key`.
+  // The leaf that covers `key`. It may be partial.
   PageView ReadLeaf(PageId root, std::string_view key, Lsn snapshot);
   // A valid `hint` saves the descent, unless its leaf has changed since the snapshot.
   bool ReadEntry(PageId root, std::string_view key, Lsn snapshot, std::string& value, const LeafHint& hint = {});
@@ -59,6 +59,10 @@ class SnapshotReader {
     std::unique_ptr<Page> page;
   };
 
+  PageView ReadCell(PageId page_id, std::string_view key, Lsn snapshot);
+  const Page* FindOldVersion(PageId page_id, Lsn snapshot);
+  // The page in `latch` as of `snapshot`.
+  PageView GetVersion(SharedLatch latch, Lsn snapshot);
   PageView ReadHintedLeaf(PageId root, std::string_view key, Lsn snapshot, const LeafHint& hint);
   // The share of the leaves that precede the one that covers `key`, or the last one if `key` is absent.
   double EstimateLeafPosition(PageId root, std::optional<std::string_view> key, Lsn snapshot);
@@ -67,6 +71,7 @@ class SnapshotReader {
   const CallContext& context_;
   // Repeated descents at an old snapshot would otherwise rebuild the same inner nodes.
   std::array<OldVersion, 8> old_versions_;
+  std::shared_ptr<const Page> uncached_cell_;
   // Zero while `old_versions_` is empty.
   uint64_t use_count_ = 0;
 };

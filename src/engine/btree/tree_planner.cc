@@ -90,6 +90,8 @@ Frame& TreePlanner::LatchLeaf(const TreeWrite& tree_write, Frame* held_leaf) {
 
 void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, LeafEntry entry) {
   const Page& page = *leaf.page;
+  // Storage nodes would apply a wrong index without noticing.
+  HEXAD_CHECK(CoversKey(page, entry.key), "a partial page would be changed for another key");
   const CellPosition position = tree_write.hint.FindPosition(leaf, entry.key);
   if (!position.is_match) {
     // Any stamp is correct. This one seldom repeats that of an earlier entry with this key.
@@ -112,6 +114,7 @@ void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, Le
 }
 
 void TreePlanner::AddGraft(Frame& leaf, const TreeWrite& tree_write) {
+  AtomicWrite::RequireWholePage(leaf);
   graft_ = tree_write.graft;
   const size_t next_index = SearchCells(*leaf.page, graft_->first_key).index;
   const bool is_gap = next_index < GetCellCount(*leaf.page)
@@ -160,6 +163,7 @@ void TreePlanner::DescribeNode(Frame& frame, const TreeWrite& tree_write) {
       merge_requests_.push_back({tree_write.tree, frame.GetPageId(), 0, std::string(tree_write.key)});
     }
   } else {
+    AtomicWrite::RequireWholePage(frame);
     ++frame.structure_version;
     ListEditedCells(node, edits_, cells_);
     if (is_root) {

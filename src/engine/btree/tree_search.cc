@@ -11,6 +11,7 @@ NodeSearch SearchNode(BufferPool& pool, LoopIndex loop, PageId root, std::string
     search.frame = pool.FindFrame(search.page_id);
     if (search.frame == nullptr || search.frame->is_loading) {
       search.outcome = Outcome::kMissing;
+      search.is_leaf_missing = is_at_level && level == 0;
       return search;
     }
     // The held frame is met above `level` only through a stale pointer, and then it counts as contended.
@@ -28,8 +29,20 @@ NodeSearch SearchNode(BufferPool& pool, LoopIndex loop, PageId root, std::string
     search.parent_version = latch.GetVersion();
     search.page_id = GetChild(node, FindChildIndex(node, key));
   }
-  search.outcome = Outcome::kFound;
+  const bool lacks_key = search.frame == held_frame ? !CoversKey(*held_frame->page, key)
+                                                    : pool.LacksKey(*search.frame, search.page_id, key, loop);
+  search.outcome = lacks_key ? Outcome::kMissing : Outcome::kFound;
   return search;
+}
+
+void LoadMissingNode(BufferPool& pool, const CallContext& context, const NodeSearch& search, std::string_view key) {
+  search.is_leaf_missing ? pool.LoadLeaf(search.page_id, {key, /*may_insert=*/true}, context)
+                         : pool.LoadPage(search.page_id, context);
+}
+
+void PrefetchMissingNode(BufferPool& pool, LoopIndex loop, const NodeSearch& search, std::string_view key) {
+  search.is_leaf_missing ? pool.PrefetchLeaf(search.page_id, {key, /*may_insert=*/true}, loop)
+                         : pool.PrefetchPage(search.page_id, loop);
 }
 
 SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
@@ -41,12 +54,12 @@ SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId
                             size_t level, NodeSearch search) {
   for (FiberBackoff spin_wait;; search = SearchNode(pool, context.loop, root, key, level)) {
     if (search.outcome == Outcome::kMissing) {
-      pool.LoadPage(search.page_id, context);
+      LoadMissingNode(pool, context, search, key);
       continue;
     }
     if (search.outcome == Outcome::kFound) {
       SharedLatch latch = pool.TryLatchShared(*search.frame, search.page_id, context.loop);
-      if (latch && search.IsStillValid(level)) return latch;
+      if (latch && search.IsStillValid(key, level)) return latch;
     }
     spin_wait.Wait();
   }
@@ -60,7 +73,7 @@ Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std
     if (search.outcome == Outcome::kContended) continue;
     if (search.frame == held_frame) return *held_frame;
     if (!pool.TryLatchExclusive(*search.frame, search.page_id)) continue;
-    if (search.IsStillValid(level)) {
+    if (search.IsStillValid(key, level)) {
       write.AdoptLatch(*search.frame);
       return *search.frame;
     }

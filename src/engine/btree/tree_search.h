@@ -15,13 +15,16 @@ struct NodeSearch {
   enum class Outcome { kFound, kContended, kMissing };
 
   // Call with `frame` latched.
-  [[nodiscard]] bool IsStillValid(size_t level) const {
-    return parent != nullptr ? parent->GetLatchVersion() == parent_version : GetLevel(*frame->page) == level;
+  [[nodiscard]] bool IsStillValid(std::string_view key, size_t level) const {
+    return (parent != nullptr ? parent->GetLatchVersion() == parent_version : GetLevel(*frame->page) == level) &&
+           CoversKey(*frame->page, key);
   }
 
   Outcome outcome = Outcome::kContended;
   // The node that was found, or the page that has to be loaded first.
   PageId page_id;
+  // The missing page is a leaf, so the key's cell will do.
+  bool is_leaf_missing = false;
   Frame* frame = nullptr;
   // Null for the root.
   Frame* parent = nullptr;
@@ -34,7 +37,11 @@ struct NodeSearch {
 NodeSearch SearchNode(BufferPool& pool, LoopIndex loop, PageId root, std::string_view key, size_t level,
                       const Frame* held_frame = nullptr);
 
-// Latches the node that covers `key`, loading pages as needed.
+// Both take a search for `key` whose outcome is kMissing. The second never suspends.
+void LoadMissingNode(BufferPool& pool, const CallContext& context, const NodeSearch& search, std::string_view key);
+void PrefetchMissingNode(BufferPool& pool, LoopIndex loop, const NodeSearch& search, std::string_view key);
+
+// Latches the node that covers `key`, loading pages as needed. A leaf may be partial.
 SharedLatch LatchNodeShared(BufferPool& pool, const CallContext& context, PageId root, std::string_view key,
                             size_t level = 0);
 

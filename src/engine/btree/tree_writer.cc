@@ -112,20 +112,24 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     if (write.graft != nullptr) LoadGraftedLeaves(*write.graft, loader);
     if (write.hint.IsValid() && !loader.IsPinning()) continue;
     if (++search_count % kSearchesPerYield == 0) Yield();
+    const NodeSearch search = SearchNode(pool_, context.loop, write.root, write.key, 0);
+    has_missed |= search.outcome == NodeSearch::Outcome::kMissing;
     if (has_missed) {
       const size_t window_end = std::min(writes.size(), index + 1 + pool_.GetReadAheadCount());
       for (prefetch_end = std::max(prefetch_end, index); prefetch_end < window_end; ++prefetch_end) {
         const TreeWrite& later_write = writes[prefetch_end];
         if (later_write.hint.IsValid()) continue;
-        const NodeSearch search = SearchNode(pool_, context.loop, later_write.root, later_write.key, 0);
-        if (search.outcome == NodeSearch::Outcome::kMissing) pool_.PrefetchPage(search.page_id, context.loop);
+        const NodeSearch later_search = SearchNode(pool_, context.loop, later_write.root, later_write.key, 0);
+        if (later_search.outcome != NodeSearch::Outcome::kMissing) continue;
+        // A large commit is likely to have several keys in a leaf.
+        writes.size() < kMinLargeCommitLeafCount
+            ? PrefetchMissingNode(pool_, context.loop, later_search, later_write.key)
+            : pool_.PrefetchPage(later_search.page_id, context.loop);
       }
     }
-    const uint64_t load_count = pool_.GetLoadCount(context.loop);
     if (loader.IsPinning()) PinPath(write, loader);
-    const SharedLatch leaf = LatchNodeShared(pool_, context, write.root, write.key);
+    const SharedLatch leaf = LatchNodeShared(pool_, context, write.root, write.key, 0, search);
     write.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), write.key));
-    has_missed |= pool_.GetLoadCount(context.loop) != load_count;
   }
 }
 

@@ -31,9 +31,15 @@ void TreeLoader::Flush() {
   Yield();
   WaitForOlderBatches();
   // Every key belongs at the end of the last leaf, so one descent locates them all.
-  SharedLatch leaf = LatchNodeShared(engine_.pool, context_, location_.root, batch_.front().key);
-  const LeafHint hint(leaf, {.index = static_cast<uint16_t>(GetCellCount(leaf.GetPage()))});
-  leaf.Release();
+  LeafHint hint;
+  while (true) {
+    SharedLatch leaf = LatchNodeShared(engine_.pool, context_, location_.root, batch_.front().key);
+    hint = LeafHint(leaf, {.index = static_cast<uint16_t>(GetCellCount(leaf.GetPage()))});
+    if (!IsPartialPage(leaf.GetPage())) break;
+    const PageId page_id = leaf.GetFrame().GetPageId();
+    leaf.Release();
+    engine_.pool.LoadPage(page_id, context_);
+  }
   for (TreeWrite& write : batch_) write.hint = hint;
   commit_lsns_.push_back(engine_.writer.CommitWrites(context_.loop, batch_, [](AtomicWrite&) {}));
   batch_.clear();

@@ -21,6 +21,7 @@ Frame& AtomicWrite::LatchPage(PageId page_id) {
     if (frame == nullptr || frame->is_loading) FailWithMiss(page_id);
     if (pool_.TryLatchExclusive(*frame, page_id)) {
       AdoptLatch(*frame);
+      RequireWholePage(*frame);
       return *frame;
     }
   }
@@ -35,7 +36,10 @@ SharedLatch AtomicWrite::ReadPage(PageId page_id) {
   for (SpinWait spin_wait;; WaitForLatch(spin_wait)) {
     Frame* const frame = pool_.FindFrame(page_id);
     if (frame == nullptr || frame->is_loading) FailWithMiss(page_id);
-    if (SharedLatch latch = pool_.TryLatchShared(*frame, page_id, loop_)) return latch;
+    if (SharedLatch latch = pool_.TryLatchShared(*frame, page_id, loop_)) {
+      RequireWholePage(*frame);
+      return latch;
+    }
   }
 }
 

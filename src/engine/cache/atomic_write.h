@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "engine/cache/page_allocator.h"
+#include "runtime/probe.h"
 
 namespace hexad::engine {
 
@@ -50,6 +51,12 @@ class AtomicWrite {
   // Called between attempts to take a latch.
   void WaitForLatch(SpinWait& spin_wait) const;
   [[noreturn]] static void FailWithMiss(PageId page_id) { throw AttemptFailure{.missing_pages = {page_id}}; }
+  // Counts a partial frame as a miss. The caller holds its latch.
+  static void RequireWholePage(const Frame& frame) {
+    if (!IsPartialPage(*frame.page)) return;
+    RecordProbe("engine.commit_needs_whole_page");
+    FailWithMiss(frame.GetPageId());
+  }
 
   // Keeps the redo of a large commit from being copied each time its buffer grows.
   void ReserveRedo(size_t byte_count) { redo_.ReserveOperations(byte_count); }

@@ -14,7 +14,9 @@ namespace {
 // Before-images get this fraction of the cache.
 constexpr size_t kUndoShareDivisor = 16;
 constexpr size_t kMinFrameCount = 32;
-constexpr size_t kMaxPrefetchCount = 4096;
+constexpr size_t kMaxPrefetchCount = 16384;
+// The admission policy remembers one miss for this many frames.
+constexpr size_t kFramesPerRememberedMiss = 4;
 // Loads from a stalled segment must not hold up those from the others for long.
 constexpr Duration kMaxCapacityWaitDuration = 500ms;
 // Waits for a latch or a frame poll with these periods.
@@ -65,7 +67,8 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
       max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 4)),
-      undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor) {}
+      undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor),
+      miss_filter_(frames_.GetFrameCount() / kFramesPerRememberedMiss) {}
 
 bool BufferPool::TryLatchExclusive(Frame& frame, PageId page_id) {
   if (!frame.TryLatchExclusive(frames_.GetReaderSlots())) return false;
@@ -77,25 +80,35 @@ bool BufferPool::TryLatchExclusive(Frame& frame, PageId page_id) {
 SharedLatch BufferPool::LatchShared(PageId page_id, const CallContext& context, Access access) {
   for (FiberBackoff backoff;;) {
     Frame* const frame = FindFrame(page_id);
-    if (frame == nullptr || frame->is_loading) {
+    if (frame == nullptr || frame->is_loading || frame->is_partial) {
       LoadPage(page_id, context, access);
-    } else if (SharedLatch latch = TryLatchShared(*frame, page_id, context.loop, access)) {
-      return latch;
-    } else {
-      backoff.Wait();
+      continue;
     }
+    if (SharedLatch latch = TryLatchShared(*frame, page_id, context.loop, access); latch && !frame->is_partial) {
+      return latch;
+    }
+    backoff.Wait();
   }
 }
 
 void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access access) {
-  if (FindFrame(page_id) == nullptr) {
+  const Frame* const cached_frame = FindFrame(page_id);
+  if (cached_frame == nullptr) {
     Frame& frame = AllocateFrame(context);
     if (BeginLoad(frame, page_id, context.loop)) {
-      const absl::Status status = FinishLoad(frame, GetReadDeadline(context.deadline), access);
-      if (!status.ok()) ThrowReadError(status, page_id, context);
+      const absl::Status status =
+          volume_.ReadPage(page_id, snapshots_.GetLoadLsn(), *frame.page, GetReadDeadline(context.deadline));
+      if (FinishLoad(frame, status.ok(), access) && !status.ok()) ThrowReadError(status, page_id, context);
       return;
     }
+  } else if (cached_frame->is_partial) {
+    const absl::Status status = UpgradeFrame(page_id, context.loop, GetReadDeadline(context.deadline));
+    if (!status.ok()) ThrowReadError(status, page_id, context);
   }
+  WaitForLoad(page_id, context);
+}
+
+void BufferPool::WaitForLoad(PageId page_id, const CallContext& context) {
   LoadShard& shard = GetShard(page_id);
   std::unique_lock lock(shard.mutex);
   const auto entry = shard.loads.find(page_id);
@@ -106,13 +119,25 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
 }
 
 void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
-  if (FindFrame(page_id) != nullptr || prefetch_count_ >= max_prefetch_count_) return;
+  const Frame* const frame = FindFrame(page_id);
+  if (frame == nullptr) return StartPrefetch(page_id, std::nullopt, loop, access);
+  if (frame->is_partial) StartUpgrade(page_id, loop);
+}
+
+void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access) {
+  if (prefetch_count_ >= max_prefetch_count_) return;
   Frame* const frame = frames_.TryAllocateFrame();
-  if (frame == nullptr || !BeginLoad(*frame, page_id, loop)) return;
+  if (frame != nullptr && BeginLoad(*frame, page_id, loop)) StartBatchedLoad(*frame, query, loop, access);
+}
+
+void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop, Access access) {
+  const PageId page_id = frame.GetPageId();
+  if (query && !(snapshots_.IsWriter() && ShouldReadCell(page_id))) query = std::nullopt;
+  if (query) states_[loop].cell_read_count.Add(1);
   ++prefetch_count_;
-  Spawn([this, frame, access] {
-    // Whoever needs the page repeats the read and reports its error.
-    FinishLoad(*frame, GetReadDeadline(kNoDeadline), access).IgnoreError();
+  // If the read fails, whoever needs the page repeats it and reports its error.
+  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *frame.page, [this, &frame, access](bool is_valid) {
+    FinishLoad(frame, is_valid, access);
     EndPrefetch();
   });
 }
@@ -162,7 +187,9 @@ bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {
 }
 
 void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop) {
+  const bool is_first_change = frame.commit_lsn.load(std::memory_order_relaxed) == Lsn();
   frame.commit_lsn.store(commit_lsn, std::memory_order_release);
+  if (is_first_change && frame.is_partial) frames_.AddCommittedPartialFrame(frame);
   if (InitializesPage(record.operations)) {
     // Snapshots that still see the page's previous use read it from the volume.
     CheckRedoStatus(ApplyRedo(record, *frame.page));
@@ -206,6 +233,10 @@ void BufferPool::DiscardAllPages() {
 void BufferPool::CollectMetrics(MetricSink& sink) {
   sink.AddCounter("hexad_engine_page_loads_total", "Pages read into the cache.",
                   states_.SumCounters(loops_, &LoopState::load_count));
+  sink.AddCounter("hexad_engine_cell_reads_total", "Cache misses that asked for one cell and not the page.",
+                  states_.SumCounters(loops_, &LoopState::cell_read_count));
+  sink.AddCounter("hexad_engine_frame_upgrades_total", "Pages read whole after one of their cells.",
+                  states_.SumCounters(loops_, &LoopState::upgrade_count));
   sink.AddCounter("hexad_engine_page_rollbacks_total", "Old page versions built from before-images.",
                   states_.SumCounters(loops_, &LoopState::rollback_count));
   sink.AddCounter("hexad_engine_old_version_reads_total", "Old page versions read from the volume.",
@@ -227,6 +258,8 @@ Frame& BufferPool::AllocateFrame(const CallContext& context) {
   }
 }
 
+// The caller takes the read's position afterwards. So a replica's record for this page is either at or below the
+// position, or finds the load and is queued in it. On the writer no commit changes a loading page.
 bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop) {
   LoadShard& shard = GetShard(page_id);
   const std::scoped_lock lock(shard.mutex);
@@ -241,17 +274,15 @@ bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop) {
   return true;
 }
 
-absl::Status BufferPool::FinishLoad(Frame& frame, TimePoint deadline, Access access) {
+bool BufferPool::FinishLoad(Frame& frame, bool is_valid, Access access) {
   const PageId page_id = frame.GetPageId();
-  // The position is read after the frame entered the table. So a replica's record for this page is either at or
-  // below the position, or finds the load and is queued in it. On the writer no commit changes a loading page.
-  absl::Status status = volume_.ReadPage(page_id, snapshots_.GetLoadLsn(), *frame.page, deadline);
-
   LoadShard& shard = GetShard(page_id);
   const std::scoped_lock lock(shard.mutex);
   const std::shared_ptr<Load> load = std::move(shard.loads.extract(page_id).mapped());
+  frame.is_partial = is_valid && IsPartialPage(*frame.page);
+  if (frame.is_partial) RecordProbe("engine.partial_frame");
   frame.is_loading = false;
-  if (!status.ok() || load->is_stale) {
+  if (!is_valid || load->is_stale) {
     RecordProbe("engine.load_discarded");
     frames_.FreeFrame(frame);
   } else {
@@ -266,9 +297,8 @@ absl::Status BufferPool::FinishLoad(Frame& frame, TimePoint deadline, Access acc
     }
     frame.UnlatchExclusive();
   }
-  load->is_finished = true;
-  load->finished.NotifyAll();
-  return load->is_stale ? absl::OkStatus() : status;
+  load->Finish();
+  return !load->is_stale;
 }
 
 void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop) {

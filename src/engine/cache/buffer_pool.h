@@ -1,5 +1,9 @@
 // The page cache. It holds the newest version of each page, never writes one back, and loads each at most once at a
 // time. On a replica it also applies the redo stream.
+//
+// On the writer, a miss for one key loads only that key's cell, as a partial page (protocol/partial_page.h). Such a
+// frame counts as missing for another key and for the page as a whole, which upgrades it in place. Only TryLatchShared,
+// TryLatchExclusive and LatchLeafShared give a partial frame. A replica has none, as its redo moves hidden cells.
 #pragma once
 
 #include <array>
@@ -12,6 +16,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "engine/cache/frame_pool.h"
+#include "engine/cache/miss_filter.h"
 #include "engine/cache/undo_log.h"
 #include "engine/engine.h"
 #include "runtime/synchronization.h"
@@ -60,15 +65,25 @@ class BufferPool {
   // Loads the page if necessary.
   SharedLatch LatchShared(PageId page_id, const CallContext& context, Access access = Access::kNormal);
 
+  // The same for a leaf, of which only `key` is needed.
+  SharedLatch LatchLeafShared(PageId page_id, std::string_view key, const CallContext& context);
+  // True if `frame` is partial for another key. A frame that cannot be latched at once gives false.
+  bool LacksKey(Frame& frame, PageId page_id, std::string_view key, LoopIndex loop);
+
   // Loads the page, or waits for the load in progress. The page may be evicted again at any time.
   void LoadPage(PageId page_id, const CallContext& context, Access access = Access::kNormal);
   // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
   void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
+  // The same two for one key of a leaf. They load the whole page if the cache should keep it.
+  void LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context);
+  void PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop);
+  // For a replica: the leaf as of `snapshot`, of which only `key` is needed. Returns null if the page is cached, should
+  // be cached, or has changed since `snapshot`.
+  std::shared_ptr<const Page> TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
+                                                  const CallContext& context);
   // Suspends, for a bounded time, until PrefetchPage will accept a transaction's pages. Under overload, transactions
   // thus load all their pages at once, in turn. Loading them one by one takes so long that the first are evicted.
   void WaitForPrefetchCapacity(const CallContext& context);
-  // Counts the loads that `loop` has started.
-  uint64_t GetLoadCount(LoopIndex loop) { return states_[loop].load_count.GetValue(); }
 
   // Sets `result` to the page in `latch` as of `snapshot`: from the undo log, or else from the volume.
   // Releases `latch`.
@@ -88,6 +103,11 @@ class BufferPool {
 
  private:
   struct Load {
+    void Finish() {
+      is_finished = true;
+      finished.NotifyAll();
+    }
+
     ConditionVariable finished;
     bool is_finished = false;
     // A replica has skipped records since the load began.
@@ -102,6 +122,8 @@ class BufferPool {
   struct LoopState {
     std::string undo_operations;
     LoopCounter load_count;
+    LoopCounter cell_read_count;
+    LoopCounter upgrade_count;
     LoopCounter rollback_count;
     LoopCounter old_version_read_count;
   };
@@ -113,7 +135,17 @@ class BufferPool {
   Frame& AllocateFrame(const CallContext& context);
   // Returns false, having freed `frame`, if the page is already cached or loading.
   bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop);
-  absl::Status FinishLoad(Frame& frame, TimePoint deadline, Access access);
+  void StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access);
+  void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop, Access access);
+  // Returns false if a replica's load has become stale. Never suspends.
+  bool FinishLoad(Frame& frame, bool is_valid, Access access);
+  void WaitForLoad(PageId page_id, const CallContext& context);
+  // Records a miss of a leaf, and returns false if the cache should keep the whole page.
+  bool ShouldReadCell(PageId page_id);
+  void StartUpgrade(PageId page_id, LoopIndex loop);
+  // Returns the page's frame, pinned, if it is partial and not already being upgraded.
+  Frame* BeginUpgrade(PageId page_id, LoopIndex loop);
+  absl::Status UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline);
   void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
   // Calls `update` on the load of `page_id` under its mutex, if that is in progress.
   template <typename Update>
@@ -129,6 +161,7 @@ class BufferPool {
   const size_t read_ahead_count_;
   const size_t max_prefetch_count_;
   UndoLog undo_log_;
+  MissFilter miss_filter_;
   PerLoop<LoopState> states_;
   std::array<LoadShard, 64> shards_;
   std::atomic<size_t> prefetch_count_ = 0;

@@ -102,6 +102,8 @@ struct alignas(kCacheLineBytes) Frame {
   // How many passes of the clock hand the page survives.
   std::atomic<uint8_t> usage = 0;
   std::atomic<bool> is_loading = false;
+  // IsPartialPage(*page), for those who hold no latch.
+  std::atomic<bool> is_partial = false;
 };
 static_assert(sizeof(Frame) == kCacheLineBytes);
 

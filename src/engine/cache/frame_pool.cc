@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <new>
 
+#include "protocol/partial_page.h"
+
 namespace hexad::engine {
 namespace {
 
@@ -33,7 +35,8 @@ Frame* FramePool::TryAllocateFrame() {
     frame->page->lsn = {};
     return frame;
   }
-  while (Frame* const frame = PopScannedFrame()) {
+  if (!IsFull()) is_full_ = true;
+  while (Frame* const frame = PopQueuedFrame()) {
     if (frame->usage.load(std::memory_order_relaxed) == 0 && TryEvictPage(*frame)) return frame;
   }
   for (size_t step = 0; step < (Frame::kInnerUsage + 1) * frame_count_; ++step) {
@@ -51,12 +54,20 @@ void FramePool::FreeFrame(Frame& frame) {
   if (frame.GetPageId() != kReservedPage) RemovePage(frame);
   const std::scoped_lock lock(lock_);
   free_frames_.push_back(&frame);
+  if (free_frames_.size() > frame_count_ / 2) is_full_ = false;
 }
 
 void FramePool::AddScannedFrame(Frame& frame) {
   const std::scoped_lock lock(lock_);
   if (scanned_frames_.size() == frame_count_) scanned_frames_.pop_front();
   scanned_frames_.push_back(&frame);
+}
+
+void FramePool::AddCommittedPartialFrame(Frame& frame) {
+  frame.usage.store(0, std::memory_order_relaxed);
+  const std::scoped_lock lock(lock_);
+  if (committed_partial_frames_.size() == frame_count_) committed_partial_frames_.pop_front();
+  committed_partial_frames_.push_back(&frame);
 }
 
 Frame* FramePool::PopFreeFrame() {
@@ -104,11 +115,15 @@ void FramePool::PrefaultFrames() {
   is_prefaulting_ = false;
 }
 
-Frame* FramePool::PopScannedFrame() {
+Frame* FramePool::PopQueuedFrame() {
+  const Lsn durable_lsn = snapshots_.GetLoadLsn();
   const std::scoped_lock lock(lock_);
-  if (scanned_frames_.size() <= frame_count_ / kScanShareDivisor) return nullptr;
-  Frame* const frame = scanned_frames_.front();
-  scanned_frames_.pop_front();
+  const bool has_durable_partial_frame =
+      !committed_partial_frames_.empty() && committed_partial_frames_.front()->commit_lsn.load() <= durable_lsn;
+  if (!has_durable_partial_frame && scanned_frames_.size() <= frame_count_ / kScanShareDivisor) return nullptr;
+  std::deque<Frame*>& queue = has_durable_partial_frame ? committed_partial_frames_ : scanned_frames_;
+  Frame* const frame = queue.front();
+  queue.pop_front();
   return frame;
 }
 
@@ -128,6 +143,7 @@ void FramePool::RemovePage(Frame& frame) {
   ++frame.structure_version;
   frame.commit_lsn = Lsn();
   frame.undo_chain = nullptr;
+  if (frame.is_partial.exchange(false)) ClearPartialMark(*frame.page);
   frame.usage.store(0, std::memory_order_relaxed);
 }
 

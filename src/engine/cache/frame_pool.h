@@ -12,8 +12,9 @@
 
 namespace hexad::engine {
 
-// The cache's memory and its replacement policy: a clock, plus a queue of pages that only scans have touched. Those
-// leave first, so a scan of any size displaces a bounded share of the cache. Thread-safe. Nothing here suspends.
+// The cache's memory and its replacement policy: a clock, and two queues of frames that leave before the others. One
+// has the partial frames whose key has committed. The other has the pages that only scans have touched, so a scan of
+// any size displaces a bounded share of the cache. Thread-safe. Nothing here suspends.
 class FramePool {
  public:
   FramePool(Environment& environment, size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops);
@@ -38,6 +39,9 @@ class FramePool {
   // The caller holds the frame's latch exclusively. Its page, if any, leaves the cache.
   void FreeFrame(Frame& frame);
   void AddScannedFrame(Frame& frame);
+  void AddCommittedPartialFrame(Frame& frame);
+  // True from an eviction until much of the cache is free again.
+  [[nodiscard]] bool IsFull() const { return is_full_.load(std::memory_order_relaxed); }
 
  private:
   Frame* PopFreeFrame();
@@ -45,7 +49,7 @@ class FramePool {
   Frame& InitializeFrame();
   [[nodiscard]] bool ShouldPrefault() const;
   void PrefaultFrames();
-  Frame* PopScannedFrame();
+  Frame* PopQueuedFrame();
   bool TryEvictPage(Frame& frame);
   void RemovePage(Frame& frame);
 
@@ -57,6 +61,7 @@ class FramePool {
   ReaderSlots reader_slots_;
   // Null for a small cache.
   EventLoop* const prefault_loop_;
+  std::atomic<bool> is_full_ = false;
 
   alignas(kCacheLineBytes) std::atomic<size_t> clock_hand_ = 0;
   std::atomic<size_t> initialized_frame_count_ = 0;
@@ -64,6 +69,7 @@ class FramePool {
   bool is_prefaulting_ = false;
   std::vector<Frame*> free_frames_;
   std::deque<Frame*> scanned_frames_;
+  std::deque<Frame*> committed_partial_frames_;
 };
 
 }  // namespace hexad::engine

@@ -14,24 +14,22 @@ constexpr size_t kMaxLoadRoundCount = 5;
 
 }  // namespace
 
-void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash,
-                           bool will_lock) {
+void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, Use use) {
   if (descents_.size() == kMaxBatchKeyCount) ResolveKeys(loop);
   if (std::exchange(is_resolved_, false)) {
     descents_.clear();
     keys_.Clear();
     next_hint_index_ = 0;
   }
-  descents_.push_back(
-      {.tree = tree, .key = keys_.CopyBytes(key), .hash = hash, .will_lock = will_lock, .page_id = root});
-  has_lock_hashes_ |= will_lock;
+  descents_.push_back({.tree = tree, .key = keys_.CopyBytes(key), .hash = hash, .use = use, .page_id = root});
+  has_lock_hashes_ |= use == Use::kLock;
 }
 
 absl::InlinedVector<uint64_t, 32> KeyPrefetcher::TakeLockHashes() {
   absl::InlinedVector<uint64_t, 32> hashes;
   if (!std::exchange(has_lock_hashes_, false)) return hashes;
   for (const Descent& descent : descents_) {
-    if (descent.will_lock && descent.hint.position.is_match) hashes.push_back(descent.hash);
+    if (descent.use == Use::kLock && descent.hint.position.is_match) hashes.push_back(descent.hash);
   }
   return hashes;
 }
@@ -66,7 +64,8 @@ void KeyPrefetcher::CompleteDescents(const CallContext& context) {
     // In reverse, because loads tend to finish in order, and the fiber then suspends less often.
     for (Descent& descent : std::views::reverse(descents_)) {
       if (descent.stage != Stage::kMissing) continue;
-      pool_.LoadPage(descent.page_id, context);
+      descent.needs_only_cell ? pool_.LoadLeaf(descent.page_id, descent.GetQuery(), context)
+                              : pool_.LoadPage(descent.page_id, context);
       // If the load has failed, the key's statement repeats it and reports the error.
       descent.stage = pool_.FindFrame(descent.page_id) != nullptr ? Stage::kEnterNode : Stage::kFinished;
     }
@@ -74,8 +73,18 @@ void KeyPrefetcher::CompleteDescents(const CallContext& context) {
 }
 
 void KeyPrefetcher::PrefetchMissingPages(LoopIndex loop) {
-  for (const Descent& descent : descents_) {
-    if (descent.stage == Stage::kMissing) pool_.PrefetchPage(descent.page_id, loop);
+  // A replica has no frame for a cell. A lone key has nothing to overlap with, so its statement reads the cell itself.
+  if (!snapshots_.IsWriter() && descents_.size() == 1 && descents_.front().needs_only_cell) return;
+  for (auto descent = descents_.begin(); descent != descents_.end(); ++descent) {
+    if (descent->stage != Stage::kMissing) continue;
+    const auto needs_other_key = [&](const Descent& other) {
+      return other.page_id == descent->page_id && (!other.needs_only_cell || other.key != descent->key);
+    };
+    if (descent->needs_only_cell && std::any_of(descent + 1, descents_.end(), needs_other_key)) {
+      descent->needs_only_cell = false;
+    }
+    descent->needs_only_cell ? pool_.PrefetchLeaf(descent->page_id, descent->GetQuery(), loop)
+                             : pool_.PrefetchPage(descent->page_id, loop);
   }
 }
 
@@ -107,7 +116,11 @@ KeyPrefetcher::Stage KeyPrefetcher::EnterNode(Descent& descent, LoopIndex loop) 
   if (!latch || (descent.frame != nullptr && descent.frame->GetLatchVersion() != descent.version)) {
     return Stage::kFinished;
   }
+  const bool is_partial = IsPartialPage(latch.GetPage());
+  if (is_partial && (descent.use == Use::kScanStart || !CoversKey(latch.GetPage(), descent.key)))
+    return Stage::kMissing;
   descent.frame = frame;
+  if (is_partial) return FinishDescent(descent, latch, GetPartialPosition(latch.GetPage()));
   descent.version = latch.GetVersion();
   descent.search = CellSearch(latch.GetPage());
   descent.search.PrefetchPivots(latch.GetPage());
@@ -124,16 +137,19 @@ KeyPrefetcher::Stage KeyPrefetcher::SearchNode(Descent& descent, LoopIndex loop)
     return Stage::kSearchNode;
   }
   const CellPosition position = descent.search.GetPosition();
-  if (GetLevel(node) == 0) {
-    descent.hint = LeafHint(latch, position);
-    descent.cell = position.is_match ? GetCell(node, position.index).data() : PredictNextCell(node);
-    PrefetchCell(descent.cell);
-    return Stage::kFinished;
-  }
+  if (GetLevel(node) == 0) return FinishDescent(descent, latch, position);
   if (GetCellCount(node) == 0) return Stage::kFinished;
-  descent.page_id = GetChild(node, position.GetChildIndex());
+  descent.page_id = GetChild(node, GetChildIndex(position));
+  descent.needs_only_cell = GetLevel(node) == 1 && descent.use != Use::kScanStart;
   pool_.GetFrames().GetTable().PrefetchBucket(descent.page_id);
   return Stage::kPrefetchFrame;
+}
+
+KeyPrefetcher::Stage KeyPrefetcher::FinishDescent(Descent& descent, const SharedLatch& leaf, CellPosition position) {
+  descent.hint = LeafHint(leaf, position);
+  descent.cell = position.is_match ? GetCell(leaf.GetPage(), position.index).data() : PredictNextCell(leaf.GetPage());
+  PrefetchCell(descent.cell);
+  return Stage::kFinished;
 }
 
 }  // namespace hexad::engine

@@ -19,8 +19,10 @@ class KeyPrefetcher {
  public:
   KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots) : pool_(pool), snapshots_(snapshots) {}
 
+  enum class Use : uint8_t { kRead, kLock, kScanStart };
+
   // Forgets the keys of earlier batches.
-  void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, bool will_lock);
+  void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, Use use);
 
   // Ends the batch, runs its descents, and starts loading the pages at which they stop. Never suspends.
   void ResolveKeys(LoopIndex loop) {
@@ -44,10 +46,14 @@ class KeyPrefetcher {
   enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kMissing, kFinished };
 
   struct Descent {
+    [[nodiscard]] CellQuery GetQuery() const { return {key, /*may_insert=*/use == Use::kLock}; }
+
     TreeId tree = 0;
     std::string_view key;
     uint64_t hash = 0;
-    bool will_lock = false;
+    Use use = Use::kRead;
+    // `page_id` is a leaf, of which only this key is needed.
+    bool needs_only_cell = false;
     Stage stage = Stage::kEnterNode;
     PageId page_id;
     // The current node, or its parent until kEnterNode has run, with the latch version at which it was read.
@@ -64,7 +70,8 @@ class KeyPrefetcher {
   // Returns true if a descent has stopped at a page that is not cached.
   bool RunDescents(LoopIndex loop);
   void PrefetchMissingPages(LoopIndex loop);
-  // Both return the next stage.
+  // These return the next stage.
+  static Stage FinishDescent(Descent& descent, const SharedLatch& leaf, CellPosition position);
   Stage EnterNode(Descent& descent, LoopIndex loop);
   Stage SearchNode(Descent& descent, LoopIndex loop);
 

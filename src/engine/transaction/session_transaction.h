@@ -28,8 +28,13 @@ class SessionTransaction final : public Transaction {
   void AdvanceSnapshot(Lsn lsn) override;
   void CheckWriteAvailability() override;
 
-  void Prefetch(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, false); }
-  void PrefetchForUpdate(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, true); }
+  void Prefetch(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, KeyPrefetcher::Use::kRead); }
+  void PrefetchRange(TreeId tree, std::string_view start) override {
+    AnnounceKey(tree, start, KeyPrefetcher::Use::kScanStart);
+  }
+  void PrefetchForUpdate(TreeId tree, std::string_view key) override {
+    AnnounceKey(tree, key, KeyPrefetcher::Use::kLock);
+  }
   void PrefetchLocks(TreeId tree, std::span<const std::string> keys) override;
   bool ExistsAtSnapshot(TreeId tree) override;
   double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
@@ -109,7 +114,7 @@ class SessionTransaction final : public Transaction {
   void AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits);
   // `required_isolation` is kRepeatableRead to check the row against the transaction's snapshot.
   bool LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value);
-  void AnnounceKey(TreeId tree, std::string_view key, bool will_lock);
+  void AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use);
   // Reads again what may have changed since the deferred statements read it.
   void RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement);
   // May suspend, before the transaction's first row lock.

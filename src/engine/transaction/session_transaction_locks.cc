@@ -222,7 +222,7 @@ SharedLatch SessionTransaction::LockAndLatchByHint(WriteSet::Row& row) {
 SharedLatch SessionTransaction::LockAndLatchByDescent(WriteSet::Row& row) {
   const PageId root = GetLatestRoot(row.tree);
   const NodeSearch search = SearchNode(engine_.pool, context_.loop, root, row.key, 0);
-  if (search.outcome == NodeSearch::Outcome::kMissing) engine_.pool.LoadPage(search.page_id, context_);
+  if (search.outcome == NodeSearch::Outcome::kMissing) LoadMissingNode(engine_.pool, context_, search, row.key);
   LockRow(row);
   return LatchNodeShared(engine_.pool, context_, root, row.key, 0, search);
 }

@@ -7,14 +7,14 @@
 
 namespace hexad::engine {
 
-void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, bool will_lock) {
+void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use) {
   // The session's loop is known from its first transaction on.
   if (event_loop_ != EventLoop::GetCurrent()) return;
   const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
   if (!root || key.size() > kMaxKeyBytes) return;
   const uint64_t hash = HashKey(tree, key);
   if (is_writer_) engine_.row_locks.PrefetchLock(hash);
-  prefetcher_.AddKey(context_.loop, tree, *root, key, hash, will_lock);
+  prefetcher_.AddKey(context_.loop, tree, *root, key, hash, use);
 }
 
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {

@@ -239,14 +239,17 @@ class SqlSession final : public Session {
 
   void PrefetchKey(const Plan& plan, const Index& index) {
     prefetch_key_.clear();
-    for (size_t position = 0; position < index.columns.size(); ++position) {
+    size_t position = 0;
+    for (; position < index.columns.size(); ++position) {
       const Expression* expression = plan.FindKeyExpression(index, position);
       // A function may have an effect, or suspend.
       if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) break;
       AppendKeyColumn(expression->type.id, EvaluateExpression(*expression, {}, context_), prefetch_key_);
     }
     if (prefetch_key_.empty()) return;
-    if (plan.statement_class == StatementClass::kRead || plan.is_lock_wait_forbidden) {
+    if (position < index.columns.size()) {
+      transaction_->PrefetchRange(index.tree, prefetch_key_);
+    } else if (plan.statement_class == StatementClass::kRead || plan.is_lock_wait_forbidden) {
       transaction_->Prefetch(index.tree, prefetch_key_);
     } else {
       transaction_->PrefetchForUpdate(index.tree, prefetch_key_);

@@ -6,12 +6,15 @@
 
 #include "protocol/checksum.h"
 #include "protocol/cuts.h"
+#include "protocol/read_batch.h"
 #include "runtime/fiber.h"
 #include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
 namespace {
+
+constexpr size_t kMaxConcurrentBatchReads = 32;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
@@ -45,6 +48,7 @@ void VolumeService::AddHandlers(RpcServer& server) {
   add_handler(&VolumeService::HandleReadTail);
   add_handler(&VolumeService::HandleEnterEpoch);
   add_handler(&VolumeService::HandleReadPage);
+  add_handler(&VolumeService::HandleReadBatch);
   add_handler(&VolumeService::HandleDigestPages);
   add_handler(&VolumeService::HandleNodeStatus);
 }
@@ -149,6 +153,27 @@ absl::Status VolumeService::HandleReadPage(const pb::ReadPageRequest& request, p
   const ReadMode mode = options_.use_page_cache ? ReadMode::kCached : ReadMode::kDirect;
   HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), {&page, 1}, mode));
   reply.mutable_page()->assign(GetPageBytes(pages.front()));
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request, pb::ReadBatchReply& reply) {
+  std::vector<BatchedRead> reads;
+  for (std::string_view input = request.reads(); !input.empty();) {
+    const std::optional<BatchedRead> read = ConsumeRead(input);
+    if (!read || std::cmp_greater_equal(read->version_index, request.versions_size()) ||
+        reads.size() == kMaxBatchReadCount) {
+      return MakeError(absl::StatusCode::kInvalidArgument, "read {} is malformed, or beyond the limit of {}",
+                       reads.size(), kMaxBatchReadCount);
+    }
+    reads.push_back(*read);
+  }
+  page_read_count_ += reads.size();
+  const ReadMode mode = options_.use_page_cache ? ReadMode::kCached : ReadMode::kDirect;
+  RunConcurrently(reads.size(), kMaxConcurrentBatchReads, [&](size_t index) {
+    const BatchedRead& read = reads[index];
+    const auto pages = ReadVersion(request.versions(static_cast<int>(read.version_index)), {&read.page_index, 1}, mode);
+    if (pages.ok()) AppendReadResult(index, pages->front(), read.query, *reply.mutable_results());
+  });
   return absl::OkStatus();
 }
 

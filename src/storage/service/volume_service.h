@@ -23,6 +23,7 @@ class VolumeService {
   absl::Status HandleReadTail(const pb::ReadTailRequest& request, pb::ReadTailReply& reply);
   absl::Status HandleEnterEpoch(const pb::EnterEpochRequest& request, pb::EnterEpochReply& reply);
   absl::Status HandleReadPage(const pb::ReadPageRequest& request, pb::ReadPageReply& reply);
+  absl::Status HandleReadBatch(const pb::ReadBatchRequest& request, pb::ReadBatchReply& reply);
   absl::Status HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply);
   absl::Status HandleNodeStatus(const pb::NodeStatusRequest& request, pb::NodeStatus& reply);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <tuple>
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -15,25 +14,6 @@ namespace {
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 100ms;
-constexpr Duration kMinHedgeDelay = 500us;
-constexpr Duration kMaxHedgeDelay = 200ms;
-constexpr double kHedgeBudgetPerRead = 0.03;
-// Bounds both the budget and the debt.
-constexpr double kMaxHedgeBudget = 512;
-// A read keeps to the page's usual copy unless another is expected to be this many times as quick.
-constexpr int kAffinityCostFactor = 2;
-// Until a node has been measured.
-constexpr Duration kLocalLatency = 200us;
-constexpr Duration kRemoteLatency = 1ms;
-// A failure keeps requests away for this long, doubled for each consecutive one.
-constexpr Duration kMinAvoidance = 2ms;
-constexpr int kMaxAvoidanceDoublings = 10;
-
-uint32_t HashPageAndMember(PageIndex page, size_t member) {
-  uint64_t hash = (uint64_t{page} << 8 | member) * 0x9e3779b97f4a7c15;
-  hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15;
-  return hash >> 32;
-}
 
 }  // namespace
 
@@ -53,7 +33,7 @@ struct PageReader::Round {
 
 absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline,
                                   absl::FunctionRef<MemberSet(const Route&, Lsn)> get_members_at) {
-  read_count_.fetch_add(1, std::memory_order_relaxed);
+  counters_.read_count.fetch_add(1, std::memory_order_relaxed);
   pb::ReadPageRequest request;
   request.set_page_index(page_id.index);
   request.mutable_version()->set_segment(page_id.segment);
@@ -82,7 +62,6 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
   MemberSet candidates = route.rule.GetVoters() & route.rule.GetFullCopies();
   TimePoint hedge_time = TimePoint::min();
   std::unique_lock lock = LockWithSpinning(mutex_);
-  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead, kMaxHedgeBudget);
   while (!round->has_page) {
     const TimePoint now = GetTime();
     const bool is_overdue = now >= hedge_time;
@@ -90,7 +69,7 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
     if (is_overdue) {
       for (MemberSet late = round->outstanding & ~round->overdue; late != 0; late &= late - 1) {
         RecordProbe("volume.hedged_read");
-        ++GetLoad(*route.nodes[std::countr_zero(late)]).overdue_count;
+        selector_.MarkOverdue(*route.nodes[std::countr_zero(late)]);
       }
       round->overdue |= round->outstanding;
     }
@@ -105,14 +84,11 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
         return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
       }
       if (candidates != 0) {
-        member = ChooseMember(route, request.page_index(), candidates, preferred, now);
+        member = selector_.ChooseMember(route, request.page_index(), candidates, preferred, now);
         candidates &= ~GetMemberBit(*member);
-        if (round->outstanding != 0) hedge_budget_ = std::max(hedge_budget_ - 1, -kMaxHedgeBudget);
-        // Each further hedge waits longer, so that a general slowdown does not multiply the requests.
-        const int hedge_count = hedge_budget_ < 0 ? 2 : std::min(std::popcount(round->outstanding), 2);
-        hedge_time = now + hedge_delay_ * (1 << 2 * hedge_count);
+        hedge_time = now + selector_.GetHedgeDelay(std::popcount(round->outstanding));
         round->outstanding |= GetMemberBit(*member);
-        ++GetLoad(*route.nodes[*member]).outstanding_count;
+        selector_.StartRequest(*route.nodes[*member]);
       }
     }
     lock.unlock();
@@ -129,13 +105,14 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
 
 void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& route, size_t member,
                               pb::ReadPageRequest request, TimePoint deadline) {
-  request_count_.fetch_add(1, std::memory_order_relaxed);
+  counters_.request_count.fetch_add(1, std::memory_order_relaxed);
   request.mutable_version()->set_copy_id(route.rule.GetMembers()[member].id());
   const Node& node = *route.nodes[member];
   const Lsn snapshot = Lsn::FromValue(request.version().snapshot_lsn());
   node.GetClient()->StartCall(
       request, deadline,
       [this, round, &node, member, snapshot, start_time = GetTime()](const absl::StatusOr<std::string_view>& body) {
+        if (body.ok()) counters_.received_bytes += body->size();
         pb::ReadPageReply reply;
         absl::Status status = body.ok() ? ParseMessage(*body, reply) : body.status();
         Lsn page_lsn = Lsn::GetMax();
@@ -145,9 +122,7 @@ void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& 
 
         const TimePoint now = GetTime();
         std::unique_lock lock = LockWithSpinning(mutex_);
-        NodeLoad& load = GetLoad(node);
-        if ((round->overdue & GetMemberBit(member)) != 0) --load.overdue_count;
-        RecordOutcome(load, status, now - start_time, now);
+        selector_.FinishRequest(node, (round->overdue & GetMemberBit(member)) != 0, status, now - start_time, now);
         round->outstanding &= ~GetMemberBit(member);
         if (!status.ok()) {
           if (absl::IsDataLoss(body.status())) {
@@ -170,60 +145,6 @@ void PageReader::SendVolumeEpoch(const Node& node) {
   pb::EnterEpochRequest request;
   *request.mutable_volume_epoch() = state_.metadata.GetView()->volume->volume_epoch();
   node.GetClient()->StartCall(request, GetTime() + kRequestTimeout, [](const absl::StatusOr<std::string_view>&) {});
-}
-
-PageReader::NodeLoad& PageReader::GetLoad(const Node& node) {
-  if (node.index >= loads_.size()) loads_.resize(node.index + 1);
-  NodeLoad& load = loads_[node.index];
-  if (load.smoothed_latency == Duration::zero()) {
-    load.smoothed_latency = node.site == state_.options.site ? kLocalLatency : kRemoteLatency;
-  }
-  return load;
-}
-
-size_t PageReader::ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred,
-                                TimePoint now) {
-  // Whether the member is suspect, whether it may be behind, and its expected latency.
-  const auto get_cost = [&](size_t member) {
-    const NodeLoad& load = GetLoad(*route.nodes[member]);
-    return std::tuple(load.overdue_count > 0 || now < load.avoid_until, (preferred & GetMemberBit(member)) == 0,
-                      load.smoothed_latency * (1 + load.outstanding_count));
-  };
-  size_t best_member = std::countr_zero(candidates);
-  auto max_cost = get_cost(best_member);
-  for (MemberSet rest = candidates; rest != 0; rest &= rest - 1) {
-    max_cost = std::min(max_cost, get_cost(std::countr_zero(rest)));
-  }
-  std::get<Duration>(max_cost) *= kAffinityCostFactor;
-
-  // Rendezvous hashing, so that a page's second choice is stable too.
-  uint32_t best_hash = 0;
-  for (; candidates != 0; candidates &= candidates - 1) {
-    const auto member = static_cast<size_t>(std::countr_zero(candidates));
-    if (const uint32_t hash = HashPageAndMember(page, member); hash >= best_hash && get_cost(member) <= max_cost) {
-      best_hash = hash;
-      best_member = member;
-    }
-  }
-  return best_member;
-}
-
-void PageReader::RecordOutcome(NodeLoad& load, const absl::Status& status, Duration latency, TimePoint now) {
-  --load.outstanding_count;
-  // These are about one page, and not about the node.
-  if (absl::IsOutOfRange(status) || absl::IsDataLoss(status)) return;
-  if (!status.ok()) {
-    load.avoid_until = now + kMinAvoidance * (1 << load.consecutive_failure_count);
-    load.consecutive_failure_count = std::min(load.consecutive_failure_count + 1, kMaxAvoidanceDoublings);
-    return;
-  }
-  load.consecutive_failure_count = 0;
-  // One stall must not exclude a node permanently, since only requests update its estimate.
-  load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
-  // A step up that is 49 times the step down settles where 2% of the latencies are above the estimate.
-  const Duration step = hedge_delay_ / 1024;
-  hedge_delay_ =
-      std::clamp(hedge_delay_ + (latency > hedge_delay_ ? 49 * step : -step), kMinHedgeDelay, kMaxHedgeDelay);
 }
 
 }  // namespace hexad::volume

@@ -1,39 +1,27 @@
 #pragma once
 
-#include <atomic>
-#include <deque>
 #include <mutex>
 #include <optional>
 
 #include "protocol/storage.pb.h"
+#include "volume/reader/copy_selector.h"
+#include "volume/reader/read_counters.h"
 #include "volume/volume_state.h"
 
 namespace hexad::volume {
 
-// Reads a page from one copy: one of the quickest that are likely to have it, and if possible the same one each
-// time, so that the nodes do not all cache the same pages. It asks a second copy when the first refuses,
-// or is slower than 98% of recent reads. Latencies come in bursts that this estimate cannot follow, so while hedges
-// exceed their budget, a read waits much longer for its first copy. Thread-safe.
+// Reads one version of a page from one copy. It asks another when the first refuses or is overdue, and retries until
+// its deadline. Thread-safe.
 class PageReader {
  public:
-  explicit PageReader(VolumeState& state) : state_(state) {}
+  PageReader(VolumeState& state, ReadCounters& counters)
+      : state_(state), counters_(counters), selector_(state.options.site) {}
 
   // `snapshot` is durable. `get_members_at` returns the members that are known to have reached an LSN, or all members.
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline,
                         absl::FunctionRef<MemberSet(const Route&, Lsn)> get_members_at);
 
-  [[nodiscard]] uint64_t GetReadCount() const { return read_count_; }
-  [[nodiscard]] uint64_t GetRequestCount() const { return request_count_; }
-
  private:
-  struct NodeLoad {
-    Duration smoothed_latency{};
-    int outstanding_count = 0;
-    // Outstanding requests that have been hedged.
-    int overdue_count = 0;
-    int consecutive_failure_count = 0;
-    TimePoint avoid_until;
-  };
   struct Round;
 
   // Asks each full copy at most once.
@@ -43,22 +31,12 @@ class PageReader {
                     TimePoint deadline);
   void SendVolumeEpoch(const Node& node);
 
-  // These need `mutex_`.
-  NodeLoad& GetLoad(const Node& node);
-  size_t ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred, TimePoint now);
-  void RecordOutcome(NodeLoad& load, const absl::Status& status, Duration latency, TimePoint now);
-
   VolumeState& state_;
-  std::atomic<uint64_t> read_count_ = 0;
-  std::atomic<uint64_t> request_count_ = 0;
+  ReadCounters& counters_;
 
   // Also guards every Round.
   std::mutex mutex_;
-  // Indexed by Node::index.
-  std::deque<NodeLoad> loads_;
-  Duration hedge_delay_ = 5ms;
-  // Each read adds a fraction, and each hedge takes one.
-  double hedge_budget_ = 64;
+  CopySelector selector_;
 };
 
 }  // namespace hexad::volume

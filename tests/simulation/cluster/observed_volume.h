@@ -28,6 +28,10 @@ class ObservedVolume : public volume::Volume {
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override {
     return target_.ReadPage(page_id, snapshot, page, deadline);
   }
+  void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
+                 ReadCallback callback) override {
+    target_.StartRead(page_id, query, min_snapshot, page, std::move(callback));
+  }
   absl::Status CheckWriteAvailability() override { return target_.CheckWriteAvailability(); }
   absl::Status CheckSpace() override { return target_.CheckSpace(); }
   absl::Status AdmitWrite(TimePoint deadline) override { return target_.AdmitWrite(deadline); }

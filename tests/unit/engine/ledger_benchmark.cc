@@ -62,6 +62,10 @@ class DiscardingVolume final : public volume::Volume {
     page = {};
     return absl::OkStatus();
   }
+  void StartRead(PageId /*page_id*/, const std::optional<CellQuery>& /*query*/, Lsn /*min_snapshot*/, Page& /*page*/,
+                 ReadCallback callback) override {
+    Spawn([callback = std::move(callback)]() mutable { callback(false); });
+  }
   absl::Status CheckWriteAvailability() override { return absl::OkStatus(); }
   absl::Status AdmitWrite(TimePoint /*deadline*/) override { return absl::OkStatus(); }
   Lsn Append(const RedoTransaction& transaction) override {

@@ -224,6 +224,24 @@ absl::Status MemoryVolume::ReadPage(PageId page_id, Lsn snapshot, Page& page, Ti
   return hook ? hook(page_id) : absl::OkStatus();
 }
 
+void MemoryVolume::StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
+                             ReadCallback callback) {
+  std::string request;
+  AppendRead({0, page_id.index, query}, request);
+  Spawn([=, this, &page, callback = std::move(callback)]() mutable {
+    std::string_view input = request;
+    const std::optional<BatchedRead> read = ConsumeRead(input);
+    const auto whole = std::make_unique<Page>();
+    if (!read || !ReadPage(page_id, min_snapshot, *whole, GetTime() + 5s).ok()) return callback(false);
+    std::string reply;
+    AppendReadResult(0, *whole, read->query, reply);
+    const std::optional<ReadResult> result = ConsumeReadResult(input = reply);
+    HEXAD_CHECK(result && result->IsValid(read->query));
+    if (result) result->BuildPage(read->query, page);
+    callback(true);
+  });
+}
+
 absl::Status MemoryVolume::CheckWriteAvailability() {
   if (is_deposed_) return absl::UnavailableError("this server is no longer the writer");
   if (storage_.are_writes_refused_) return absl::UnavailableError("segment 0 has fewer than four reachable copies");

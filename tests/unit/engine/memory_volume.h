@@ -117,6 +117,8 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] Lsn GetDurableLsn() const override { return position_.load(); }
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override;
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override;
+  void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
+                 ReadCallback callback) override;
   absl::Status CheckWriteAvailability() override;
   absl::Status CheckSpace() override {
     return storage_.is_space_low_ ? absl::ResourceExhaustedError("low on disk space") : absl::OkStatus();

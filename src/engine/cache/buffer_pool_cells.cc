@@ -1,0 +1,144 @@
+// The part of BufferPool that reads one cell instead of a leaf, and upgrades a partial frame to the whole page.
+#include "engine/cache/buffer_pool.h"
+#include "engine/error.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::engine {
+namespace {
+
+// With more loads in progress the link is busy, and a cache that is still filling must not slow the commits.
+constexpr size_t kMaxWarmingLoadCount = 256;
+
+}  // namespace
+
+bool BufferPool::LacksKey(Frame& frame, PageId page_id, std::string_view key, LoopIndex loop) {
+  if (!frame.is_partial.load(std::memory_order_relaxed)) return false;
+  const SharedLatch latch(frame, page_id, frames_.GetReaderSlots().GetSlot(loop));
+  return latch && !CoversKey(latch.GetPage(), key);
+}
+
+SharedLatch BufferPool::LatchLeafShared(PageId page_id, std::string_view key, const CallContext& context) {
+  for (FiberBackoff backoff;;) {
+    Frame* const frame = FindFrame(page_id);
+    if (frame != nullptr && !frame->is_loading) {
+      SharedLatch latch = TryLatchShared(*frame, page_id, context.loop);
+      if (!latch) {
+        backoff.Wait();
+        continue;
+      }
+      if (CoversKey(latch.GetPage(), key)) return latch;
+    }
+    LoadLeaf(page_id, {key}, context);
+  }
+}
+
+void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context) {
+  if (FindFrame(page_id) == nullptr) {
+    if (Frame& frame = AllocateFrame(context); BeginLoad(frame, page_id, context.loop)) {
+      StartBatchedLoad(frame, query, context.loop, Access::kNormal);
+    }
+  }
+  Frame* frame = FindFrame(page_id);
+  if (frame != nullptr && frame->is_loading) {
+    WaitForLoad(page_id, context);
+    frame = FindFrame(page_id);
+  }
+  // This also repeats a batched read that has failed, and reports the error.
+  if (frame == nullptr || LacksKey(*frame, page_id, query.key, context.loop)) LoadPage(page_id, context);
+}
+
+void BufferPool::PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop) {
+  Frame* const frame = FindFrame(page_id);
+  if (frame == nullptr) return StartPrefetch(page_id, query, loop, Access::kNormal);
+  if (LacksKey(*frame, page_id, query.key, loop)) StartUpgrade(page_id, loop);
+}
+
+std::shared_ptr<const Page> BufferPool::TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
+                                                            const CallContext& context) {
+  if (snapshots_.IsWriter() || FindFrame(page_id) != nullptr || !ShouldReadCell(page_id)) return nullptr;
+  // The read may outlive this call.
+  struct Result {
+    Page page;
+    bool is_valid = false;
+    Event finished;
+  };
+  const auto result = std::make_shared_for_overwrite<Result>();
+  states_[context.loop].cell_read_count.Add(1);
+  volume_.StartRead(page_id, CellQuery{key}, snapshots_.GetLoadLsn(), result->page, [result](bool is_valid) {
+    result->is_valid = is_valid;
+    result->finished.Notify();
+  });
+  if (!result->finished.Wait(context.deadline)) ThrowStatementTimeout();
+  if (!result->is_valid || result->page.lsn > snapshot) return nullptr;
+  RecordProbe("engine.uncached_cell_read");
+  return {result, &result->page};
+}
+
+bool BufferPool::ShouldReadCell(PageId page_id) {
+  const bool is_warming = !frames_.IsFull() && prefetch_count_ < kMaxWarmingLoadCount;
+  return !is_warming && !miss_filter_.RecordMiss(page_id);
+}
+
+void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
+  if (prefetch_count_ >= max_prefetch_count_) return;
+  ++prefetch_count_;
+  Spawn([this, page_id, loop] {
+    // Whoever needs the page repeats the read and reports its error.
+    UpgradeFrame(page_id, loop, GetReadDeadline(kNoDeadline)).IgnoreError();
+    EndPrefetch();
+  });
+}
+
+Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
+  for (FiberBackoff backoff;; backoff.Wait()) {
+    Frame* const frame = FindFrame(page_id);
+    if (frame == nullptr || !frame->is_partial) return nullptr;
+    const SharedLatch latch = TryLatchShared(*frame, page_id, loop);
+    if (!latch) continue;
+    LoadShard& shard = GetShard(page_id);
+    const std::scoped_lock lock(shard.mutex);
+    if (!frame->is_partial || !shard.loads.try_emplace(page_id, std::make_shared<Load>()).second) return nullptr;
+    ++frame->pin_count;
+    states_[loop].load_count.Add(1);
+    states_[loop].upgrade_count.Add(1);
+    return frame;
+  }
+}
+
+absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline) {
+  Frame* const frame = BeginUpgrade(page_id, loop);
+  if (frame == nullptr) return absl::OkStatus();
+  RecordProbe("engine.frame_upgraded");
+  const auto whole = std::make_unique_for_overwrite<Page>();
+  absl::Status status;
+  // The frame's key can commit during the read, and the page then be stored above the read's LSN.
+  while (absl::IsOutOfRange(status = volume_.ReadPage(page_id, snapshots_.GetLoadLsn(), *whole, deadline)) &&
+         GetTime() < deadline) {
+    RecordProbe("engine.upgrade_repeated");
+  }
+  if (status.ok()) {
+    for (FiberBackoff backoff; !TryLatchExclusive(*frame, page_id);) backoff.Wait();
+    if (whole->lsn > frame->page->lsn) {
+      // Only a free page gets a record that bypasses its frame.
+      ++frame->structure_version;
+      frame->undo_chain = nullptr;
+    } else {
+      if (whole->lsn < frame->page->lsn) RecordProbe("engine.upgrade_merged");
+      const bool is_merged = MergePartialPage(*frame->page, *whole);
+      HEXAD_CHECK(is_merged, "the partial frame of page {} of segment {} disagrees with the volume", page_id.index,
+                  page_id.segment);
+    }
+    *frame->page = *whole;
+    frame->is_partial = false;
+    frame->UnlatchExclusive();
+  }
+  LoadShard& shard = GetShard(page_id);
+  const std::scoped_lock lock(shard.mutex);
+  const std::shared_ptr<Load> load = std::move(shard.loads.extract(page_id).mapped());
+  --frame->pin_count;
+  load->Finish();
+  return status;
+}
+
+}  // namespace hexad::engine

@@ -1,0 +1,105 @@
+#include "volume/reader/copy_selector.h"
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+
+namespace hexad::volume {
+namespace {
+
+constexpr Duration kMinHedgeDelay = 500us;
+constexpr Duration kMaxHedgeDelay = 200ms;
+constexpr double kHedgeBudgetPerRequest = 0.03;
+// Bounds both the budget and the debt.
+constexpr double kMaxHedgeBudget = 512;
+// A read keeps to the page's usual copy unless another is expected to be this many times as quick.
+constexpr int kAffinityCostFactor = 2;
+// Until a node has been measured.
+constexpr Duration kLocalLatency = 200us;
+constexpr Duration kRemoteLatency = 1ms;
+// A failure keeps requests away for this long, doubled for each consecutive one.
+constexpr Duration kMinAvoidance = 2ms;
+constexpr int kMaxAvoidanceDoublings = 10;
+
+uint32_t HashPageAndMember(PageIndex page, size_t member) {
+  uint64_t hash = (uint64_t{page} << 8 | member) * 0x9e3779b97f4a7c15;
+  hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15;
+  return hash >> 32;
+}
+
+}  // namespace
+
+CopySelector::NodeLoad& CopySelector::GetLoad(const Node& node) {
+  if (node.index >= loads_.size()) loads_.resize(node.index + 1);
+  NodeLoad& load = loads_[node.index];
+  if (load.smoothed_latency == Duration::zero()) {
+    load.smoothed_latency = node.site == own_site_ ? kLocalLatency : kRemoteLatency;
+  }
+  return load;
+}
+
+size_t CopySelector::ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred,
+                                  TimePoint now) {
+  // Whether the member is suspect, whether it may be behind, and its expected latency.
+  const auto get_cost = [&](size_t member) {
+    const NodeLoad& load = GetLoad(*route.nodes[member]);
+    return std::tuple(load.overdue_count > 0 || now < load.avoid_until, (preferred & GetMemberBit(member)) == 0,
+                      load.smoothed_latency * (1 + load.outstanding_count));
+  };
+  size_t best_member = std::countr_zero(candidates);
+  auto max_cost = get_cost(best_member);
+  for (MemberSet rest = candidates; rest != 0; rest &= rest - 1) {
+    max_cost = std::min(max_cost, get_cost(std::countr_zero(rest)));
+  }
+  std::get<Duration>(max_cost) *= kAffinityCostFactor;
+
+  // Rendezvous hashing, so that a page's second choice is stable too.
+  uint32_t best_hash = 0;
+  for (; candidates != 0; candidates &= candidates - 1) {
+    const auto member = static_cast<size_t>(std::countr_zero(candidates));
+    if (const uint32_t hash = HashPageAndMember(page, member); hash >= best_hash && get_cost(member) <= max_cost) {
+      best_hash = hash;
+      best_member = member;
+    }
+  }
+  return best_member;
+}
+
+void CopySelector::StartRequest(const Node& node) {
+  ++GetLoad(node).outstanding_count;
+  ++outstanding_count_;
+  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRequest, kMaxHedgeBudget);
+}
+
+void CopySelector::MarkOverdue(const Node& node) {
+  ++GetLoad(node).overdue_count;
+  hedge_budget_ = std::max(hedge_budget_ - 1, -kMaxHedgeBudget);
+}
+
+Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
+  return hedge_delay_ * (1 << 2 * (hedge_budget_ < 0 ? 2 : std::min(earlier_request_count, 2)));
+}
+
+void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency,
+                                 TimePoint now) {
+  NodeLoad& load = GetLoad(node);
+  --load.outstanding_count;
+  --outstanding_count_;
+  if (is_overdue) --load.overdue_count;
+  // These are about one page, and not about the node.
+  if (absl::IsOutOfRange(status) || absl::IsDataLoss(status)) return;
+  if (!status.ok()) {
+    load.avoid_until = now + kMinAvoidance * (1 << load.consecutive_failure_count);
+    load.consecutive_failure_count = std::min(load.consecutive_failure_count + 1, kMaxAvoidanceDoublings);
+    return;
+  }
+  load.consecutive_failure_count = 0;
+  // One stall must not exclude a node permanently, since only requests update its estimate.
+  load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
+  // A step up that is 49 times the step down settles where 2% of the latencies are above the estimate.
+  const Duration step = hedge_delay_ / 1024;
+  hedge_delay_ =
+      std::clamp(hedge_delay_ + (latency > hedge_delay_ ? 49 * step : -step), kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+}  // namespace hexad::volume

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "volume/topology.h"
+
+namespace hexad::volume {
+
+// Chooses the copy for a read: one of the quickest that are likely to have the page, and if possible the same one each
+// time, so that the nodes do not all cache the same pages. A request is overdue when it is slower than 98% of recent
+// ones. Latencies come in bursts that this estimate cannot follow, so while hedges exceed their budget, a request has
+// much longer. It belongs to no loop: its owner's mutex guards it.
+class CopySelector {
+ public:
+  explicit CopySelector(std::string own_site) : own_site_(std::move(own_site)) {}
+
+  // `candidates` is not empty. `preferred` are the members that are known to be complete.
+  size_t ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred, TimePoint now);
+
+  // Each request is started, may become overdue once, and is finished.
+  void StartRequest(const Node& node);
+  void MarkOverdue(const Node& node);
+  void FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency, TimePoint now);
+
+  // When a request becomes overdue. Each further hedge of a read waits longer, so that a general slowdown does not
+  // multiply the requests.
+  [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
+  [[nodiscard]] size_t GetOutstandingCount() const { return outstanding_count_; }
+
+ private:
+  struct NodeLoad {
+    Duration smoothed_latency{};
+    int outstanding_count = 0;
+    // Outstanding requests that have been hedged.
+    int overdue_count = 0;
+    int consecutive_failure_count = 0;
+    TimePoint avoid_until;
+  };
+
+  NodeLoad& GetLoad(const Node& node);
+
+  const std::string own_site_;
+  // Indexed by Node::index.
+  std::deque<NodeLoad> loads_;
+  size_t outstanding_count_ = 0;
+  Duration hedge_delay_ = 5ms;
+  // Each request adds a fraction, and each hedge takes one.
+  double hedge_budget_ = 64;
+};
+
+}  // namespace hexad::volume

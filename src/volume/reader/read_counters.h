@@ -1,0 +1,16 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace hexad::volume {
+
+// Totals over the reads of pages and of cells. Thread-safe.
+struct ReadCounters {
+  std::atomic<uint64_t> read_count = 0;
+  // How often a copy was asked for a page or a cell, so hedges and retries count.
+  std::atomic<uint64_t> request_count = 0;
+  std::atomic<uint64_t> received_bytes = 0;
+};
+
+}  // namespace hexad::volume
