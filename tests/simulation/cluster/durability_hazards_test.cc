@@ -380,7 +380,10 @@ TEST(MembershipHazardTest, AllSixCopiesAreReplacedAndDestroyed) {
 }
 
 TEST(MembershipHazardTest, CopyMovesOffUnreachableNodeAndBack) {
-  RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
+  ClusterConfiguration configuration = CreateConfiguration(3);
+  // Otherwise the controller may move the returned copy once more, for balance, before the last assertion.
+  configuration.controller.repair.rebalance_delay = 1h;
+  RunScenario(configuration, [](Scenario& scenario) {
     const pb::Copy original = scenario.GetFirstVoter("a");
     Machine& node = scenario.GetMachine(original.node());
     // Its connections keep the controller's and the writer's messages, and deliver them on reconnection.
