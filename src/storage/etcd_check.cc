@@ -54,4 +54,14 @@ absl::Status CheckEtcdIsCurrent(const pb::MetadataPosition& position, const pb::
       fmt::format("this node is in epoch {}, but etcd has gone back to epoch {}", volume_epoch.epoch(), etcd_epoch));
 }
 
+absl::Status CheckCopyIsKnown(SegmentId segment, uint64_t copy_id, std::span<const pb::Membership> memberships) {
+  const auto membership = std::ranges::find(memberships, segment, &pb::Membership::segment);
+  if (membership != memberships.end() &&
+      (membership->epoch() > 1 || std::ranges::count(membership->voters(), copy_id, &pb::Copy::id) > 0)) {
+    return absl::OkStatus();
+  }
+  return RefuseEtcd(
+      fmt::format("it has never had copy {:016x} of segment {}, which this node holds", copy_id, segment));
+}
+
 }  // namespace hexad::storage

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "absl/status/status.h"
 #include "metadata/cluster_store.h"
 
@@ -14,5 +16,10 @@ absl::Status CheckEtcdState(const pb::MetadataPosition& position, const pb::Volu
 // Also requires that etcd has reached `volume_epoch`. For a view that was read after the node entered that epoch.
 absl::Status CheckEtcdIsCurrent(const pb::MetadataPosition& position, const pb::VolumeEpoch& volume_epoch,
                                 const metadata::NodeView& view);
+
+// For a directory that has no MetadataPosition, as format version 1 wrote none. Returns FailedPrecondition if no state
+// of etcd up to `memberships`, which are all of the volume's, can have named the copy: its segment does not exist yet,
+// or still has a first membership without it.
+absl::Status CheckCopyIsKnown(SegmentId segment, uint64_t copy_id, std::span<const pb::Membership> memberships);
 
 }  // namespace hexad::storage

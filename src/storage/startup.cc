@@ -124,6 +124,21 @@ class Startup {
     return status;
   }
 
+  // Without a MetadataPosition, the copies that `view` would delete are the only evidence of an old etcd in this epoch.
+  absl::Status CheckCopiesAreKnown(const CopyStore& store, const metadata::NodeView& view) {
+    if (store.GetMetadataPosition().revision() != 0) return absl::OkStatus();
+    std::optional<metadata::VolumeView> volume;
+    for (const auto& [segment, copy] : store.GetCopies()) {
+      if (std::ranges::count(view.memberships, segment, &pb::Membership::segment) > 0) continue;
+      if (!volume)
+        volume = RetryUntilSuccess([&](TimePoint deadline) { return cluster_store_.ReadVolume(0, deadline); });
+      const absl::Status status = CheckCopyIsKnown(segment, copy->id, volume->memberships);
+      is_etcd_behind_ = !status.ok();
+      HEXAD_RETURN_IF_ERROR(status);
+    }
+    return absl::OkStatus();
+  }
+
   // Returns DataLoss if the directory lacks anything that its incarnation is known to have stored.
   absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(const metadata::NodeView& view) {
     if (!manifest_.ok()) return absl::DataLossError(manifest_.status().message());
@@ -138,6 +153,7 @@ class Startup {
     // The WAL is newer than the manifest. Even part of it can show that etcd is too old to judge the directory.
     const pb::VolumeEpoch& volume_epoch = store->GetEpochs().GetVolumeEpoch();
     HEXAD_RETURN_IF_ERROR(CheckEtcd(store->GetManifests().GetManifest(), volume_epoch, view));
+    HEXAD_RETURN_IF_ERROR(CheckCopiesAreKnown(*store, view));
     HEXAD_RETURN_IF_ERROR(status);
     if (view.volume && !CanEnterEpoch(volume_epoch.epoch(), view.volume->volume_epoch())) {
       RecordProbe("storage.behind_pruned_cuts");

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "metadata/keys.h"
 #include "protocol/checksum.h"
 #include "storage/retired_files.h"
 #include "storage/wal/wal_format.h"
@@ -61,7 +62,57 @@ class StartupTest : public testing::Test, protected TestCluster {
     GetDisk().RestoreSnapshot(image);
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
   }
+
+  // TestCluster writes no history, so its directories have no MetadataPosition, like those of format version 1.
+  void ExpectBackupIsRefused(size_t node, const simulation::SimulatedKeyValueStore::Snapshot& backup) {
+    while (ListFiles(node, "pages-").empty()) {
+      CommitChunks(kVoters, 10);
+      ASSERT_TRUE(WaitUntilLevel(node));
+    }
+    for (size_t index = 0; index <= kSpareNode; ++index) GetMachine(index).CutPower();
+    simulation::SimulatedKeyValueStore& etcd = GetSimulator().GetKeyValueStore();
+    const auto current = etcd.TakeSnapshot();
+    etcd.RestoreSnapshot(backup);
+    EXPECT_THAT(RestartNode(node).ToString(), HasSubstr("etcd has lost committed writes"));
+    metadata::ClusterStore store(etcd.GetDirectClient());
+    EXPECT_TRUE(store.ReadNodeRegistration(fmt::format("node{}", node), kNoDeadline)->node->is_etcd_behind());
+    Sleep(5s);
+    GetMachine(node).CutPower();
+    etcd.RestoreSnapshot(current);
+    ASSERT_EQ(RestartNode(node), absl::OkStatus());
+    EXPECT_FALSE(ListFiles(node, "pages-").empty());
+    EXPECT_EQ(GetCopyStatus(node).scl(), GetModel().GetTail().GetValue());
+  }
 };
+
+TEST_F(StartupTest, DirectoryWithoutPositionRefusesAnEtcdThatLacksItsSegment) {
+  RunTest([&] {
+    auto backup = GetSimulator().GetKeyValueStore().TakeSnapshot();
+    backup.entries.erase(metadata::GetSegmentKey(0));
+    backup.entries.erase(metadata::GetIndexKey("node0", 0));
+    ExpectBackupIsRefused(0, backup);
+  });
+}
+
+TEST_F(StartupTest, DirectoryWithoutPositionRefusesAnEtcdThatPrecedesTheFirstMove) {
+  RunTest([&] {
+    const auto backup = GetSimulator().GetKeyValueStore().TakeSnapshot();
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    ExpectBackupIsRefused(kSpareNode, backup);
+  });
+}
+
+TEST_F(StartupTest, DirectoryWithoutPositionDeletesACopyThatLeftWhileItWasDown) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    GetMachine(kSpareNode).CutPower();
+    RemoveLearners();
+    ASSERT_EQ(RestartNode(kSpareNode), absl::OkStatus());
+    EXPECT_EQ(GetNodeStatus(kSpareNode).copies_size(), 0);
+  });
+}
 
 TEST_F(StartupTest, UnknownWalVersionIsRefused) {
   RunTest([&] { ExpectRefusalChangesNothing(7, static_cast<uint8_t>(WalEntryType::kVolumeEpoch)); });
