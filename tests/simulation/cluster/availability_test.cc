@@ -63,6 +63,7 @@ TEST(AvailabilityTest, RepairRestoresWritesAfterLosingWritersSiteAndAnotherNode)
       machine->GetDisk().Wipe();
     }
     scenario.WaitForWriter();
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("operator.declare_lost"), 0);
   });
 }
 

@@ -87,10 +87,8 @@ void Scenario::CutTailHeldBy(const Machines& holders) {
 void Scenario::CommitOnFirstFourNodesAndStop() {
   SetIsolated(GetMachines({"c0", "c1"}), true);
   const uint64_t acknowledged_count = GetCounters().acknowledged_count;
-  // Every client may be inside a read that sleeps, or be waiting for such a read's lock.
-  for (int count = 0; count < 10 && GetCounters().acknowledged_count == acknowledged_count; ++count) {
-    RunLoad(50ms);
-  }
+  GetWorkload().SkipReadDelays(50ms);
+  RunLoad(50ms);
   EXPECT_GT(GetCounters().acknowledged_count, acknowledged_count);
   CutPower(GetServers());
   CutPower(GetMachines({"a0", "a1", "b0", "b1"}));

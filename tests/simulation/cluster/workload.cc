@@ -282,7 +282,8 @@ class Workload::Client {
     for (const GroupIndex group : groups) {
       if (!reads_all_groups && random_.DrawBoolean(0.03)) {
         // Lets the snapshot age, so that it needs old page versions.
-        Sleep(random_.DrawDuration({}, options_.statement_timeout / 2));
+        const Duration delay = random_.DrawDuration({}, options_.statement_timeout / 2);
+        if (GetVirtualTime() >= workload_.no_read_delay_until_) workload_.read_delays_ended_.Wait(GetTime() + delay);
         transaction_->ResumeStatement(GetTime() + options_.statement_timeout);
       }
       read.heads[group] = tree ? ScanGroup(*tree, group) : 0;
@@ -338,6 +339,11 @@ void Workload::AllowLostSuffix() {
   are_writes_enabled_ = false;
   may_lose_suffix_ = true;
   history_.AllowLostSuffix();
+}
+
+void Workload::SkipReadDelays(Duration duration) {
+  no_read_delay_until_ = scheduler_.GetTime() + duration;
+  read_delays_ended_.NotifyAll();
 }
 
 void Workload::StartBurst(Duration duration) {

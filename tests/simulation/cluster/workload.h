@@ -36,6 +36,9 @@ class Workload {
 
   // Clients skip their think time for `duration`, so that a fault finds commits at every stage.
   void StartBurst(Duration duration);
+  // Wakes the clients that sleep inside a read, and lets none do so for `duration`. Otherwise all of a server's clients
+  // may sleep at once, for up to half of `statement_timeout`, and none attempts a commit.
+  void SkipReadDelays(Duration duration);
   void SetWritesEnabled(bool is_enabled) { are_writes_enabled_ = is_enabled; }
   // Disables writes. Reads may then lack confirmed commits, but must still show a prefix of the log.
   void AllowLostSuffix();
@@ -56,6 +59,8 @@ class Workload {
   bool may_lose_suffix_ = false;
   Duration burst_end_time_{};
   ConditionVariable burst_started_;
+  Duration no_read_delay_until_{};
+  ConditionVariable read_delays_ended_;
 };
 
 }  // namespace hexad::simulation

@@ -33,11 +33,13 @@ find_failure() {
   return 1
 }
 
-# Prints the first line that matches the pattern $1 in the output of the scripted tests $2.
+# Prints the first line that matches the pattern $1 in the output of the scripted tests $2, if one of them fails.
 find_scripted_failure() {
   local output
-  ninja --quiet -C "$scratch_directory/build/release" -j "$job_count" simulated_cluster_test
-  output=$("$scratch_directory/build/release/simulated_cluster_test" --gtest_filter="$2" 2>&1 || true)
+  ninja --quiet -C "$scratch_directory/build/release" -j "$job_count" simulated_cluster_test || return 1
+  if output=$("$scratch_directory/build/release/simulated_cluster_test" --gtest_filter="$2" 2>&1); then
+    return 1
+  fi
   grep -E -m 1 "$1" <<<"$output"
 }
 

@@ -167,5 +167,13 @@ TEST(ParserTest, UnsupportedFeaturesAreNamed) {
   });
 }
 
+TEST(ParserTest, NumericPrecisionIsAtMost1000) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    EXPECT_EQ(client.Query("CREATE TABLE u (a numeric(1001))"), "22023");
+    EXPECT_EQ(client.Query("CREATE TABLE u (a numeric(1000))"), "CREATE TABLE");
+  });
+}
+
 }  // namespace
 }  // namespace hexad::sql
