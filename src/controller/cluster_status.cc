@@ -115,7 +115,7 @@ class StorageStatusBuilder {
     for (size_t index = 0; index < health.GetMembers().size(); ++index) {
       const SegmentHealth::Member& member = health.GetMembers()[index];
       const MemberSet bit = GetMemberBit(index);
-      CountCopy(*member.copy);
+      CountCopy(member);
       CountHealth(member);
       if (is_blocked && (bit & full_copies & segment.rule.GetVoters() & ~health.GetLiveMembers()) != 0) {
         blocking_nodes_.insert(member.copy->node());
@@ -171,12 +171,16 @@ class StorageStatusBuilder {
     }
   }
 
-  void CountCopy(const pb::Copy& copy) {
+  void CountCopy(const SegmentHealth::Member& member) {
+    const pb::Copy& copy = *member.copy;
     status_.set_log_only_copy_count(status_.log_only_copy_count() + (copy.log_only() ? 1 : 0));
     if (const auto entry = nodes_.find(copy.node()); entry != nodes_.end()) {
       pb::ClusterStatus::Node& node = *entry->second;
       copy.log_only() ? node.set_log_only_copy_count(node.log_only_copy_count() + 1)
                       : node.set_full_copy_count(node.full_copy_count() + 1);
+      if (member.health == CopyHealth::kFailed && !IsDiverged(member)) {
+        node.set_unreadable_copy_count(node.unreadable_copy_count() + 1);
+      }
     }
   }
 

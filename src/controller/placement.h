@@ -72,7 +72,7 @@ class Placement {
   [[nodiscard]] bool CanReceiveMove(const Candidate& candidate) const;
   [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose) const;
   Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node);
-  // Moves a copy off a node that is low on space, whatever the copy counts, if another node has room for it.
+  // Moves a copy off a node that is low on space, whatever the copy counts, if another node has space for it.
   std::optional<pb::Copy> PlaceForSpace(Candidate& source, SiteCandidates& site, NodeList occupied);
   pb::Copy CreateCopy(Candidate& candidate, Purpose purpose);
 

@@ -81,8 +81,14 @@ def get_used_bytes(cluster):
 
 def test_full_disks_refuse_growth_and_deletions_free_space(small_cluster):
     connection = small_cluster.open_connection()
+    connection.execute("CREATE TABLE other (id int PRIMARY KEY, value int); INSERT INTO other VALUES (1, 1)")
     row_count = fill_disks(small_cluster, connection)
     small_cluster.check_processes()
+    for statement in ["INSERT INTO other VALUES (2, 2)", "UPDATE other SET value = 3", "CREATE INDEX ON other (value)"]:
+        with pytest.raises(psycopg.errors.DiskFull):
+            connection.execute(statement)
+    assert connection.execute("SELECT * FROM other").fetchall() == [(1, 1)]
+    connection.execute("TRUNCATE other")
     assert "writes that add data are refused" in small_cluster.run_command("status", check=False).stdout
     assert small_cluster.run_command("status", "--wait", 1, check=False).returncode != 0
 

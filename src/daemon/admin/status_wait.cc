@@ -98,6 +98,13 @@ class WaitDescriber {
         wait.segment_count(), wait.segment_count() == 1 ? "" : "s", wait.segment(), wait.verified_count(),
         wait.unverified_count(), wait.lost_count());
     const Names down_nodes = SelectDownNodes(wait.awaited_nodes());
+    const Names unreadable_nodes = SelectNodes([&](const Node& node) {
+      return node.unreadable_copy_count() > 0 && std::ranges::count(wait.lost_nodes(), node.name()) > 0;
+    });
+    if (!unreadable_nodes.empty()) {
+      return fmt::format("{}. {} cannot read files that their logs name: stop those nodes, and repair their disks. {}",
+                         cause, FormatShortList(unreadable_nodes), DescribeNodeStart(unreadable_nodes));
+    }
     if (!wait.lost_nodes().empty()) {
       const Names names(wait.lost_nodes().begin(), wait.lost_nodes().end());
       return fmt::format(

@@ -11,6 +11,7 @@
 namespace hexad::storage {
 
 // For one copy. Each page includes all records up to the chain's base, like a stored page, and none that can be cut.
+// It belongs to the main loop.
 class BuiltPages {
  public:
   [[nodiscard]] size_t GetPageCount() const { return pages_.size(); }

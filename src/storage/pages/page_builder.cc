@@ -82,7 +82,7 @@ absl::Status ApplyUnindexedChunks(CopyStore& store, SegmentCopy& copy, std::span
   return absl::OkStatus();
 }
 
-bool HasRoomForBuiltPage(CopyStore& store) {
+bool HasMemoryForBuiltPage(CopyStore& store) {
   size_t page_count = 0;
   for (const auto& [segment, copy] : store.GetCopies()) page_count += copy->built_pages.GetPageCount();
   return page_count < store.GetOptions().redo_memory_bytes / kBuiltPageMemoryDivisor / kPageBytes;
@@ -132,7 +132,7 @@ absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy,
     ApplyIndexedRecords(redo, last_records[index], results[index], record_count);
   }
   if (uses_built_page && generation == copy.built_pages.GetGeneration() &&
-      (was_built || (record_count >= store.GetOptions().min_built_page_record_count && HasRoomForBuiltPage(store)))) {
+      (was_built || (record_count >= store.GetOptions().min_built_page_record_count && HasMemoryForBuiltPage(store)))) {
     copy.built_pages.SavePage(pages.front(), results.front());
   }
   for (size_t index = 0; index < chunks.size(); index += kChunksPerRead) {

@@ -54,7 +54,7 @@ absl::StatusOr<Wal::WalFile> Wal::CreateFile(Environment& environment, const Sto
     }
     return file.file->Sync();
   };
-  const absl::Status status = create_and_fill();
+  absl::Status status = create_and_fill();
   if (IsResourceShortage(status)) {
     RecordProbe("storage.wal_file_refused");
     environment.GetDisk().RemoveFile(name).IgnoreError();

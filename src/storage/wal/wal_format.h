@@ -47,6 +47,7 @@ struct WalEntry {
   std::string_view payload;
 };
 
+// It belongs to the loop of its Wal.
 class WalGroupBuilder {
  public:
   // Reuses the capacity of `buffer`.

@@ -58,6 +58,11 @@ class PageEngine : public volume::VolumeListener {
     return status;
   }
 
+  // Runs `body` in the server's process, under the conditions of Commit.
+  void UseVolume(const std::function<void(volume::Volume&)>& body) {
+    RunOnLoop(machine_.GetMainLoop(), [&] { body(*volume_); });
+  }
+
   void HandleAttachment(Lsn /*position*/, bool is_contiguous) override {
     is_attached_ = true;
     gap_count_ += !is_contiguous;

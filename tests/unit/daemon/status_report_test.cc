@@ -85,6 +85,11 @@ TEST(StatusReportTest, IsHealthyOnlyOnceEveryProcessHasReportedRecently) {
   cluster.set_min_live_copies(6);
   EXPECT_EQ(report.DescribeHealthProblem(100ms), "the controller's view is not current");
   EXPECT_EQ(report.DescribeHealthProblem(1s), "");
+  node.set_site("a");
+  node.set_is_low_on_space(true);
+  EXPECT_EQ(report.DescribeHealthProblem(1s), "storage-a1 is low on disk space; delete data, or add a node to site a");
+  node.set_invalid_page_count(2);
+  EXPECT_THAT(report.DescribeHealthProblem(1s), testing::HasSubstr("storage-a1 holds 2 pages to which"));
 }
 
 }  // namespace

@@ -116,6 +116,11 @@ TEST(StatusWaitTest, IncompleteLogAndMissingServersAreNamed) {
   EXPECT_THAT(GetFirstLine(report), AllOf(HasSubstr("3 records are missing"), HasSubstr("`hexad local start c2`")));
 }
 
+TEST(StatusWaitTest, UnreadableCopiesNeedARepairAndARestart) {
+  EXPECT_THAT(GetFirstLine(CreateReport("ffffvv", pb::ServerStatus::RECOVERING)),
+              AllOf(HasSubstr("repair their disks"), HasSubstr("`hexad local start site-a site-b`")));
+}
+
 TEST(StatusWaitTest, UnverifiedAndDivergedCopiesAreShownAndUnhealthy) {
   const StatusReport report = CreateReport("vvvuux", pb::ServerStatus::WRITER);
   EXPECT_THAT(FormatStatusText(report, false), HasSubstr("2 unverified, 1 diverged"));

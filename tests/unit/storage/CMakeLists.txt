@@ -5,6 +5,7 @@ hexad_add_test(storage_test
     file_remover_test.cc
     invalid_page_test.cc
     node_run_test.cc
+    open_file_cache_test.cc
     startup_test.cc
     storage_node_test.cc
     test_cluster.cc

@@ -1,0 +1,163 @@
+// What an engine sees of full disks, failed reads and records that do not apply.
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/cluster_operator.h"
+#include "simulation/cluster/page_engine.h"
+
+namespace hexad::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kReserveBytes = 512 << 10;
+constexpr PageId kPage{0, 1};
+
+class DiskFaultsTest : public testing::Test {
+ protected:
+  DiskFaultsTest() {
+    configuration_.server_count = 0;
+    configuration_.storage.disk_reserve_bytes = kReserveBytes;
+  }
+
+  void RunTest(const std::function<void()>& body) {
+    cluster_.emplace(1, configuration_);
+    operator_.emplace(*cluster_);
+    cluster_->GetSimulator().RunFiber([&](Environment&) {
+      engine_.emplace(*cluster_, "engine", "a");
+      ASSERT_TRUE(WaitForWriter());
+      operator_->RequireRedundancy();
+      body();
+    });
+  }
+
+  bool WaitForWriter() {
+    return WaitUntil([&] { return engine_->IsPromoted(); }, 30s);
+  }
+
+  absl::Status WritePage(PageId page, std::string_view contents) {
+    RedoTransaction transaction;
+    PageEngine::AddPage(page, contents, transaction);
+    return engine_->Commit(transaction, 5s);
+  }
+
+  // The page's first bytes, or the error.
+  std::string ReadPage(PageId page_id) {
+    Page page;
+    absl::Status status;
+    engine_->UseVolume([&](volume::Volume& volume) {
+      status = volume.ReadPage(page_id, volume.GetDurableLsn(), page, GetTime() + 5s);
+    });
+    return status.ok() ? std::string(page.payload.data() + kSlotArrayOffset) : status.ToString();
+  }
+
+  absl::Status CheckSpace() {
+    absl::Status status;
+    engine_->UseVolume([&](volume::Volume& volume) { status = volume.CheckSpace(); });
+    return status;
+  }
+
+  uint64_t GetLastLsn() { return operator_->FetchServerStatus(engine_->GetMachine()).value().last_lsn(); }
+
+  // Fills the disks of `nodes` as another program would, and waits until the writer knows.
+  static void LeaveAvailable(const Machines& nodes, uint64_t available_bytes) {
+    for (Machine* node : nodes) {
+      SimulatedDisk& disk = node->GetDisk();
+      const auto file = disk.OpenFile("foreign", FileMode::kBuffered).value();
+      ASSERT_TRUE(file->WriteDurably({0, std::string(4 * kReserveBytes, '\0')}).ok());
+      disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + available_bytes;
+    }
+    Sleep(5s);
+  }
+
+  ClusterConfiguration configuration_ = CreateSmallConfiguration();
+  std::optional<SimulatedCluster> cluster_;
+  std::optional<ClusterOperator> operator_;
+  std::optional<PageEngine> engine_;
+};
+
+TEST_F(DiskFaultsTest, ExhaustedDisksRefuseWritesWithoutAnLsnAndStillFailOver) {
+  RunTest([&] {
+    ASSERT_EQ(WritePage(kPage, "first"), absl::OkStatus());
+    LeaveAvailable(cluster_->GetNodes(), kReserveBytes * 3 / 4);
+    EXPECT_THAT(CheckSpace().ToString(), HasSubstr("RESOURCE_EXHAUSTED: writes that add data are refused"));
+    EXPECT_EQ(WritePage(kPage, "second"), absl::OkStatus());
+
+    LeaveAvailable(cluster_->GetNodes(), 0);
+    const uint64_t last_lsn = GetLastLsn();
+    EXPECT_THAT(WritePage(kPage, "refused").ToString(), HasSubstr("RESOURCE_EXHAUSTED: writes are refused: the disks"));
+    EXPECT_EQ(GetLastLsn(), last_lsn);
+    for (Machine* node : cluster_->GetNodes()) {
+      EXPECT_TRUE(node->IsRunning()) << node->GetExitReason();
+      node->Restart();
+    }
+    engine_->GetMachine().Restart();
+    Sleep(1s);
+    ASSERT_TRUE(WaitForWriter());
+    EXPECT_EQ(ReadPage(kPage), "second");
+
+    LeaveAvailable(cluster_->GetNodes(), 10 * kReserveBytes);
+    EXPECT_EQ(CheckSpace(), absl::OkStatus());
+    EXPECT_EQ(WritePage(kPage, "third"), absl::OkStatus());
+  });
+}
+
+TEST_F(DiskFaultsTest, OneFullDiskRefusesNothingAndLosesItsCopiesToASpareNode) {
+  configuration_.node_counts = {3, 2, 2};
+  // Copy counts alone would move nothing.
+  configuration_.controller.repair.rebalance_tolerance = 1e9;
+  RunTest([&] {
+    Machine& node = cluster_->GetMachine("a0");
+    ASSERT_GT(operator_->FetchNodeStatus(node).value().copies_size(), 0);
+    LeaveAvailable({&node}, 0);
+    EXPECT_EQ(CheckSpace(), absl::OkStatus());
+    EXPECT_EQ(WritePage(kPage, "first"), absl::OkStatus());
+    EXPECT_TRUE(WaitUntil([&] { return operator_->FetchNodeStatus(node).value().copies().empty(); }, 30s));
+    operator_->RequireRedundancy();
+  });
+}
+
+TEST_F(DiskFaultsTest, VolumeReopensAfterEveryCopyFailedItsReads) {
+  RunTest([&] {
+    ASSERT_EQ(WritePage(kPage, "first"), absl::OkStatus());
+    Sleep(3 * configuration_.storage.max_redo_age);
+    ASSERT_EQ(WritePage({0, 2}, "second"), absl::OkStatus());
+    engine_->GetMachine().Kill();
+    for (Machine* node : cluster_->GetNodes()) {
+      node->GetDisk().SetIoErrors({.read_probability = 1, .name_prefix = "pages-"});
+      node->Restart();
+    }
+    engine_->GetMachine().Restart();
+    Sleep(30s);
+    EXPECT_FALSE(engine_->IsPromoted());
+    for (Machine* node : cluster_->GetNodes()) {
+      node->GetDisk().SetIoErrors({});
+      node->Restart();
+    }
+    ASSERT_TRUE(WaitForWriter());
+    EXPECT_EQ(ReadPage(kPage), "first");
+    EXPECT_EQ(ReadPage({0, 2}), "second");
+  });
+}
+
+TEST_F(DiskFaultsTest, ReadOfAnInvalidPageFailsAtOnceAndNamesTheCure) {
+  RunTest([&] {
+    ASSERT_EQ(WritePage(kPage, "first"), absl::OkStatus());
+    std::string operations;
+    AppendWriteBytes(operations, kPagePayloadBytes, "x");
+    RedoTransaction transaction;
+    transaction.AddRecord(kPage, 1, operations);
+    ASSERT_EQ(engine_->Commit(transaction, 5s), absl::OkStatus());
+    ASSERT_EQ(WritePage({0, 2}, "second"), absl::OkStatus());
+    cluster_->GetMachine("c0").Kill();
+
+    const TimePoint start_time = GetTime();
+    EXPECT_THAT(ReadPage(kPage), HasSubstr("DATA_LOSS: page 1 of segment 0 is invalid until it is initialized again"));
+    EXPECT_LT(GetTime() - start_time, 1s);
+    EXPECT_EQ(ReadPage({0, 2}), "second");
+    ASSERT_EQ(WritePage(kPage, "cured"), absl::OkStatus());
+    EXPECT_EQ(ReadPage(kPage), "cured");
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
