@@ -61,6 +61,8 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--repeats", type=int, default=3)
     measure.add_argument("--rate", type=int, default=0, help="offered row changes/s (default: a closed loop)")
     measure.add_argument("--accounts", type=int, default=1_000_000)
+    measure.add_argument("--initial-entries", type=int, default=0, help="entries to load, for a large ledger")
+    measure.add_argument("--load-connections", type=int, default=8)
     measure.add_argument("--skip-load", action="store_true", help="keep the tables of the previous measurement")
     measure.add_argument("--replica-reads", action="store_true", help="10,000 point reads/s on each replica")
     measure.add_argument("--postgres-connections", type=int, help="the peer's client count")
@@ -77,7 +79,7 @@ def run_host_command(bundle: Path) -> None:
             raise KitError("--duration must be at least 2, and --repeats at least 1")
         raise_descriptor_limit()
         options = RunOptions(arguments.duration, arguments.rate, arguments.accounts, arguments.replica_reads,
-                             arguments.postgres_connections)
+                             arguments.postgres_connections, arguments.initial_entries, arguments.load_connections)
         results = measure_scenario(bundle, layout, systems, SCENARIOS[arguments.scenario], options, arguments.repeats,
                                    should_load=not arguments.skip_load)
         if arguments.output:

@@ -25,12 +25,13 @@ Figures = dict[str, Any]
 
 PROGRESS_LINE = re.compile(r"\s*(\d+) s\s+(\d+) row changes/s")
 METRIC_LINE = re.compile(r"^(\w+) (\S+)$", re.MULTILINE)
-WRITER_COUNTERS = ("redo_sent_bytes", "page_reads")
+# Each is the metric hexad_NAME_total. Older builds lack some.
+WRITER_COUNTERS = ("redo_sent_bytes", "page_reads", "read_received_bytes", "engine_cell_reads", "engine_frame_upgrades")
 FLOOR_INTERVALS_US = (250, 500, 1000, 2000)
 # postgres_peer.sh permits 1,100.
 MAX_POSTGRES_CONNECTIONS = 1024
 SUMMARY_COLUMNS = ("row_changes_per_s", "p50_ms", "p99_ms", "p999_ms", "longest_pause_ms", "writer_cpu_us",
-                   "replica_cpu_us", "storage_cpu_us", "redo_sent_bytes", "page_reads")
+                   "replica_cpu_us", "storage_cpu_us", *WRITER_COUNTERS)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,6 +41,8 @@ class RunOptions:
     account_count: int
     has_replica_reads: bool
     postgres_connection_count: int | None
+    initial_entry_count: int
+    load_connection_count: int
 
 
 def run_program(*command: object) -> str:
@@ -60,7 +63,8 @@ def fetch_counters(process: Process) -> dict[tuple[str, str], float]:
     role = process.kind if process.kind != "server" else "writer" if metrics["hexad_server_is_writer"] else "replica"
     counters = {f"{role}_cpu_us": metrics["process_cpu_seconds_total"] * 1e6}
     if role == "writer":
-        counters |= {name: metrics[f"hexad_{name}_total"] for name in WRITER_COUNTERS}
+        counters |= {name: metrics[f"hexad_{name}_total"] for name in WRITER_COUNTERS
+                     if f"hexad_{name}_total" in metrics}
     return {(process.name, figure): value for figure, value in counters.items()}
 
 
@@ -78,7 +82,8 @@ class LedgerRunner:
         # One load generator serves all systems.
         self.command = [str(get_hexad_program(bundle, layout.build_names[0])), "bench", "--json",
                         f"--accounts={options.account_count}"]
-        self.load_arguments = ["--idempotency-index"] if scenario.is_large else []
+        if scenario.is_large:
+            self.command += ["--idempotency-index", "--verify=lookup"]
         self.read_arguments: list[str] = []
         self.processes: list[Process] = []
         if system == POSTGRES:
@@ -99,8 +104,12 @@ class LedgerRunner:
         self.run_arguments = scenario.list_bench_arguments()
 
     def load_tables(self) -> None:
-        run_program(*self.command, *self.load_arguments, "--duration=1", "--warmup=0", "--connections=1", "--rate=100",
-                    f"--recovery-timeout={START_TIMEOUT_S}")
+        """Passes the progress lines through to stderr."""
+        command = [*self.command, f"--initial-entries={self.options.initial_entry_count}",
+                   f"--load-connections={self.options.load_connection_count}", "--duration=1", "--warmup=0",
+                   "--connections=1", "--rate=100", f"--recovery-timeout={START_TIMEOUT_S}"]
+        if subprocess.run(command, stdout=subprocess.DEVNULL).returncode != 0:
+            raise KitError(f"hexad bench failed to load the tables on {self.label}")
 
     def measure_run(self) -> Figures:
         """Adds the processes' costs for each row change, between the ends of the first and the last second."""
@@ -196,5 +205,5 @@ def format_summary(results: dict[str, list[Figures]]) -> str:
         for column in SUMMARY_COLUMNS:
             if values := [run[column] for run in runs if column in run]:
                 median, low, high = map(format_number, (statistics.median(values), min(values), max(values)))
-                lines.append(f"  {column:18} {median:>8}  ({low} to {high})")
+                lines.append(f"  {column:21} {median:>8}  ({low} to {high})")
     return "\n".join(lines)

@@ -29,6 +29,16 @@ void AddLoadOptions(CLI::App& command, BenchOptions& options) {
       ->check(CLI::Range(0, kMaxSeconds));
   command.add_flag("--json", options.print_json, "Print the result as JSON, with a per-second series");
   command.add_flag("--skip-verify", options.skip_verification, "Do not compare the tables with the record of the run");
+  command
+      .add_option_function<std::string>(
+          "--verify",
+          [&options](const std::string& name) {
+            if (name != "auto") options.verify_mode = name == "scan" ? VerifyMode::kScan : VerifyMode::kLookup;
+          },
+          "scan: read both tables before and after the run. lookup: read the run's entries by key, and the balances of "
+          "up to 262,144 accounts. auto: scan up to about 10,000,000 rows")
+      ->check(CLI::IsMember({"auto", "scan", "lookup"}))
+      ->default_str("auto");
 }
 
 void AddClientOptions(CLI::App& command, BenchOptions& options) {
@@ -70,9 +80,13 @@ void AddWorkloadOptions(CLI::App& command, BenchOptions& options) {
   command.add_option("--seed", options.seed, "Determines every row")->default_str("random");
   command.add_flag("--fixed-memo", options.fixed_memo, "Use the constant memo of ledger.py instead of random ones");
   command.add_flag("--hot-account", options.hot_account, "Every transfer has 4 to 20 rows and first updates account 0");
-  command
-      .add_flag("--idempotency-index", options.idempotency_index, "Create a unique index on each entry's random key")
+  command.add_flag("--idempotency-index", options.idempotency_index,
+                   "Create a unique index on each entry's random key. With --skip-load, require it");
+  command.add_option("--initial-entries", options.initial_entry_count, "Entries to load before the run")
+      ->check(CLI::Range(int64_t{0}, int64_t{1} << 40))
       ->excludes(skip_load);
+  command.add_option("--load-connections", options.load_connection_count, "Connections that load the tables")
+      ->check(CLI::Range(1, 1024));
   command
       .add_option("--live-entries", options.live_entry_count,
                   "Delete this run's oldest entries beyond this count. Deletes are row changes; 0 deletes nothing")

@@ -56,6 +56,9 @@ class Postgres:
         options = [argument for statement in statements for argument in ("-c", statement)]
         subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-d", self.dsn, *options], check=True)
 
+    def query_value(self, query):
+        return int(subprocess.check_output(["psql", "-XAt", "-d", self.dsn, "-c", query]))
+
     def signal_processes(self, signal_number):
         pid = int((self.data_directory / "postmaster.pid").read_text().split()[0])
         os.kill(pid, signal_number)
@@ -75,7 +78,8 @@ class BenchRun:
     """Runs until finish_run interrupts it, so that no test depends on how long its faults take."""
 
     def __init__(self, dsn, *arguments):
-        options = "--json --accounts 1000 --connections 8 --threads 2 --rate 3000 --warmup 0 --duration 120".split()
+        options = "--json --connections 8 --threads 2 --rate 3000 --warmup 0 --duration 120".split()
+        options += [] if "--accounts" in arguments else ["--accounts", "1000"]
         command = [HEXAD_BINARY, "bench", "--dsn", dsn, *options, *arguments]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
@@ -158,6 +162,55 @@ def test_tampering_is_a_violation(primary, statement, expected_text):
         assert expected_text in run.finish_run(expected_exit_code=1)["violation_examples"][0]
 
 
+def test_large_ledger_is_loaded_in_parallel_and_never_scanned(primary):
+    arguments = ["--accounts", "600000", "--idempotency-index", "--verify", "lookup", "--distribution", "uniform"]
+    with BenchRun(primary.dsn, *arguments, "--initial-entries", "200001") as run:
+        run.wait_for_progress()
+        entry_count = 200001 + run.finish_run()["verified_entries"]
+    assert primary.query_value("SELECT count(*) FROM accounts") == 600000
+    assert primary.query_value("SELECT count(*) FROM entries") == entry_count
+    assert primary.query_value("SELECT max(reference_high) FROM entries WHERE transfer_id <= 200001") > 0.999 * 2**62
+
+    primary.control_server("restart")
+    primary.execute_sql("SELECT pg_stat_reset()")
+    with BenchRun(primary.dsn, *arguments, "--skip-load", "--live-entries", "500") as run:
+        run.wait_for_progress()
+        assert run.finish_run()["verified_entries"] > 0
+    primary.control_server("restart")
+    row_count_query = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = '{}'"
+    assert primary.query_value(row_count_query.format("entries")) < 100_000
+    assert primary.query_value(row_count_query.format("accounts")) < 600_000
+
+
+def test_skip_load_refuses_tables_that_lack_the_index_or_accounts(primary):
+    with BenchRun(primary.dsn) as run:
+        run.wait_for_progress()
+        run.finish_run()
+    for flags, expected_text in (("--idempotency-index", "needs the index"), ("--accounts 20000000", "1000 rows")):
+        with BenchRun(primary.dsn, "--skip-load", *flags.split()) as run:
+            assert expected_text in run.process.communicate()[1] and run.process.returncode == 1
+
+
+FIRST_TRANSFER = "transfer_id = (SELECT min(transfer_id) FROM entries WHERE amount <> 0)"
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_text"),
+    [
+        (f"DELETE FROM entries WHERE {FIRST_TRANSFER}", "was acknowledged, but 0 of"),
+        (f"DELETE FROM entries WHERE {FIRST_TRANSFER} AND leg = 1", "was acknowledged"),
+        (f"UPDATE accounts SET balance = balance + amount FROM entries WHERE id = account_id AND {FIRST_TRANSFER}",
+         "has balance"),
+    ],
+    ids=["lost", "torn", "doubled"],
+)
+def test_lookup_detects_a_damaged_transfer(primary, statement, expected_text):
+    with BenchRun(primary.dsn, "--verify", "lookup", "--accounts", "20480", "--initial-entries", "5000") as run:
+        run.wait_for_progress()
+        primary.execute_sql(statement)
+        assert expected_text in run.finish_run(expected_exit_code=1)["violation_examples"][0]
+
+
 @pytest.mark.parametrize("mode", ["--interactive", "--pipeline-depth=4"])
 def test_errors_are_classified(primary, mode):
     with BenchRun(primary.dsn, mode, "--live-entries", "500") as run:
@@ -177,8 +230,9 @@ def test_errors_are_classified(primary, mode):
     assert result["unknown_committed"] == 0
 
 
-def test_crash_and_restart(primary):
-    with BenchRun(primary.dsn, "--pipeline-depth", "4", "--live-entries", "500") as run:
+@pytest.mark.parametrize("mode", ["scan", "lookup"])
+def test_crash_and_restart(primary, mode):
+    with BenchRun(primary.dsn, "--verify", mode, "--pipeline-depth", "4", "--live-entries", "500") as run:
         run.wait_for_progress()
         primary.control_server("-m", "immediate", "restart")
         primary.execute_sql("SELECT 1")

@@ -53,7 +53,7 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
             list(executor.map(lambda address: run_kit(command, address, directory / address, *arguments), hosts))
 
     def measure(*arguments):
-        run_kit("measure", "lone", "--duration=2", "--repeats=1", "--accounts=1000",
+        run_kit("measure", "lone", "--duration=2", "--repeats=1", "--accounts=1000", "--initial-entries=3000",
                 f"--output={directory}/results.json", *arguments)
         return {label: run for label, (run,) in json.loads((directory / "results.json").read_text()).items()}
 

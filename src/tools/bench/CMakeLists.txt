@@ -3,6 +3,7 @@ hexad_add_library(bench
     benchmark.cc
     connector.cc
     ledger.cc
+    ledger_loader.cc
     ledger_tables.cc
     ledger_verifier.cc
     load_worker.cc

@@ -10,6 +10,7 @@
 namespace hexad::bench {
 
 enum class Distribution { kZipf, kUniform };
+enum class VerifyMode { kAuto, kScan, kLookup };
 
 // bench_command.cc describes each field.
 struct BenchOptions {
@@ -30,7 +31,10 @@ struct BenchOptions {
   uint64_t seed = 0;
   int64_t account_count = 1'000'000;
   Distribution distribution = Distribution::kZipf;
+  int64_t initial_entry_count = 0;
+  size_t load_connection_count = 8;
   bool skip_load = false;
+  VerifyMode verify_mode = VerifyMode::kAuto;
   bool skip_verification = false;
   bool fixed_memo = false;
   bool hot_account = false;

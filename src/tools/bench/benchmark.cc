@@ -232,7 +232,6 @@ absl::StatusOr<BenchResult> RunBenchmark(const BenchOptions& options) {
     HEXAD_ASSIGN_OR_RETURN(read_sources.emplace_back(), DataSource::ParseDsn(dsn));
   }
 
-  fmt::print(stderr, "{} {} accounts\n", options.skip_load ? "scanning" : "loading", options.account_count);
   HEXAD_ASSIGN_OR_RETURN(const LedgerBaseline baseline, PrepareTables(source, options));
   for (const DataSource& read_source : read_sources) {
     HEXAD_RETURN_IF_ERROR(WaitForAccounts(read_source, options));
@@ -246,7 +245,8 @@ absl::StatusOr<BenchResult> RunBenchmark(const BenchOptions& options) {
     return result;
   }
 
-  fmt::print(stderr, "verifying every entry and balance\n");
+  fmt::print(stderr, "verifying {}\n",
+             baseline.is_scanned ? "every entry and balance" : "every entry of the run, and a sample of the balances");
   HEXAD_ASSIGN_OR_RETURN(Verdict verdict, VerifyTables(source, options, ledger, baseline, records));
   verdict.violations.MergeLog(result.verdict.violations);
   result.verdict = std::move(verdict);

@@ -82,6 +82,8 @@ struct StreamRecord {
 class Ledger {
  public:
   static constexpr int64_t kBandCount = 10;
+  // Both halves of an idempotency key are below this.
+  static constexpr int64_t kReferenceLimit = int64_t{1} << 62;
 
   Ledger(const BenchOptions& options, int64_t first_transfer_id);
 

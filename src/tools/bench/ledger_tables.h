@@ -1,4 +1,8 @@
-// Loading and scanning the ledger's tables. Every function blocks, and retries a transient failure on a new connection
+// Preparing and verifying the ledger's tables. A small ledger is scanned before and after the run. In a large one, the
+// run's entries are looked up by key, and a fixed sample of the balances is read before and after, so that the cost
+// does not depend on the ledger's size.
+//
+// Every function blocks, and retries a transient failure on a new connection
 // for up to options.recovery_timeout_seconds.
 #pragma once
 
@@ -10,8 +14,8 @@
 
 namespace hexad::bench {
 
-// Replaces the tables, or with options.skip_load scans the existing ones. Fails at once if it cannot connect, or if
-// a table with one of their names is not the benchmark's.
+// Replaces the tables unless options.skip_load, and reads what the verification needs of them. Fails at once if it
+// cannot connect, or if a table with one of their names is not the benchmark's.
 absl::StatusOr<LedgerBaseline> PrepareTables(const DataSource& source, const BenchOptions& options);
 
 // Waits until a replica has received the last account.

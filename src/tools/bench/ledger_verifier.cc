@@ -33,15 +33,27 @@ void LedgerBaseline::AddEntryRow(std::string_view row) {
 
 void LedgerBaseline::AddAccountRow(std::string_view row) {
   ++account_count;
-  if (const int64_t id = TakeInteger(row); id >= 0 && std::cmp_less(id, balances.size())) {
-    balances[id] = TakeInteger(row);
+  if (const std::optional<size_t> index = FindBalanceIndex(TakeInteger(row))) {
+    balances[*index] = TakeInteger(row);
   }
+}
+
+std::optional<size_t> LedgerBaseline::FindBalanceIndex(int64_t account_id) const {
+  if (account_id < 0 || account_id % range_stride >= range_size) return std::nullopt;
+  const size_t index = account_id / range_stride * range_size + account_id % range_stride;
+  return index < balances.size() ? std::optional(index) : std::nullopt;
+}
+
+int64_t LedgerBaseline::GetAccountId(size_t balance_index) const {
+  return balance_index / range_size * range_stride + balance_index % range_size;
 }
 
 LedgerVerifier::LedgerVerifier(const Ledger& ledger, const LedgerBaseline& baseline,
                                std::span<const StreamRecord> records)
     : ledger_(ledger), baseline_(baseline), records_(records) {
   found_.balances.assign(baseline.balances.size(), kInvalidValue);
+  found_.range_size = baseline.range_size;
+  found_.range_stride = baseline.range_stride;
   for (size_t stream_index = 0; stream_index < records.size(); ++stream_index) {
     present_entries_.emplace_back(records[stream_index].states.size() * ledger.GetMaxEntryCount(stream_index));
   }
@@ -135,7 +147,9 @@ Verdict LedgerVerifier::ComputeVerdict() {
       const Transfer transfer = ledger_.GenerateTransfer({stream_index, sequence});
       if (CheckTransfer({stream_index, sequence}, transfer)) {
         for (uint32_t leg = 0; leg < transfer.update_count; ++leg) {
-          expected_balances[ledger_.GenerateAccountId(transfer, leg)] += transfer.GetAmount(leg);
+          if (const auto index = baseline_.FindBalanceIndex(ledger_.GenerateAccountId(transfer, leg))) {
+            expected_balances[*index] += transfer.GetAmount(leg);
+          }
         }
       }
     }
@@ -150,11 +164,13 @@ Verdict LedgerVerifier::ComputeVerdict() {
   if (found_.account_count != baseline_.account_count) {
     violations.AddViolation("{} accounts are present, expected {}", found_.account_count, baseline_.account_count);
   }
-  for (size_t id = 0; id < expected_balances.size(); ++id) {
-    if (found_.balances[id] == kInvalidValue) {
+  for (size_t index = 0; index < expected_balances.size(); ++index) {
+    const int64_t id = baseline_.GetAccountId(index);
+    if (found_.balances[index] == kInvalidValue) {
       violations.AddViolation("account {} is missing", id);
-    } else if (found_.balances[id] != expected_balances[id]) {
-      violations.AddViolation("account {} has balance {}, expected {}", id, found_.balances[id], expected_balances[id]);
+    } else if (found_.balances[index] != expected_balances[index]) {
+      violations.AddViolation("account {} has balance {}, expected {}", id, found_.balances[index],
+                              expected_balances[index]);
     }
   }
   return std::move(verdict_);

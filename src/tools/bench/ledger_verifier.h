@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -13,10 +14,18 @@ namespace hexad::bench {
 // The tables before the run. Rows are lines of COPY's text format, without the newline.
 struct LedgerBaseline {
   void AddEntryRow(std::string_view row);
-  // Ignores an account beyond `balances`.
+  // Ignores an account that `balances` does not cover.
   void AddAccountRow(std::string_view row);
+  // Returns the account's index in `balances`.
+  [[nodiscard]] std::optional<size_t> FindBalanceIndex(int64_t account_id) const;
+  [[nodiscard]] int64_t GetAccountId(size_t balance_index) const;
 
-  std::vector<int64_t> balances;  // Indexed by account.
+  // Covers the first `range_size` of every `range_stride` accounts.
+  std::vector<int64_t> balances;
+  int64_t range_size = 1;
+  int64_t range_stride = 1;
+  // If false, the entries were not read, and the run's transfer identifiers are derived from the time.
+  bool is_scanned = true;
   uint64_t account_count = 0;
   int64_t max_transfer_id = 0;
   uint64_t entry_count = 0;
@@ -29,7 +38,8 @@ struct Verdict {
   uint64_t committed_unknown_count = 0;  // Transactions of unknown outcome that took effect.
 };
 
-// Compares one snapshot of the tables, in any row order, with the record of a run.
+// Compares the tables' rows, in any order, with the record of a run. Needs the accounts and entries that the baseline
+// covers, and the run's entries. Not thread-safe.
 class LedgerVerifier {
  public:
   LedgerVerifier(const Ledger& ledger, const LedgerBaseline& baseline, std::span<const StreamRecord> records);

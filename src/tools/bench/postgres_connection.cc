@@ -110,7 +110,7 @@ bool IsPermanentError(std::string_view sql_state) {
 absl::Status MakeQueryError(const PGconn& connection, const PGresult* result, std::string_view query) {
   const std::string_view sql_state = result != nullptr ? GetSqlState(*result) : "";
   return MakeError(IsPermanentError(sql_state) ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kUnavailable,
-                   "{} failed: {}", query,
+                   "{:.100} failed: {}", query,
                    sql_state.empty() ? TrimMessage(PQerrorMessage(&connection))
                                      : fmt::format("{} ({})", TrimMessage(PQresultErrorMessage(result)), sql_state));
 }
@@ -133,9 +133,9 @@ absl::Status CopyRowsIn(PGconn& connection, const std::string& table, std::strin
   return FinishCopy(connection, query);
 }
 
-absl::Status CopyRowsOut(PGconn& connection, const std::string& table,
+absl::Status CopyRowsOut(PGconn& connection, const std::string& table_or_query,
                          const std::function<void(std::string_view)>& consume_row) {
-  const std::string query = fmt::format("COPY {} TO STDOUT", table);
+  const std::string query = fmt::format("COPY {} TO STDOUT", table_or_query);
   HEXAD_RETURN_IF_ERROR(ExecuteQuery(connection, query).status());
   char* row = nullptr;
   int size = 0;

@@ -48,8 +48,8 @@ absl::Status MakeQueryError(const PGconn& connection, const PGresult* result, st
 // These block.
 absl::StatusOr<PostgresResult> ExecuteQuery(PGconn& connection, const std::string& query);
 absl::Status CopyRowsIn(PGconn& connection, const std::string& table, std::string_view rows);
-// Passes each line, without its newline.
-absl::Status CopyRowsOut(PGconn& connection, const std::string& table,
+// Passes each line, without its newline. A query needs parentheses.
+absl::Status CopyRowsOut(PGconn& connection, const std::string& table_or_query,
                          const std::function<void(std::string_view)>& consume_row);
 
 }  // namespace hexad::bench
