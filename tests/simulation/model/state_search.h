@@ -147,9 +147,10 @@ SearchResult WalkRandomly(const Model& model, int walk_count) {
       if (random.DrawIndex(5) == 0) salt = random.DrawBits();
       uint64_t total_weight = 0;
       const State current = state;
+      const uint64_t current_hash = HashBytes(current);
       result.trace.push_back({"no step is enabled"});
       VisitSuccessors(model, current, [&](const State& next, const Step& step) {
-        if (std::memcmp(&next, &current, sizeof current) == 0) return;
+        if (HashBytes(next) == current_hash) return;
         const uint64_t weight = GetBit(HashBytes(std::hash<std::string_view>()(step.format), salt) % 6);
         total_weight += weight;
         if (random.DrawIndex(total_weight) >= weight) return;

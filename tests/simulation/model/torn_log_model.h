@@ -30,9 +30,9 @@ struct TornLogModel {
 
   void ListSteps(const State& state, const StepVisitor<State>& try_step) const {
     const auto get_prefix = [](int length) { return GetBit(length) - 1; };
-    for (const std::string_view segments : {"AB", "A", "B"}) {
-      try_step(state.held == get_prefix(state.length), {"a transaction writes {0}", segments.data()}, [&](State& next) {
-        for (const char segment : segments) next.in_segment_b |= (segment == 'B') << next.length++;
+    for (const char* segments : {"AB", "A", "B"}) {
+      try_step(state.held == get_prefix(state.length), {"a transaction writes {0}", segments}, [&](State& next) {
+        for (const char segment : std::string_view(segments)) next.in_segment_b |= (segment == 'B') << next.length++;
         next.held = get_prefix(next.length);
         next.transaction_ends |= GetBit(next.length - 1);
       });

@@ -12,6 +12,7 @@ void StallDisk(FaultContext& context) {
   node.GetDisk().Stall(context.random.DrawDuration({}, context.max_fault_duration));
 }
 
+// Another program takes the free space at once, including what the node counts on for its WAL, so the node may exit.
 void FillDisk(FaultContext& context) {
   Machine& node = context.DrawNode();
   LogFault("fault.disk_full", {&node});
