@@ -23,12 +23,13 @@ Seeds 1 to 1,000, before any fix, and without the I/O errors, which the simulate
 |---|---|---|
 | Budget | Fixed victims; by copy; by node | By node. Fixed victims never let a fault follow the verification of another. By copy allows more, but the controller may later put any faulty nodes into one segment, which the injector cannot prevent |
 | When a fault ends | After a delay; when the node says so | When its copies are reported verified or have left, the volume is open, and no membership is joint. A wrong report frees the budget early, so that defect shows as lost data |
-| Reaching the worst case | Independent faults; one fault that builds it | Both. The directed fault leaves an acknowledged commit on stopped copies alone, with no writer, in about a fifth of the seeds |
+| Reaching the worst case | Independent faults; one fault that builds it | Both. The directed fault leaves an acknowledged commit on stopped copies alone, with no writer, in 30% of the seeds |
 | Checking verification | Compare a verified copy's SCL with the acknowledged commits; only what clients see | Clients only. The comparison would repeat the design's rules on markers in the test |
 | Any number of empty directories | Within the overlapping faults; alone | Alone, and only so many that no segment has a read quorum. Otherwise repair moves copies onto the temporary directories, and putting the real ones back is itself a loss |
 | An older etcd | Any backup; one that most nodes are ahead of | The second. A backup that lacks nothing may rightly be continued, and the former etcd is then the old one |
 
-The cost per seed stayed about the same: 0.12 s of CPU before, and 0.13 to 0.15 s with the new faults.
+The cost per seed stayed about the same: 0.12 s of CPU before, and 0.13 s with the new faults on the same code. With the
+fixes it is 0.15 to 0.19 s, at a load average of 60 to 120.
 
 ## The models
 
@@ -51,4 +52,6 @@ Two results bear on the design:
 - Stopping the writer's clock was not enough to get a stale read: 1 seed in thousands did, with lease reads. The woken writer
   heard of its successor before a client read. It now often wakes cut off, into a burst of reads.
 - After many empty directories had been put back, the budget took the nodes for healthy at once. One that has not started
-  again is still registered with its temporary directory, and so is lost. Two seeds in the first 5,000 exceeded the model that way.
+  again is still registered with its temporary directory, and so is lost. Two seeds in the first 8,000 exceeded the model that way.
+  Waiting for those nodes was not enough, as a new segment could be placed on such a directory meanwhile. The budget now
+  counts every voter that is not on its node's registered disk.

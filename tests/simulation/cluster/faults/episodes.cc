@@ -119,33 +119,6 @@ void StartMostNodesOnEmptyDirectories(FaultContext& context) {
     RunOnEmptyDirectories(context, nodes, [&] { Sleep(context.random.DrawDuration(100ms, 2s)); });
     context.budget.EndFault(nodes);
     context.ReleaseInAnyOrder(nodes);
-    // Until a node has registered its own directory again, it counts as lost, which the budget was not charged for.
-    // So does the copy of a segment that was created while a temporary directory was still the registered one.
-    context.cluster_operator.RequireCondition([&] {
-      const NodeStatuses statuses = context.cluster_operator.FetchNodeStatuses();
-      if (statuses.size() < cluster.GetNodes().size()) {
-        return absl::UnavailableError("a node does not answer on its own directory");
-      }
-      const auto has_lost_voter = [&](const pb::Membership& membership) {
-        return std::ranges::any_of(membership.voters(), [&](const pb::Copy& voter) {
-          return voter.incarnation() != statuses.at(voter.node()).incarnation();
-        });
-      };
-      return std::ranges::any_of(cluster.ReadVolume().memberships, has_lost_voter)
-                 ? absl::UnavailableError("a voter is on a temporary directory")
-                 : absl::OkStatus();
-    });
-    // A writer may have opened meanwhile, and a segment that it requested then has copies on the discarded directories.
-    const metadata::VolumeView later_view = cluster.ReadVolume();
-    for (const pb::Membership& membership : std::span(later_view.memberships).subspan(view.memberships.size())) {
-      for (const pb::Copy& copy : membership.voters()) {
-        const Machines node = {&cluster.GetMachine(copy.node())};
-        const auto record = std::ranges::find(later_view.nodes, copy.node(), &pb::NodeRecord::name);
-        if (record->incarnation() != copy.incarnation() && context.budget.BeginFault(node, Damage::kLost)) {
-          context.budget.EndFault(node);
-        }
-      }
-    }
   } else {
     context.ReleaseMachines(cluster.GetMachines());
   }

@@ -41,6 +41,19 @@ bool AreCopiesVerified(const metadata::VolumeView& view, const std::string& node
 
 }  // namespace
 
+FaultBudget::NodeStates FaultBudget::GetEffectiveStates() const {
+  NodeStates states = states_;
+  const metadata::VolumeView view = cluster_.ReadVolume();
+  for (const pb::Membership& membership : view.memberships) {
+    for (const pb::Copy& voter : membership.voters()) {
+      if (std::ranges::find(view.nodes, voter.node(), &pb::NodeRecord::name)->incarnation() != voter.incarnation()) {
+        states[voter.node()].damage = std::max(states[voter.node()].damage, Damage::kLost);
+      }
+    }
+  }
+  return states;
+}
+
 int FaultBudget::CountVotes(const NodeStates& states, Damage min_damage) const {
   std::map<std::string, int> site_counts;
   int vote_count = 0;
@@ -51,7 +64,7 @@ int FaultBudget::CountVotes(const NodeStates& states, Damage min_damage) const {
 }
 
 bool FaultBudget::IsAllowed(const Machines& nodes, Damage damage) const {
-  NodeStates states = states_;
+  NodeStates states = GetEffectiveStates();
   for (const Machine* node : nodes) {
     NodeState& state = states[node->name];
     if (state.is_reserved) {
@@ -59,7 +72,8 @@ bool FaultBudget::IsAllowed(const Machines& nodes, Damage damage) const {
     }
     state.damage = std::max(state.damage, damage);
   }
-  return CountVotes(states, Damage::kLost) <= kMaxDamagedVotes && CountVotes(states, Damage::kOld) <= kMaxOldVotes;
+  return damage == Damage::kNone ||
+         (CountVotes(states, Damage::kLost) <= kMaxDamagedVotes && CountVotes(states, Damage::kOld) <= kMaxOldVotes);
 }
 
 bool FaultBudget::BeginFault(const Machines& nodes, Damage damage) {
@@ -91,7 +105,7 @@ bool FaultBudget::IsReserved(const Machine& node) const {
   return state != states_.end() && state->second.is_reserved;
 }
 
-bool FaultBudget::HasDamage() const { return CountVotes(states_, Damage::kLost) > 0; }
+bool FaultBudget::HasDamage() const { return CountVotes(GetEffectiveStates(), Damage::kLost) > 0; }
 
 bool FaultBudget::HasLatentDamage(const Machines& nodes) const {
   return std::ranges::any_of(nodes, [&](const Machine* node) {

@@ -53,6 +53,9 @@ class FaultBudget {
   };
   using NodeStates = std::map<std::string, NodeState>;
 
+  // `states_`, in which a node is also lost while a voter of it is not on its registered disk. That needs no new fault:
+  // a temporary directory stays registered until the node starts again, and a new segment may be placed on it.
+  [[nodiscard]] NodeStates GetEffectiveStates() const;
   // The nodes with at least `min_damage`, counting at most two in a site.
   [[nodiscard]] int CountVotes(const NodeStates& states, Damage min_damage) const;
 

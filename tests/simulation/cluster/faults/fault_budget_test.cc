@@ -23,6 +23,22 @@ TEST(FaultBudgetTest, AllowsThreeFaultsOfWhichTwoAreSilent) {
   RunScenario(configuration, script, 1);
 }
 
+TEST(FaultBudgetTest, VoterOnUnregisteredDiskCountsAsLost) {
+  const auto script = [](Scenario& scenario) {
+    FaultBudget budget(scenario, scenario.GetOperator());
+    const Machines nodes = scenario.GetMachines({"a0", "a1", "b0"});
+    EXPECT_TRUE(budget.IsAllowed(nodes, Damage::kLost));
+    Scenario::CutPower(scenario.GetControllers());
+    Machine& node = scenario.GetMachine("c0");
+    node.Kill();
+    node.GetDisk().Wipe();
+    node.Restart();
+    Sleep(1s);
+    EXPECT_FALSE(budget.IsAllowed(nodes, Damage::kLost));
+  };
+  RunScenario(CreateSmallConfiguration(), script, 1);
+}
+
 TEST(FaultBudgetTest, OldDiskCountsUntilWriterVerifiesIt) {
   const auto script = [](Scenario& scenario) {
     FaultBudget budget(scenario, scenario.GetOperator());
