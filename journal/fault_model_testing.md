@@ -31,6 +31,21 @@ Seeds 1 to 1,000, before any fix, and without the I/O errors, which the simulate
 The cost per seed stayed about the same: 0.12 s of CPU before, and 0.13 s with the new faults on the same code. With the
 fixes it is 0.15 to 0.19 s, at a load average of 60 to 120.
 
+## Deliberate bugs
+
+The first failing seed, which changes with the build. The old merge rule (`verify_by_peers`) gives a stale read in seed 120,
+and a restart that verifies an old disk (`verify_on_restart`) in seed 76. Counting an empty disk took 872 seeds with the old
+faults, and takes 10. The hardest is a read released by a round that began before the request: 3,128.
+
+## The promise check
+
+The same faults on real processes found one defect. When a site's three etcd members rejoined in turn, the last asked a
+member that was still replaying its log for the member list. Its etcd exited with "member count is unequal", and the member
+stayed down.
+
+`hexad verify` under load took two to three minutes on two contended cores. The two new scenarios therefore only wait for
+repair, and leave the comparison of copies to the next episode that destroys data, and to the end of the run.
+
 ## The models
 
 The segment model takes its quorums from `QuorumRule`, and one test compares that with the definition for all 4^10 replies of
@@ -49,8 +64,9 @@ Two results bear on the design:
 
 ## Wrong guesses
 
-- Stopping the writer's clock was not enough to get a stale read: 1 seed in thousands did, with lease reads. The woken writer
-  heard of its successor before a client read. It now often wakes cut off, into a burst of reads.
+- Stopping the writer's clock was not enough to get a stale read: 1 seed in 10,000 did, with lease reads. The woken writer
+  heard of its successor before a client read. It now often wakes cut off, into a burst of reads, and 1 of about 75 seeds with
+  lease reads then failed.
 - After many empty directories had been put back, the budget took the nodes for healthy at once. One that has not started
   again is still registered with its temporary directory, and so is lost. Two seeds in the first 8,000 exceeded the model that way.
   Waiting for those nodes was not enough, as a new segment could be placed on such a directory meanwhile. The budget now

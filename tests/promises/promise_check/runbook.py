@@ -74,8 +74,7 @@ class Operator:
                     break
                 self._empty_refused_disks()
                 self.save_status("no commit after a loss of data")
-        self.verify_volume(is_under_load=True)
-        self.cluster.corrupted_nodes.clear()
+        self.wait_for_health()
 
     def cancel_drain(self, node: str) -> None:
         wait_until(
