@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "daemon/access_control.h"
 #include "daemon/admin/status_report.h"
 #include "daemon/admin/switchover.h"
 #include "protocol/lsn.h"
@@ -116,6 +117,21 @@ void AddSwitchoverCommand(CLI::App& app) {
       .add_option("--to", *successor, "The new writer; by default a replica in the writer's site");
 }
 
+void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name) {
+  const ProcessDirectory directory{cluster.GetFile().parent_path() / name};
+  if (name.find('/') != std::string::npos || !std::filesystem::exists(directory.GetCaFile())) {
+    throw CommandError("NAME: expected {} or a process that has a directory in {}, got {:?}", kOperatorName,
+                       cluster.GetFile().parent_path().string(), name);
+  }
+  RevokeCertificates(client, name);
+  fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
+  if (const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
+      process != nullptr || name == kOperatorName) {
+    cluster.IssueCredentials(process);
+    fmt::print("Its new certificate is {}.\n", directory.GetCredentialsFile().string());
+  }
+}
+
 void AddCertificateCommands(CLI::App& app) {
   const auto day_count = std::make_shared<int>(kDefaultCertificateValidity.count());
   const auto renew_certificates = [day_count](const ClusterDirectory& cluster) {
@@ -129,6 +145,12 @@ void AddCertificateCommands(CLI::App& app) {
       .add_option("--days", *day_count, "The validity")
       ->capture_default_str()
       ->check(CLI::Range(1, 3650));
+  const auto name = std::make_shared<std::string>();
+  AddClientCommand(
+      group, "revoke", "Refuse the certificate of a removed process, or one whose key has leaked",
+      [name](const ClusterDirectory& cluster, ClusterClient& client) { RevokeCertificate(cluster, client, *name); })
+      .add_option("NAME", *name, "The process, or admin")
+      ->required();
 }
 
 }  // namespace

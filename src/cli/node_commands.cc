@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "daemon/access_control.h"
 #include "daemon/admin/status_report.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
@@ -69,6 +70,8 @@ ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client,
   extended_cluster.Initialize();
   ReadmitNode(client, name);
   const ProcessConfig& node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, name);
+  // A removed node of that name has left a revoked certificate.
+  extended_cluster.IssueCredentials(&node);
   if (config.is_local) {
     LocalCluster(extended_cluster).StartProcesses({&node});
     fmt::print("Started {}\n", name);
@@ -105,6 +108,7 @@ void DrainNode(ClusterClient& client, const ProcessConfig& node) {
 void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
   const absl::Status status = client.GetStore().RemoveNode(node.name, GetTime() + kRequestTimeout);
   if (!absl::IsNotFound(status)) ThrowIfError(status, "remove " + node.name);
+  RevokeCertificates(client, node.name);
   if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&node});
   cluster.RemoveProcess(node).Initialize();
   fmt::print("Removed {}{}\n", node.name,

@@ -87,6 +87,8 @@ std::string_view GetKindName(ProcessKind kind) {
   return kNames[static_cast<size_t>(kind)];
 }
 
+HolderKind GetHolderKind(ProcessKind kind) { return ParseHolderKind(GetKindName(kind)).value(); }
+
 std::string FormatAddress(std::string_view host, uint16_t port) {
   const bool is_ipv6 = host.find(':') != std::string_view::npos;
   return is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);

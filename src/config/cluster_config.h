@@ -30,6 +30,8 @@ inline constexpr std::array kProcessKinds = {ProcessKind::kEtcd, ProcessKind::kS
 // The name of the kind's tables in the cluster file, and of the subcommand that runs it.
 std::string_view GetKindName(ProcessKind kind);
 
+HolderKind GetHolderKind(ProcessKind kind);
+
 std::string FormatAddress(std::string_view host, uint16_t port);
 
 struct EtcdOptions {

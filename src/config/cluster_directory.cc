@@ -1,7 +1,6 @@
 #include "config/cluster_directory.h"
 
 #include <fmt/ranges.h>
-#include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
@@ -11,6 +10,7 @@
 
 #include "runtime/certificates.h"
 #include "runtime/host/command_error.h"
+#include "runtime/system/openssl_support.h"
 #include "server/scram.h"
 
 namespace hexad {
@@ -38,13 +38,12 @@ void ForEachProcessInParallel(const ClusterConfig& config, const std::function<v
   for (std::future<void>& result : results) result.get();
 }
 
-bool HasCertificateForHost(const Path& file, const std::string& host) {
-  const std::string pem = TryReadFile(file).value_or("");
-  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(pem.data(), std::ssize(pem)), BIO_free);
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-      PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
-  return certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
-                         X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1);
+// False also for a certificate that names no kind. An empty `host` is not checked.
+bool HasSuitableCertificate(const Path& file, HolderKind kind, const std::string& host) {
+  const std::vector<OpenSslPointer<X509>> chain = ParseCertificates(TryReadFile(file).value_or(""));
+  return !chain.empty() && ReadCertificateHolder(*chain.front()).kind == kind &&
+         (host.empty() || X509_check_ip_asc(chain.front().get(), host.c_str(), 0) == 1 ||
+          X509_check_host(chain.front().get(), host.data(), host.size(), 0, nullptr) == 1);
 }
 
 std::string QuoteDsnValue(std::string value) {
@@ -67,7 +66,7 @@ ClusterDirectory::ClusterDirectory(const Path& file, std::string text)
       text_(std::move(text)),
       document_(ParseToml(text_, file)),
       config_(ParseClusterConfig(document_, DetectMachineResources())),
-      admin_{file_.parent_path() / "admin"} {
+      admin_{file_.parent_path() / kOperatorName} {
   if (!config_.own_name.empty()) throw CommandError("{} is a process file, not the cluster file", file.string());
   try {
     ValidateTopology(config_);
@@ -127,7 +126,7 @@ void ClusterDirectory::Initialize() const {
   fs::create_directories(admin_.path);
   const DirectoryLock lock(admin_.path);
   if (!fs::exists(admin_.GetCaFile())) CreateSecrets();
-  if (!fs::exists(admin_.GetCredentialsFile())) IssueCredentials(nullptr, kDefaultCertificateValidity);
+  if (!HasSuitableCertificate(admin_.GetCredentialsFile(), HolderKind::kOperator, "")) IssueCredentials(nullptr);
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
 }
 
@@ -136,8 +135,8 @@ void ClusterDirectory::InitializeProcess(const ProcessConfig& process) const {
   fs::create_directories(directory.path);
   WriteFile(directory.GetConfigFile(), FormatProcessFile(process));
   WriteFile(directory.GetCaFile(), ReadFile(admin_.GetCaFile()));
-  if (!HasCertificateForHost(directory.GetCredentialsFile(), process.host)) {
-    IssueCredentials(&process, kDefaultCertificateValidity);
+  if (!HasSuitableCertificate(directory.GetCredentialsFile(), GetHolderKind(process.kind), process.host)) {
+    IssueCredentials(&process);
   }
   if (process.kind == ProcessKind::kController) {
     WriteFile(directory.GetStatusPasswordFile(), ReadFile(admin_.GetStatusPasswordFile()), kSecretFileMode);
@@ -146,13 +145,13 @@ void ClusterDirectory::InitializeProcess(const ProcessConfig& process) const {
   }
 }
 
-// A null `process` stands for the operator.
 void ClusterDirectory::IssueCredentials(const ProcessConfig* process, std::chrono::seconds validity) const {
   const Credentials authority{ReadFile(GetAdminDirectory().GetCaFile()), ReadFile(GetAuthorityFile())};
-  const Credentials credentials =
-      GetValueOrThrow(process == nullptr ? IssueCertificate(authority, "admin", {}, validity)
-                                         : IssueCertificate(authority, process->name, {process->host}, validity),
-                      "issue a certificate");
+  const Credentials credentials = GetValueOrThrow(
+      process == nullptr
+          ? IssueCertificate(authority, std::string(kOperatorName), {}, validity, HolderKind::kOperator)
+          : IssueCertificate(authority, process->name, {process->host}, validity, GetHolderKind(process->kind)),
+      "issue a certificate");
   WriteFile((process == nullptr ? admin_ : GetProcessDirectory(*process)).GetCredentialsFile(),
             credentials.certificate_pem + credentials.key_pem, kSecretFileMode);
 }

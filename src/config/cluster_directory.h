@@ -8,11 +8,15 @@
 
 #include "config/cluster_config.h"
 #include "config/process_directory.h"
+#include "metadata/etcd_authorization.h"
+#include "runtime/certificates.h"
 
 namespace hexad {
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
-inline constexpr std::string_view kInitialUserName = "hexad";
+// The name in the operator's certificate, and of its directory.
+inline constexpr std::string_view kOperatorName = "admin";
+using metadata::kInitialUserName;
 
 // Returns 32 hexadecimal digits from a cryptographic generator.
 std::string GeneratePassword();
@@ -44,6 +48,9 @@ class ClusterDirectory {
   void InitializeProcess(const ProcessConfig& process) const;
   // Lets the etcd members found a new etcd cluster. Only for a cluster that has no data.
   void PermitEtcdBootstrap() const;
+  // A null `process` stands for the operator.
+  void IssueCredentials(const ProcessConfig* process,
+                        std::chrono::seconds validity = kDefaultCertificateValidity) const;
   void RenewCertificates(std::chrono::seconds validity) const;
 
   // Each returns the edited cluster, after saving its file. Comments and formatting are kept.
@@ -58,7 +65,6 @@ class ClusterDirectory {
 
   [[nodiscard]] Path GetAuthorityFile() const { return admin_.path / "ca.key"; }
   void CreateSecrets() const;
-  void IssueCredentials(const ProcessConfig* process, std::chrono::seconds validity) const;
   [[nodiscard]] const toml::table& GetTable(const ProcessConfig& process) const;
   [[nodiscard]] std::string FormatProcessFile(const ProcessConfig& process) const;
 

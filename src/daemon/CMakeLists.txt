@@ -1,5 +1,6 @@
 hexad_add_library(daemon
   SOURCES
+    access_control.cc
     daemon.cc
     admin/cluster_client.cc
     admin/status_report.cc

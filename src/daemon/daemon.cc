@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "controller/controller.h"
+#include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/switchover.h"
 #include "daemon/etcd/supervisor.h"
@@ -21,13 +22,18 @@ namespace hexad {
 namespace {
 
 constexpr Duration kShutdownTimeout = 10s;
+// With 600 nodes, 120 small reads a second.
+constexpr Duration kRevocationPeriod = 5s;
 
 // What every kind of Hexad process has.
 class Daemon {
  public:
   Daemon(const ProcessDirectory& directory, const ClusterConfig& config, const ProcessConfig& process)
       : process_(process), environment_(CreateEnvironment(directory, process)) {
-    environment_.RunFiber([&] { client_ = std::make_unique<ClusterClient>(environment_, config, process.site); });
+    environment_.RunFiber([&] {
+      client_ = std::make_unique<ClusterClient>(environment_, config, process.site);
+      StartAccessControl(environment_, config, client_->GetEtcd(), kRevocationPeriod);
+    });
   }
 
   ClusterClient& GetClient() { return *client_; }

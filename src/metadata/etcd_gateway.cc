@@ -49,9 +49,9 @@ absl::Status ParseError(const HttpResponse& response) {
   return MakeError(is_reserved ? absl::StatusCode::kUnknown : code, "{}", error["message"].dump());
 }
 
-// Every member would give the same answer: the request is malformed or too large, or the store is full.
+// Every member would give the same answer: the request is malformed, too large or not permitted, or the store is full.
 bool IsPermanent(const absl::Status& error) {
-  return absl::IsInvalidArgument(error) || absl::IsResourceExhausted(error);
+  return absl::IsInvalidArgument(error) || absl::IsResourceExhausted(error) || absl::IsPermissionDenied(error);
 }
 
 HttpRequest BuildRequest(const std::string& path, std::string body) {
@@ -74,7 +74,8 @@ EtcdGateway::EtcdGateway(Environment& environment, EtcdClientOptions options)
     : clock_(environment.GetClock()), options_(std::move(options)) {
   options_.endpoints = OrderEndpoints(std::move(options_.endpoints), options_.site, environment.DrawRandom());
   for (const EtcdEndpoint& endpoint : options_.endpoints) {
-    clients_.emplace_back(environment.GetNetwork(), endpoint.address);
+    clients_.emplace_back(environment.GetNetwork(), endpoint.address,
+                          HttpClientOptions{.server_kind = HolderKind::kEtcd});
   }
 }
 

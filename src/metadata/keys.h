@@ -13,8 +13,11 @@
 //   /hexad/runs/NODE                       RunRecord
 //   /hexad/former_disks/NODE/INCARNATION   WalPosition, of a disk that another has displaced
 //   /hexad/users/USER                      User
+//   /hexad/revocations/NAME                the Unix time up to which NAME's certificates are revoked, in decimal
 //   /hexad/changes/segments/GROUP/         empty; a change marker
 //   /hexad/changes/nodes/                  empty; a change marker
+//
+// etcd_authorization.cc lists who may write each key.
 //
 // etcd applies min_mod_revision only after loading every key of a range, so polling a large prefix is expensive even
 // when nothing has changed. A write under a marked prefix therefore also rewrites its marker, and pollers scan those.
@@ -47,6 +50,9 @@ inline constexpr const char* kNodePrefix = "/hexad/nodes/";
 inline constexpr const char* kWalPositionPrefix = "/hexad/wal_positions/";
 inline constexpr const char* kRunPrefix = "/hexad/runs/";
 inline constexpr const char* kUserPrefix = "/hexad/users/";
+inline constexpr const char* kIndexPrefix = "/hexad/node_segments/";
+inline constexpr const char* kFormerDiskPrefix = "/hexad/former_disks/";
+inline constexpr const char* kRevocationPrefix = "/hexad/revocations/";
 inline constexpr const char* kMarkerPrefix = "/hexad/changes/";
 
 inline std::string GetGroupPrefix(SegmentId segment) {
@@ -57,14 +63,14 @@ inline std::string GetSegmentKey(SegmentId segment) {
   return fmt::format("{}{:010}", GetGroupPrefix(segment), segment);
 }
 
-inline std::string GetIndexPrefix(std::string_view node) { return fmt::format("/hexad/node_segments/{}/", node); }
+inline std::string GetIndexPrefix(std::string_view node) { return fmt::format("{}{}/", kIndexPrefix, node); }
 
 inline std::string GetIndexKey(std::string_view node, SegmentId segment) {
   return fmt::format("{}{:010}", GetIndexPrefix(node), segment);
 }
 
 inline std::string GetFormerDiskKey(std::string_view node, uint64_t incarnation) {
-  return fmt::format("/hexad/former_disks/{}/{:016x}", node, incarnation);
+  return fmt::format("{}{}/{:016x}", kFormerDiskPrefix, node, incarnation);
 }
 
 inline std::string GetMarkerKey(std::string_view marked_prefix) {

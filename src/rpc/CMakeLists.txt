@@ -1,5 +1,6 @@
 hexad_add_library(rpc
   SOURCES
+    authorization.cc
     channel.cc
     reconnect_policy.cc
     relay_client.cc

@@ -44,6 +44,7 @@ class Channel {
   // Fails every pending and later operation.
   void Close() { stream_->Close(); }
   [[nodiscard]] std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
+  [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const { return stream_->GetPeerHolder(); }
 
  private:
   // The size of the first buffered frame with its header, or of the header while that is incomplete.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rpc/authorization.h"
 #include "rpc/rpc_format.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
@@ -21,12 +22,14 @@ constexpr size_t kMaxLoggedNameBytes = 100;
 
 class RpcServer::Connection {
  public:
-  Connection(const RpcServer& server, std::unique_ptr<Stream> stream) : server_(server), channel_(std::move(stream)) {}
+  Connection(const RpcServer& server, Network& network, std::unique_ptr<Stream> stream)
+      : server_(server), authorizer_(network), channel_(std::move(stream)) {}
 
   void Serve() {
     const absl::Status status = ServeRequests();
     while (running_call_count_ > 0) progress_.Wait();
-    if (absl::IsInvalidArgument(status) || absl::IsUnimplemented(status) || absl::IsUnauthenticated(status)) {
+    if (absl::IsInvalidArgument(status) || absl::IsUnimplemented(status) || absl::IsUnauthenticated(status) ||
+        absl::IsPermissionDenied(status)) {
       spdlog::warn("refused the connection from {}: {}", channel_.GetPeerAddress(), GetMessage(status));
       if (!is_stream_) SendReply({kConnectionCallId, status});
     }
@@ -43,6 +46,7 @@ class RpcServer::Connection {
       }
       HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
       HEXAD_ASSIGN_OR_RETURN(const RpcRequest request, ParseRequest(payload));
+      HEXAD_RETURN_IF_ERROR(authorizer_.AuthorizeRequest(channel_, request.type_name, request.body));
       if (request.call_id != kConnectionCallId) {
         StartCall(request);
       } else if (is_first) {
@@ -98,6 +102,7 @@ class RpcServer::Connection {
   }
 
   const RpcServer& server_;
+  RequestAuthorizer authorizer_;
   Channel channel_;
   size_t running_call_count_ = 0;
   ConditionVariable progress_;
@@ -108,7 +113,7 @@ class RpcServer::Connection {
 
 absl::Status RpcServer::Listen(Network& network, const std::string& address) {
   HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, network.Listen(address, Security::kMutualTls));
-  Spawn([this, listener = std::move(listener)] {
+  Spawn([this, &network, listener = std::move(listener)] {
     while (true) {
       absl::StatusOr<std::unique_ptr<Stream>> stream = listener->Accept();
       if (!stream.ok()) {
@@ -116,7 +121,9 @@ absl::Status RpcServer::Listen(Network& network, const std::string& address) {
         Sleep(kAcceptRetryDelay);
         continue;
       }
-      Spawn([this, stream = *std::move(stream)]() mutable { Connection(*this, std::move(stream)).Serve(); });
+      Spawn([this, &network, stream = *std::move(stream)]() mutable {
+        Connection(*this, network, std::move(stream)).Serve();
+      });
     }
   });
   return absl::OkStatus();

@@ -3,6 +3,7 @@ pkg_check_modules(URING REQUIRED IMPORTED_TARGET liburing)
 
 hexad_add_library(runtime
   SOURCES
+    authenticator.cc
     backoff.cc
     certificates.cc
     check.cc
@@ -35,6 +36,7 @@ hexad_add_library(runtime
     system/system_network.cc
     system/time_slice.cc
     system/timer_queue.cc
+    system/tls_authenticator.cc
     system/tls_context.cc
     system/tls_session.cc
     system/unix_socket_network.cc

@@ -37,8 +37,9 @@ std::string EncodePem(const Writer& write) {
 }
 
 // A null `issuer` and `issuer_key` make the certificate self-signed.
-absl::StatusOr<Credentials> CreateCredentials(const std::string& common_name, const std::vector<Extension>& extensions,
-                                              std::chrono::seconds validity, X509* issuer, EVP_PKEY* issuer_key) {
+absl::StatusOr<Credentials> CreateCredentials(const std::string& common_name, std::string_view unit,
+                                              const std::vector<Extension>& extensions, std::chrono::seconds validity,
+                                              X509* issuer, EVP_PKEY* issuer_key) {
   const OpenSslPointer<EVP_PKEY> key(EVP_EC_gen("P-256"));
   const OpenSslPointer<X509> owned_certificate(X509_new());
   const OpenSslPointer<BIGNUM> serial_number(BN_new());
@@ -53,6 +54,11 @@ absl::StatusOr<Credentials> CreateCredentials(const std::string& common_name, co
   HEXAD_RETURN_IF_ERROR(CheckCall(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName,
                                                              MBSTRING_UTF8, name_bytes, -1, -1, 0) == 1,
                                   fmt::format("use \"{}\" as a certificate's common name", common_name)));
+  HEXAD_RETURN_IF_ERROR(CheckCall(
+      unit.empty() ||
+          X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_organizationalUnitName, MBSTRING_UTF8,
+                                     reinterpret_cast<const unsigned char*>(unit.data()), std::ssize(unit), -1, 0) == 1,
+      "set a certificate's kind"));
   HEXAD_RETURN_IF_ERROR(
       CheckCall(X509_set_version(certificate, X509_VERSION_3) == 1 &&
                     BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
@@ -95,11 +101,30 @@ absl::StatusOr<std::string> FormatAlternativeName(const std::string& host) {
   return "DNS:" + host;
 }
 
+// Empty if the subject has no such entry.
+std::string ReadSubjectEntry(const X509& certificate, int identifier) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, identifier, -1);
+  if (index < 0) {
+    return "";
+  }
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)), static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
 }  // namespace
+
+CertificateHolder ReadCertificateHolder(const X509& certificate) {
+  std::tm validity_start{};
+  ASN1_TIME_to_tm(X509_get0_notBefore(&certificate), &validity_start);
+  return {.name = ReadSubjectEntry(certificate, NID_commonName),
+          .kind = ParseHolderKind(ReadSubjectEntry(certificate, NID_organizationalUnitName)),
+          .issue_unix_seconds = timegm(&validity_start) + kClockSkewAllowance.count()};
+}
 
 absl::StatusOr<Credentials> GenerateCertificateAuthority(const std::string& common_name,
                                                          std::chrono::seconds validity) {
-  return CreateCredentials(common_name,
+  return CreateCredentials(common_name, "",
                            {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                             {NID_key_usage, "critical,keyCertSign,cRLSign"},
                             {NID_subject_key_identifier, "hash"}},
@@ -107,7 +132,8 @@ absl::StatusOr<Credentials> GenerateCertificateAuthority(const std::string& comm
 }
 
 absl::StatusOr<Credentials> IssueCertificate(const Credentials& authority, const std::string& common_name,
-                                             const std::vector<std::string>& hosts, std::chrono::seconds validity) {
+                                             const std::vector<std::string>& hosts, std::chrono::seconds validity,
+                                             HolderKind kind) {
   const auto issuers = ParseCertificates(authority.certificate_pem);
   const auto issuer_key = ParsePrivateKey(authority.key_pem);
   if (issuers.empty() || issuer_key == nullptr) {
@@ -125,10 +151,14 @@ absl::StatusOr<Credentials> IssueCertificate(const Credentials& authority, const
   for (const std::string& host : hosts) {
     HEXAD_ASSIGN_OR_RETURN(names.emplace_back(), FormatAlternativeName(host));
   }
+  if (kind == HolderKind::kEtcd) {
+    names.push_back(fmt::format("DNS:{}", kEtcdMemberHostName));
+  }
   if (!names.empty()) {
     extensions.push_back({NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))});
   }
-  return CreateCredentials(common_name, extensions, validity, issuers.front().get(), issuer_key.get());
+  return CreateCredentials(common_name, FormatHolderKind(kind), extensions, validity, issuers.front().get(),
+                           issuer_key.get());
 }
 
 absl::Status WriteCredentials(const Credentials& credentials, const std::string& certificate_file,

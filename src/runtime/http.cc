@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/authenticator.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 
@@ -108,17 +109,32 @@ void ServeConnection(Stream& stream, const HttpHandler& handler, const HttpServe
                           .target = std::string(request.target()),
                           .content_type = std::string(request[http::field::content_type]),
                           .body = std::move(request.body()),
-                          .authorization = std::string(request[http::field::authorization])});
+                          .authorization = std::string(request[http::field::authorization]),
+                          .client = stream.GetPeerHolder()});
     } else if (absl::IsInvalidArgument(status) || absl::IsOutOfRange(status)) {
       response = {.status_code = absl::IsOutOfRange(status) ? 413U : 400U, .body = std::string(GetMessage(status))};
     } else {
       return;
     }
-    keep_alive = status.ok() && request.version() == kHttpVersion && request.keep_alive();
+    keep_alive =
+        status.ok() && request.version() == kHttpVersion && request.keep_alive() && !response.closes_connection;
     if (!WriteResponse(stream, std::move(response), keep_alive, is_head, GetTime() + options.request_timeout).ok()) {
       return;
     }
   }
+}
+
+absl::Status CheckServerKind(Network& network, const Stream& stream, std::optional<HolderKind> expected_kind) {
+  const Authenticator* authenticator = network.GetAuthenticator();
+  if (!expected_kind || authenticator == nullptr) {
+    return absl::OkStatus();
+  }
+  const CertificateHolder holder = stream.GetPeerHolder().value_or(CertificateHolder());
+  if (!authenticator->HasKind(holder, *expected_kind)) {
+    return MakeError(absl::StatusCode::kUnavailable, "{} answers as {}, which has no valid {} certificate",
+                     stream.GetPeerAddress(), holder.name, FormatHolderKind(*expected_kind));
+  }
+  return absl::OkStatus();
 }
 
 [[noreturn]] void AcceptConnections(Listener& listener, const HttpHandler& handler, const HttpServerOptions& options) {
@@ -222,6 +238,7 @@ absl::StatusOr<HttpResponse> HttpClient::SendRequest(const HttpRequest& request,
   std::unique_ptr<Stream> stream = pool_->TakeConnection();
   if (stream == nullptr) {
     HEXAD_ASSIGN_OR_RETURN(stream, network_.Connect(address_, deadline));
+    HEXAD_RETURN_IF_ERROR(CheckServerKind(network_, *stream, options_.server_kind));
   }
   boost::beast::flat_buffer input;
   Parser<false> parser;

@@ -18,7 +18,8 @@ struct HttpRequest {
   std::string target = "/";  // The path and the query, not percent-decoded.
   std::string content_type;
   std::string body;
-  std::string authorization;  // The header's value, or empty.
+  std::string authorization;                // The header's value, or empty.
+  std::optional<CertificateHolder> client;  // Set by a server that listens with mutual TLS.
 };
 
 struct HttpResponse {
@@ -26,6 +27,7 @@ struct HttpResponse {
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
   std::vector<std::pair<std::string, std::string>> headers;  // Further headers to send. A client leaves it empty.
+  bool closes_connection = false;
 };
 
 struct HttpClientOptions {
@@ -33,6 +35,8 @@ struct HttpClientOptions {
   size_t max_idle_connections = 4;
   // An older connection is not reused, because the server may have closed it.
   Duration max_idle_duration = 30s;
+  // A server with another kind of certificate is sent nothing.
+  std::optional<HolderKind> server_kind;
 };
 
 // A client of one server, over mutual TLS, with keep-alive. Thread-safe: concurrent requests use separate

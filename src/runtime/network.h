@@ -7,9 +7,12 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "runtime/certificate_holder.h"
 #include "runtime/clock.h"
 
 namespace hexad {
+
+class Authenticator;
 
 // An ordered byte stream. One fiber may read while another on the same loop writes. It may be handed to another loop
 // while no call is pending. Every error is final, except DeadlineExceeded from Read. Destroying the stream closes it.
@@ -34,6 +37,8 @@ class Stream {
   // reachable. Only a stream accepted with Security::kNone needs this, as the others fail by themselves. A system call.
   [[nodiscard]] virtual bool IsPeerUnreachable() const { return false; }
   [[nodiscard]] virtual std::string GetPeerAddress() const = 0;
+  // Absent unless a mutual TLS handshake has completed.
+  [[nodiscard]] virtual std::optional<CertificateHolder> GetPeerHolder() const { return std::nullopt; }
 };
 
 class Listener {
@@ -56,6 +61,8 @@ class Network {
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address, Security security) = 0;
   // Connects with mutual TLS. Suspends. A refused or reset connection is Unavailable; silence is DeadlineExceeded.
   virtual absl::StatusOr<std::unique_ptr<Stream>> Connect(const std::string& address, TimePoint deadline) = 0;
+  // Null if the network has no certificates.
+  virtual Authenticator* GetAuthenticator() { return nullptr; }
 };
 
 }  // namespace hexad

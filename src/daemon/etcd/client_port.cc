@@ -1,8 +1,12 @@
 #include "daemon/etcd/client_port.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "daemon/etcd/member_survey.h"
+#include "metadata/etcd_authorization.h"
+#include "runtime/authenticator.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 
@@ -27,7 +31,9 @@ HttpResponse FormatError(const absl::Status& error) {
   const nlohmann::json body = {{"code", error.raw_code()}, {"message", GetMessage(error)}};
   return {.status_code = absl::IsUnavailable(error) ? 503U : 403U,
           .content_type = "application/json",
-          .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+          .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+          // The client's next connection may have a new certificate.
+          .closes_connection = absl::IsPermissionDenied(error)};
 }
 
 }  // namespace
@@ -57,18 +63,41 @@ absl::StatusOr<bool> EtcdClientPort::FetchHasLeader(TimePoint deadline) {
 }
 
 HttpResponse EtcdClientPort::HandleRequest(const HttpRequest& request) {
-  if (request.target != kMemberStatePath) return ForwardRequest(request);
-  pb::EtcdMemberState body;
-  if (!body.ParseFromString(request.body)) return FormatError(absl::InvalidArgumentError("malformed request"));
-  return {.content_type = "application/x-protobuf", .body = handle_state_request_(body).SerializeAsString()};
+  absl::StatusOr<HttpResponse> response = ServeRequest(request);
+  if (absl::IsPermissionDenied(response.status()) &&
+      std::exchange(last_refusal_, response.status()) != response.status()) {
+    spdlog::warn("refused a request: {}", GetMessage(last_refusal_));
+  }
+  return response.ok() ? *std::move(response) : FormatError(response.status());
 }
 
-HttpResponse EtcdClientPort::ForwardRequest(const HttpRequest& request) {
-  if (!is_serving_) serving_started_.Wait(GetTime() + kRefusalDelay);
-  if (!is_serving_) return FormatError(absl::UnavailableError("the member has not joined the cluster yet"));
-  absl::StatusOr<HttpResponse> response = etcd_client_.SendRequest(request, GetTime() + kForwardTimeout);
-  return response.ok() ? *std::move(response)
-                       : FormatError({absl::StatusCode::kUnavailable, response.status().message()});
+// The supervisor itself loads the revocations through this port.
+bool EtcdClientPort::IsReadyFor(HolderKind kind) const {
+  return is_serving_ && (kind == HolderKind::kEtcd || kind == HolderKind::kOperator ||
+                         network_.GetAuthenticator()->GetRevocationVersion() > 0);
+}
+
+absl::StatusOr<HttpResponse> EtcdClientPort::ServeRequest(const HttpRequest& request) {
+  if (!request.client) return absl::PermissionDeniedError("the client has no certificate");
+  HEXAD_ASSIGN_OR_RETURN(const HolderKind kind, network_.GetAuthenticator()->IdentifyKind(*request.client));
+  HEXAD_ASSIGN_OR_RETURN(std::string body,
+                         metadata::AuthorizeEtcdRequest(kind, request.client->name, request.target, request.body));
+  if (request.target == kMemberStatePath) {
+    pb::EtcdMemberState state_request;
+    if (!state_request.ParseFromString(body)) return absl::InvalidArgumentError("malformed EtcdMemberState");
+    return HttpResponse{.content_type = "application/x-protobuf",
+                        .body = handle_state_request_(state_request).SerializeAsString()};
+  }
+  if (!IsReadyFor(kind)) {
+    serving_started_.Wait(GetTime() + kRefusalDelay);
+    // The certificate may have been found to be revoked meanwhile.
+    return IsReadyFor(kind) ? ServeRequest(request)
+                            : absl::UnavailableError("the member has not joined the cluster yet");
+  }
+  absl::StatusOr<HttpResponse> response = etcd_client_.SendRequest(
+      {request.method, request.target, "application/json", std::move(body)}, GetTime() + kForwardTimeout);
+  if (!response.ok()) return absl::UnavailableError(response.status().message());
+  return response;
 }
 
 }  // namespace hexad

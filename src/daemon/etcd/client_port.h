@@ -11,8 +11,9 @@
 
 namespace hexad {
 
-// Serves an etcd member's `port`: passes requests to etcd's JSON gateway, which listens only on a private socket, and
-// answers kMemberStatePath itself. Use it on the supervisor's main loop, and keep it until the process ends.
+// Serves an etcd member's `port`: authorizes each request, and passes it to etcd's JSON gateway, which listens only on
+// a private socket. It answers kMemberStatePath itself.
+// Use it on the supervisor's main loop, and keep it until the process ends.
 class EtcdClientPort {
  public:
   // Takes the request, and returns the reply.
@@ -29,7 +30,8 @@ class EtcdClientPort {
 
  private:
   HttpResponse HandleRequest(const HttpRequest& request);
-  HttpResponse ForwardRequest(const HttpRequest& request);
+  absl::StatusOr<HttpResponse> ServeRequest(const HttpRequest& request);
+  [[nodiscard]] bool IsReadyFor(HolderKind kind) const;
 
   Network& network_;
   const StateHandler handle_state_request_;
@@ -37,6 +39,8 @@ class EtcdClientPort {
   HttpClient etcd_client_;
   bool is_serving_ = false;
   ConditionVariable serving_started_;
+  // A client that retries is logged once.
+  absl::Status last_refusal_;
 };
 
 }  // namespace hexad

@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "runtime/certificates.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/sockets.h"
 
@@ -83,6 +84,7 @@ CommandLine CreateEtcdCommandLine(const ProcessDirectory& directory, const Proce
   };
   // Later versions have this default, and deprecate the flag.
   if (minor_version < kStableFlagsMinorVersion) command.emplace_back("--snapshot-count=10000");
+  if (launch.checks_peer_kind) command.push_back(fmt::format("--peer-cert-allowed-hostname={}", kEtcdMemberHostName));
   return command;
 }
 

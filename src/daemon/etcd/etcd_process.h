@@ -20,6 +20,8 @@ struct EtcdLaunch {
   // The entries of --initial-cluster, as "NAME=PEER_URL". A member that has data ignores both.
   std::vector<std::string> initial_cluster;
   bool is_new_cluster = false;
+  // Refuses peers whose certificate is not an etcd member's.
+  bool checks_peer_kind = true;
 };
 
 std::vector<std::string> ListConfiguredEtcdPeers(const ClusterConfig& config);

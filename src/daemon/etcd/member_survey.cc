@@ -57,7 +57,7 @@ MemberSurvey::MemberSurvey(Network& network, const ClusterConfig& config) {
   for (const ProcessConfig* member : config.ListProcesses(ProcessKind::kEtcd)) {
     if (member->name == config.own_name) continue;
     members_.push_back(member);
-    clients_.emplace_back(network, member->GetAddress());
+    clients_.emplace_back(network, member->GetAddress(), HttpClientOptions{.server_kind = HolderKind::kEtcd});
   }
 }
 

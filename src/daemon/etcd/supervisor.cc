@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <csignal>
 
+#include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/etcd/client_port.h"
 #include "daemon/etcd/etcd_process.h"
 #include "daemon/etcd/member_identity.h"
 #include "daemon/etcd/member_survey.h"
 #include "daemon/etcd/raft_log.h"
+#include "runtime/authenticator.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 
@@ -26,6 +28,9 @@ constexpr Duration kSurveyTimeout = 2s;
 constexpr Duration kSurveyPeriod = 50ms;
 // A member that replies within this time of the others keeps its identity, which is faster than replacing it.
 constexpr Duration kLastMemberTimeout = 1s;
+// Bounds the delay of a verified member's start by a silent peer.
+constexpr Duration kCertificateSurveyTimeout = 250ms;
+constexpr Duration kRevocationPeriod = 500ms;
 // Bounds how far the marker lags the log.
 constexpr Duration kLogPollPeriod = 50ms;
 constexpr Duration kStatusPeriod = 250ms;
@@ -74,12 +79,14 @@ class Supervisor {
         // The members in this site may have lost their data too, so another site is asked first.
         client_(environment, config,
                 config.ListSites().front() == member.site ? config.ListSites().back() : config.ListSites().front()),
+        own_etcd_(environment, {.endpoints = {{member.GetAddress(), member.site}}}),
         survey_(environment.GetNetwork(), config),
         client_port_(environment.GetNetwork(), GetSocketDirectory() / kEtcdSocketName,
                      std::bind_front(&Supervisor::HandleStateRequest, this)) {}
 
   [[noreturn]] void Run() {
     LoadState();
+    StartAccessControl(environment_, config_, own_etcd_, kRevocationPeriod);
     ThrowIfError(client_port_.Listen(member_.GetAddress()), "serve etcd's clients");
     SpawnOrExit(environment_, member_, [this] { PollEtcdStatus(); });
     while (true) {
@@ -140,6 +147,12 @@ class Supervisor {
       spdlog::warn("an operator has declared {} lost", name);
       state_.add_declared_lost(name);
     }
+    return GetState();
+  }
+
+  const State& GetState() {
+    // The certificate is reloaded when its file changes.
+    state_.set_has_certificate_without_kind(!environment_.GetNetwork().GetAuthenticator()->GetOwnHolder().kind);
     return state_;
   }
 
@@ -148,16 +161,30 @@ class Supervisor {
     std::vector<State> states = survey_.FetchStates(timeout);
     // A declaration ends with the wait, so that it cannot shorten a later one.
     if (std::ranges::any_of(states, &State::has_leader)) state_.clear_declared_lost();
-    states.push_back(state_);
+    states.push_back(GetState());
     return states;
   }
 
   EtcdLaunch WaitForLaunch() {
-    if (state_.phase() == State::VERIFIED) return {.initial_cluster = ListConfiguredEtcdPeers(config_)};
-    for (;; Sleep(kSurveyPeriod)) {
-      const std::vector<State> states = SurveyMembers(kSurveyTimeout);
-      if (auto launch = MayFound() ? TryFounding(states) : TryStarting(states)) return *std::move(launch);
+    std::optional<EtcdLaunch> launch;
+    std::vector<State> states;
+    if (state_.phase() == State::VERIFIED) {
+      states = SurveyMembers(kCertificateSurveyTimeout);
+      launch = {.initial_cluster = ListConfiguredEtcdPeers(config_)};
     }
+    while (!launch) {
+      states = SurveyMembers(kSurveyTimeout);
+      launch = MayFound() ? TryFounding(states) : TryStarting(states);
+      if (!launch) Sleep(kSurveyPeriod);
+    }
+    if (const auto old = std::ranges::find_if(states, &State::has_certificate_without_kind); old != states.end()) {
+      spdlog::warn(
+          "etcd's peer port accepts any certificate of the cluster, because that of {} names no kind. Run "
+          "`hexad init`, copy each credentials.pem, and restart the members",
+          old->name());
+      launch->checks_peer_kind = false;
+    }
+    return *std::move(launch);
   }
 
   // A bootstrap file that was deployed again, or restored from a snapshot, must not revive an identity.
@@ -307,7 +334,9 @@ class Supervisor {
   const std::optional<Path> boot_directory_;
 
   RaftLog log_;
+  // Reaches only the other members.
   ClusterClient client_;
+  metadata::EtcdClient own_etcd_;
   MemberSurvey survey_;
   EtcdClientPort client_port_;
 

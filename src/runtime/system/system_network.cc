@@ -109,6 +109,10 @@ class TcpStream final : public Stream {
 
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }
 
+  [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const override {
+    return tls_.has_value() ? tls_->GetPeerHolder() : std::nullopt;
+  }
+
  private:
   absl::Status CompleteHandshake(TimePoint deadline) {
     const absl::Status status = tls_->CompleteHandshake(deadline);

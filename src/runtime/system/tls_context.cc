@@ -115,6 +115,12 @@ absl::StatusOr<OpenSslPointer<SSL>> TlsContext::CreateSession(TlsRole role) {
   return session;
 }
 
+OpenSslPointer<SSL_CTX> TlsContext::ShareContext() {
+  const std::scoped_lock lock(mutex_);
+  HEXAD_CHECK(context_ != nullptr && SSL_CTX_up_ref(context_.get()) == 1, "the process has no certificate");
+  return OpenSslPointer<SSL_CTX>(context_.get());
+}
+
 void TlsContext::CollectMetrics(MetricSink& sink) {
   const std::scoped_lock lock(mutex_);
   sink.AddGauge("hexad_certificate_expiry_timestamp_seconds", "Unix time at which the TLS certificate in use expires.",

@@ -33,6 +33,8 @@ class TlsContext {
   absl::Status LoadFiles();
 
   absl::StatusOr<OpenSslPointer<SSL>> CreateSession(TlsRole role);
+  // Requires that LoadFiles has succeeded once.
+  OpenSslPointer<SSL_CTX> ShareContext();
 
   void CollectMetrics(MetricSink& sink);
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "runtime/certificates.h"
 #include "runtime/check.h"
 #include "runtime/host/machine.h"
 #include "runtime/system/blocking_pool.h"
@@ -65,6 +66,11 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
     return method;
   }();
   return kMethod;
+}
+
+std::optional<CertificateHolder> TlsSession::GetPeerHolder() const {
+  const X509* certificate = handshake_complete_ ? SSL_get0_peer_certificate(session_.get()) : nullptr;
+  return certificate == nullptr ? std::nullopt : std::optional(ReadCertificateHolder(*certificate));
 }
 
 void TlsSession::CheckFailedCall() {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "runtime/certificate_holder.h"
 #include "runtime/synchronization.h"
 #include "runtime/system/openssl_support.h"
 #include "runtime/system/socket.h"
@@ -29,6 +30,7 @@ class TlsSession {
   absl::Status Write(std::string_view data, TimePoint deadline);
 
   [[nodiscard]] const SSL& GetSession() const { return *session_; }
+  [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const;
 
  private:
   static const BIO_METHOD* GetBioMethod();

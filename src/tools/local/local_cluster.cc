@@ -65,7 +65,7 @@ ProcessList LocalCluster::ListRunningProcesses() const {
 std::optional<Path> LocalCluster::FindRunningCopy() const {
   const auto is_running = [this](const ProcessConfig& process) { return GetProcess(process).IsRunning(); };
   const Path own_directory = cluster_.GetFile().parent_path();
-  const std::optional<std::string> authority = TryReadFile(ProcessDirectory{own_directory / "admin"}.GetCaFile());
+  const std::optional<std::string> authority = TryReadFile(ProcessDirectory{own_directory / kOperatorName}.GetCaFile());
   if (!authority || std::ranges::any_of(cluster_.GetConfig().processes, is_running)) return std::nullopt;
   for (const Path& directory : LocalProcess::ListRunningDirectories()) {
     if (directory.parent_path() != own_directory && TryReadFile(ProcessDirectory{directory}.GetCaFile()) == authority) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/chunk.h"
+#include "rpc/authorization.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -124,7 +125,9 @@ void AppendStream::StartSilenceTimer() {
 
 absl::StatusOr<std::unique_ptr<Channel>> AppendStream::OpenRelayedChannel() {
   HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, relay_group_.Connect(node_));
-  return OpenStream(std::move(stream), request_, GetTime() + options_.silence_timeout);
+  return OpenStream(std::move(stream),
+                    DelegateAppendStream(network_, request_, relay_group_.GetRelayName(), node_.name),
+                    GetTime() + options_.silence_timeout);
 }
 
 absl::Status AppendStream::RunDirectConnection() {

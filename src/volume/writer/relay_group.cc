@@ -32,7 +32,9 @@ void RelayGroup::ConnectToNextRelay() {
     spdlog::warn("{}", GetMessage(std::exchange(client_, nullptr)->GetStatus()));
   }
   for (int count = 0; count < kMaxConsecutiveAttemptCount && client_ == nullptr; ++count) {
-    const std::string address = nodes_[attempt_count_++ % nodes_.size()]->GetClient()->GetAddress();
+    const Node& relay = *nodes_[attempt_count_++ % nodes_.size()];
+    const std::string address = relay.GetClient()->GetAddress();
+    relay_name_ = relay.name;
     client_ = RelayClient::Connect(network_, address, timeout_).value_or(nullptr);
   }
   if (client_ == nullptr) retry_time_ = GetTime() + timeout_;

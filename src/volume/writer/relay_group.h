@@ -24,6 +24,8 @@ class RelayGroup {
 
   // Returns a stream as RelayClient::OpenStream does. Suspends while it looks for a relay, and fails if it finds none.
   absl::StatusOr<std::unique_ptr<Stream>> Connect(const Node& node);
+  // The relay of the stream that Connect has just returned.
+  [[nodiscard]] const std::string& GetRelayName() const { return relay_name_; }
 
  private:
   [[nodiscard]] bool HasRelay() const { return client_ != nullptr && client_->GetStatus().ok(); }
@@ -35,6 +37,7 @@ class RelayGroup {
   std::atomic<bool> is_enabled_ = false;
   size_t attempt_count_ = 0;
   std::shared_ptr<RelayClient> client_;
+  std::string relay_name_;
   bool is_connecting_ = false;
   ConditionVariable connecting_finished_;
   // After a failed search, the streams connect directly until then.

@@ -17,7 +17,8 @@ from .waiting import DEFAULT_TIMEOUT_S, wait_until
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
 PROCESS_KINDS = ("etcd", "storage", "controller", "server")
-FAILURE_PATTERN = re.compile(r"check failed|\bcritical\b|Sanitizer|runtime error:|terminate called|^panic:")
+FAILURE_PATTERN = re.compile(
+    r"check failed|\bcritical\b|Sanitizer|runtime error:|terminate called|^panic:|certificate of \S+ does not permit")
 # Small enough that many clusters run side by side.
 DEFAULT_FLAGS = {"nodes_per_site": 3, "replicas": 2, "segment_size": "64MiB", "cache_size": "256MiB"}
 DEFAULT_SETTINGS = {

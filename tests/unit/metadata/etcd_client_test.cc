@@ -102,7 +102,7 @@ class EtcdClientTest : public RuntimeTest {
     return result.reads[0].empty() ? KeyValue{.value = "0"} : result.reads[0][0];
   }
 
-  const SystemOptions tls_ = WriteTlsFiles("etcd", authority_);
+  const SystemOptions tls_ = WriteTlsFiles("etcd", authority_, kDefaultCertificateValidity, HolderKind::kEtcd);
   SystemEnvironment& environment_ = CreateEnvironment(tls_);
   std::deque<EtcdProcess> members_;
 };

@@ -2,3 +2,6 @@ hexad_add_test(rpc_test
   SOURCES
     rpc_test.cc
   LIBRARIES hexad_rpc hexad_simulation)
+hexad_add_test(authorization_test
+  SOURCES authorization_test.cc ../runtime/test_support.cc
+  LIBRARIES hexad_controller hexad_storage)

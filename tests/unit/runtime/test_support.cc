@@ -64,12 +64,13 @@ RuntimeTest::RuntimeTest() {
 RuntimeTest::~RuntimeTest() { std::filesystem::remove_all(directory_); }
 
 SystemOptions RuntimeTest::WriteTlsFiles(const std::string& name, const Credentials& authority,
-                                         std::chrono::seconds validity) const {
+                                         std::chrono::seconds validity, HolderKind kind) const {
   SystemOptions options{.ca_file = directory_ / (name + "-ca.pem"),
                         .certificate_file = directory_ / (name + ".pem"),
                         .key_file = directory_ / (name + ".key")};
   EXPECT_THAT(ReplaceFileDurably(options.ca_file, authority.certificate_pem, 0644), IsOk());
-  const Credentials credentials = GetValue(IssueCertificate(authority, name, {"localhost", "127.0.0.1"}, validity));
+  const Credentials credentials =
+      GetValue(IssueCertificate(authority, name, {"localhost", "127.0.0.1"}, validity, kind));
   EXPECT_THAT(WriteCredentials(credentials, options.certificate_file, options.key_file), IsOk());
   return options;
 }

@@ -54,7 +54,8 @@ class RuntimeTest : public testing::Test {
 
   // Writes a certificate issued by `authority`, and returns options that name it and trust only `authority`.
   [[nodiscard]] SystemOptions WriteTlsFiles(const std::string& name, const Credentials& authority,
-                                            std::chrono::seconds validity = kDefaultCertificateValidity) const;
+                                            std::chrono::seconds validity = kDefaultCertificateValidity,
+                                            HolderKind kind = HolderKind::kServer) const;
   static SystemEnvironment& CreateEnvironment(const SystemOptions& options = {});
 
   std::filesystem::path directory_;

@@ -1,0 +1,20 @@
+// The certificates that every process refuses.
+#pragma once
+
+#include <string>
+
+#include "metadata/key_value_store.h"
+#include "runtime/authenticator.h"
+
+namespace hexad::metadata {
+
+// Both suspend.
+
+// Revokes the certificates of `holder_name` that were issued up to `unix_seconds`.
+absl::Status SaveRevocation(KeyValueStore& store, const std::string& holder_name, int64_t unix_seconds,
+                            TimePoint deadline);
+
+// Reads all revocations into `authenticator`.
+absl::Status LoadRevocations(KeyValueStore& store, Authenticator& authenticator, TimePoint deadline);
+
+}  // namespace hexad::metadata

@@ -1,0 +1,95 @@
+#include "rpc/authorization.h"
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/check.h"
+
+namespace hexad {
+namespace {
+
+constexpr unsigned GetBit(HolderKind kind) { return 1U << static_cast<unsigned>(kind); }
+
+constexpr unsigned kStorage = GetBit(HolderKind::kStorage);
+constexpr unsigned kController = GetBit(HolderKind::kController);
+constexpr unsigned kServer = GetBit(HolderKind::kServer);
+constexpr unsigned kOperator = GetBit(HolderKind::kOperator);
+
+struct Permission {
+  std::string_view type_name;
+  unsigned kinds;
+};
+
+constexpr std::string_view kNodeStatusType = "hexad.pb.NodeStatusRequest";
+constexpr std::string_view kAppendType = "hexad.pb.OpenAppendStream";
+constexpr size_t kMaxLoggedNameBytes = 100;
+
+// Fences, epochs, appends, relays, page reads and redo streams are for servers only, like every type that is not here.
+constexpr std::array kPermissions = {
+    Permission{"hexad.pb.CompareCopiesRequest", kStorage},
+    Permission{"hexad.pb.FetchPagesRequest", kStorage},
+    Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
+    Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
+    Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
+    Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},
+    Permission{"hexad.pb.VerifyRequest", kOperator},
+    Permission{"hexad.pb.ClusterStatusRequest", kOperator},
+    Permission{"hexad.pb.ReplaceCopyRequest", kOperator},
+};
+
+// A node installs the memberships in a snapshot as if it had read them from etcd.
+bool CarriesSnapshot(std::string_view body) {
+  pb::NodeStatusRequest request;
+  return !ParseMessage(body, request).ok() || !request.snapshot().empty();
+}
+
+bool IsPermitted(HolderKind kind, std::string_view type_name, std::string_view body) {
+  if (type_name == kNodeStatusType && kind != HolderKind::kController && CarriesSnapshot(body)) return false;
+  const auto* permission = std::ranges::find(kPermissions, type_name, &Permission::type_name);
+  return ((permission == kPermissions.end() ? kServer : permission->kinds) & GetBit(kind)) != 0;
+}
+
+std::string FormatDelegation(const pb::OpenAppendStream& request, std::string_view relay_name,
+                             std::string_view destination_name) {
+  return fmt::format("{} may relay appends to {} in epoch {}", relay_name, destination_name,
+                     request.volume_epoch().epoch());
+}
+
+}  // namespace
+
+absl::Status RequestAuthorizer::AuthorizeRequest(const Channel& channel, std::string_view type_name,
+                                                 std::string_view body) {
+  if (authenticator_ == nullptr) return absl::OkStatus();
+  if (const uint64_t version = authenticator_->GetRevocationVersion(); !holder_ || version != revocation_version_) {
+    holder_ = channel.GetPeerHolder();
+    if (!holder_) return absl::PermissionDeniedError("the peer has no certificate");
+    revocation_version_ = version;
+    kind_ = authenticator_->IdentifyKind(*holder_);
+  }
+  HEXAD_RETURN_IF_ERROR(kind_.status());
+  if (IsPermitted(*kind_, type_name, body)) return absl::OkStatus();
+  if (*kind_ == HolderKind::kStorage && type_name == kAppendType && VerifyDelegation(body).ok())
+    return absl::OkStatus();
+  return MakeError(absl::StatusCode::kPermissionDenied, "the {} certificate of {} does not permit this {:?}",
+                   FormatHolderKind(*kind_), holder_->name, type_name.substr(0, kMaxLoggedNameBytes));
+}
+
+absl::Status RequestAuthorizer::VerifyDelegation(std::string_view body) {
+  pb::OpenAppendStream request;
+  HEXAD_RETURN_IF_ERROR(ParseMessage(body, request));
+  const std::string statement = FormatDelegation(request, holder_->name, authenticator_->GetOwnHolder().name);
+  HEXAD_ASSIGN_OR_RETURN(const CertificateHolder signer,
+                         authenticator_->VerifyStatement(statement, request.delegation()));
+  HEXAD_ASSIGN_OR_RETURN(const HolderKind signer_kind, authenticator_->IdentifyKind(signer));
+  return signer_kind == HolderKind::kServer ? absl::OkStatus() : absl::PermissionDeniedError("the signer is no server");
+}
+
+pb::OpenAppendStream DelegateAppendStream(Network& network, pb::OpenAppendStream request, std::string_view relay_name,
+                                          std::string_view destination_name) {
+  if (Authenticator* authenticator = network.GetAuthenticator()) {
+    request.set_delegation(authenticator->SignStatement(FormatDelegation(request, relay_name, destination_name)));
+  }
+  return request;
+}
+
+}  // namespace hexad
