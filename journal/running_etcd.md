@@ -19,7 +19,8 @@ of a wiped site. Replacing a member that has no data changes neither the number 
 `hexad member replace`, which may remove a live member, counts the healthy members itself.
 
 What remains: a copy of the `bootstrap` file on the administration machine could be deployed again. The runbook deletes
-it, `member replace` deletes it, and etcd's own check still applies. A member restored from a backup is not detected.
+it, `member replace` deletes it, and etcd's own check still applies. A member restored from a backup was not detected;
+`etcd_members.md` has the rules that followed.
 
 ## Startup time
 

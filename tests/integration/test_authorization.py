@@ -1,7 +1,6 @@
 """A certificate permits only what its kind of process needs, and nothing once it has been revoked."""
 
 import base64
-import http.client
 import json
 import shutil
 import ssl
@@ -10,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import DEFAULT_TIMEOUT_S, run_hexad, wait_until
+from harness.etcd import send_to_etcd
 
 
 def run_with_certificate(cluster, credentials_file, directory, *arguments):
@@ -18,17 +18,6 @@ def run_with_certificate(cluster, credentials_file, directory, *arguments):
     shutil.copy(credentials_file, directory / "admin/credentials.pem")
     (directory / "cluster.toml").write_text((cluster.directory / "cluster.toml").read_text().replace("[local]", ""))
     return run_hexad(*arguments, "--dir", directory, check=False)
-
-
-def send_to_etcd(cluster, holder, port_name, method, path, body=None):
-    context = ssl.create_default_context(cafile=cluster.directory / "admin/ca.crt")
-    context.load_cert_chain(cluster.directory / holder / "credentials.pem")
-    member = cluster.get_process_config("etcd-a1")
-    connection = http.client.HTTPSConnection(member["host"], member[port_name], context=context,
-                                             timeout=DEFAULT_TIMEOUT_S)
-    connection.request(method, path, body and json.dumps(body))
-    response = connection.getresponse()
-    return response.status, response.read().decode()
 
 
 @pytest.mark.parametrize("holder", ["storage-a1", "controller-a", "server-a1"])

@@ -1,5 +1,6 @@
 """etcd keeps every committed write, whatever happens to its members' disks. A SQL user stands for such a write."""
 
+import base64
 import contextlib
 import os
 import re
@@ -12,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import DEFAULT_TIMEOUT_S, Cluster, wait_until
+from harness.etcd import send_to_etcd
 
 SITE_A, SITE_B, SITE_C = ([f"etcd-{site}{number}" for number in "123"] for site in "abc")
 ALL_MEMBERS = SITE_A + SITE_B + SITE_C
@@ -187,6 +189,24 @@ def test_redeployed_bootstrap_file_does_not_revive_an_identity(etcd_cluster):
     assert "etcd-a1" in new_identity
 
 
+def test_renamed_member_leaves_no_voter_that_would_block_a_recovery(etcd_cluster):
+    cluster = etcd_cluster
+    create_user(cluster, "committed")
+    cluster.kill_processes("etcd-c3")
+    member = cluster.get_process_config("etcd-c3")
+    cluster_file = cluster.directory / "cluster.toml"
+    # Its two ports are swapped, so that its peer address changes too.
+    swapped_ports = {str(member["port"]): str(member["peer_port"]), str(member["peer_port"]): str(member["port"])}
+    text = re.sub(r"(?<=port = )\d+", lambda port: swapped_ports.get(port[0], port[0]), cluster_file.read_text())
+    cluster_file.write_text(text.replace("etcd-c3", "etcd-c4"))
+    cluster.change_processes("member", "replace", "etcd-c4")
+    wait_for_members(cluster, cluster.list_names("etcd"))
+    assert len(list_identities(cluster)) == 9
+    cluster.cut_power("etcd")
+    cluster.start_processes("etcd")
+    wait_until(lambda: "committed" in list_users(cluster), "etcd has recovered")
+
+
 def write_etcd_script(path: Path, body: str) -> Path:
     path.write_text(f'#!/bin/bash\n{body}\nexec {shutil.which("etcd")} "$@"\n')
     path.chmod(0o755)
@@ -239,6 +259,36 @@ def test_flags_follow_the_version_of_etcd(create_stopped_cluster):
         set -- "${@/--peer-skip-/--experimental-peer-skip-}"''')
     cluster.bring_up()
     wait_for_members(cluster)
+
+
+def test_logs_with_several_files_and_snapshots_are_read(create_stopped_cluster, tmp_path):
+    """Three members, which take a snapshot after a few entries. etcd starts a new file after 64 MB."""
+    cluster = create_stopped_cluster("exit 1")
+    with pytest.raises(AssertionError, match="--version` failed"):
+        cluster.bring_up()
+    cluster_file = cluster.directory / "cluster.toml"
+    cluster_file.write_text(re.sub(r'\[\[etcd]]\n[^[]*"etcd-.[23]"[^[]*', "", cluster_file.read_text()))
+    write_etcd_script(tmp_path / "etcd", 'set -- "${@/--snapshot-count=*/--snapshot-count=5}"')
+    cluster.bring_up()
+    members = cluster.list_names("etcd")
+    assert len(members) == 3
+    wait_for_members(cluster, members)
+    cluster.kill_processes("storage", "controller")
+    value = base64.b64encode(bytes(1_000_000)).decode()
+    while len(list(cluster.directory.glob("etcd-*/data/member/wal/*.wal"))) < 6:
+        send_to_etcd(cluster, "admin", "port", "POST", "/v3/kv/put", {"key": "YQ==", "value": value})
+
+    for index, kill in enumerate((cluster.cut_power, cluster.kill_processes, cluster.cut_power)):
+        create_user(cluster, f"user{index}")
+        kill("etcd")
+        # After a crash the markers let two start without the third.
+        started_members = members if kill == cluster.cut_power else members[:2]
+        cluster.start_processes(*started_members)
+        wait_for_members(cluster, started_members)
+        cluster.start_processes("etcd")
+        wait_for_members(cluster, members)
+    assert {"user0", "user1", "user2"} <= set(list_users(cluster))
+    assert not any("damaged" in cluster.read_log(name) for name in members)
 
 
 def test_unsupported_etcd_is_named(create_stopped_cluster):

@@ -15,6 +15,7 @@ namespace {
 
 // Paces the retries of hundreds of clients while etcd is down, and is too short to make one hedge.
 constexpr Duration kRefusalDelay = 100ms;
+constexpr Duration kRevocationPollPeriod = 10ms;
 // Above the clients' own timeout.
 constexpr Duration kForwardTimeout = 15s;
 constexpr size_t kMaxIdleEtcdConnections = 64;
@@ -89,7 +90,10 @@ absl::StatusOr<HttpResponse> EtcdClientPort::ServeRequest(const HttpRequest& req
                         .body = handle_state_request_(state_request).SerializeAsString()};
   }
   if (!IsReadyFor(kind)) {
-    serving_started_.Wait(GetTime() + kRefusalDelay);
+    // Nothing notifies this of the first revocations, which arrive within a round trip of the start.
+    for (const TimePoint deadline = GetTime() + kRefusalDelay; !IsReadyFor(kind) && GetTime() < deadline;) {
+      serving_started_.Wait(is_serving_ ? GetTime() + kRevocationPollPeriod : deadline);
+    }
     // The certificate may have been found to be revoked meanwhile.
     return IsReadyFor(kind) ? ServeRequest(request)
                             : absl::UnavailableError("the member has not joined the cluster yet");

@@ -17,6 +17,12 @@ bool IsIdentityOf(const ProcessConfig& member, const metadata::EtcdMember& peer)
   return peer.name == member.name || std::ranges::count(peer.peer_urls, GetEtcdPeerUrl(member)) > 0;
 }
 
+absl::StatusOr<std::vector<metadata::EtcdMember>> ListCurrentMembers(metadata::EtcdClient& etcd) {
+  // The list is local to the member that answers, so that member first catches up.
+  HEXAD_RETURN_IF_ERROR(etcd.Execute({.reads = {{.key = "/"}}}, GetTime() + kMemberRequestTimeout).status());
+  return etcd.ListMembers(GetTime() + kMemberRequestTimeout);
+}
+
 // A starting member takes its identity from the first member that answers, which may not have applied the change yet.
 // A linearizable read returns only once its member has. One that does not answer here will not be asked either.
 void WaitUntilMembersAreCurrent(Environment& environment, const ClusterConfig& config) {
@@ -33,9 +39,7 @@ void WaitUntilMembersAreCurrent(Environment& environment, const ClusterConfig& c
 }  // namespace
 
 absl::Status RemoveEtcdIdentity(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member) {
-  // The list is local to the member that answers, so that member first catches up.
-  HEXAD_RETURN_IF_ERROR(etcd.Execute({.reads = {{.key = "/"}}}, GetTime() + kMemberRequestTimeout).status());
-  HEXAD_ASSIGN_OR_RETURN(auto peers, etcd.ListMembers(GetTime() + kMemberRequestTimeout));
+  HEXAD_ASSIGN_OR_RETURN(auto peers, ListCurrentMembers(etcd));
   const ProcessList members = config.ListProcesses(ProcessKind::kEtcd);
   for (const ProcessConfig* other : members) {
     if (peers.size() < members.size() && other->name != member.name &&
@@ -47,6 +51,20 @@ absl::Status RemoveEtcdIdentity(metadata::EtcdClient& etcd, const ClusterConfig&
   for (const metadata::EtcdMember& peer : peers) {
     if (IsIdentityOf(member, peer))
       HEXAD_RETURN_IF_ERROR(etcd.RemoveMember(peer.id, GetTime() + kMemberRequestTimeout));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RemoveUnlistedEtcdMembers(metadata::EtcdClient& etcd, const ClusterConfig& config,
+                                       const ProcessConfig& member) {
+  HEXAD_ASSIGN_OR_RETURN(const auto peers, ListCurrentMembers(etcd));
+  const ProcessList members = config.ListProcesses(ProcessKind::kEtcd);
+  size_t other_count = peers.size() - std::ranges::count_if(peers, std::bind_front(IsIdentityOf, std::cref(member)));
+  for (const metadata::EtcdMember& peer : peers) {
+    const auto is_listed = [&peer](const ProcessConfig* listed) { return IsIdentityOf(*listed, peer); };
+    if (other_count < members.size() || std::ranges::any_of(members, is_listed)) continue;
+    HEXAD_RETURN_IF_ERROR(etcd.RemoveMember(peer.id, GetTime() + kMemberRequestTimeout));
+    --other_count;
   }
   return absl::OkStatus();
 }

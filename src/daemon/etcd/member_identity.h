@@ -20,6 +20,11 @@ inline constexpr Duration kMemberRequestTimeout = 3s;
 // replacement has left, because a second gap would lower the majority.
 absl::Status RemoveEtcdIdentity(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member);
 
+// Removes voters that `config` does not list, such as a member's identity under its former name, until there is just
+// room for `member`. They would raise the majority. `config` must be the current cluster file.
+absl::Status RemoveUnlistedEtcdMembers(metadata::EtcdClient& etcd, const ClusterConfig& config,
+                                       const ProcessConfig& member);
+
 // Removes the identity, adds a new one, and returns the entries of --initial-cluster. Calls `retire_log` first, once a
 // majority without `member` has committed a write, which proves that they hold all that its log is needed for.
 absl::StatusOr<std::vector<std::string>> ReplaceEtcdIdentity(Environment& environment, metadata::EtcdClient& etcd,
