@@ -90,6 +90,9 @@ In one such recovery the five started 0.2 s after the first supervisor, and the 
 
 - `hexad local start` started empty members one at a time. But an empty member counts as lost only once it replies, so
   each waited out a 30 s timeout for the next. They now start together, and the join lock orders them.
+- In the promise check a site's members rejoined in turn, and the third took the member list from the second, which was
+  still replaying its log. etcd exited with "member count is unequal". A join now waits longer for such a peer, and is
+  repeated if etcd exits before its first answer.
 - etcd 3.4 does not remove its Unix socket after a kill, and refused to start again.
 - The bootstrap file was deleted before etcd started, so nine failed first starts left nothing that could found a cluster.
   It is now deleted once the log has a state, and a founder first asks the others whether its identity has been used.

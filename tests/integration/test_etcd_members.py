@@ -251,6 +251,20 @@ def test_failed_first_starts_can_be_repeated(create_stopped_cluster, tmp_path, f
     assert not list(cluster.directory.glob("*/bootstrap"))
 
 
+def test_failed_join_is_repeated(create_stopped_cluster, tmp_path):
+    """etcd exits with status 1 if a peer gives it an old member list, or with 0 if that has its former identity."""
+    cluster = create_stopped_cluster(f"""
+        [[ $1 == --version ]] || for status in 0 1; do rm {tmp_path}/exit_$status && exit $status; done 2>/dev/null""")
+    cluster.bring_up()
+    wait_for_members(cluster)
+    cluster.cut_power("etcd-a1")
+    for status in (0, 1):
+        (tmp_path / f"exit_{status}").touch()
+    cluster.start_processes("etcd-a1")
+    wait_for_members(cluster)
+    assert cluster.read_log("etcd-a1").count("trying again") >= 2 and len(list_identities(cluster)) == 9
+
+
 def test_flags_follow_the_version_of_etcd(create_stopped_cluster):
     """The script reports version 3.7, refuses the flags that it has removed, and translates its new one."""
     cluster = create_stopped_cluster('''
@@ -275,8 +289,9 @@ def test_logs_with_several_files_and_snapshots_are_read(create_stopped_cluster, 
     wait_for_members(cluster, members)
     cluster.kill_processes("storage", "controller")
     value = base64.b64encode(bytes(1_000_000)).decode()
-    while len(list(cluster.directory.glob("etcd-*/data/member/wal/*.wal"))) < 6:
-        send_to_etcd(cluster, "admin", "port", "POST", "/v3/kv/put", {"key": "YQ==", "value": value})
+    wait_until(lambda: send_to_etcd(cluster, "admin", "port", "POST", "/v3/kv/put", {"key": "YQ==", "value": value})
+               and len(list(cluster.directory.glob("etcd-*/data/member/wal/*.wal"))) >= 6,
+               "each member has two files", period_s=0)
 
     for index, kill in enumerate((cluster.cut_power, cluster.kill_processes, cluster.cut_power)):
         create_user(cluster, f"user{index}")

@@ -11,7 +11,9 @@
 namespace hexad {
 namespace {
 
-constexpr Duration kCatchUpTimeout = 1s;
+constexpr Duration kSurveyTimeout = 1s;
+// A member that has just joined is replaying the log.
+constexpr Duration kCatchUpTimeout = 5s;
 
 bool IsIdentityOf(const ProcessConfig& member, const metadata::EtcdMember& peer) {
   return peer.name == member.name || std::ranges::count(peer.peer_urls, GetEtcdPeerUrl(member)) > 0;
@@ -27,7 +29,7 @@ absl::StatusOr<std::vector<metadata::EtcdMember>> ListCurrentMembers(metadata::E
 // A linearizable read returns only once its member has. One that does not answer here will not be asked either.
 void WaitUntilMembersAreCurrent(Environment& environment, const ClusterConfig& config) {
   ProcessList members;
-  for (const pb::EtcdMemberState& state : MemberSurvey(environment.GetNetwork(), config).FetchStates(kCatchUpTimeout)) {
+  for (const pb::EtcdMemberState& state : MemberSurvey(environment.GetNetwork(), config).FetchStates(kSurveyTimeout)) {
     if (state.phase() >= pb::EtcdMemberState::ADMITTED) members.push_back(config.FindProcess(state.name()));
   }
   RunConcurrently(members.size(), members.size(), [&](size_t index) {

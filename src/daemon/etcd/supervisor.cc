@@ -14,6 +14,7 @@
 #include "daemon/etcd/member_survey.h"
 #include "daemon/etcd/raft_log.h"
 #include "runtime/authenticator.h"
+#include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 
@@ -38,6 +39,8 @@ constexpr Duration kShutdownTimeout = 15s;
 // For a killed etcd, which may be in a slow fsync.
 constexpr std::chrono::seconds kExitTimeout = 60s;
 constexpr size_t kStackBytes = size_t{1} << 20;
+// Beyond this the cause is lasting, and the process reports it by exiting.
+constexpr int kMaxJoinAttemptCount = 8;
 // Every founder's log starts with entries of this term, and a first leader has a later one.
 constexpr uint64_t kFoundingTerm = 1;
 
@@ -89,16 +92,11 @@ class Supervisor {
     StartAccessControl(environment_, config_, own_etcd_, kRevocationPeriod);
     ThrowIfError(client_port_.Listen(member_.GetAddress()), "serve etcd's clients");
     SpawnOrExit(environment_, member_, [this] { PollEtcdStatus(); });
-    while (true) {
-      const int wait_status = RunEtcd(WaitForLaunch());
-      if (is_stopping_ || (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM)) EndProcess(EXIT_SUCCESS);
-      if (wait_status != 0) throw CommandError("etcd {}", DescribeWaitStatus(wait_status));
-      // etcd exits with status 0 by itself only if its identity has been removed. A verified member's was removed by
-      // `hexad member replace`. An admitted one may have an old disk, with an earlier identity.
-      spdlog::warn("the identity of {} has been removed from etcd", member_.name);
-      if (state_.phase() == State::VERIFIED) EndProcess(EXIT_SUCCESS);
+    for (Backoff backoff(environment_, {.initial_delay = 200ms, .max_delay = 3s});; backoff.SleepBeforeRetry()) {
+      HandleExit(RunEtcd(WaitForLaunch()));
       state_.set_phase(State::LOST);
       state_.clear_waiting_run_ids();
+      if (boot_directory_) fs::remove(GetMarkerFile());
     }
   }
 
@@ -112,6 +110,20 @@ class Supervisor {
   [[nodiscard]] Path GetSocketDirectory() const { return boot_directory_.value_or(data_directory_); }
   [[nodiscard]] Path GetMarkerFile() const { return *boot_directory_ / "etcd_marker"; }
   [[nodiscard]] bool MayFound() const { return fs::exists(directory_.GetBootstrapFile()); }
+
+  // Returns only if a new identity may help.
+  void HandleExit(int wait_status) const {
+    if (is_stopping_ || (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM)) EndProcess(EXIT_SUCCESS);
+    // A joining etcd takes the member list from any peer, and exits if that one is still replaying its log.
+    if (join_attempt_count_ > 0 && join_attempt_count_ < kMaxJoinAttemptCount) {
+      return spdlog::warn("etcd {} before {} had joined; trying again", DescribeWaitStatus(wait_status), member_.name);
+    }
+    if (wait_status != 0) throw CommandError("etcd {}", DescribeWaitStatus(wait_status));
+    // etcd exits with status 0 by itself only if its identity has been removed. A verified member's was removed by
+    // `hexad member replace`. An admitted one may have an old disk, with an earlier identity.
+    spdlog::warn("the identity of {} has been removed from etcd", member_.name);
+    if (state_.phase() == State::VERIFIED) EndProcess(EXIT_SUCCESS);
+  }
 
   void LoadState() {
     state_.set_name(member_.name);
@@ -258,14 +270,16 @@ class Supervisor {
     auto entries = ReplaceEtcdIdentity(environment_, client_.GetEtcd(), config_, member_, [this] { RetireLog(); });
     if (!entries.ok()) return LogWait("cannot rejoin etcd yet: " + std::string(GetMessage(entries.status())));
     state_.set_phase(State::VERIFIED);
+    ++join_attempt_count_;
     return EtcdLaunch{.initial_cluster = *std::move(entries)};
   }
 
   // The files stay until the next time, in case the fault model was exceeded.
   void RetireLog() {
     if (const Path member_directory = data_directory_ / "member"; fs::exists(member_directory)) {
-      fs::remove_all(data_directory_ / "member.retired");
-      fs::rename(member_directory, data_directory_ / "member.retired");
+      const Path destination = data_directory_ / (join_attempt_count_ > 0 ? "member.unjoined" : "member.retired");
+      fs::remove_all(destination);
+      fs::rename(member_directory, destination);
       ThrowIfError(SyncDirectoryAt(data_directory_), "retire etcd's log");
     }
     log_ = RaftLog(data_directory_);
@@ -318,7 +332,10 @@ class Supervisor {
         state_.set_phase(State::VERIFIED);
         state_.clear_declared_lost();
       }
-      if (has_leader.ok()) FollowLog();
+      if (has_leader.ok()) {
+        join_attempt_count_ = 0;
+        FollowLog();
+      }
       Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
     }
   }
@@ -345,6 +362,8 @@ class Supervisor {
   TimePoint first_admission_time_ = kNoDeadline;
   std::string logged_reason_;
   std::string saved_marker_;
+  // Launches with a new identity since etcd last answered.
+  int join_attempt_count_ = 0;
   // 0 unless etcd is running.
   pid_t etcd_pid_ = 0;
   bool is_stopping_ = false;
