@@ -60,13 +60,15 @@ def fill_disks(cluster, connection):
     """Creates the table `filler`, and inserts until the refusal lasts. Returns the acknowledged row count."""
     connection.execute("CREATE TABLE filler (id bigint PRIMARY KEY, body text)")
     row_count = 0
-    previous_count = None
-    while row_count != previous_count:
-        previous_count = row_count
+    previous_state = None
+    # A refusal ends again as the nodes reclaim WAL and dead images, and an idle node measures its disk every 2 s.
+    while (state := (row_count, list_used_bytes(cluster))) != previous_state:
+        previous_state = state
+        wait_until_backlog_is_empty(cluster)
+        time.sleep(3 if row_count > 0 else 0)
         while try_insert(connection, "filler", row_count):
             row_count += BATCH_ROW_COUNT
             assert row_count * ROW_BYTES < DISK_BYTES
-        wait_until_backlog_is_empty(cluster)
     assert row_count * ROW_BYTES > DISK_BYTES / 4
     return row_count
 
@@ -75,8 +77,8 @@ def wait_until_backlog_is_empty(cluster):
     cluster.wait_for_status(lambda status: not any(node["backlog_bytes"] for node in status["nodes"]), "no backlog")
 
 
-def get_used_bytes(cluster):
-    return max(shutil.disk_usage(cluster.directory / name / "data").used for name in cluster.list_names("storage"))
+def list_used_bytes(cluster):
+    return [shutil.disk_usage(cluster.directory / name / "data").used for name in cluster.list_names("storage")]
 
 
 def test_full_disks_refuse_growth_and_deletions_free_space(small_cluster):
@@ -101,7 +103,7 @@ def test_full_disks_refuse_growth_and_deletions_free_space(small_cluster):
     assert connection.execute("DELETE FROM filler WHERE id < %s", [row_count // 2]).rowcount == row_count // 2
     wait_until(lambda: try_insert(connection, "filler", row_count), "DELETE frees space")
     connection.execute("DROP TABLE filler")
-    wait_until(lambda: get_used_bytes(small_cluster) < DISK_BYTES / 2, "DROP TABLE frees space")
+    wait_until(lambda: max(list_used_bytes(small_cluster)) < DISK_BYTES / 2, "DROP TABLE frees space")
     small_cluster.verify_copies()
 
 
