@@ -36,8 +36,8 @@ absl::StatusOr<HolderKind> Authenticator::IdentifyKind(const CertificateHolder& 
   if (const auto entry = revocations_.find(holder.name);
       entry != revocations_.end() && holder.issue_unix_seconds <= entry->second) {
     return MakeError(absl::StatusCode::kPermissionDenied,
-                     "the certificate of {} has been revoked, by `hexad node remove` or `hexad certificates revoke`. "
-                     "`hexad node add` and `hexad certificates renew` issue a new one",
+                     "the certificate of {} has been revoked: the process has been removed, or `hexad certificates "
+                     "revoke` was run. `hexad node add` and `hexad certificates renew` issue a new one",
                      holder.name);
   }
   if (holder.kind) return *holder.kind;
