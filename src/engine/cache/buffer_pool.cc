@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/cache/frame_observer.h"
 #include "engine/error.h"
 #include "engine/sql_state.h"
 #include "protocol/redo_operations.h"
@@ -96,8 +97,7 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
   if (cached_frame == nullptr) {
     Frame& frame = AllocateFrame(context);
     if (BeginLoad(frame, page_id, context.loop)) {
-      const absl::Status status =
-          volume_.ReadPage(page_id, snapshots_.GetLoadLsn(), *frame.page, GetReadDeadline(context.deadline));
+      const absl::Status status = ReadLatestPage(page_id, *frame.page, GetReadDeadline(context.deadline));
       if (FinishLoad(frame, status.ok(), access) && !status.ok()) ThrowReadError(status, page_id, context);
       return;
     }
@@ -106,6 +106,17 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
     if (!status.ok()) ThrowReadError(status, page_id, context);
   }
   WaitForLoad(page_id, context);
+}
+
+// No snapshot holds the read's position. During the read, the key of a partial frame can commit, and a free page can be
+// discarded, after which the page may be stored above that position.
+absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, TimePoint deadline) {
+  while (true) {
+    const Lsn load_lsn = snapshots_.GetLoadLsn();
+    absl::Status status = volume_.ReadPage(page_id, load_lsn, page, deadline);
+    if (!absl::IsOutOfRange(status) || snapshots_.GetLoadLsn() == load_lsn) return status;
+    RecordProbe("engine.load_repeated");
+  }
 }
 
 void BufferPool::WaitForLoad(PageId page_id, const CallContext& context) {
@@ -202,6 +213,7 @@ void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_
   const Lsn previous_lsn = frame.page->lsn;
   CheckRedoStatus(ApplyRedoInvertibly(record, *frame.page, undo_operations));
   frame.undo_chain = undo_log_.AppendEntry(loop, record.lsn, previous_lsn, frame.undo_chain, undo_operations);
+  if (frame.is_partial) ObserveFrame(volume_, FrameEvent::kPartialFrameChanged, record.page, *frame.page);
 }
 
 void BufferPool::ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn position, LoopIndex loop) {
@@ -290,6 +302,7 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, Access access) {
       record.operations = operations;
       if (record.lsn > frame.page->lsn) CheckRedoStatus(ApplyRedo(record, *frame.page));
     }
+    if (snapshots_.IsWriter()) ObserveFrame(volume_, FrameEvent::kLoaded, page_id, *frame.page);
     if (access == Access::kScan) {
       frames_.AddScannedFrame(frame);
     } else {

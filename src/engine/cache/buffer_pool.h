@@ -139,6 +139,8 @@ class BufferPool {
   void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop, Access access);
   // Returns false if a replica's load has become stale. Never suspends.
   bool FinishLoad(Frame& frame, bool is_valid, Access access);
+  // Reads the page at the load position, and again if that has advanced and the first version has been collected.
+  absl::Status ReadLatestPage(PageId page_id, Page& page, TimePoint deadline);
   void WaitForLoad(PageId page_id, const CallContext& context);
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
   bool ShouldReadCell(PageId page_id);

@@ -1,5 +1,6 @@
 // The part of BufferPool that reads one cell instead of a leaf, and upgrades a partial frame to the whole page.
 #include "engine/cache/buffer_pool.h"
+#include "engine/cache/frame_observer.h"
 #include "engine/error.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -111,12 +112,7 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint 
   if (frame == nullptr) return absl::OkStatus();
   RecordProbe("engine.frame_upgraded");
   const auto whole = std::make_unique_for_overwrite<Page>();
-  absl::Status status;
-  // The frame's key can commit during the read, and the page then be stored above the read's LSN.
-  while (absl::IsOutOfRange(status = volume_.ReadPage(page_id, snapshots_.GetLoadLsn(), *whole, deadline)) &&
-         GetTime() < deadline) {
-    RecordProbe("engine.upgrade_repeated");
-  }
+  absl::Status status = ReadLatestPage(page_id, *whole, deadline);
   if (status.ok()) {
     for (FiberBackoff backoff; !TryLatchExclusive(*frame, page_id);) backoff.Wait();
     if (whole->lsn > frame->page->lsn) {
@@ -131,6 +127,7 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint 
     }
     *frame->page = *whole;
     frame->is_partial = false;
+    ObserveFrame(volume_, FrameEvent::kUpgraded, page_id, *frame->page);
     frame->UnlatchExclusive();
   }
   LoadShard& shard = GetShard(page_id);

@@ -113,6 +113,22 @@ ClusterConfiguration CreateSmallConfiguration() {
   return configuration;
 }
 
+void EnableCellReads(ClusterConfiguration& configuration) {
+  configuration.engine.cache_bytes = 400 * kKiB;
+  configuration.storage.max_redo_age = 50ms;
+  configuration.read_delay_probability = 0.05;
+  WorkloadOptions& workload = configuration.workload;
+  workload.uses_point_access = true;
+  workload.group_count = 32;
+  workload.rows_per_group = 48;
+  workload.key_padding_bytes = std::min<size_t>(workload.key_padding_bytes, 100);
+  workload.max_value_bytes = 600;
+  workload.max_large_value_bytes = 4500;
+  workload.may_scratch_tree_exceed_page_limit = false;
+  workload.clients_per_server = 6;
+  workload.max_think_time = 80ms;
+}
+
 ClusterConfiguration DrawConfiguration(Random& random) {
   ClusterConfiguration configuration = CreateSmallConfiguration();
   const int64_t max_node_count = random.DrawChoice({2, 3, 3, 4, 5});
@@ -152,6 +168,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.relay_groups_per_site = random.DrawInteger(1, 2);
   volume.max_cut_count = random.DrawChoice({2, 1024});
   volume.uses_lease_reads = random.DrawBoolean(0.15);
+  if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
   return configuration;
 }
 

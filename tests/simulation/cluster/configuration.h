@@ -26,6 +26,8 @@ struct WorkloadOptions {
   double erase_probability = 0.2;
   // Whether a transaction that replaces the scratch tree may need more pages than the cache permits (54000).
   bool may_scratch_tree_exceed_page_limit = false;
+  // Makes cell reads common. A group starts with all its rows, and most transactions access single keys.
+  bool uses_point_access = false;
   size_t clients_per_server = 4;
   size_t loops_per_server = 2;
   // The pause between a client's transactions is up to this, except during a burst.
@@ -44,11 +46,16 @@ struct ClusterConfiguration {
   volume::VolumeOptions volume;
   engine::EngineOptions engine;
   WorkloadOptions workload;
+  // That an engine's read is delayed, and again that its reply is.
+  double read_delay_probability = 0;
 };
 
 // Small sizes, and timeouts of about a quarter of the defaults, so that a few virtual seconds cover many failovers
 // and repairs.
 ClusterConfiguration CreateSmallConfiguration();
+
+// Changes the workload and the cache so that most accesses are cell reads, of several times the cache's size in data.
+void EnableCellReads(ClusterConfiguration& configuration);
 
 // A random variation of the small configuration.
 ClusterConfiguration DrawConfiguration(Random& random);

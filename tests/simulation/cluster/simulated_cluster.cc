@@ -5,7 +5,7 @@
 
 #include "controller/controller.h"
 #include "runtime/check.h"
-#include "simulation/cluster/observed_volume.h"
+#include "simulation/cluster/checked_volume.h"
 #include "volume/cluster_volume.h"
 
 namespace hexad::simulation {
@@ -90,11 +90,13 @@ void SimulatedCluster::RunServer(Environment& environment, const Machine& machin
   options.site = machine.site;
   options.peer_address = GetAddress(machine);
   options.is_preferred_writer = server_index == 0;
-  metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
+  CutObserver etcd_client(simulator_.GetKeyValueStore().GetClient(machine), shadow_log_);
+  metadata::ClusterStore store(etcd_client);
   const auto volume = volume::CreateClusterVolume(environment, store, options);
-  ObservedVolume observed_volume(*volume,
-                                 std::bind_front(&DurabilityChecker::RecordAppend, &workload_.GetDurabilityChecker()));
-  const auto engine = engine::CreateEngine(environment, observed_volume, configuration_.engine);
+  CheckedVolume checked_volume(*volume,
+                               std::bind_front(&DurabilityChecker::RecordAppend, &workload_.GetDurabilityChecker()),
+                               shadow_log_, simulator_.GetRandom(), configuration_.read_delay_probability);
+  const auto engine = engine::CreateEngine(environment, checked_volume, configuration_.engine);
   volume->Start(*engine);
   engines_[&environment] = engine.get();
   workload_.StartClients(environment, *engine, server_index);

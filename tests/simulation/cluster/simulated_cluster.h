@@ -7,6 +7,7 @@
 
 #include "metadata/cluster_store.h"
 #include "simulation/cluster/configuration.h"
+#include "simulation/cluster/shadow_log.h"
 #include "simulation/cluster/workload.h"
 #include "simulation/simulator.h"
 #include "storage/storage_node.h"
@@ -65,6 +66,7 @@ class SimulatedCluster {
   Simulator simulator_;
   metadata::ClusterStore store_;
   Workload workload_;
+  ShadowLog shadow_log_{store_};
   Machines nodes_;
   Machines servers_;
   Machines controllers_;

@@ -165,6 +165,11 @@ class Workload::Client {
   }
 
   std::set<GroupIndex> DrawGroups(size_t max_count) {
+    if (options_.uses_point_access && random_.DrawBoolean(0.7)) {
+      // Following another client makes one's commit meet the other's read of the same leaf.
+      if (random_.DrawBoolean(0.6)) workload_.last_drawn_group_ = random_.DrawIndex(options_.group_count);
+      return {workload_.last_drawn_group_};
+    }
     std::set<GroupIndex> groups;
     for (size_t count = 1 + random_.DrawIndex(max_count); count > 0; --count) {
       groups.insert(random_.DrawIndex(options_.group_count));
@@ -183,13 +188,16 @@ class Workload::Client {
     std::string value;
     const TransactionId head = transaction_->LockAndGet(tree, FormatHeadKey(group), value) ? ParseNumber(value) : 0;
     RowVersions rows = GetExpectedRows(group, head);
-    for (size_t count = random_.DrawIndex(4); count > 0; --count) {
-      const size_t row = random_.DrawIndex(rows.size());
+    // Fills a new group. Later it erases the present rows and inserts the others, which merges and splits leaves.
+    const bool inverts_all_rows = options_.uses_point_access && (head == 0 || random_.DrawBoolean(0.02));
+    const size_t max_count = options_.uses_point_access ? 2 : 3;
+    for (size_t count = inverts_all_rows ? rows.size() : random_.DrawIndex(max_count + 1); count > 0; --count) {
+      const size_t row = inverts_all_rows ? rows.size() - count : random_.DrawIndex(rows.size());
       const std::string key = FormatRowKey(options_, group, row);
       const bool is_present = transaction_->LockAndGet(tree, key, value);
       HEXAD_CHECK(is_present ? value == FormatRowValue(options_, rows[row], row) : rows[row] == 0,
                   "row {} of group {} is not the one that transaction {} wrote", row, group, rows[row]);
-      rows[row] = is_present && random_.DrawBoolean(options_.erase_probability) ? 0 : id;
+      rows[row] = is_present && (inverts_all_rows || random_.DrawBoolean(options_.erase_probability)) ? 0 : id;
       if (rows[row] == 0) {
         transaction_->Erase(tree, key);
       } else {
@@ -199,6 +207,13 @@ class Workload::Client {
     transaction_->Put(tree, FormatHeadKey(group), fmt::format("{:08} {}", id, marker));
     history_.RecordWrite(id, group, {head, std::move(rows)});
     return head;
+  }
+
+  // Also starts a statement, which holds no snapshot, so that storage can collect the versions that its loads ask for.
+  void AnnounceHeads(TreeId tree, const std::set<GroupIndex>& groups) {
+    transaction_->BeginStatement(Isolation::kReadCommitted, GetTime() + options_.statement_timeout, {});
+    if (random_.DrawBoolean()) return;
+    for (const GroupIndex group : groups) transaction_->PrefetchForUpdate(tree, FormatHeadKey(group));
   }
 
   void RunWrite() {
@@ -213,7 +228,9 @@ class Workload::Client {
       if (random_.DrawBoolean(0.02)) {
         ReplaceScratchTree(id);
       }
-      for (const GroupIndex group : DrawGroups(3)) {
+      const std::set<GroupIndex> groups = DrawGroups(3);
+      if (options_.uses_point_access) AnnounceHeads(tree, groups);
+      for (const GroupIndex group : groups) {
         observed_heads.push_back(WriteGroup(tree, group, id, marker));
       }
       if (random_.DrawBoolean(0.1)) {
@@ -268,6 +285,24 @@ class Workload::Client {
     return head;
   }
 
+  // The same, for the head and up to two rows, each read by its key.
+  TransactionId GetGroup(TreeId tree, GroupIndex group) {
+    std::vector<size_t> row_indexes(random_.DrawIndex(3));
+    for (size_t& row : row_indexes) {
+      row = random_.DrawIndex(options_.rows_per_group);
+      if (random_.DrawBoolean(0.3)) transaction_->Prefetch(tree, FormatRowKey(options_, group, row));
+    }
+    std::string value;
+    const TransactionId head = transaction_->Get(tree, FormatHeadKey(group), value) ? ParseNumber(value) : 0;
+    const RowVersions& rows = GetExpectedRows(group, head);
+    for (const size_t row : row_indexes) {
+      const bool is_present = transaction_->Get(tree, FormatRowKey(options_, group, row), value);
+      HEXAD_CHECK(is_present ? value == FormatRowValue(options_, rows[row], row) : rows[row] == 0,
+                  "torn read: row {} of group {} does not match head {}", row, group, head);
+    }
+    return head;
+  }
+
   void RunRead(bool is_writer) {
     const Duration start_time = GetVirtualTime();
     History::Read read = history_.BeginRead(server_index_, is_writer, engine_.GetVisibleLsn());
@@ -286,7 +321,10 @@ class Workload::Client {
         if (GetVirtualTime() >= workload_.no_read_delay_until_) workload_.read_delays_ended_.Wait(GetTime() + delay);
         transaction_->ResumeStatement(GetTime() + options_.statement_timeout);
       }
-      read.heads[group] = tree ? ScanGroup(*tree, group) : 0;
+      // A scan of all groups takes as many reads as there are leaves.
+      if (options_.uses_point_access) transaction_->ResumeStatement(GetTime() + options_.statement_timeout);
+      const bool uses_keys = options_.uses_point_access && !reads_all_groups && random_.DrawBoolean(0.9);
+      read.heads[group] = !tree ? 0 : uses_keys ? GetGroup(*tree, group) : ScanGroup(*tree, group);
     }
     transaction_->Commit();
     WaitForOutput();

@@ -55,6 +55,7 @@ class Workload {
   History history_;
   DurabilityChecker durability_checker_;
   WorkloadCounters counters_;
+  GroupIndex last_drawn_group_ = 0;
   bool are_writes_enabled_ = true;
   bool may_lose_suffix_ = false;
   Duration burst_end_time_{};
