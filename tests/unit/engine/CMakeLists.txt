@@ -6,6 +6,7 @@ hexad_add_test(engine_test
   SOURCES
     test_database.cc
     bulk/bulk_load_test.cc
+    cache/cell_read_test.cc
     cache/replica_test.cc
     locks/lock_test.cc
     maintenance/space_test.cc

@@ -1,0 +1,442 @@
+#include <map>
+
+#include "runtime/synchronization.h"
+#include "unit/engine/test_database.h"
+
+namespace hexad::engine {
+namespace {
+
+// The tree has the even numbers below kKeyLimit, in about 250 leaves. The cache has about 60 frames.
+constexpr uint64_t kKeyLimit = 32'000;
+// More than one leaf's range of keys.
+constexpr uint64_t kLeafKeySpan = 160;
+// In the first leaf that follows kLeafKeySpan, with its neighbours.
+constexpr uint64_t kPresentKey = 200;
+constexpr uint64_t kAbsentKey = 201;
+constexpr uint64_t kOtherKey = 196;
+// EvictLeaves reads the keys from here on.
+constexpr uint64_t kFirstFillerKey = 4000;
+const std::string kRow(100, 'r');
+
+// No value means an erasure.
+struct Change {
+  uint64_t key;
+  std::optional<std::string> value;
+};
+
+class CellReadTest : public SimulatedEngineTest {
+ protected:
+  CellReadTest() { options.cache_bytes = size_t{512} << 10; }
+
+  // Runs `body` with a full cache that lacks the first leaves. Then compares the stored tree with the changes made.
+  void RunCellTest(const std::function<void()>& body) {
+    RunTest([&] {
+      for (uint64_t begin = 0; begin < kKeyLimit; begin += 2000) {
+        writer->Run([&](Transaction& transaction) {
+          for (uint64_t key = begin; key < begin + 2000; key += 2) ApplyChange(transaction, {key, kRow});
+        });
+      }
+      EvictLeaves(*writer);
+      ResetCounts();
+      body();
+      storage->SetReadHook(nullptr);
+      storage->SetDurabilityPaused(false);
+      ExpectStoredRows(*writer);
+      ExpectStoredRows(database->RestartWriter());
+    });
+  }
+
+  void ExpectStoredRows(TestServer& server) {
+    server.WaitForRole(Role::kWriter);
+    const auto reader = server.Begin();
+    EXPECT_TRUE(ReadRemainingEntries(*reader->Scan(tree, {}, false)) == Entries(rows.begin(), rows.end()));
+    EXPECT_FALSE(server.VerifyContents().empty());
+  }
+
+  void ApplyChange(Transaction& transaction, const Change& change) {
+    if (change.value) {
+      transaction.Put(tree, MakeKey(change.key), rows[MakeKey(change.key)] = *change.value);
+    } else {
+      transaction.Erase(tree, MakeKey(change.key));
+      rows.erase(MakeKey(change.key));
+    }
+  }
+
+  void CommitChange(const Change& change) {
+    writer->Run([&](Transaction& transaction) {
+      EXPECT_EQ(LockValue(transaction, tree, MakeKey(change.key)), FindRow(change.key));
+      ApplyChange(transaction, change);
+    });
+  }
+
+  std::optional<std::string> FindRow(uint64_t key) {
+    const auto row = rows.find(MakeKey(key));
+    return row == rows.end() ? std::nullopt : std::optional(row->second);
+  }
+
+  // In the latest committed state, durable or not.
+  void ExpectLockedRow(uint64_t key) { EXPECT_EQ(LockValue(*writer->Begin(), tree, MakeKey(key)), FindRow(key)); }
+  void ExpectRow(TestServer& server, uint64_t key) {
+    EXPECT_EQ(GetValue(*server.Begin(), tree, MakeKey(key)), FindRow(key));
+  }
+
+  // Replaces every leaf that may be evicted, and the history of misses.
+  void EvictLeaves(TestServer& server) {
+    for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) {
+      GetValue(*server.Begin(), tree, MakeKey(key));
+    }
+  }
+
+  // Ends the next read with the result of `hook`, which runs after storage has produced the page.
+  void InterceptNextRead(std::function<absl::Status()> hook) {
+    storage->SetReadHook([this, hook = std::move(hook)](PageId) {
+      storage->SetReadHook(nullptr);
+      return hook();
+    });
+  }
+
+  // Locks kOtherKey, and runs `during_read` while the reply to that call's first read is on its way.
+  void LockOtherKeyDuring(const std::function<void()>& during_read, const absl::Status& read_status = {}) {
+    Event reply;
+    InterceptNextRead([&] {
+      reply.Wait();
+      return read_status;
+    });
+    BackgroundCall read([&] { ExpectLockedRow(kOtherKey); });
+    during_read();
+    EXPECT_FALSE(read.IsFinished());
+    reply.Notify();
+    EXPECT_EQ(read.WaitForSqlState(), "00000");
+  }
+
+  // The next two count from the last call of this one.
+  void ResetCounts() {
+    initial_probe_counts_ = simulator.GetProbeCounts();
+    initial_read_count_ = storage->GetStatistics().page_read_count;
+  }
+  uint64_t CountProbe(const std::string& name) {
+    return simulator.GetProbeCount("engine." + name) - initial_probe_counts_["engine." + name];
+  }
+  size_t CountReads() { return storage->GetStatistics().page_read_count - initial_read_count_; }
+
+  std::map<std::string, std::string> rows;
+
+ private:
+  std::map<std::string, uint64_t, std::less<>> initial_probe_counts_;
+  size_t initial_read_count_ = 0;
+};
+
+class CellChangeTest : public CellReadTest, public testing::WithParamInterface<std::pair<const char*, Change>> {
+ protected:
+  const Change change = GetParam().second;
+};
+
+INSTANTIATE_TEST_SUITE_P(Changes, CellChangeTest,
+                         testing::Values(std::pair("Overwrite", Change{kPresentKey, std::string(100, 'n')}),
+                                         std::pair("Growth", Change{kPresentKey, std::string(150, 'n')}),
+                                         std::pair("Shrinkage", Change{kPresentKey, "n"}),
+                                         std::pair("Erasure", Change{kPresentKey, std::nullopt}),
+                                         std::pair("Insertion", Change{kAbsentKey, kRow})),
+                         [](const auto& info) { return info.param.first; });
+
+TEST_P(CellChangeTest, CommitNeedsOnlyTheCell) {
+  RunCellTest([&] {
+    CommitChange(change);
+    ExpectRow(*writer, change.key);
+    EXPECT_EQ(CountReads(), 1);
+    EXPECT_EQ(CountProbe("partial_frame"), 1);
+  });
+}
+
+TEST_P(CellChangeTest, SecondKeyUpgradesFrameWithUndurableChange) {
+  RunCellTest([&] {
+    storage->SetDurabilityPaused(true);
+    CommitChange(change);
+    // Its index depends on the first change.
+    CommitChange({kPresentKey + 3, "later"});
+    EXPECT_EQ(CountProbe("upgrade_merged"), 1);
+    for (uint64_t key = kOtherKey; key < kPresentKey + 6; ++key) ExpectLockedRow(key);
+    EXPECT_EQ(CountReads(), 2);
+  });
+}
+
+TEST_P(CellChangeTest, UpgradeIncludesCommitDuringItsRead) {
+  RunCellTest([&] {
+    ExpectLockedRow(change.key);
+    LockOtherKeyDuring([&] { CommitChange(change); });
+    EXPECT_EQ(CountProbe("upgrade_merged"), 1);
+    ExpectLockedRow(change.key);
+    EXPECT_EQ(CountReads(), 2);
+  });
+}
+
+TEST_P(CellChangeTest, UpgradeIsRepeatedIfItsVersionIsCollected) {
+  RunCellTest([&] {
+    ExpectLockedRow(change.key);
+    LockOtherKeyDuring([&] { CommitChange(change); }, absl::OutOfRangeError("collected"));
+    EXPECT_EQ(CountProbe("load_repeated"), 1);
+    EXPECT_EQ(CountProbe("frame_upgraded"), 1);
+  });
+}
+
+TEST_P(CellChangeTest, FrameIsNotEvictedDuringItsUpgrade) {
+  RunCellTest([&] {
+    ExpectLockedRow(change.key);
+    LockOtherKeyDuring([&] {
+      CommitChange(change);
+      EvictLeaves(*writer);
+      ResetCounts();
+      ExpectLockedRow(change.key);
+      EXPECT_EQ(CountReads(), 0);
+    });
+  });
+}
+
+TEST_P(CellChangeTest, FrameIsEvictedOnlyOnceItIsDurable) {
+  RunCellTest([&] {
+    storage->SetDurabilityPaused(true);
+    CommitChange(change);
+    for (const size_t expected_read_count : {0, 1}) {
+      EvictLeaves(*writer);
+      ResetCounts();
+      ExpectLockedRow(change.key);
+      EXPECT_EQ(CountReads(), expected_read_count);
+      storage->MakeDurable();
+    }
+  });
+}
+
+TEST_P(CellChangeTest, OldSnapshotRollsBackPartialAndUpgradedFrame) {
+  RunCellTest([&] {
+    const std::optional<std::string> old_value = FindRow(change.key);
+    const auto reader = writer->Begin(Isolation::kRepeatableRead);
+    reader->ExistsAtSnapshot(tree);
+    CommitChange(change);
+    EXPECT_EQ(GetValue(*reader, tree, MakeKey(change.key)), old_value);
+    EXPECT_EQ(CountReads(), 1);
+    // The rolled-back partial page must not serve this key.
+    EXPECT_EQ(GetValue(*reader, tree, MakeKey(kOtherKey)), kRow);
+    EXPECT_EQ(GetValue(*reader, tree, MakeKey(change.key)), old_value);
+    EXPECT_EQ(CountReads(), 2);
+    EXPECT_EQ(GetSqlState([&] { LockValue(*reader, tree, MakeKey(kOtherKey)); }), "00000");
+    EXPECT_EQ(GetSqlState([&] { LockValue(*reader, tree, MakeKey(change.key)); }), "40001");
+  });
+}
+
+TEST_P(CellChangeTest, ReplyForOldSnapshotDoesNotBecomeFrame) {
+  RunCellTest([&] {
+    const std::optional<std::string> old_value = FindRow(change.key);
+    const auto reader = writer->Begin(Isolation::kRepeatableRead);
+    reader->ExistsAtSnapshot(tree);
+    CommitChange(change);
+    EvictLeaves(*writer);
+    ExpectLockedRow(change.key);
+    InterceptNextRead([&] {
+      EvictLeaves(*writer);
+      return absl::OkStatus();
+    });
+    EXPECT_EQ(GetValue(*reader, tree, MakeKey(change.key)), old_value);
+    EXPECT_EQ(CountProbe("old_version_read"), 1);
+    ExpectLockedRow(change.key);
+  });
+}
+
+TEST_P(CellChangeTest, ReplicaDoesNotUseCellNewerThanItsSnapshot) {
+  RunCellTest([&] {
+    TestServer& replica = database->StartServer();
+    EvictLeaves(replica);
+    const std::optional<std::string> old_value = FindRow(change.key);
+    const auto reader = replica.Begin(Isolation::kRepeatableRead);
+    reader->ExistsAtSnapshot(tree);
+    CommitChange(change);
+    replica.volume.DeliverRedo();
+    EXPECT_EQ(GetValue(*reader, tree, MakeKey(change.key)), old_value);
+    ExpectRow(replica, change.key);
+  });
+}
+
+TEST_F(CellReadTest, CacheWithFreeFramesLoadsWholePages) {
+  RunCellTest([&] {
+    writer = &database->RestartWriter();
+    ExpectLockedRow(kPresentKey);
+    EXPECT_EQ(CountProbe("partial_frame"), 0);
+  });
+}
+
+TEST_F(CellReadTest, ScanUpgradesFrame) {
+  RunCellTest([&] {
+    CommitChange({kAbsentKey, "new"});
+    const auto reader = writer->Begin();
+    EXPECT_EQ(ReadRemainingEntries(*reader->Scan(tree, {MakeKey(kAbsentKey), MakeKey(kAbsentKey + 2)}, false)),
+              (Entries{{MakeKey(kAbsentKey), "new"}, {MakeKey(kAbsentKey + 1), kRow}}));
+    EXPECT_EQ(CountProbe("frame_upgraded"), 1);
+  });
+}
+
+TEST_F(CellReadTest, SplitUpgradesFrame) {
+  RunCellTest([&] {
+    storage->SetDurabilityPaused(true);
+    CommitChange({kPresentKey, "undurable"});
+    CommitChange({kPresentKey, std::string(3000, 'n')});
+    EXPECT_EQ(CountProbe("commit_needs_whole_page"), 1);
+    EXPECT_EQ(CountProbe("upgrade_merged"), 1);
+  });
+}
+
+TEST_F(CellReadTest, MergeUpgradesSibling) {
+  RunCellTest([&] {
+    storage->SetDurabilityPaused(true);
+    // In the first leaf, into which the emptied second one is merged.
+    CommitChange({1, "undurable"});
+    writer->Run([&](Transaction& transaction) {
+      for (uint64_t key = 130; key < 130 + 2 * kLeafKeySpan; key += 2) ApplyChange(transaction, {key, std::nullopt});
+    });
+    Sleep(1s);
+    EXPECT_GT(CountProbe("nodes_merged"), 0);
+    EXPECT_EQ(CountProbe("upgrade_merged"), 1);
+  });
+}
+
+TEST_F(CellReadTest, InsertionIntoFullLeafReadsWholePageAtOnce) {
+  RunCellTest([&] {
+    // The leaf has less than 600 bytes free, which is less than its largest cell will have.
+    CommitChange({kPresentKey, std::string(450, 'n')});
+    EvictLeaves(*writer);
+    ResetCounts();
+    CommitChange({kAbsentKey, std::string(450, 'n')});
+    EXPECT_EQ(CountProbe("partial_frame"), 0);
+  });
+}
+
+TEST_F(CellReadTest, TwoAnnouncedKeysOfOneLeafTakeOneRead) {
+  RunCellTest([&] {
+    writer->Run([&](Transaction& transaction) {
+      for (const uint64_t key : {kPresentKey, kOtherKey}) transaction.PrefetchForUpdate(tree, MakeKey(key));
+      for (const uint64_t key : {kPresentKey, kOtherKey}) EXPECT_EQ(LockValue(transaction, tree, MakeKey(key)), kRow);
+    });
+    EXPECT_EQ(CountReads(), 1);
+  });
+}
+
+TEST_F(CellReadTest, CommitFindsItsKeyAfterFrameIsReplacedForAnother) {
+  RunCellTest([&] {
+    writer->Run([&](Transaction& transaction) {
+      EXPECT_EQ(LockValue(transaction, tree, MakeKey(kAbsentKey)), std::nullopt);
+      EvictLeaves(*writer);
+      CommitChange({kOtherKey, std::nullopt});
+      ApplyChange(transaction, {kAbsentKey, "new"});
+    });
+    EXPECT_EQ(CountProbe("frame_upgraded"), 1);
+  });
+}
+
+TEST_F(CellReadTest, CommittedPartialFramesAreEvictedBeforeWholePages) {
+  RunCellTest([&] {
+    // Leaves the clock's hand far from the whole page.
+    CommitChange({kFirstFillerKey, "new"});
+    for (const uint64_t key : {kPresentKey, kOtherKey}) ExpectLockedRow(key);
+    for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) CommitChange({key, "newer"});
+    ResetCounts();
+    ExpectLockedRow(kPresentKey);
+    EXPECT_EQ(CountReads(), 0);
+  });
+}
+
+TEST_F(CellReadTest, FailedCellReadFallsBackToWholePage) {
+  RunCellTest([&] {
+    InterceptNextRead([] { return absl::UnavailableError("refused"); });
+    CommitChange({kPresentKey, "new"});
+    EXPECT_EQ(CountReads(), 2);
+    EXPECT_EQ(CountProbe("partial_frame"), 0);
+  });
+}
+
+TEST_F(CellReadTest, FailedUpgradeKeepsUndurableChange) {
+  RunCellTest([&] {
+    storage->SetDurabilityPaused(true);
+    CommitChange({kPresentKey, "undurable"});
+    InterceptNextRead([] { return absl::UnavailableError("refused"); });
+    EXPECT_EQ(GetSqlState([&] { ExpectLockedRow(kOtherKey); }), "58030");
+    for (const uint64_t key : {kPresentKey, kOtherKey}) ExpectLockedRow(key);
+  });
+}
+
+// As on a writer that does not know that it is deposed.
+TEST_F(CellReadTest, UpgradeIsNotRepeatedAtTheSamePosition) {
+  RunCellTest([&] {
+    ExpectLockedRow(kPresentKey);
+    storage->SetReadHook([](PageId) {
+      Sleep(1ms);
+      return absl::OutOfRangeError("collected");
+    });
+    EXPECT_EQ(GetSqlState([&] { ExpectLockedRow(kOtherKey); }), "72000");
+    EXPECT_EQ(CountReads(), 2);
+  });
+}
+
+// As when a descent has followed a pointer to a page that is then freed and discarded.
+TEST_F(CellReadTest, LoadIsRepeatedIfItsVersionIsCollected) {
+  RunCellTest([&] {
+    InterceptNextRead([&] {
+      CommitChange({kFirstFillerKey, "new"});
+      return absl::OutOfRangeError("collected");
+    });
+    const auto reader = writer->Begin();
+    EXPECT_EQ(ReadRemainingEntries(*reader->Scan(tree, {MakeKey(kOtherKey), MakeKey(kOtherKey + 1)}, false)).size(), 1);
+    EXPECT_EQ(CountProbe("load_repeated"), 1);
+  });
+}
+
+TEST_F(CellReadTest, PageOfDroppedTreeIsReusedWhileItsFrameIsPartial) {
+  RunCellTest([&] {
+    const TreeId old_tree = std::exchange(tree, writer->CreateTree());
+    const auto reader = writer->Begin(Isolation::kRepeatableRead);
+    reader->ExistsAtSnapshot(old_tree);
+    // Leaves the discarded pages' old versions as the durable ones.
+    storage->SetDurabilityPaused(true);
+    writer->Run([&](Transaction& transaction) {
+      transaction.LockTree(old_tree, TreeLockMode::kExclusive);
+      transaction.DropTree(old_tree);
+    });
+    storage->MakeDurable();
+    Sleep(1s);
+    ResetCounts();
+    for (uint64_t key = 0; key < 10 * kLeafKeySpan; key += kLeafKeySpan) {
+      EXPECT_EQ(GetValue(*reader, old_tree, MakeKey(key)), kRow);
+    }
+    EXPECT_GT(CountProbe("partial_frame"), 0);
+    storage->SetDurabilityPaused(false);
+    Sleep(1s);
+    rows.clear();
+    for (uint64_t begin = 0; begin < 2000; begin += 100) {
+      writer->Run([&](Transaction& transaction) {
+        for (uint64_t key = begin; key < begin + 100; ++key) ApplyChange(transaction, {key, kRow});
+      });
+    }
+    EXPECT_GT(CountProbe("commit_needs_whole_page"), 0);
+    EXPECT_EQ(GetValue(*reader, old_tree, MakeKey(0)), kRow);
+  });
+}
+
+TEST_F(CellReadTest, ReplicaCachesNoCellAndKeepsItsCacheWhenPromoted) {
+  RunCellTest([&] {
+    TestServer& replica = database->StartServer();
+    EvictLeaves(replica);
+    ResetCounts();
+    ExpectRow(replica, kPresentKey);
+    EXPECT_EQ(CountProbe("uncached_cell_read"), 1);
+    // The second miss caches the whole page.
+    for (const uint64_t key : {kPresentKey, kOtherKey}) ExpectRow(replica, key);
+    EXPECT_EQ(CountReads(), 2);
+    EXPECT_EQ(CountProbe("partial_frame"), 0);
+
+    CommitChange({kOtherKey, std::nullopt});
+    replica.volume.Promote();
+    replica.WaitForRole(Role::kWriter);
+    writer = &replica;
+    CommitChange({kAbsentKey, "new"});
+  });
+}
+
+}  // namespace
+}  // namespace hexad::engine
