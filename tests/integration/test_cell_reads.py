@@ -14,10 +14,12 @@ def fetch_counters(cluster, server):
 
 
 def test_ledger_beyond_the_cache_reads_cells(create_cluster, start_load):
-    cluster = create_cluster(nodes_per_site=2, replicas=1, cache_size="4MiB", settings={"server.silence_timeout": "25s"})
+    cluster = create_cluster(nodes_per_site=2, replicas=1, cache_size="4MiB",
+                             settings={"server.silence_timeout": "25s"})
     writer = cluster.wait_for_writer()
     replica = next(name for name in cluster.list_names("server") if name != writer)
-    load = start_load(cluster.dsn, accounts=600_000, rate=2000, read_dsn=cluster.get_server_dsn(replica), read_rate=1000)
+    load = start_load(cluster.dsn, accounts=600_000, rate=2000,
+                      read_dsn=cluster.get_server_dsn(replica), read_rate=1000)
     # Until a cache is full, it loads whole pages.
     wait_until(lambda: fetch_counters(cluster, replica)["engine_cell_reads"] > 0, "the replica's cache is full")
 

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kKeyLimit = 32'000;
 // More than one leaf's range of keys.
 constexpr uint64_t kLeafKeySpan = 160;
-// In the first leaf that follows kLeafKeySpan, with its neighbours.
+// These three are in one leaf, which has the keys from 134 to 263.
 constexpr uint64_t kPresentKey = 200;
 constexpr uint64_t kAbsentKey = 201;
 constexpr uint64_t kOtherKey = 196;
@@ -22,7 +22,11 @@ const std::string kRow(100, 'r');
 struct Change {
   uint64_t key;
   std::optional<std::string> value;
+  // Of the test that it is the parameter of.
+  std::string_view name;
 };
+
+void PrintTo(const Change& change, std::ostream* stream) { *stream << change.name; }
 
 class CellReadTest : public SimulatedEngineTest {
  protected:
@@ -32,9 +36,12 @@ class CellReadTest : public SimulatedEngineTest {
   void RunCellTest(const std::function<void()>& body) {
     RunTest([&] {
       for (uint64_t begin = 0; begin < kKeyLimit; begin += 2000) {
-        writer->Run([&](Transaction& transaction) {
-          for (uint64_t key = begin; key < begin + 2000; key += 2) ApplyChange(transaction, {key, kRow});
-        });
+        // A full leaf has 65 of the larger rows. Shrinking them leaves it 555 free bytes.
+        for (const std::string& value : {kRow + "12345678", kRow}) {
+          writer->Run([&](Transaction& transaction) {
+            for (uint64_t key = begin; key < begin + 2000; key += 2) ApplyChange(transaction, {key, value});
+          });
+        }
       }
       EvictLeaves(*writer);
       ResetCounts();
@@ -126,18 +133,18 @@ class CellReadTest : public SimulatedEngineTest {
   size_t initial_read_count_ = 0;
 };
 
-class CellChangeTest : public CellReadTest, public testing::WithParamInterface<std::pair<const char*, Change>> {
+class CellChangeTest : public CellReadTest, public testing::WithParamInterface<Change> {
  protected:
-  const Change change = GetParam().second;
+  const Change change = GetParam();
 };
 
 INSTANTIATE_TEST_SUITE_P(Changes, CellChangeTest,
-                         testing::Values(std::pair("Overwrite", Change{kPresentKey, std::string(100, 'n')}),
-                                         std::pair("Growth", Change{kPresentKey, std::string(150, 'n')}),
-                                         std::pair("Shrinkage", Change{kPresentKey, "n"}),
-                                         std::pair("Erasure", Change{kPresentKey, std::nullopt}),
-                                         std::pair("Insertion", Change{kAbsentKey, kRow})),
-                         [](const auto& info) { return info.param.first; });
+                         testing::Values(Change{kPresentKey, std::string(100, 'n'), "Overwrite"},
+                                         Change{kPresentKey, std::string(150, 'n'), "Growth"},
+                                         Change{kPresentKey, "n", "Shrinkage"},
+                                         Change{kPresentKey, std::nullopt, "Erasure"},
+                                         Change{kAbsentKey, kRow, "Insertion"}),
+                         testing::PrintToStringParamName());
 
 TEST_P(CellChangeTest, CommitNeedsOnlyTheCell) {
   RunCellTest([&] {
@@ -286,10 +293,10 @@ TEST_F(CellReadTest, SplitUpgradesFrame) {
 TEST_F(CellReadTest, MergeUpgradesSibling) {
   RunCellTest([&] {
     storage->SetDurabilityPaused(true);
-    // In the first leaf, into which the emptied second one is merged.
-    CommitChange({1, "undurable"});
+    CommitChange({kAbsentKey, "undurable"});
+    // Empties the next leaf.
     writer->Run([&](Transaction& transaction) {
-      for (uint64_t key = 130; key < 130 + 2 * kLeafKeySpan; key += 2) ApplyChange(transaction, {key, std::nullopt});
+      for (uint64_t key = 264; key < 264 + kLeafKeySpan; key += 2) ApplyChange(transaction, {key, std::nullopt});
     });
     Sleep(1s);
     EXPECT_GT(CountProbe("nodes_merged"), 0);
@@ -299,7 +306,7 @@ TEST_F(CellReadTest, MergeUpgradesSibling) {
 
 TEST_F(CellReadTest, InsertionIntoFullLeafReadsWholePageAtOnce) {
   RunCellTest([&] {
-    // The leaf has less than 600 bytes free, which is less than its largest cell will have.
+    // Leaves fewer bytes free than this cell has.
     CommitChange({kPresentKey, std::string(450, 'n')});
     EvictLeaves(*writer);
     ResetCounts();
@@ -332,7 +339,7 @@ TEST_F(CellReadTest, CommitFindsItsKeyAfterFrameIsReplacedForAnother) {
 
 TEST_F(CellReadTest, CommittedPartialFramesAreEvictedBeforeWholePages) {
   RunCellTest([&] {
-    // Leaves the clock's hand far from the whole page.
+    // From here on, each load can take the frame of the preceding commit.
     CommitChange({kFirstFillerKey, "new"});
     for (const uint64_t key : {kPresentKey, kOtherKey}) ExpectLockedRow(key);
     for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) CommitChange({key, "newer"});
@@ -392,7 +399,7 @@ TEST_F(CellReadTest, PageOfDroppedTreeIsReusedWhileItsFrameIsPartial) {
     const TreeId old_tree = std::exchange(tree, writer->CreateTree());
     const auto reader = writer->Begin(Isolation::kRepeatableRead);
     reader->ExistsAtSnapshot(old_tree);
-    // Leaves the discarded pages' old versions as the durable ones.
+    // Only the drop becomes durable, so loads return the freed pages as they were before their discarding.
     storage->SetDurabilityPaused(true);
     writer->Run([&](Transaction& transaction) {
       transaction.LockTree(old_tree, TreeLockMode::kExclusive);
@@ -401,7 +408,8 @@ TEST_F(CellReadTest, PageOfDroppedTreeIsReusedWhileItsFrameIsPartial) {
     storage->MakeDurable();
     Sleep(1s);
     ResetCounts();
-    for (uint64_t key = 0; key < 10 * kLeafKeySpan; key += kLeafKeySpan) {
+    // The last leaves are freed first, and reused first.
+    for (uint64_t key = 0; key < kKeyLimit; key += kLeafKeySpan) {
       EXPECT_EQ(GetValue(*reader, old_tree, MakeKey(key)), kRow);
     }
     EXPECT_GT(CountProbe("partial_frame"), 0);
@@ -414,7 +422,7 @@ TEST_F(CellReadTest, PageOfDroppedTreeIsReusedWhileItsFrameIsPartial) {
       });
     }
     EXPECT_GT(CountProbe("commit_needs_whole_page"), 0);
-    EXPECT_EQ(GetValue(*reader, old_tree, MakeKey(0)), kRow);
+    EXPECT_EQ(GetValue(*reader, old_tree, MakeKey(kKeyLimit - kLeafKeySpan)), kRow);
   });
 }
 
