@@ -22,9 +22,11 @@ const char* GetProbeName(FrameEvent event, const Page& page) {
 
 }  // namespace
 
-CheckedVolume::CheckedVolume(Volume& target, AppendObserver observer, ShadowLog& log, Random& random,
-                             double delay_probability)
-    : ObservedVolume(target, std::move(observer)), log_(log), random_(random), delay_probability_(delay_probability) {
+CheckedVolume::CheckedVolume(Volume& target, ShadowLog& log, Random& random, double delay_probability)
+    : ObservedVolume(target, [](const RedoTransaction&) {}),
+      log_(log),
+      random_(random),
+      delay_probability_(delay_probability) {
   engine::frame_observer = &CheckFrame;
 }
 

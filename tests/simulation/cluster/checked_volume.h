@@ -9,13 +9,13 @@
 
 namespace hexad::simulation {
 
-// An ObservedVolume that aborts the simulation unless each batched read's result, and each frame that the writer loads,
+// Aborts the simulation unless each batched read's result, and each frame that the writer loads,
 // upgrades or changes while it is partial, agrees with the shadow log. A storage node would apply redo with a wrong
 // cell index silently. It can also delay reads and their replies, which hedging otherwise keeps short.
 // The loops of one server process share it.
 class CheckedVolume final : public ObservedVolume {
  public:
-  CheckedVolume(Volume& target, AppendObserver observer, ShadowLog& log, Random& random, double delay_probability);
+  CheckedVolume(Volume& target, ShadowLog& log, Random& random, double delay_probability);
 
   Lsn Append(const RedoTransaction& transaction) override;
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override;

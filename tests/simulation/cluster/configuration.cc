@@ -101,18 +101,7 @@ void DrawWorkloadOptions(Random& random, WorkloadOptions& options) {
   options.commit_timeout = random.DrawChoice<Duration>({300ms, 10s, 10s});
 }
 
-}  // namespace
-
-ClusterConfiguration CreateSmallConfiguration() {
-  ClusterConfiguration configuration{.storage = storage::CreateSmallStorageOptions(),
-                                     .controller = CreateSmallControllerOptions(),
-                                     .volume = CreateSmallVolumeOptions(),
-                                     .engine = CreateSmallEngineOptions()};
-  configuration.simulator.network.max_retransmission_delay = 50ms;
-  configuration.simulator.key_value_store.max_late_delay = 1s;
-  return configuration;
-}
-
+// Most accesses become cell reads, of several times the cache's size in data.
 void EnableCellReads(ClusterConfiguration& configuration) {
   configuration.engine.cache_bytes = 400 * kKiB;
   configuration.storage.max_redo_age = 50ms;
@@ -127,6 +116,18 @@ void EnableCellReads(ClusterConfiguration& configuration) {
   workload.may_scratch_tree_exceed_page_limit = false;
   workload.clients_per_server = 6;
   workload.max_think_time = 80ms;
+}
+
+}  // namespace
+
+ClusterConfiguration CreateSmallConfiguration() {
+  ClusterConfiguration configuration{.storage = storage::CreateSmallStorageOptions(),
+                                     .controller = CreateSmallControllerOptions(),
+                                     .volume = CreateSmallVolumeOptions(),
+                                     .engine = CreateSmallEngineOptions()};
+  configuration.simulator.network.max_retransmission_delay = 50ms;
+  configuration.simulator.key_value_store.max_late_delay = 1s;
+  return configuration;
 }
 
 ClusterConfiguration DrawConfiguration(Random& random) {
@@ -168,6 +169,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.relay_groups_per_site = random.DrawInteger(1, 2);
   volume.max_cut_count = random.DrawChoice({2, 1024});
   volume.uses_lease_reads = random.DrawBoolean(0.15);
+  configuration.has_shadow_log = true;
   if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
   return configuration;
 }

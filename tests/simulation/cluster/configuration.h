@@ -46,16 +46,15 @@ struct ClusterConfiguration {
   volume::VolumeOptions volume;
   engine::EngineOptions engine;
   WorkloadOptions workload;
-  // That an engine's read is delayed, and again that its reply is.
+  // Compares frames and batched reads with a copy of the whole log, whose memory grows with every commit.
+  bool has_shadow_log = false;
+  // That an engine's read is delayed, and again that its reply is. Needs `has_shadow_log`.
   double read_delay_probability = 0;
 };
 
 // Small sizes, and timeouts of about a quarter of the defaults, so that a few virtual seconds cover many failovers
 // and repairs.
 ClusterConfiguration CreateSmallConfiguration();
-
-// Changes the workload and the cache so that most accesses are cell reads, of several times the cache's size in data.
-void EnableCellReads(ClusterConfiguration& configuration);
 
 // A random variation of the small configuration.
 ClusterConfiguration DrawConfiguration(Random& random);

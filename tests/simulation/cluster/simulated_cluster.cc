@@ -93,10 +93,12 @@ void SimulatedCluster::RunServer(Environment& environment, const Machine& machin
   CutObserver etcd_client(simulator_.GetKeyValueStore().GetClient(machine), shadow_log_);
   metadata::ClusterStore store(etcd_client);
   const auto volume = volume::CreateClusterVolume(environment, store, options);
-  CheckedVolume checked_volume(*volume,
-                               std::bind_front(&DurabilityChecker::RecordAppend, &workload_.GetDurabilityChecker()),
-                               shadow_log_, simulator_.GetRandom(), configuration_.read_delay_probability);
-  const auto engine = engine::CreateEngine(environment, checked_volume, configuration_.engine);
+  ObservedVolume observed_volume(*volume,
+                                 std::bind_front(&DurabilityChecker::RecordAppend, &workload_.GetDurabilityChecker()));
+  CheckedVolume checked_volume(observed_volume, shadow_log_, simulator_.GetRandom(),
+                               configuration_.read_delay_probability);
+  const auto engine = engine::CreateEngine(
+      environment, configuration_.has_shadow_log ? checked_volume : observed_volume, configuration_.engine);
   volume->Start(*engine);
   engines_[&environment] = engine.get();
   workload_.StartClients(environment, *engine, server_index);
