@@ -1,7 +1,7 @@
 #!/bin/bash
 # Checks that the simulator detects deliberate bugs: applies each patch to a scratch copy of the tree, builds
 # hexad_simulate, and requires a seed to fail with the message that the patch's "Expected:" line matches. A bug
-# that shows only beyond the fault model names scripted tests in a "Test:" line, and one of those must fail instead.
+# that random seeds seldom reach names scripted tests in a "Test:" line, and one of those must fail instead.
 #
 # Usage: [JOBS=n] [SEEDS=n] check_mutations.sh [PATCH...]
 set -euo pipefail
