@@ -207,6 +207,24 @@ def test_renamed_member_leaves_no_voter_that_would_block_a_recovery(etcd_cluster
     wait_until(lambda: "committed" in list_users(cluster), "etcd has recovered")
 
 
+def test_site_redeployed_in_isolation_cannot_outvote_the_members_with_a_write(etcd_cluster):
+    cluster = etcd_cluster
+    cluster.kill_processes(*SITE_B, "etcd-a3")
+    create_user(cluster, "committed")
+    cluster.kill_processes("etcd-a1", "etcd-a2")
+    cluster.wipe_processes(*SITE_C)
+    for name in SITE_C:
+        (cluster.directory / name / "bootstrap").touch()
+    cluster.start_processes(*SITE_C)
+
+    # Four verified members and three empty ones run, and none has the write.
+    cluster.start_processes(*SITE_B, "etcd-a3")
+    assert_members_wait(cluster, "")
+    cluster.start_processes("etcd-a1", "etcd-a2")
+    wait_for_members(cluster)
+    assert "committed" in list_users(cluster)
+
+
 def write_etcd_script(path: Path, body: str) -> Path:
     path.write_text(f'#!/bin/bash\n{body}\nexec {shutil.which("etcd")} "$@"\n')
     path.chmod(0o755)
@@ -242,8 +260,10 @@ def test_failed_first_starts_can_be_repeated(create_stopped_cluster, tmp_path, f
     with pytest.raises(AssertionError, match="--version` failed"):
         cluster.bring_up()
     with contextlib.ExitStack() as cleanup:
-        write_etcd_script(tmp_path / "etcd", f"[[ $1 == --version ]] || {{ {failure}; }}")
-        assert [process.wait(DEFAULT_TIMEOUT_S) for process in start_members()] == [1] * 9
+        # A founder waits for a majority, so no member fails before all have launched etcd.
+        barrier = f"echo >> {tmp_path}/launches; until (($(wc -l < {tmp_path}/launches) == 9)); do sleep 0.05; done"
+        write_etcd_script(tmp_path / "etcd", f"[[ $1 == --version ]] || {{ {barrier}; {failure}; }}")
+        assert [process.wait(DEFAULT_TIMEOUT_S) for process in list(start_members())] == [1] * 9
         write_etcd_script(tmp_path / "etcd", "")
         processes = list(start_members())
         wait_for_members(cluster)

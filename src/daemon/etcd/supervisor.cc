@@ -32,6 +32,7 @@ constexpr Duration kLastMemberTimeout = 1s;
 // Bounds the delay of a verified member's start by a silent peer.
 constexpr Duration kCertificateSurveyTimeout = 250ms;
 constexpr Duration kRevocationPeriod = 500ms;
+constexpr Duration kFirstFounderTimeout = 3s;
 // Bounds how far the marker lags the log.
 constexpr Duration kLogPollPeriod = 50ms;
 constexpr Duration kStatusPeriod = 250ms;
@@ -210,6 +211,17 @@ class Supervisor {
         return std::nullopt;
       }
     }
+    // A minority may have lost its data, so only a majority without any shows that the cluster is new.
+    if (states.size() < GetEtcdTopology(config_).GetMajority()) {
+      return LogWait(GetTime() < start_time_ + kSurveyTimeout ? "" : "founding etcd takes a majority of its members");
+    }
+    // A founding etcd queries its peers in turn, and waits a second for each that is doing the same. So one goes first.
+    first_founding_time_ = std::min(first_founding_time_, GetTime());
+    if (std::ranges::min_element(states, {}, &State::name)->name() != member_.name &&
+        std::ranges::all_of(states, [](const State& state) { return state.term() == 0; }) &&
+        GetTime() < first_founding_time_ + kFirstFounderTimeout) {
+      return std::nullopt;
+    }
     // An earlier attempt may have left a log without entries, which etcd would take for a member's.
     RetireLog();
     state_.set_phase(State::VERIFIED);
@@ -360,6 +372,7 @@ class Supervisor {
   State state_;
   const TimePoint start_time_ = GetTime();
   TimePoint first_admission_time_ = kNoDeadline;
+  TimePoint first_founding_time_ = kNoDeadline;
   std::string logged_reason_;
   std::string saved_marker_;
   // Launches with a new identity since etcd last answered.

@@ -115,12 +115,8 @@ void LocalCluster::StartProcesses(const ProcessList& processes) const {
   for (const ProcessConfig* process : processes) {
     if (GetProcess(*process).IsRunning()) continue;
     if (MustRejoinEtcd(*process)) rejoining_members.push_back(process);
-    const bool is_first_founder =
-        started.empty() && fs::exists(cluster_.GetProcessDirectory(*process).GetBootstrapFile());
     SpawnProcess(*process);
     started.push_back(process);
-    // A founding member first queries its peers in turn, and waits a second for each that is doing the same.
-    if (is_first_founder) WaitUntilListening(started, kListenTimeout);
   }
   WaitUntilListening(rejoining_members, kEtcdRejoinTimeout);
   WaitUntilListening(started, kListenTimeout);
