@@ -101,6 +101,9 @@ class Transaction {
   virtual void PrefetchRange(TreeId tree, std::string_view start) = 0;
   // For a bulk statement that is about to lock `keys`. Prefetches only the locks. Never suspends or throws.
   virtual void PrefetchLocks(TreeId tree, std::span<const std::string> keys) = 0;
+  // A hint, for a bulk statement: true if one cached leaf covers both keys, so that announcing the keys between them
+  // would only cost time. Never suspends or throws.
+  virtual bool IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) = 0;
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
   virtual bool ExistsAtSnapshot(TreeId tree) = 0;

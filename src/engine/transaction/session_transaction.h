@@ -36,6 +36,7 @@ class SessionTransaction final : public Transaction {
     AnnounceKey(tree, key, KeyPrefetcher::Use::kLock);
   }
   void PrefetchLocks(TreeId tree, std::span<const std::string> keys) override;
+  bool IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) override;
   bool ExistsAtSnapshot(TreeId tree) override;
   double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
   bool Get(TreeId tree, std::string_view key, std::string& value) override;

@@ -17,6 +17,15 @@ void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, KeyPrefe
   prefetcher_.AddKey(context_.loop, tree, *root, key, hash, use);
 }
 
+bool SessionTransaction::IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) {
+  const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
+  if (!root) return false;
+  const NodeSearch first = SearchNode(engine_.pool, context_.loop, *root, first_key, 0);
+  const NodeSearch last = SearchNode(engine_.pool, context_.loop, *root, last_key, 0);
+  return first.outcome == NodeSearch::Outcome::kFound && last.outcome == NodeSearch::Outcome::kFound &&
+         first.page_id == last.page_id;
+}
+
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
   const std::optional<TreeVersion> version = FindTreeVersion(tree, GetStatementSnapshot());
   return version ? reader_.EstimateRangeFraction(version->root, range, version->lsn) : 0;

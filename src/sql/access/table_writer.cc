@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "absl/container/inlined_vector.h"
+
 namespace hexad::sql {
 namespace {
 
 constexpr size_t kMaxDisplayedValueBytes = 64;
+// The limit of engine::Transaction::Prefetch.
+constexpr size_t kMaxAnnouncedKeyCount = 128;
 
 template <typename Columns>
 std::string FormatValues(const Table& table, const Columns& columns, std::span<const Value> row,
@@ -51,7 +55,9 @@ TableWriter::TableWriter(const Table& table, ExecutionContext& context, std::vec
   std::ranges::sort(assignments_, {}, &Assignment::column);
   for (Assignment& assignment : assignments_) FoldConstants(assignment.value, context);
   can_change_key_ = CanChangeEntries(table.primary_key);
+  if (table.HasPrimaryKey()) announced_keys_.push_back({&table.primary_key});
   for (const Index& index : table.indexes) {
+    if (index.is_unique) announced_keys_.push_back({&index});
     if (CanChangeEntries(index)) changed_indexes_.push_back({&index});
   }
 }
@@ -92,14 +98,35 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
 }
 
 void TableWriter::AnnounceRow(std::span<const Value> row) {
-  if (!table_.HasPrimaryKey()) return;
-  if (announced_key_count_ == announced_keys_.size()) announced_keys_.emplace_back();
-  EncodeIndexColumns(table_, table_.primary_key, row, announced_keys_[announced_key_count_++]);
+  for (auto& [index, keys] : announced_keys_) {
+    if (announced_row_count_ == keys.size()) keys.emplace_back();
+    EncodeIndexColumns(table_, *index, row, keys[announced_row_count_]);
+  }
+  ++announced_row_count_;
 }
 
-void TableWriter::PrefetchLocks() {
-  const std::span keys(announced_keys_.data(), std::exchange(announced_key_count_, 0));
-  context_.transaction.PrefetchLocks(table_.primary_key.tree, keys);
+size_t TableWriter::GetMaxAnnouncedRowCount() const {
+  return kMaxAnnouncedKeyCount / std::clamp<size_t>(announced_keys_.size(), 1, kMaxAnnouncedKeyCount);
+}
+
+void TableWriter::PrefetchKeys() {
+  const size_t row_count = std::exchange(announced_row_count_, 0);
+  if (row_count == 0) return;
+  engine::Transaction& transaction = context_.transaction;
+  absl::InlinedVector<const AnnouncedKeys*, 4> scattered_keys;
+  for (const AnnouncedKeys& announced : announced_keys_) {
+    const std::span keys(announced.keys.data(), row_count);
+    transaction.PrefetchLocks(announced.index->tree, keys);
+    const auto [first_key, last_key] = std::ranges::minmax_element(keys);
+    if (!transaction.IsRangeInOneCachedLeaf(announced.index->tree, *first_key, *last_key)) {
+      scattered_keys.push_back(&announced);
+    }
+  }
+  for (size_t row_index = 0; row_index < row_count; ++row_index) {
+    for (const AnnouncedKeys* announced : scattered_keys) {
+      transaction.PrefetchForUpdate(announced->index->tree, announced->keys[row_index]);
+    }
+  }
 }
 
 void TableWriter::InsertRow(std::span<const Value> row) {

@@ -19,9 +19,12 @@ class TableWriter {
 
   // Checks the NOT NULL and CHECK constraints.
   void ValidateRow(std::span<const Value> row);
-  // Hints that `row` will be inserted soon after the next PrefetchLocks. Throws what InsertRow would for its key.
+  // Hints that `row` will be inserted soon after the next PrefetchKeys. Throws what InsertRow would for its keys.
   void AnnounceRow(std::span<const Value> row);
-  void PrefetchLocks();
+  // How many rows may be announced for one PrefetchKeys.
+  [[nodiscard]] size_t GetMaxAnnouncedRowCount() const;
+  // Overlaps the page loads and processor cache misses of the announced rows' uniqueness checks.
+  void PrefetchKeys();
   // `row` has been validated.
   void InsertRow(std::span<const Value> row);
   // Returns the index in which `row` is a duplicate, or null. After a duplicate, the caller rolls the insertion back.
@@ -44,6 +47,11 @@ class TableWriter {
     IndexEntry old_entry;
   };
 
+  struct AnnouncedKeys {
+    const Index* index;
+    std::vector<std::string> keys;  // Those below `announced_row_count_` await PrefetchKeys.
+  };
+
   [[noreturn]] void ThrowUniqueViolation(const Index& index, std::span<const Value> row) const;
   // Inserts `entry_`. Returns false if its key is a duplicate.
   bool TryInsertEntry(const Index& index);
@@ -62,9 +70,9 @@ class TableWriter {
   std::string stored_value_;
   std::string discarded_value_;
   IndexEntry entry_;
-  // Those below `announced_key_count_` await PrefetchLocks.
-  std::vector<std::string> announced_keys_;
-  size_t announced_key_count_ = 0;
+  // One for each unique index, in the order in which InsertRow checks them.
+  std::vector<AnnouncedKeys> announced_keys_;
+  size_t announced_row_count_ = 0;
 };
 
 // The 23505 error for the values that `row` has in the index's columns.

@@ -6,8 +6,7 @@ namespace hexad::sql {
 namespace {
 
 constexpr size_t kMaxQuotedFieldBytes = 100;
-// Rows are decoded a batch at a time, so that the cache misses of their locks overlap.
-constexpr size_t kMaxBatchRowCount = 32;
+// Rows are decoded a batch at a time, so that the cache misses of their locks and leaves overlap.
 constexpr size_t kMaxBatchBytes = size_t{64} << 10;
 
 size_t GetAllocatedStringBytes(const Row& row) {
@@ -33,12 +32,13 @@ class CopyFromPlan final : public WritePlan {
     client.BeginCopyIn(columns_.size());
     CopyReader reader(options_.format, [&client] { return client.ReceiveCopyData(); });
     if (options_.has_header) ReadHeader(reader);
+    const size_t max_row_count = writer_.GetMaxAnnouncedRowCount();
     std::vector<Row> batch;
     for (bool has_input = true; has_input;) {
       const uint64_t first_line_number = reader.GetLineNumber() + 1;
       size_t row_count = 0;
       size_t byte_count = 0;
-      while (row_count < kMaxBatchRowCount && byte_count < kMaxBatchBytes) {
+      while (row_count < max_row_count && byte_count < kMaxBatchBytes) {
         if (row_count == batch.size()) batch.emplace_back(table->columns.size());
         has_input = ReadRow(reader, batch[row_count]);
         if (!has_input) break;
@@ -51,7 +51,7 @@ class CopyFromPlan final : public WritePlan {
   }
 
   void InsertRows(std::span<const Row> rows, uint64_t line_number) {
-    writer_.PrefetchLocks();
+    writer_.PrefetchKeys();
     try {
       for (const Row& row : rows) {
         writer_.InsertRow(row);

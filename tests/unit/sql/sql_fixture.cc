@@ -100,6 +100,12 @@ std::optional<std::string> TestClient::CatchError(const std::function<void()>& a
   return sql_state;
 }
 
+std::optional<std::string_view> TestClient::ReceiveCopyData() {
+  sent_copy_input_ = std::exchange(copy_input, "");
+  if (sent_copy_input_.empty()) return std::nullopt;
+  return sent_copy_input_;
+}
+
 void TestClient::SendRow(std::span<const Value> row) {
   std::string& text = rows_.emplace_back();
   for (size_t index = 0; index < row.size(); ++index) {

@@ -49,6 +49,8 @@ class TestClient final : public Client {
   // Appends "..." if the portal is suspended. Does not commit.
   std::string Execute(Portal& portal, uint64_t row_limit = 0);
 
+  // The next COPY FROM STDIN receives this.
+  std::string copy_input;
   ExecutionResult last_result;
   std::string last_error_message;
   int last_error_position = 0;
@@ -61,7 +63,7 @@ class TestClient final : public Client {
     reported_parameters[std::string(name)] = value;
   }
   void BeginCopyIn(size_t) override {}
-  std::optional<std::string_view> ReceiveCopyData() override { return std::nullopt; }
+  std::optional<std::string_view> ReceiveCopyData() override;
   void BeginCopyOut(size_t) override {}
   void SendCopyData(std::string_view) override {}
   void EndCopyOut() override {}
@@ -74,6 +76,7 @@ class TestClient final : public Client {
   std::map<const Portal*, std::shared_ptr<PreparedStatement>> portal_statements_;
   std::span<const ResultColumn> columns_;
   std::vector<std::string> rows_;
+  std::string sent_copy_input_;
 };
 
 // Creates t (id int PRIMARY KEY, k int, padding text) with an index on k, and rows (i, -i) for i in [1, row_count].
