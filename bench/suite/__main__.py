@@ -34,6 +34,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "hot": throughput_scenarios.measure_hot_account,
     "redo": throughput_scenarios.measure_redo,
     "cache": peer_scenarios.measure_small_cache,
+    "large": peer_scenarios.measure_large_ledger,
     "settlement": throughput_scenarios.measure_settlement,
     "connections": throughput_scenarios.measure_connections,
     "overload": throughput_scenarios.measure_overload,

@@ -20,7 +20,8 @@ COPY_COUNT = 6
 # Reading the controller's status and the directory tree costs more than reading the servers' metrics.
 SLOW_SAMPLE_PERIOD_S = 5
 METRIC_PATTERN = re.compile(r"^(hexad_\w+)(?:\{.*\})? (\S+)$", re.MULTILINE)
-COUNTER_NAMES = ("redo_sent_bytes", "page_reads", "page_read_requests")
+COUNTER_NAMES = ("redo_sent_bytes", "page_reads", "page_read_requests", "read_received_bytes", "engine_cell_reads",
+                 "engine_frame_upgrades")
 
 
 @dataclass

@@ -46,6 +46,10 @@ def describe_usage(usage: Usage, row_count: float) -> dict[str, Any]:
         "page_reads": usage.counters["page_reads"],
         "page_read_requests": usage.counters["page_read_requests"],
         "page_reads_per_row": usage.counters["page_reads"] / row_count,
+        # An older build does not count them.
+        "read_bytes_per_row": usage.counters["read_received_bytes"] / row_count or None,
+        "cell_reads_per_row": usage.counters["engine_cell_reads"] / row_count,
+        "frame_upgrades_per_row": usage.counters["engine_frame_upgrades"] / row_count,
         # The writer exports only each second's p99. Their maximum bounds the p99 of the run from above.
         "replica_lag_p99_ms": max(lags, default=None),
         "median_replica_lag_p99_ms": statistics.median(lags) if lags else None,
