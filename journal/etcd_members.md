@@ -96,4 +96,6 @@ In one such recovery the five started 0.2 s after the first supervisor, and the 
 - etcd 3.4 does not remove its Unix socket after a kill, and refused to start again.
 - The bootstrap file was deleted before etcd started, so nine failed first starts left nothing that could found a cluster.
   It is now deleted once the log has a state, and a founder first asks the others whether its identity has been used.
+- At first a founder that reached no other member went ahead. A site that was deployed again in isolation then revived three
+  identities with empty logs, and with four lagging members lost a committed user. A founder now waits for a majority of replies.
 - etcd 3.7 was not available, so its flags follow its changelog, and a script stands in for it in the test.
