@@ -38,9 +38,15 @@ Lsn CheckedVolume::Append(const RedoTransaction& transaction) {
 
 absl::Status CheckedVolume::ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) {
   const auto delay_call = [&] {
-    if (const Duration delay = DrawDelay(); delay > Duration()) SleepUntil(std::min(deadline, GetTime() + delay));
+    const Duration delay = DrawDelay();
+    if (delay > Duration()) SleepUntil(std::min(deadline, GetTime() + delay));
+    return delay > Duration();
   };
-  delay_call();
+  // Storage may have collected a version that a durable record has replaced, but in so short a run it seldom has.
+  if (delay_call() && log_.ComputePage(page_id, GetDurableLsn()).page.lsn > snapshot && random_.DrawBoolean()) {
+    RecordProbe("fault.collected_version");
+    return MakeError(absl::StatusCode::kOutOfRange, "the version at snapshot {} has been collected", snapshot);
+  }
   absl::Status status = ObservedVolume::ReadPage(page_id, snapshot, page, deadline);
   delay_call();
   return status;

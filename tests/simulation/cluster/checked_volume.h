@@ -9,10 +9,9 @@
 
 namespace hexad::simulation {
 
-// Aborts the simulation unless each batched read's result, and each frame that the writer loads,
-// upgrades or changes while it is partial, agrees with the shadow log. A storage node would apply redo with a wrong
-// cell index silently. It can also delay reads and their replies, which hedging otherwise keeps short.
-// The loops of one server process share it.
+// Aborts the simulation unless each batched read's result, and each frame that the writer loads, upgrades or changes
+// while it is partial, agrees with the shadow log. It can also delay reads and their replies, which hedging otherwise
+// keeps short, and refuse a delayed read whose version has been replaced. The loops of one server process share it.
 class CheckedVolume final : public ObservedVolume {
  public:
   CheckedVolume(Volume& target, ShadowLog& log, Random& random, double delay_probability);
