@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "engine/error.h"
+#include "runtime/probe.h"
 #include "runtime/system_environment.h"
 #include "unit/engine/test_database.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr size_t kLoopCount = 6;
 constexpr size_t kTransferSessionCount = 18;
+constexpr size_t kSmallCacheBytes = size_t{1} << 20;
 constexpr uint64_t kAccountCount = 4000;
 #ifdef __SANITIZE_THREAD__
 constexpr size_t kDefaultTransferCount = 130;
@@ -163,11 +165,16 @@ TEST_P(StressTest, KeepsTheLedgerBalanced) {
   // Never destroyed, like its loops, which may still be running its background work.
   static auto& runs = *new std::vector<std::unique_ptr<StressRun>>;
   StressRun& run = *runs.emplace_back(std::make_unique<StressRun>(environment, GetParam()));
+  // The simulator's tasks are atomic, so only this test runs the upgrades of partial frames concurrently with commits.
+  static std::atomic<size_t> upgrade_count;
+  upgrade_count = 0;
+  probe_observer = [](const char* name) { upgrade_count += std::string_view(name) == "engine.frame_upgraded" ? 1 : 0; };
   environment.RunFiber(
       [&] { run.Run(transfer_count == nullptr ? kDefaultTransferCount : std::stoull(transfer_count)); });
+  EXPECT_TRUE(GetParam() > kSmallCacheBytes || upgrade_count > 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(CacheBytes, StressTest, testing::Values(1 << 20, 64 << 20));
+INSTANTIATE_TEST_SUITE_P(CacheBytes, StressTest, testing::Values(kSmallCacheBytes, 64 << 20));
 
 }  // namespace
 }  // namespace hexad::engine
