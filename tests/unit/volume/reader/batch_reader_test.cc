@@ -124,8 +124,8 @@ bool ServeRead(size_t /*request_index*/, PageIndex /*page_index*/, Page& /*page*
 
 TEST_F(BatchReaderTest, BatchSharesRequestsAndReadsAtItsNewestSnapshot) {
   RunTest(ServeRead, [&] {
-    std::vector<Read*> reads;
-    for (PageIndex index = 0; index < 1000; ++index) reads.push_back(&StartRead({0, index}, kSnapshot + index % 7));
+    std::vector<Read*> reads(1000);
+    for (PageIndex index = 0; index < 1000; ++index) reads[index] = &StartRead({0, index}, kSnapshot + index % 7);
     Sleep(10s);
     for (PageIndex index = 0; index < 1000; ++index) ExpectCell(*reads[index], index);
     EXPECT_LT(requests.size(), 30);
@@ -142,8 +142,8 @@ TEST_F(BatchReaderTest, OnlyRefusedReadGoesToAnotherCopy) {
     return page_index != 3 || std::exchange(has_refused, true);
   };
   RunTest(refuse_once, [&] {
-    std::vector<Read*> reads;
-    for (PageIndex index = 0; index < 20; ++index) reads.push_back(&StartRead({0, index}));
+    std::vector<Read*> reads(20);
+    for (PageIndex index = 0; index < 20; ++index) reads[index] = &StartRead({0, index});
     Sleep(10s);
     for (PageIndex index = 0; index < 20; ++index) {
       ExpectCell(*reads[index], index);
