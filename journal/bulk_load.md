@@ -67,3 +67,55 @@ The session is still saturated, with a flat profile in which the kernel has 29%,
 write set. The sealer's thread is now 85% busy, with LZ4 and with its share of the sends, so both must get faster together.
 Accordingly, the batched prefetches do not show beside PostgreSQL: 1.62 times its speed before, and 1.68 after, with ranges
 that overlap. The target of twice is missed.
+
+## Parallel loads over a network
+
+On separate machines a large ledger loaded at 190,000 rows/s. The target is 70% of what the writer's link allows.
+
+The figures below come from two network namespaces, joined by a program that delays packets and caps their rate. The
+writer was in one, and the client and six storage nodes in the other. The machine's load average was 70 to 90 on 32
+cores, so the link was also run four times slower, at 96 MB/s with an 8 ms round trip, where CPU time matters less.
+
+An account takes 70 bytes of redo for each copy, and an entry with its index entry 82. A link of 360 MB/s therefore
+allows 850,000 and 730,000 rows/s. The writer spends 3 to 7 µs on a row, and a load in key order reads no pages.
+
+The guess was that the prewriter's pacing, or evictions that wait for durability in a small cache, left the link idle.
+Both were wrong: the client did. Each `COPY` takes two round trips to the writer and one to storage, and one connection
+overlaps them with nothing.
+
+| Slow link, one run each | Cache | Share of the link |
+|---|---|---|
+| One connection, 5,000 rows for each `COPY`, as `hexad bench` loaded before | 128 MiB | 25% |
+| Eight connections, each with its own range, 5,000 rows | 128 MiB | 85% |
+| The same, 15,000 rows | 128 MiB | 95% |
+| The same, entries with their index in key order; 32 connections | 128 MiB | 96%; 98% |
+| One connection, 50,000 rows | 32 MiB | 74% |
+| Eight connections, own ranges, 50,000 rows | 32 MiB | 95% |
+| Eight connections that take 5,000 rows in turn; 50,000 rows | 32 MiB | 87%; 97% |
+
+At 360 MB/s and 2 ms, six loads of accounts ran at 481,000 to 739,000 rows/s, which is 56% to 87%, with a median of 67%.
+They competed for CPU with the rest of the machine.
+
+What a load in key order costs the writer, and nothing was done about: row locks 15%, `memmove` 12% (a third of it in
+copying frames into the six streams), a descent for each key 9%, and sorting two trees' interleaved writes 4%.
+
+## Keys that miss the cache
+
+`COPY` checked each row's unique keys by a descent of its own, so a scattered key cost a round trip to storage. It now
+announces up to 128 keys at a time to the prefetcher, as pipelined statements do.
+
+| Random primary and index keys, 3,000,000 stored rows, 32 MiB cache, 2 ms; three runs | Before | After |
+|---|---|---|
+| One connection, rows/s | 156 to 169 | 7,400 to 9,100 |
+| Eight connections, rows/s | 1,160 to 1,260 | 17,600 to 24,400 |
+| The writer's CPU time for each row, µs | 370 to 850 | 49 to 67 |
+
+Announcing every key made a load in key order 5% to 10% dearer (4.61, 5.00 and 4.82 µs for each row, against 4.25, 4.76
+and 4.37). A batch whose keys share one cached leaf is therefore not announced. One of the three runs above precedes
+that exception. With it, a table with a unique index still cost 1% to 8% more than before in one series (5.42, 5.28 and
+5.60 against 5.15, 5.24 and 5.19), probably because its index keys are encoded twice. Over the delayed link, the two
+builds did not differ.
+
+Such a load remains 30 times slower than one in key order, as it reads two pages for each row. So `hexad bench` draws each
+initial idempotency key from an interval of its own, in ascending order. Building the index afterwards is no option
+there: its entries must fit into half of the cache.

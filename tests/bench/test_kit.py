@@ -52,8 +52,8 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
         with ThreadPoolExecutor(len(hosts)) as executor:
             list(executor.map(lambda address: run_kit(command, address, directory / address, *arguments), hosts))
 
-    def measure(*arguments):
-        run_kit("measure", "lone", "--duration=2", "--repeats=1", "--accounts=1000", "--initial-entries=3000",
+    def measure(*arguments, scenario="lone"):
+        run_kit("measure", scenario, "--duration=2", "--repeats=1", "--accounts=1000", "--initial-entries=3000",
                 f"--output={directory}/results.json", *arguments)
         return {label: run for label, (run,) in json.loads((directory / "results.json").read_text()).items()}
 
@@ -68,6 +68,8 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
         run_on_all_hosts("stop", *SYSTEMS)
         run_on_all_hosts("start", "--system=hexad", "--after-power-loss")
         assert measure("--system=hexad", "--skip-load")["hexad"]["verified"]
+        large_run = measure("--system=hexad", scenario="large-pooled")["hexad"]
+        assert large_run["verified"] and {"read_received_bytes", "engine_cell_reads"} <= large_run.keys()
     finally:
         run_on_all_hosts("stop", "--erase", *SYSTEMS)
     for process in psutil.process_iter(["cmdline"]):
