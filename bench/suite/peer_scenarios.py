@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator
+from typing import Any
 
 from harness import Cluster
 
@@ -23,7 +24,6 @@ MIN_CACHE_BYTES = 8 << 20
 # Lower bounds of the bytes that Hexad's pages take for an account, and for an entry with its index entry.
 ACCOUNT_BYTES = 80
 ENTRY_BYTES = 100
-CACHE_CONNECTION_COUNT = 256
 
 
 def run_best_ledger(context: Context, database: Cluster | Peer, name: str) -> Result:
@@ -32,6 +32,18 @@ def run_best_ledger(context: Context, database: Cluster | Peer, name: str) -> Re
         count: run_ledger_script(context, database, f"{name} c={count}", *arguments, f"--clients={count}")
         for count in (peer_counts if isinstance(database, Peer) else hexad_counts)
     }
+    return select_best_run(runs)
+
+
+def run_best_generator(
+    context: Context, database: Cluster | Peer, label: str, client_counts: tuple[int, ...], flags: dict[str, Any]
+) -> Result:
+    return select_best_run({count: run_generator(context, database, f"{label} c={count}", connections=count, **flags)
+                            for count in client_counts})
+
+
+def select_best_run(runs: dict[int, Result]) -> Result:
+    """`runs` are keyed by their client counts."""
     best_count = max(runs, key=lambda count: runs[count].rate)
     runs[best_count].figures |= {"clients": best_count, "rates_by_clients": {n: run.rate for n, run in runs.items()}}
     return runs[best_count]
@@ -85,8 +97,7 @@ def measure_beyond_cache(context: Context, unscaled_cache_bytes: int, data_to_ca
         settings = ("--set", f"server.cache_size={cache_bytes >> 10}KiB", "--set", "storage.max_redo_age=60s")
         cluster.change_processes("local", "up", *settings)
         cluster.wait_until_healthy()
-        label = f"{data_to_cache_ratio}x cache"
-        result = run_generator(context, cluster, label, None, connections=CACHE_CONNECTION_COUNT, **flags)
+        result = run_best_generator(context, cluster, f"{data_to_cache_ratio}x cache", (64, 256), flags)
     figures = result.figures
     figures["disk_reads_per_s"] = measure_disk_read_rate(context)
     disk_share = result.rate * figures["page_reads_per_row"] / figures["disk_reads_per_s"]
@@ -99,12 +110,10 @@ def measure_beyond_cache(context: Context, unscaled_cache_bytes: int, data_to_ca
         # Below their own caches, both databases have the kernel's page cache, which this does not limit.
         with context.start_peer(f"shared_buffers = {cache_bytes >> 10}kB") as peer:
             run_generator(context, peer, "load", None, **load_flags)
-            runs = {count: run_generator(context, peer, "", None, connections=count, **flags) for count in (64, 192)}
-        best_count = max(runs, key=lambda count: runs[count].rate)
-        runs[best_count].figures["clients"] = best_count
+            peer_result = run_best_generator(context, peer, "", (64, 192), flags)
         result.note += ", "
-        compare_with_peer(result, runs[best_count])
-        result.note += f" cpu {format_number(runs[best_count].figures['cpu_us_per_row']['postgres'])}"
+        compare_with_peer(result, peer_result)
+        result.note += f" cpu {format_number(peer_result.figures['cpu_us_per_row']['postgres'])}"
     return result
 
 
