@@ -26,7 +26,7 @@ def parse_build(text: str) -> tuple[str, Path]:
 
 def run_bundle_command() -> None:
     parser = argparse.ArgumentParser("scripts/bundle", description="Builds a bundle for separate machines.")
-    parser.add_argument("hosts", type=Path, help="a file with lines of ADDRESS SITE ROLE [NODE_COUNT]")
+    parser.add_argument("hosts", type=Path, help="a file with lines of ADDRESS SITE ROLE [PROCESS_COUNT]")
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--build", type=parse_build, action="append", metavar="NAME=PATH",
                         help="a hexad program, which gets its own cluster (default: hexad=build/release/hexad)")

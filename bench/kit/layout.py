@@ -100,18 +100,19 @@ def load_layout(bundle: Path) -> Layout:
 
 
 def parse_hosts(path: Path) -> list[Host]:
-    """Reads lines of `ADDRESS SITE ROLE [NODE_COUNT]`."""
+    """Reads lines of `ADDRESS SITE ROLE [PROCESS_COUNT]`."""
     hosts: list[Host] = []
     for line_number, line in enumerate(path.read_text(encoding="utf-8-sig").splitlines(), 1):
         if not (text := line.partition("#")[0].strip().lower()):
             continue
         match = HOST_LINE.fullmatch(text)
         if not match or match["role"] not in ROLES:
-            raise KitError(f"{path}:{line_number}: expected ADDRESS SITE {'|'.join(ROLES)} [NODE_COUNT], got {text!r}")
+            raise KitError(
+                f"{path}:{line_number}: expected ADDRESS SITE {'|'.join(ROLES)} [PROCESS_COUNT], got {text!r}")
         host = Host(match["address"], match["site"], match["role"], int(match["node_count"] or 1))
         max_node_count = MAX_NODES_PER_HOST if host.role == "storage" else 1
         if not 1 <= host.node_count <= max_node_count:
-            raise KitError(f"{path}:{line_number}: NODE_COUNT of a {host.role} host must be 1 to {max_node_count}")
+            raise KitError(f"{path}:{line_number}: PROCESS_COUNT of a {host.role} host must be 1 to {max_node_count}")
         if any(other.address == host.address for other in hosts):
             raise KitError(f"{path}:{line_number}: host {host.address} is listed twice")
         hosts.append(host)

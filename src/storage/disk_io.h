@@ -1,4 +1,4 @@
-// Direct I/O helpers shared by the WAL and the page store.
+// Direct I/O functions shared by the WAL and the page store.
 #pragma once
 
 #include <boost/align/aligned_allocator.hpp>

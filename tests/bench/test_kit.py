@@ -79,7 +79,7 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
 @pytest.mark.parametrize("hosts_text, expected_message", [
     ("h1 a writer\nh2 a disk\n", "hosts:2: expected ADDRESS SITE"),
     ("h1 a writer\nH1 a storage\n", "hosts:2: host h1 is listed twice"),
-    ("h1 a writer 2\n", "hosts:1: NODE_COUNT of a writer host"),
+    ("h1 a writer 2\n", "hosts:1: PROCESS_COUNT of a writer host"),
     ("h1 a writer\nh2 a storage\n", "at least 6 storage hosts in 3 sites"),
 ])
 def test_bad_hosts_file_is_refused(tmp_path, hosts_text, expected_message):

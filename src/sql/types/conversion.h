@@ -1,4 +1,4 @@
-// Helpers that the codecs of all types share.
+// Functions that the codecs of all types share.
 #pragma once
 
 #include <boost/endian/conversion.hpp>

@@ -1,4 +1,4 @@
-// Engines on one memory volume, and helpers that the engine's tests share.
+// Engines on one memory volume, and functions that the engine's tests share.
 #pragma once
 
 #include <gtest/gtest.h>
