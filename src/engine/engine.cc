@@ -157,7 +157,8 @@ class BTreeEngine final : public Engine {
     reader.CopyPage(kFormatPage, snapshot, Access::kNormal, page);
     if (page.lsn == Lsn()) return 0;
     const std::string_view data = GetRawData(page);
-    absl::string_view marker(data.data(), std::min(data.find('\0'), data.size()));
+    const std::string_view text = data.substr(0, data.find('\0'));
+    absl::string_view marker(text.data(), text.size());
     uint32_t version = 0;
     if (!absl::ConsumePrefix(&marker, std::string(kFormatMarkerPrefix)) || !absl::SimpleAtoi(marker, &version) ||
         !IsReadableFormatVersion(version)) {

@@ -11,7 +11,8 @@ PageView SnapshotReader::ReadPage(PageId page_id, Lsn snapshot) {
 
 PageView SnapshotReader::ReadCell(PageId page_id, std::string_view key, Lsn snapshot) {
   if (const Page* const page = FindOldVersion(page_id, snapshot)) return {{}, *page};
-  if ((uncached_cell_ = pool_.TryReadUncachedCell(page_id, key, snapshot, context_))) return {{}, *uncached_cell_};
+  uncached_cell_ = pool_.TryReadUncachedCell(page_id, key, snapshot, context_);
+  if (uncached_cell_) return {{}, *uncached_cell_};
   return GetVersion(pool_.LatchLeafShared(page_id, key, context_), snapshot);
 }
 
