@@ -64,8 +64,9 @@ def test_data_ten_times_larger_than_cache(create_cluster):
     cluster = create_cluster(replicas=0, segment_size="16MiB", cache_size=cache_bytes,
                              settings={"server.replica_backlog": "4MiB", "server.max_undurable_redo": "8MiB"})
 
+    # One load connection: uncommitted writes are outside the cache, and total_transaction_memory bounds them.
     result = run_bench(cluster, "--accounts", 3_100_000, "--distribution", "uniform", "--duration", 5,
-                       "--connections", 16)
+                       "--connections", 16, "--load-connections", 1)
 
     status = cluster.get_complete_status()
     resident_bytes = cluster.get_resident_bytes("server-a1")
