@@ -19,6 +19,7 @@ hexad_add_library(engine
     cache/buffer_pool.cc
     cache/buffer_pool_cells.cc
     cache/frame_pool.cc
+    cache/load_throttle.cc
     cache/page_allocator.cc
     cache/snapshot_manager.cc
     cache/undo_log.cc

@@ -49,7 +49,7 @@ class ClusterVolume final : public Volume {
     Spawn(control_loop, [this] { state_.metadata.Run(); });
     Spawn(control_loop, [this, &listener] { RunRoles(listener); });
     Spawn(control_loop, [this] { RefreshConnections(); });
-    Spawn(*state_.topology.GetCallLoops().front(), [this] { batch_reader_.Run(); });
+    Spawn(state_.environment.CreateEventLoop("read-batches"), [this] { batch_reader_.Run(); });
     EventLoop& peer_loop = state_.environment.CreateEventLoop("volume-peers");
     Spawn(peer_loop, [this] {
       ServePeers();

@@ -36,8 +36,6 @@ struct VolumeOptions {
   // Threads that send redo, and threads that read pages. Storage nodes are divided among those of each kind.
   size_t network_thread_count = 2;
   size_t read_thread_count = 2;
-  // Under load, each node gets at most one message of reads in this time.
-  Duration read_batch_interval = 500us;
 
   // Lets the writer answer reads while its lease is valid, which saves each a round trip to storage. Off, because a
   // writer whose clock has stopped, as in a suspended virtual machine, then returns stale rows, and because every

@@ -15,7 +15,7 @@ namespace {
 // Before-images get this fraction of the cache.
 constexpr size_t kUndoShareDivisor = 16;
 constexpr size_t kMinFrameCount = 32;
-constexpr size_t kMaxPrefetchCount = 16384;
+constexpr size_t kMaxPrefetchCount = 65536;
 // The admission policy remembers one miss for this many frames.
 constexpr size_t kFramesPerRememberedMiss = 4;
 // Loads from a stalled segment must not hold up those from the others for long.
@@ -67,7 +67,7 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       loops_(loops),
       frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
-      max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 4)),
+      max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 2)),
       undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor),
       miss_filter_(frames_.GetFrameCount() / kFramesPerRememberedMiss) {}
 
@@ -149,30 +149,12 @@ void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, 
   // If the read fails, whoever needs the page repeats it and reports its error.
   volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *frame.page, [this, &frame, access](bool is_valid) {
     FinishLoad(frame, is_valid, access);
-    EndPrefetch();
+    --prefetch_count_;
   });
 }
 
-void BufferPool::WaitForPrefetchCapacity(const CallContext& context) {
-  if (HasPrefetchCapacity()) return;
-  std::unique_lock lock(capacity_mutex_);
-  ++capacity_waiter_count_;
-  if (!HasPrefetchCapacity()) {
-    RecordProbe("engine.prefetch_waits");
-    capacity_available_.Wait(lock, std::min(context.deadline, GetTime() + kMaxCapacityWaitDuration));
-  }
-  --capacity_waiter_count_;
-}
-
-void BufferPool::EndPrefetch() {
-  const size_t remaining_count = --prefetch_count_;
-  if (capacity_waiter_count_ == 0 || !HasPrefetchCapacity()) return;
-  const std::scoped_lock lock(capacity_mutex_);
-  if (remaining_count == 0) {
-    capacity_available_.NotifyAll();
-  } else {
-    capacity_available_.NotifyOne();
-  }
+LoadThrottle::Reservation BufferPool::ReserveLoads(size_t page_count, const CallContext& context) {
+  return {throttle_, page_count, std::min(context.deadline, GetTime() + kMaxCapacityWaitDuration)};
 }
 
 void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result) {

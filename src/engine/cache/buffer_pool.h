@@ -16,6 +16,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "engine/cache/frame_pool.h"
+#include "engine/cache/load_throttle.h"
 #include "engine/cache/miss_filter.h"
 #include "engine/cache/undo_log.h"
 #include "engine/engine.h"
@@ -81,9 +82,10 @@ class BufferPool {
   // be cached, or has changed since `snapshot`.
   std::shared_ptr<const Page> TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
                                                   const CallContext& context);
-  // Suspends, for a bounded time, until PrefetchPage will accept a transaction's pages. Under overload, transactions
-  // thus load all their pages at once, in turn. Loading them one by one takes so long that the first are evicted.
-  void WaitForPrefetchCapacity(const CallContext& context);
+  // Hold the result while loading a transaction's pages. Suspends, for a bounded time, so that under overload
+  // transactions load all their pages at once, in turn. Loading them one by one takes so long that the first are
+  // evicted.
+  LoadThrottle::Reservation ReserveLoads(size_t page_count, const CallContext& context);
 
   // Sets `result` to the page in `latch` as of `snapshot`: from the undo log, or else from the volume.
   // Releases `latch`.
@@ -129,9 +131,6 @@ class BufferPool {
   };
 
   LoadShard& GetShard(PageId page_id) { return shards_[HashPageId(page_id) % shards_.size()]; }
-  // Half of the maximum is left for those who do not wait, and for waiters that have been woken.
-  [[nodiscard]] bool HasPrefetchCapacity() const { return 2 * prefetch_count_ < max_prefetch_count_; }
-  void EndPrefetch();
   Frame& AllocateFrame(const CallContext& context);
   // Returns false, having freed `frame`, if the page is already cached or loading.
   bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop);
@@ -164,12 +163,10 @@ class BufferPool {
   const size_t max_prefetch_count_;
   UndoLog undo_log_;
   MissFilter miss_filter_;
+  LoadThrottle throttle_{frames_};
   PerLoop<LoopState> states_;
   std::array<LoadShard, 64> shards_;
   std::atomic<size_t> prefetch_count_ = 0;
-  std::atomic<size_t> capacity_waiter_count_ = 0;
-  std::mutex capacity_mutex_;
-  ConditionVariable capacity_available_;
 };
 
 // Keeps a window of loads in progress ahead of a reader that goes through a list of pages in order. For one fiber.

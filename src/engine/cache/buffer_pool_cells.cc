@@ -87,7 +87,7 @@ void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
   Spawn([this, page_id, loop] {
     // Whoever needs the page repeats the read and reports its error.
     UpgradeFrame(page_id, loop, GetReadDeadline(kNoDeadline)).IgnoreError();
-    EndPrefetch();
+    --prefetch_count_;
   });
 }
 

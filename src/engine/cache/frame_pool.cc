@@ -1,8 +1,10 @@
 #include "engine/cache/frame_pool.h"
 
 #include <algorithm>
+#include <bit>
 #include <new>
 
+#include "absl/container/inlined_vector.h"
 #include "protocol/partial_page.h"
 
 namespace hexad::engine {
@@ -36,7 +38,9 @@ Frame* FramePool::TryAllocateFrame() {
     return frame;
   }
   if (!IsFull()) is_full_ = true;
-  while (Frame* const frame = PopQueuedFrame()) {
+  ReclaimPartialFrames();
+  if (Frame* const frame = PopFreeFrame()) return frame;
+  while (Frame* const frame = PopScannedFrame()) {
     if (frame->usage.load(std::memory_order_relaxed) == 0 && TryEvictPage(*frame)) return frame;
   }
   for (size_t step = 0; step < (Frame::kInnerUsage + 1) * frame_count_; ++step) {
@@ -67,7 +71,36 @@ void FramePool::AddCommittedPartialFrame(Frame& frame) {
   frame.usage.store(0, std::memory_order_relaxed);
   const std::scoped_lock lock(lock_);
   if (committed_partial_frames_.size() == frame_count_) committed_partial_frames_.pop_front();
-  committed_partial_frames_.push_back(&frame);
+  committed_partial_frames_.push_back({&frame, frame.commit_lsn.load(std::memory_order_relaxed)});
+}
+
+size_t FramePool::ReclaimPartialFrames() {
+  constexpr size_t kMaxReclaimedCount = 64;
+  const Lsn durable_lsn = snapshots_.GetLoadLsn();
+  absl::InlinedVector<Frame*, kMaxReclaimedCount> frames;
+  std::unique_lock lock(lock_);
+  std::deque<CommittedFrame>& queue = committed_partial_frames_;
+  const auto is_durable = [&](const CommittedFrame& entry) { return entry.commit_lsn <= durable_lsn; };
+  for (; !queue.empty() && is_durable(queue.front()) && frames.size() < kMaxReclaimedCount; queue.pop_front()) {
+    frames.push_back(queue.front().frame);
+  }
+  // Concurrent commits enter the queue slightly out of order, which makes this an estimate.
+  size_t durable_count = 0;
+  for (size_t step = std::bit_floor(queue.size()); step > 0 && frames.size() == kMaxReclaimedCount; step /= 2) {
+    if (durable_count + step <= queue.size() && is_durable(queue[durable_count + step - 1])) durable_count += step;
+  }
+  const size_t undurable_count = queue.size() - durable_count;
+  lock.unlock();
+
+  for (const Frame* const frame : frames) PrefetchFrame(frame);
+  const auto freed_end = std::remove_if(frames.begin(), frames.end(), [this](Frame* frame) {
+    return !frame->is_partial || frame->usage.load(std::memory_order_relaxed) > 0 || !TryEvictPage(*frame);
+  });
+  if (freed_end != frames.begin()) {
+    lock.lock();
+    free_frames_.insert(free_frames_.end(), frames.begin(), freed_end);
+  }
+  return undurable_count;
 }
 
 Frame* FramePool::PopFreeFrame() {
@@ -115,15 +148,11 @@ void FramePool::PrefaultFrames() {
   is_prefaulting_ = false;
 }
 
-Frame* FramePool::PopQueuedFrame() {
-  const Lsn durable_lsn = snapshots_.GetLoadLsn();
+Frame* FramePool::PopScannedFrame() {
   const std::scoped_lock lock(lock_);
-  const bool has_durable_partial_frame =
-      !committed_partial_frames_.empty() && committed_partial_frames_.front()->commit_lsn.load() <= durable_lsn;
-  if (!has_durable_partial_frame && scanned_frames_.size() <= frame_count_ / kScanShareDivisor) return nullptr;
-  std::deque<Frame*>& queue = has_durable_partial_frame ? committed_partial_frames_ : scanned_frames_;
-  Frame* const frame = queue.front();
-  queue.pop_front();
+  if (scanned_frames_.size() <= frame_count_ / kScanShareDivisor) return nullptr;
+  Frame* const frame = scanned_frames_.front();
+  scanned_frames_.pop_front();
   return frame;
 }
 

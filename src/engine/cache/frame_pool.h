@@ -40,16 +40,24 @@ class FramePool {
   void FreeFrame(Frame& frame);
   void AddScannedFrame(Frame& frame);
   void AddCommittedPartialFrame(Frame& frame);
+  // Frees the oldest of those frames that are durable and have not been used again. Returns about how many are not
+  // durable yet.
+  size_t ReclaimPartialFrames();
   // True from an eviction until much of the cache is free again.
   [[nodiscard]] bool IsFull() const { return is_full_.load(std::memory_order_relaxed); }
 
  private:
+  struct CommittedFrame {
+    Frame* frame;
+    Lsn commit_lsn;
+  };
+
   Frame* PopFreeFrame();
   // Both need `lock_`.
   Frame& InitializeFrame();
   [[nodiscard]] bool ShouldPrefault() const;
   void PrefaultFrames();
-  Frame* PopQueuedFrame();
+  Frame* PopScannedFrame();
   bool TryEvictPage(Frame& frame);
   void RemovePage(Frame& frame);
 
@@ -69,7 +77,7 @@ class FramePool {
   bool is_prefaulting_ = false;
   std::vector<Frame*> free_frames_;
   std::deque<Frame*> scanned_frames_;
-  std::deque<Frame*> committed_partial_frames_;
+  std::deque<CommittedFrame> committed_partial_frames_;
 };
 
 }  // namespace hexad::engine

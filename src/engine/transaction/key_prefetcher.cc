@@ -58,8 +58,10 @@ void KeyPrefetcher::StartDescents(LoopIndex loop) {
 }
 
 void KeyPrefetcher::CompleteDescents(const CallContext& context) {
-  for (size_t round = 0; round < kMaxLoadRoundCount && RunDescents(context.loop); ++round) {
-    pool_.WaitForPrefetchCapacity(context);
+  if (!RunDescents(context.loop)) return;
+  const LoadThrottle::Reservation reservation =
+      pool_.ReserveLoads(std::ranges::count(descents_, Stage::kMissing, &Descent::stage), context);
+  for (size_t round = 0; round < kMaxLoadRoundCount; ++round) {
     PrefetchMissingPages(context.loop);
     // In reverse, because loads tend to finish in order, and the fiber then suspends less often.
     for (Descent& descent : std::views::reverse(descents_)) {
@@ -69,6 +71,7 @@ void KeyPrefetcher::CompleteDescents(const CallContext& context) {
       // If the load has failed, the key's statement repeats it and reports the error.
       descent.stage = pool_.FindFrame(descent.page_id) != nullptr ? Stage::kEnterNode : Stage::kFinished;
     }
+    if (!RunDescents(context.loop)) return;
   }
 }
 

@@ -19,6 +19,10 @@ constexpr int kMaxAttemptCount = 3;
 constexpr Duration kLastAttemptTimeout = 1s;
 // With fewer requests in flight, packets are no limit, and a batch leaves at once.
 constexpr size_t kMinPacedRequestCount = 8;
+// Otherwise the interval follows the latency, so that a congested network gets fewer packets.
+constexpr int kBatchesPerRoundTrip = 5;
+constexpr Duration kMinBatchInterval = 250us;
+constexpr Duration kMaxBatchInterval = 2ms;
 
 }  // namespace
 
@@ -91,9 +95,11 @@ void BatchReader::Run() {
     SendBatch(reads);
     std::unique_lock lock = LockWithSpinning(mutex_);
     const bool is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
+    const Duration interval =
+        std::clamp<Duration>(selector_.GetMeanLatency() / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval);
     lock.unlock();
     if (is_paced) {
-      SleepUntil(start_time + state_.options.read_batch_interval);
+      SleepUntil(start_time + interval);
     } else {
       Yield();
     }

@@ -96,6 +96,7 @@ void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::
   load.consecutive_failure_count = 0;
   // One stall must not exclude a node permanently, since only requests update its estimate.
   load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
+  mean_latency_ += (std::min(latency, kMaxHedgeDelay) - mean_latency_) / 64;
   // A step up that is 49 times the step down settles where 2% of the latencies are above the estimate.
   const Duration step = hedge_delay_ / 1024;
   hedge_delay_ =

@@ -26,6 +26,7 @@ class CopySelector {
   // When a request becomes overdue. Each further hedge of a read waits longer, so that a general slowdown does not
   // multiply the requests.
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
+  [[nodiscard]] Duration GetMeanLatency() const { return mean_latency_; }
   [[nodiscard]] size_t GetOutstandingCount() const { return outstanding_count_; }
 
  private:
@@ -44,6 +45,7 @@ class CopySelector {
   // Indexed by Node::index.
   std::deque<NodeLoad> loads_;
   size_t outstanding_count_ = 0;
+  Duration mean_latency_{};
   Duration hedge_delay_ = 5ms;
   // Each request adds a fraction, and each hedge takes one.
   double hedge_budget_ = 64;
