@@ -105,7 +105,7 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
     const absl::Status status = UpgradeFrame(page_id, context.loop, GetReadDeadline(context.deadline));
     if (!status.ok()) ThrowReadError(status, page_id, context);
   }
-  WaitForLoad(page_id, context);
+  WaitForLoads({&page_id, 1}, context);
 }
 
 // No snapshot holds the read's position. During the read, the key of a partial frame can commit, and a free page can be
@@ -119,14 +119,15 @@ absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, TimePoint de
   }
 }
 
-void BufferPool::WaitForLoad(PageId page_id, const CallContext& context) {
-  LoadShard& shard = GetShard(page_id);
-  std::unique_lock lock(shard.mutex);
-  const auto entry = shard.loads.find(page_id);
-  if (entry == shard.loads.end()) return;
-  for (const std::shared_ptr<Load> load = entry->second; !load->is_finished;) {
-    if (!load->finished.Wait(lock, context.deadline)) ThrowStatementTimeout();
+void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context) {
+  const auto waiter = std::make_shared<LoadWaiter>();
+  for (const PageId page_id : page_ids) {
+    UpdateLoad(page_id, [&](Load& load) {
+      ++waiter->pending_count;
+      load.waiters.push_back(waiter);
+    });
   }
+  if (--waiter->pending_count > 0 && !waiter->finished.Wait(context.deadline)) ThrowStatementTimeout();
 }
 
 void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
@@ -263,7 +264,7 @@ bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop) {
   }
   frame.is_loading = true;
   frames_.GetTable().InsertFrame(frame, page_id);
-  shard.loads.emplace(page_id, std::make_shared<Load>());
+  shard.loads.try_emplace(page_id);
   states_[loop].load_count.Add(1);
   return true;
 }
@@ -271,16 +272,16 @@ bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop) {
 bool BufferPool::FinishLoad(Frame& frame, bool is_valid, Access access) {
   const PageId page_id = frame.GetPageId();
   LoadShard& shard = GetShard(page_id);
-  const std::scoped_lock lock(shard.mutex);
-  const std::shared_ptr<Load> load = std::move(shard.loads.extract(page_id).mapped());
+  std::unique_lock lock = LockWithSpinning(shard.mutex);
+  Load load = std::move(shard.loads.extract(page_id).mapped());
   frame.is_partial = is_valid && IsPartialPage(*frame.page);
   if (frame.is_partial) RecordProbe("engine.partial_frame");
   frame.is_loading = false;
-  if (!is_valid || load->is_stale) {
+  if (!is_valid || load.is_stale) {
     RecordProbe("engine.load_discarded");
     frames_.FreeFrame(frame);
   } else {
-    for (auto& [record, operations] : load->pending_records) {
+    for (auto& [record, operations] : load.pending_records) {
       record.operations = operations;
       if (record.lsn > frame.page->lsn) CheckRedoStatus(ApplyRedo(record, *frame.page));
     }
@@ -292,8 +293,9 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, Access access) {
     }
     frame.UnlatchExclusive();
   }
-  load->Finish();
-  return !load->is_stale;
+  lock.unlock();
+  load.NotifyWaiters();
+  return !load.is_stale;
 }
 
 void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop) {
@@ -319,7 +321,7 @@ bool BufferPool::UpdateLoad(PageId page_id, const Update& update) {
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.loads.find(page_id);
   if (entry == shard.loads.end()) return false;
-  update(*entry->second);
+  update(entry->second);
   return true;
 }
 

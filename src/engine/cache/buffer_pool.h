@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "engine/cache/frame_pool.h"
 #include "engine/cache/load_throttle.h"
 #include "engine/cache/miss_filter.h"
@@ -75,7 +76,9 @@ class BufferPool {
   void LoadPage(PageId page_id, const CallContext& context, Access access = Access::kNormal);
   // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
   void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
-  // The same two for one key of a leaf. They load the whole page if the cache should keep it.
+  // Suspends until the loads of these pages that are in progress have ended.
+  void WaitForLoads(std::span<const PageId> page_ids, const CallContext& context);
+  // LoadPage and PrefetchPage for one key of a leaf. They load the whole page if the cache should keep it.
   void LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context);
   void PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop);
   // For a replica: the leaf as of `snapshot`, of which only `key` is needed. Returns null if the page is cached, should
@@ -104,14 +107,19 @@ class BufferPool {
   void CollectMetrics(MetricSink& sink);
 
  private:
+  // A fiber that waits for several loads wakes once.
+  struct LoadWaiter {
+    std::atomic<size_t> pending_count = 1;
+    Event finished;
+  };
   struct Load {
-    void Finish() {
-      is_finished = true;
-      finished.NotifyAll();
+    void NotifyWaiters() {
+      for (const std::shared_ptr<LoadWaiter>& waiter : waiters) {
+        if (--waiter->pending_count == 0) waiter->finished.Notify();
+      }
     }
 
-    ConditionVariable finished;
-    bool is_finished = false;
+    absl::InlinedVector<std::shared_ptr<LoadWaiter>, 1> waiters;
     // A replica has skipped records since the load began.
     bool is_stale = false;
     // The records for the page that a replica has received since the load began, with their operations.
@@ -119,7 +127,7 @@ class BufferPool {
   };
   struct alignas(kCacheLineBytes) LoadShard {
     std::mutex mutex;
-    absl::flat_hash_map<PageId, std::shared_ptr<Load>> loads;
+    absl::flat_hash_map<PageId, Load> loads;
   };
   struct LoopState {
     std::string undo_operations;
@@ -140,7 +148,6 @@ class BufferPool {
   bool FinishLoad(Frame& frame, bool is_valid, Access access);
   // Reads the page at the load position, and again if that has advanced and the first version has been collected.
   absl::Status ReadLatestPage(PageId page_id, Page& page, TimePoint deadline);
-  void WaitForLoad(PageId page_id, const CallContext& context);
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
   bool ShouldReadCell(PageId page_id);
   void StartUpgrade(PageId page_id, LoopIndex loop);

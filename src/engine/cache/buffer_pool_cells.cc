@@ -42,7 +42,7 @@ void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallCont
   }
   Frame* frame = FindFrame(page_id);
   if (frame != nullptr && frame->is_loading) {
-    WaitForLoad(page_id, context);
+    WaitForLoads({&page_id, 1}, context);
     frame = FindFrame(page_id);
   }
   // This also repeats a batched read that has failed, and reports the error.
@@ -99,7 +99,7 @@ Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
     if (!latch) continue;
     LoadShard& shard = GetShard(page_id);
     const std::scoped_lock lock(shard.mutex);
-    if (!frame->is_partial || !shard.loads.try_emplace(page_id, std::make_shared<Load>()).second) return nullptr;
+    if (!frame->is_partial || !shard.loads.try_emplace(page_id).second) return nullptr;
     ++frame->pin_count;
     states_[loop].load_count.Add(1);
     states_[loop].upgrade_count.Add(1);
@@ -132,9 +132,9 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint 
   }
   LoadShard& shard = GetShard(page_id);
   const std::scoped_lock lock(shard.mutex);
-  const std::shared_ptr<Load> load = std::move(shard.loads.extract(page_id).mapped());
+  Load load = std::move(shard.loads.extract(page_id).mapped());
   --frame->pin_count;
-  load->Finish();
+  load.NotifyWaiters();
   return status;
 }
 

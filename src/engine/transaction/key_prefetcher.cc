@@ -1,7 +1,6 @@
 #include "engine/transaction/key_prefetcher.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace hexad::engine {
 namespace {
@@ -63,8 +62,14 @@ void KeyPrefetcher::CompleteDescents(const CallContext& context) {
       pool_.ReserveLoads(std::ranges::count(descents_, Stage::kMissing, &Descent::stage), context);
   for (size_t round = 0; round < kMaxLoadRoundCount; ++round) {
     PrefetchMissingPages(context.loop);
-    // In reverse, because loads tend to finish in order, and the fiber then suspends less often.
-    for (Descent& descent : std::views::reverse(descents_)) {
+    absl::InlinedVector<PageId, 32> page_ids;
+    for (const Descent& descent : descents_) {
+      if (descent.stage == Stage::kMissing) page_ids.push_back(descent.page_id);
+    }
+    pool_.WaitForLoads(page_ids, context);
+    // Another loop has written these frames, so each would be a processor cache miss in turn.
+    for (const PageId page_id : page_ids) pool_.GetFrames().GetTable().PrefetchFrame(page_id);
+    for (Descent& descent : descents_) {
       if (descent.stage != Stage::kMissing) continue;
       descent.needs_only_cell ? pool_.LoadLeaf(descent.page_id, descent.GetQuery(), context)
                               : pool_.LoadPage(descent.page_id, context);

@@ -14,7 +14,7 @@
 namespace hexad::storage {
 namespace {
 
-constexpr size_t kMaxConcurrentBatchReads = 32;
+constexpr size_t kMaxConcurrentBatchReads = 96;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 

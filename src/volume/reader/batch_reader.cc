@@ -214,6 +214,13 @@ absl::Status BatchReader::CompleteReads(const Request& request, std::string_view
   pb::ReadBatchReply reply;
   HEXAD_RETURN_IF_ERROR(ParseMessage(body, reply));
   if (reply.results().empty()) return absl::UnavailableError("the node refused every read");
+  // Other loops wrote the reads and their pages. The processor cache misses overlap here.
+  for (const ReadPointer& read : request.reads) {
+    for (size_t offset = 0; offset < sizeof(Read); offset += kCacheLineBytes) {
+      PrefetchLine(reinterpret_cast<const char*>(read.get()) + offset);
+    }
+  }
+  for (const ReadPointer& read : request.reads) PrefetchLine(read->page);
   for (std::string_view input = reply.results(); !input.empty();) {
     const std::optional<ReadResult> result = ConsumeReadResult(input);
     if (!result || result->read_index >= request.reads.size() || result->GetLsn() > request.snapshot ||
