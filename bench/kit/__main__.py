@@ -1,6 +1,7 @@
 """Runs Hexad, the floor and the PostgreSQL peer on separate machines. It opens no remote shell."""
 
 import argparse
+import dataclasses
 import json
 import re
 import subprocess
@@ -65,6 +66,7 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--load-connections", type=int, default=8)
     measure.add_argument("--skip-load", action="store_true", help="keep the tables of the previous measurement")
     measure.add_argument("--replica-reads", action="store_true", help="10,000 point reads/s on each replica")
+    measure.add_argument("--connections", type=int, help="replaces the scenario's connection count")
     measure.add_argument("--postgres-connections", type=int, help="the peer's client count")
     measure.add_argument("--output", type=Path, help="a JSON file for all figures of every run")
     return parser
@@ -80,7 +82,9 @@ def run_host_command(bundle: Path) -> None:
         raise_descriptor_limit()
         options = RunOptions(arguments.duration, arguments.rate, arguments.accounts, arguments.replica_reads,
                              arguments.postgres_connections, arguments.initial_entries, arguments.load_connections)
-        results = measure_scenario(bundle, layout, systems, SCENARIOS[arguments.scenario], options, arguments.repeats,
+        scenario = SCENARIOS[arguments.scenario]
+        scenario = dataclasses.replace(scenario, connection_count=arguments.connections or scenario.connection_count)
+        results = measure_scenario(bundle, layout, systems, scenario, options, arguments.repeats,
                                    should_load=not arguments.skip_load)
         if arguments.output:
             arguments.output.write_text(json.dumps(results, indent=1) + "\n")

@@ -129,7 +129,8 @@ void BatchReader::SendBatch(std::vector<ReadPointer>& reads) {
 
   const TimePoint now = GetTime();
   std::vector<RequestPointer> requests;
-  absl::flat_hash_map<const Node*, Request*> open_requests;
+  // The last attempts are not hedged, so they get requests of their own.
+  absl::flat_hash_map<std::pair<const Node*, bool>, Request*> open_requests;
   std::vector<ReadPointer> failed_reads;
   uint64_t new_read_count = 0;
   for (auto next = reads.begin(); next != reads.end();) {
@@ -153,7 +154,7 @@ void BatchReader::SendBatch(std::vector<ReadPointer>& reads) {
       const size_t member = selector_.ChooseMember(*route, read.page_id.index, candidates, preferred, now);
       read.asked_members |= GetMemberBit(member);
 
-      Request*& request = open_requests[route->nodes[member]];
+      Request*& request = open_requests[{route->nodes[member], attempt_count == kMaxAttemptCount - 1}];
       if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {
         request = requests.emplace_back(std::make_shared<Request>()).get();
         request->node = route->nodes[member];
