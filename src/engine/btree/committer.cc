@@ -9,7 +9,9 @@
 namespace hexad::engine {
 namespace {
 
-constexpr size_t kMaxUnpinnedFailureCount = 3;
+// Commits pin their pages one at a time, so this must be rare. Each split may cost a failure for the whole leaf, one
+// for its parent and one for a bitmap.
+constexpr size_t kMaxUnpinnedFailureCount = 8;
 // New pages start partly full.
 constexpr size_t kEstimatedBytesPerNewPage = kPageBytes * 3 / 4;
 constexpr Duration kReservePollPeriod = 1ms;

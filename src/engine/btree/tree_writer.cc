@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "engine/transaction/write_set.h"
@@ -106,15 +107,18 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
   const CallContext& context = loader.GetContext();
   size_t prefetch_end = 0;
   size_t search_count = 0;
-  bool has_missed = false;
+  // Held from the first miss on. Without it, commits whose leaves were evicted would evict each other's again.
+  std::optional<LoadThrottle::Reservation> reservation;
   for (size_t index = 0; index < writes.size(); ++index) {
     TreeWrite& write = writes[index];
     if (write.graft != nullptr) LoadGraftedLeaves(*write.graft, loader);
     if (write.hint.IsValid() && !loader.IsPinning()) continue;
     if (++search_count % kSearchesPerYield == 0) Yield();
     const NodeSearch search = SearchNode(pool_, context.loop, write.root, write.key, 0);
-    has_missed |= search.outcome == NodeSearch::Outcome::kMissing;
-    if (has_missed) {
+    if (!reservation && search.outcome == NodeSearch::Outcome::kMissing) {
+      pool_.ReserveLoads(std::min(writes.size() - index, pool_.GetReadAheadCount()), context, reservation);
+    }
+    if (reservation) {
       const size_t window_end = std::min(writes.size(), index + 1 + pool_.GetReadAheadCount());
       for (prefetch_end = std::max(prefetch_end, index); prefetch_end < window_end; ++prefetch_end) {
         const TreeWrite& later_write = writes[prefetch_end];

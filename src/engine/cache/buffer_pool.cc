@@ -154,8 +154,9 @@ void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, 
   });
 }
 
-LoadThrottle::Reservation BufferPool::ReserveLoads(size_t page_count, const CallContext& context) {
-  return {throttle_, page_count, std::min(context.deadline, GetTime() + kMaxCapacityWaitDuration)};
+void BufferPool::ReserveLoads(size_t page_count, const CallContext& context,
+                              std::optional<LoadThrottle::Reservation>& result) {
+  result.emplace(throttle_, page_count, std::min(context.deadline, GetTime() + kMaxCapacityWaitDuration));
 }
 
 void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result) {

@@ -85,10 +85,10 @@ class BufferPool {
   // be cached, or has changed since `snapshot`.
   std::shared_ptr<const Page> TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
                                                   const CallContext& context);
-  // Hold the result while loading a transaction's pages. Suspends, for a bounded time, so that under overload
+  // Hold `result` while loading a transaction's pages. Suspends, for a bounded time, so that under overload
   // transactions load all their pages at once, in turn. Loading them one by one takes so long that the first are
   // evicted.
-  LoadThrottle::Reservation ReserveLoads(size_t page_count, const CallContext& context);
+  void ReserveLoads(size_t page_count, const CallContext& context, std::optional<LoadThrottle::Reservation>& result);
 
   // Sets `result` to the page in `latch` as of `snapshot`: from the undo log, or else from the volume.
   // Releases `latch`.

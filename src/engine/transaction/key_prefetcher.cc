@@ -58,8 +58,8 @@ void KeyPrefetcher::StartDescents(LoopIndex loop) {
 
 void KeyPrefetcher::CompleteDescents(const CallContext& context) {
   if (!RunDescents(context.loop)) return;
-  const LoadThrottle::Reservation reservation =
-      pool_.ReserveLoads(std::ranges::count(descents_, Stage::kMissing, &Descent::stage), context);
+  std::optional<LoadThrottle::Reservation> reservation;
+  pool_.ReserveLoads(std::ranges::count(descents_, Stage::kMissing, &Descent::stage), context, reservation);
   for (size_t round = 0; round < kMaxLoadRoundCount; ++round) {
     PrefetchMissingPages(context.loop);
     absl::InlinedVector<PageId, 32> page_ids;
