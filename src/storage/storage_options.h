@@ -59,6 +59,8 @@ struct StorageOptions {
   Duration scrub_period = 500ms;
   // Servers' page reads go through the kernel's page cache, which puts the node's spare memory to use.
   bool use_page_cache = true;
+  // A smaller batch of reads stays on the main loop, which saves two thread switches.
+  size_t min_detached_read_count = 8;
   // With that, a read that applies this many records keeps its page in memory until the next materialization. Such
   // pages take at most a quarter as much again as the redo memory.
   size_t min_built_page_record_count = 8;

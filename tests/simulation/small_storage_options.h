@@ -21,6 +21,7 @@ inline StorageOptions CreateSmallStorageOptions() {
   options.background_write_bytes = size_t{16} << 10;
   options.truncation_step_bytes = size_t{16} << 10;
   options.batch_page_count = 4;
+  options.min_detached_read_count = 2;
   options.min_built_page_record_count = 2;
   options.min_garbage_bytes = size_t{4} << 10;
   options.max_fetch_bytes = size_t{16} << 10;

@@ -107,6 +107,23 @@ absl::Status ApplyIfNewer(const RedoRecord& record, Page& page) {
   return status;
 }
 
+std::optional<DetachedPageRead> DetachedPageRead::Locate(const SegmentCopy& copy, PageIndex page, Lsn lsn,
+                                                         ReadMode mode) {
+  if (copy.built_pages.FindPage(page, lsn) != nullptr || !ListUnindexedChunks(copy, {&page, 1}, lsn).empty())
+    return std::nullopt;
+  return DetachedPageRead{copy.pages.LocateImage(page), copy.redo.GetSnapshot(), copy.redo.FindLastRecord(page, lsn),
+                          lsn, mode};
+}
+
+bool DetachedPageRead::BuildPage(const StorageOptions& options, Page& page) const {
+  const std::vector<std::string> images = ReadExtents({&image_location.extent, 1}, mode);
+  if (!image_location.IsExpectedImage(images.front()) || !DecodePageImage(images.front(), page)) return false;
+  size_t record_count = 0;
+  ApplyIndexedRecords(redo, last_record, page, record_count);
+  return page.lsn <= lsn && !IsPageInvalid(page) &&
+         (mode != ReadMode::kCached || record_count < options.min_built_page_record_count);
+}
+
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
                                             Lsn lsn, ReadMode mode) {
   // All three sources are located before the first suspension, so materialization cannot open a gap between them.

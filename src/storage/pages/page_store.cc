@@ -25,21 +25,24 @@ bool IsSmallFile(uint64_t image_bytes, const StorageOptions& options) {
 PageStore::PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id)
     : environment_(environment), options_(options), segment_(segment), copy_id_(copy_id) {}
 
+bool ImageLocation::IsExpectedImage(std::string_view image) const {
+  return extent.file == nullptr || (IsValidPageImage(segment, image) && GetPageImageHeader(image).page_index == page);
+}
+
+ImageLocation PageStore::LocateImage(PageIndex page) const {
+  if (page >= locations_.size() || locations_[page].size == 0) return {segment_, page};
+  const Location location = locations_[page];
+  return {segment_, page, {slots_[location.slot].file, location.slot, location.offset, location.size}};
+}
+
 StoredImages PageStore::ReadImages(std::span<const PageIndex> pages, ReadMode mode) const {
   std::vector<Extent> extents(pages.size());
-  for (size_t index = 0; index < pages.size(); ++index) {
-    if (pages[index] >= locations_.size() || locations_[pages[index]].size == 0) continue;
-    const Location location = locations_[pages[index]];
-    extents[index] = {slots_[location.slot].file, location.slot, location.offset, location.size};
-  }
+  for (size_t index = 0; index < pages.size(); ++index) extents[index] = LocateImage(pages[index]).extent;
   StoredImages stored{ReadExtents(extents, mode)};
   for (size_t index = 0; index < pages.size(); ++index) {
-    std::string& image = stored.images[index];
-    if (extents[index].file != nullptr &&
-        (!IsValidPageImage(segment_, image) || GetPageImageHeader(image).page_index != pages[index])) {
-      image.clear();
-      stored.damaged_pages.push_back(pages[index]);
-    }
+    if (ImageLocation{segment_, pages[index], extents[index]}.IsExpectedImage(stored.images[index])) continue;
+    stored.images[index].clear();
+    stored.damaged_pages.push_back(pages[index]);
   }
   return stored;
 }

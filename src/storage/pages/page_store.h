@@ -18,6 +18,16 @@ struct StoredImages {
   std::vector<PageIndex> damaged_pages;
 };
 
+// Where a page's newest image was when it was located. It keeps that image readable, from any loop.
+struct ImageLocation {
+  SegmentId segment = 0;
+  PageIndex page = 0;
+  Extent extent;
+
+  // True if `image`, which was read from `extent`, is intact, or the page was never written.
+  [[nodiscard]] bool IsExpectedImage(std::string_view image) const;
+};
+
 // One copy's stored pages, log-structured: a write adds files, and a table of 8.5 bytes for each page locates its
 // newest image. No stored byte is overwritten, so a crash tears no page. See journal/page_store.md.
 //
@@ -26,6 +36,7 @@ class PageStore {
  public:
   PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id);
 
+  [[nodiscard]] ImageLocation LocateImage(PageIndex page) const;
   // Suspends, after it has located the images.
   [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages, ReadMode mode = ReadMode::kDirect) const;
   // Reads another block of each file that holds one of `pages`. An error means that more than those pages is

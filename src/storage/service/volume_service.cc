@@ -8,6 +8,7 @@
 #include "protocol/cuts.h"
 #include "protocol/read_batch.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 #include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
 
@@ -37,7 +38,8 @@ VolumeService::VolumeService(Environment& environment, CopyStore& store, const S
       options_(options),
       materializer_(materializer),
       gossip_(gossip),
-      memberships_(memberships) {}
+      memberships_(memberships),
+      reader_loops_{&environment.CreateEventLoop("reader-0"), &environment.CreateEventLoop("reader-1")} {}
 
 void VolumeService::AddHandlers(RpcServer& server) {
   const auto add_handler =
@@ -169,10 +171,35 @@ absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request,
   }
   page_read_count_ += reads.size();
   const ReadMode mode = options_.use_page_cache ? ReadMode::kCached : ReadMode::kDirect;
+  std::string& results = *reply.mutable_results();
+  std::vector<bool> is_answered(reads.size());
+  if (reads.size() >= options_.min_detached_read_count) {
+    std::vector<std::pair<size_t, DetachedPageRead>> detached_reads;
+    detached_reads.reserve(reads.size());
+    for (size_t index = 0; index < reads.size(); ++index) {
+      const pb::SegmentVersion& version = request.versions(static_cast<int>(reads[index].version_index));
+      const absl::StatusOr<CopyPointer> copy = FindVersion(version);
+      if (!copy.ok()) continue;
+      auto read =
+          DetachedPageRead::Locate(**copy, reads[index].page_index, Lsn::FromValue(version.snapshot_lsn()), mode);
+      if (read) detached_reads.emplace_back(index, *std::move(read));
+    }
+    RecordProbe("storage.detached_reads");
+    RunOnLoop(*reader_loops_[next_reader_index_++ % reader_loops_.size()], [&] {
+      RunConcurrently(detached_reads.size(), kMaxConcurrentBatchReads, [&](size_t rank) {
+        const auto& [index, read] = detached_reads[rank];
+        Page page;
+        is_answered[index] = read.BuildPage(options_, page);
+        if (is_answered[index]) AppendReadResult(index, page, reads[index].query, results);
+      });
+    });
+  }
+  if (std::ranges::find(is_answered, false) == is_answered.end()) return absl::OkStatus();
   RunConcurrently(reads.size(), kMaxConcurrentBatchReads, [&](size_t index) {
+    if (is_answered[index]) return;
     const BatchedRead& read = reads[index];
     const auto pages = ReadVersion(request.versions(static_cast<int>(read.version_index)), {&read.page_index, 1}, mode);
-    if (pages.ok()) AppendReadResult(index, pages->front(), read.query, *reply.mutable_results());
+    if (pages.ok()) AppendReadResult(index, pages->front(), read.query, results);
   });
   return absl::OkStatus();
 }

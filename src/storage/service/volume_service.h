@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "rpc/rpc_server.h"
 #include "storage/copy/copy_store.h"
 #include "storage/copy/membership_follower.h"
@@ -40,6 +42,9 @@ class VolumeService {
   const Materializer& materializer_;
   Gossip& gossip_;
   MembershipFollower& memberships_;
+  // Build the pages of large batches, which would otherwise delay each other and the acknowledgements of commits.
+  const std::array<EventLoop*, 2> reader_loops_;
+  size_t next_reader_index_ = 0;
   uint64_t page_read_count_ = 0;
 };
 

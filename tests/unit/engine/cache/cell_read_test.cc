@@ -330,8 +330,14 @@ TEST_F(CellReadTest, CommitFindsItsKeyAfterFrameIsReplacedForAnother) {
     writer->Run([&](Transaction& transaction) {
       EXPECT_EQ(LockValue(transaction, tree, MakeKey(kAbsentKey)), std::nullopt);
       EvictLeaves(*writer);
+      // Otherwise the other key's frame is reclaimed before this commit meets it.
+      storage->SetDurabilityPaused(true);
       CommitChange({kOtherKey, std::nullopt});
       ApplyChange(transaction, {kAbsentKey, "new"});
+      Spawn([&] {
+        Sleep(100ms);
+        storage->SetDurabilityPaused(false);
+      });
     });
     EXPECT_EQ(CountProbe("frame_upgraded"), 1);
   });

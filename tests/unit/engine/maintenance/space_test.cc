@@ -350,7 +350,7 @@ TEST_F(SpaceTest, ConcurrentTransactionsReadTheirAnnouncedPagesOnce) {
     writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(1), kRow); });
     LockValue(*writer->Begin(), tree, MakeKey(1));
     storage->SetReadHook([](PageId) {
-      Sleep(10ms);
+      Sleep(50ms);
       return absl::OkStatus();
     });
     const auto update_rows = [&](uint64_t first_number) {
