@@ -1,8 +1,6 @@
 // Details of a failure of Network::Connect that its status code does not tell.
 #pragma once
 
-#include <string>
-
 #include "absl/status/status.h"
 #include "absl/strings/cord.h"
 
@@ -17,14 +15,20 @@ enum class ConnectError : char {
 
 inline constexpr const char* kConnectErrorPayload = "hexad/connect_error";
 
+inline absl::Cord EncodeConnectError(ConnectError error) {
+  // Clang 19 and GCC 12, which built the library, mangle the name of Cord's std::string constructor differently.
+  const char code = static_cast<char>(error);
+  return absl::Cord(absl::string_view(&code, 1));
+}
+
 // For implementations of Network::Connect.
 inline absl::Status MarkConnectError(absl::Status status, ConnectError error) {
-  status.SetPayload(kConnectErrorPayload, absl::Cord(std::string{static_cast<char>(error)}));
+  status.SetPayload(kConnectErrorPayload, EncodeConnectError(error));
   return status;
 }
 
 inline bool HasConnectError(const absl::Status& status, ConnectError error) {
-  return status.GetPayload(kConnectErrorPayload) == absl::Cord(std::string{static_cast<char>(error)});
+  return status.GetPayload(kConnectErrorPayload) == EncodeConnectError(error);
 }
 
 }  // namespace hexad
