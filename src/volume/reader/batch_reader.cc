@@ -115,7 +115,7 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<ReadPointer>& reads) {
     if (entry->first > now) return entry->first;
     RecordProbe("volume.hedged_read");
     request->is_overdue = true;
-    selector_.MarkOverdue(*request->node);
+    selector_.MarkOverdue(*request->node, request->reads.size());
     reads.insert(reads.end(), request->reads.begin(), request->reads.end());
   }
   return kNoDeadline;
@@ -187,7 +187,7 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot) {
   request->snapshot = snapshot;
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
-  selector_.StartRequest(*request->node);
+  selector_.StartRequest(*request->node, request->reads.size());
   const Duration hedge_delay = selector_.GetHedgeDelay(request->earlier_attempt_count);
   lock.unlock();
   const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kMinHedgeDelay = 500us;
 constexpr Duration kMaxHedgeDelay = 200ms;
-constexpr double kHedgeBudgetPerRequest = 0.03;
+constexpr double kHedgeBudgetPerRead = 0.03;
 // Bounds both the budget and the debt.
 constexpr double kMaxHedgeBudget = 512;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
@@ -65,15 +65,15 @@ size_t CopySelector::ChooseMember(const Route& route, PageIndex page, MemberSet 
   return best_member;
 }
 
-void CopySelector::StartRequest(const Node& node) {
+void CopySelector::StartRequest(const Node& node, size_t read_count) {
   ++GetLoad(node).outstanding_count;
   ++outstanding_count_;
-  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRequest, kMaxHedgeBudget);
+  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
 }
 
-void CopySelector::MarkOverdue(const Node& node) {
+void CopySelector::MarkOverdue(const Node& node, size_t read_count) {
   ++GetLoad(node).overdue_count;
-  hedge_budget_ = std::max(hedge_budget_ - 1, -kMaxHedgeBudget);
+  hedge_budget_ = std::max(hedge_budget_ - static_cast<double>(read_count), -kMaxHedgeBudget);
 }
 
 Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {

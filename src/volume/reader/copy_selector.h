@@ -19,8 +19,8 @@ class CopySelector {
   size_t ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred, TimePoint now);
 
   // Each request is started, may become overdue once, and is finished.
-  void StartRequest(const Node& node);
-  void MarkOverdue(const Node& node);
+  void StartRequest(const Node& node, size_t read_count);
+  void MarkOverdue(const Node& node, size_t read_count);
   void FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency, TimePoint now);
 
   // When a request becomes overdue. Each further hedge of a read waits longer, so that a general slowdown does not
@@ -47,7 +47,7 @@ class CopySelector {
   size_t outstanding_count_ = 0;
   Duration mean_latency_{};
   Duration hedge_delay_ = 5ms;
-  // Each request adds a fraction, and each hedge takes one.
+  // In reads, however they are batched: each read adds a fraction, and each hedged read takes one.
   double hedge_budget_ = 64;
 };
 

@@ -69,7 +69,7 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
     if (is_overdue) {
       for (MemberSet late = round->outstanding & ~round->overdue; late != 0; late &= late - 1) {
         RecordProbe("volume.hedged_read");
-        selector_.MarkOverdue(*route.nodes[std::countr_zero(late)]);
+        selector_.MarkOverdue(*route.nodes[std::countr_zero(late)], 1);
       }
       round->overdue |= round->outstanding;
     }
@@ -88,7 +88,7 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
         candidates &= ~GetMemberBit(*member);
         hedge_time = now + selector_.GetHedgeDelay(std::popcount(round->outstanding));
         round->outstanding |= GetMemberBit(*member);
-        selector_.StartRequest(*route.nodes[*member]);
+        selector_.StartRequest(*route.nodes[*member], 1);
       }
     }
     lock.unlock();

@@ -203,6 +203,27 @@ TEST_F(BatchReaderTest, StalledNodeIsHedgedAndAvoidedAndItsLateReplyIsIgnored) {
   });
 }
 
+TEST_F(BatchReaderTest, HedgeBudgetCountsEveryReadOfABatch) {
+  constexpr size_t kBatchCount = 20;
+  constexpr PageIndex kBatchReadCount = 100;
+  std::set<size_t> delayed_requests;
+  const auto delay_every_request = [&](size_t request_index, PageIndex, Page&) {
+    if (delayed_requests.insert(request_index).second) Sleep(30ms);
+    return true;
+  };
+  RunTest(delay_every_request, [&] {
+    for (size_t batch_index = 0; batch_index < kBatchCount; ++batch_index) {
+      for (PageIndex index = 0; index < kBatchReadCount; ++index) StartRead({0, index});
+      Sleep(1s);
+    }
+    size_t sent_read_count = 0;
+    for (const ReceivedRequest& request : requests) sent_read_count += request.pages.size();
+    // The first batch exhausts the budget, so only its reads are hedged, at most twice each.
+    EXPECT_GT(sent_read_count, kBatchCount * kBatchReadCount);
+    EXPECT_LE(sent_read_count, (kBatchCount + 2) * kBatchReadCount);
+  });
+}
+
 TEST_F(BatchReaderTest, LateFirstReplyCountsIfHedgesAreSlower) {
   const auto stall_hedges_longer = [](size_t request_index, PageIndex, Page& page) {
     Sleep(request_index == 0 ? 100ms : 500ms);
