@@ -18,3 +18,6 @@ in library headers, whose findings are then discarded. No check took more than a
 
 The cost: `misc-unused-using-decls` misses an unused declaration if a later source in the batch uses the same name.
 `clang-tidy-19 -p build/release FILE` still checks one file.
+
+A source that has passed is now skipped until it, a header that it includes, its flags or the checks change. The result is
+a file in the user's cache directory, named by a hash of all of these, so checkouts on one machine share it.
