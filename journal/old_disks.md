@@ -98,3 +98,10 @@ which nodes did not survive at that commit.
 | `verify_by_peers`: the merge | 12 | 7 |
 | `verify_on_restart`: an unverified process keeps a marker | 1 | 1 |
 | `count_empty_disk` | 34 | 1 |
+
+## A position saved too late
+
+In simulator seed 1090543 a node restarted on an old disk, and the controller saved the previous run's WAL position just
+after the node had checked it. The writer then verified the disk. At the next start that position made the disk look
+damaged, so an intact disk counted as lost. A position now names its run, and is ignored if it was saved after another run
+had replaced that one.

@@ -15,3 +15,10 @@ When a site is then lost, every commit waits for that node.
 
 The first guess, that the returning site had not caught up, was wrong: the waiting node was usually in site a.
 Accepting chunks whenever VDL stands still was rejected, as it would remove the bound on a node's backlog.
+
+## A backlog that outlasts the commit timeout
+
+Simulator seed 1086841 had 16 KiB of redo memory, a slow disk and a site down. VDL rose steadily, by about 100 records a
+second, but no commit was acknowledged in 30 s: the bound on undurable bytes admitted more than 10 s of work, so every
+commit timed out, and its client added another. Writes now also wait while the oldest pending batch is two silence timeouts
+old. The first guess, that discarded chunks waited for resends, was wrong: only 18 frames were discarded.

@@ -107,8 +107,10 @@ absl::Status Reconciler::RenewLeadership() {
     for (const auto& [name, node] : state_.GetNodes()) {
       pb::WalPosition& saved = saved_wal_positions_[name];
       if (node.IsServing() &&
-          (saved.incarnation() != node.status.incarnation() || saved.position() < node.status.wal_position())) {
+          (saved.run_id() != node.status.run_id() || saved.incarnation() != node.status.incarnation() ||
+           saved.position() < node.status.wal_position())) {
         saved.set_incarnation(node.status.incarnation());
+        saved.set_run_id(node.status.run_id());
         saved.set_position(node.status.wal_position());
         update.wal_positions[name] = saved;
       }

@@ -86,7 +86,7 @@ absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, co
 
 absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::string& node, TimePoint deadline) {
   const KeyValueTransaction read{
-      .reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kVolumeKey}, {kHistoryKey}}};
+      .reads = {{kNodePrefix + node}, {kWalPositionPrefix + node}, {kVolumeKey}, {kRunPrefix + node}, {kHistoryKey}}};
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
   StoredNode stored;
   HEXAD_RETURN_IF_ERROR(ParseHistory(result.reads.back(), stored.registration.history));
@@ -99,10 +99,16 @@ absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::strin
   pb::NodeRecord& record = stored.registration.node.emplace();
   pb::WalPosition reported;
   HEXAD_ASSIGN_OR_RETURN(stored.revision, ParseOptionalRecord(result.reads[0], record));
-  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[1], reported).status());
+  HEXAD_ASSIGN_OR_RETURN(const Revision position_revision, ParseOptionalRecord(result.reads[1], reported));
+  pb::RunRecord run;
+  HEXAD_ASSIGN_OR_RETURN(const Revision run_revision, ParseOptionalRecord(result.reads[3], run));
+  // A controller may save one run's position after the next run has started. If that one started on an old disk, which
+  // a writer has verified since, the position would make an intact disk look damaged.
+  const bool is_superseded =
+      reported.run_id() != 0 && reported.run_id() != run.run_id() && position_revision > run_revision;
   pb::WalPosition& position = stored.registration.wal_position;
   position.set_incarnation(record.incarnation());
-  if (reported.incarnation() == record.incarnation()) {
+  if (reported.incarnation() == record.incarnation() && !is_superseded) {
     position.set_position(reported.position());
   }
   return stored;

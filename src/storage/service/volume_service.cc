@@ -242,6 +242,7 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
 
   store_.GetEpochs().WaitUntilEpochIsDurable();
   reply.set_incarnation(store_.GetIncarnation());
+  reply.set_run_id(store_.GetManifests().GetManifest().run_id());
   reply.set_wal_position(store_.GetWal().GetDurablePosition());
   reply.set_epoch(store_.GetEpochs().GetEpoch());
   *reply.mutable_metadata_position() = store_.GetMetadataPosition();

@@ -16,6 +16,14 @@ namespace {
 constexpr int kRelayTimeoutDivisor = 3;
 // Pending redo without progress for this many silence timeouts refuses writes. Availability::DescribeRefusal names it.
 constexpr int kStallTimeoutCount = 4;
+// Writes wait while the oldest pending batch is this many silence timeouts old. On slow storage, a bound on bytes alone
+// admits more than can become durable before its commits time out, and their retries then keep the queue full.
+constexpr int kMaxBacklogTimeoutCount = 2;
+
+bool IsBacklogTooOld(const DurabilityTracker& tracker, const VolumeOptions& options) {
+  const Batch* oldest = tracker.GetOldestBatch();
+  return oldest != nullptr && GetTime() - oldest->append_time > kMaxBacklogTimeoutCount * options.silence_timeout;
+}
 
 }  // namespace
 
@@ -104,7 +112,7 @@ absl::Status LogWriter::AdmitWrite(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   while (true) {
     HEXAD_RETURN_IF_ERROR(GetRefusal());
-    if (GetUndurableBytes() <= state_.options.max_undurable_bytes) {
+    if (GetUndurableBytes() <= state_.options.max_undurable_bytes && !IsBacklogTooOld(tracker_, state_.options)) {
       is_admitting_freely_ = true;
       return absl::OkStatus();
     }
@@ -260,6 +268,7 @@ Availability LogWriter::MonitorNodes(Duration period) {
   const TimePoint now = GetTime();
   std::unique_lock lock(mutex_);
   ResendIfStuck(now);
+  if (IsBacklogTooOld(tracker_, state_.options)) is_admitting_freely_ = false;
   const std::vector<RoutePointer> routes = routes_;
   std::vector<MemberSet> unusable_members(routes.size());
   for (SegmentId segment = 0; segment < routes.size(); ++segment) {

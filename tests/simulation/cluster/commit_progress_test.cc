@@ -30,6 +30,28 @@ void ExpectLastingRefusal(Scenario& scenario, const Machine& writer, const std::
   }
 }
 
+TEST(CommitProgressTest, WritesWaitBehindAnOldBacklogOfAnySize) {
+  ClusterConfiguration configuration = CreateConfiguration(2);
+  configuration.volume.max_undurable_bytes = size_t{1} << 30;
+  configuration.volume.max_batch_bytes = 512;
+  configuration.volume.max_queue_bytes = 4096;
+  configuration.workload.clients_per_server = 16;
+  const auto script = [](Scenario& scenario) {
+    const auto limit_links = [&](uint64_t bytes_per_second) {
+      for (const Machine* node : scenario.GetNodes()) {
+        scenario.GetSimulator().GetNetwork().LimitBandwidth({node}, bytes_per_second);
+      }
+    };
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("volume.backpressure"), 0);
+    limit_links(12'000);
+    scenario.RunLoad(8s);
+    EXPECT_GT(scenario.GetSimulator().GetProbeCount("volume.backpressure"), 0);
+    scenario.GetOperator().RequireCommit();
+    limit_links(0);
+  };
+  RunScenario(configuration, script, 2);
+}
+
 TEST(CommitProgressTest, WriterWhoseLargePacketsAreDroppedYieldsOnceToAnotherSite) {
   // The writer's site has a replica too.
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {

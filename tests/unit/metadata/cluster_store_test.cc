@@ -219,6 +219,26 @@ TEST_F(ClusterStoreTest, WalPositionBelongsToOneIncarnation) {
   EXPECT_EQ(ReadPosition("x").position(), 0);
 }
 
+TEST_F(ClusterStoreTest, WalPositionSavedAfterItsRunWasReplacedIsIgnored) {
+  const auto start_run = [&](uint64_t run_id) {
+    ASSERT_THAT(writer_.ReplaceRun("x", GetValue(reader_.ReadRun("x", kNoDeadline)), run_id, kNoDeadline), IsOk());
+  };
+  const auto save_position = [&](uint64_t run_id, uint64_t value) {
+    pb::WalPosition position = MakePosition(1, value);
+    position.set_run_id(run_id);
+    Commit({.wal_positions = {{"x", position}}});
+  };
+  Register(MakeNode("x"));
+  start_run(7);
+  save_position(7, 60);
+  start_run(8);
+  EXPECT_EQ(ReadPosition("x").position(), 60);
+  save_position(7, 70);
+  EXPECT_EQ(ReadPosition("x").position(), 0);
+  save_position(8, 65);
+  EXPECT_EQ(ReadPosition("x").position(), 65);
+}
+
 TEST_F(ClusterStoreTest, RunIsReplacedOnlyByItsDirectSuccessor) {
   const RegisteredRun no_run = GetValue(reader_.ReadRun("x", kNoDeadline));
   EXPECT_EQ(no_run.run_id, 0);
