@@ -66,3 +66,10 @@ switches) and the cache's size: five eighths of 128 MiB holds about 640 transact
 - The index keys of a deleted or updated row are not announced. A replica with several announced keys loads whole pages.
 - Batches bypass the relays, so at 600 nodes they will be nearly empty.
 - Cleaning still shares materialization's pace.
+
+## The cost for cached data
+
+On the same machines, with 1,000,000 Zipf accounts on 1,024 connections and three alternating runs, 93f8353 took 11.0 µs of
+the writer's CPU for each row change (10.9 to 11.3) against 10.2 (10.2 to 10.3) for 117c616, at 332,000 against 362,000 row changes/s.
+That compares all changes between the two, leadership rounds included, and their data was on different file systems. The
+cause has not been isolated.
