@@ -14,8 +14,8 @@ namespace hexad::metadata {
 inline constexpr std::string_view kInitialUserName = "hexad";
 
 // Returns the body to pass to the gateway's `path`, or PermissionDenied. Operators and etcd members may do anything.
-// Others may send only what EtcdClient::Execute does, and their body is encoded anew, so that etcd cannot read it
-// differently.
+// Proxies may do nothing. Others may send only what EtcdClient::Execute does, and their body is encoded anew, so that
+// etcd cannot read it differently.
 absl::StatusOr<std::string> AuthorizeEtcdRequest(HolderKind kind, std::string_view holder_name, std::string_view path,
                                                  std::string body);
 

@@ -14,6 +14,7 @@ constexpr unsigned kStorage = GetBit(HolderKind::kStorage);
 constexpr unsigned kController = GetBit(HolderKind::kController);
 constexpr unsigned kServer = GetBit(HolderKind::kServer);
 constexpr unsigned kOperator = GetBit(HolderKind::kOperator);
+constexpr unsigned kProxy = GetBit(HolderKind::kProxy);
 
 struct Permission {
   std::string_view type_name;
@@ -31,7 +32,7 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
     Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
-    Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},
+    Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator | kProxy},
     Permission{"hexad.pb.VerifyRequest", kOperator},
     Permission{"hexad.pb.ClusterStatusRequest", kOperator},
     Permission{"hexad.pb.ReplaceCopyRequest", kOperator},

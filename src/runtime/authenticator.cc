@@ -8,7 +8,7 @@
 namespace hexad {
 namespace {
 
-constexpr std::array<std::string_view, 5> kKindNames = {"etcd", "storage", "controller", "server", "operator"};
+constexpr std::array<std::string_view, 6> kKindNames = {"etcd", "storage", "controller", "server", "operator", "proxy"};
 
 }  // namespace
 

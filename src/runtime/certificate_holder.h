@@ -8,7 +8,7 @@
 namespace hexad {
 
 // What a certificate permits depends only on this, and for a storage node on its name.
-enum class HolderKind : uint8_t { kEtcd, kStorage, kController, kServer, kOperator };
+enum class HolderKind : uint8_t { kEtcd, kStorage, kController, kServer, kOperator, kProxy };
 
 // As in the organizational unit of a certificate's subject, and in the cluster file.
 std::string_view FormatHolderKind(HolderKind kind);

@@ -31,7 +31,7 @@ std::string FormatTransaction(const std::string& success, const std::string& abs
 // Of the kinds that are restricted, each with the name "n1".
 Kinds ListPermittedKinds(const std::string& body, std::string_view path = "/v3/kv/txn") {
   Kinds kinds;
-  for (const HolderKind kind : {kStorage, kController, kServer}) {
+  for (const HolderKind kind : {kStorage, kController, kServer, kProxy}) {
     const absl::Status status = AuthorizeEtcdRequest(kind, "n1", path, body).status();
     EXPECT_TRUE(status.ok() || absl::IsPermissionDenied(status)) << status;
     if (status.ok()) kinds.insert(kind);

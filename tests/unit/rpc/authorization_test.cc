@@ -60,7 +60,7 @@ class AuthorizationTest : public RuntimeTest {
 
 TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   std::map<HolderKind, SystemEnvironment*> clients;
-  for (const HolderKind kind : {kEtcd, kStorage, kController, kServer, kOperator}) {
+  for (const HolderKind kind : {kEtcd, kStorage, kController, kServer, kOperator, kProxy}) {
     clients[kind] = &CreateProcess(std::string(FormatHolderKind(kind)), kind);
   }
   const auto list_permitted_kinds = [&](const google::protobuf::MessageLite& request) {
@@ -79,7 +79,7 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::CompareCopiesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPagesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPageVersionRequest()), Kinds{kStorage});
-  EXPECT_EQ(list_permitted_kinds(pb::ServerStatusRequest()), (Kinds{kController, kServer, kOperator}));
+  EXPECT_EQ(list_permitted_kinds(pb::ServerStatusRequest()), (Kinds{kController, kServer, kOperator, kProxy}));
   EXPECT_EQ(list_permitted_kinds(pb::VerifyRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ClusterStatusRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ReplaceCopyRequest()), Kinds{kOperator});
