@@ -111,7 +111,27 @@ void AddWorkloadOptions(CLI::App& command, BenchOptions& options) {
       ->needs(read_dsn);
 }
 
+void AddGeneratorOptions(CLI::App& command, BenchOptions& options) {
+  CLI::Option* first_id =
+      command
+          .add_option("--first-transfer-id", options.first_transfer_id,
+                      "The same for all generators, and above every existing one: the Unix time in microseconds")
+          ->check(CLI::Range(int64_t{1}, int64_t{1} << 60))
+          ->default_str("");
+  CLI::Option* count =
+      command
+          .add_option("--generator-count", options.generator_count,
+                      "Processes that share the tables in this run. Each waits for a line on stdin before it starts")
+          ->check(CLI::Range(1, 64))
+          ->needs(first_id, "--skip-load")
+          ->excludes("--live-entries");
+  command.add_option("--generator-index", options.generator_index, "Which of them this is, from 0")->needs(count);
+}
+
 void RunBenchCommand(BenchOptions options) {
+  if (options.generator_index >= options.generator_count) {
+    throw CLI::ValidationError("--generator-index", "must be below --generator-count");
+  }
   ConfigureProcess();
   options.thread_count = std::min(options.thread_count, options.connection_count);
   const absl::StatusOr<BenchResult> result = RunBenchmark(options);
@@ -146,6 +166,7 @@ void AddBenchCommand(CLI::App& app) {
   AddLoadOptions(command, *options);
   AddClientOptions(command, *options);
   AddWorkloadOptions(command, *options);
+  AddGeneratorOptions(command, *options);
   command.callback([options] { RunBenchCommand(*options); });
 }
 

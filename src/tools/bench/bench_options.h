@@ -41,6 +41,11 @@ struct BenchOptions {
   bool idempotency_index = false;
   uint64_t live_entry_count = 0;  // Zero: nothing is deleted.
 
+  // Set if several processes share the tables in one run.
+  size_t generator_index = 0;
+  size_t generator_count = 1;
+  int64_t first_transfer_id = 0;  // Zero: above those of the existing entries.
+
   uint32_t batch_row_count = 0;  // Zero: no batch transactions.
   double batches_per_second = 1;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <ctime>
+#include <iostream>
 #include <list>
 #include <thread>
 
@@ -43,6 +44,13 @@ class InterruptHandler {
 };
 
 double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+// No generator may write before all have read their baselines.
+absl::Status WaitForOtherGenerators() {
+  fmt::print(stderr, "ready; send a line to stdin once every generator is ready\n");
+  std::string line;
+  return std::getline(std::cin, line) ? absl::OkStatus() : absl::CancelledError("stdin ended before the start");
+}
 
 // The workers of one kind of load.
 struct LoadGroup {
@@ -104,6 +112,7 @@ class LoadRun {
 
   absl::Status RunLoad(BenchResult& result) {
     HEXAD_RETURN_IF_ERROR(WaitForConnections());
+    if (options_.generator_count > 1) HEXAD_RETURN_IF_ERROR(WaitForOtherGenerators());
     const InterruptHandler interrupt_handler;
     const TimePoint start_time = clock_.GetTime();
     TimePoint interval_start = start_time;
@@ -237,7 +246,8 @@ absl::StatusOr<BenchResult> RunBenchmark(const BenchOptions& options) {
     HEXAD_RETURN_IF_ERROR(WaitForAccounts(read_source, options));
   }
 
-  const Ledger ledger(options, baseline.max_transfer_id + 1);
+  const Ledger ledger(options,
+                      options.first_transfer_id != 0 ? options.first_transfer_id : baseline.max_transfer_id + 1);
   std::vector<StreamRecord> records(ledger.GetStreamCount());
   BenchResult result{.seed = options.seed};
   HEXAD_RETURN_IF_ERROR(LoadRun(options, ledger, source, read_sources, records).RunLoad(result));

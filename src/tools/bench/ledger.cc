@@ -30,11 +30,16 @@ uint32_t Ledger::GetMaxEntryCount(size_t stream_index) const {
   return IsBatchStream(stream_index) ? options_.batch_row_count : kMaxRowChanges / 2;
 }
 
+bool Ledger::IsForeignTransfer(int64_t transfer_id) const {
+  return transfer_id >= first_transfer_id_ &&
+         static_cast<uint64_t>(transfer_id - first_transfer_id_) % options_.generator_count != options_.generator_index;
+}
+
 std::optional<TransferKey> Ledger::FindKey(int64_t transfer_id) const {
-  if (transfer_id < first_transfer_id_) {
+  if (transfer_id < first_transfer_id_ || IsForeignTransfer(transfer_id)) {
     return std::nullopt;
   }
-  const uint64_t offset = transfer_id - first_transfer_id_;
+  const uint64_t offset = (transfer_id - first_transfer_id_) / options_.generator_count;
   return TransferKey{offset % GetStreamCount(), offset / GetStreamCount()};
 }
 
@@ -43,7 +48,8 @@ SplitMix Ledger::CreateGenerator(int64_t transfer_id, uint64_t purpose) const {
 }
 
 Transfer Ledger::GenerateTransfer(TransferKey key) const {
-  const int64_t id = first_transfer_id_ + key.sequence * GetStreamCount() + key.stream_index;
+  const uint64_t offset = key.sequence * GetStreamCount() + key.stream_index;
+  const int64_t id = first_transfer_id_ + offset * options_.generator_count + options_.generator_index;
   if (IsBatchStream(key.stream_index)) {
     return {.id = id, .entry_count = options_.batch_row_count};
   }

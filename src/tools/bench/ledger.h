@@ -90,7 +90,10 @@ class Ledger {
   [[nodiscard]] size_t GetStreamCount() const { return options_.thread_count + 1; }
   [[nodiscard]] bool IsBatchStream(size_t stream_index) const { return stream_index == options_.thread_count; }
   [[nodiscard]] uint32_t GetMaxEntryCount(size_t stream_index) const;
-  // Returns nothing for an identifier that precedes this run.
+  [[nodiscard]] int64_t GetFirstTransferId() const { return first_transfer_id_; }
+  // True for an identifier that another generator of this run uses.
+  [[nodiscard]] bool IsForeignTransfer(int64_t transfer_id) const;
+  // Returns nothing for an identifier that precedes this run, or is foreign.
   [[nodiscard]] std::optional<TransferKey> FindKey(int64_t transfer_id) const;
 
   [[nodiscard]] Transfer GenerateTransfer(TransferKey key) const;

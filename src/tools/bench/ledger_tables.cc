@@ -46,7 +46,10 @@ absl::Status ScanTables(PGconn& connection, Consumer& consumer) {
   HEXAD_RETURN_IF_ERROR(ExecuteQuery(connection, kBeginSnapshot).status());
   HEXAD_RETURN_IF_ERROR(
       CopyRowsOut(connection, "accounts", [&](std::string_view row) { consumer.AddAccountRow(row); }));
-  HEXAD_RETURN_IF_ERROR(CopyRowsOut(connection, "entries", [&](std::string_view row) { consumer.AddEntryRow(row); }));
+  HEXAD_RETURN_IF_ERROR(CopyRowsOut(connection, "entries", [&](std::string_view row) {
+    consumer.AddEntryRow(row);
+    if constexpr (std::is_same_v<Consumer, LedgerVerifier>) consumer.AddForeignEntryRow(row);
+  }));
   return ExecuteQuery(connection, "COMMIT").status();
 }
 
@@ -74,6 +77,23 @@ absl::Status ReadSampledAccounts(PGconn& connection, const LedgerBaseline& basel
     const std::string query = fmt::format("(SELECT id, balance FROM accounts WHERE id BETWEEN {} AND {})", first_id,
                                           first_id + baseline.range_size - 1);
     HEXAD_RETURN_IF_ERROR(CopyRowsOut(connection, query, [&](std::string_view row) { consumer.AddAccountRow(row); }));
+  }
+  return absl::OkStatus();
+}
+
+// Reads the entries that other generators have added to the sampled accounts.
+absl::Status ReadForeignEntries(PGconn& connection, const Ledger& ledger, const LedgerBaseline& baseline,
+                                LedgerVerifier& verifier) {
+  for (size_t index = 0; index < baseline.balances.size();) {
+    std::vector<int64_t> accounts;
+    while (accounts.size() < kAccountsPerLookup && index < baseline.balances.size()) {
+      accounts.push_back(baseline.GetAccountId(index++));
+    }
+    const std::string query = fmt::format(
+        "(SELECT account_id, transfer_id, leg, amount FROM entries WHERE account_id IN ({}) AND transfer_id >= {})",
+        fmt::join(accounts, ","), ledger.GetFirstTransferId());
+    HEXAD_RETURN_IF_ERROR(
+        CopyRowsOut(connection, query, [&](std::string_view row) { verifier.AddForeignEntryRow(row); }));
   }
   return absl::OkStatus();
 }
@@ -207,6 +227,10 @@ absl::StatusOr<LedgerBaseline> PrepareTables(const DataSource& source, const Ben
                      "--accounts is {}, but only {} of the {} accounts that were read exist", options.account_count,
                      baseline.account_count, baseline.balances.size());
   }
+  if (options.first_transfer_id != 0 && baseline.is_scanned && options.first_transfer_id <= baseline.max_transfer_id) {
+    return MakeError(absl::StatusCode::kFailedPrecondition, "--first-transfer-id is {}, but transfer {} exists",
+                     options.first_transfer_id, baseline.max_transfer_id);
+  }
   return baseline;
 }
 
@@ -234,6 +258,8 @@ absl::StatusOr<Verdict> VerifyTables(const DataSource& source, const BenchOption
       EntryLookup lookup(options, ledger, records);
       HEXAD_RETURN_IF_ERROR(ExecuteQuery(connection, kBeginSnapshot).status());
       HEXAD_RETURN_IF_ERROR(ReadSampledAccounts(connection, baseline, verifier));
+      if (options.generator_count > 1)
+        HEXAD_RETURN_IF_ERROR(ReadForeignEntries(connection, ledger, baseline, verifier));
       HEXAD_RETURN_IF_ERROR(lookup.ReadUndecidedEntries(connection, verifier));
       HEXAD_RETURN_IF_ERROR(ExecuteQuery(connection, "COMMIT").status());
       HEXAD_RETURN_IF_ERROR(

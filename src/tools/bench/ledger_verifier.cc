@@ -50,7 +50,7 @@ int64_t LedgerBaseline::GetAccountId(size_t balance_index) const {
 
 LedgerVerifier::LedgerVerifier(const Ledger& ledger, const LedgerBaseline& baseline,
                                std::span<const StreamRecord> records)
-    : ledger_(ledger), baseline_(baseline), records_(records) {
+    : ledger_(ledger), baseline_(baseline), records_(records), expected_balances_(baseline.balances) {
   found_.balances.assign(baseline.balances.size(), kInvalidValue);
   found_.range_size = baseline.range_size;
   found_.range_stride = baseline.range_stride;
@@ -59,11 +59,20 @@ LedgerVerifier::LedgerVerifier(const Ledger& ledger, const LedgerBaseline& basel
   }
 }
 
+void LedgerVerifier::AddForeignEntryRow(std::string_view row) {
+  const std::optional<size_t> index = baseline_.FindBalanceIndex(TakeInteger(row));
+  if (!index || !ledger_.IsForeignTransfer(TakeInteger(row))) return;
+  TakeInteger(row);
+  expected_balances_[*index] += TakeInteger(row);
+}
+
 void LedgerVerifier::AddEntryRow(std::string_view row) {
-  ++verdict_.entry_count;
   std::string_view fields = row;
   const int64_t account_id = TakeInteger(fields);
-  const std::optional<TransferKey> key = ledger_.FindKey(TakeInteger(fields));
+  const int64_t transfer_id = TakeInteger(fields);
+  if (ledger_.IsForeignTransfer(transfer_id)) return;
+  ++verdict_.entry_count;
+  const std::optional<TransferKey> key = ledger_.FindKey(transfer_id);
   if (!key.has_value()) {
     found_.AddEntryRow(row);
     return;
@@ -141,14 +150,13 @@ void LedgerVerifier::CheckUnknownDeletions(size_t stream_index) {
 }
 
 Verdict LedgerVerifier::ComputeVerdict() {
-  std::vector<int64_t> expected_balances = baseline_.balances;
   for (size_t stream_index = 0; stream_index < records_.size(); ++stream_index) {
     for (uint64_t sequence = 0; sequence < records_[stream_index].states.size(); ++sequence) {
       const Transfer transfer = ledger_.GenerateTransfer({stream_index, sequence});
       if (CheckTransfer({stream_index, sequence}, transfer)) {
         for (uint32_t leg = 0; leg < transfer.update_count; ++leg) {
           if (const auto index = baseline_.FindBalanceIndex(ledger_.GenerateAccountId(transfer, leg))) {
-            expected_balances[*index] += transfer.GetAmount(leg);
+            expected_balances_[*index] += transfer.GetAmount(leg);
           }
         }
       }
@@ -164,13 +172,13 @@ Verdict LedgerVerifier::ComputeVerdict() {
   if (found_.account_count != baseline_.account_count) {
     violations.AddViolation("{} accounts are present, expected {}", found_.account_count, baseline_.account_count);
   }
-  for (size_t index = 0; index < expected_balances.size(); ++index) {
+  for (size_t index = 0; index < expected_balances_.size(); ++index) {
     const int64_t id = baseline_.GetAccountId(index);
     if (found_.balances[index] == kInvalidValue) {
       violations.AddViolation("account {} is missing", id);
-    } else if (found_.balances[index] != expected_balances[index]) {
+    } else if (found_.balances[index] != expected_balances_[index]) {
       violations.AddViolation("account {} has balance {}, expected {}", id, found_.balances[index],
-                              expected_balances[index]);
+                              expected_balances_[index]);
     }
   }
   return std::move(verdict_);

@@ -39,12 +39,16 @@ struct Verdict {
 };
 
 // Compares the tables' rows, in any order, with the record of a run. Needs the accounts and entries that the baseline
-// covers, and the run's entries. Not thread-safe.
+// covers, and the run's entries. Other generators verify their own entries, so this only adds their amounts to the
+// expected balances. Not thread-safe.
 class LedgerVerifier {
  public:
   LedgerVerifier(const Ledger& ledger, const LedgerBaseline& baseline, std::span<const StreamRecord> records);
 
+  // Ignores the entries of other generators.
   void AddEntryRow(std::string_view row);
+  // Ignores all other entries. Needs each one of the covered accounts once, from the snapshot of the balances.
+  void AddForeignEntryRow(std::string_view row);
   void AddAccountRow(std::string_view row) { found_.AddAccountRow(row); }
   // Call once, after the last row.
   Verdict ComputeVerdict();
@@ -61,6 +65,8 @@ class LedgerVerifier {
 
   // The accounts, and the entries that precede the run.
   LedgerBaseline found_;
+  // Indexed like the baseline's.
+  std::vector<int64_t> expected_balances_;
   // For each stream, indexed by sequence * GetMaxEntryCount + leg.
   std::vector<std::vector<bool>> present_entries_;
   Verdict verdict_;

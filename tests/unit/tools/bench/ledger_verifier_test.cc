@@ -149,5 +149,22 @@ TEST_F(LedgerVerifierTest, DetectsChangedDuplicatedAndForeignRows) {
   }
 }
 
+TEST(LedgerVerifierGeneratorTest, BalancesIncludeTheEntriesOfOtherGenerators) {
+  // The second of two generators, so transfer 8 is foreign.
+  const Ledger ledger({.account_count = 10, .generator_index = 1, .generator_count = 2}, 8);
+  const std::vector<StreamRecord> records(ledger.GetStreamCount());
+  const LedgerBaseline baseline{.balances = {5}, .account_count = 1};
+  const auto list_violations = [&](std::string_view account_row, std::string_view entry_row) {
+    LedgerVerifier verifier(ledger, baseline, records);
+    verifier.AddAccountRow(account_row);
+    verifier.AddEntryRow(entry_row);
+    verifier.AddForeignEntryRow(entry_row);
+    return verifier.ComputeVerdict().violations.messages;
+  };
+  EXPECT_THAT(list_violations("0\t12", "0\t8\t0\t7"), IsEmpty());
+  EXPECT_THAT(list_violations("0\t5", "0\t8\t0\t7"), Contains("account 0 has balance 5, expected 12"));
+  EXPECT_THAT(list_violations("0\t12", "0\t9\t0\t7"), Contains(HasSubstr("was never sent")));
+}
+
 }  // namespace
 }  // namespace hexad::bench
