@@ -24,15 +24,15 @@ minute to minute, which only alternating runs showed.
 | Option | Copies sent | Assessment |
 |---|---|---|
 | Direct | 11 | Built. `relays_redo = false` |
-| One forwarder per site | 9 | Built, and the default |
-| One forwarder for all sites | 7 | Not built: one slow replica would delay all five, and redo would cross between sites twice |
+| One forwarder per site | 9 | The first default, in commit 37aceda |
+| One forwarder for all sites | 7 | The default: see [the tree](#one-stream-a-tree-that-the-writer-controls). At first rejected, as one slow replica would delay all five |
 | Storage nodes feed the replicas | 6 | Not built: a replica would have to merge up to 600 streams |
 
 In the forwarded design every replica still attaches to the writer and reports to it. So the leadership check that keeps a
 replica from moving backward, and the minimum read point, are unchanged. Only the frames take another path. They hold
 only durable redo, and the replica checks that their records lead exactly from its position to the next, so a forwarder can
-delay a replica but cannot give it a wrong state. If the forwarder fails or is silent for 1.5 s, the replica attaches
-directly, and resumes from the writer's backlog with its cache.
+delay a replica but cannot give it a wrong state. If the forwarder failed or was silent for 1.5 s, the replica attached
+directly, and resumed from the writer's backlog with its cache.
 
 ## Results
 
@@ -54,4 +54,23 @@ measured on separate machines.
 
 The first version let any replica forward. After both replicas of a site restarted, the writer still had their previous
 streams, and named each as the other's forwarder. They sent each other heartbeats and never advanced. The simulator found
-it in one seed of 900. Now only a replica that follows the writer directly forwards.
+it in one seed of 900. Then only a replica that followed the writer directly forwarded.
+
+## One stream: a tree that the writer controls
+
+Reusing that fallback for a single forwarder would not do. At 750,000 row changes/s the writer's backlog holds under 1 s,
+so after 1.5 s of silence every replica would have lost its cache. And a forwarder that is slow but not silent was never left.
+
+Only the writer knows both what is durable and where each replica is. So it now names each replica's source, on the stream
+that is already open, and changes it without an attachment. It can send frames on that stream at once, with no handshake.
+Its plan has no cycle, so the check above is gone. A forwarder sends a frame before it applies it, and does not pace it again.
+
+| Rule for changing the tree | Why it was rejected or chosen (by reasoning, and each is a test) |
+|---|---|
+| Feed every lagging replica directly | If the writer's link or all replicas' CPU is the cause, one stream becomes five |
+| Replace a lagging root after a fixed time | A transaction or a frame that takes longer than that never arrives |
+| Act only for a replica that is idle and behind in two reports. Replace its topmost lagging ancestor, or else feed it directly. Double the time for each change that did not help | Chosen |
+
+In the simulator, with five replicas, the writer sends replicas one copy's bytes, and no other replica lags by 350 ms or attaches again when
+the root is killed, paused, powered off or slow, or when all three forwarders stall together. The cost is a third hop for two
+replicas, and 25 reports a second from an idle replica instead of 5.

@@ -6,7 +6,7 @@ namespace hexad {
 namespace {
 
 // In the position of `durable_lsn`, which never reaches it.
-constexpr uint64_t kTargetsTag = UINT64_MAX;
+constexpr uint64_t kControlTag = UINT64_MAX;
 
 }  // namespace
 
@@ -25,12 +25,12 @@ absl::StatusOr<AppendFrame> ParseAppendFrame(std::string_view payload) {
   return AppendFrame{Lsn::FromValue(durable_lsn), Lsn::FromValue(durable_lsn - read_point_distance), payload};
 }
 
-void AppendTargetsHeader(std::string& output) { AppendFixed(kTargetsTag, output); }
+void AppendControlHeader(std::string& output) { AppendFixed(kControlTag, output); }
 
-bool ConsumeTargetsHeader(std::string_view& payload) {
+bool ConsumeControlHeader(std::string_view& payload) {
   std::string_view rest = payload;
   uint64_t tag = 0;
-  if (!ConsumeFixed(rest, tag) || tag != kTargetsTag) return false;
+  if (!ConsumeFixed(rest, tag) || tag != kControlTag) return false;
   payload = rest;
   return true;
 }

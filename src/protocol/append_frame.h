@@ -23,9 +23,10 @@ void AppendFrameHeader(Lsn durable_lsn, Lsn min_read_point, std::string& output)
 
 absl::StatusOr<AppendFrame> ParseAppendFrame(std::string_view payload);
 
-// A frame to a storage node may instead hold an encoded pb::VerificationTargets, after this header.
-void AppendTargetsHeader(std::string& output);
+// A frame may instead hold an encoded message after this header: pb::VerificationTargets to a storage node, and
+// pb::RedoSource to a replica.
+void AppendControlHeader(std::string& output);
 // Removes that header, if `payload` starts with it.
-bool ConsumeTargetsHeader(std::string_view& payload);
+bool ConsumeControlHeader(std::string_view& payload);
 
 }  // namespace hexad

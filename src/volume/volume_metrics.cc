@@ -17,6 +17,7 @@ void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink) {
   add_counter("hexad_commits_total", "Transactions appended to the log.", status.transaction_count());
   add_counter("hexad_redo_records_total", "Redo records appended to the log.", status.record_count());
   add_counter("hexad_redo_sent_bytes_total", "Redo sent to all copies, framing included.", status.redo_bytes_sent());
+  add_counter("hexad_replica_sent_bytes_total", "Redo that the writer sent to replicas.", status.replica_bytes_sent());
   add_counter("hexad_append_messages_total", "Append frames sent to storage nodes.", status.append_messages_sent());
   sink.AddGauge("hexad_undurable_bytes", "Redo that lacks a write quorum.",
                 static_cast<double>(status.undurable_bytes()));

@@ -87,9 +87,11 @@ struct VolumeOptions {
   size_t max_queue_bytes = size_t{16} << 20;
   // Durable redo kept for replicas. One that falls further behind reattaches with an empty cache.
   size_t replica_backlog_bytes = size_t{64} << 20;
-  // The first replica of each site, its forwarder, passes the redo on to the others, so the writer sends it once per
-  // site.
+  // Replicas pass the redo on to each other, so the writer sends it to only one.
   bool forwards_redo = true;
+  // A replica that keeps waiting for redo which has been durable for this long gets another source. That takes about
+  // twice as long, which `replica_backlog_bytes` must cover.
+  Duration max_forwarding_lag = 80ms;
   // A batch is sealed at this size. At most half of kMaxChunkRecordBytes.
   size_t max_batch_bytes = size_t{512} << 10;
   // While batches are in flight, the next one waits for this fraction of the commit latency, up to a limit.

@@ -171,8 +171,8 @@ nlohmann::json ConvertStatusToJson(const StatusReport& report) {
   const pb::ServerStatus* writer = FindWriter(report.servers);
   json["writer"] = writer ? nlohmann::json(writer->name()) : nlohmann::json();
   const nlohmann::json writer_json = ConvertMessage(writer ? *writer : pb::ServerStatus());
-  for (const char* key :
-       {"redo_bytes_sent", "page_reads", "page_read_requests", "read_bytes_received", "durable_lsn"}) {
+  for (const char* key : {"redo_bytes_sent", "replica_bytes_sent", "page_reads", "page_read_requests",
+                          "read_bytes_received", "durable_lsn"}) {
     json[key] = writer_json[key];
   }
   json["write_refusal"] = report.GetWriteRefusal();

@@ -75,7 +75,7 @@ void AppendReceiver::WaitForOverloadToEnd() {
 }
 
 absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
-  HEXAD_RETURN_IF_ERROR(ConsumeTargetsHeader(payload) ? ProcessTargets(payload) : ProcessChunks(payload));
+  HEXAD_RETURN_IF_ERROR(ConsumeControlHeader(payload) ? ProcessTargets(payload) : ProcessChunks(payload));
   const Wal& wal = store_.GetWal();
   frame_positions_.push_back(wal.GetAppendPosition());
   if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();

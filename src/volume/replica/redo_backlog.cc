@@ -10,8 +10,6 @@ namespace hexad::volume {
 namespace {
 
 constexpr size_t kTargetFrameBytes = size_t{1} << 20;
-// Trades this much replica lag for fewer messages and fewer wakeups on both sides.
-constexpr Duration kMinFrameInterval = 2ms;
 
 }  // namespace
 
@@ -57,11 +55,12 @@ std::deque<RedoBacklog::Entry>::const_iterator RedoBacklog::FindEntryAfter(Lsn p
   return std::ranges::upper_bound(entries_, position, {}, [](const Entry& entry) { return entry.batch->end; });
 }
 
-absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position) {
+absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position, Duration frame_interval,
+                                   absl::FunctionRef<bool()> should_stop) {
   // Ahead of `position` while a transaction that spans frames is being sent.
   Lsn sent_lsn = position;
   std::vector<BatchPointer> batches;
-  while (true) {
+  while (!should_stop()) {
     std::unique_lock lock(mutex_);
     if (state_.durable_lsn.GetLsn() <= sent_lsn) {
       durability_raised_.Wait(lock, GetTime() + state_.options.heartbeat_period);
@@ -87,9 +86,15 @@ absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position) {
     for (const BatchPointer& batch : batches) output.append(batch->encoded_chunks);
     channel.EndFrame();
     batches.clear();
+    sent_bytes_ += channel.GetQueuedBytes();
     HEXAD_RETURN_IF_ERROR(channel.Flush(kNoDeadline));
-    SleepUntil(send_time + (frame_bytes < kTargetFrameBytes ? kMinFrameInterval : Duration::zero()));
+    if (frame_bytes >= kTargetFrameBytes) {
+      Yield();
+    } else if (frame_interval > Duration::zero()) {
+      SleepUntil(send_time + frame_interval);
+    }
   }
+  return absl::OkStatus();
 }
 
 }  // namespace hexad::volume

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <optional>
 
+#include "absl/functional/function_ref.h"
 #include "rpc/channel.h"
 #include "volume/batch.h"
 #include "volume/volume_state.h"
@@ -30,8 +32,11 @@ class RedoBacklog {
   // When the first retained batch that ends after `position` was added.
   [[nodiscard]] std::optional<TimePoint> FindArrivalTime(Lsn position) const;
 
-  // Sends the durable batches that end after `position`, until the stream fails or falls behind.
-  absl::Status SendRedo(Channel& channel, Lsn position);
+  // Sends the durable batches that end after `position`, in frames at least `frame_interval` apart unless they are
+  // full. Returns an error when the stream fails or falls behind. Returns OK, without suspending again, once
+  // `should_stop` has returned true; that is called after each frame.
+  absl::Status SendRedo(Channel& channel, Lsn position, Duration frame_interval, absl::FunctionRef<bool()> should_stop);
+  [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
 
  private:
   struct Entry {
@@ -48,6 +53,7 @@ class RedoBacklog {
   std::deque<Entry> entries_;
   Lsn start_ = Lsn::GetMax();
   size_t record_bytes_ = 0;
+  std::atomic<uint64_t> sent_bytes_ = 0;
 };
 
 }  // namespace hexad::volume

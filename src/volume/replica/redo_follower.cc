@@ -6,6 +6,7 @@
 
 #include "protocol/chunk.h"
 #include "protocol/cuts.h"
+#include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "volume/failover/writer_exit.h"
@@ -13,7 +14,7 @@
 namespace hexad::volume {
 namespace {
 
-constexpr Duration kReportInterval = 10ms;
+constexpr Duration kMinReportInterval = 10ms;
 // Buffers are released after a delivery of more records than this.
 constexpr size_t kMaxRetainedRecordCount = size_t{1} << 16;
 
@@ -65,53 +66,138 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
   request.set_position(state_.durable_lsn.GetLsn().GetValue());
   request.set_site(options.site);
   if (options.forwards_redo) request.set_forwarder_address(options.peer_address);
-  request.set_accepts_forwarder(options.forwards_redo && !std::exchange(has_forwarder_failed_, false));
-  Network& network = state_.environment.GetNetwork();
-  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> writer,
-                         OpenStream(network, volume.writer_address(), request, GetTime() + options.silence_timeout));
-  pb::ReplicaAttachment attachment;
-  HEXAD_RETURN_IF_ERROR(writer->ReceiveMessage(attachment, GetTime() + options.silence_timeout));
-  is_forwarded_ = !attachment.forwarder_address().empty();
-  HEXAD_RETURN_IF_ERROR(Attach(attachment));
-  if (!is_forwarded_) return ApplyFrames(*writer, *writer, request.epoch());
-
-  RecordProbe("replica.forwarded");
-  pb::OpenForwardedStream forwarder_request;
-  forwarder_request.set_position(attachment.position());
-  const absl::StatusOr<std::unique_ptr<Channel>> forwarder =
-      OpenStream(network, attachment.forwarder_address(), forwarder_request, GetTime() + options.silence_timeout);
-  absl::Status status = forwarder.ok() ? ApplyFrames(**forwarder, *writer, request.epoch()) : forwarder.status();
-  has_forwarder_failed_ = true;
-  return status;
+  request.set_accepts_source(options.forwards_redo);
+  const auto attachment = std::make_shared<Attachment>();
+  HEXAD_ASSIGN_OR_RETURN(attachment->writer, OpenStream(state_.environment.GetNetwork(), volume.writer_address(),
+                                                        request, GetTime() + options.silence_timeout));
+  pb::ReplicaAttachment reply;
+  HEXAD_RETURN_IF_ERROR(attachment->writer->ReceiveMessage(reply, GetTime() + options.silence_timeout));
+  HEXAD_RETURN_IF_ERROR(Attach(reply));
+  RunConcurrently(2, 2, [&](size_t index) {
+    attachment->Fail(index == 0 ? SendReports(*attachment, request.epoch()) : ReceiveFromWriter(attachment));
+  });
+  // A forwarder's frame may still be being applied.
+  const std::scoped_lock lock(delivery_mutex_);
+  return attachment->status;
 }
 
-absl::Status RedoFollower::ApplyFrames(Channel& source, Channel& writer, Epoch epoch) {
-  const Duration timeout = state_.options.silence_timeout;
-  Lsn previous_position = state_.durable_lsn.GetLsn();
-  for (TimePoint report_time = GetTime();;) {
-    if (GetTime() >= report_time) {
-      pb::ReplicaReport report;
-      report.set_position(state_.durable_lsn.GetLsn().GetValue());
-      report.set_previous_position(previous_position.GetValue());
-      report.set_oldest_snapshot(listener_.GetOldestSnapshot().GetValue());
-      HEXAD_RETURN_IF_ERROR(writer.SendMessage(report, GetTime() + timeout));
-      report_time = GetTime() + kReportInterval;
-      if (state_.metadata.GetView()->volume->volume_epoch().epoch() != epoch) {
-        return absl::AbortedError("it has been deposed");
-      }
+void RedoFollower::Attachment::Fail(const absl::Status& cause) {
+  status.Update(cause);
+  writer->Close();
+  LeaveForwarder();
+  report_due.Notify();
+}
+
+void RedoFollower::Attachment::LeaveForwarder() {
+  ++source_number;
+  if (forwarder != nullptr) std::exchange(forwarder, nullptr)->Close();
+}
+
+// Reports continue while no frame arrives, because they are how the writer learns that this replica is starved.
+absl::Status RedoFollower::SendReports(Attachment& attachment, Epoch epoch) {
+  const VolumeOptions& options = state_.options;
+  while (attachment.status.ok()) {
+    const TimePoint now = GetTime();
+    const Lsn position = state_.durable_lsn.GetLsn();
+    const Lsn previous_position = std::exchange(attachment.previous_position, Lsn());
+    pb::ReplicaReport report;
+    report.set_position(position.GetValue());
+    report.set_previous_position((previous_position == Lsn() ? position : previous_position).GetValue());
+    report.set_oldest_snapshot(listener_.GetOldestSnapshot().GetValue());
+    report.set_is_busy(std::exchange(attachment.apply_duration, {}) > (now - attachment.report_time) / 2);
+    report.set_is_receiving_transaction(now - attachment.incomplete_frame_time <= options.max_forwarding_lag);
+    attachment.report_time = now;
+    HEXAD_RETURN_IF_ERROR(attachment.writer->SendMessage(report, now + options.silence_timeout));
+    if (state_.metadata.GetView()->volume->volume_epoch().epoch() != epoch) {
+      return absl::AbortedError("it has been deposed");
     }
-    HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, source.ReceiveFrame(GetTime() + timeout));
-    HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
-    previous_position = state_.durable_lsn.GetLsn();
-    HEXAD_RETURN_IF_ERROR(ApplyFrame(frame));
+    attachment.report_due.Wait(now + options.max_forwarding_lag / 2);
+  }
+  return attachment.status;
+}
+
+absl::Status RedoFollower::ReceiveFromWriter(const std::shared_ptr<Attachment>& attachment) {
+  while (true) {
+    HEXAD_ASSIGN_OR_RETURN(std::string_view payload,
+                           attachment->writer->ReceiveFrame(GetTime() + state_.options.silence_timeout));
+    if (!ConsumeControlHeader(payload)) {
+      HEXAD_RETURN_IF_ERROR(HandleFrame(*attachment, attachment->source_number, payload));
+      continue;
+    }
+    pb::RedoSource source;
+    HEXAD_RETURN_IF_ERROR(ParseMessage(payload, source));
+    if (source.forwarder_address() == attachment->forwarder_address) continue;
+    const std::scoped_lock lock(delivery_mutex_);
+    HEXAD_RETURN_IF_ERROR(attachment->status);
+    attachment->LeaveForwarder();
+    attachment->forwarder_address = source.forwarder_address();
+    std::string().swap(incomplete_chunks_);
+    spdlog::info("receiving redo from {}",
+                 source.forwarder_address().empty() ? "the writer" : source.forwarder_address());
+    if (source.forwarder_address().empty()) continue;
+    RecordProbe("replica.forwarded");
+    Spawn(
+        [this, attachment, source_number = attachment->source_number] { FollowForwarder(*attachment, source_number); });
   }
 }
 
+// A failure is not reported: if it lasts while there is redo, the writer sees the lag and names another source.
+void RedoFollower::FollowForwarder(Attachment& attachment, uint64_t source_number) {
+  const VolumeOptions& options = state_.options;
+  Backoff backoff(state_.environment,
+                  {.initial_delay = options.max_forwarding_lag / 8, .max_delay = options.silence_timeout});
+  for (; attachment.source_number == source_number; backoff.SleepBeforeRetry()) {
+    pb::OpenForwardedStream request;
+    request.set_position(state_.durable_lsn.GetLsn().GetValue());
+    const std::string address = attachment.forwarder_address;
+    const absl::StatusOr<std::unique_ptr<Channel>> channel =
+        OpenStream(state_.environment.GetNetwork(), address, request, GetTime() + options.silence_timeout);
+    if (channel.ok() && attachment.source_number == source_number)
+      ReceiveFromForwarder(attachment, source_number, **channel);
+  }
+}
+
+void RedoFollower::ReceiveFromForwarder(Attachment& attachment, uint64_t source_number, Channel& channel) {
+  attachment.forwarder = &channel;
+  // The stream repeats the part of a transaction that the previous one delivered.
+  std::string().swap(incomplete_chunks_);
+  while (attachment.source_number == source_number) {
+    const absl::StatusOr<std::string_view> payload = channel.ReceiveFrame(GetTime() + state_.options.silence_timeout);
+    if (!payload.ok()) break;
+    if (const absl::Status status = HandleFrame(attachment, source_number, *payload); !status.ok())
+      attachment.Fail(status);
+  }
+  if (attachment.forwarder == &channel) attachment.forwarder = nullptr;
+}
+
+absl::Status RedoFollower::HandleFrame(Attachment& attachment, uint64_t source_number, std::string_view payload) {
+  HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
+  const std::scoped_lock lock(delivery_mutex_);
+  if (is_stopped_) return absl::CancelledError("stopped");
+  if (attachment.source_number != source_number) return absl::OkStatus();
+  if (!attachment.status.ok()) return attachment.status;
+  const TimePoint start_time = GetTime();
+  const Lsn old_position = state_.durable_lsn.GetLsn();
+  HEXAD_RETURN_IF_ERROR(ApplyFrame(frame));
+  const TimePoint now = GetTime();
+  attachment.apply_duration += now - start_time;
+  if (!frame.chunks.empty() && !incomplete_chunks_.empty()) attachment.incomplete_frame_time = now;
+  if (now - attachment.report_time >= kMinReportInterval) {
+    attachment.previous_position = old_position;
+    attachment.report_due.Notify();
+    // A stream that always has a further frame would otherwise delay the report indefinitely.
+    Yield();
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RedoFollower::ForwardRedo(const pb::OpenForwardedStream& request, Channel& channel) {
-  // The writer may name a forwarder from a connection that it does not yet know to be dead. Two replicas that forwarded
-  // to each other would exchange heartbeats indefinitely.
-  if (is_forwarded_) return absl::UnavailableError("this server receives its redo from a forwarder");
-  return backlog_.SendRedo(channel, Lsn::FromValue(request.position()));
+  ++forwarded_stream_count_;
+  // The writer has paced the frames already.
+  absl::Status status =
+      backlog_.SendRedo(channel, Lsn::FromValue(request.position()), Duration::zero(), [] { return false; });
+  --forwarded_stream_count_;
+  return status;
 }
 
 absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
@@ -139,8 +225,6 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
 }
 
 absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
-  const std::scoped_lock lock(delivery_mutex_);
-  if (is_stopped_) return absl::CancelledError("stopped");
   const Lsn old_position = state_.durable_lsn.GetLsn();
   std::string_view input = frame.chunks;
   if (frame.durable_lsn <= old_position) {
@@ -163,7 +247,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     }
     last_chunk_end = chunk.end;
     input = rest;
-    // A forwarder's first frame may start before this replica's position.
+    // A source's first frame may start before this replica's position.
     if (chunk.end <= old_position) {
       unretained = input;
       continue;
@@ -180,6 +264,8 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   RetainForForwarding(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true);
   state_.durable_lsn.Raise(frame.durable_lsn);
   backlog_.NotifyDurability();
+  // The frame is forwarded first, so that each hop adds no time for applying it to the lag.
+  if (forwarded_stream_count_ > 0) Yield();
   listener_.HandleRedo(records_, frame.durable_lsn);
   last_commit_time_ = GetTime();
 

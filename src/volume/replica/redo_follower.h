@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -38,10 +39,39 @@ class RedoFollower {
   [[nodiscard]] Epoch GetExitedWriterEpoch() const { return exited_writer_epoch_; }
 
  private:
+  // One attachment to a writer. The fibers that receive from forwarders share it, and may outlive it.
+  struct Attachment {
+    // Ends the attachment, unless it has ended.
+    void Fail(const absl::Status& cause);
+    // Ends the stream from the present forwarder, if any.
+    void LeaveForwarder();
+
+    std::unique_ptr<Channel> writer;
+    absl::Status status;
+    // Empty while the frames come from the writer.
+    std::string forwarder_address;
+    Channel* forwarder = nullptr;
+    // Rises with each change of the source. A frame from an earlier source is discarded.
+    uint64_t source_number = 0;
+
+    Event report_due;
+    TimePoint report_time;
+    // The position before the last frame, and the time spent on frames since the last report.
+    Lsn previous_position;
+    Duration apply_duration{};
+    TimePoint incomplete_frame_time;
+  };
+
   void CheckForWriterExit(const pb::VolumeRecord& volume);
   absl::Status FollowWriter(const pb::VolumeRecord& volume);
-  absl::Status ApplyFrames(Channel& source, Channel& writer, Epoch epoch);
+  absl::Status SendReports(Attachment& attachment, Epoch epoch);
+  absl::Status ReceiveFromWriter(const std::shared_ptr<Attachment>& attachment);
+  // These two return once the source has changed from `source_number`; the second also when its stream fails.
+  void FollowForwarder(Attachment& attachment, uint64_t source_number);
+  void ReceiveFromForwarder(Attachment& attachment, uint64_t source_number, Channel& channel);
+  absl::Status HandleFrame(Attachment& attachment, uint64_t source_number, std::string_view payload);
   absl::Status Attach(const pb::ReplicaAttachment& attachment);
+  // Needs `delivery_mutex_`.
   absl::Status ApplyFrame(const AppendFrame& frame);
   void RetainForForwarding(std::string_view chunks, Lsn end, bool ends_transaction);
 
@@ -53,9 +83,7 @@ class RedoFollower {
   // Held while the position changes.
   FiberMutex delivery_mutex_;
   RedoBacklog backlog_;
-  // While set, the next attachment is direct.
-  bool has_forwarder_failed_ = false;
-  bool is_forwarded_ = false;
+  size_t forwarded_stream_count_ = 0;
 
   // The chunks of a transaction whose end has not arrived.
   std::string incomplete_chunks_;

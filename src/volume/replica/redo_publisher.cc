@@ -4,17 +4,21 @@
 
 #include <algorithm>
 
+#include "protocol/append_frame.h"
 #include "runtime/fiber.h"
-#include "runtime/probe.h"
 
 namespace hexad::volume {
 namespace {
 
-// In silence timeouts. The first is longer than an attachment to an unreachable forwarder lasts.
-constexpr int kMinForwarderRetryDelay = 4;
-constexpr int kMaxForwarderRetryDelay = 512;
+// Trades this much replica lag for fewer messages and fewer wakeups on every server.
+constexpr Duration kMinFrameInterval = 2ms;
 
 }  // namespace
+
+RedoPublisher::RedoPublisher(VolumeState& state, Lsn opened_lsn)
+    : state_(state), backlog_(state), tree_(state.options, std::bind_front(&RedoPublisher::ComputeLag, this)) {
+  backlog_.Open(opened_lsn);
+}
 
 void RedoPublisher::AddBatch(const BatchPointer& batch) {
   const std::scoped_lock lock(mutex_);
@@ -27,15 +31,23 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
   absl::Status status = channel.SendMessage(attachment, GetTime() + state_.options.silence_timeout);
   if (status.ok()) {
     spdlog::info("replica {:?} attached at LSN {}", request.replica(), position);
-    const size_t fiber_count = attachment.forwarder_address().empty() ? 2 : 1;
-    RunConcurrently(fiber_count, fiber_count, [&](size_t index) {
-      status.Update(index == 0 ? ReceiveReports(channel, request) : backlog_.SendRedo(channel, position));
+    Event source_changed;
+    const auto handle_source_change = [&] {
+      source_changed.Notify();
+      backlog_.NotifyDurability();
+    };
+    std::unique_lock lock(mutex_);
+    ForwardingTree::Member& member = tree_.AddMember(request, position, handle_source_change, GetTime());
+    lock.unlock();
+    RunConcurrently(2, 2, [&](size_t index) {
+      status.Update(index == 0 ? ReceiveReports(channel, member) : SendFrames(channel, member, source_changed));
       channel.Close();
+      handle_source_change();
     });
+    lock.lock();
+    tree_.RemoveMember(member, GetTime());
   }
   spdlog::warn("replica {:?} detached: {}", request.replica(), GetMessage(status));
-  const std::scoped_lock lock(mutex_);
-  std::erase(forwarders_, &request);
   return absl::OkStatus();
 }
 
@@ -52,55 +64,56 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
   attachment.set_position(
       (backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn).GetValue());
   for (const Lsn lsn : state_.segment_positions.ListPositions()) attachment.add_segment_lsns(lsn.GetValue());
-
-  if (const pb::OpenRedoStream* forwarder = FindForwarder(request);
-      request.accepts_forwarder() && forwarder != nullptr) {
-    attachment.set_forwarder_address(forwarder->forwarder_address());
-  } else if (!request.forwarder_address().empty()) {
-    forwarders_.push_back(&request);
-  }
   return attachment;
 }
 
-const pb::OpenRedoStream* RedoPublisher::FindForwarder(const pb::OpenRedoStream& request) const {
-  for (const pb::OpenRedoStream* other : forwarders_) {
-    if (other == &request) break;
-    if (other->site() == request.site() && other->replica() != request.replica()) return other;
+absl::Status RedoPublisher::SendFrames(Channel& channel, const ForwardingTree::Member& member, Event& source_changed) {
+  const auto has_forwarder = [&] {
+    const std::scoped_lock lock(mutex_);
+    return member.source != nullptr;
+  };
+  // The replica expects frames from the writer until it is told otherwise.
+  for (pb::RedoSource source;;) {
+    std::unique_lock lock(mutex_);
+    const bool was_forwarded = !source.forwarder_address().empty();
+    const bool is_forwarded = member.source != nullptr;
+    source.set_forwarder_address(is_forwarded ? member.source->request.forwarder_address() : "");
+    const Lsn position = member.position;
+    lock.unlock();
+    if (is_forwarded || was_forwarded) {
+      std::string& output = channel.BeginFrame();
+      AppendControlHeader(output);
+      source.AppendToString(&output);
+      channel.EndFrame();
+      HEXAD_RETURN_IF_ERROR(channel.Flush(kNoDeadline));
+    }
+    if (is_forwarded) {
+      source_changed.Wait(GetTime() + state_.options.heartbeat_period);
+    } else {
+      HEXAD_RETURN_IF_ERROR(backlog_.SendRedo(channel, position, kMinFrameInterval, has_forwarder));
+    }
   }
-  return nullptr;
 }
 
-bool RedoPublisher::ShouldRetryForwarder(const pb::OpenRedoStream& request, Duration stream_age,
-                                         Replica& replica) const {
-  if (request.forwarder_address().empty() ||
-      stream_age < state_.options.silence_timeout * (kMinForwarderRetryDelay << replica.forwarder_retry_count)) {
-    return false;
-  }
-  if (request.accepts_forwarder()) {
-    replica.forwarder_retry_count = 0;
-    return false;
-  }
-  if (FindForwarder(request) == nullptr) return false;
-  if (kMinForwarderRetryDelay << replica.forwarder_retry_count < kMaxForwarderRetryDelay)
-    ++replica.forwarder_retry_count;
-  return true;
+Duration RedoPublisher::ComputeLag(Lsn position) const {
+  if (position >= state_.durable_lsn.GetLsn()) return Duration::zero();
+  if (!backlog_.HasRedoAfter(position)) return state_.options.silence_timeout;
+  const TimePoint now = GetTime();
+  return now - backlog_.FindArrivalTime(position).value_or(now);
 }
 
-absl::Status RedoPublisher::ReceiveReports(Channel& channel, const pb::OpenRedoStream& request) {
-  const TimePoint start_time = GetTime();
+absl::Status RedoPublisher::ReceiveReports(Channel& channel, ForwardingTree::Member& member) {
   pb::ReplicaReport report;
   while (true) {
     HEXAD_RETURN_IF_ERROR(channel.ReceiveMessage(report, GetTime() + 2 * state_.options.silence_timeout));
     const TimePoint now = GetTime();
     const std::scoped_lock lock(mutex_);
-    Replica& replica = replicas_[request.replica()];
-    replica.position = Lsn::FromValue(report.position());
+    tree_.HandleReport(member, report, now);
+    Replica& replica = replicas_[member.request.replica()];
+    replica.position = member.position;
     replica.oldest_snapshot = Lsn::FromValue(report.oldest_snapshot());
     replica.report_time = now;
-    if (ShouldRetryForwarder(request, now - start_time, replica)) {
-      RecordProbe("replica.retried_forwarder");
-      return absl::AbortedError("it returns to the forwarder of its site");
-    }
+    replica.forwarder = member.source == nullptr ? "" : member.source->request.replica();
     if (report.previous_position() == report.position()) continue;
     if (const auto complete_time = backlog_.FindArrivalTime(Lsn::FromValue(report.previous_position()))) {
       replica.lags.RecordLatency(now, now - *complete_time);
@@ -124,12 +137,14 @@ Lsn RedoPublisher::GetOldestSnapshot() const {
 
 void RedoPublisher::FillStatus(pb::ServerStatus& status) {
   const TimePoint now = GetTime();
+  status.set_replica_bytes_sent(backlog_.GetSentBytes());
   const std::scoped_lock lock(mutex_);
   for (auto& [name, replica] : replicas_) {
     if (!IsRecent(replica, now)) continue;
     pb::ServerStatus::Replica& entry = *status.add_replicas();
     entry.set_name(name);
     entry.set_position(replica.position.GetValue());
+    entry.set_forwarder(replica.forwarder);
     entry.set_lag_p99_ms(replica.lags.GetQuantileMilliseconds(now, 0.99));
   }
 }

@@ -248,7 +248,7 @@ void AppendStream::SendFrames(Channel& channel) {
 
 void AppendStream::QueueTargetsFrame(Channel& channel) {
   std::string& output = channel.BeginFrame();
-  AppendTargetsHeader(output);
+  AppendControlHeader(output);
   owner_.ListVerificationTargets(node_).AppendToString(&output);
   channel.EndFrame();
   send_times_.push_back(targets_time_ = GetTime());

@@ -94,35 +94,6 @@ TEST(RelayTest, NodeThatRelayCannotReachIsConnectedDirectlyUntilItCan) {
   });
 }
 
-TEST(ForwarderTest, ReplicaRetriesItsForwarderWithBackoffUntilItIsReachable) {
-  ClusterConfiguration configuration = CreateSmallConfiguration();
-  configuration.server_count = 5;
-  RunScenario(configuration, [](Scenario& scenario) {
-    scenario.WaitForWriter();
-    const Duration silence_timeout = scenario.GetConfiguration().volume.silence_timeout;
-    const auto get_retry_count = [&] { return scenario.GetSimulator().GetProbeCount("replica.retried_forwarder"); };
-    // Both are in site b, so one forwards to the other.
-    const auto set_link_blocked = [&](bool is_blocked) {
-      scenario.SetLinksBlocked(scenario.GetMachines({"server-1"}), scenario.GetMachines({"server-4"}), is_blocked);
-      scenario.SetLinksBlocked(scenario.GetMachines({"server-4"}), scenario.GetMachines({"server-1"}), is_blocked);
-    };
-    Sleep(2 * silence_timeout);
-    const uint64_t initial_count = get_retry_count();
-    set_link_blocked(true);
-    // The retries follow direct streams of 4 and 8 timeouts. The third, after 16 more, finds the link restored.
-    Sleep(24 * silence_timeout);
-    EXPECT_EQ(get_retry_count(), initial_count + 2);
-    set_link_blocked(false);
-    Sleep(56 * silence_timeout);
-    EXPECT_EQ(get_retry_count(), initial_count + 3);
-
-    // A forwarded stream that has lasted resets the delay.
-    set_link_blocked(true);
-    Sleep(8 * silence_timeout);
-    EXPECT_EQ(get_retry_count(), initial_count + 4);
-  });
-}
-
 TEST(RelayTest, SilentSiteIsUnreachableWithinSilenceTimeout) {
   ClusterConfiguration configuration = CreateRelayedConfiguration();
   configuration.volume.max_connection_attempts_per_site = 1;

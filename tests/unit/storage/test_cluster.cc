@@ -180,7 +180,7 @@ void TestCluster::SendTarget(size_t node, Lsn pgcl, uint32_t membership_epoch) {
   target.set_membership_epoch(membership_epoch);
   target.set_pgcl(pgcl.GetValue());
   std::string payload;
-  AppendTargetsHeader(payload);
+  AppendControlHeader(payload);
   SendFrame(node, payload + targets.SerializeAsString());
 }
 

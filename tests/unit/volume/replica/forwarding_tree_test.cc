@@ -1,0 +1,117 @@
+#include "volume/replica/forwarding_tree.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace hexad::volume {
+namespace {
+
+// The writer is in site a, and makes one LSN durable in each millisecond. A replica's site is its name's first letter.
+class ForwardingTreeTest : public testing::Test {
+ protected:
+  ForwardingTreeTest() {
+    for (const char* name : {"a1", "b1", "b2", "c1", "c2"}) AddReplica(name);
+    RunFor(100ms);
+  }
+
+  [[nodiscard]] TimePoint GetNow() const { return TimePoint(1h) + durable_value_ * 1ms; }
+
+  void AddReplica(const std::string& name) {
+    pb::OpenRedoStream request;
+    request.set_replica(name);
+    request.set_site(name.substr(0, 1));
+    request.set_forwarder_address(name);
+    request.set_accepts_source(true);
+    members_[name] = &tree_.AddMember(request, Lsn::FromValue(durable_value_), [this] { ++change_count_; }, GetNow());
+  }
+
+  // Each replica reports every 10 ms. It is current, unless `edit_report` changes that.
+  void RunFor(Duration duration,
+              const std::function<void(const ForwardingTree::Member&, pb::ReplicaReport&)>& edit_report = nullptr) {
+    for (const TimePoint deadline = GetNow() + duration; GetNow() < deadline;) {
+      durable_value_ += 10;
+      for (const auto& [name, member] : members_) {
+        pb::ReplicaReport report;
+        report.set_position(durable_value_);
+        if (edit_report) edit_report(*member, report);
+        tree_.HandleReport(*member, report, GetNow());
+      }
+    }
+  }
+
+  // Each replica, followed by its forwarder.
+  [[nodiscard]] std::string DescribeTree() const {
+    std::string description;
+    for (const auto& [name, member] : members_) {
+      description += name + "<" + (member->source == nullptr ? "" : member->source->request.replica()) + " ";
+    }
+    return description;
+  }
+
+  const VolumeOptions options_{.site = "a"};
+  int64_t durable_value_ = 0;
+  size_t change_count_ = 0;
+  ForwardingTree tree_{options_, [this](Lsn position) -> Duration {
+                         return (durable_value_ - static_cast<int64_t>(position.GetValue())) * 1ms;
+                       }};
+  std::map<std::string, ForwardingTree::Member*> members_;
+};
+
+constexpr std::string_view kInitialTree = "a1< b1<a1 b2<b1 c1<a1 c2<c1 ";
+
+TEST_F(ForwardingTreeTest, RestartedRootIsALeafUntilItHasBeenWithoutFault) {
+  EXPECT_EQ(DescribeTree(), kInitialTree);
+  // The writer has not yet noticed the end of the old stream.
+  AddReplica("a1");
+  RunFor(1s);
+  EXPECT_EQ(DescribeTree(), "a1<b1 b1< b2<b1 c1<b1 c2<c1 ");
+  RunFor(6s);
+  EXPECT_EQ(DescribeTree(), kInitialTree);
+}
+
+TEST_F(ForwardingTreeTest, BusyLeafChangesNothing) {
+  change_count_ = 0;
+  RunFor(5s, [](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+    if (member.request.replica() != "b2") return;
+    report.set_position(member.position.GetValue() + 1);
+    report.set_is_busy(true);
+  });
+  EXPECT_EQ(change_count_, 0);
+}
+
+TEST_F(ForwardingTreeTest, LargeTransactionChangesNothingWhileTheRootReceivesIt) {
+  change_count_ = 0;
+  RunFor(5s, [](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+    report.set_position(member.position.GetValue());
+    report.set_is_receiving_transaction(member.source == nullptr);
+  });
+  EXPECT_EQ(change_count_, 0);
+}
+
+TEST_F(ForwardingTreeTest, SlowLinkOfTheWriterKeepsOneStreamAndChangesTheTreeWithBackoff) {
+  change_count_ = 0;
+  RunFor(60s, [&](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+    report.set_position(member.position.GetValue() + 5);
+    EXPECT_EQ(std::ranges::count(members_, nullptr, [](const auto& entry) { return entry.second->source; }), 1);
+  });
+  // Without backoff, there would be one every 50 ms.
+  EXPECT_LT(change_count_, 100);
+}
+
+TEST_F(ForwardingTreeTest, ForwardedStreamThatHasLastedResetsTheRetryDelay) {
+  const auto stall_link = [](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+    if (member.request.replica() == "b2" && member.source != nullptr) report.set_position(member.position.GetValue());
+  };
+  RunFor(20s, stall_link);
+  EXPECT_EQ(members_["b2"]->source, nullptr);
+  RunFor(120s);
+  EXPECT_EQ(DescribeTree(), kInitialTree);
+  RunFor(200ms, stall_link);
+  EXPECT_EQ(members_["b2"]->source, nullptr);
+  RunFor(options_.silence_timeout);
+  EXPECT_EQ(DescribeTree(), kInitialTree);
+}
+
+}  // namespace
+}  // namespace hexad::volume
