@@ -24,6 +24,8 @@ struct WorkloadOptions {
   size_t max_large_value_bytes = 10'000;
   // Of a row that is present. Erasures make nodes merge.
   double erase_probability = 0.2;
+  // That a transaction also replaces the scratch tree.
+  double scratch_tree_probability = 0.02;
   // Whether a transaction that replaces the scratch tree may need more pages than the cache permits (54000).
   bool may_scratch_tree_exceed_page_limit = false;
   // Makes cell reads common. A group starts with all its rows, and most transactions access single keys.

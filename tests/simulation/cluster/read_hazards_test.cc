@@ -183,13 +183,14 @@ TEST(BacklogHazardTest, CommitBeyondPageLimitIsRefused) {
   configuration.engine.cache_bytes = size_t{300} << 10;
   configuration.workload.rows_per_group = 24;
   configuration.workload.key_padding_bytes = 1000;
+  configuration.workload.scratch_tree_probability = 0.5;
   configuration.workload.may_scratch_tree_exceed_page_limit = true;
   const auto script = [](Scenario& scenario) {
     const auto count_refusals = [&] { return scenario.GetSimulator().GetProbeCount("client.error_54000"); };
     for (int round = 0; round < 300 && count_refusals() == 0; ++round) scenario.RunLoad(100ms);
     EXPECT_GT(count_refusals(), 0);
   };
-  RunScenario(configuration, script, 2);
+  RunScenario(configuration, script);
 }
 
 TEST(BacklogHazardTest, ReturningSiteCatchesUpUnderLoad) {

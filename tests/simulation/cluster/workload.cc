@@ -225,7 +225,7 @@ class Workload::Client {
     try {
       BeginTransaction(Isolation::kReadCommitted);
       const TreeId tree = FindOrCreateTree();
-      if (random_.DrawBoolean(0.02)) {
+      if (random_.DrawBoolean(options_.scratch_tree_probability)) {
         ReplaceScratchTree(id);
       }
       const std::set<GroupIndex> groups = DrawGroups(3);
