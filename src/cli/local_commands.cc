@@ -150,7 +150,7 @@ void AddLocalCommands(CLI::App& app) {
   AddTargetCommand(group, "stop", "Stop processes cleanly (SIGTERM)", &LocalCluster::StopProcesses);
   AddKillCommand(group);
   AddTargetCommand(group, "wipe", "Kill processes and delete their data", &LocalCluster::WipeProcesses);
-  AddTargetCommand(group, "pause", "Pause processes (SIGSTOP)", CreateSignalAction(SIGSTOP));
+  AddTargetCommand(group, "pause", "Pause processes (SIGSTOP)", &LocalCluster::PauseProcesses);
   AddTargetCommand(group, "resume", "Resume paused processes (SIGCONT)", CreateSignalAction(SIGCONT),
                    TargetEffect::kRestore);
   AddPartitionCommands(group);

@@ -11,6 +11,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 
+#include "absl/functional/function_ref.h"
 #include "runtime/host/command_error.h"
 
 namespace hexad {
@@ -24,8 +25,31 @@ std::vector<char*> CreatePointerArray(const std::vector<std::string>& strings) {
   return pointers;
 }
 
+struct SpawnResult {
+  pid_t pid = 0;
+  int error = 0;
+};
+
+// Calls `spawn` in a child process, and returns once that has exited. This process may have other threads, so `spawn`
+// must not allocate.
+SpawnResult SpawnFromIntermediateProcess(absl::FunctionRef<SpawnResult()> spawn) {
+  void* const memory = mmap(nullptr, sizeof(SpawnResult), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return {.error = errno};
+  // The initial value remains if the child is killed.
+  auto* const shared_result = new (memory) SpawnResult{.error = EINTR};
+  const pid_t pid = fork();
+  if (pid == 0) {
+    *shared_result = spawn();
+    _exit(EXIT_SUCCESS);
+  }
+  if (pid > 0) TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  const SpawnResult result = pid < 0 ? SpawnResult{.error = errno} : *shared_result;
+  munmap(memory, sizeof(SpawnResult));
+  return result;
+}
+
 // The child inherits no other descriptor, and no blocked or ignored signal.
-pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, int16_t extra_flags) {
+pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, bool is_detached) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, output.GetNumber(), STDOUT_FILENO);
@@ -40,11 +64,16 @@ pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, int
   posix_spawnattr_setsigmask(&attributes, &signals);
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | extra_flags);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | (is_detached ? POSIX_SPAWN_SETPGROUP : 0));
 
-  pid_t pid = 0;
-  const int error =
-      posix_spawnp(&pid, command[0].c_str(), &actions, &attributes, CreatePointerArray(command).data(), environ);
+  const std::vector<char*> arguments = CreatePointerArray(command);
+  const auto spawn = [&] {
+    SpawnResult result;
+    result.error = posix_spawnp(&result.pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+    return result;
+  };
+  const auto [pid, error] = is_detached ? SpawnFromIntermediateProcess(spawn) : spawn();
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) ThrowSystemError("run " + command[0], error);
@@ -55,7 +84,7 @@ pid_t SpawnProgram(const CommandLine& command, const FileDescriptor& output, int
 
 std::string RunProgram(const CommandLine& command) {
   const FileDescriptor output = AdoptDescriptor(memfd_create("output", MFD_CLOEXEC), "create a memory file");
-  const pid_t pid = SpawnProgram(command, output, 0);
+  const pid_t pid = SpawnProgram(command, output, /*is_detached=*/false);
   int wait_status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0) ThrowSystemError("wait for " + command[0]);
   std::string text = boost::trim_copy(ReadFile(fmt::format("/proc/self/fd/{}", output.GetNumber())));
@@ -67,7 +96,7 @@ pid_t SpawnDetached(const CommandLine& command, const Path& log_file) {
   const std::string action = "open " + log_file.string();
   const FileDescriptor log =
       AdoptDescriptor(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode), action);
-  return SpawnProgram(command, log, POSIX_SPAWN_SETPGROUP);
+  return SpawnProgram(command, log, /*is_detached=*/true);
 }
 
 pid_t SpawnChild(const CommandLine& command, const std::vector<std::string>& environment, const Path& working_directory,

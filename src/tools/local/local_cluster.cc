@@ -143,6 +143,17 @@ void LocalCluster::SignalProcesses(const ProcessList& processes, int signal_numb
   for (const ProcessConfig* process : processes) GetProcess(*process).SendSignal(signal_number);
 }
 
+void LocalCluster::PauseProcesses(const ProcessList& processes) const {
+  SignalProcesses(processes, SIGSTOP);
+  const auto has_stopped = [this](const ProcessConfig* config) {
+    const LocalProcess process = GetProcess(*config);
+    return process.IsPaused() || !process.IsRunning();
+  };
+  if (!WaitForEachProcess(processes, kKillTimeout, "pause", has_stopped)) {
+    throw CommandError("a process has not stopped after SIGSTOP");
+  }
+}
+
 bool LocalCluster::WaitUntilExited(const ProcessList& processes, Duration timeout) const {
   return WaitForEachProcess(processes, timeout, "exit", [this](const ProcessConfig* process) {
     if (GetProcess(*process).IsRunning()) return false;

@@ -27,6 +27,8 @@ class LocalCluster {
   // Starts those that are not running, and waits briefly for them to listen.
   void StartProcesses(const ProcessList& processes) const;
   void SignalProcesses(const ProcessList& processes, int signal_number) const;
+  // Returns once they have stopped. Until one thread of a process has received SIGSTOP, the others keep running.
+  void PauseProcesses(const ProcessList& processes) const;
   // Each of these returns once the processes have exited.
   void KillProcesses(const ProcessList& processes) const;
   // Kills the processes and removes their restart markers, as a reboot would.

@@ -13,15 +13,21 @@
 namespace hexad {
 namespace {
 
-// Returns "PID START_TIME BOOT_ID", or nothing if the process has exited.
-std::optional<std::string> ReadProcessIdentity(pid_t pid) {
-  // Indexes after the command name, which may itself contain spaces and parentheses. See proc(5).
-  constexpr size_t kStateIndex = 0;
-  constexpr size_t kThreadCountIndex = 17;
-  constexpr size_t kStartTimeIndex = 19;
+// Indexes after the command name, which may itself contain spaces and parentheses. See proc(5).
+constexpr size_t kStateIndex = 0;
+constexpr size_t kThreadCountIndex = 17;
+constexpr size_t kStartTimeIndex = 19;
+
+// Empty if there is no such process.
+std::vector<std::string> ReadStatFields(pid_t pid) {
   const std::string statistics = TryReadFile(fmt::format("/proc/{}/stat", pid)).value_or("");
   std::istringstream input(statistics.substr(statistics.rfind(')') + 1));
-  const std::vector<std::string> fields(std::istream_iterator<std::string>(input), {});
+  return {std::istream_iterator<std::string>(input), std::istream_iterator<std::string>()};
+}
+
+// Returns "PID START_TIME BOOT_ID", or nothing if the process has exited.
+std::optional<std::string> ReadProcessIdentity(pid_t pid) {
+  const std::vector<std::string> fields = ReadStatFields(pid);
   if (fields.size() <= kStartTimeIndex) return std::nullopt;
   // The main thread becomes a zombie while other threads still hold the process's sockets and locks.
   if (fields[kStateIndex] == "Z" && fields[kThreadCountIndex] == "1") return std::nullopt;
@@ -56,6 +62,13 @@ std::optional<pid_t> LocalProcess::FindPid() const {
   std::error_code error;
   if (log_directory && !std::filesystem::equivalent(*log_directory, directory_, error)) return std::nullopt;
   return pid;
+}
+
+bool LocalProcess::IsPaused() const {
+  const std::optional<pid_t> pid = FindPid();
+  const std::vector<std::string> fields = pid ? ReadStatFields(*pid) : std::vector<std::string>();
+  // The second state is that of a stopped process under a tracer.
+  return !fields.empty() && (fields[kStateIndex] == "T" || fields[kStateIndex] == "t");
 }
 
 void LocalProcess::Start(const CommandLine& command) const {

@@ -25,6 +25,7 @@ class LocalProcess {
   void Start(const CommandLine& command) const;
   // True also while it is paused, and until its last thread has exited.
   [[nodiscard]] bool IsRunning() const { return FindPid().has_value(); }
+  [[nodiscard]] bool IsPaused() const;
   // Also to its children. Does nothing unless it is running.
   void SendSignal(int signal_number) const;
 

@@ -51,7 +51,7 @@ class Cluster:
         self._started: set[str] = set()
         self._may_exit: set[str] = set()
         self._pause_counter = itertools.count()
-        self._start_commands: list[tuple[str, subprocess.Popen[bytes]]] = []
+        self._start_commands: list[subprocess.Popen[bytes]] = []
 
     def run_command(self, *arguments: str) -> tuple[bool, str]:
         """Returns whether the `hexad` command succeeded, and its output, with its error output if it failed."""
@@ -105,7 +105,9 @@ class Cluster:
     def shut_down(self) -> None:
         self._detect_exits()
         self._started.clear()
-        self._end_start_commands(self.select_names())
+        for command in self._start_commands:
+            command.kill()
+            command.wait()
         self.run_command("local", "resume", "all")
         self.run_command("local", "down")
 
@@ -148,9 +150,6 @@ class Cluster:
                 self.pause_ids.setdefault(name, next(self._pause_counter))
             else:
                 self.pause_ids.pop(name, None)
-        if action == "pause":
-            # The exit of `local start` orphans the process group, and the kernel sends SIGCONT to a stopped orphan.
-            self._end_start_commands(targets)
         if action not in ("pause", "resume"):
             self._started.difference_update(targets)
         command = ["kill", "--power-loss"] if action == "cut_power" else [action]
@@ -183,25 +182,20 @@ class Cluster:
             return
         logging.info("start %s", " ".join(old_pid_files))
         for name in old_pid_files:
-            command = self.spawn_command("local", "start", name, environment=self.environments.get(name))
-            self._start_commands.append((name, command))
+            self._start_commands.append(
+                self.spawn_command("local", "start", name, environment=self.environments.get(name))
+            )
         wait_until(
             lambda: all(self._read_pid_file(name) not in ([], old) for name, old in old_pid_files.items()),
             self._command_timeout,
             f"{list(old_pid_files)} have started",
         )
-        self._start_commands = [(name, command) for name, command in self._start_commands if command.poll() is None]
+        self._start_commands = [command for command in self._start_commands if command.poll() is None]
         self._started.update(old_pid_files)
 
     def run_nft(self, site: str, script: str) -> None:
         logging.info("nft in site %s: %s", site, script)
         subprocess.run(["ip", "netns", "exec", self.namespaces[site], "nft", script], check=True)
-
-    def _end_start_commands(self, names: list[str]) -> None:
-        for name, command in self._start_commands:
-            if name in names:
-                command.kill()
-                command.wait()
 
     def _detect_exits(self) -> None:
         for name in [name for name in self._started if not self.is_running(name)]:
