@@ -9,7 +9,6 @@ from promise_check.history import (
     NO_TRANSACTION,
     STREAM_COUNT,
     BulkRead,
-    ClockJump,
     Conflict,
     Expectation,
     Head,
@@ -392,16 +391,6 @@ def test_checks_availability(builder, requirement, sqlstates, expected_kinds):
 def test_rejects_internal_error(builder):
     builder.history.errors.append(ServerError("writer", 1, "XX000", "internal error"))
     assert builder.find_kinds() == {"unexpected_error"}
-
-
-@pytest.mark.parametrize(
-    "server, time, expected_kinds",
-    [("writer", 2, set()), ("writer", 4, {"unexpected_error"}), ("replica", 2, {"unexpected_error"})],
-)
-def test_accepts_page_read_timeout_only_at_clock_jump(builder, server, time, expected_kinds):
-    builder.history.clock_jumps.append(ClockJump("writer", 1, 3))
-    builder.history.errors.append(ServerError(server, time, "58030", "no copy of segment 1 served page 2"))
-    assert builder.find_kinds() == expected_kinds
 
 
 def test_measures_longest_pause(builder):

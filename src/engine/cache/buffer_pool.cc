@@ -25,6 +25,8 @@ constexpr Duration kLatchPollPeriod = 50us;
 constexpr Duration kMaxLatchPollPeriod = 400us;
 constexpr Duration kFramePollPeriod = 1ms;
 constexpr uint32_t kYieldsBeforeSleep = 2;
+// The page read timeout is divided among these, so that a shorter jump of the clock cannot use it up either.
+constexpr int kReadAttemptCount = 2;
 
 size_t CountFrames(size_t cache_bytes) {
   return std::max(kMinFrameCount, (cache_bytes - cache_bytes / kUndoShareDivisor) / (sizeof(Page) + sizeof(Frame)));
@@ -97,12 +99,12 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
   if (cached_frame == nullptr) {
     Frame& frame = AllocateFrame(context);
     if (BeginLoad(frame, page_id, context.loop)) {
-      const absl::Status status = ReadLatestPage(page_id, *frame.page, GetReadDeadline(context.deadline));
+      const absl::Status status = ReadLatestPage(page_id, *frame.page, context.deadline);
       if (FinishLoad(frame, status.ok(), access) && !status.ok()) ThrowReadError(status, page_id, context);
       return;
     }
   } else if (cached_frame->is_partial) {
-    const absl::Status status = UpgradeFrame(page_id, context.loop, GetReadDeadline(context.deadline));
+    const absl::Status status = UpgradeFrame(page_id, context.loop, context.deadline);
     if (!status.ok()) ThrowReadError(status, page_id, context);
   }
   WaitForLoads({&page_id, 1}, context);
@@ -113,7 +115,7 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
 absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, TimePoint deadline) {
   while (true) {
     const Lsn load_lsn = snapshots_.GetLoadLsn();
-    absl::Status status = volume_.ReadPage(page_id, load_lsn, page, deadline);
+    absl::Status status = ReadStoredPage(page_id, load_lsn, page, deadline);
     if (!absl::IsOutOfRange(status) || snapshots_.GetLoadLsn() == load_lsn) return status;
     RecordProbe("engine.load_repeated");
   }
@@ -170,7 +172,7 @@ void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallCont
   }
   RecordProbe("engine.old_version_read");
   states_[context.loop].old_version_read_count.Add(1);
-  const absl::Status status = volume_.ReadPage(page_id, snapshot, result, GetReadDeadline(context.deadline));
+  const absl::Status status = ReadStoredPage(page_id, snapshot, result, context.deadline);
   if (!status.ok()) ThrowReadError(status, page_id, context);
 }
 
@@ -244,12 +246,12 @@ void BufferPool::CollectMetrics(MetricSink& sink) {
 }
 
 Frame& BufferPool::AllocateFrame(const CallContext& context) {
-  const TimePoint deadline = GetReadDeadline(context.deadline);
-  while (true) {
+  // Counts polls, because a jump of the clock gives no frame time to become free.
+  for (int64_t poll_count = 0;; ++poll_count) {
     if (Frame* const frame = frames_.TryAllocateFrame()) return *frame;
     RecordProbe("engine.cache_exhausted");
     if (GetTime() >= context.deadline) ThrowStatementTimeout();
-    if (GetTime() >= deadline) ThrowCacheExhausted();
+    if (poll_count * kFramePollPeriod >= read_timeout_) ThrowCacheExhausted();
     Sleep(kFramePollPeriod);
   }
 }
@@ -326,8 +328,20 @@ bool BufferPool::UpdateLoad(PageId page_id, const Update& update) {
   return true;
 }
 
-TimePoint BufferPool::GetReadDeadline(TimePoint statement_deadline) const {
-  return std::min(statement_deadline, environment_.GetClock().GetTime() + read_timeout_);
+absl::Status BufferPool::ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, TimePoint statement_deadline) {
+  const Clock& clock = environment_.GetClock();
+  const Duration attempt_timeout = read_timeout_ / kReadAttemptCount;
+  for (int timeout_count = 0;;) {
+    const TimePoint deadline = std::min(statement_deadline, clock.GetTime() + attempt_timeout);
+    absl::Status status = volume_.ReadPage(page_id, snapshot, page, deadline);
+    if (!absl::IsDeadlineExceeded(status)) return status;
+    const TimePoint now = clock.GetTime();
+    if (now >= statement_deadline) return status;
+    // An attempt that ends this late was ended by a pause of the process or a jump of its clock, and not by storage.
+    const bool is_interrupted = now > deadline + attempt_timeout;
+    if (!is_interrupted && ++timeout_count == kReadAttemptCount) return status;
+    RecordProbe("engine.read_repeated_after_timeout");
+  }
 }
 
 }  // namespace hexad::engine

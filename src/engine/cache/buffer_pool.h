@@ -158,7 +158,8 @@ class BufferPool {
   // Calls `update` on the load of `page_id` under its mutex, if that is in progress.
   template <typename Update>
   bool UpdateLoad(PageId page_id, const Update& update);
-  [[nodiscard]] TimePoint GetReadDeadline(TimePoint statement_deadline) const;
+  // Volume::ReadPage, bounded by `statement_deadline` and by the page read timeout.
+  absl::Status ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, TimePoint statement_deadline);
 
   Environment& environment_;
   volume::Volume& volume_;

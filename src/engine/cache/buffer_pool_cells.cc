@@ -86,7 +86,7 @@ void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
   ++prefetch_count_;
   Spawn([this, page_id, loop] {
     // Whoever needs the page repeats the read and reports its error.
-    UpgradeFrame(page_id, loop, GetReadDeadline(kNoDeadline)).IgnoreError();
+    UpgradeFrame(page_id, loop, kNoDeadline).IgnoreError();
     --prefetch_count_;
   });
 }

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Iterator
 
-from .history import Expectation, History, Outcome, Requirement, ServerError, Transaction, Violation
+from .history import Expectation, History, Outcome, Requirement, Transaction, Violation
 
 WRITES_REFUSED = "57P03"
 
@@ -45,20 +45,11 @@ def check_expectation(history: History, expectation: Expectation) -> Iterator[Vi
         yield Violation(expectation.promise, "interrupted", f"{interval}: refused {refused_ids[:10]}")
 
 
-def is_timeout_from_clock_jump(history: History, error: ServerError) -> bool:
-    """A jump past the page read timeout ends the reads in flight with 58030, as docs/engine.md states of a timeout."""
-    return (
-        error.sqlstate == "58030"
-        and "no copy of segment" in error.message
-        and any(jump.process == error.server and jump.start <= error.time <= jump.end for jump in history.clock_jumps)
-    )
-
-
 def check_availability(history: History) -> list[Violation]:
     violations = [
         Violation("P2", "unexpected_error", str(error))
         for error in history.errors
-        if error.sqlstate not in EXPECTED_SQLSTATES and not is_timeout_from_clock_jump(history, error)
+        if error.sqlstate not in EXPECTED_SQLSTATES
     ]
     for expectation in history.expectations:
         violations += check_expectation(history, expectation)

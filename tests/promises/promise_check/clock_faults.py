@@ -8,9 +8,6 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .episode import Episode, Steps, interrupt_processes, run_operator_command
-from .history import ClockJump
-
-PAGE_READ_TIMEOUT_SECONDS = 30
 
 
 def find_libfaketime() -> Path | None:
@@ -53,12 +50,7 @@ def jump_clock(episode: Episode, generator: random.Random) -> Steps:
         yield from run_operator_command(cluster, 1.5, "switchover", "--to", name)
     offset = 0
     for _ in range(3):
-        jump_seconds = generator.choice([1, 3, 100, 86400])
-        offset += jump_seconds
-        if jump_seconds > PAGE_READ_TIMEOUT_SECONDS:
-            # libfaketime caches the offset for 1 s, and an idle event loop reads the clock later still.
-            now = time.monotonic()
-            episode.record_clock_jump(ClockJump(name, now, now + 5))
+        offset += generator.choice([1, 3, 100, 86400])
         set_clock_offset(cluster, name, offset)
         yield 2
     yield from restart_with_true_clock(cluster, name)

@@ -8,7 +8,6 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from .cluster import Cluster
-from .history import ClockJump
 
 Steps = Generator[float, None, None]
 
@@ -25,7 +24,6 @@ class Episode:
 
     cluster: Cluster
     get_writer: Callable[[], str]
-    record_clock_jump: Callable[[ClockJump], None]
     expendable_site: str
     expendable_node: str  # A storage node in another site.
     damaged_names: set[str] = field(default_factory=set)

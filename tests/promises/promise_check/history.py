@@ -98,14 +98,6 @@ class Expectation(NamedTuple):
     end: float
 
 
-class ClockJump(NamedTuple):
-    """An interval in which a process observes that its clocks jumped by more than the page read timeout."""
-
-    process: str
-    start: float
-    end: float
-
-
 class Violation(NamedTuple):
     promise: str
     kind: str
@@ -120,7 +112,6 @@ class History:
     conflicts: list[Conflict] = field(default_factory=list)
     errors: list[ServerError] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
-    clock_jumps: list[ClockJump] = field(default_factory=list)
     violations: list[Violation] = field(default_factory=list)  # Those that are evident without the rest of the history.
 
 
@@ -155,8 +146,6 @@ def load_history(path: Path) -> History:
                 case "expectations":
                     fields["requirement"] = Requirement(fields["requirement"])
                     history.expectations.append(Expectation(**fields))
-                case "clock_jumps":
-                    history.clock_jumps.append(ClockJump(**fields))
                 case "violations":
                     history.violations.append(Violation(**fields))
                 case section:

@@ -58,7 +58,6 @@ class Schedule:
         episode = Episode(
             self._cluster,
             self._operator.get_writer,
-            self._operator.recorder.history.clock_jumps.append,
             site,
             self._random.choice(self._cluster.select_names("storage", other_site)),
         )

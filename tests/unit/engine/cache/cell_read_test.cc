@@ -374,6 +374,39 @@ TEST_F(CellReadTest, FailedUpgradeKeepsUndurableChange) {
   });
 }
 
+// To the reader, a jump of the clock is an attempt that times out after the length of the jump.
+TEST_F(CellReadTest, ReadSurvivesClockJumps) {
+  RunCellTest([&] {
+    const Duration timeout = options.page_read_timeout;
+    for (std::vector<Duration> jumps : {std::vector<Duration>{timeout / 2}, {timeout}, {timeout + 1s, 100s, 100s}}) {
+      EvictLeaves(*writer);
+      ExpectLockedRow(kPresentKey);
+      storage->SetReadHook([&](PageId) {
+        if (jumps.empty()) return absl::OkStatus();
+        Sleep(jumps.back());
+        jumps.pop_back();
+        return absl::DeadlineExceededError("no copy replied in time");
+      });
+      ExpectLockedRow(kOtherKey);
+      storage->SetReadHook(nullptr);
+      EXPECT_TRUE(jumps.empty());
+    }
+  });
+}
+
+TEST_F(CellReadTest, ReadFailsOnceItsAttemptsHaveTakenThePageReadTimeout) {
+  RunCellTest([&] {
+    ExpectLockedRow(kPresentKey);
+    storage->SetReadHook([&](PageId) {
+      Sleep(options.page_read_timeout / 2);
+      return absl::DeadlineExceededError("no copy replied in time");
+    });
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(GetSqlState([&] { ExpectLockedRow(kOtherKey); }), "58030");
+    EXPECT_EQ((GetTime() - start_time) / 1s, options.page_read_timeout / 1s);
+  });
+}
+
 // As on a writer that does not know that it is deposed.
 TEST_F(CellReadTest, UpgradeIsNotRepeatedAtTheSamePosition) {
   RunCellTest([&] {
