@@ -199,9 +199,7 @@ def test_backlog_is_bounded_when_materialization_is_the_bottleneck(create_cluste
     redo_memory_bytes = 8 * MEBIBYTE
     cluster = create_cluster(nodes_per_site=2, cache_size="16MiB", settings={"storage.redo_memory": redo_memory_bytes})
     # Uniform updates of many pages make materialization write a whole page for a few records.
-    load = start_load(
-        cluster.dsn, accounts=500_000, distribution="uniform", rate=200_000, connections=64, load_connections=1
-    )
+    load = start_load(cluster.dsn, accounts=500_000, distribution="uniform", rate=200_000, connections=64)
     target_bytes = cluster.get_complete_status()["redo_bytes_sent"] + 6 * 4 * redo_memory_bytes
 
     def has_written_enough():

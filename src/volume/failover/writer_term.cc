@@ -37,8 +37,9 @@ void WriterTerm::Run() {
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
   const bool is_contiguous = HasEveryRecord(log.volume_epoch, state_.durable_lsn.GetLsn(), log.segment_lsns);
+  const bool is_empty = std::ranges::all_of(log.segment_lsns, [](Lsn lsn) { return lsn == Lsn(); });
   OpenLog(std::move(log));
-  SuperviseWrites(is_contiguous);
+  SuperviseWrites(is_contiguous, is_empty);
 }
 
 void WriterTerm::OpenLog(RecoveredLog log) {
@@ -61,20 +62,23 @@ void WriterTerm::OpenLog(RecoveredLog log) {
   lease_.RequestRenewal();
 }
 
-void WriterTerm::SuperviseWrites(bool is_contiguous) {
+void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
   const VolumeOptions& options = state_.options;
   const Duration period = options.heartbeat_period / 2;
   // Clients arrive with the promotion, and would be refused if the streams were not connected yet.
   const TimePoint connect_deadline = GetTime() + options.silence_timeout;
   while (!log_writer_->MonitorNodes(period).blocked_segments.empty() && GetTime() < connect_deadline) {
   }
-  Spawn([this, is_contiguous] {
+  Spawn([this, is_contiguous, is_empty] {
     {
       const std::scoped_lock lock(listener_mutex_);
       if (is_deposed_) return;
       listener_.HandlePromotion(state_.durable_lsn.GetLsn(), is_contiguous);
     }
     is_promoted_ = true;
+    // Replicas of the previous writer must attach before their snapshots are known. An empty volume has no version to
+    // keep for them, and the wait would keep its initial load from being materialized.
+    if (!is_empty) Sleep(state_.options.replica_grace_period);
     AdvanceReadPoint();
   });
 
@@ -102,8 +106,6 @@ void WriterTerm::SuperviseWrites(bool is_contiguous) {
 
 void WriterTerm::AdvanceReadPoint() {
   const VolumeOptions& options = state_.options;
-  // Replicas of the previous writer must attach before their snapshots are known.
-  Sleep(options.replica_grace_period);
   ReadPoint read_point(options.max_snapshot_age);
   while (true) {
     const Lsn durable_lsn = state_.durable_lsn.GetLsn();

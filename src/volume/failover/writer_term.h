@@ -38,7 +38,7 @@ class WriterTerm {
 
  private:
   void OpenLog(RecoveredLog log);
-  [[noreturn]] void SuperviseWrites(bool is_contiguous);
+  [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
   [[noreturn]] void AdvanceReadPoint();
   // Appends a transaction that changes no engine page, unless writes are refused.
   void AppendEmptyCommit();

@@ -47,6 +47,8 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
       if (status.ok() || absl::IsOutOfRange(status) || absl::IsDataLoss(status)) return status;
     }
     if (GetTime() + retry_delay >= deadline) {
+      // The caller tells by the clock which of its timeouts has expired.
+      SleepUntil(deadline);
       return MakeError(absl::StatusCode::kDeadlineExceeded, "no copy of segment {} served page {}: {}", page_id.segment,
                        page_id.index, GetMessage(status));
     }

@@ -101,6 +101,40 @@ TEST_F(DiskFaultsTest, ExhaustedDisksRefuseWritesWithoutAnLsnAndStillFailOver) {
   });
 }
 
+// The engine reports a read that fails before the statement's deadline as an I/O error, and not as a statement timeout.
+TEST_F(DiskFaultsTest, RefusedReadDoesNotTimeOutBeforeItsDeadline) {
+  RunTest([&] {
+    ASSERT_EQ(WritePage(kPage, "first"), absl::OkStatus());
+    for (Machine* node : cluster_->GetNodes()) node->Kill();
+    engine_->UseVolume([&](volume::Volume& volume) {
+      for (const Duration timeout : {10ms, 150ms, 1000ms}) {
+        Page page;
+        const TimePoint deadline = GetTime() + timeout;
+        EXPECT_TRUE(absl::IsDeadlineExceeded(volume.ReadPage(kPage, volume.GetDurableLsn(), page, deadline)));
+        EXPECT_GE(GetTime(), deadline);
+      }
+    });
+  });
+}
+
+TEST_F(DiskFaultsTest, NewVolumeIsMaterializedAtOnceAndOnlyASuccessorWaitsForReplicas) {
+  configuration_.volume.replica_grace_period = 20s;
+  RunTest([&] {
+    const auto is_read_point_current = [&] {
+      return operator_->FetchServerStatus(engine_->GetMachine()).value().min_read_point() == GetLastLsn();
+    };
+    ASSERT_EQ(WritePage(kPage, "first"), absl::OkStatus());
+    EXPECT_TRUE(WaitUntil(is_read_point_current, 1s));
+
+    engine_->GetMachine().Restart();
+    Sleep(1s);
+    ASSERT_TRUE(WaitForWriter());
+    ASSERT_EQ(WritePage(kPage, "second"), absl::OkStatus());
+    EXPECT_FALSE(WaitUntil(is_read_point_current, 10s));
+    EXPECT_TRUE(WaitUntil(is_read_point_current, 15s));
+  });
+}
+
 TEST_F(DiskFaultsTest, OneFullDiskRefusesNothingAndLosesItsCopiesToASpareNode) {
   configuration_.node_counts = {3, 2, 2};
   // Copy counts alone would move nothing.
