@@ -46,6 +46,8 @@ class Environment {
 
   // Logs `reason` and ends the process with a failure status. Call from a fiber.
   [[noreturn]] virtual void ExitProcess(std::string_view reason) = 0;
+  // The same with a success status, for a process that is no longer needed, so that no service manager restarts it.
+  [[noreturn]] virtual void StopProcess(std::string_view reason) = 0;
   // Logs `reason` and replaces the process with a fresh instance of itself. Call from a fiber.
   [[noreturn]] virtual void RestartProcess(std::string_view reason) = 0;
 };

@@ -109,6 +109,11 @@ class LinuxEnvironment final : public SystemEnvironment {
     EndProcess(EXIT_FAILURE);
   }
 
+  [[noreturn]] void StopProcess(std::string_view reason) override {
+    spdlog::info("stopping: {}", reason);
+    EndProcess(EXIT_SUCCESS);
+  }
+
   [[noreturn]] void RestartProcess(std::string_view reason) override {
     if (is_terminating) {
       spdlog::info("exiting during shutdown: {}", reason);

@@ -39,6 +39,9 @@ absl::Status RegistrationMonitor::CheckRegistration() {
   if (metadata::ContainsPosition(registration.history, store_.GetMetadataPosition())) {
     store_.AdvanceMetadataPosition(metadata::GetNewestPosition(registration.history));
   }
+  if (registration.node && registration.node->is_removed() && !registration.node->is_readmitted()) {
+    environment_.StopProcess(fmt::format("node {} has been removed from the cluster", options_.name));
+  }
   if (registration.node && metadata::IsDiskLost(store_.GetIncarnation(), *registration.node)) {
     RecordProbe("storage.registration_lost");
     environment_.RestartProcess(fmt::format("etcd counts the disk of node {} as lost", options_.name));

@@ -6,8 +6,9 @@
 namespace hexad::storage {
 
 // Repeats the start's checks against etcd while the node runs, because nothing else tells a node that it has been
-// displaced, declared lost or removed, or that etcd has been restored from a backup. In the first three cases the
-// process restarts, to register again or to be refused. In the last it records its refusal in etcd, and keeps serving.
+// displaced, declared lost or removed, or that etcd has been restored from a backup. In the first two cases the
+// process restarts, to register again or to be refused, and in the third it stops with a success status. In the last it
+// records its refusal in etcd, and keeps serving.
 //
 // It belongs to the main loop, and lives as long as the process.
 class RegistrationMonitor {

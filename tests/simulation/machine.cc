@@ -35,6 +35,9 @@ class Machine::Process : public Environment {
   uint64_t DrawRandom() override { return machine_.scheduler_.GetRandom().DrawBits(); }
   [[nodiscard]] bool CanSpin() const override { return false; }
   [[noreturn]] void ExitProcess(std::string_view reason) override { machine_.HandleExit(*this, reason, false); }
+  [[noreturn]] void StopProcess(std::string_view reason) override {
+    machine_.HandleExit(*this, fmt::format("stopped: {}", reason), false);
+  }
   [[noreturn]] void RestartProcess(std::string_view reason) override { machine_.HandleExit(*this, reason, true); }
 
   EventLoop& CreateEventLoop(std::string_view name) override {

@@ -55,9 +55,9 @@ class Machine : public Host {
   SimulatedDisk& GetDisk() { return disk_; }
   MachineOptions& GetOptions() { return options_; }
 
-  // The argument of the latest ExitProcess or RestartProcess.
+  // The argument of the latest ExitProcess, RestartProcess or StopProcess, the last with the prefix "stopped: ".
   [[nodiscard]] const std::string& GetExitReason() const { return exit_reason_; }
-  // `observer` runs after either call has ended the process.
+  // `observer` runs after any of these calls has ended the process.
   void SetExitObserver(ExitObserver observer) { exit_observer_ = std::move(observer); }
 
  private:

@@ -81,10 +81,6 @@ class Cluster:
         """Runs a command that may start or end processes. A process that ends at any other time has crashed."""
         self.check_processes()
         result = self.run_command(*arguments)
-        # A node that reads its removal from etcd before the command stops it restarts, and exits with a refusal.
-        for name in self.expected_names.difference(self.list_names()):
-            self.allow_log_pattern(f"cannot start {name}: .* has been removed from the cluster")
-            self.allow_log_pattern(f"refusing to start: .* certificate of {name} has been revoked")
         self.last_change_time = time.monotonic()
         self.expected_names = {name for name in self.list_names() if self.get_pid(name)}
         return result

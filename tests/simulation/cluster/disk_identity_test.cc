@@ -322,6 +322,21 @@ TEST(DeclaredLostTest, NodeThatWasOnlyCutOffRegistersAgain) {
   });
 }
 
+TEST(RemovedNodeTest, StopsWithoutARestartOrARefusal) {
+  const auto script = [](Scenario& scenario) {
+    Machine& node = scenario.GetMachine(scenario.GetFirstVoter("b").node());
+    scenario.AllowExit(node, [] {});
+    DrainNode(scenario, node.name);
+    ASSERT_EQ(scenario.GetStore().RemoveNode(node.name, kNoDeadline), absl::OkStatus());
+    Sleep(5s);
+    EXPECT_FALSE(node.IsRunning());
+    EXPECT_EQ(node.GetExitReason(), fmt::format("stopped: node {} has been removed from the cluster", node.name));
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.start_refused"), 0);
+    ASSERT_EQ(scenario.GetStore().ReadmitNode(node.name, kNoDeadline), absl::OkStatus());
+  };
+  RunScenario(CreateConfiguration(3), script, 1);
+}
+
 TEST(RemovedNodeTest, IsRefusedUntilItIsAddedAgain) {
   enum class Return { kKeepsRunning, kRestarts, kRestartsEmpty };
   for (const Return kind : {Return::kKeepsRunning, Return::kRestarts, Return::kRestartsEmpty}) {
