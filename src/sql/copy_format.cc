@@ -40,6 +40,15 @@ void PrepareFirstLine(std::string& line) {
   }
 }
 
+// psql cuts each line at its first zero byte. Of little-endian UTF-16 or UTF-32, that leaves the file's first byte.
+[[noreturn]] void ThrowTruncatedHeader() {
+  engine::Error error(sql_state::kCharacterNotInRepertoire, "the input is one byte, and ends inside its header line");
+  error.AppendDetail(
+      "psql sends only that much of a UTF-16 or UTF-32 file without a byte order mark. Convert it to UTF-8. If the "
+      "file is only a header, add a line ending.");
+  throw std::move(error);
+}
+
 // The offset of the first byte of `text` that is one of `bytes`, or its size. Skips 16 bytes at a time.
 size_t FindFirstOf(std::string_view text, std::array<char, 4> bytes) {
   using Block = char __attribute__((vector_size(16)));
@@ -109,10 +118,11 @@ CopyReader::CopyReader(CopyFormat format, std::function<std::optional<std::strin
       max_row_bytes_(max_row_bytes),
       special_bytes_{'\n', '\r', format_.is_csv ? format_.quote : '\\', format_.is_csv ? format_.escape : '\\'} {}
 
-std::optional<std::span<const CopyField>> CopyReader::ReadRow() {
+std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header) {
   if (!FillInput()) return std::nullopt;
   ++line_number_;
   const bool has_line_ending = ReadLine();
+  if (is_header && !has_line_ending && line_.size() == 1) ThrowTruncatedHeader();
   if (line_number_ == 1) PrepareFirstLine(line_);
   if (line_.empty() && !has_line_ending) return std::nullopt;
   if (line_ == kEndOfDataMarker) {

@@ -34,7 +34,7 @@ class CopyReader {
   CopyReader(CopyFormat format, std::function<std::optional<std::string_view>()> read_data,
              size_t max_row_bytes = kDefaultMaxRowBytes);
   // Returns std::nullopt after the last row, having consumed all input. The fields are valid until the next call.
-  std::optional<std::span<const CopyField>> ReadRow();
+  std::optional<std::span<const CopyField>> ReadRow(bool is_header = false);
   // The one-based number of the row that was read last, for error messages.
   [[nodiscard]] uint64_t GetLineNumber() const { return line_number_; }
 

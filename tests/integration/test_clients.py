@@ -176,6 +176,30 @@ def test_copy_validates_a_skipped_header(connection, encoding, text):
             copy.write(text.encode(encoding))
 
 
+@pytest.mark.parametrize("text", ["id,v\r\n1,a\r\n2,b\r\n", '"id","v"\n1,a\n'])
+@pytest.mark.parametrize("encoding, header, expected_error", [
+    ("utf-16-le", "true", "Convert it to UTF-8"),
+    ("utf-32-le", "true", "Convert it to UTF-8"),
+    ("utf-16-be", "match", "the input is empty"),
+])
+def test_psql_copy_without_byte_order_mark_is_refused(cluster, connection, tmp_path, text, encoding, header,
+                                                      expected_error):
+    connection.execute("CREATE TABLE t (id int, v text)")
+    (tmp_path / "in.csv").write_bytes(text.encode(encoding))
+    command = ["psql", "-X", cluster.dsn, "-c", rf"\copy t FROM '{tmp_path}/in.csv' (FORMAT csv, HEADER {header})"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT_S)
+    assert result.returncode == 1 and expected_error in result.stderr
+
+
+@pytest.mark.parametrize("text", ["", "k\n", "k,v"])
+def test_copy_accepts_a_file_without_rows(connection, text):
+    connection.execute("CREATE TABLE t (k int, v text)")
+    cursor = connection.cursor()
+    with cursor.copy("COPY t FROM STDIN CSV HEADER") as copy:
+        copy.write(text)
+    assert cursor.rowcount == 0
+
+
 def test_psycopg_pipelines_and_nests_transactions(connection):
     connection.execute("CREATE TABLE t (k int PRIMARY KEY)")
     with pytest.raises(psycopg.errors.UniqueViolation):

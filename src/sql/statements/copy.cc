@@ -66,7 +66,7 @@ class CopyFromPlan final : public WritePlan {
 
   void ReadHeader(CopyReader& reader) {
     try {
-      const auto header = reader.ReadRow();
+      const auto header = reader.ReadRow(/*is_header=*/true);
       if (!options_.checks_header) return;
       if (!header)
         throw Error(sql_state::kBadCopyFileFormat, "HEADER MATCH needs a header line, but the input is empty");
