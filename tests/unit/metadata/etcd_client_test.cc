@@ -38,6 +38,13 @@ class EtcdProcess {
 
   void SendSignal(int signal) const { kill(process_id_, signal); }
 
+  // SIGSTOP goes to one thread, and the others keep answering requests until that one is scheduled.
+  void Pause() const {
+    SendSignal(SIGSTOP);
+    int wait_status = 0;
+    HEXAD_CHECK(TEMP_FAILURE_RETRY(waitpid(process_id_, &wait_status, WUNTRACED)) > 0 && WIFSTOPPED(wait_status));
+  }
+
   void Kill() {
     if (process_id_ > 0) {
       SendSignal(SIGKILL);
@@ -156,7 +163,7 @@ TEST_F(EtcdClientTest, FailsOverPastPausedAndDeadMembers) {
     for (size_t index = 0; index < members_.size(); ++index) {
       const auto client = CreateClient(index);
       increment_once(*client);
-      members_[index].SendSignal(SIGSTOP);
+      members_[index].Pause();
       increment_once(*client);
       EXPECT_THAT(client->Execute({.writes = {{"unconditional"}}}, GetTestDeadline()).status(), IsOk());
       members_[index].SendSignal(SIGCONT);
@@ -181,13 +188,13 @@ TEST_F(EtcdClientTest, ExpensiveTransactionStartsAtLiveMemberAndIsNotHedgedEarly
     const KeyValueTransaction point_reads{.reads = std::vector<KeyValueTransaction::Read>(100, {"counter"})};
     const auto trusting_client = CreateClient(0, options);
     ReadCounter(*trusting_client);
-    members_[0].SendSignal(SIGSTOP);
+    members_[0].Pause();
     for (const KeyValueTransaction& transaction : {scan, point_reads}) {
       EXPECT_THAT(CreateClient(0, options)->Execute(transaction, GetTestDeadline()).status(), IsOk());
     }
 
-    members_[1].SendSignal(SIGSTOP);
-    members_[2].SendSignal(SIGSTOP);
+    members_[1].Pause();
+    members_[2].Pause();
     static int unanswered_attempt_count;
     probe_observer = [](const char* name) {
       unanswered_attempt_count += name == std::string_view("metadata.etcd_hedge") ? 1 : 0;
