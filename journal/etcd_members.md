@@ -98,4 +98,6 @@ In one such recovery the five started 0.2 s after the first supervisor, and the 
   It is now deleted once the log has a state, and a founder first asks the others whether its identity has been used.
 - At first a founder that reached no other member went ahead. A site that was deployed again in isolation then revived three
   identities with empty logs, and with four lagging members lost a committed user. A founder now waits for a majority of replies.
-- etcd 3.7 was not available, so its flags follow its changelog, and a script stands in for it in the test.
+- etcd 3.7 was not available (conda-forge ends at 3.4.16), so a script stands in for it in the test. Every flag that it gets is
+  in the help text of 3.5, except `--peer-skip-client-san-verification`, which 3.6 added. The upgrade guides for 3.6 and 3.7
+  remove none of them. That says nothing about its WAL files or its gateway on a Unix socket, which remain untested.

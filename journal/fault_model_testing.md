@@ -72,13 +72,22 @@ Two results bear on the design:
   Waiting for those nodes was not enough, as a new segment could be placed on such a directory meanwhile. The budget now
   counts every voter that is not on its node's registered disk.
 
-## Failures that a test accepts, and that the system has yet to fix
+## Failures that a test accepted at first
 
-Each of these failed a test, and the test was changed. The test change is to be reverted with the fix.
+Each of these failed a test, and the test was changed. Those changes are reverted, and each fix has a deterministic test.
 
-| Failure | What the test does | Fix to try |
+| Failure | Cause | Fix |
 |---|---|---|
-| Eight parallel `COPY` streams take the backlog to 36 MB with a `redo_memory` of 8 MiB (35 MB on 117c616) | The backlog test loads through one connection | Count redo in flight against admission |
-| `hexad local pause` is undone when a pending `hexad local start` exits, probably by the SIGCONT to an orphaned process group | The promise check ends the start command first | Orphan the group when it is spawned |
-| A clock jump above 30 s ends a page read in flight with 58030 | The promise check accepts it on that server for 5 s | Retry once after a deadline that a jump expired |
-| A live node that `hexad node replace` removes logs a critical refusal before it is stopped | Integration tests accept two messages from a removed node | Stop the node before its removal, or let it exit without an error |
+| A load takes the backlog to 36 MB with a `redo_memory` of 8 MiB | A new writer held the minimum read point for 3 s, for the replicas of its predecessor, even on a new volume | No wait on an empty volume. The peak was then 7.9 to 10.4 MB in four runs |
+| `hexad local pause` is undone when a pending `hexad local start` exits | The exit orphans the process group, and the kernel sends SIGHUP and SIGCONT to a stopped one | Processes are spawned through an intermediate process, which orphans the group at once |
+| A clock jump above 30 s ends a page read in flight with 58030 | One deadline covered the read | Two attempts of 15 s. One that ends more than 15 s late does not count. The wait for a free frame counts its polls |
+| A live node that `hexad node replace` removes logs a critical refusal | It restarted in order to be refused, and systemd would repeat that every 2 s | It exits with status 0 |
+
+The first guess for the backlog, that eight parallel `COPY` streams pass admission together, was wrong. One stream also
+reached 36.7 MB, all of it held by the read point, with 8.4 MB in memory. The slower load only moved the test's first
+sample past the 3 s. On a writer older than that, eight streams peaked at 11.6 MB before the fix. Held redo still never
+slows the writer, so the backlog can exceed `redo_memory` behind an old snapshot, and for 3 s after a failover. Making writes
+wait for it would lengthen every failover, to save only WAL space.
+
+`ReadPage` also gave up one retry delay before its deadline, so a statement timeout during a storage outage was usually
+reported as 58030. It now returns at the deadline.
