@@ -10,7 +10,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # In dependency order: a layer uses only the layers before it.
-set(HEXAD_LAYERS runtime protocol rpc metadata controller storage volume engine sql server config daemon tools cli)
+set(HEXAD_LAYERS runtime protocol rpc metadata controller storage volume engine sql server proxy config daemon tools cli)
 foreach(layer IN LISTS HEXAD_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()

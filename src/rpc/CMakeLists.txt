@@ -9,4 +9,7 @@ hexad_add_library(rpc
     rpc_client.cc
     rpc_format.cc
     rpc_server.cc
-  LIBRARIES hexad_protocol)
+    session_frame.cc
+    session_link.cc
+    session_stream.cc
+  LIBRARIES hexad_protocol absl::flat_hash_map)

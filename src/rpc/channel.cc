@@ -82,12 +82,15 @@ void Channel::QueueMessage(const google::protobuf::MessageLite& message) {
 absl::Status Channel::Flush(TimePoint deadline) {
   HEXAD_CHECK(flushing_.empty(), "two fibers flush one channel");
   absl::Status status;
-  while (status.ok() && !output_.empty()) {
-    flushing_.swap(output_);
-    status = stream_->Write(flushing_, deadline);
-    flushing_.clear();
-    if (flushing_.capacity() > kMaxRetainedBytes) flushing_.shrink_to_fit();
-  }
+  while (status.ok() && !output_.empty()) status = WriteQueuedFrames(deadline);
+  return status;
+}
+
+absl::Status Channel::WriteQueuedFrames(TimePoint deadline) {
+  flushing_.swap(output_);
+  absl::Status status = stream_->Write(flushing_, deadline);
+  flushing_.clear();
+  if (flushing_.capacity() > kMaxRetainedBytes) flushing_.shrink_to_fit();
   return status;
 }
 

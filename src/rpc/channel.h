@@ -39,6 +39,8 @@ class Channel {
   [[nodiscard]] size_t GetQueuedBytes() const { return output_.size(); }
   // Suspends until the queued frames are written. Other fibers may queue frames meanwhile, but not flush.
   absl::Status Flush(TimePoint deadline);
+  // The same, but leaves the frames that are queued meanwhile.
+  absl::Status WriteQueuedFrames(TimePoint deadline);
   absl::Status SendMessage(const google::protobuf::MessageLite& message, TimePoint deadline);
 
   // Fails every pending and later operation.

@@ -12,6 +12,7 @@ hexad_add_library(server
     message_writer.cc
     output_queue.cc
     parameters.cc
+    proxy_service.cc
     query_processor.cc
     scram.cc
     server.cc

@@ -33,6 +33,12 @@ std::shared_ptr<Connection> ConnectionRegistry::Find(CancelKey key) {
   return found != entries_.end() && found->second.secret == key.secret ? found->second.connection : nullptr;
 }
 
+bool ConnectionRegistry::CancelStatement(CancelKey key) {
+  const std::shared_ptr<Connection> target = Find(key);
+  if (target != nullptr) target->RunOnOwningLoop(&Connection::CancelStatement);
+  return target != nullptr;
+}
+
 size_t ConnectionRegistry::GetCount() {
   const std::scoped_lock lock(mutex_);
   return entries_.size();
@@ -45,18 +51,17 @@ Connection::Connection(ConnectionContext& context, std::unique_ptr<Stream> strea
       output_(*stream_, context.engine, context.options.commit_timeout),
       channel_(reader_, output_, context.options) {}
 
-bool Connection::Authenticate() {
+bool Connection::Authenticate(const std::optional<ProxiedOrigin>& origin) {
   try {
     auto result =
-        Handshake(*stream_, reader_, context_.engine, context_.users, context_.login_throttle, context_.options).Run();
+        Handshake(*stream_, reader_, context_.engine, context_.users, context_.login_throttle, context_.options)
+            .Run(origin);
     if (auto* login = std::get_if<Login>(&result)) {
       login_ = std::move(*login);
       return true;
     }
     // A client takes the end of this connection to mean that the request was delivered, so wait for that.
-    if (const std::shared_ptr<Connection> target = context_.registry.Find(std::get<CancelKey>(result))) {
-      target->RunOnOwningLoop(&Connection::CancelStatement);
-    }
+    context_.registry.CancelStatement(std::get<CancelKey>(result));
   } catch (const engine::Error& error) {
     const std::string_view code = error.sql_state;
     if (code == sql_state::kConnectionFailure) return false;

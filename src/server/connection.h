@@ -30,8 +30,8 @@ class ConnectionRegistry {
   // Throws 53300 if `limits.session_count` are registered.
   void Add(CancelKey key, const std::shared_ptr<Connection>& connection);
   void Remove(engine::SessionId session_id);
-  // Returns null unless both parts of `key` match.
-  std::shared_ptr<Connection> Find(CancelKey key);
+  // Returns false unless both parts of `key` match. Suspends until the session has seen the request.
+  bool CancelStatement(CancelKey key);
   size_t GetCount();
 
  private:
@@ -39,6 +39,8 @@ class ConnectionRegistry {
     uint32_t secret;
     std::shared_ptr<Connection> connection;
   };
+
+  std::shared_ptr<Connection> Find(CancelKey key);
 
   const ConnectionLimits& limits_;
   std::mutex mutex_;
@@ -66,7 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   Connection(ConnectionContext& context, std::unique_ptr<Stream> stream);
 
   // Runs the handshake. Returns false after serving a cancel request or sending a refusal. Suspends.
-  bool Authenticate();
+  bool Authenticate(const std::optional<ProxiedOrigin>& origin);
   // Serves the session on the current loop. Returns false once the connection has ended, and true if `should_move`
   // returned true between transactions: the caller then calls SetLoop without suspending first, and calls this again
   // on that loop. Needs a stack of sql::kSessionStackBytes. Suspends.
@@ -80,6 +82,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   void CloseIfDisconnected();
 
  private:
+  friend class ConnectionRegistry;
+
   void OpenSession();
   void CloseSession();
   void StartSender();

@@ -57,12 +57,34 @@ void Frontend::AcceptForever() {
   }
 }
 
+std::shared_ptr<Connection> Frontend::CreateConnection(std::unique_ptr<Stream> stream) {
+  return {new Connection(context_, std::move(stream)), [this](Connection* closed) {
+            delete closed;
+            connection_slots_.Release();
+          }};
+}
+
+bool Frontend::ServeOnLoop(size_t loop_index, Connection& connection, absl::FunctionRef<bool()> should_move) {
+  boost::intrusive::list<Connection>& sessions = session_loops_[loop_index].sessions;
+  sessions.push_back(connection);
+  const bool is_moving = connection.ServeSession(should_move);
+  sessions.erase(sessions.iterator_to(connection));
+  return is_moving;
+}
+
+bool Frontend::StartProxiedSession(size_t loop_index, std::unique_ptr<Stream> stream, ProxiedOrigin origin) {
+  if (!connection_slots_.TryAcquire()) return false;
+  auto serve = [this, loop_index, stream = std::move(stream), origin = std::move(origin)]() mutable {
+    const std::shared_ptr<Connection> connection = CreateConnection(std::move(stream));
+    if (connection->Authenticate(origin)) ServeOnLoop(loop_index, *connection, [] { return false; });
+  };
+  Spawn(GetSessionLoop(loop_index), std::move(serve), sql::kSessionStackBytes);
+  return true;
+}
+
 void Frontend::ServeConnection(std::unique_ptr<Stream> stream, const LoopBalancer::Placement& placement) {
-  const std::shared_ptr<Connection> connection(new Connection(context_, std::move(stream)), [this](Connection* closed) {
-    delete closed;
-    connection_slots_.Release();
-  });
-  if (connection->Authenticate()) {
+  const std::shared_ptr<Connection> connection = CreateConnection(std::move(stream));
+  if (connection->Authenticate(std::nullopt)) {
     ServeSession(connection, placement);
   } else {
     balancer_->RemoveConnection(placement);
@@ -70,11 +92,9 @@ void Frontend::ServeConnection(std::unique_ptr<Stream> stream, const LoopBalance
 }
 
 void Frontend::ServeSession(const std::shared_ptr<Connection>& connection, LoopBalancer::Placement placement) {
-  boost::intrusive::list<Connection>& sessions = session_loops_[placement.loop_index].sessions;
-  sessions.push_back(*connection);
-  const bool is_moving =
-      connection->ServeSession([&] { return balancer_->UpdatePlacement(placement, connection->HasUnsentOutput()); });
-  sessions.erase(sessions.iterator_to(*connection));
+  const bool is_moving = ServeOnLoop(placement.loop_index, *connection, [&] {
+    return balancer_->UpdatePlacement(placement, connection->HasUnsentOutput());
+  });
   if (!is_moving) {
     balancer_->RemoveConnection(placement);
     return;

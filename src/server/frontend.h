@@ -22,6 +22,16 @@ class Frontend {
   // Listens on `client_address`, and accepts clients on the calling loop. Call once, from a fiber.
   absl::Status Start();
 
+  // The methods below follow Start, and are thread-safe.
+
+  [[nodiscard]] const FrontendOptions& GetOptions() const { return options_; }
+  [[nodiscard]] engine::Role GetRole() const { return context_.engine.GetRole(); }
+  [[nodiscard]] EventLoop& GetSessionLoop(size_t loop_index) const { return session_loops_[loop_index].loop; }
+  // Serves `stream`, which belongs to that loop, and never moves it. Returns false if no connection slot is free.
+  bool StartProxiedSession(size_t loop_index, std::unique_ptr<Stream> stream, ProxiedOrigin origin);
+  // See ConnectionRegistry::CancelStatement.
+  bool CancelStatement(CancelKey key) { return context_.registry.CancelStatement(key); }
+
  private:
   struct SessionLoop {
     EventLoop& loop;
@@ -30,6 +40,10 @@ class Frontend {
   };
 
   [[noreturn]] void AcceptForever();
+  // The caller has acquired a connection slot, which the result releases.
+  std::shared_ptr<Connection> CreateConnection(std::unique_ptr<Stream> stream);
+  // Connection::ServeSession, while that loop checks the connection for a disconnection.
+  bool ServeOnLoop(size_t loop_index, Connection& connection, absl::FunctionRef<bool()> should_move);
   void ServeConnection(std::unique_ptr<Stream> stream, const LoopBalancer::Placement& placement);
   // Runs on the loop that `placement` names, until the session ends or continues on another loop.
   void ServeSession(const std::shared_ptr<Connection>& connection, LoopBalancer::Placement placement);

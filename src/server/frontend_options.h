@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "runtime/clock.h"
 
@@ -11,6 +12,8 @@ namespace hexad::server {
 // Settings of the PostgreSQL protocol front end.
 struct FrontendOptions {
   std::string client_address = "127.0.0.1:5432";
+  // The peer addresses of the cluster's servers, which this one reports to session proxies.
+  std::vector<std::string> server_addresses;
   size_t session_thread_count = 4;
   // Bounds authenticated connections. As many again may be starting up or cancelling.
   size_t max_connections = 10'000;

@@ -5,17 +5,13 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "server/message_writer.h"
+#include "server/startup_packet.h"
 #include "sql/session.h"
 
 namespace hexad::server {
 namespace {
 
 constexpr uint32_t kProtocolVersion = 3 << 16;
-constexpr uint32_t kCancelRequestCode = 1234 << 16 | 5678;
-constexpr uint32_t kSslRequestCode = 1234 << 16 | 5679;
-constexpr uint32_t kGssEncryptionRequestCode = 1234 << 16 | 5680;
-// Bounds every message from a client that has not authenticated.
-constexpr size_t kMaxHandshakeMessageBytes = 10'000;
 
 constexpr int32_t kAuthenticationOk = 0;
 constexpr int32_t kAuthenticationSasl = 10;
@@ -46,7 +42,12 @@ Handshake::Handshake(Stream& stream, MessageReader& reader, const engine::Engine
       throttle_(throttle),
       deadline_(GetTime() + options.authentication_timeout) {}
 
-std::variant<Login, CancelKey> Handshake::Run() {
+std::variant<Login, CancelKey> Handshake::Run(const std::optional<ProxiedOrigin>& origin) {
+  if (origin && origin->is_encrypted) {
+    is_encrypted_ = true;
+    channel_binding_ = origin->channel_binding;
+    WaitForAdmission();
+  }
   bool has_refused_gss = false;
   while (true) {
     FieldReader fields(ReadMessage(Framing::kStartup));
@@ -64,6 +65,7 @@ std::variant<Login, CancelKey> Handshake::Run() {
       Login login = ParseStartupPacket(code, fields);
       Authenticate(login);
       CheckDatabaseName(login.database);
+      login.is_read_only |= origin && origin->is_read_only;
       return login;
     }
   }
@@ -90,13 +92,17 @@ std::string_view Handshake::ReadMessage(Framing framing) {
 
 void Handshake::SendOutput() { ThrowIfFailed(stream_.Write(std::exchange(output_, {}), deadline_)); }
 
+void Handshake::WaitForAdmission() {
+  login_slot_.emplace(throttle_);
+  deadline_ = GetTime() + options_.authentication_timeout;
+}
+
 void Handshake::StartTls() {
   // Bytes that arrived before the handshake would otherwise be read as if TLS had protected them.
   if (!reader_.GetBufferedBytes().empty()) {
     throw engine::Error(sql_state::kProtocolViolation, "received unencrypted data after the SSL request");
   }
-  login_slot_.emplace(throttle_);
-  deadline_ = GetTime() + options_.authentication_timeout;
+  WaitForAdmission();
   output_ = "S";
   SendOutput();
   absl::StatusOr<std::string> channel_binding = stream_.AcceptTls(deadline_);

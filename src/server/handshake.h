@@ -30,7 +30,14 @@ struct Login {
   std::vector<std::pair<std::string, std::string>> parameters;
 };
 
-// Its connection's fiber owns it.
+// What a session proxy says of a client whose TLS it has ended.
+struct ProxiedOrigin {
+  bool is_encrypted = false;
+  std::string channel_binding;
+  // The session is for a replica, and stays read-only if this server is promoted.
+  bool is_read_only = false;
+};
+
 // One login. It belongs to the fiber that runs it.
 class Handshake {
  public:
@@ -39,11 +46,12 @@ class Handshake {
 
   // Returns an authenticated login, for which AuthenticationOk has been sent, or a request to cancel. Throws
   // engine::Error, which the caller sends; 08006 means that the stream has failed. Suspends.
-  std::variant<Login, CancelKey> Run();
+  std::variant<Login, CancelKey> Run(const std::optional<ProxiedOrigin>& origin);
 
  private:
   std::string_view ReadMessage(Framing framing);
   void SendOutput();
+  void WaitForAdmission();
   void StartTls();
   Login ParseStartupPacket(uint32_t version, FieldReader& fields);
   void Authenticate(Login& login);

@@ -3,6 +3,7 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "server/frontend.h"
+#include "server/proxy_service.h"
 
 namespace hexad::server {
 namespace {
@@ -41,7 +42,8 @@ volume::VolumeOptions GetVolumeOptions(const ServerOptions& options) {
 
 struct Server::Components {
   Components(Environment& environment, metadata::ClusterStore& store, const ServerOptions& options)
-      : volume(volume::CreateClusterVolume(environment, store, GetVolumeOptions(options))),
+      : proxy_service(environment),
+        volume(volume::CreateClusterVolume(environment, store, GetVolumeOptions(options), &proxy_service)),
         engine(engine::CreateEngine(environment, *volume, options.engine)),
         database(sql::CreateDatabase(environment, *engine, options.database)),
         frontend(
@@ -49,6 +51,7 @@ struct Server::Components {
             options.frontend),
         listener(*engine, options.frontend.deposition_grace_period) {}
 
+  ProxyService proxy_service;
   const std::unique_ptr<volume::Volume> volume;
   const std::unique_ptr<engine::Engine> engine;
   const std::unique_ptr<sql::Database> database;
@@ -64,8 +67,11 @@ Server::~Server() = default;
 absl::Status Server::Start() {
   components_ = std::make_unique<Components>(environment_, store_, options_);
   HEXAD_RETURN_IF_ERROR(components_->frontend.Start());
+  components_->proxy_service.SetFrontend(components_->frontend);
   components_->volume->Start(components_->listener);
   return absl::OkStatus();
 }
+
+engine::Engine& Server::GetEngine() { return *components_->engine; }
 
 }  // namespace hexad::server

@@ -30,6 +30,8 @@ class Server {
   // Listens for clients and joins the cluster. Call once, from a fiber. Does not wait for the volume: until it is
   // attached, clients get 57P03.
   absl::Status Start();
+  // Follows Start.
+  engine::Engine& GetEngine();
 
  private:
   struct Components;

@@ -30,12 +30,14 @@ absl::Status MakeNotWriterError() { return absl::UnavailableError("this server i
 // Connects the roles: a follower from the start, and a writer term once this server wins an election.
 class ClusterVolume final : public Volume {
  public:
-  ClusterVolume(Environment& environment, metadata::ClusterStore& store, const VolumeOptions& options)
+  ClusterVolume(Environment& environment, metadata::ClusterStore& store, const VolumeOptions& options,
+                PeerService* peer_service)
       : state_{environment, store, options,
                Topology(environment.GetNetwork(), CreateLoops(environment, "volume", options.network_thread_count),
                         CreateLoops(environment, "read", options.read_thread_count), options.relay_groups_per_site),
                MetadataPoller(store, options.metadata_poll_period,
-                              [this](const metadata::VolumeView& view) { HandleView(view); })} {
+                              [this](const metadata::VolumeView& view) { HandleView(view); })},
+        peer_service_(peer_service) {
     HEXAD_CHECK(options.network_thread_count > 0 && options.read_thread_count > 0 &&
                 options.lease_duration < options.lease_wait);
     HEXAD_CHECK(!options.engine_name.empty(), "VolumeOptions::engine_name is empty");
@@ -160,6 +162,7 @@ class ClusterVolume final : public Volume {
         [this](const pb::ServerStatusRequest& request, pb::ServerStatus& status) {
           state_.metadata.WaitForRevision(request.min_revision(), GetTime() + kStatusRefreshTimeout);
           status = GetStatus();
+          if (peer_service_ != nullptr) peer_service_->FillStatus(status);
           return absl::OkStatus();
         });
     rpc_server_.HandleCalls<pb::VerifyRequest, pb::VerifyReply>(
@@ -173,11 +176,21 @@ class ClusterVolume final : public Volume {
         [this](const pb::OpenForwardedStream& request, Channel& channel) {
           return follower_->ForwardRedo(request, channel);
         });
+    if (peer_service_ != nullptr) peer_service_->AddHandlers(rpc_server_, [this] { return GetServerView(); });
     const VolumeOptions& options = state_.options;
     const std::string& address = options.listen_address.empty() ? options.peer_address : options.listen_address;
     if (const absl::Status status = rpc_server_.Listen(state_.environment.GetNetwork(), address); !status.ok()) {
       state_.environment.ExitProcess(fmt::format("cannot listen on {}: {}", address, GetMessage(status)));
     }
+  }
+
+  [[nodiscard]] ServerView GetServerView() const {
+    const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
+    return {.name = state_.options.name,
+            .site = state_.options.site,
+            .epoch = GetDurableLsn().GetEpoch(),
+            .is_attached = follower_->IsAttached(),
+            .writer_address = view->volume.has_value() ? view->volume->writer_address() : ""};
   }
 
   pb::ServerStatus GetStatus() {
@@ -198,6 +211,7 @@ class ClusterVolume final : public Volume {
   }
 
   VolumeState state_;
+  PeerService* const peer_service_;
   ReadCounters read_counters_;
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
@@ -211,8 +225,8 @@ class ClusterVolume final : public Volume {
 }  // namespace
 
 std::unique_ptr<Volume> CreateClusterVolume(Environment& environment, metadata::ClusterStore& store,
-                                            const VolumeOptions& options) {
-  return std::make_unique<ClusterVolume>(environment, store, options);
+                                            const VolumeOptions& options, PeerService* peer_service) {
+  return std::make_unique<ClusterVolume>(environment, store, options, peer_service);
 }
 
 }  // namespace hexad::volume

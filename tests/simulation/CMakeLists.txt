@@ -9,6 +9,7 @@ hexad_add_test(simulator_test SOURCES simulator_test.cc LIBRARIES hexad_simulati
 
 add_subdirectory(cluster)
 add_subdirectory(model)
+add_subdirectory(proxy)
 
 # mutations/check_mutations.sh is too slow for every run, but its patches must keep up with the source.
 file(GLOB mutation_patches CONFIGURE_DEPENDS mutations/*.patch)

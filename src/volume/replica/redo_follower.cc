@@ -33,6 +33,7 @@ void RedoFollower::Run() {
                          GetOpenedLsn(view->volume->volume_epoch()).GetEpoch() == view->volume->volume_epoch().epoch();
     if (is_open && view->volume->writer() != state_.options.name) {
       const absl::Status status = FollowWriter(*view->volume);
+      is_attached_ = false;
       backlog_.Close();
       if (!is_stopped_ && std::exchange(last_failure, status) != status) {
         spdlog::warn("not following writer {}: {}", view->volume->writer(), GetMessage(status));
@@ -220,6 +221,7 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
   state_.durable_lsn.Raise(position);
   listener_.HandleAttachment(position, is_contiguous);
   if (last_commit_time_.load() == TimePoint()) last_commit_time_ = GetTime();
+  is_attached_ = true;
   spdlog::info("following the writer from LSN {}", position);
   return absl::OkStatus();
 }

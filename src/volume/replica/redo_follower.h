@@ -37,6 +37,8 @@ class RedoFollower {
   [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
   // Thread-safe. The last epoch whose writer this server has seen exit, or 0.
   [[nodiscard]] Epoch GetExitedWriterEpoch() const { return exited_writer_epoch_; }
+  // True while a stream of redo is open.
+  [[nodiscard]] bool IsAttached() const { return is_attached_ && !is_stopped_; }
 
  private:
   // One attachment to a writer. The fibers that receive from forwarders share it, and may outlive it.
@@ -84,6 +86,7 @@ class RedoFollower {
   FiberMutex delivery_mutex_;
   RedoBacklog backlog_;
   size_t forwarded_stream_count_ = 0;
+  bool is_attached_ = false;
 
   // The chunks of a transaction whose end has not arrived.
   std::string incomplete_chunks_;

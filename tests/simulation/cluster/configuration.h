@@ -3,9 +3,11 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "controller/controller_options.h"
 #include "engine/engine.h"
+#include "metadata/cluster_store.h"
 #include "simulation/simulator.h"
 #include "storage/storage_options.h"
 #include "volume/volume_options.h"
@@ -48,6 +50,8 @@ struct ClusterConfiguration {
   volume::VolumeOptions volume;
   engine::EngineOptions engine;
   WorkloadOptions workload;
+  // If set, each server process runs this in place of an engine with the workload.
+  std::function<engine::Engine&(Environment&, metadata::ClusterStore&, const volume::VolumeOptions&)> start_server;
   // Compares frames and batched reads with a copy of the whole log, whose memory grows with every commit.
   bool has_shadow_log = false;
   // That an engine's read is delayed, and again that its reply is. Needs `has_shadow_log`.

@@ -92,6 +92,11 @@ void SimulatedCluster::RunServer(Environment& environment, const Machine& machin
   options.is_preferred_writer = server_index == 0;
   CutObserver etcd_client(simulator_.GetKeyValueStore().GetClient(machine), shadow_log_);
   metadata::ClusterStore store(etcd_client);
+  if (configuration_.start_server) {
+    engine::Engine& engine = configuration_.start_server(environment, store, options);
+    engines_[&environment] = &engine;
+    SleepForever();
+  }
   const auto volume = volume::CreateClusterVolume(environment, store, options);
   ObservedVolume observed_volume(*volume,
                                  std::bind_front(&DurabilityChecker::RecordAppend, &workload_.GetDurabilityChecker()));

@@ -55,8 +55,10 @@ class SimulatedCluster {
   void AllowExit(const Machine& node, std::function<void()> restart) { restarts_[node.name] = std::move(restart); }
   void ForbidExit(const Machine& node) { restarts_.erase(node.name); }
 
- private:
+ protected:
   Machine& AddMachine(const std::string& name, size_t site_index, Machines& role_machines);
+
+ private:
   void HandleExit(const Machine& machine, std::string_view reason, bool is_restart);
   void RunNode(Environment& environment, const Machine& machine);
   void RunController(Environment& environment, const Machine& machine);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "controller/controller.pb.h"
+#include "protocol/proxy.pb.h"
 #include "protocol/server.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -21,7 +22,8 @@ class AuthorizationTest : public RuntimeTest {
   AuthorizationTest() {
     AcceptCalls<pb::FenceRequest, pb::EnterEpochRequest, pb::ReadPageRequest, pb::ReadTailRequest,
                 pb::NodeStatusRequest, pb::CompareCopiesRequest, pb::FetchPagesRequest, pb::FetchPageVersionRequest,
-                pb::ServerStatusRequest, pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
+                pb::ServerStatusRequest, pb::ServerRoleRequest, pb::CancelStatementRequest, pb::OpenProxyLink,
+                pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
     server_.HandleStreams<pb::OpenAppendStream>([](const pb::OpenAppendStream&, Channel&) { return absl::OkStatus(); });
     destination_.RunFiber([&] { ASSERT_THAT(server_.Listen(destination_.GetNetwork(), port_.GetAddress()), IsOk()); });
   }
@@ -79,7 +81,10 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::CompareCopiesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPagesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPageVersionRequest()), Kinds{kStorage});
-  EXPECT_EQ(list_permitted_kinds(pb::ServerStatusRequest()), (Kinds{kController, kServer, kOperator, kProxy}));
+  EXPECT_EQ(list_permitted_kinds(pb::ServerStatusRequest()), (Kinds{kController, kServer, kOperator}));
+  EXPECT_EQ(list_permitted_kinds(pb::ServerRoleRequest()), Kinds{kProxy});
+  EXPECT_EQ(list_permitted_kinds(pb::CancelStatementRequest()), Kinds{kProxy});
+  EXPECT_EQ(list_permitted_kinds(pb::OpenProxyLink()), Kinds{kProxy});
   EXPECT_EQ(list_permitted_kinds(pb::VerifyRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ClusterStatusRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ReplaceCopyRequest()), Kinds{kOperator});

@@ -99,15 +99,17 @@ std::string EncodeStatement(std::string_view text) {
   return EncodeParse("", text) + EncodeBind("", "") + EncodeExecute();
 }
 
-TestClient::TestClient(Environment& environment)
-    : stream_(environment.GetNetwork().Connect(kTestAddress, kNoDeadline).value()), reader_(*stream_, input_quota_) {}
+TestClient::TestClient(Environment& environment, const std::string& address)
+    : TestClient(environment.GetNetwork().Connect(address, kNoDeadline).value()) {}
 
 std::string TestClient::LogIn(std::string_view password, std::string_view user, std::string_view database) {
   constexpr std::string_view kClientFirst = "n=,r=nonce";
   Send(EncodeStartupPacket(
       3 << 16, EncodeString("user") + EncodeString(user) + EncodeString("database") + EncodeString(database) + '\0'));
   while (true) {
-    const Message message = ReadMessage(10s).value();
+    const absl::StatusOr<Message> received = ReadMessage(1min);
+    if (!received.ok()) return "EOF";
+    const Message& message = *received;
     if (static_cast<char>(message.type) != 'R') return RenderMessage(message);
     const auto code = FieldReader(message.payload).ReadInteger<uint32_t>();
     if (code == 0) return ReadReply();
@@ -176,8 +178,8 @@ MemoryDatabase& StartTestDatabase(Environment& environment, FrontendOptions opti
   return database;
 }
 
-void SendCancelRequest(Environment& environment, CancelKey key) {
-  const std::string reply = TestClient(environment)
+void SendCancelRequest(Environment& environment, CancelKey key, const std::string& address) {
+  const std::string reply = TestClient(environment, address)
                                 .Exchange(EncodeStartupPacket(
                                     1234 << 16 | 5678, EncodeInteger32(key.session_id) + EncodeInteger32(key.secret)));
   HEXAD_CHECK(reply == "EOF", "a cancel request was answered with {}", reply);

@@ -33,9 +33,10 @@ inline std::string EncodeSync() { return EncodeMessage('S'); }
 // Every method suspends.
 class TestClient {
  public:
-  explicit TestClient(Environment& environment);
+  explicit TestClient(Environment& environment, const std::string& address = kTestAddress);
+  explicit TestClient(std::unique_ptr<Stream> stream) : stream_(std::move(stream)), reader_(*stream_, input_quota_) {}
 
-  // Returns the transcript after the authentication requests: "K Z:I" on success.
+  // Returns the transcript after the authentication requests: "K Z:I" on success, and "EOF" if there is none.
   std::string LogIn(std::string_view password = kTestPassword, std::string_view user = kTestUser,
                     std::string_view database = "hexad");
   [[nodiscard]] CancelKey GetCancelKey() const { return cancel_key_; }
@@ -65,6 +66,6 @@ MemoryDatabase& StartTestDatabase(Environment& environment, FrontendOptions opti
                                   const engine::EngineOptions& engine_options = {});
 
 // Sends a cancel request on a new connection, and waits until the server closes that.
-void SendCancelRequest(Environment& environment, CancelKey key);
+void SendCancelRequest(Environment& environment, CancelKey key, const std::string& address = kTestAddress);
 
 }  // namespace hexad::server

@@ -1,0 +1,84 @@
+#include "proxy/session_loop.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad::proxy {
+namespace {
+
+// On a fiber's stack, where only the part that has been used is resident.
+constexpr size_t kBufferBytes = size_t{32} << 10;
+// Each check costs a system call for every idle session.
+constexpr Duration kCheckPeriod = 2s;
+
+}  // namespace
+
+SessionLoop::SessionLoop(EventLoop& loop, const ProxyOptions& options) : loop_(loop), options_(options) {
+  Spawn(loop_, [this] { CheckSessionsForever(); });
+}
+
+void SessionLoop::ForwardSession(Stream& client, Stream& server, std::string_view startup_packet) {
+  Session session(client, server);
+  sessions_.push_back(session);
+  Event replies_finished;
+  Spawn([&] {
+    ForwardReplies(session);
+    replies_finished.Notify();
+  });
+  ForwardRequests(session, startup_packet);
+  replies_finished.Wait();
+  sessions_.erase(sessions_.iterator_to(session));
+}
+
+void SessionLoop::ForwardRequests(Session& session, std::string_view startup_packet) {
+  std::array<char, kBufferBytes> buffer;
+  std::string_view data = startup_packet;
+  while (true) {
+    session.is_writing_to_server = true;
+    // After a failure the input is still read. A client that is blocked in a write might otherwise never read the
+    // server's last messages.
+    session.server.Write(data, kNoDeadline).IgnoreError();
+    session.is_writing_to_server = false;
+    const absl::StatusOr<size_t> read_bytes = session.client.Read(buffer, kNoDeadline);
+    if (!read_bytes.ok()) return session.CloseStreams();
+    session.has_progressed = true;
+    data = {buffer.data(), *read_bytes};
+  }
+}
+
+void SessionLoop::ForwardReplies(Session& session) {
+  std::array<char, kBufferBytes> buffer;
+  while (true) {
+    const absl::StatusOr<size_t> read_bytes = session.server.Read(buffer, kNoDeadline);
+    if (!read_bytes.ok() || !session.client.Write({buffer.data(), *read_bytes}, kNoDeadline).ok()) break;
+  }
+  session.CloseStreams();
+}
+
+void SessionLoop::CheckSessionsForever() {
+  while (true) {
+    Sleep(kCheckPeriod);
+    const TimePoint now = GetTime();
+    for (Session& session : sessions_) {
+      if (!IsAbandoned(session, now)) continue;
+      RecordProbe("proxy.session_abandoned");
+      session.CloseStreams();
+    }
+  }
+}
+
+// The cases that neither fiber of the session can see.
+bool SessionLoop::IsAbandoned(Session& session, TimePoint now) const {
+  if (session.server.IsClosedByPeer()) {
+    session.close_deadline = std::min(session.close_deadline, now + options_.close_timeout);
+    return now >= session.close_deadline;
+  }
+  if (std::exchange(session.has_progressed, false)) return false;
+  return (session.is_writing_to_server && session.client.IsClosedByPeer()) || session.client.IsPeerUnreachable();
+}
+
+}  // namespace hexad::proxy

@@ -1,0 +1,161 @@
+#include "rpc/session_link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+
+namespace hexad {
+
+absl::Status SessionLink::Run() {
+  Event sender_finished;
+  Spawn([&] {
+    SendBatches();
+    sender_finished.Notify();
+  });
+  absl::Status status = ReceiveFrames();
+  has_ended_ = true;
+  channel_.Close();
+  // In order of id, since behaviour must not depend on the order of a hash table.
+  std::vector<std::pair<uint64_t, SessionStream*>> sessions(sessions_.begin(), sessions_.end());
+  std::ranges::sort(sessions);
+  lost_session_count_ = sessions.size();
+  for (const auto& [id, session] : sessions) session->DetachFromLink();
+  sender_event_.Notify();
+  sender_finished.Wait();
+  return status;
+}
+
+absl::Status SessionLink::ReceiveFrames() {
+  while (true) {
+    HEXAD_ASSIGN_OR_RETURN(const std::string_view bytes,
+                           channel_.HasBufferedFrame() ? channel_.ReceiveFrame(kNoDeadline) : WaitForFrame());
+    HEXAD_ASSIGN_OR_RETURN(const SessionFrame frame, ParseSessionFrame(bytes));
+    HEXAD_RETURN_IF_ERROR(HandleFrame(frame));
+  }
+}
+
+absl::StatusOr<std::string_view> SessionLink::WaitForFrame() {
+  const TimePoint start_time = GetTime();
+  if (options_.check_peer && start_time >= next_check_time_) {
+    next_check_time_ = start_time + kHeartbeatPeriod;
+    HEXAD_RETURN_IF_ERROR(options_.check_peer());
+  }
+  for (Duration timeout = kSilenceTimeout;; timeout += kHeartbeatPeriod) {
+    absl::StatusOr<std::string_view> bytes = channel_.ReceiveFrame(start_time + timeout);
+    if (!absl::IsDeadlineExceeded(bytes.status())) return bytes;
+    if (timeout >= kExtendedSilenceTimeout || !options_.is_peer_alive || !options_.is_peer_alive()) {
+      RecordProbe("session_link.silent");
+      return MakeError(absl::StatusCode::kDeadlineExceeded, "the peer has been silent for {} s", timeout / 1s);
+    }
+  }
+}
+
+absl::Status SessionLink::HandleFrame(const SessionFrame& frame) {
+  if (frame.kind == SessionFrame::Kind::kOpen) return HandleOpen(frame);
+  const auto found = sessions_.find(frame.session_id);
+  // This end has closed the session.
+  if (found == sessions_.end()) return absl::OkStatus();
+  SessionStream& session = *found->second;
+  switch (frame.kind) {
+    case SessionFrame::Kind::kData:
+      return session.HandleData(frame.payload);
+    case SessionFrame::Kind::kCredit:
+      return session.HandleCredit(frame.payload);
+    case SessionFrame::Kind::kAccept:
+      session.is_accepted_ = true;
+      session.writable_.Notify();
+      break;
+    case SessionFrame::Kind::kClose:
+      session.DetachFromLink();
+      break;
+    case SessionFrame::Kind::kOpen:
+    case SessionFrame::Kind::kHeartbeat:
+      break;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SessionLink::HandleOpen(const SessionFrame& frame) {
+  if (!options_.accept_session) return absl::InvalidArgumentError("only a proxy may open a session");
+  if (frame.session_id <= last_session_id_) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "session {} was opened after session {}", frame.session_id,
+                     last_session_id_);
+  }
+  pb::ProxiedClient client;
+  HEXAD_RETURN_IF_ERROR(ParseMessage(frame.payload, client));
+  if (options_.accept_session(AddSession(frame.session_id, client), client)) {
+    QueueFrame({frame.session_id, SessionFrame::Kind::kAccept, {}});
+  }
+  return absl::OkStatus();
+}
+
+std::unique_ptr<SessionStream> SessionLink::AddSession(uint64_t id, const pb::ProxiedClient& client) {
+  std::unique_ptr<SessionStream> session(new SessionStream(*this, id, client.address()));
+  sessions_.emplace(id, session.get());
+  ++session_count_;
+  last_session_id_ = id;
+  return session;
+}
+
+void SessionLink::RemoveSession(uint64_t id) {
+  sessions_.erase(id);
+  --session_count_;
+}
+
+absl::StatusOr<std::unique_ptr<SessionStream>> SessionLink::OpenSession(const pb::ProxiedClient& client,
+                                                                        TimePoint deadline) {
+  if (has_ended_) return absl::UnavailableError("the link has ended");
+  std::unique_ptr<SessionStream> session = AddSession(last_session_id_ + 1, client);
+  QueueFrame({session->id_, SessionFrame::Kind::kOpen, client.SerializeAsString()});
+  while (!session->is_accepted_ && !session->IsClosedByPeer()) {
+    if (!session->writable_.Wait(deadline)) return absl::DeadlineExceededError("the server did not accept in time");
+  }
+  if (session->IsClosedByPeer()) return absl::UnavailableError("the server refused the session, or the link ended");
+  return session;
+}
+
+void SessionLink::QueueFrame(const SessionFrame& frame) {
+  QueueSessionFrame(frame, channel_);
+  ++batch_frame_count_;
+  if (channel_.GetQueuedBytes() >= awaited_bytes_) {
+    awaited_bytes_ = SIZE_MAX;
+    // The sender runs after the fibers that are ready now, so their frames share its write.
+    sender_event_.Notify();
+  }
+}
+
+void SessionLink::SendBatches() {
+  while (true) {
+    WaitForBatch();
+    if (has_ended_) return;
+    ++batch_number_;
+    for (const uint64_t id : sessions_awaiting_turn_) {
+      if (const auto found = sessions_.find(id); found != sessions_.end()) found->second->writable_.Notify();
+    }
+    sessions_awaiting_turn_.clear();
+    const TimePoint now = GetTime();
+    pacer_.RecordSend(now);
+    counters_.frame_count += std::exchange(batch_frame_count_, 0);
+    ++counters_.write_count;
+    // The receiving fiber then ends the link.
+    if (!channel_.WriteQueuedFrames(now + kExtendedSilenceTimeout).ok()) return channel_.Close();
+  }
+}
+
+void SessionLink::WaitForBatch() {
+  const auto wait_for_bytes = [this](size_t queued_bytes, TimePoint deadline) {
+    while (channel_.GetQueuedBytes() < queued_bytes && !has_ended_) {
+      awaited_bytes_ = queued_bytes;
+      if (!sender_event_.Wait(deadline)) break;
+    }
+    awaited_bytes_ = SIZE_MAX;
+  };
+  wait_for_bytes(1, pacer_.GetNextSendTime() + kHeartbeatPeriod);
+  if (channel_.GetQueuedBytes() == 0) QueueFrame({.kind = SessionFrame::Kind::kHeartbeat});
+  if (GetTime() < pacer_.GetNextSendTime()) wait_for_bytes(kSessionTurnBytes, pacer_.GetNextSendTime());
+}
+
+}  // namespace hexad

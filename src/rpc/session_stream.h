@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "runtime/network.h"
+#include "runtime/synchronization.h"
+
+namespace hexad {
+
+class SessionLink;
+
+// One session of a SessionLink. Write returns once its data is queued on the link. After the peer has closed the
+// session, or the link has ended, Read still returns what had arrived.
+// It belongs to its link's loop, and never moves. Once closed, it may be destroyed on any loop.
+class SessionStream final : public Stream {
+ public:
+  ~SessionStream() override { Close(); }
+  SessionStream(const SessionStream&) = delete;
+  SessionStream& operator=(const SessionStream&) = delete;
+
+  absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline) override;
+  absl::Status Write(std::string_view data, TimePoint deadline) override;
+  void Close() override;
+  absl::StatusOr<std::string> AcceptTls(TimePoint deadline) override;
+  [[nodiscard]] bool IsClosedByPeer() const override { return link_ == nullptr; }
+  // The client's.
+  [[nodiscard]] std::string GetPeerAddress() const override { return client_address_; }
+
+ private:
+  friend class SessionLink;
+
+  SessionStream(SessionLink& link, uint64_t id, std::string client_address);
+
+  absl::Status HandleData(std::string_view data);
+  absl::Status HandleCredit(std::string_view payload);
+  void DetachFromLink();
+  size_t TakeBufferedInput(std::span<char> buffer);
+  void ReturnCredit(size_t read_bytes);
+  // The bytes that the window and the session's turn allow now.
+  size_t ComputeSendLimit();
+
+  // Null once either end has closed the session.
+  SessionLink* link_;
+  const uint64_t id_;
+
+  // The unfilled part of a suspended Read's buffer. Data goes there first, and the rest to `input_`.
+  std::span<char> read_buffer_;
+  std::string input_;
+  size_t input_offset_ = 0;
+  size_t receive_window_bytes_;
+  size_t uncredited_bytes_ = 0;
+  Event readable_;
+
+  size_t send_window_bytes_;
+  // What the session has queued in the link's batch `batch_number_`.
+  uint64_t batch_number_ = 0;
+  size_t batch_bytes_ = 0;
+  uint64_t activity_period_ = 0;
+  Event writable_;
+
+  bool is_accepted_ = false;
+  bool is_closed_ = false;
+  const std::string client_address_;
+};
+
+}  // namespace hexad
