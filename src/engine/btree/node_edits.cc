@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "protocol/checksum.h"
 #include "protocol/redo_operations.h"
 
 namespace hexad::engine {
@@ -19,6 +20,20 @@ size_t GetStoredBytes(const EditedCell& cell) { return cell.cell.size() + kSlotB
 
 size_t CountCommonPrefix(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
+}
+
+// How far to fill a node of a bulk insertion that starts with `cells`. Later keys fall between sparse ones, such as
+// UUIDs, so equally full leaves would all split at about the same time. Those leaves get the fill levels of a tree that
+// has grown by random insertions, where splits come at a steady rate: see journal/bulk_load.md.
+size_t ChooseBulkFillBytes(std::span<const EditedCell> cells) {
+  // Consecutive integers differ in their last byte, or seldom in one of the few before it.
+  constexpr size_t kMinSparseSuffixBytes = 5;
+  if (cells.size() < 2) return kBulkFillBytes;
+  const std::string_view key = GetCellKey(cells[1].cell);
+  if (key.size() - CountCommonPrefix(GetCellKey(cells[0].cell), key) < kMinSparseSuffixBytes) return kBulkFillBytes;
+  // Such a tree has a density of 1 / level^2, from half full to full.
+  const double fraction = ComputeChecksum(key) / 0x1p32;
+  return static_cast<size_t>(kSlottedCapacityBytes / (1 + fraction));
 }
 
 // True if old cell `index` is the one that was placed in the heap last.
@@ -111,11 +126,13 @@ void ChooseSplitPoints(const Page& node, std::span<const EditedCell> cells, std:
     piece_ends.push_back(*split_point);
   } else {
     size_t piece_bytes = 0;
+    size_t fill_bytes = ChooseBulkFillBytes(cells);
     for (size_t index = 0; index < cells.size(); piece_bytes += GetStoredBytes(cells[index++])) {
-      const size_t max_bytes = cells[index].is_new ? kBulkFillBytes : kSlottedCapacityBytes;
+      const size_t max_bytes = cells[index].is_new ? fill_bytes : kSlottedCapacityBytes;
       if (piece_bytes + GetStoredBytes(cells[index]) > max_bytes) {
         piece_ends.push_back(index);
         piece_bytes = 0;
+        fill_bytes = ChooseBulkFillBytes(cells.subspan(index));
       }
     }
   }
