@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/processor.h"
+
 namespace hexad {
 namespace {
 
@@ -66,6 +68,16 @@ void BuildPartialPage(const PageSummary& summary, std::string_view key, Page& pa
   // The rest of the hidden cell is never read, so it stays out of the processor's cache.
   std::ranges::copy(key, AllocateCell(page, GetHiddenSlotIndex(position), heap_bytes - summary.cell.size()));
   if (position.is_match) FillCell(page, position.index, summary.cell);
+}
+
+void PrefetchPartialPage(const PageSummary& summary, const Page& page) {
+  const char* const payload = page.payload.data();
+  const size_t slot_bytes = summary.cell_count * kSlotBytes;
+  PrefetchBytes<PrefetchLineToWrite>({reinterpret_cast<const char*>(&page), payload + kSlotArrayOffset + slot_bytes});
+  // The key's cell starts the heap, and the hidden cell follows it.
+  const char* const heap = payload + kPagePayloadBytes - (summary.used_bytes - slot_bytes);
+  PrefetchBytes<PrefetchLineToWrite>({heap, summary.cell.size() + 1});
+  PrefetchBytes(summary.cell);
 }
 
 CellPosition GetPartialPosition(const Page& page) {

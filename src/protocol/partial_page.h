@@ -32,6 +32,8 @@ std::optional<PageSummary> SummarizePage(const Page& page, std::string_view key)
 // True if BuildPartialPage accepts the arguments. Safe on any values.
 bool IsValidSummary(const PageSummary& summary, std::string_view key);
 void BuildPartialPage(const PageSummary& summary, std::string_view key, Page& page);
+// Brings the memory that BuildPartialPage is about to use into the processor's cache.
+void PrefetchPartialPage(const PageSummary& summary, const Page& page);
 
 inline bool IsPartialPage(const Page& page) { return page.reserved != 0; }
 // For the memory of a page that is about to be overwritten by redo.

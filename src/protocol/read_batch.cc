@@ -53,6 +53,10 @@ void ReadResult::BuildPage(const std::optional<CellQuery>& query, Page& page) co
   }
 }
 
+void ReadResult::PrefetchPage(const Page& page) const {
+  if (const auto* const summary = std::get_if<PageSummary>(&contents)) PrefetchPartialPage(*summary, page);
+}
+
 void AppendRead(const BatchedRead& read, std::string& output) {
   AppendVarint(read.version_index, output);
   AppendVarint(read.page_index, output);

@@ -36,6 +36,8 @@ struct ReadResult {
   [[nodiscard]] bool IsValid(const std::optional<CellQuery>& query) const;
   // Needs IsValid(query). `page` becomes whole or partial.
   void BuildPage(const std::optional<CellQuery>& query, Page& page) const;
+  // Brings the memory that BuildPage is about to use into the processor's cache.
+  void PrefetchPage(const Page& page) const;
 
   size_t read_index = 0;
   // The bytes of a whole Page, or a summary.

@@ -11,8 +11,6 @@
 
 namespace hexad {
 
-inline constexpr size_t kCacheLineBytes = 64;
-
 // Paces the retries of one wait.
 class SpinWait {
  public:

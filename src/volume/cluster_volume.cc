@@ -45,7 +45,10 @@ class ClusterVolume final : public Volume {
 
   void Start(VolumeListener& listener) override {
     follower_.emplace(state_, listener);
-    state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) { ExportMetrics(GetStatus(), sink); });
+    state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) {
+      ExportMetrics(GetStatus(), sink);
+      ExportMetrics(read_counters_, sink);
+    });
     // Lease renewal has a loop to itself, where no load can delay it.
     EventLoop& control_loop = state_.environment.CreateEventLoop("volume-control");
     Spawn(control_loop, [this] { state_.metadata.Run(); });
@@ -81,7 +84,7 @@ class ClusterVolume final : public Volume {
     if (min_snapshot <= GetDurableLsn()) {
       return batch_reader_.StartRead(page_id, query, min_snapshot, page, std::move(callback));
     }
-    state_.topology.GetCallLoops().front()->Post([callback = std::move(callback)]() mutable { callback(false); });
+    EventLoop::GetCurrent()->Post([callback = std::move(callback)]() mutable { callback(false); });
   }
 
   absl::Status CheckWriteAvailability() override {

@@ -79,9 +79,9 @@ class Volume {
   virtual absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) = 0;
 
   // Reads the page, or with `query` one cell of it, as of some durable LSN from `min_snapshot` on. Concurrent reads
-  // share messages. Never suspends. `callback` runs once, within seconds and not during this call, and `page` must live
-  // until then. A cell read leaves a partial page or the whole one. A read fails unless one of a few copies can serve
-  // it at once: use ReadPage then.
+  // share messages. Never suspends. `callback` runs once, on the caller's loop, within seconds and not during this
+  // call, and `page` must live until then. A cell read leaves a partial page or the whole one. A read fails unless one
+  // of a few copies can serve it at once: use ReadPage then.
   virtual void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                          ReadCallback callback) = 0;
 

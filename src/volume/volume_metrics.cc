@@ -33,4 +33,11 @@ void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink) {
   }
 }
 
+void ExportMetrics(const ReadCounters& counters, MetricSink& sink) {
+  sink.AddCounter("hexad_read_batches_total", "Messages of batched reads that have ended.",
+                  static_cast<double>(counters.batch_count));
+  sink.AddCounter("hexad_read_batch_seconds_total", "The sum of those messages' latencies.",
+                  static_cast<double>(counters.batch_latency_us) / 1e6);
+}
+
 }  // namespace hexad::volume

@@ -2,9 +2,11 @@
 
 #include "protocol/server.pb.h"
 #include "runtime/metrics.h"
+#include "volume/reader/read_counters.h"
 
 namespace hexad::volume {
 
 void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink);
+void ExportMetrics(const ReadCounters& counters, MetricSink& sink);
 
 }  // namespace hexad::volume

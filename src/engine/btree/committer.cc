@@ -147,7 +147,7 @@ void Committer::FillReserve(PageReserve& reserve, size_t page_count, const CallC
   while (reserve.page_ids.size() < page_count && allocator_.ReserveExtent(reserve.page_ids, context)) {
   }
   while (reserve.frames.size() < page_count) {
-    Frame* const frame = pool_.GetFrames().TryAllocateFrame();
+    Frame* const frame = pool_.GetFrames().TryAllocateFrame(context.loop);
     if (frame == nullptr) return;
     reserve.frames.push_back(frame);
   }

@@ -116,7 +116,8 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     if (++search_count % kSearchesPerYield == 0) Yield();
     const NodeSearch search = SearchNode(pool_, context.loop, write.root, write.key, 0);
     if (!reservation && search.outcome == NodeSearch::Outcome::kMissing) {
-      pool_.ReserveLoads(std::min(writes.size() - index, pool_.GetReadAheadCount()), context, reservation);
+      pool_.ReserveLoads(std::min(writes.size() - index, pool_.GetReadAheadCount()), context, reservation,
+                         LoadThrottle::Priority::kCommit);
     }
     if (reservation) {
       const size_t window_end = std::min(writes.size(), index + 1 + pool_.GetReadAheadCount());

@@ -204,6 +204,7 @@ void AtomicWrite::ApplyRecords(std::string_view operations, Lsn first_lsn, Lsn l
     pool_.ApplyRecord(*record_frames_[index], record, last_lsn, loop_);
     record_frames_[index]->UnlatchExclusive();
   }
+  pool_.FinishCommit(last_lsn, loop_);
 }
 
 void AtomicWrite::Clear() {

@@ -18,8 +18,6 @@ constexpr size_t kMinFrameCount = 32;
 constexpr size_t kMaxPrefetchCount = 65536;
 // The admission policy remembers one miss for this many frames.
 constexpr size_t kFramesPerRememberedMiss = 4;
-// Loads from a stalled segment must not hold up those from the others for long.
-constexpr Duration kMaxCapacityWaitDuration = 500ms;
 // Waits for a latch or a frame poll with these periods.
 constexpr Duration kLatchPollPeriod = 50us;
 constexpr Duration kMaxLatchPollPeriod = 400us;
@@ -71,7 +69,8 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
       max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 2)),
       undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor),
-      miss_filter_(frames_.GetFrameCount() / kFramesPerRememberedMiss) {}
+      miss_filter_(frames_.GetFrameCount() / kFramesPerRememberedMiss),
+      prefetch_count_(std::clamp<int64_t>(static_cast<int64_t>(max_prefetch_count_) / 512, 1, 32)) {}
 
 bool BufferPool::TryLatchExclusive(Frame& frame, PageId page_id) {
   if (!frame.TryLatchExclusive(frames_.GetReaderSlots())) return false;
@@ -98,9 +97,9 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
   const Frame* const cached_frame = FindFrame(page_id);
   if (cached_frame == nullptr) {
     Frame& frame = AllocateFrame(context);
-    if (BeginLoad(frame, page_id, context.loop)) {
+    if (BeginLoad(frame, page_id, context.loop, access)) {
       const absl::Status status = ReadLatestPage(page_id, *frame.page, context.deadline);
-      if (FinishLoad(frame, status.ok(), access) && !status.ok()) ThrowReadError(status, page_id, context);
+      if (FinishLoad(frame, status.ok()) && !status.ok()) ThrowReadError(status, page_id, context);
       return;
     }
   } else if (cached_frame->is_partial) {
@@ -124,12 +123,15 @@ absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, TimePoint de
 void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context) {
   const auto waiter = std::make_shared<LoadWaiter>();
   for (const PageId page_id : page_ids) {
-    UpdateLoad(page_id, [&](Load& load) {
+    UpdateLoad(page_id, [&](PageLoad& load) {
       ++waiter->pending_count;
       load.waiters.push_back(waiter);
     });
   }
-  if (--waiter->pending_count > 0 && !waiter->finished.Wait(context.deadline)) ThrowStatementTimeout();
+  if (--waiter->pending_count == 0) return;
+  const TimePoint start_time = GetTime();
+  if (!waiter->finished.Wait(context.deadline)) ThrowStatementTimeout();
+  states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
 }
 
 void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
@@ -139,26 +141,28 @@ void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
 }
 
 void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access) {
-  if (prefetch_count_ >= max_prefetch_count_) return;
-  Frame* const frame = frames_.TryAllocateFrame();
-  if (frame != nullptr && BeginLoad(*frame, page_id, loop)) StartBatchedLoad(*frame, query, loop, access);
+  if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
+  Frame* const frame = frames_.TryAllocateFrame(loop);
+  if (frame != nullptr && BeginLoad(*frame, page_id, loop, access)) StartBatchedLoad(*frame, query, loop);
 }
 
-void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop, Access access) {
+void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop) {
   const PageId page_id = frame.GetPageId();
   if (query && !(snapshots_.IsWriter() && ShouldReadCell(page_id))) query = std::nullopt;
   if (query) states_[loop].cell_read_count.Add(1);
-  ++prefetch_count_;
+  prefetch_count_.Add(loop, 1);
   // If the read fails, whoever needs the page repeats it and reports its error.
-  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *frame.page, [this, &frame, access](bool is_valid) {
-    FinishLoad(frame, is_valid, access);
-    --prefetch_count_;
+  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *frame.page, [this, &frame](bool is_valid) {
+    prefetch_count_.Add(frame.load.load()->loop, -1);
+    FinishLoad(frame, is_valid);
   });
 }
 
 void BufferPool::ReserveLoads(size_t page_count, const CallContext& context,
-                              std::optional<LoadThrottle::Reservation>& result) {
-  result.emplace(throttle_, page_count, std::min(context.deadline, GetTime() + kMaxCapacityWaitDuration));
+                              std::optional<LoadThrottle::Reservation>& result, LoadThrottle::Priority priority) {
+  const TimePoint start_time = GetTime();
+  result.emplace(throttle_, page_count, priority, context.deadline);
+  states_[context.loop].admission_wait_us.Add((GetTime() - start_time) / 1us);
 }
 
 void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result) {
@@ -177,7 +181,7 @@ void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallCont
 }
 
 bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {
-  const std::scoped_lock lock(GetShard(page_id).mutex);
+  const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   if (FindFrame(page_id) != nullptr) return false;
   frames_.GetTable().InsertFrame(frame, page_id);
   return true;
@@ -186,12 +190,16 @@ bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {
 void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop) {
   const bool is_first_change = frame.commit_lsn.load(std::memory_order_relaxed) == Lsn();
   frame.commit_lsn.store(commit_lsn, std::memory_order_release);
-  if (is_first_change && frame.is_partial) frames_.AddCommittedPartialFrame(frame);
+  if (is_first_change && frame.is_partial) {
+    frame.usage.store(0, std::memory_order_relaxed);
+    states_[loop].committed_partial_frames.push_back(&frame);
+  }
   if (InitializesPage(record.operations)) {
     // Snapshots that still see the page's previous use read it from the volume.
     CheckRedoStatus(ApplyRedo(record, *frame.page));
     frame.undo_chain = nullptr;
     ++frame.structure_version;
+    frames_.RecordLevel(frame);
     return;
   }
   std::string& undo_operations = states_[loop].undo_operations;
@@ -200,6 +208,13 @@ void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_
   CheckRedoStatus(ApplyRedoInvertibly(record, *frame.page, undo_operations));
   frame.undo_chain = undo_log_.AppendEntry(loop, record.lsn, previous_lsn, frame.undo_chain, undo_operations);
   if (frame.is_partial) ObserveFrame(volume_, FrameEvent::kPartialFrameChanged, record.page, *frame.page);
+}
+
+void BufferPool::FinishCommit(Lsn commit_lsn, LoopIndex loop) {
+  std::vector<Frame*>& frames = states_[loop].committed_partial_frames;
+  if (frames.empty()) return;
+  frames_.AddCommittedPartialFrames(frames, commit_lsn);
+  frames.clear();
 }
 
 void BufferPool::ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn position, LoopIndex loop) {
@@ -219,7 +234,7 @@ void BufferPool::DiscardAllPages() {
     Frame& frame = frames_.GetFrame(index);
     for (FiberBackoff backoff;; backoff.Wait()) {
       const PageId page_id = frame.GetPageId();
-      if (page_id == kReservedPage || UpdateLoad(page_id, [](Load& load) { load.is_stale = true; })) break;
+      if (page_id == kReservedPage || UpdateLoad(page_id, [](PageLoad& load) { load.is_stale = true; })) break;
       if (TryLatchExclusive(frame, page_id)) {
         frames_.FreeFrame(frame);
         break;
@@ -235,6 +250,13 @@ void BufferPool::CollectMetrics(MetricSink& sink) {
                   states_.SumCounters(loops_, &LoopState::cell_read_count));
   sink.AddCounter("hexad_engine_frame_upgrades_total", "Pages read whole after one of their cells.",
                   states_.SumCounters(loops_, &LoopState::upgrade_count));
+  sink.AddCounter("hexad_engine_load_wait_seconds_total", "Time that sessions have waited for batched reads.",
+                  states_.SumCounters(loops_, &LoopState::load_wait_us) / 1e6);
+  sink.AddCounter("hexad_engine_admission_wait_seconds_total",
+                  "Time that sessions have waited for frames to read into.",
+                  states_.SumCounters(loops_, &LoopState::admission_wait_us) / 1e6);
+  sink.AddGauge("hexad_engine_inner_node_bytes", "The part of the cache that holds inner nodes.",
+                static_cast<double>(frames_.GetInnerNodeCount() * sizeof(Page)));
   sink.AddCounter("hexad_engine_page_rollbacks_total", "Old page versions built from before-images.",
                   states_.SumCounters(loops_, &LoopState::rollback_count));
   sink.AddCounter("hexad_engine_old_version_reads_total", "Old page versions read from the volume.",
@@ -248,7 +270,7 @@ void BufferPool::CollectMetrics(MetricSink& sink) {
 Frame& BufferPool::AllocateFrame(const CallContext& context) {
   // Counts polls, because a jump of the clock gives no frame time to become free.
   for (int64_t poll_count = 0;; ++poll_count) {
-    if (Frame* const frame = frames_.TryAllocateFrame()) return *frame;
+    if (Frame* const frame = frames_.TryAllocateFrame(context.loop)) return *frame;
     RecordProbe("engine.cache_exhausted");
     if (GetTime() >= context.deadline) ThrowStatementTimeout();
     if (poll_count * kFramePollPeriod >= read_timeout_) ThrowCacheExhausted();
@@ -258,38 +280,39 @@ Frame& BufferPool::AllocateFrame(const CallContext& context) {
 
 // The caller takes the read's position afterwards. So a replica's record for this page is either at or below the
 // position, or finds the load and is queued in it. On the writer no commit changes a loading page.
-bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop) {
-  LoadShard& shard = GetShard(page_id);
-  const std::scoped_lock lock(shard.mutex);
+bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access) {
+  auto load = std::make_unique<PageLoad>(loop, access);
+  const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   if (FindFrame(page_id) != nullptr) {
     frames_.FreeFrame(frame);
     return false;
   }
-  frame.is_loading = true;
+  // The insertion publishes these.
+  frame.is_loading.store(true, std::memory_order_relaxed);
+  frame.load.store(load.release(), std::memory_order_release);
   frames_.GetTable().InsertFrame(frame, page_id);
-  shard.loads.try_emplace(page_id);
   states_[loop].load_count.Add(1);
   return true;
 }
 
-bool BufferPool::FinishLoad(Frame& frame, bool is_valid, Access access) {
+bool BufferPool::FinishLoad(Frame& frame, bool is_valid) {
   const PageId page_id = frame.GetPageId();
-  LoadShard& shard = GetShard(page_id);
-  std::unique_lock lock = LockWithSpinning(shard.mutex);
-  Load load = std::move(shard.loads.extract(page_id).mapped());
+  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  const std::unique_ptr<PageLoad> load(frame.load.exchange(nullptr));
   frame.is_partial = is_valid && IsPartialPage(*frame.page);
   if (frame.is_partial) RecordProbe("engine.partial_frame");
   frame.is_loading = false;
-  if (!is_valid || load.is_stale) {
+  if (!is_valid || load->is_stale) {
     RecordProbe("engine.load_discarded");
     frames_.FreeFrame(frame);
   } else {
-    for (auto& [record, operations] : load.pending_records) {
+    for (auto& [record, operations] : load->pending_records) {
       record.operations = operations;
       if (record.lsn > frame.page->lsn) CheckRedoStatus(ApplyRedo(record, *frame.page));
     }
     if (snapshots_.IsWriter()) ObserveFrame(volume_, FrameEvent::kLoaded, page_id, *frame.page);
-    if (access == Access::kScan) {
+    frames_.RecordLevel(frame);
+    if (load->access == Access::kScan) {
       frames_.AddScannedFrame(frame);
     } else {
       frame.RaiseUsage(Frame::kLeafUsage);
@@ -297,8 +320,8 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, Access access) {
     frame.UnlatchExclusive();
   }
   lock.unlock();
-  load.NotifyWaiters();
-  return !load.is_stale;
+  load->NotifyWaiters();
+  return !load->is_stale;
 }
 
 void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop) {
@@ -311,7 +334,8 @@ void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, Loop
       frame->UnlatchExclusive();
       return;
     }
-    if (UpdateLoad(record.page, [&](Load& load) { load.pending_records.emplace_back(record, record.operations); })) {
+    if (UpdateLoad(record.page,
+                   [&](PageLoad& load) { load.pending_records.emplace_back(record, record.operations); })) {
       RecordProbe("engine.redo_during_load");
       return;
     }
@@ -320,11 +344,12 @@ void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, Loop
 
 template <typename Update>
 bool BufferPool::UpdateLoad(PageId page_id, const Update& update) {
-  LoadShard& shard = GetShard(page_id);
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.loads.find(page_id);
-  if (entry == shard.loads.end()) return false;
-  update(entry->second);
+  const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  const Frame* const frame = FindFrame(page_id);
+  PageLoad* const load = frame != nullptr ? frame->load.load() : nullptr;
+  // The frame may have passed to another page meanwhile. It cannot return to this one without the lock.
+  if (load == nullptr || frame->GetPageId() != page_id) return false;
+  update(*load);
   return true;
 }
 

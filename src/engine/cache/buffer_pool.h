@@ -6,29 +6,21 @@
 // TryLatchExclusive and LatchLeafShared give a partial frame. A replica has none, as its redo moves hidden cells.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
-#include "absl/container/inlined_vector.h"
 #include "engine/cache/frame_pool.h"
 #include "engine/cache/load_throttle.h"
 #include "engine/cache/miss_filter.h"
+#include "engine/cache/page_load.h"
 #include "engine/cache/undo_log.h"
 #include "engine/engine.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::engine {
-
-enum class Access {
-  kNormal,
-  kScan,  // Does not count as a use, so the page leaves the cache early unless something else touches it.
-};
 
 // Paces the retries of a fiber that holds no latch: it spins at first, and then suspends.
 class FiberBackoff {
@@ -85,10 +77,10 @@ class BufferPool {
   // be cached, or has changed since `snapshot`.
   std::shared_ptr<const Page> TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
                                                   const CallContext& context);
-  // Hold `result` while loading a transaction's pages. Suspends, for a bounded time, so that under overload
-  // transactions load all their pages at once, in turn. Loading them one by one takes so long that the first are
-  // evicted.
-  void ReserveLoads(size_t page_count, const CallContext& context, std::optional<LoadThrottle::Reservation>& result);
+  // Hold `result` while loading a transaction's pages. Suspends, so that under overload transactions load all their
+  // pages at once, in turn. Loading them one by one takes so long that the first are evicted.
+  void ReserveLoads(size_t page_count, const CallContext& context, std::optional<LoadThrottle::Reservation>& result,
+                    LoadThrottle::Priority priority = LoadThrottle::Priority::kNormal);
 
   // Sets `result` to the page in `latch` as of `snapshot`: from the undo log, or else from the volume.
   // Releases `latch`.
@@ -99,6 +91,8 @@ class BufferPool {
 
   // Applies a record of the transaction that ends at `commit_lsn`. The caller holds the frame's latch exclusively.
   void ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop);
+  // On the writer, call after ApplyRecord for all the records of a commit, without suspending.
+  void FinishCommit(Lsn commit_lsn, LoopIndex loop);
 
   // For a replica, whose load position the caller has already advanced to `position`. Both may suspend.
   void ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn position, LoopIndex loop);
@@ -107,45 +101,26 @@ class BufferPool {
   void CollectMetrics(MetricSink& sink);
 
  private:
-  // A fiber that waits for several loads wakes once.
-  struct LoadWaiter {
-    std::atomic<size_t> pending_count = 1;
-    Event finished;
-  };
-  struct Load {
-    void NotifyWaiters() {
-      for (const std::shared_ptr<LoadWaiter>& waiter : waiters) {
-        if (--waiter->pending_count == 0) waiter->finished.Notify();
-      }
-    }
-
-    absl::InlinedVector<std::shared_ptr<LoadWaiter>, 1> waiters;
-    // A replica has skipped records since the load began.
-    bool is_stale = false;
-    // The records for the page that a replica has received since the load began, with their operations.
-    std::vector<std::pair<RedoRecord, std::string>> pending_records;
-  };
-  struct alignas(kCacheLineBytes) LoadShard {
-    std::mutex mutex;
-    absl::flat_hash_map<PageId, Load> loads;
-  };
   struct LoopState {
     std::string undo_operations;
+    // Of the commit that is being applied.
+    std::vector<Frame*> committed_partial_frames;
     LoopCounter load_count;
     LoopCounter cell_read_count;
     LoopCounter upgrade_count;
+    LoopCounter load_wait_us;
+    LoopCounter admission_wait_us;
     LoopCounter rollback_count;
     LoopCounter old_version_read_count;
   };
 
-  LoadShard& GetShard(PageId page_id) { return shards_[HashPageId(page_id) % shards_.size()]; }
   Frame& AllocateFrame(const CallContext& context);
   // Returns false, having freed `frame`, if the page is already cached or loading.
-  bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop);
+  bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access);
   void StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access);
-  void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop, Access access);
+  void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop);
   // Returns false if a replica's load has become stale. Never suspends.
-  bool FinishLoad(Frame& frame, bool is_valid, Access access);
+  bool FinishLoad(Frame& frame, bool is_valid);
   // Reads the page at the load position, and again if that has advanced and the first version has been collected.
   absl::Status ReadLatestPage(PageId page_id, Page& page, TimePoint deadline);
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
@@ -155,7 +130,7 @@ class BufferPool {
   Frame* BeginUpgrade(PageId page_id, LoopIndex loop);
   absl::Status UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline);
   void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
-  // Calls `update` on the load of `page_id` under its mutex, if that is in progress.
+  // Calls `update` on the load of `page_id` under the page's lock, if that is in progress.
   template <typename Update>
   bool UpdateLoad(PageId page_id, const Update& update);
   // Volume::ReadPage, bounded by `statement_deadline` and by the page read timeout.
@@ -171,10 +146,9 @@ class BufferPool {
   const size_t max_prefetch_count_;
   UndoLog undo_log_;
   MissFilter miss_filter_;
-  LoadThrottle throttle_{frames_};
+  LoadThrottle throttle_{frames_, max_prefetch_count_};
   PerLoop<LoopState> states_;
-  std::array<LoadShard, 64> shards_;
-  std::atomic<size_t> prefetch_count_ = 0;
+  ApproximateCounter prefetch_count_;
 };
 
 // Keeps a window of loads in progress ahead of a reader that goes through a list of pages in order. For one fiber.

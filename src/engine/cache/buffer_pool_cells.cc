@@ -36,8 +36,8 @@ SharedLatch BufferPool::LatchLeafShared(PageId page_id, std::string_view key, co
 
 void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context) {
   if (FindFrame(page_id) == nullptr) {
-    if (Frame& frame = AllocateFrame(context); BeginLoad(frame, page_id, context.loop)) {
-      StartBatchedLoad(frame, query, context.loop, Access::kNormal);
+    if (Frame& frame = AllocateFrame(context); BeginLoad(frame, page_id, context.loop, Access::kNormal)) {
+      StartBatchedLoad(frame, query, context.loop);
     }
   }
   Frame* frame = FindFrame(page_id);
@@ -77,17 +77,17 @@ std::shared_ptr<const Page> BufferPool::TryReadUncachedCell(PageId page_id, std:
 }
 
 bool BufferPool::ShouldReadCell(PageId page_id) {
-  const bool is_warming = !frames_.IsFull() && prefetch_count_ < kMaxWarmingLoadCount;
+  const bool is_warming = !frames_.IsFull() && prefetch_count_.GetValue() < kMaxWarmingLoadCount;
   return !is_warming && !miss_filter_.RecordMiss(page_id);
 }
 
 void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
-  if (prefetch_count_ >= max_prefetch_count_) return;
-  ++prefetch_count_;
+  if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
+  prefetch_count_.Add(loop, 1);
   Spawn([this, page_id, loop] {
     // Whoever needs the page repeats the read and reports its error.
     UpgradeFrame(page_id, loop, kNoDeadline).IgnoreError();
-    --prefetch_count_;
+    prefetch_count_.Add(loop, -1);
   });
 }
 
@@ -97,9 +97,9 @@ Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
     if (frame == nullptr || !frame->is_partial) return nullptr;
     const SharedLatch latch = TryLatchShared(*frame, page_id, loop);
     if (!latch) continue;
-    LoadShard& shard = GetShard(page_id);
-    const std::scoped_lock lock(shard.mutex);
-    if (!frame->is_partial || !shard.loads.try_emplace(page_id).second) return nullptr;
+    const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+    if (!frame->is_partial || frame->load != nullptr) return nullptr;
+    frame->load = new PageLoad(loop, Access::kNormal);
     ++frame->pin_count;
     states_[loop].load_count.Add(1);
     states_[loop].upgrade_count.Add(1);
@@ -130,11 +130,11 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint 
     ObserveFrame(volume_, FrameEvent::kUpgraded, page_id, *frame->page);
     frame->UnlatchExclusive();
   }
-  LoadShard& shard = GetShard(page_id);
-  const std::scoped_lock lock(shard.mutex);
-  Load load = std::move(shard.loads.extract(page_id).mapped());
+  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  const std::unique_ptr<PageLoad> load(frame->load.exchange(nullptr));
+  lock.unlock();
   --frame->pin_count;
-  load.NotifyWaiters();
+  load->NotifyWaiters();
   return status;
 }
 

@@ -15,6 +15,7 @@
 
 namespace hexad::engine {
 
+struct PageLoad;
 struct UndoEntry;
 struct Frame;
 
@@ -97,6 +98,8 @@ struct alignas(kCacheLineBytes) Frame {
   Page* page = nullptr;
   // Guarded by the latch.
   const UndoEntry* undo_chain = nullptr;
+  // The load or upgrade in progress. Changed only under PageTable::LockPage.
+  std::atomic<PageLoad*> load = nullptr;
   // Raised only under the latch. A pinned frame is not evicted.
   std::atomic<uint32_t> pin_count = 0;
   // How many passes of the clock hand the page survives.
@@ -104,6 +107,8 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<bool> is_loading = false;
   // IsPartialPage(*page), for those who hold no latch.
   std::atomic<bool> is_partial = false;
+  // FramePool counts the frame as an inner node. Guarded by the latch.
+  bool is_inner_node = false;
 };
 static_assert(sizeof(Frame) == kCacheLineBytes);
 

@@ -1,10 +1,8 @@
 #include "engine/cache/frame_pool.h"
 
 #include <algorithm>
-#include <bit>
 #include <new>
 
-#include "absl/container/inlined_vector.h"
 #include "protocol/partial_page.h"
 
 namespace hexad::engine {
@@ -23,6 +21,7 @@ constexpr size_t kFramesPerPrefault = 256;
 
 FramePool::FramePool(Environment& environment, size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops)
     : frame_count_(frame_count),
+      batch_frame_count_(std::clamp<size_t>(frame_count / 1024, 1, 32)),
       snapshots_(snapshots),
       frames_(frame_count),
       pages_(frame_count),
@@ -31,15 +30,17 @@ FramePool::FramePool(Environment& environment, size_t frame_count, SnapshotManag
       prefault_loop_(frame_count >= kMinPrefaultedFrameCount ? &environment.CreateEventLoop("engine-prefault")
                                                              : nullptr) {}
 
-Frame* FramePool::TryAllocateFrame() {
-  if (Frame* const frame = PopFreeFrame()) {
+Frame* FramePool::TryAllocateFrame(LoopIndex loop) {
+  std::vector<Frame*>& frames = loop_frames_[loop];
+  if (frames.empty()) TakeFreeFrames(frames);
+  if (frames.empty()) ReclaimPartialFrames(frames);
+  if (!frames.empty()) {
+    Frame* const frame = frames.back();
+    frames.pop_back();
     // Takes the page fault, if any, before a commit uses the frame under other latches.
     frame->page->lsn = {};
     return frame;
   }
-  if (!IsFull()) is_full_ = true;
-  ReclaimPartialFrames();
-  if (Frame* const frame = PopFreeFrame()) return frame;
   while (Frame* const frame = PopScannedFrame()) {
     if (frame->usage.load(std::memory_order_relaxed) == 0 && TryEvictPage(*frame)) return frame;
   }
@@ -67,56 +68,69 @@ void FramePool::AddScannedFrame(Frame& frame) {
   scanned_frames_.push_back(&frame);
 }
 
-void FramePool::AddCommittedPartialFrame(Frame& frame) {
-  frame.usage.store(0, std::memory_order_relaxed);
-  const std::scoped_lock lock(lock_);
-  if (committed_partial_frames_.size() == frame_count_) committed_partial_frames_.pop_front();
-  committed_partial_frames_.push_back({&frame, frame.commit_lsn.load(std::memory_order_relaxed)});
-}
-
-size_t FramePool::ReclaimPartialFrames() {
-  constexpr size_t kMaxReclaimedCount = 64;
+void FramePool::AddCommittedPartialFrames(std::span<Frame* const> frames, Lsn commit_lsn) {
   const Lsn durable_lsn = snapshots_.GetLoadLsn();
-  absl::InlinedVector<Frame*, kMaxReclaimedCount> frames;
-  std::unique_lock lock(lock_);
-  std::deque<CommittedFrame>& queue = committed_partial_frames_;
-  const auto is_durable = [&](const CommittedFrame& entry) { return entry.commit_lsn <= durable_lsn; };
-  for (; !queue.empty() && is_durable(queue.front()) && frames.size() < kMaxReclaimedCount; queue.pop_front()) {
-    frames.push_back(queue.front().frame);
-  }
-  // Concurrent commits enter the queue slightly out of order, which makes this an estimate.
-  size_t durable_count = 0;
-  for (size_t step = std::bit_floor(queue.size()); step > 0 && frames.size() == kMaxReclaimedCount; step /= 2) {
-    if (durable_count + step <= queue.size() && is_durable(queue[durable_count + step - 1])) durable_count += step;
-  }
-  const size_t undurable_count = queue.size() - durable_count;
-  lock.unlock();
-
-  for (const Frame* const frame : frames) PrefetchFrame(frame);
-  const auto freed_end = std::remove_if(frames.begin(), frames.end(), [this](Frame* frame) {
-    return !frame->is_partial || frame->usage.load(std::memory_order_relaxed) > 0 || !TryEvictPage(*frame);
-  });
-  if (freed_end != frames.begin()) {
-    lock.lock();
-    free_frames_.insert(free_frames_.end(), frames.begin(), freed_end);
-  }
-  return undurable_count;
+  const std::scoped_lock lock(lock_);
+  ForgetDurableCommits(durable_lsn);
+  std::deque<Frame*>& queue = committed_partial_frames_;
+  // Only a cache with free frames can leave this many unreclaimed. The clock finds them.
+  while (queue.size() > frame_count_ + undurable_frame_count_) queue.pop_front();
+  queue.insert(queue.end(), frames.begin(), frames.end());
+  undurable_commits_.push_back({commit_lsn, frames.size()});
+  undurable_frame_count_ += frames.size();
 }
 
-Frame* FramePool::PopFreeFrame() {
-  std::unique_lock lock(lock_);
-  Frame* frame = nullptr;
-  if (!free_frames_.empty()) {
-    frame = free_frames_.back();
-    free_frames_.pop_back();
-  } else if (initialized_frame_count_ < frame_count_) {
-    frame = &InitializeFrame();
+size_t FramePool::CountUndurablePartialFrames() {
+  const Lsn durable_lsn = snapshots_.GetLoadLsn();
+  const std::scoped_lock lock(lock_);
+  ForgetDurableCommits(durable_lsn);
+  return undurable_frame_count_;
+}
+
+// Concurrent commits enter the queue slightly out of order, so a durable one may stay a little longer.
+void FramePool::ForgetDurableCommits(Lsn durable_lsn) {
+  for (; !undurable_commits_.empty() && undurable_commits_.front().lsn <= durable_lsn; undurable_commits_.pop_front()) {
+    undurable_frame_count_ -= undurable_commits_.front().frame_count;
   }
+}
+
+void FramePool::ReclaimPartialFrames(std::vector<Frame*>& frames) {
+  if (!IsFull()) is_full_ = true;
+  const Lsn durable_lsn = snapshots_.GetLoadLsn();
+  while (frames.empty()) {
+    std::unique_lock lock(lock_);
+    ForgetDurableCommits(durable_lsn);
+    std::deque<Frame*>& queue = committed_partial_frames_;
+    const auto end = std::next(
+        queue.begin(), static_cast<ptrdiff_t>(std::min(batch_frame_count_, queue.size() - undurable_frame_count_)));
+    if (end == queue.begin()) return;
+    frames.assign(queue.begin(), end);
+    queue.erase(queue.begin(), end);
+    lock.unlock();
+
+    for (const Frame* const frame : frames) PrefetchFrame(frame);
+    for (const Frame* const frame : frames) table_.PrefetchBucketToWrite(frame->GetPageId());
+    std::erase_if(frames, [this](Frame* frame) {
+      return !frame->is_partial || frame->usage.load(std::memory_order_relaxed) > 0 || !TryEvictPage(*frame);
+    });
+  }
+}
+
+void FramePool::TakeFreeFrames(std::vector<Frame*>& frames) {
+  std::unique_lock lock(lock_);
+  for (; !free_frames_.empty() && frames.size() < batch_frame_count_; free_frames_.pop_back()) {
+    frames.push_back(free_frames_.back());
+  }
+  if (frames.empty() && initialized_frame_count_ < frame_count_) frames.push_back(&InitializeFrame());
   if (prefault_loop_ != nullptr && ShouldPrefault() && !std::exchange(is_prefaulting_, true)) {
     lock.unlock();
     prefault_loop_->Post([this] { PrefaultFrames(); });
   }
-  return frame;
+}
+
+void FramePool::SetInnerNode(Frame& frame, bool is_inner_node) {
+  if (std::exchange(frame.is_inner_node, is_inner_node) == is_inner_node) return;
+  is_inner_node ? ++inner_node_count_ : --inner_node_count_;
 }
 
 Frame& FramePool::InitializeFrame() {
@@ -173,6 +187,7 @@ void FramePool::RemovePage(Frame& frame) {
   frame.commit_lsn = Lsn();
   frame.undo_chain = nullptr;
   if (frame.is_partial.exchange(false)) ClearPartialMark(*frame.page);
+  SetInnerNode(frame, false);
   frame.usage.store(0, std::memory_order_relaxed);
 }
 

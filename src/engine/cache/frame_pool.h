@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "engine/cache/page_table.h"
@@ -28,32 +29,39 @@ class FramePool {
   // Brings a frame, which may be null, and its page's header into the processor's cache, to be written.
   void PrefetchFrame(const Frame* frame) const {
     if (frame == nullptr) return;
-    PrefetchLine(frame);
-    PrefetchLine(&GetPage(*frame));
+    PrefetchLineToWrite(frame);
+    PrefetchLineToWrite(&GetPage(*frame));
   }
   PageTable& GetTable() { return table_; }
   ReaderSlots& GetReaderSlots() { return reader_slots_; }
 
   // Returns a frame that holds no page, or null if every page is pinned, latched or not yet durable.
-  Frame* TryAllocateFrame();
+  Frame* TryAllocateFrame(LoopIndex loop);
   // The caller holds the frame's latch exclusively. Its page, if any, leaves the cache.
   void FreeFrame(Frame& frame);
   void AddScannedFrame(Frame& frame);
-  void AddCommittedPartialFrame(Frame& frame);
-  // Frees the oldest of those frames that are durable and have not been used again. Returns about how many are not
-  // durable yet.
-  size_t ReclaimPartialFrames();
+  // The frames' keys have been changed by the commit that ends at `commit_lsn`. The caller need not hold their latches.
+  void AddCommittedPartialFrames(std::span<Frame* const> frames, Lsn commit_lsn);
+  // About how many of those frames await durability.
+  size_t CountUndurablePartialFrames();
+  // Call with the frame latched exclusively, once it holds a new page.
+  void RecordLevel(Frame& frame) { SetInnerNode(frame, GetLevel(*frame.page) > 0); }
+  [[nodiscard]] size_t GetInnerNodeCount() const { return inner_node_count_.load(std::memory_order_relaxed); }
   // True from an eviction until much of the cache is free again.
   [[nodiscard]] bool IsFull() const { return is_full_.load(std::memory_order_relaxed); }
 
  private:
-  struct CommittedFrame {
-    Frame* frame;
-    Lsn commit_lsn;
+  struct UndurableCommit {
+    Lsn lsn;
+    size_t frame_count;
   };
 
-  Frame* PopFreeFrame();
-  // Both need `lock_`.
+  // Both add up to `batch_frame_count_` frames that hold no page to the empty `frames`.
+  void TakeFreeFrames(std::vector<Frame*>& frames);
+  void ReclaimPartialFrames(std::vector<Frame*>& frames);
+  void SetInnerNode(Frame& frame, bool is_inner_node);
+  // These three need `lock_`.
+  void ForgetDurableCommits(Lsn durable_lsn);
   Frame& InitializeFrame();
   [[nodiscard]] bool ShouldPrefault() const;
   void PrefaultFrames();
@@ -62,6 +70,8 @@ class FramePool {
   void RemovePage(Frame& frame);
 
   const size_t frame_count_;
+  // A loop takes this many frames at once, and keeps the rest for its next allocations.
+  const size_t batch_frame_count_;
   SnapshotManager& snapshots_;
   MappedArray<Frame> frames_;
   MappedArray<Page> pages_;
@@ -70,6 +80,8 @@ class FramePool {
   // Null for a small cache.
   EventLoop* const prefault_loop_;
   std::atomic<bool> is_full_ = false;
+  PerLoop<std::vector<Frame*>> loop_frames_;
+  std::atomic<size_t> inner_node_count_ = 0;
 
   alignas(kCacheLineBytes) std::atomic<size_t> clock_hand_ = 0;
   std::atomic<size_t> initialized_frame_count_ = 0;
@@ -77,7 +89,10 @@ class FramePool {
   bool is_prefaulting_ = false;
   std::vector<Frame*> free_frames_;
   std::deque<Frame*> scanned_frames_;
-  std::deque<CommittedFrame> committed_partial_frames_;
+  // The last `undurable_frame_count_` are those of `undurable_commits_`.
+  std::deque<Frame*> committed_partial_frames_;
+  std::deque<UndurableCommit> undurable_commits_;
+  size_t undurable_frame_count_ = 0;
 };
 
 }  // namespace hexad::engine

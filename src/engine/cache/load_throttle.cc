@@ -1,15 +1,33 @@
 #include "engine/cache/load_throttle.h"
 
+#include <algorithm>
+
+#include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 
 namespace hexad::engine {
+namespace {
 
-LoadThrottle::LoadThrottle(FramePool& frames) : frames_(frames), max_frame_count_(frames.GetFrameCount() * 5 / 8) {}
+// Loads from a stalled segment must not hold up those from the others for long. This counts from the last admission, as
+// a long queue that is moving would otherwise be admitted at once, and thrash.
+constexpr Duration kProgressTimeout = 500ms;
+
+}  // namespace
+
+LoadThrottle::LoadThrottle(FramePool& frames, size_t max_load_count)
+    : frames_(frames), max_reserved_count_(max_load_count * 7 / 8) {}
+
+size_t LoadThrottle::CountSpareFrames(size_t undurable_count) const {
+  const size_t frame_count = frames_.GetFrameCount();
+  const size_t max_count = std::max(frame_count / 4, (frame_count - frames_.GetInnerNodeCount()) * 3 / 4);
+  const size_t limit = std::min(max_reserved_count_, max_count - std::min(max_count, undurable_count));
+  return limit - std::min(limit, reserved_count_);
+}
 
 // Only the end of a reservation admits waiters, so there must always be one.
 bool LoadThrottle::HasCapacity(size_t undurable_count) const {
-  return reserved_count_ == 0 || reserved_count_ + undurable_count < max_frame_count_;
+  return reserved_count_ == 0 || CountSpareFrames(undurable_count) > 0;
 }
 
 void LoadThrottle::Admit(Reservation& reservation) {
@@ -17,26 +35,37 @@ void LoadThrottle::Admit(Reservation& reservation) {
   reservation.is_admitted_ = true;
 }
 
-LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, size_t frame_count, TimePoint deadline)
+LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, size_t frame_count, Priority priority,
+                                       TimePoint deadline)
     : throttle_(throttle), frame_count_(frame_count) {
-  const size_t undurable_count = throttle.frames_.ReclaimPartialFrames();
+  const size_t undurable_count = throttle.frames_.CountUndurablePartialFrames();
+  const TimePoint now = GetTime();
   std::unique_lock lock = LockWithSpinning(throttle.mutex_);
-  if (!throttle.waiters_.empty() || !throttle.HasCapacity(undurable_count)) {
-    RecordProbe("engine.prefetch_waits");
-    const auto entry = throttle.waiters_.insert(throttle.waiters_.end(), this);
-    while (!is_admitted_ && admitted_.Wait(lock, deadline)) {
-    }
-    if (is_admitted_) return;
-    throttle.waiters_.erase(entry);
+  std::list<Reservation*>& waiters = throttle.waiters_;
+  if (waiters.empty() && throttle.HasCapacity(undurable_count)) {
+    throttle.last_admission_time_ = now;
+    throttle.Admit(*this);
+    return;
   }
-  throttle.Admit(*this);
+  RecordProbe("engine.prefetch_waits");
+  const auto entry = waiters.insert(priority == Priority::kCommit ? waiters.begin() : waiters.end(), this);
+  while (!is_admitted_) {
+    const TimePoint timeout_time = std::min(deadline, throttle.last_admission_time_ + kProgressTimeout);
+    if (GetTime() < timeout_time) {
+      admitted_.Wait(lock, timeout_time);
+    } else {
+      waiters.erase(entry);
+      throttle.Admit(*this);
+    }
+  }
 }
 
 LoadThrottle::Reservation::~Reservation() {
-  const size_t undurable_count = throttle_.frames_.ReclaimPartialFrames();
+  const size_t undurable_count = throttle_.frames_.CountUndurablePartialFrames();
   const std::unique_lock lock = LockWithSpinning(throttle_.mutex_);
   throttle_.reserved_count_ -= frame_count_;
   for (auto& waiters = throttle_.waiters_; !waiters.empty() && throttle_.HasCapacity(undurable_count);) {
+    throttle_.last_admission_time_ = GetTime();
     throttle_.Admit(*waiters.front());
     waiters.front()->admitted_.NotifyOne();
     waiters.pop_front();

@@ -9,15 +9,20 @@
 namespace hexad::engine {
 
 // Admits transactions that are about to load pages, in order of arrival, while the frames that they reserve and the
-// partial frames that await durability fit in a share of the cache. Beyond that, the only frames left to evict would be
-// inner nodes and those that have just been loaded, and each eviction would cause another load. Thread-safe.
+// partial frames that await durability fit beside the inner nodes. Beyond that, the only frames left to evict would
+// be inner nodes and those that have just been loaded, and each eviction would cause another load. Thread-safe.
 class LoadThrottle {
  public:
+  enum class Priority {
+    kNormal,
+    kCommit,  // Goes first, since it holds row locks and its other frames can be evicted while it waits.
+  };
+
   // Holds frames from construction to destruction.
   class Reservation {
    public:
-    // Suspends until the frames are available, or at most until `deadline`.
-    Reservation(LoadThrottle& throttle, size_t frame_count, TimePoint deadline);
+    // Suspends until the frames are available, the earlier reservations stop making progress, or `deadline`.
+    Reservation(LoadThrottle& throttle, size_t frame_count, Priority priority, TimePoint deadline);
     ~Reservation();
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
@@ -31,17 +36,21 @@ class LoadThrottle {
     ConditionVariable admitted_;
   };
 
-  explicit LoadThrottle(FramePool& frames);
+  // The cache starts at most `max_load_count` batched loads, and a transaction would read any more in turn.
+  LoadThrottle(FramePool& frames, size_t max_load_count);
 
  private:
-  // Both need `mutex_`.
+  // These need `mutex_`.
+  [[nodiscard]] size_t CountSpareFrames(size_t undurable_count) const;
   [[nodiscard]] bool HasCapacity(size_t undurable_count) const;
   void Admit(Reservation& reservation);
 
   FramePool& frames_;
-  const size_t max_frame_count_;
+  const size_t max_reserved_count_;
   std::mutex mutex_;
   size_t reserved_count_ = 0;
+  // When there was last capacity for a reservation.
+  TimePoint last_admission_time_;
   std::list<Reservation*> waiters_;
 };
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <mutex>
 
 #include "engine/cache/frame.h"
 #include "runtime/mapped_array.h"
@@ -20,7 +21,7 @@ inline uint64_t MixBits(uint64_t value) {
 inline uint64_t HashPageId(PageId page_id) { return MixBits(MixBits(std::bit_cast<uint64_t>(page_id))); }
 
 // Maps page ids to frames. Lookups write nothing, and since entries never move they miss no page that stays cached.
-// The caller serializes insertions of the same page. Shared by all loops.
+// The caller serializes insertions of the same page with LockPage. Shared by all loops.
 class PageTable {
  public:
   PageTable(const MappedArray<Frame>& frames, const MappedArray<Page>& pages, size_t frame_count)
@@ -30,6 +31,14 @@ class PageTable {
         buckets_(bucket_mask_ + 1) {}
 
   void PrefetchBucket(PageId page_id) const { PrefetchLine(&buckets_[HashPageId(page_id) & bucket_mask_]); }
+  void PrefetchBucketToWrite(PageId page_id) const {
+    PrefetchLineToWrite(&buckets_[HashPageId(page_id) & bucket_mask_]);
+  }
+
+  // The lock is in the cache line that a lookup of the page reads anyway.
+  [[nodiscard]] std::unique_lock<SpinLock> LockPage(PageId page_id) {
+    return std::unique_lock(buckets_[HashPageId(page_id) & bucket_mask_].lock);
+  }
 
   // Prefetches the page's frame and its first slots, if its bucket is already in the processor's cache.
   void PrefetchFrame(PageId page_id) const {
@@ -77,7 +86,8 @@ class PageTable {
   struct alignas(kCacheLineBytes) Bucket {
     std::array<std::atomic<uint64_t>, 7> entries;
     // How many entries found this bucket full and went on to a later one.
-    std::atomic<int64_t> overflow_count;
+    std::atomic<int32_t> overflow_count;
+    SpinLock lock;
   };
 
   static uint64_t GetTag(uint64_t hash) { return (hash & kTagMask) | uint64_t{1} << 32; }
@@ -85,7 +95,7 @@ class PageTable {
     return GetTag(HashPageId(page_id)) | frames_.GetIndex(frame);
   }
 
-  void ReplaceEntry(PageId page_id, uint64_t old_entry, uint64_t new_entry, int64_t overflow_change) {
+  void ReplaceEntry(PageId page_id, uint64_t old_entry, uint64_t new_entry, int32_t overflow_change) {
     for (size_t index = HashPageId(page_id);; ++index) {
       Bucket& bucket = buckets_[index & bucket_mask_];
       for (auto& slot : bucket.entries) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <cstddef>
+#include <cstdlib>
 #include <mutex>
 #include <vector>
 
@@ -66,6 +67,32 @@ class PerLoop {
     Element element{};
   };
   std::vector<AlignedElement> elements_ = std::vector<AlignedElement>(kMaxLoopCount);
+};
+
+// Counts operations that end on the loop that began them. Each loop publishes its changes in steps, so the total is
+// wrong by less than one step for each loop that has an operation in progress.
+class ApproximateCounter {
+ public:
+  explicit ApproximateCounter(int64_t step) : step_(step) {}
+
+  void Add(LoopIndex loop, int64_t amount) {
+    LoopState& state = states_[loop];
+    state.count += amount;
+    if (std::abs(state.count - state.published_count) < step_ && state.count != 0) return;
+    total_.fetch_add(state.count - state.published_count, std::memory_order_relaxed);
+    state.published_count = state.count;
+  }
+  [[nodiscard]] size_t GetValue() const { return total_.load(std::memory_order_relaxed); }
+
+ private:
+  struct LoopState {
+    int64_t count = 0;
+    int64_t published_count = 0;
+  };
+
+  const int64_t step_;
+  PerLoop<LoopState> states_;
+  alignas(kCacheLineBytes) std::atomic<int64_t> total_ = 0;
 };
 
 // The caller of an operation that may suspend.

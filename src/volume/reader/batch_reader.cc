@@ -23,31 +23,18 @@ constexpr size_t kMinPacedRequestCount = 8;
 constexpr int kBatchesPerRoundTrip = 5;
 constexpr Duration kMinBatchInterval = 250us;
 constexpr Duration kMaxBatchInterval = 2ms;
+constexpr size_t kTypicalRequestReadCount = 64;
 
 }  // namespace
-
-struct BatchReader::Read {
-  // Returns true for the first caller, which alone may use `page` and `callback`.
-  bool Claim() { return !is_claimed.exchange(true, std::memory_order_acq_rel); }
-
-  PageId page_id;
-  Lsn min_snapshot;
-  absl::InlinedVector<char, 48> key;
-  // A view of `key`.
-  std::optional<CellQuery> query;
-  Page* page = nullptr;
-  Volume::ReadCallback callback;
-  std::atomic<bool> is_claimed = false;
-  // Only for Run. After a membership change the bits may name other copies, which costs at most the fallback.
-  MemberSet asked_members = 0;
-};
 
 struct BatchReader::Request {
   const Node* node = nullptr;
   pb::ReadBatchRequest message;
-  std::vector<ReadPointer> reads;
+  // Constant once the request has been sent.
+  std::vector<Read> reads;
   // The most copies that any of the reads has asked before.
   int earlier_attempt_count = 0;
+  size_t first_attempt_count = 0;
   Lsn snapshot;
   TimePoint start_time;
   // Whichever is set first has passed the unanswered reads on.
@@ -60,28 +47,37 @@ BatchReader::BatchReader(VolumeState& state, ReadCounters& counters, MemberLooku
 
 void BatchReader::StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                             Volume::ReadCallback callback) {
-  const auto read = std::make_shared<Read>();
-  read->page_id = page_id;
-  read->min_snapshot = min_snapshot;
-  read->page = &page;
-  read->callback = std::move(callback);
-  if (query) {
-    read->key.assign(query->key.begin(), query->key.end());
-    read->query = {{read->key.data(), read->key.size()}, query->may_insert};
+  Caller& caller = GetCurrentCaller();
+  if (caller.unqueued_reads.empty()) {
+    caller.pending_reads.GetLoop().Post([this, &caller] { QueueReads(caller.unqueued_reads); });
   }
-  QueueReads({&read, 1});
+  Read& read = caller.unqueued_reads.emplace_back(ReadTicket(), page_id, min_snapshot, 0, StoredQuery(query));
+  read.ticket = caller.pending_reads.AddRead(read.query, page, std::move(callback));
 }
 
-void BatchReader::QueueReads(std::span<const ReadPointer> reads) {
+BatchReader::Caller& BatchReader::GetCurrentCaller() {
+  EventLoop& loop = *EventLoop::GetCurrent();
+  for (Caller* caller = first_caller_; caller != nullptr; caller = caller->next) {
+    if (&caller->pending_reads.GetLoop() == &loop) return *caller;
+  }
+  const std::scoped_lock lock(mutex_);
+  Caller& caller = callers_.emplace_back(loop);
+  caller.next = first_caller_;
+  first_caller_ = &caller;
+  return caller;
+}
+
+void BatchReader::QueueReads(std::vector<Read>& reads) {
   std::unique_lock lock(queue_lock_);
   const bool was_empty = queue_.empty();
-  queue_.insert(queue_.end(), reads.begin(), reads.end());
+  std::ranges::move(reads, std::back_inserter(queue_));
   lock.unlock();
+  reads.clear();
   if (was_empty) queue_event_.Notify();
 }
 
 void BatchReader::Run() {
-  for (std::vector<ReadPointer> reads;; reads.clear()) {
+  for (std::vector<Read> reads;; reads.clear()) {
     const TimePoint start_time = GetTime();
     {
       const std::scoped_lock queue_lock(queue_lock_);
@@ -106,7 +102,7 @@ void BatchReader::Run() {
   }
 }
 
-TimePoint BatchReader::CollectOverdueReads(std::vector<ReadPointer>& reads) {
+TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
   const TimePoint now = GetTime();
   const std::unique_lock lock = LockWithSpinning(mutex_);
   for (auto entry = sent_requests_.begin(); entry != sent_requests_.end(); entry = sent_requests_.erase(entry)) {
@@ -121,43 +117,51 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<ReadPointer>& reads) {
   return kNoDeadline;
 }
 
-void BatchReader::SendBatch(std::vector<ReadPointer>& reads) {
-  std::erase_if(reads, [](const ReadPointer& read) { return read->is_claimed.load(std::memory_order_relaxed); });
+void BatchReader::SendBatch(std::vector<Read>& reads) {
   Lsn snapshot;
-  for (const ReadPointer& read : reads) snapshot = std::max(snapshot, read->min_snapshot);
-  std::ranges::stable_sort(reads, {}, [](const ReadPointer& read) { return read->page_id.segment; });
+  for (const Read& read : reads) snapshot = std::max(snapshot, read.min_snapshot);
+  // Each has the segment and the index of a read.
+  std::vector<std::pair<SegmentId, uint32_t>> order;
+  order.reserve(reads.size());
+  for (const Read& read : reads) order.emplace_back(read.page_id.segment, order.size());
+  std::ranges::sort(order);
 
   const TimePoint now = GetTime();
   std::vector<RequestPointer> requests;
   // The last attempts are not hedged, so they get requests of their own.
   absl::flat_hash_map<std::pair<const Node*, bool>, Request*> open_requests;
-  std::vector<ReadPointer> failed_reads;
-  uint64_t new_read_count = 0;
-  for (auto next = reads.begin(); next != reads.end();) {
-    const SegmentId segment = (*next)->page_id.segment;
+  ReadDeliveries failures;
+  for (auto next = order.begin(); next != order.end();) {
+    const SegmentId segment = next->first;
     const RoutePointer route = state_.topology.FindRoute(segment);
     // Read after `snapshot` became durable, so it covers every chunk up to there (I7).
     const Lsn required_scl = state_.segment_positions.GetPosition(segment);
     const MemberSet preferred = route ? get_members_at_(*route, required_scl) : 0;
     const MemberSet members = route ? route->rule.GetVoters() & route->rule.GetFullCopies() : 0;
+    const auto select_quick_members = [&](MemberSet candidates) {
+      const std::unique_lock lock = LockWithSpinning(mutex_);
+      return selector_.SelectQuickMembers(*route, candidates, preferred, now);
+    };
+    const MemberSet first_choices = members != 0 ? select_quick_members(members) : 0;
 
-    const std::unique_lock lock = LockWithSpinning(mutex_);
-    for (; next != reads.end() && (*next)->page_id.segment == segment; ++next) {
-      Read& read = **next;
+    for (; next != order.end() && next->first == segment; ++next) {
+      Read& read = reads[next->second];
       const int attempt_count = std::popcount(read.asked_members);
       const MemberSet candidates = members & ~read.asked_members;
       if (candidates == 0 || attempt_count == kMaxAttemptCount) {
-        failed_reads.push_back(std::move(*next));
+        RecordProbe("volume.batched_read_failed");
+        failures.AddDelivery({read.ticket});
         continue;
       }
-      new_read_count += attempt_count == 0 ? 1 : 0;
-      const size_t member = selector_.ChooseMember(*route, read.page_id.index, candidates, preferred, now);
+      const size_t member = CopySelector::ChooseMember(
+          read.page_id.index, attempt_count == 0 ? first_choices : select_quick_members(candidates));
       read.asked_members |= GetMemberBit(member);
 
       Request*& request = open_requests[{route->nodes[member], attempt_count == kMaxAttemptCount - 1}];
       if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {
         request = requests.emplace_back(std::make_shared<Request>()).get();
         request->node = route->nodes[member];
+        request->reads.reserve(std::min(reads.size(), kTypicalRequestReadCount));
       }
       auto& versions = *request->message.mutable_versions();
       if (versions.empty() || versions.rbegin()->segment() != segment) {
@@ -167,23 +171,19 @@ void BatchReader::SendBatch(std::vector<ReadPointer>& reads) {
         version.set_snapshot_lsn(snapshot.GetValue());
         version.set_required_scl(required_scl.GetValue());
       }
-      AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.query},
+      AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.query.GetQuery()},
                  *request->message.mutable_reads());
       request->earlier_attempt_count = std::max(request->earlier_attempt_count, attempt_count);
-      request->reads.push_back(std::move(*next));
+      request->first_attempt_count += attempt_count == 0 ? 1 : 0;
+      request->reads.push_back(std::move(read));
     }
   }
-
-  counters_.read_count += new_read_count;
-  counters_.request_count += reads.size() - failed_reads.size();
   for (const RequestPointer& request : requests) SendRequest(request, snapshot);
-  for (const ReadPointer& read : failed_reads) {
-    RecordProbe("volume.batched_read_failed");
-    if (read->Claim()) read->callback(false);
-  }
 }
 
 void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot) {
+  counters_.read_count += request->first_attempt_count;
+  counters_.request_count += request->reads.size();
   request->snapshot = snapshot;
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
@@ -199,39 +199,40 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot) {
 
 void BatchReader::HandleReply(Request& request, const absl::StatusOr<std::string_view>& body) {
   const TimePoint now = GetTime();
-  const absl::Status status = body.ok() ? CompleteReads(request, *body) : body.status();
+  std::bitset<kMaxBatchReadCount> answered;
+  const absl::Status status = body.ok() ? DeliverResults(request, *body, answered) : body.status();
+  ++counters_.batch_count;
+  counters_.batch_latency_us += (now - request.start_time) / 1us;
   {
     const std::unique_lock lock = LockWithSpinning(mutex_);
     selector_.FinishRequest(*request.node, request.is_overdue, status, now - request.start_time, now);
     request.is_finished = true;
-    if (request.is_overdue) return;
+    if (request.is_overdue || answered.count() == request.reads.size()) return;
   }
-  std::erase_if(request.reads, [](const ReadPointer& read) { return read->is_claimed.load(); });
-  if (!request.reads.empty()) QueueReads(request.reads);
+  std::vector<Read> unanswered_reads;
+  for (size_t index = 0; index < request.reads.size(); ++index) {
+    if (!answered[index]) unanswered_reads.push_back(request.reads[index]);
+  }
+  QueueReads(unanswered_reads);
 }
 
-absl::Status BatchReader::CompleteReads(const Request& request, std::string_view body) {
+absl::Status BatchReader::DeliverResults(const Request& request, std::string_view body,
+                                         std::bitset<kMaxBatchReadCount>& answered) {
   counters_.received_bytes += body.size();
-  pb::ReadBatchReply reply;
-  HEXAD_RETURN_IF_ERROR(ParseMessage(body, reply));
-  if (reply.results().empty()) return absl::UnavailableError("the node refused every read");
-  // Other loops wrote the reads and their pages. The processor cache misses overlap here.
-  for (const ReadPointer& read : request.reads) {
-    for (size_t offset = 0; offset < sizeof(Read); offset += kCacheLineBytes) {
-      PrefetchLine(reinterpret_cast<const char*>(read.get()) + offset);
-    }
-  }
-  for (const ReadPointer& read : request.reads) PrefetchLine(read->page);
-  for (std::string_view input = reply.results(); !input.empty();) {
+  // Another loop wrote these.
+  PrefetchBytes({reinterpret_cast<const char*>(request.reads.data()), request.reads.size() * sizeof(Read)});
+  const auto reply = std::make_shared<pb::ReadBatchReply>();
+  HEXAD_RETURN_IF_ERROR(ParseMessage(body, *reply));
+  if (reply->results().empty()) return absl::UnavailableError("the node refused every read");
+  ReadDeliveries deliveries(reply);
+  for (std::string_view input = reply->results(); !input.empty();) {
     const std::optional<ReadResult> result = ConsumeReadResult(input);
     if (!result || result->read_index >= request.reads.size() || result->GetLsn() > request.snapshot ||
-        !result->IsValid(request.reads[result->read_index]->query)) {
+        !result->IsValid(request.reads[result->read_index].query.GetQuery())) {
       return absl::DataLossError("the reply has a malformed result, or one that is not of the snapshot");
     }
-    Read& read = *request.reads[result->read_index];
-    if (!read.Claim()) continue;
-    result->BuildPage(read.query, *read.page);
-    read.callback(true);
+    answered.set(result->read_index);
+    deliveries.AddDelivery({request.reads[result->read_index].ticket, result});
   }
   return absl::OkStatus();
 }

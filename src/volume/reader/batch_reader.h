@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -8,6 +10,7 @@
 #include <vector>
 
 #include "volume/reader/copy_selector.h"
+#include "volume/reader/pending_reads.h"
 #include "volume/reader/read_counters.h"
 #include "volume/volume.h"
 #include "volume/volume_state.h"
@@ -32,27 +35,49 @@ class BatchReader {
                  Volume::ReadCallback callback);
 
  private:
-  struct Read;
+  struct Read {
+    ReadTicket ticket;
+    PageId page_id;
+    Lsn min_snapshot;
+    // After a membership change the bits may name other copies, which costs at most the fallback.
+    MemberSet asked_members = 0;
+    StoredQuery query;
+  };
   struct Request;
-  using ReadPointer = std::shared_ptr<Read>;
   using RequestPointer = std::shared_ptr<Request>;
+  // The state of one loop that starts reads.
+  struct Caller {
+    explicit Caller(EventLoop& loop) : pending_reads(loop) {}
+
+    Caller* next = nullptr;
+    PendingReads pending_reads;
+    // The loop queues these together, after its current tasks.
+    std::vector<Read> unqueued_reads;
+  };
+
+  Caller& GetCurrentCaller();
+  // Leaves `reads` empty.
+  void QueueReads(std::vector<Read>& reads);
 
   // Only from Run.
-  void SendBatch(std::vector<ReadPointer>& reads);
+  void SendBatch(std::vector<Read>& reads);
   void SendRequest(const RequestPointer& request, Lsn snapshot);
   // Adds the reads of the requests that have become overdue. Returns when the next one does.
-  TimePoint CollectOverdueReads(std::vector<ReadPointer>& reads);
+  TimePoint CollectOverdueReads(std::vector<Read>& reads);
 
   void HandleReply(Request& request, const absl::StatusOr<std::string_view>& body);
-  absl::Status CompleteReads(const Request& request, std::string_view body);
-  void QueueReads(std::span<const ReadPointer> reads);
+  absl::Status DeliverResults(const Request& request, std::string_view body, std::bitset<kMaxBatchReadCount>& answered);
 
   VolumeState& state_;
   ReadCounters& counters_;
   const MemberLookup get_members_at_;
 
-  SpinLock queue_lock_;
-  std::vector<ReadPointer> queue_;
+  // A list that is read without a lock. `mutex_` guards additions.
+  std::atomic<Caller*> first_caller_ = nullptr;
+  std::deque<Caller> callers_;
+
+  alignas(kCacheLineBytes) SpinLock queue_lock_;
+  std::vector<Read> queue_;
   // Notified when the queue stops being empty.
   Event queue_event_;
 

@@ -38,31 +38,33 @@ CopySelector::NodeLoad& CopySelector::GetLoad(const Node& node) {
   return load;
 }
 
-size_t CopySelector::ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred,
-                                  TimePoint now) {
+MemberSet CopySelector::SelectQuickMembers(const Route& route, MemberSet candidates, MemberSet preferred,
+                                           TimePoint now) {
   // Whether the member is suspect, whether it may be behind, and its expected latency.
   const auto get_cost = [&](size_t member) {
     const NodeLoad& load = GetLoad(*route.nodes[member]);
     return std::tuple(load.overdue_count > 0 || now < load.avoid_until, (preferred & GetMemberBit(member)) == 0,
                       load.smoothed_latency * (1 + load.outstanding_count));
   };
-  size_t best_member = std::countr_zero(candidates);
-  auto max_cost = get_cost(best_member);
+  auto max_cost = get_cost(std::countr_zero(candidates));
   for (MemberSet rest = candidates; rest != 0; rest &= rest - 1) {
     max_cost = std::min(max_cost, get_cost(std::countr_zero(rest)));
   }
   std::get<Duration>(max_cost) *= kAffinityCostFactor;
-
-  // Rendezvous hashing, so that a page's second choice is stable too.
-  uint32_t best_hash = 0;
-  for (; candidates != 0; candidates &= candidates - 1) {
-    const auto member = static_cast<size_t>(std::countr_zero(candidates));
-    if (const uint32_t hash = HashPageAndMember(page, member); hash >= best_hash && get_cost(member) <= max_cost) {
-      best_hash = hash;
-      best_member = member;
-    }
+  for (MemberSet rest = candidates; rest != 0; rest &= rest - 1) {
+    if (get_cost(std::countr_zero(rest)) > max_cost) candidates &= ~GetMemberBit(std::countr_zero(rest));
   }
-  return best_member;
+  return candidates;
+}
+
+// Rendezvous hashing, so that a page's second choice is stable too.
+size_t CopySelector::ChooseMember(PageIndex page, MemberSet members) {
+  std::pair<uint32_t, size_t> best;
+  for (; members != 0; members &= members - 1) {
+    const auto member = static_cast<size_t>(std::countr_zero(members));
+    best = std::max(best, {HashPageAndMember(page, member), member});
+  }
+  return best.second;
 }
 
 void CopySelector::StartRequest(const Node& node, size_t read_count) {

@@ -15,8 +15,10 @@ class CopySelector {
  public:
   explicit CopySelector(std::string own_site) : own_site_(std::move(own_site)) {}
 
-  // `candidates` is not empty. `preferred` are the members that are known to be complete.
-  size_t ChooseMember(const Route& route, PageIndex page, MemberSet candidates, MemberSet preferred, TimePoint now);
+  // Returns at least one of `candidates`, which is not empty. `preferred` are the members known to be complete.
+  MemberSet SelectQuickMembers(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now);
+  // Returns the page's usual copy among `members`, which is not empty.
+  static size_t ChooseMember(PageIndex page, MemberSet members);
 
   // Each request is started, may become overdue once, and is finished.
   void StartRequest(const Node& node, size_t read_count);

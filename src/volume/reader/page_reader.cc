@@ -86,7 +86,8 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
         return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
       }
       if (candidates != 0) {
-        member = selector_.ChooseMember(route, request.page_index(), candidates, preferred, now);
+        member = CopySelector::ChooseMember(request.page_index(),
+                                            selector_.SelectQuickMembers(route, candidates, preferred, now));
         candidates &= ~GetMemberBit(*member);
         hedge_time = now + selector_.GetHedgeDelay(std::popcount(round->outstanding));
         round->outstanding |= GetMemberBit(*member);

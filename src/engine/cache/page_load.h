@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "engine/cache/per_loop.h"
+#include "protocol/redo_record.h"
+#include "runtime/synchronization.h"
+
+namespace hexad::engine {
+
+enum class Access {
+  kNormal,
+  kScan,  // Does not count as a use, so the page leaves the cache early unless something else touches it.
+};
+
+// A fiber that waits for several loads wakes once.
+struct LoadWaiter {
+  std::atomic<size_t> pending_count = 1;
+  Event finished;
+};
+
+// A read that fills or upgrades a frame. The loop that began it ends it. Other loops reach it through Frame::load,
+// under PageTable::LockPage.
+struct PageLoad {
+  void NotifyWaiters() {
+    for (const std::shared_ptr<LoadWaiter>& waiter : waiters) {
+      if (--waiter->pending_count == 0) waiter->finished.Notify();
+    }
+  }
+
+  const LoopIndex loop;
+  const Access access;
+  // A replica has skipped records since the load began.
+  bool is_stale = false;
+  absl::InlinedVector<std::shared_ptr<LoadWaiter>, 1> waiters;
+  // The records for the page that a replica has received since the load began, with their operations.
+  std::vector<std::pair<RedoRecord, std::string>> pending_records;
+};
+
+}  // namespace hexad::engine

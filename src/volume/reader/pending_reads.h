@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "protocol/quorum.h"
+#include "protocol/read_batch.h"
+#include "runtime/event_loop.h"
+#include "runtime/processor.h"
+#include "volume/volume.h"
+
+namespace hexad::volume {
+
+class PendingReads;
+
+// Names one read. It is a value, so the loops that route the read share no memory with the loop that started it.
+struct ReadTicket {
+  PendingReads* owner = nullptr;
+  uint32_t slot_index = 0;
+  // A slot is reused, and a hedged read may get a result after that.
+  uint32_t generation = 0;
+};
+
+// A CellQuery that owns its key, or nothing.
+class StoredQuery {
+ public:
+  StoredQuery() = default;
+  explicit StoredQuery(const std::optional<CellQuery>& query);
+
+  [[nodiscard]] std::optional<CellQuery> GetQuery() const {
+    return is_cell_read_ ? std::optional(CellQuery{{key_.data(), key_.size()}, may_insert_}) : std::nullopt;
+  }
+
+ private:
+  absl::InlinedVector<char, 32> key_;
+  bool is_cell_read_ = false;
+  bool may_insert_ = false;
+};
+
+// Collects the results of one reply, and passes each to the loop that started its read. For one fiber.
+class ReadDeliveries {
+ public:
+  // `reply` keeps the memory of the results' views alive.
+  explicit ReadDeliveries(std::shared_ptr<const void> reply = nullptr) : reply_(std::move(reply)) {}
+  ReadDeliveries(const ReadDeliveries&) = delete;
+  ReadDeliveries& operator=(const ReadDeliveries&) = delete;
+  // Posts one task to each loop that has results.
+  ~ReadDeliveries();
+
+  struct Delivery {
+    ReadTicket ticket;
+    // Valid for the read's query. Nothing if the read has failed.
+    std::optional<ReadResult> result;
+  };
+  void AddDelivery(const Delivery& delivery);
+
+ private:
+  std::shared_ptr<const void> reply_;
+  absl::InlinedVector<std::vector<Delivery>, 16> deliveries_by_owner_;
+};
+
+// The reads that one loop has started. That loop builds their pages and runs their callbacks, so a page is written by
+// the core that is about to use it. Only a read's first delivery counts. Used on its loop only, and never destroyed.
+class PendingReads {
+ public:
+  explicit PendingReads(EventLoop& loop) : loop_(loop) {}
+
+  // From any thread.
+  [[nodiscard]] EventLoop& GetLoop() const { return loop_; }
+
+  ReadTicket AddRead(const StoredQuery& query, Page& page, Volume::ReadCallback callback);
+  void FinishReads(std::span<const ReadDeliveries::Delivery> deliveries);
+
+ private:
+  struct Slot {
+    uint32_t generation = 0;
+    StoredQuery query;
+    Page* page = nullptr;
+    Volume::ReadCallback callback;
+  };
+
+  EventLoop& loop_;
+  alignas(kCacheLineBytes) std::vector<Slot> slots_;
+  std::vector<uint32_t> free_slot_indexes_;
+};
+
+}  // namespace hexad::volume
