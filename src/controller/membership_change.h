@@ -30,8 +30,8 @@ struct MembershipEdit {
   MemberSet retiring_voters = 0;
   // Retiring voters whose move is abandoned.
   MemberSet retained_voters = 0;
-  // Failed voters that become lost: they stay members, with an incarnation that no node has, so their nodes delete
-  // them.
+  // Failed voters that become lost: they stay members, with an incarnation that no node has, so their nodes can
+  // take a learner.
   MemberSet discarded_voters = 0;
 };
 

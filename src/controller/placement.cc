@@ -55,6 +55,7 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
     CountCopies(state, segment);
   }
   for (auto& [name, site] : sites_) {
+    DemoteUnprovenDisks(site);
     SummarizeSite(site);
   }
 }
@@ -65,15 +66,38 @@ void Placement::CountCopies(const ClusterState& state, const Segment& segment) {
   for (size_t index = 0; index < copies.size(); ++index) {
     const pb::Copy& copy = copies[index];
     const Node& node = state.GetNodes().at(copy.node());
-    if (metadata::IsCopyLost(copy, node.record) || std::ranges::find(retiring_ids, copy.id()) != retiring_ids.end()) {
+    if (node.record.is_removed()) {
       continue;
     }
     Candidate& candidate = *candidates_.at(&node);
+    const bool is_voter = (segment.voters & GetMemberBit(index)) != 0;
+    if (metadata::IsCopyLost(copy, node.record)) {
+      // A discarded voter has no incarnation.
+      if (is_voter && copy.incarnation() != 0) candidate.lost_incarnation = copy.incarnation();
+      continue;
+    }
+    candidate.has_voter |= is_voter;
+    if (std::ranges::find(retiring_ids, copy.id()) != retiring_ids.end()) {
+      continue;
+    }
     if (copy.log_only()) {
       ++candidate.log_only_count;
     } else {
       ++candidate.full_count;
-      candidate.incoming_count += (segment.voters & GetMemberBit(index)) == 0 ? 1 : 0;
+      candidate.incoming_count += is_voter ? 0 : 1;
+    }
+  }
+}
+
+void Placement::DemoteUnprovenDisks(SiteCandidates& site) {
+  for (Candidate& candidate : site.candidates) {
+    if (candidate.HasProvenDisk()) {
+      continue;
+    }
+    if (!candidate.node->IsServing()) {
+      candidate.tier = Tier::kDownAndUnproven;
+    } else if (candidate.tier == Tier::kUsable) {
+      candidate.tier = Tier::kUnproven;
     }
   }
 }
@@ -143,7 +167,11 @@ pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose) {
   copy.set_id(random_());
   copy.set_node(record.name());
   copy.set_site(record.site());
-  copy.set_incarnation(record.incarnation());
+  // A stopped node may return on either disk. The copy then shares the state of the node's other voters, so that it is
+  // no further fault.
+  copy.set_incarnation(candidate.tier == Tier::kDownAndUnproven
+                           ? candidate.lost_incarnation.value_or(record.incarnation())
+                           : record.incarnation());
   copy.set_log_only(purpose == Purpose::kLogOnly);
   ++(copy.log_only() ? candidate.log_only_count : candidate.full_count);
   candidate.incoming_count += purpose == Purpose::kRepair || purpose == Purpose::kMove ? 1 : 0;

@@ -17,6 +17,10 @@ namespace hexad::controller {
 // from segment to segment. A node's load is its full copy count, scaled by its capacity. In a large site, a segment's
 // copies go to different relay groups, so that a stalled relay delays only one of them.
 //
+// A node's registered disk is *unproven* if it holds no voter, and the node is either down or has voters on another
+// disk. It may be a temporary directory, as under a missing mount, whose copies are lost when the real one returns. So
+// it is chosen last. See journal/disk_identity.md.
+//
 // It counts a snapshot of the state, plus its own choices. `occupied` lists the nodes that hold a copy of the segment.
 // It belongs to the controller's loop.
 class Placement {
@@ -38,13 +42,16 @@ class Placement {
   std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied);
   // The nodes of `site` that could take a copy now.
   [[nodiscard]] int CountFreeNodes(const std::string& site, NodeList occupied) const;
+  // Requires a node that is not removed.
+  [[nodiscard]] bool HasProvenDisk(const Node& node) const { return candidates_.at(&node)->HasProvenDisk(); }
 
  private:
-  // From the most preferred to the least.
-  enum class Tier { kUsable, kLowOnSpace, kDown, kDraining };
+  // From the most preferred to the least. Those up to kLowOnSpace are serving.
+  enum class Tier { kUsable, kUnproven, kLowOnSpace, kDown, kDraining, kDownAndUnproven };
 
   struct Candidate {
     [[nodiscard]] double GetLoad(int added_count = 0) const { return (full_count + added_count) / relative_capacity; }
+    [[nodiscard]] bool HasProvenDisk() const { return has_voter || (node->IsServing() && !lost_incarnation); }
 
     const Node* node;
     Tier tier;
@@ -56,6 +63,10 @@ class Placement {
     int full_count = 0;
     int log_only_count = 0;
     int incoming_count = 0;
+    // On its registered disk.
+    bool has_voter = false;
+    // The disk of one of its lost voters.
+    std::optional<uint64_t> lost_incarnation;
   };
   struct SiteCandidates {
     // In name order.
@@ -68,6 +79,7 @@ class Placement {
   };
 
   void CountCopies(const ClusterState& state, const Segment& segment);
+  static void DemoteUnprovenDisks(SiteCandidates& site);
   void SummarizeSite(SiteCandidates& site) const;
   [[nodiscard]] bool CanReceiveMove(const Candidate& candidate) const;
   [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose) const;

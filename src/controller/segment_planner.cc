@@ -201,7 +201,7 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   edit_.removed_voters |= superseded | SelectWorst(others, CountMembers(others | promoted) - desired_count);
   if (unplaced_count > 0 && CountFreeNodes(site) == 0) {
     // Frees the node for the replacement. Removing the voter would not do: with a site down, the rest are no quorum.
-    // The node then deletes the copy's files, so the other copies must have shown that they hold every commit.
+    // The copy can then never return, so the other copies must have shown that they hold every commit.
     if (segment_.rule.IsTrustedReadQuorum(health_.GetReadReplies())) {
       edit_.discarded_voters |=
           health_.SelectMembers(voters, [](const Member& member) { return member.health == CopyHealth::kFailed; });

@@ -44,7 +44,9 @@ std::optional<pb::Membership> PlaceSegment(const PlanningContext& context, const
       *membership.add_voters() = *std::move(copy);
     }
   }
-  return membership;
+  // The unproven disks may all be lost at once. While a write quorum needs one, the other segments lack theirs too.
+  const auto is_proven = [&](const Node* node) { return context.placement.HasProvenDisk(*node); };
+  return std::ranges::count_if(occupied, is_proven) >= kWriteQuorumSize ? std::optional(membership) : std::nullopt;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "protocol/quorum.h"
 #include "rpc/relay_format.h"
 #include "unit/controller/fake_cluster.h"
 
@@ -66,6 +67,74 @@ TEST(ControllerTest, GrowsVolumeWithSiteDown) {
   RequestSegmentCount(cluster, 9);
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMemberships().size() == 9; }, 5s));
   EXPECT_TRUE(cluster.IsSettled());
+}
+
+// Runs the nodes on other directories, as under a missing mount, and stops them. Their own disks are intact.
+void StopOnTemporaryDisks(FakeCluster& cluster, const std::vector<std::string>& names) {
+  for (const std::string& name : names) cluster.WipeNode(name);
+  cluster.RunFor(1s);
+  for (const std::string& name : names) {
+    cluster.GetNode(name).machine->Kill();
+    --cluster.GetNode(name).incarnation;
+  }
+  cluster.RunFor(1s);
+}
+
+TEST(ControllerTest, NewSegmentsOnStoppedNodesLoseNoCopyWhenTheirOwnDisksReturn) {
+  for (const std::vector<std::string>& names : {std::vector<std::string>{"a1", "c1"}, {"c1", "c2"}}) {
+    FakeCluster cluster(2, 4);
+    cluster.fill_duration = 1h;
+    cluster.Start();
+    StopOnTemporaryDisks(cluster, names);
+    RequestSegmentCount(cluster, 8);
+    ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMemberships().size() == 8; }, 5s));
+    for (const std::string& name : names) cluster.GetNode(name).machine->Restart();
+    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 5s)) << names[0];
+  }
+}
+
+TEST(ControllerTest, NewSegmentsAvoidStoppedNodeWhoseDiskHoldsNoCopy) {
+  FakeCluster cluster(3, 6);
+  cluster.Start();
+  StopOnTemporaryDisks(cluster, {"c1"});
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies("c1") == 0; }, 5s));
+  cluster.CutSitePower('c');
+  cluster.RunFor(4s);
+  RequestSegmentCount(cluster, 12);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMemberships().size() == 12; }, 5s));
+  EXPECT_EQ(cluster.CountCopies("c1"), 0);
+}
+
+TEST(ControllerTest, DiskThatDisplacedAnotherGetsNoCopyWhileOtherNodesAreFree) {
+  FakeCluster cluster(5, 10);
+  cluster.fill_duration = 1h;
+  cluster.Start();
+  cluster.WipeNode("a1");
+  cluster.RunFor(1s);
+  cluster.CutSitePower('c');
+  cluster.RunFor(15s);
+  RequestSegmentCount(cluster, 20);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMemberships().size() == 20; }, 5s));
+  cluster.RunFor(5s);
+  for (const auto& [segment, membership] : cluster.GetMemberships()) {
+    const QuorumRule rule(membership);
+    EXPECT_EQ(std::ranges::count(rule.GetMembers(), cluster.GetNode("a1").incarnation, &pb::Copy::incarnation), 0)
+        << membership.DebugString();
+  }
+}
+
+TEST(ControllerTest, CreatesNoSegmentWhoseWriteQuorumNeedsUnprovenDisks) {
+  FakeCluster cluster(2, 4);
+  cluster.fill_duration = 1h;
+  cluster.Start();
+  for (const char* name : {"a1", "b1", "c1"}) cluster.WipeNode(name);
+  cluster.RunFor(1s);
+  RequestSegmentCount(cluster, 8);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.GetMemberships().size(), 4);
+  --cluster.GetNode("a1").incarnation;
+  cluster.GetNode("a1").machine->Restart();
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.GetMemberships().size() == 8; }, 5s));
 }
 
 TEST(ControllerTest, RepairsDeadNodeInParallelOntoDifferentNodes) {
