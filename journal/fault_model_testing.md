@@ -72,6 +72,14 @@ Two results bear on the design:
   Waiting for those nodes was not enough, as a new segment could be placed on such a directory meanwhile. The budget now
   counts every voter that is not on its node's registered disk.
 
+## A refusal that was right
+
+Seed 2160592 got 54000 at the limit of 34 pages. The first guess was that the engine counts pages twice, or parents that do not
+change. A trace of the attempt showed 37 latched pages before the format page: 9 existing nodes, 24 new pages and 4 bitmaps. The
+transaction had written 153 KiB of rows, which the workload's author had thought impossible. So the test was wrong. It now
+accepts that error only from a transaction whose own rows fill over half of the limit, which none of 25,133 commits in 112
+other such seeds did.
+
 ## Failures that a test accepted at first
 
 Each of these failed a test, and the test was changed. Those changes are reverted, and each fix has a deterministic test.

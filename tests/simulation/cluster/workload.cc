@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 
+#include "engine/btree/node.h"
 #include "engine/error.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
@@ -26,7 +27,7 @@ constexpr std::string_view kScratchTreeKey = "scratch";
 // role, a full cache, a volume that cannot grow, and an unknown outcome.
 constexpr auto kExpectedSqlStates =
     std::to_array<std::string_view>({"40P01", "72000", "57014", "57P03", "58030", "25006", "53200", "53100", "08007"});
-constexpr std::string_view kPageLimitMessagePrefix = "transaction changes more than";
+constexpr std::string_view kPageLimitMessagePrefix = "transaction changes more than ";
 
 void Require(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
 
@@ -105,14 +106,25 @@ class Workload::Client {
     }
   }
 
+  // Split leaves may be half full, so rows that fill over half of `max_page_count` can need all of it.
+  [[nodiscard]] bool MayExceedPageLimit(size_t max_page_count) const {
+    if (options_.uses_point_access) return 2 * written_bytes_ > max_page_count * kPageBytes;
+    return has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit;
+  }
+
+  void PutRow(TreeId tree, std::string_view key, std::string_view value) {
+    written_bytes_ += engine::FitsInLeaf(key, value) ? key.size() + value.size() : kPageBytes;
+    transaction_->Put(tree, key, value);
+  }
+
   void HandleError(const engine::Error& error) {
     const std::string_view state = error.sql_state;
     spdlog::debug("client {}: {} {}", client_index_, state, error.what());
     // The limits on keys, values and transaction memory have the same SQLSTATE.
-    const bool is_page_limit = state == "54000" && std::string_view(error.what()).starts_with(kPageLimitMessagePrefix);
-    const bool is_expected =
-        std::ranges::count(kExpectedSqlStates, state) > 0 ||
-        (is_page_limit && has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit);
+    const std::string_view message = error.what();
+    const bool is_expected = std::ranges::count(kExpectedSqlStates, state) > 0 ||
+                             (state == "54000" && message.starts_with(kPageLimitMessagePrefix) &&
+                              MayExceedPageLimit(ParseNumber(message.substr(kPageLimitMessagePrefix.size()))));
     HEXAD_CHECK(is_expected, "unexpected error {}: {}", state, error.what());
     counters_.refused_count += state == "57P03" ? 1 : 0;
     counters_.unknown_count += state == "08007" ? 1 : 0;
@@ -125,6 +137,7 @@ class Workload::Client {
 
   void BeginTransaction(Isolation isolation) {
     has_replaced_scratch_tree_ = false;
+    written_bytes_ = 0;
     transaction_->Begin();
     transaction_->BeginStatement(isolation, GetTime() + options_.statement_timeout, {});
   }
@@ -160,7 +173,7 @@ class Workload::Client {
     const TreeId tree = transaction_->CreateTree();
     transaction_->Put(engine::kCatalogTree, kScratchTreeKey, std::to_string(tree));
     for (size_t row = 0; row < options_.rows_per_group; ++row) {
-      transaction_->Put(tree, FormatRowKey(options_, 0, row), FormatRowValue(options_, id, row));
+      PutRow(tree, FormatRowKey(options_, 0, row), FormatRowValue(options_, id, row));
     }
   }
 
@@ -201,7 +214,7 @@ class Workload::Client {
       if (rows[row] == 0) {
         transaction_->Erase(tree, key);
       } else {
-        transaction_->Put(tree, key, FormatRowValue(options_, id, row));
+        PutRow(tree, key, FormatRowValue(options_, id, row));
       }
     }
     transaction_->Put(tree, FormatHeadKey(group), fmt::format("{:08} {}", id, marker));
@@ -349,6 +362,8 @@ class Workload::Client {
   std::unique_ptr<engine::Transaction> transaction_;
   // In the current transaction.
   bool has_replaced_scratch_tree_ = false;
+  // Of its data rows, with one page for each value in overflow pages.
+  size_t written_bytes_ = 0;
 };
 
 Workload::Workload(Scheduler& scheduler, metadata::ClusterStore& store, const WorkloadOptions& options,
