@@ -55,3 +55,16 @@ another process, and a read quorum of nodes has no append stream. A refusal alon
   later `BEGIN` wait for a round. Taking the output barrier now clears it.
 - libfaketime did not work at first. It deadlocks with mimalloc, which reads the clock inside `malloc`, and absolute
   `timerfd` deadlines never fired under it. The loops now arm relative ones.
+
+## A switchover asks the successor first
+
+The writer released its lease on any request. With a successor that was cut off from the nodes, or that saw too few verified
+copies, nobody could then recover: the old writer's verification ends with its term. Four directed tests showed it.
+
+| Option | Verdict |
+|---|---|
+| The command checks | It sees the nodes from the operator's host, not from the successor's |
+| The writer asks the successor | It knows only the name, and the blocked writer's successor already asks through etcd |
+| The successor accepts or refuses in etcd | Chosen. It adds one poll of etcd (100 ms), during which the writer still commits |
+
+A fault between the acceptance and the claim still costs what a crash of the writer would.

@@ -56,7 +56,7 @@ absl::StatusOr<VolumeView> ParseVolumeView(const KeyValueResult& result) {
     HEXAD_ASSIGN_OR_RETURN(view.volume_revision, ParseOptionalRecord(result.reads[kVolumeRead], view.volume.emplace()));
   }
   HEXAD_ASSIGN_OR_RETURN(view.lease_revision, ParseOptionalRecord(result.reads[kLeaseRead], view.lease));
-  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[kSwitchoverRead], view.switchover).status());
+  HEXAD_ASSIGN_OR_RETURN(view.switchover_revision, ParseOptionalRecord(result.reads[kSwitchoverRead], view.switchover));
   HEXAD_RETURN_IF_ERROR(ParseHistory(result.reads[kHistoryRead], view.history));
   for (const std::vector<KeyValue>& entries : std::span(result.reads).subspan(kFirstPrefixRead)) {
     for (const KeyValue& entry : entries) {
@@ -163,6 +163,21 @@ absl::Status ClusterStore::UpdateLease(const pb::Lease& lease, Revision volume_r
 
 absl::Status ClusterStore::RequestSwitchover(const pb::SwitchoverRequest& request, TimePoint deadline) {
   return Execute({.writes = {{kSwitchoverKey, request.SerializeAsString()}}}, deadline).status();
+}
+
+absl::Status ClusterStore::AnswerSwitchover(const pb::SwitchoverRequest& answer, Revision switchover_revision,
+                                            TimePoint deadline) {
+  return Execute({.comparisons = {{kSwitchoverKey, switchover_revision}},
+                  .writes = {{kSwitchoverKey, answer.SerializeAsString()}}},
+                 deadline)
+      .status();
+}
+
+absl::StatusOr<pb::SwitchoverRequest> ClusterStore::ReadSwitchover(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kSwitchoverKey}}}, deadline));
+  pb::SwitchoverRequest request;
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[0], request).status());
+  return request;
 }
 
 absl::StatusOr<ControllerView> ClusterStore::ReadController(TimePoint deadline) {

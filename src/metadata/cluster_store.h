@@ -25,6 +25,7 @@ struct VolumeView {
   pb::Lease lease;
   Revision lease_revision = 0;
   pb::SwitchoverRequest switchover;
+  Revision switchover_revision = 0;
   // Only those modified after `known_revision`; memberships are in segment order.
   std::vector<pb::Membership> memberships;
   std::vector<pb::NodeRecord> nodes;
@@ -107,6 +108,9 @@ class ClusterStore {
   // Writes the lease, if the volume record is still at `volume_revision`.
   absl::Status UpdateLease(const pb::Lease& lease, Revision volume_revision, TimePoint deadline);
   absl::Status RequestSwitchover(const pb::SwitchoverRequest& request, TimePoint deadline);
+  // Writes `answer`, if the request is still at `switchover_revision`.
+  absl::Status AnswerSwitchover(const pb::SwitchoverRequest& answer, Revision switchover_revision, TimePoint deadline);
+  absl::StatusOr<pb::SwitchoverRequest> ReadSwitchover(TimePoint deadline);
 
   absl::StatusOr<NodeRegistration> ReadNodeRegistration(const std::string& node, TimePoint deadline);
   // On every start of a storage node. Keeps `is_draining`. It always writes, so a NodeView with at least the returned

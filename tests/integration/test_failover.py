@@ -158,6 +158,18 @@ def test_switchover(create_cluster, start_load):
     assert cluster.get_pid("server-a1") == old_pid
 
 
+def test_switchover_without_a_read_quorum_keeps_the_writer(create_cluster):
+    cluster = create_cluster()
+    nodes = cluster.list_names("storage", "a") + cluster.list_names("storage", "b")
+    cluster.kill_processes(*nodes)
+    result = cluster.run_command("switchover", "--to", "server-b1", check=False)
+    assert result.returncode != 0
+    assert "server-a1 stays the writer, because server-b1 could not take over: segment 0 has no read" in result.stderr
+    cluster.start_processes(*nodes)
+    assert cluster.wait_until_healthy()["writer"] == "server-a1"
+    assert "no longer the writer" not in cluster.read_log("server-a1")
+
+
 def test_deposed_writer_serves_nothing_stale(create_cluster, start_load):
     cluster = create_cluster()
     load = start_load(cluster.dsn)

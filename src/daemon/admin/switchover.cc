@@ -6,6 +6,11 @@
 #include "runtime/host/progress.h"
 
 namespace hexad {
+namespace {
+
+constexpr Duration kEtcdTimeout = 1s;
+
+}  // namespace
 
 std::optional<std::string> ChooseSuccessor(ClusterClient& client, const pb::ServerStatus& writer) {
   std::optional<std::string> successor;
@@ -27,8 +32,16 @@ void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const P
   for (ProgressReporter progress;; Sleep(kPollPeriod)) {
     const pb::ServerStatus::Role role = client.FetchServerStatus(successor).role();
     if (role == pb::ServerStatus::WRITER) return;
-    if (GetTime() >= deadline)
+    const absl::StatusOr<pb::SwitchoverRequest> answer = client.GetStore().ReadSwitchover(GetTime() + kEtcdTimeout);
+    if (answer.ok() && answer->successor() == successor.name && !answer->refusal().empty()) {
+      throw CommandError("{} stays the writer, because {} could not take over: {}", writer.name(), successor.name,
+                         answer->refusal());
+    }
+    if (GetTime() >= deadline) {
+      // Otherwise a successor that returns much later would still accept.
+      client.GetStore().RequestSwitchover({}, GetTime() + kEtcdTimeout).IgnoreError();
       throw CommandError("switchover timed out: the role of {} is {}", successor.name, FormatRole(role));
+    }
     progress.Report(fmt::format("the role of {} is {}", successor.name, FormatRole(role)));
   }
 }

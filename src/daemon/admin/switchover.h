@@ -10,7 +10,8 @@ namespace hexad {
 // Returns a replica that is attached to `writer`, preferably in its site. Suspends.
 std::optional<std::string> ChooseSuccessor(ClusterClient& client, const pb::ServerStatus& writer);
 
-// Asks `writer` to hand over, and suspends until `successor` is the writer. Throws if `deadline` passes first.
+// Asks `writer` to hand over, and suspends until `successor` is the writer. Throws if `successor` lacks a quorum, or
+// `deadline` passes first.
 void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const ProcessConfig& successor,
                   TimePoint deadline);
 

@@ -73,27 +73,30 @@ absl::Status CheckReadQuorums(VolumeState& state) {
   return CheckEtcdIsCurrent(state, positions, node_epoch);
 }
 
-bool CanReachWriteQuorums(VolumeState& state, size_t padding_bytes = 0) {
-  const std::vector<RoutePointer> routes = state.topology.ListRoutes();
+absl::Status CheckWriteQuorums(VolumeState& state, size_t padding_bytes = 0) {
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout / 2);
   pb::NodeStatusRequest request;
   request.mutable_padding()->resize(padding_bytes);
+  const std::vector<RoutePointer> routes = state.topology.ListRoutes();
   for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, request);
-  while (survey.CollectReplies([](const pb::NodeStatus&) { return true; })) {
+  const auto accept_reply = [](const pb::NodeStatus&) { return true; };
+  // Without a read quorum this server could not recover either, and the two would hand over back and forth.
+  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(routes, accept_reply));
+  const auto is_usable = [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); };
+  for (const RoutePointer& route : routes) {
+    while (!route->rule.IsWriteQuorum(survey.SelectMembers(*route, is_usable) & route->rule.GetFullCopies())) {
+      if (!survey.CollectReplies(accept_reply)) {
+        return MakeError(absl::StatusCode::kUnavailable, "segment {} has no write quorum", route->segment);
+      }
+    }
   }
-  return std::ranges::all_of(routes, [&](const RoutePointer& route) {
-    const MemberSet usable =
-        survey.SelectMembers(*route, [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); });
-    // Without a read quorum this server could not recover either, and the two would hand over back and forth.
-    return route->rule.IsWriteQuorum(usable & route->rule.GetFullCopies()) &&
-           route->rule.IsTrustedReadQuorum(survey.GetReadReplies(*route));
-  });
+  return absl::OkStatus();
 }
 
 // Asks only if the writer is still blocked a lease wait after this server first reached every quorum, so that a
 // writer which is about to notice a finished repair is left alone.
 void OfferToReplaceBlockedWriter(VolumeState& state, const ObservedView& view, TimePoint& reachable_since) {
-  if (!view.lease.is_write_blocked() || !CanReachWriteQuorums(state)) {
+  if (!view.lease.is_write_blocked() || !CheckWriteQuorums(state).ok()) {
     reachable_since = kNoDeadline;
     return;
   }
@@ -101,14 +104,38 @@ void OfferToReplaceBlockedWriter(VolumeState& state, const ObservedView& view, T
   if (view.lease_seen_time - reachable_since < state.options.lease_wait) return;
   reachable_since = kNoDeadline;
   // This server may share the writer's fault, on a path that drops only large packets.
-  if (!CanReachWriteQuorums(state, kLargeMessageBytes)) return;
+  if (!CheckWriteQuorums(state, kLargeMessageBytes).ok()) return;
   RecordProbe("election.blocked_writer");
   spdlog::warn("writer {} cannot reach a write quorum and this server can: requesting a switchover",
                view.volume->writer());
   pb::SwitchoverRequest request;
   request.set_epoch(view.volume->volume_epoch().epoch());
   request.set_successor(state.options.name);
+  request.set_is_accepted(true);
   state.store.RequestSwitchover(request, GetTime() + state.options.lease_wait).IgnoreError();
+}
+
+// A writer that hands over cannot take its role back without a recovery, which may have to wait (I6). So the successor
+// accepts only if it could open the volume, and commit if the writer can. It refuses after a lease wait of failures.
+void AnswerSwitchoverRequest(VolumeState& state, const ObservedView& view, TimePoint& failing_since) {
+  pb::SwitchoverRequest answer = view.switchover;
+  if (answer.successor() != state.options.name || answer.epoch() != view.volume->volume_epoch().epoch() ||
+      answer.is_accepted() || !answer.refusal().empty()) {
+    failing_since = kNoDeadline;
+    return;
+  }
+  const absl::Status status =
+      view.lease.is_write_blocked() ? CheckReadQuorums(state) : CheckWriteQuorums(state, kLargeMessageBytes);
+  if (status.ok()) {
+    answer.set_is_accepted(true);
+  } else {
+    failing_since = std::min(failing_since, GetTime());
+    if (GetTime() - failing_since < state.options.lease_wait) return;
+    RecordProbe("election.switchover_refused");
+    spdlog::warn("refusing the switchover: {}", GetMessage(status));
+    answer.set_refusal(std::string(GetMessage(status)));
+  }
+  state.store.AnswerSwitchover(answer, view.switchover_revision, GetTime() + state.options.lease_wait).IgnoreError();
 }
 
 }  // namespace
@@ -118,6 +145,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
   // One token for all attempts, so that a claim whose reply was lost is still recognized.
   const uint64_t writer_token = state.environment.DrawRandom() | 1;
   TimePoint reachable_since = kNoDeadline;
+  TimePoint switchover_failing_since = kNoDeadline;
   Backoff survey_backoff(state.environment, {options.metadata_poll_period, options.silence_timeout / 2});
   absl::Status last_failure;
   while (true) {
@@ -125,6 +153,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     if (!view->volume.has_value()) continue;
     if (view->volume->writer_token() == writer_token) return *view->volume;
     if (!MayClaimVolume(options, *view, follower)) {
+      AnswerSwitchoverRequest(state, *view, switchover_failing_since);
       OfferToReplaceBlockedWriter(state, *view, reachable_since);
       continue;
     }

@@ -9,7 +9,8 @@ namespace hexad::volume {
 // released its lease, exited or fallen silent, and any lease reads have ended (I9). Returns the record that it wrote,
 // which the latest view then shows.
 //
-// Meanwhile, if the writer reports that it cannot reach a write quorum and this server can, asks for a switchover.
+// Meanwhile it answers the switchover requests that name this server, and asks for one if the writer reports that it
+// cannot reach a write quorum and this server can.
 pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower);
 
 }  // namespace hexad::volume

@@ -127,7 +127,7 @@ void WriterTerm::HandleView(const metadata::VolumeView& view) {
   }
   const std::vector<RoutePointer> changed_routes = state_.topology.ApplyView(view);
   if (log_writer_ != nullptr) log_writer_->AdoptRoutes(changed_routes);
-  if (view.switchover.epoch() == view.volume->volume_epoch().epoch() &&
+  if (view.switchover.is_accepted() && view.switchover.epoch() == view.volume->volume_epoch().epoch() &&
       view.switchover.successor() != state_.options.name) {
     StartSwitchover(view.switchover.successor());
   }

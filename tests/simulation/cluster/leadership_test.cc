@@ -234,5 +234,52 @@ TEST(FailoverDelayTest, BriefPauseCausesNoFailover) {
   });
 }
 
+// Requests a switchover to a replica that `disturb_successor` has affected, and requires that the writer continues.
+void ExpectNoSwitchover(const std::function<void(Scenario&, Machine&)>& disturb_successor) {
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.node_counts.fill(2);
+  configuration.server_count = 2;
+  RunScenario(configuration, [&](Scenario& scenario) {
+    const Machines& servers = scenario.GetServers();
+    Machine& successor = *servers[&scenario.WaitForWriter() == servers[0] ? 1 : 0];
+    const uint32_t epoch = GetEpoch(scenario);
+    disturb_successor(scenario, successor);
+    scenario.GetOperator().RequestSwitchover(successor);
+    Sleep(3s);
+    EXPECT_EQ(GetProbeCount(scenario, "volume.switchover"), 0);
+    EXPECT_EQ(GetEpoch(scenario), epoch);
+    EXPECT_EQ(scenario.ReadVolume().switchover.refusal().starts_with("segment "), successor.IsRunning());
+    scenario.GetOperator().RequireCommit(1s);
+  });
+}
+
+TEST(SwitchoverTest, WriterContinuesIfSuccessorReachesNoReadQuorum) {
+  ExpectNoSwitchover([](Scenario& scenario, Machine& successor) {
+    scenario.SetLinksBlocked({&successor}, scenario.GetMachines({"a0", "a1", "b0", "b1"}), true);
+  });
+}
+
+TEST(SwitchoverTest, WriterContinuesIfSuccessorReachesNoWriteQuorum) {
+  ExpectNoSwitchover([](Scenario& scenario, Machine& successor) {
+    scenario.SetLinksBlocked({&successor}, scenario.GetMachines({"a0", "a1", "b0"}), true);
+  });
+}
+
+// The successor reaches a write quorum, but the two copies that the writer cannot reach stay unverified.
+TEST(SwitchoverTest, WriterContinuesIfSuccessorReachesTooFewVerifiedCopies) {
+  ExpectNoSwitchover([](Scenario& scenario, Machine& successor) {
+    const Machines rebooted = scenario.GetMachines({"c0", "c1"});
+    scenario.SetLinksBlocked({&scenario.WaitForWriter()}, rebooted, true);
+    scenario.SetLinksBlocked({&successor}, scenario.GetMachines({"a0", "a1"}), true);
+    Scenario::CutPower(rebooted);
+    Scenario::StartStoppedMachines(rebooted);
+    Sleep(1s);
+  });
+}
+
+TEST(SwitchoverTest, WriterContinuesIfSuccessorIsStopped) {
+  ExpectNoSwitchover([](Scenario&, Machine& successor) { successor.Kill(); });
+}
+
 }  // namespace
 }  // namespace hexad::simulation
