@@ -68,6 +68,32 @@ newest position every 5 to 10 s, which costs 600 nodes about 80 small reads a se
 With real processes, a start on a backup from before six copies moved, and on one from before the volume grew, now deletes no copy, and all
 2,000 and 14,000 rows are there afterwards. A cluster that the 0.1.0 binary had locked out opened with 500 of 500 rows.
 
+## Decision 4: unproven disks are chosen last
+
+Seed 2211659 of 100,204: seven nodes ran on empty directories, stopped, and returned one by one. The volume grew while two
+were still stopped, and registered with the temporary directories. Three new segments took those two, because a site with two
+nodes has no choice, and because a node that has just lost its copies is the least loaded. The copies were lost when the real
+directories started, which should have ended the fault. One old site then left a segment without a read quorum.
+
+| Option | Verdict |
+|---|---|
+| Create no segment on a node that is down | The volume could not grow with a site down |
+| Leave the copy's disk open, and have the controller bind it when the node returns | Exact, but a returning site would need a controller to count again, and a copy would have a fourth state in every quorum |
+| Rank such disks last, and give a forced copy the disk of the node's lost voters | Chosen. The copy is then lost exactly when the node's other copies are, so growth adds no fault |
+
+Learners and log-only voters never went to nodes that are down. They did prefer a running node on an empty directory, and now
+avoid it too. The cost: after a real wipe in a site with spare nodes, the copies are rebuilt on those, and rebalancing moves
+some back.
+
+## Decision 5: a copy that is rebuilt on its own node keeps its files
+
+A node serves one copy of a segment, so the controller marks a failed voter lost to free its node. The node then deleted it at
+once, on the proof that the others are a trusted read quorum. That leaves a commit on as little as one disk, after what may have
+been a passing read error. Now the files and their WAL stay until the voter has left the membership.
+
+They cannot return by themselves: that would need two copies of a segment on one node. And they yield when the node is
+low on space, because the rebuild would otherwise never finish, and with a site down no write would either.
+
 ## Limits
 
 - A backup that lacks no membership change and no epoch is accepted. Once a writer has recovered on it, it is the current etcd.

@@ -59,14 +59,33 @@ void CopySet::RemoveCopy(SegmentId segment) {
   const auto entry = copies_.extract(segment);
   if (entry.empty()) return;
   SegmentCopy& copy = *entry.mapped();
-  copy.pages.AbandonFiles(obsolete_files_);
-  if (const auto retained = retained_files_.extract(segment); retained && copy.pages.ListFiles().empty()) {
-    for (const pb::PageFileRecord& file : retained.mapped().record.page_files()) {
-      obsolete_files_.push_back({GetPageFileName(copy.id, file.number())});
-    }
+  if (copy.pages.ListFiles().empty()) {
+    // Its files, if it has any, were never loaded.
+    AddRemovedCopy(DescribeCopy(copy), GetFirstNeededFile(copy));
+  } else {
+    copy.pages.AbandonFiles(removed_copies_.emplace_back(DescribeCopy(copy), GetFirstNeededFile(copy)).files);
   }
+  retained_files_.erase(segment);
   ReleaseMemory(copy);
   copy.state.MarkRemoved();
+}
+
+void CopySet::AddRemovedCopy(const pb::CopyRecord& record, WalFileNumber first_wal_file) {
+  RemovedCopy& removed = removed_copies_.emplace_back(record, first_wal_file);
+  for (const pb::PageFileRecord& file : record.page_files()) {
+    removed.files.push_back({GetPageFileName(record.copy_id(), file.number())});
+  }
+}
+
+void CopySet::DeleteRemovedCopies(const std::set<uint64_t>& kept_copy_ids) {
+  const auto is_deleted = [&](const RemovedCopy& copy) { return !kept_copy_ids.contains(copy.record.copy_id()); };
+  for (const RemovedCopy& copy : removed_copies_) {
+    if (!is_deleted(copy)) continue;
+    RecordProbe("storage.copy_removed");
+    spdlog::info("deleting copy {:016x} of segment {}", copy.record.copy_id(), copy.record.segment());
+    obsolete_files_.insert(obsolete_files_.end(), copy.files.begin(), copy.files.end());
+  }
+  std::erase_if(removed_copies_, is_deleted);
 }
 
 void CopySet::FailCopy(SegmentCopy& copy, std::string_view reason) {

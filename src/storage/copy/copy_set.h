@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,12 @@ namespace hexad::storage {
 // The node's copies, at most one for each segment. It belongs to the main loop.
 class CopySet {
  public:
+  struct RemovedCopy {
+    pb::CopyRecord record;
+    WalFileNumber first_wal_file;
+    std::vector<ObsoleteFile> files;
+  };
+
   CopySet(Environment& environment, const StorageOptions& options)
       : environment_(environment),
         options_(options),
@@ -29,10 +36,15 @@ class CopySet {
   [[nodiscard]] CopyPointer FindCopy(SegmentId segment, uint64_t copy_id) const;
   // Replaces any other copy of the segment, in memory only. CopyStore::CreateCopy also logs the change.
   CopyPointer InsertCopy(const pb::CopyRecord& record);
-  // Deletes the copy's files. Only this does, also on behalf of InsertCopy.
+  // Takes the copy out of service, also on behalf of InsertCopy. Its page files and its part of the WAL stay.
   void RemoveCopy(SegmentId segment);
+  // Frees the files of the removed copies whose ids are not in `kept_copy_ids`. Only this deletes a copy's files.
+  void DeleteRemovedCopies(const std::set<uint64_t>& kept_copy_ids);
+  // For a removed copy that a manifest lists.
+  void AddRemovedCopy(const pb::CopyRecord& record, WalFileNumber first_wal_file);
+  [[nodiscard]] const std::vector<RemovedCopy>& GetRemovedCopies() const { return removed_copies_; }
 
-  // The copy stops voting for good. Its page files and its part of the WAL stay until it is removed.
+  // The copy stops voting for good. Its page files and its part of the WAL stay until it is deleted.
   void FailCopy(SegmentCopy& copy, std::string_view reason);
   // The same, but the next start tries to load the copy again.
   void FailUnreadableCopy(SegmentCopy& copy, std::string_view reason);
@@ -75,6 +87,7 @@ class CopySet {
   DiskSpaceMonitor disk_space_;
   // For each failed copy.
   std::map<SegmentId, RetainedFiles> retained_files_;
+  std::vector<RemovedCopy> removed_copies_;
   std::vector<ObsoleteFile> obsolete_files_;
   RedoBlockPool block_pool_;
   std::map<SegmentId, CopyPointer> copies_;

@@ -26,6 +26,9 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
 
 void ManifestStore::LoadCopies() {
   for (const pb::CopyRecord& record : manifest_.copies()) LoadCopy(record);
+  for (const pb::CopyRecord& record : manifest_.removed_copies()) {
+    copies_.AddRemovedCopy(record, manifest_.first_wal_file());
+  }
   for (const auto& [segment, copy] : copies_.GetCopies()) CheckStoredPages(copies_, epochs_.GetVolumeEpoch(), *copy);
 }
 
@@ -37,14 +40,16 @@ bool ManifestStore::AdvanceMetadataPosition(const pb::MetadataPosition& position
 
 absl::Status ManifestStore::RemoveUnusedPageFiles() {
   std::set<std::string> used_names;
-  for (const pb::CopyRecord& copy : manifest_.copies()) {
-    for (const auto& file : copy.page_files()) used_names.insert(GetPageFileName(copy.copy_id(), file.number()));
+  for (const auto* copies : {&manifest_.copies(), &manifest_.removed_copies()}) {
+    for (const pb::CopyRecord& copy : *copies) {
+      for (const auto& file : copy.page_files()) used_names.insert(GetPageFileName(copy.copy_id(), file.number()));
+    }
   }
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
   for (const std::string& name : names) {
     if (!name.starts_with(kPageFilePrefix) || used_names.contains(name)) continue;
     RecordProbe("storage.unused_page_file");
-    HEXAD_RETURN_IF_ERROR(environment_.GetDisk().RemoveFile(name));
+    HEXAD_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] { return environment_.GetDisk().RemoveFile(name); }));
   }
   return absl::OkStatus();
 }
@@ -115,10 +120,16 @@ WalFileNumber ManifestStore::GetFirstNeededFile() const {
   for (const auto& [segment, copy] : copies_.GetCopies()) {
     first_file = std::min(first_file, copies_.GetFirstNeededFile(*copy));
   }
+  for (const CopySet::RemovedCopy& copy : copies_.GetRemovedCopies()) {
+    first_file = std::min(first_file, copy.first_wal_file);
+  }
   return first_file;
 }
 
 void ManifestStore::ReleaseFiles() {
+  // The rebuild that a removed copy waits for would never finish. The controller has seen that the other copies hold
+  // every commit.
+  if (copies_.GetDiskSpace().GetLevel() != pb::SPACE_SUFFICIENT) copies_.DeleteRemovedCopies({});
   // Detached chunks were never acknowledged, so a hole that stays open need not hold the WAL.
   const WalFileNumber first_file = wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes);
   for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimDetached(first_file);
@@ -139,6 +150,8 @@ void ManifestStore::SaveManifest() {
   manifest_.set_wal_position(wal_.GetAppendPosition());
   manifest_.clear_copies();
   for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = copies_.DescribeCopy(*copy);
+  manifest_.clear_removed_copies();
+  for (const CopySet::RemovedCopy& copy : copies_.GetRemovedCopies()) *manifest_.add_removed_copies() = copy.record;
   std::vector<ObsoleteFile> obsolete_files = std::exchange(copies_.GetObsoleteFiles(), {});
 
   wal_.WaitUntilDurable(manifest_.wal_position());

@@ -91,8 +91,12 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
   peers_.SetPeers(view.peers);
 
   std::set<SegmentId> segments;
+  std::set<uint64_t> member_ids;
   for (const pb::Membership& membership : view.memberships) {
     QuorumRule rule(membership);
+    for (const pb::Copy& member : rule.GetMembers()) {
+      if (member.node() == options_.name) member_ids.insert(member.id());
+    }
     const auto member = std::ranges::find_if(rule.GetMembers(), [&](const pb::Copy& candidate) {
       return candidate.node() == options_.name && candidate.incarnation() == store_.GetIncarnation();
     });
@@ -109,11 +113,10 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     copy->rule = std::move(rule);
   }
   for (const CopyPointer& copy : store_.ListCopies()) {
-    if (segments.contains(copy->segment)) continue;
-    RecordProbe("storage.copy_removed");
-    spdlog::info("deleting copy {:016x} of segment {}, which is no longer a member", copy->id, copy->segment);
-    store_.RemoveCopy(copy->segment);
+    if (!segments.contains(copy->segment)) store_.RemoveCopy(copy->segment);
   }
+  // A failed voter that is being rebuilt on this node is a member until its successor has replaced it.
+  store_.DeleteRemovedCopies(member_ids);
   retired_files_.DeleteUnneededFiles(view.memberships);
   revision_ = view.revision;
   store_.NotifyChange();

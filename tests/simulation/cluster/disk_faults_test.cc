@@ -1,6 +1,8 @@
 // What an engine sees of full disks, failed reads and records that do not apply.
 #include <gmock/gmock.h>
 
+#include <algorithm>
+
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/cluster/page_engine.h"
 
@@ -67,6 +69,28 @@ class DiskFaultsTest : public testing::Test {
       disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + available_bytes;
     }
     Sleep(5s);
+  }
+
+  static size_t CountFiles(Machine& node, std::string_view prefix) {
+    return std::ranges::count_if(node.GetDisk().GetFileSizes(),
+                                 [&](const auto& file) { return file.first.starts_with(prefix); });
+  }
+
+  // Makes the copy of segment 0 on `node` unreadable, and waits until the node holds its successor, which cannot reach
+  // a peer. Returns the prefix of the failed copy's page files.
+  std::string FailCopyAndBlockRebuild(Machine& node) {
+    EXPECT_EQ(WritePage(kPage, "first"), absl::OkStatus());
+    Sleep(3 * configuration_.storage.max_redo_age);
+    const pb::Membership membership = cluster_->ReadVolume().memberships.at(0);
+    const uint64_t copy_id = std::ranges::find(membership.voters(), node.name, &pb::Copy::node)->id();
+    const std::string prefix = fmt::format("pages-{:016x}", copy_id);
+    EXPECT_GT(CountFiles(node, prefix), 0);
+    cluster_->SetLinksBlocked({&node}, cluster_->GetNodes(), true);
+    node.GetDisk().SetIoErrors({.read_probability = 1, .name_prefix = prefix});
+    node.Restart();
+    EXPECT_TRUE(WaitUntil([&] { return !cluster_->ReadVolume().memberships.at(0).learners().empty(); }, 30s));
+    Sleep(5s);
+    return prefix;
   }
 
   ClusterConfiguration configuration_ = CreateSmallConfiguration();
@@ -170,6 +194,38 @@ TEST_F(DiskFaultsTest, VolumeReopensAfterEveryCopyFailedItsReads) {
     ASSERT_TRUE(WaitForWriter());
     EXPECT_EQ(ReadPage(kPage), "first");
     EXPECT_EQ(ReadPage({0, 2}), "second");
+  });
+}
+
+TEST_F(DiskFaultsTest, CopyThatIsRebuiltOnItsOwnNodeKeepsItsFilesUntilItHasBeenReplaced) {
+  configuration_.node_counts = {2, 2, 2};
+  RunTest([&] {
+    Machine& node = cluster_->GetMachine("a0");
+    const std::string prefix = FailCopyAndBlockRebuild(node);
+    EXPECT_GT(CountFiles(node, prefix), 0);
+    for (int count = 0; count < 2; ++count) {
+      node.CutPower();
+      node.Restart();
+      ASSERT_EQ(WritePage({1, 1}, "second"), absl::OkStatus());
+      Sleep(3 * configuration_.storage.max_redo_age);
+      EXPECT_GT(CountFiles(node, prefix), 0);
+    }
+    cluster_->SetLinksBlocked({&node}, cluster_->GetNodes(), false);
+    operator_->RequireRedundancy();
+    EXPECT_TRUE(WaitUntil([&] { return CountFiles(node, prefix) == 0; }, 30s));
+    EXPECT_EQ(ReadPage(kPage), "first");
+  });
+}
+
+TEST_F(DiskFaultsTest, FilesOfAFailedCopyYieldTheirSpaceToItsRebuild) {
+  configuration_.node_counts = {2, 2, 2};
+  RunTest([&] {
+    Machine& node = cluster_->GetMachine("a0");
+    const std::string prefix = FailCopyAndBlockRebuild(node);
+    LeaveAvailable({&node}, kReserveBytes * 3 / 2);
+    EXPECT_GT(CountFiles(node, prefix), 0);
+    LeaveAvailable({&node}, kReserveBytes / 2);
+    EXPECT_EQ(CountFiles(node, prefix), 0);
   });
 }
 
