@@ -89,3 +89,10 @@ the file costs one more comparison, and no system call. The tests count the call
 A simulated memory test failed after these changes, with 37% fewer commits (2,816 against 4,469). The first guess, that
 reopening new page files was slow, was wrong: handing them to the cache open changed nothing. An edit had dropped the
 materializer's poll for the indexer (journal/overloaded_node.md), and restoring it fixed the test.
+
+## Space that vanishes at once
+
+The random fault that fills a disk allowed the node to exit, and so could not show whether it did. Without that allowance,
+and with a disk that refuses overwrites, renames and removals as a copy-on-write file system does, two kinds of exit remained:
+the removal of an unfinished page file, and a start (formatting, retiring files, rewriting the last WAL group). These, and the
+rename of a recycled WAL file, now wait for space. A failed sync of the directory still ends the process, as its retry proves nothing.

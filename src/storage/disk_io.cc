@@ -18,6 +18,7 @@ constexpr uint64_t kMaxMergedGapBytes = 16 << 10;
 constexpr size_t kMaxConcurrentFiles = 8;
 // The delays before the attempts after the first. In total they are well below `disk_stall_timeout`.
 constexpr std::array kReadRetryDelays = {1ms, 10ms, 40ms, 100ms, 200ms};
+constexpr Duration kSpacePollPeriod = 100ms;
 
 // Reads extents[index] into contents[index] for each of `indexes`, which are in one file and ordered by offset.
 void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> indexes, ReadMode mode,
@@ -68,6 +69,15 @@ void ExitOnDiskError(Environment& environment, const absl::Status& status, std::
   environment.ExitProcess(fmt::format("storage node stops: {} on {}: {}",
                                       absl::IsResourceExhausted(status) ? "the disk is full" : "disk operation failed",
                                       file_name, status.ToString()));
+}
+
+absl::Status RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> operation) {
+  absl::Status status = operation();
+  if (!absl::IsResourceExhausted(status)) return status;
+  RecordProbe("storage.operation_awaits_space");
+  spdlog::error("the disk is full, and the node waits for space: {}", GetMessage(status));
+  for (; absl::IsResourceExhausted(status); status = operation()) Sleep(kSpacePollPeriod);
+  return status;
 }
 
 std::shared_ptr<File> OpenDirectFile(Environment& environment, const std::string& name) {

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "runtime/environment.h"
 
 namespace hexad::storage {
@@ -24,6 +25,10 @@ constexpr uint64_t RoundUpToBlock(uint64_t bytes) { return RoundDownToBlock(byte
 // Ends the process unless `status` is OK. A failed write or sync is never retried, because the kernel may have
 // dropped the data and still report success for the retry.
 void ExitOnDiskError(Environment& environment, const absl::Status& status, std::string_view file_name);
+
+// Repeats `operation` for as long as it finds the disk full, and logs that once. It must be safe to repeat, as a whole
+// write with its sync is. Suspends.
+absl::Status RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> operation);
 
 // Opens or creates a file for direct I/O, or ends the process. Suspends.
 std::shared_ptr<File> OpenDirectFile(Environment& environment, const std::string& name);

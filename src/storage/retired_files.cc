@@ -10,6 +10,7 @@
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/copy/manifest.h"
+#include "storage/disk_io.h"
 #include "storage/pages/page_file.h"
 #include "storage/wal/wal_format.h"
 
@@ -50,7 +51,7 @@ absl::Status RetireFiles(Disk& disk) {
   while (is_taken(kManifestFileName) || std::ranges::any_of(names, is_taken)) ++number;
   for (const std::string& name : names) {
     if (name == kManifestFileName) HEXAD_RETURN_IF_ERROR(disk.SyncDirectory());
-    HEXAD_RETURN_IF_ERROR(disk.RenameFile(name, GetRetiredName(number, name)));
+    HEXAD_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] { return disk.RenameFile(name, GetRetiredName(number, name)); }));
   }
   return disk.SyncDirectory();
 }

@@ -11,6 +11,7 @@
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/copy/manifest.h"
+#include "storage/disk_io.h"
 #include "storage/etcd_check.h"
 #include "storage/retired_files.h"
 
@@ -146,7 +147,7 @@ class Startup {
     const WalPosition known_position = RetryUntilSuccess([&](TimePoint deadline) {
       return cluster_store_.ReadKnownWalPosition(options_.name, manifest_->incarnation(), deadline);
     });
-    HEXAD_RETURN_IF_ERROR(RaiseFormatVersion(disk_));
+    HEXAD_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] { return RaiseFormatVersion(disk_); }));
     auto store = std::make_unique<CopyStore>(environment_, options_, *manifest_);
     const absl::Status status =
         store->Recover(std::max(known_position, store->GetRunMarker().GetMinWalPosition(manifest_->incarnation())));
@@ -191,7 +192,7 @@ class Startup {
     manifest.set_node(options_.name);
     manifest.set_incarnation(incarnation);
     manifest.set_first_wal_file(kFirstWalFile);
-    HEXAD_RETURN_IF_ERROR(WriteManifest(disk_, manifest));
+    HEXAD_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] { return WriteManifest(disk_, manifest); }));
     auto store = std::make_unique<CopyStore>(environment_, options_, std::move(manifest));
     HEXAD_RETURN_IF_ERROR(store->Recover(/*known_position=*/0));
     return store;

@@ -208,6 +208,7 @@ class SimulatedDisk::OpenedFile : public File {
     return RunRequests(requests, [&](const WriteRequest& request) {
       HEXAD_RETURN_IF_ERROR(CheckAlignment(request.offset, request.data));
       HEXAD_RETURN_IF_ERROR(disk_.InjectIoError(name_, request.offset, /*is_read=*/false));
+      HEXAD_RETURN_IF_ERROR(disk_.CheckCopyOnWriteSpace("write"));
       const uint64_t new_bytes = inode_->CountUnallocatedBytes(request);
       if (new_bytes > 0 && disk_.GetUsedBytes() + new_bytes > disk_.options_.capacity_bytes) {
         return absl::ResourceExhaustedError("write: No space left on device");
@@ -319,6 +320,11 @@ absl::Status SimulatedDisk::InjectIoError(const std::string& name, uint64_t offs
   return MakeError(absl::StatusCode::kInternal, "cannot {} {}: Input/output error", is_read ? "read" : "write", name);
 }
 
+absl::Status SimulatedDisk::CheckCopyOnWriteSpace(std::string_view operation) const {
+  if (!options_.is_copy_on_write || GetUsedBytes() < options_.capacity_bytes) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kResourceExhausted, "{}: No space left on device", operation);
+}
+
 void SimulatedDisk::WaitForDevice(const LatencyModel& latency) {
   Sleep(latency.DrawLatency(scheduler_.GetRandom()));
   while (scheduler_.GetTime() < stall_end_time_) {
@@ -333,6 +339,7 @@ absl::StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string&
     if (mode == FileMode::kDirectExisting) {
       return MakeError(absl::StatusCode::kNotFound, "cannot open {}: No such file or directory", name);
     }
+    HEXAD_RETURN_IF_ERROR(CheckCopyOnWriteSpace("create"));
     directory_[name] = std::make_shared<Inode>();
     RecordDirectoryChange();
   }
@@ -342,6 +349,7 @@ absl::StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string&
 absl::Status SimulatedDisk::RenameFile(const std::string& old_name, const std::string& new_name) {
   BeginOperation();
   WaitForDevice(options_.access_latency);
+  HEXAD_RETURN_IF_ERROR(CheckCopyOnWriteSpace("rename"));
   auto entry = directory_.extract(old_name);
   if (!entry) {
     return MakeError(absl::StatusCode::kNotFound, "rename {}: No such file or directory", old_name);
@@ -354,6 +362,7 @@ absl::Status SimulatedDisk::RenameFile(const std::string& old_name, const std::s
 absl::Status SimulatedDisk::RemoveFile(const std::string& name) {
   BeginOperation();
   WaitForDevice(options_.access_latency);
+  HEXAD_RETURN_IF_ERROR(CheckCopyOnWriteSpace("remove"));
   if (directory_.erase(name) == 0) {
     return MakeError(absl::StatusCode::kNotFound, "remove {}: No such file or directory", name);
   }

@@ -19,6 +19,8 @@ struct DiskOptions {
   LatencyModel access_latency{20us, 200us};
   LatencyModel sync_latency{100us, 1ms};
   uint64_t capacity_bytes = uint64_t{1} << 40;
+  // As on a copy-on-write file system: a full disk also refuses overwrites, new files, renames and removals.
+  bool is_copy_on_write = false;
   // Reported, and not enforced.
   size_t open_file_limit = 256;
 };
@@ -105,6 +107,7 @@ class SimulatedDisk : public Disk {
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
 
   void BeginOperation();
+  [[nodiscard]] absl::Status CheckCopyOnWriteSpace(std::string_view operation) const;
   absl::Status InjectIoError(const std::string& name, uint64_t offset, bool is_read);
   void WaitForDevice(const LatencyModel& latency);
   void RecordDirectoryChange() { unsynced_directories_.emplace(++directory_version_, directory_); }

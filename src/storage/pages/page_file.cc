@@ -137,7 +137,7 @@ absl::StatusOr<std::vector<PageFile>> PageFileWriter::Finish() {
 
 void PageFileWriter::Discard() {
   for (const std::unique_ptr<Output>& output : std::exchange(outputs_, {})) {
-    const absl::Status status = environment_.GetDisk().RemoveFile(output->name);
+    const absl::Status status = RetryWhileDiskIsFull([&] { return environment_.GetDisk().RemoveFile(output->name); });
     if (!absl::IsNotFound(status)) ExitOnDiskError(environment_, status, output->name);
   }
 }

@@ -28,9 +28,11 @@ Wal::Wal(Environment& environment, const StorageOptions& options, uint64_t incar
     : environment_(environment), options_(options), incarnation_(incarnation), file_remover_(file_remover) {}
 
 void Wal::Create(Environment& environment, const StorageOptions& options) {
-  const absl::StatusOr<WalFile> file =
-      CreateFile(environment, options, kFirstWalFile, options.min_wal_file_bytes, [](uint64_t) { return true; });
-  ExitOnDiskError(environment, file.status(), GetWalFileName(kFirstWalFile));
+  const absl::Status status = RetryWhileDiskIsFull([&] {
+    return CreateFile(environment, options, kFirstWalFile, options.min_wal_file_bytes, [](uint64_t) { return true; })
+        .status();
+  });
+  ExitOnDiskError(environment, status, GetWalFileName(kFirstWalFile));
   ExitOnDiskError(environment, environment.GetDisk().SyncDirectory(), "the data directory");
 }
 
@@ -96,14 +98,15 @@ absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
   const WalFileNumber last_file = GetWalFile(durable_position_);
   while (files_.rbegin()->first > last_file) {
     const std::string name = GetWalFileName(files_.extract(files_.rbegin()->first).key());
-    ExitOnDiskError(environment_, environment_.GetDisk().RemoveFile(name), name);
+    ExitOnDiskError(environment_, RetryWhileDiskIsFull([&] { return environment_.GetDisk().RemoveFile(name); }), name);
   }
   ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
   // The previous process may have died before the last group's sync, or after it failed. In the second case another
   // sync would prove nothing, so the group is written again.
   if (!last_group.empty()) {
     const WriteRequest request{GetWalOffset(durable_position_) - last_group.size(), last_group};
-    ExitOnDiskError(environment_, files_.at(last_file).file->WriteDurably(request), GetWalFileName(last_file));
+    const absl::Status status = RetryWhileDiskIsFull([&] { return files_.at(last_file).file->WriteDurably(request); });
+    ExitOnDiskError(environment_, status, GetWalFileName(last_file));
   }
   return absl::OkStatus();
 }
@@ -273,7 +276,8 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
     file = std::move(*recyclable);
     released_files_.erase(recyclable);
     const std::string old_name = GetWalFileName(std::exchange(file.number, number));
-    ExitOnDiskError(environment_, environment_.GetDisk().RenameFile(old_name, GetWalFileName(number)), old_name);
+    const auto rename_file = [&] { return environment_.GetDisk().RenameFile(old_name, GetWalFileName(number)); };
+    ExitOnDiskError(environment_, RetryWhileDiskIsFull(rename_file), old_name);
   }
   ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
   return file;

@@ -50,7 +50,7 @@ TEST_F(DiskSpaceTest, FullDiskKeepsServingAndCatchesUpOnceThereIsSpace) {
 }
 
 // The node has no warning: the disk fills between two of its measurements, at each step in turn.
-TEST(DiskSpaceCrashTest, NoWriteThatFindsTheDiskFullEndsTheProcess) {
+void FillDiskAtEachStep(bool is_copy_on_write) {
   std::map<std::string, uint64_t> probe_counts = {{"storage.wal_file_refused", 0},
                                                   {"storage.wal_write_refused", 0},
                                                   {"storage.page_write_refused", 0},
@@ -60,6 +60,7 @@ TEST(DiskSpaceCrashTest, NoWriteThatFindsTheDiskFullEndsTheProcess) {
     cluster.GetOptions().max_redo_age = 100ms;
     cluster.RunTest([&] {
       simulation::SimulatedDisk& disk = cluster.GetMachine(0).GetDisk();
+      disk.GetOptions().is_copy_on_write = is_copy_on_write;
       const uint64_t full_count = disk.GetOperationCount() + operation_count;
       disk.SetOperationObserver([&] {
         if (disk.GetOperationCount() == full_count) disk.GetOptions().capacity_bytes = 1;
@@ -82,6 +83,41 @@ TEST(DiskSpaceCrashTest, NoWriteThatFindsTheDiskFullEndsTheProcess) {
     for (auto& [name, count] : probe_counts) count += cluster.GetSimulator().GetProbeCount(name);
   }
   for (const auto& [name, count] : probe_counts) EXPECT_GT(count, 0) << name;
+}
+
+TEST(DiskSpaceCrashTest, NoWriteThatFindsTheDiskFullEndsTheProcess) { FillDiskAtEachStep(false); }
+TEST(DiskSpaceCrashTest, NoOperationOnAFullCopyOnWriteDiskEndsTheProcess) { FillDiskAtEachStep(true); }
+
+// The disk fills at each step of a start: on the node's own directory, an empty one, and one without its WAL.
+TEST(DiskSpaceCrashTest, StartWaitsForSpaceAndThenContinues) {
+  enum class Directory { kIntact, kEmpty, kDamaged };
+  for (const Directory directory : {Directory::kIntact, Directory::kEmpty, Directory::kDamaged}) {
+    for (uint64_t operation_count = 1; operation_count < 50 && !testing::Test::HasFailure(); ++operation_count) {
+      SCOPED_TRACE(testing::Message() << "directory " << static_cast<int>(directory) << ", step " << operation_count);
+      TestCluster cluster(operation_count);
+      cluster.RunTest([&] {
+        cluster.CommitChunks(TestCluster::kVoters, 3);
+        simulation::SimulatedDisk& disk = cluster.GetMachine(0).GetDisk();
+        cluster.GetMachine(0).CutPower();
+        if (directory == Directory::kEmpty) disk.Wipe();
+        if (directory == Directory::kDamaged) disk.LoseFile(cluster.ListFiles(0, "wal-").front());
+        disk.GetOptions().is_copy_on_write = true;
+        const uint64_t full_count = disk.GetOperationCount() + operation_count;
+        disk.SetOperationObserver([&disk, full_count] {
+          if (disk.GetOperationCount() == full_count) disk.GetOptions().capacity_bytes = 0;
+        });
+        Spawn([&disk] {
+          Sleep(1s);
+          disk.SetOperationObserver({});
+          disk.GetOptions().capacity_bytes = simulation::DiskOptions().capacity_bytes;
+        });
+        ASSERT_EQ(cluster.RestartNode(0), absl::OkStatus());
+        Sleep(2s);
+        ASSERT_TRUE(cluster.GetMachine(0).IsRunning()) << cluster.GetMachine(0).GetExitReason();
+        EXPECT_TRUE(directory != Directory::kIntact || cluster.HasPages(0));
+      });
+    }
+  }
 }
 
 TEST_F(DiskSpaceTest, RewritesMorePagesThanTheFreeSpaceHolds) {

@@ -12,12 +12,12 @@ void StallDisk(FaultContext& context) {
   node.GetDisk().Stall(context.random.DrawDuration({}, context.max_fault_duration));
 }
 
-// Another program takes the free space at once, including what the node counts on for its WAL, so the node may exit.
+// Another program takes the free space at once, including what the node counts on for its WAL. It must not exit.
 void FillDisk(FaultContext& context) {
   Machine& node = context.DrawNode();
   LogFault("fault.disk_full", {&node});
-  context.AllowExit({&node});
   SimulatedDisk& disk = node.GetDisk();
+  disk.GetOptions().is_copy_on_write = context.random.DrawBoolean();
   ++context.GetState(node).full_disk_count;
   disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + context.random.DrawIndex(8) * kDiskBlockBytes;
   context.HoldFault();
