@@ -106,6 +106,22 @@ std::optional<pb::NodeSnapshot> ClusterState::BuildSnapshot(const Node& node) co
   return snapshot;
 }
 
+void ClusterState::AddLogOnlyBases(const Node& node, pb::NodeStatusRequest& request) const {
+  for (const SegmentId id : node.segments) {
+    const Segment& segment = segments_[id];
+    if (!segment.log_only_base) continue;
+    for (const pb::Copy& copy : segment.rule.GetMembers()) {
+      if (!copy.log_only() || copy.node() != node.record.name()) continue;
+      pb::NodeStatusRequest::LogOnlyBase& base = *request.add_log_only_bases();
+      base.set_segment(id);
+      base.set_copy_id(copy.id());
+      base.set_volume_epoch(GetVolumeEpoch());
+      base.set_lsn(segment.log_only_base->lsn.GetValue());
+      base.set_record_count(segment.log_only_base->record_count);
+    }
+  }
+}
+
 bool ClusterState::IsAwaitingLostDisks() const {
   return std::ranges::any_of(segments_, [this](const Segment& segment) {
     return !segment.rule.IsReadQuorum(segment.rule.SelectMembers([&](size_t index) {
@@ -198,7 +214,9 @@ void ClusterState::ApplyVolume(const pb::VolumeRecord& volume, metadata::Revisio
   // A recovery may have cut the LSNs that were sampled.
   for (Segment& segment : segments_) {
     segment.progress = {};
+    segment.log_only_base.reset();
   }
+  lag_tracker_ = {};
 }
 
 void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, TimePoint request_time, TimePoint now) {
@@ -220,6 +238,8 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
     RecordProbe("controller.outdated_node");
     node.membership_revision = membership_revision_;
   }
+
+  if (node.status.epoch() == GetVolumeEpoch()) lag_tracker_.RecordReply(node.status, segments_.size(), now);
 
   std::map<SegmentId, Node::TransferStart> starts;
   for (const pb::NodeStatus::Transfer& transfer : node.status.transfers()) {

@@ -7,10 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "controller/lag_tracker.h"
 #include "metadata/cluster_store.h"
 #include "metadata/lost_copies.h"
 #include "protocol/page.h"
 #include "protocol/quorum.h"
+#include "protocol/record_count.h"
 #include "protocol/storage.pb.h"
 
 namespace hexad::controller {
@@ -93,6 +95,8 @@ struct Segment {
   // When this controller first saw the membership.
   TimePoint membership_since;
   ChangeProgress progress;
+  // For its log-only copies, from replies in the current volume epoch.
+  std::optional<ChainPoint> log_only_base;
 };
 
 // Used on the controller's loop only. References to nodes stay valid; those to segments, until a segment is added.
@@ -111,6 +115,8 @@ class ClusterState {
   // The node's part of etcd's state, at the last revision for which the volume and every membership are known. Nothing
   // before the volume exists.
   [[nodiscard]] std::optional<pb::NodeSnapshot> BuildSnapshot(const Node& node) const;
+  void AddLogOnlyBases(const Node& node, pb::NodeStatusRequest& request) const;
+  [[nodiscard]] const LagTracker& GetLagTracker() const { return lag_tracker_; }
   // The highest Node::membership_revision.
   [[nodiscard]] metadata::Revision GetMembershipRevision() const { return membership_revision_; }
   [[nodiscard]] const pb::MetadataHistory& GetHistory() const { return history_; }
@@ -153,6 +159,7 @@ class ClusterState {
   std::map<std::string, Node> nodes_;
   std::map<std::string, Site> sites_;
   std::vector<std::string> volume_sites_;
+  LagTracker lag_tracker_;
 };
 
 }  // namespace hexad::controller

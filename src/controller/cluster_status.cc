@@ -117,6 +117,10 @@ class StorageStatusBuilder {
       const MemberSet bit = GetMemberBit(index);
       CountCopy(member);
       CountHealth(member);
+      if ((bit & full_copies & segment.voters & health.GetLiveMembers()) != 0 &&
+          state_.GetLagTracker().IsLagging(*member.status, member.node->status_request_time)) {
+        status_.set_lagging_copy_count(status_.lagging_copy_count() + 1);
+      }
       if (is_blocked && (bit & full_copies & segment.rule.GetVoters() & ~health.GetLiveMembers()) != 0) {
         blocking_nodes_.insert(member.copy->node());
       }
@@ -331,6 +335,8 @@ void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
                 status.changing_segment_count());
   sink.AddGauge("hexad_controller_unverified_copies", "Live copies that may be on an old disk.",
                 status.unverified_copy_count());
+  sink.AddGauge("hexad_controller_lagging_copies", "Live full copies that are catching up.",
+                status.lagging_copy_count());
   sink.AddGauge("hexad_controller_diverged_copies", "Copies that hold records which the open log lacks.",
                 status.diverged_copy_count());
   sink.AddGauge("hexad_controller_repairs", "Full copies that are being built.", status.repairs_size());

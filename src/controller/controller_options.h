@@ -34,6 +34,8 @@ struct RepairOptions {
   Duration site_outage_delay = 5s;
   // The extra voters stay until every site has been up for this long, and the segment's copies have caught up.
   Duration site_return_delay = 10s;
+  // Extra voters join or leave in at most this many segments at a time. Repairs are not limited, and go first.
+  size_t max_extra_voter_change_count = 1024;
 
   // A copy has caught up if it is at most this far behind. Must be well above `node_poll_period`.
   Duration max_catch_up_lag = 2s;

@@ -157,7 +157,7 @@ std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth
   const MemberSet counted = SelectCountedCopies(segment, health);
   const MemberSet reached = counted & health.SelectReached(*target_lsn);
   if (!segment.rule.IsNextWriteQuorum(reached)) {
-    AwaitCatchUp(segment, health, counted & ~reached, awaited);
+    AwaitCatchUp(segment, health, counted & ~reached, *target_lsn, awaited);
     return std::nullopt;
   }
   if ((counted & ~segment.rule.GetFullCopies()) != 0) {
@@ -166,11 +166,12 @@ std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth
   return BuildMembership(segment, segment.next_voters, 0, segment.learners);
 }
 
-void AwaitCatchUp(const Segment& segment, const SegmentHealth& health, MemberSet members, AwaitedNodes& awaited) {
+void AwaitCatchUp(const Segment& segment, const SegmentHealth& health, MemberSet members, Lsn lsn,
+                  AwaitedNodes& awaited) {
   AwaitReplies(health, members, awaited);
   for (size_t index = 0; index < health.GetMembers().size(); ++index) {
     if ((members & health.GetLiveMembers() & GetMemberBit(index)) != 0) {
-      awaited[health.GetMembers()[index].copy->node()].insert(segment.membership.segment());
+      awaited[health.GetMembers()[index].copy->node()][segment.membership.segment()] = lsn;
     }
   }
 }

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -12,8 +11,8 @@
 
 namespace hexad::controller {
 
-// The nodes whose next reply a change is waiting for, each with the segments in which it is behind its peers.
-using AwaitedNodes = std::map<std::string, std::set<SegmentId>>;
+// The nodes whose next reply a change is waiting for, each with the LSNs that its lagging copies must reach.
+using AwaitedNodes = std::map<std::string, std::map<SegmentId, Lsn>>;
 
 // A change to a membership that is not joint. The sets index its members.
 struct MembershipEdit {
@@ -49,7 +48,8 @@ MemberSet SelectCaughtUp(Segment& segment, const SegmentHealth& health, const Re
 std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth& health, const RepairOptions& options,
                                            TimePoint now, AwaitedNodes& awaited);
 
-// Adds the nodes of `members` to `awaited`. Those whose copy is complete are asked to gossip.
-void AwaitCatchUp(const Segment& segment, const SegmentHealth& health, MemberSet members, AwaitedNodes& awaited);
+// Adds the nodes of `members` to `awaited`. Those whose copy is complete are asked to fetch up to `lsn`.
+void AwaitCatchUp(const Segment& segment, const SegmentHealth& health, MemberSet members, Lsn lsn,
+                  AwaitedNodes& awaited);
 
 }  // namespace hexad::controller

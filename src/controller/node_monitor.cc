@@ -38,10 +38,10 @@ void NodeMonitor::AnnounceMemberships() {
 }
 
 void NodeMonitor::PollAwaitedNodes(AwaitedNodes awaited) {
-  for (auto& [name, gossip_segments] : awaited) {
+  for (auto& [name, targets] : awaited) {
     Link& link = links_.at(name);
     link.is_awaited = true;
-    link.gossip_segments.merge(gossip_segments);
+    link.catch_up_targets.merge(targets);
     link.wakeup.Notify();
   }
 }
@@ -66,7 +66,11 @@ void NodeMonitor::RunPeriodicPolls(Link& link) {
 
 void NodeMonitor::RunRequestedPolls(Link& link) {
   while (true) {
-    if (!link.node.IsUp() || (!link.is_awaited && link.node.status.revision() >= link.announced_revision)) {
+    // A snapshot would include memberships that the writer has not read, and it could not count the node's
+    // acknowledgements meanwhile (I10). Their announcement ends the wait.
+    const bool has_unannounced_change = link.node.membership_revision > link.announced_revision;
+    if (!link.node.IsUp() || has_unannounced_change ||
+        (!link.is_awaited && link.node.status.revision() >= link.announced_revision)) {
       link.wakeup.Wait();
       continue;
     }
@@ -81,18 +85,22 @@ void NodeMonitor::RunRequestedPolls(Link& link) {
         request.set_snapshot(snapshot->SerializeAsString());
       }
     }
-    request.mutable_gossip_segments()->Add(link.gossip_segments.begin(), link.gossip_segments.end());
-    link.gossip_segments.clear();
+    for (const auto& [segment, lsn] : std::exchange(link.catch_up_targets, {})) {
+      pb::NodeStatusRequest::CatchUpTarget& target = *request.add_catch_up_targets();
+      target.set_segment(segment);
+      target.set_lsn(lsn.GetValue());
+    }
     link.is_awaited = false;
     const Duration backoff = (GetTime() - link.announcement_time) / kBackoffDivisor;
     link.next_request_time =
         GetTime() + std::min(std::max(backoff, options_.fast_poll_period), options_.node_poll_period);
     // After a failure, the request is repeated for as long as it is needed.
-    PollNode(link, request).IgnoreError();
+    PollNode(link, std::move(request)).IgnoreError();
   }
 }
 
-absl::Status NodeMonitor::PollNode(Link& link, const pb::NodeStatusRequest& request) {
+absl::Status NodeMonitor::PollNode(Link& link, pb::NodeStatusRequest request) {
+  state_.AddLogOnlyBases(link.node, request);
   const pb::NodeRecord& record = link.node.record;
   if (link.client == nullptr || link.client->GetAddress() != record.address()) {
     link.client = std::make_shared<RpcClient>(environment_.GetNetwork(), *EventLoop::GetCurrent(), record.address());

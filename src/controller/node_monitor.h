@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "controller/cluster_state.h"
@@ -41,14 +40,14 @@ class NodeMonitor {
     metadata::Revision announced_revision = 0;
     TimePoint announcement_time;
     bool is_awaited = false;
-    std::set<SegmentId> gossip_segments;
+    std::map<SegmentId, Lsn> catch_up_targets;
     TimePoint next_request_time;
     Event wakeup;
   };
 
   [[noreturn]] void RunPeriodicPolls(Link& link);
   [[noreturn]] void RunRequestedPolls(Link& link);
-  absl::Status PollNode(Link& link, const pb::NodeStatusRequest& request);
+  absl::Status PollNode(Link& link, pb::NodeStatusRequest request);
 
   Environment& environment_;
   ClusterState& state_;

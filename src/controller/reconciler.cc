@@ -41,6 +41,19 @@ bool HasNodeForFullCopy(const ClusterState& state, const pb::Membership& members
   });
 }
 
+// The segments in which extra voters may start to join or leave. Each start costs every member a snapshot of all its
+// memberships, so they start in groups, once half of the earlier ones have completed.
+size_t CountStartableChanges(const ClusterState& state, const RepairOptions& options) {
+  // A change that waits for pages or for a stalled node is no work in progress, and must not hold up the others.
+  const size_t running_count = std::ranges::count_if(state.GetSegments(), [&](const Segment& segment) {
+    const MemberSet full_copies = segment.rule.GetFullCopies();
+    return (segment.IsJoint() || (segment.learners & ~full_copies) != 0) &&
+           segment.rule.IsWriteQuorum(SegmentHealth(state, segment).GetLiveMembers() & full_copies);
+  });
+  const size_t max_count = options.max_extra_voter_change_count;
+  return running_count > max_count / 2 ? 0 : max_count - running_count;
+}
+
 }  // namespace
 
 void Reconciler::Run() {
@@ -140,13 +153,16 @@ std::vector<pb::Membership> Reconciler::PlanMemberships() {
     return {};
   }
   AwaitedNodes awaited;
-  const PlanningContext context{state_, options_, *placement_, awaited, now};
+  PlanningContext context{state_, options_, *placement_, awaited, now};
 
   std::multimap<int, pb::Membership> by_live_copy_count;
   if (state_.GetVolume()) {
+    size_t start_count = plans_everything ? CountStartableChanges(state_, options_.repair) : 0;
     for (const SegmentId segment : segments) {
+      context.may_start_extra_voter_change = start_count > 0;
       SegmentPlanner planner(context, state_.GetSegment(segment));
       if (std::optional<pb::Membership> membership = planner.PlanNextMembership()) {
+        if (start_count > 0 && !state_.GetSegment(segment).IsChanging()) --start_count;
         by_live_copy_count.emplace(planner.CountLiveCopies(), *std::move(membership));
       }
     }

@@ -1,5 +1,7 @@
 #include "controller/segment_health.h"
 
+#include "protocol/log_only_base.h"
+
 namespace hexad::controller {
 namespace {
 
@@ -55,6 +57,15 @@ std::optional<Lsn> SegmentHealth::FindReadQuorumLsn(MemberSet members) const {
 std::optional<Lsn> SegmentHealth::FindTrustedReadQuorumLsn(MemberSet members) const {
   return FindLowestLsn(members,
                        [this](MemberSet quorum) { return segment_.rule.IsTrustedReadQuorum(GetReadReplies(quorum)); });
+}
+
+std::optional<ChainPoint> SegmentHealth::FindLogOnlyBase() const {
+  if ((GetAllMembers() & ~segment_.rule.GetFullCopies()) == 0) return std::nullopt;
+  absl::InlinedVector<const pb::CopyStatus*, 12> statuses;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    statuses.push_back((current_ & GetMemberBit(index)) != 0 ? members_[index].status : nullptr);
+  }
+  return hexad::FindLogOnlyBase(segment_.rule, segment_.membership.epoch(), statuses);
 }
 
 std::optional<Lsn> SegmentHealth::FindLowestLsn(MemberSet members, absl::FunctionRef<bool(MemberSet)> is_quorum) const {

@@ -70,6 +70,8 @@ class SegmentHealth {
   // The same for a trusted read quorum (I6). Every record that had a write quorum before they replied is at or below
   // it.
   [[nodiscard]] std::optional<Lsn> FindTrustedReadQuorumLsn(MemberSet members) const;
+  // As in protocol/log_only_base.h, from the current members. Nothing for a segment without log-only copies.
+  [[nodiscard]] std::optional<ChainPoint> FindLogOnlyBase() const;
 
  private:
   [[nodiscard]] std::optional<Lsn> FindLowestLsn(MemberSet members, absl::FunctionRef<bool(MemberSet)> is_quorum) const;

@@ -31,6 +31,7 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
   if (std::ranges::any_of(occupied_, [](const Node* node) { return node->liveness == Liveness::kUnknown; })) {
     return std::nullopt;
   }
+  segment_.log_only_base = health_.FindLogOnlyBase();
   if (segment_.IsJoint()) {
     return AdvanceJoint(segment_, health_, options_, context_.now, context_.awaited);
   }
@@ -42,7 +43,7 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
   if (CountMembers(health_.GetAllMembers()) > kCopiesPerSegment || segment_.learners != 0) {
     caught_up_ = SelectCaughtUp(segment_, health_, options_, context_.now);
   }
-  extra_voter_policy_ = ChooseExtraVoterPolicy();
+  if (context_.may_start_extra_voter_change || segment_.IsChanging()) extra_voter_policy_ = ChooseExtraVoterPolicy();
   for (const std::string& site : context_.state.GetVolumeSites()) {
     if (context_.state.GetSites().at(site).is_up) {
       PlanLogOnlyCopies(site, PlanFullCopies(site));
@@ -56,7 +57,8 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
 
   if (const MemberSet lagging = segment_.learners & ~edit_.dropped_learners & ~caught_up_; lagging != 0) {
     const MemberSet outdated = health_.GetLiveMembers() & ~health_.GetCurrentMembers();
-    AwaitCatchUp(segment_, health_, lagging | outdated, context_.awaited);
+    AwaitCatchUp(segment_, health_, lagging | outdated, segment_.progress.catch_up_lsn.value_or(Lsn()),
+                 context_.awaited);
     // Log-only learners are ready within moments of each other, so one joint membership can admit them all.
     const MemberSet log_only = ~segment_.rule.GetFullCopies();
     if ((lagging & log_only) != 0 && context_.now - segment_.membership_since < context_.options.node_timeout) {

@@ -16,6 +16,8 @@ struct PlanningContext {
   Placement& placement;
   AwaitedNodes& awaited;
   TimePoint now;
+  // While false, a segment with no change in progress keeps its number of extra voters.
+  bool may_start_extra_voter_change = true;
 };
 
 // Plans the next step of one segment. It compares the membership with what it should be, and remembers nothing of

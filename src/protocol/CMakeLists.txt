@@ -4,6 +4,7 @@ hexad_add_library(protocol
     checksum.cc
     chunk.cc
     cuts.cc
+    log_only_base.cc
     partial_page.cc
     quorum.cc
     read_batch.cc

@@ -41,14 +41,14 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.ReplaceCopyRequest", kOperator},
 };
 
-// A node installs the memberships in a snapshot as if it had read them from etcd.
-bool CarriesSnapshot(std::string_view body) {
+// A node installs the memberships in a snapshot as if it had read them from etcd, and discards log up to a base.
+bool ChangesCopies(std::string_view body) {
   pb::NodeStatusRequest request;
-  return !ParseMessage(body, request).ok() || !request.snapshot().empty();
+  return !ParseMessage(body, request).ok() || !request.snapshot().empty() || !request.log_only_bases().empty();
 }
 
 bool IsPermitted(HolderKind kind, std::string_view type_name, std::string_view body) {
-  if (type_name == kNodeStatusType && kind != HolderKind::kController && CarriesSnapshot(body)) return false;
+  if (type_name == kNodeStatusType && kind != HolderKind::kController && ChangesCopies(body)) return false;
   const auto* permission = std::ranges::find(kPermissions, type_name, &Permission::type_name);
   return ((permission == kPermissions.end() ? kServer : permission->kinds) & GetBit(kind)) != 0;
 }

@@ -84,6 +84,8 @@ class StorageNode::Components {
     sink.AddCounter("hexad_storage_page_writes_total", "Page images written.",
                     store_->GetManifests().GetPageWriteCount());
     sink.AddCounter("hexad_storage_gossip_bytes_total", "Redo fetched from peers.", gossip_.GetFetchedBytes());
+    sink.AddCounter("hexad_storage_transfer_bytes_total", "Page images fetched from peers.",
+                    transfer_.GetFetchedBytes());
     sink.AddCounter("hexad_storage_page_repairs_total", "Damaged pages repaired.", scrubber_.GetRepairedPageCount());
     if (const absl::StatusOr<DiskSpace> space = environment_.GetDisk().GetSpace(); space.ok()) {
       sink.AddGauge("hexad_storage_disk_capacity_bytes", "Size of the file system.", space->capacity_bytes);

@@ -42,7 +42,7 @@ class Machine::Process : public Environment {
 
   EventLoop& CreateEventLoop(std::string_view name) override {
     HEXAD_CHECK(name.size() <= kMaxLoopNameLength, "loop name {} is too long", name);
-    return loops_.emplace_back(machine_.scheduler_, clock_, machine_.options_.scheduling_delay,
+    return loops_.emplace_back(machine_.scheduler_, clock_, machine_.options_.scheduling_delay, machine_.processor,
                                fmt::format("{}/{}", machine_.name, name));
   }
 

@@ -32,7 +32,9 @@ void SimulatedLoop::SetSuspended(bool is_suspended) {
 void SimulatedLoop::ScheduleRun() {
   if (!is_runnable_ && !is_suspended_) {
     is_runnable_ = true;
-    scheduler_.ScheduleAfter(delay_.DrawLatency(scheduler_.GetRandom()), [this] { RunTasks(); });
+    const Duration now = scheduler_.GetTime();
+    const Duration start_time = processor_ == nullptr ? now : processor_->ReserveTime(now, processor_->loop_run_time);
+    scheduler_.ScheduleAt(start_time + delay_.DrawLatency(scheduler_.GetRandom()), [this] { RunTasks(); });
   }
 }
 

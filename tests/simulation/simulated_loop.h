@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <string>
 #include <utility>
 
@@ -9,6 +10,7 @@
 #include "runtime/event_loop.h"
 #include "simulation/scheduler.h"
 #include "simulation/simulated_clock.h"
+#include "simulation/simulated_processor.h"
 
 namespace hexad::simulation {
 
@@ -16,8 +18,9 @@ namespace hexad::simulation {
 // delays interleave the loops, and keep virtual time advancing while a fiber polls with Yield.
 class SimulatedLoop : public EventLoop {
  public:
-  SimulatedLoop(Scheduler& scheduler, const SimulatedClock& clock, const LatencyModel& delay, std::string name)
-      : scheduler_(scheduler), clock_(clock), delay_(delay), name_(std::move(name)) {}
+  SimulatedLoop(Scheduler& scheduler, const SimulatedClock& clock, const LatencyModel& delay,
+                const std::shared_ptr<SimulatedProcessor>& processor, std::string name)
+      : scheduler_(scheduler), clock_(clock), delay_(delay), processor_(processor), name_(std::move(name)) {}
 
   void Post(Task task) override;
   TimerId StartTimer(TimePoint deadline, Task task) override;
@@ -46,6 +49,7 @@ class SimulatedLoop : public EventLoop {
   Scheduler& scheduler_;
   const SimulatedClock& clock_;
   const LatencyModel& delay_;
+  const std::shared_ptr<SimulatedProcessor>& processor_;
   std::string name_;
   mutable uint64_t load_query_count_ = 0;
 

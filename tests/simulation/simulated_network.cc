@@ -61,6 +61,12 @@ struct SimulatedNetwork::Socket {
   ConditionVariable writable;
 };
 
+struct SimulatedNetwork::Handshake {
+  // Those that have yet to spend CPU time on it. Cleared when the client gives up.
+  std::deque<const Host*> hosts;
+  ConditionVariable finished;
+};
+
 class SimulatedNetwork::SocketStream : public Stream {
  public:
   SocketStream(SimulatedNetwork& network, SocketPointer socket)
@@ -231,6 +237,9 @@ absl::StatusOr<std::unique_ptr<Stream>> SimulatedNetwork::Connect(const Host& ho
       break;
     }
   }
+  if (ports_.contains(address) && !CompleteHandshake(host, peer_host, deadline)) {
+    return MarkConnectError(absl::DeadlineExceededError("TLS handshake timed out"), ConnectError::kHandshakeTimeout);
+  }
   const auto port = ports_.find(address);
   if (port == ports_.end()) {
     return MarkConnectError(
@@ -252,6 +261,39 @@ absl::StatusOr<std::unique_ptr<Stream>> SimulatedNetwork::Connect(const Host& ho
   port->second->backlog.push_back(std::make_unique<SocketStream>(*this, server));
   port->second->acceptable.NotifyOne();
   return std::make_unique<SocketStream>(*this, client);
+}
+
+bool SimulatedNetwork::CompleteHandshake(const Host& host, const Host& peer_host, TimePoint deadline) {
+  if (host.processor == nullptr && peer_host.processor == nullptr) return true;
+  const auto handshake = std::make_shared<Handshake>();
+  for (const Host* side : {&host, &peer_host}) {
+    if (side->processor != nullptr) handshake->hosts.push_back(side);
+  }
+  QueueHandshake(handshake);
+  const bool is_complete = handshake->finished.Wait(deadline);
+  handshake->hosts.clear();
+  return is_complete;
+}
+
+void SimulatedNetwork::QueueHandshake(const std::shared_ptr<Handshake>& handshake) {
+  if (handshake->hosts.empty()) return handshake->finished.NotifyAll();
+  const Host& host = *handshake->hosts.front();
+  handshakes_[&host].push_back(handshake);
+  if (handshakes_[&host].size() == 1) RunNextHandshake(host);
+}
+
+void SimulatedNetwork::RunNextHandshake(const Host& host) {
+  std::deque<std::shared_ptr<Handshake>>& queue = handshakes_[&host];
+  while (!queue.empty() && queue.front()->hosts.empty()) queue.pop_front();
+  if (queue.empty()) return;
+  const Duration end_time = host.processor->ReserveTime(scheduler_.GetTime(), host.processor->handshake_time);
+  scheduler_.ScheduleAt(end_time, [this, &host, &queue] {
+    const std::shared_ptr<Handshake> handshake = std::move(queue.front());
+    queue.pop_front();
+    RunNextHandshake(host);
+    if (!handshake->hosts.empty()) handshake->hosts.pop_front();
+    QueueHandshake(handshake);
+  });
 }
 
 Duration SimulatedNetwork::DrawLatency(const Host& source, const Host& destination) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -11,6 +12,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "runtime/network.h"
 #include "simulation/scheduler.h"
+#include "simulation/simulated_processor.h"
 
 namespace hexad::simulation {
 
@@ -19,6 +21,8 @@ struct Host {
   std::string name;
   std::string site;
   bool is_powered = true;
+  // May be set at any time. While null, tasks and handshakes take no CPU time.
+  std::shared_ptr<SimulatedProcessor> processor;
 };
 
 struct NetworkOptions {
@@ -83,6 +87,7 @@ class SimulatedNetwork {
     Duration free_time{};
     uint64_t total_bytes = 0;
   };
+  struct Handshake;
   class SocketStream;
   class PortListener;
   class Interface;
@@ -90,6 +95,10 @@ class SimulatedNetwork {
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const Host& host, const std::string& address);
   absl::StatusOr<std::unique_ptr<Stream>> Connect(const Host& host, const std::string& address, TimePoint deadline);
+  // Suspends until first `host` and then `peer_host` has spent its CPU time. Returns false after `deadline`.
+  bool CompleteHandshake(const Host& host, const Host& peer_host, TimePoint deadline);
+  void QueueHandshake(const std::shared_ptr<Handshake>& handshake);
+  void RunNextHandshake(const Host& host);
   Duration DrawLatency(const Host& source, const Host& destination);
   // Null if the bandwidth from `source` to `destination` has no limit.
   [[nodiscard]] LimitedLink* FindLimitedLink(const Host& source, const Host& destination) const;
@@ -110,6 +119,8 @@ class SimulatedNetwork {
   absl::flat_hash_map<std::pair<const Host*, const Host*>, int> block_counts_;
   absl::flat_hash_map<const Host*, std::shared_ptr<LimitedLink>> limited_links_;
   absl::flat_hash_map<std::pair<const Host*, const Host*>, size_t> max_packet_bytes_;
+  // The first of each is running.
+  std::map<const Host*, std::deque<std::shared_ptr<Handshake>>> handshakes_;
   bool is_link_check_scheduled_ = false;
   uint64_t sent_bytes_ = 0;
   ConnectObserver connect_observer_;

@@ -83,7 +83,8 @@ void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
   Row copies;
   for (const auto& [count, state] :
        {std::pair(cluster.unverified_copy_count(), "unverified"), std::pair(cluster.diverged_copy_count(), "diverged"),
-        std::pair(cluster.failed_copy_count(), "failed"), std::pair(cluster.lost_copy_count(), "lost")}) {
+        std::pair(cluster.failed_copy_count(), "failed"), std::pair(cluster.lost_copy_count(), "lost"),
+        std::pair(cluster.lagging_copy_count(), "catching up")}) {
     if (count > 0) copies.push_back(fmt::format("{} {}", count, state));
   }
   if (!copies.empty()) rows.push_back({"Copies", fmt::format("{}", fmt::join(copies, ", "))});

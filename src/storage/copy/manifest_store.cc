@@ -144,7 +144,11 @@ void ManifestStore::ReleaseFiles() {
 }
 
 void ManifestStore::SaveManifest() {
+  const uint64_t request_number = ++save_request_count_;
   const std::scoped_lock lock(manifest_mutex_);
+  // One write serves all callers that were waiting when it began.
+  if (request_number <= saved_request_count_) return;
+  saved_request_count_ = save_request_count_;
   *manifest_.mutable_progress() = epochs_.GetProgress();
   manifest_.set_first_wal_file(GetFirstNeededFile());
   manifest_.set_wal_position(wal_.GetAppendPosition());

@@ -56,6 +56,8 @@ class ManifestStore {
   // As in the last manifest that this process has made durable.
   WalFileNumber durable_first_wal_file_ = 0;
   FiberMutex manifest_mutex_;
+  uint64_t save_request_count_ = 0;
+  uint64_t saved_request_count_ = 0;
   uint64_t page_write_count_ = 0;
 };
 

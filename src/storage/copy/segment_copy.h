@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -61,6 +62,13 @@ struct SegmentCopy {
     status.set_is_diverged(is_diverged);
     status.set_scl(chain.GetScl().GetValue());
     status.set_state(state.GetReportedState());
+  }
+  // Also sets the fields that depend on the node's VDL.
+  void GetStatus(Lsn durable_lsn, pb::CopyStatus& status) const {
+    GetStatus(status);
+    const ChainPoint durable_point = chain.FindPoint(std::min(chain.GetScl(), durable_lsn));
+    status.set_durable_scl(durable_point.lsn.GetValue());
+    status.set_durable_record_count(durable_point.record_count);
   }
 
   const SegmentId segment;

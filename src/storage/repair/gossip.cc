@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/log_only_base.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -18,11 +19,17 @@ constexpr size_t kTrimPeriodCount = 16;
 // are this many times rarer.
 constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
+// A copy that needs only one source connects to one more peer after each such delay.
+constexpr Duration kConnectionHedgeDelay = 25ms;
 
 // The copy is known to lack chunks that a peer should have.
 bool IsBehind(const SegmentCopy& copy) { return copy.chain.GetHoleEnd().has_value() || copy.state.HasTarget(); }
 
 bool IsIncomplete(const SegmentCopy& copy) { return copy.IsUsable() && (copy.state.IsFilling() || IsBehind(copy)); }
+
+bool NeedsConnection(const Peer& peer) {
+  return !peer.is_connecting && peer.answer_time < GetTime() - kConnectionLifetime;
+}
 
 MemberSet SelectCompletePeers(std::span<const PeerCopy> peers) {
   MemberSet members = 0;
@@ -46,9 +53,18 @@ bool HasEnoughPeers(const SegmentCopy& copy, const QuorumRule& rule, std::span<c
          rule.IsReadQuorum(SelectCompletePeers(peers));
 }
 
-bool CanFillHole(const SegmentCopy& copy, std::span<const PeerCopy> peers) {
-  return !copy.state.IsFilling() && !copy.is_log_only && IsBehind(copy) &&
-         std::ranges::any_of(peers, [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); });
+// The copy knows what it lacks, so any peer that has it will do.
+bool NeedsOneSource(const SegmentCopy& copy) {
+  const Lsn required_lsn = copy.gossip.GetRequiredLsn();
+  return !copy.state.IsFilling() &&
+         (IsBehind(copy) || (copy.chain.GetTail() < required_lsn && required_lsn != Lsn::GetMax()));
+}
+
+bool HasSource(const SegmentCopy& copy, std::span<const PeerCopy> peers) {
+  return NeedsOneSource(copy) && std::ranges::any_of(peers, [&](const PeerCopy& peer) {
+           return peer.HasChunkAfter(copy.chain.GetTail()) &&
+                  (IsBehind(copy) || peer.GetScl() >= copy.gossip.GetRequiredLsn());
+         });
 }
 
 const pb::Copy* FindCopyOnNode(const QuorumRule& rule, const pb::Copy& other_copy) {
@@ -75,7 +91,7 @@ void Gossip::Start() {
     while (true) {
       Sleep(options_.gossip_period);
       for (const auto& [segment, copy] : store_.GetCopies()) {
-        if (IsIncomplete(*copy)) RequestRound(copy);
+        if (IsIncomplete(*copy)) StartRounds(copy, Lsn());
       }
       TrimLogOnlyCopies();
       // Each comparison is likely to open a connection, whose handshake and buffers would dominate an idle node's cost.
@@ -111,15 +127,17 @@ void Gossip::CompareWithNextPeer() {
   for (const pb::CopyDescription& description : reply->copies()) {
     const auto entry = store_.GetCopies().find(description.status().segment());
     if (entry == store_.GetCopies().end()) continue;
-    if (Lsn::FromValue(description.status().scl()) > entry->second->chain.GetTail()) RequestRound(entry->second);
+    RequestRecords(entry->second, Lsn::FromValue(description.status().scl()));
   }
 }
 
 void Gossip::TrimLogOnlyCopies() {
   std::vector<CopyPointer> copies = store_.ListCopies();
-  std::erase_if(copies, [](const CopyPointer& copy) {
+  const TimePoint min_offer_time = GetTime() - kTrimPeriodCount * options_.gossip_period;
+  std::erase_if(copies, [&](const CopyPointer& copy) {
     return !copy->is_log_only || !copy->IsUsable() || copy->gossip.IsRunning() ||
-           copy->chain.GetTail() <= copy->chain.GetBase();
+           copy->chain.GetTail() <= copy->chain.GetBase() || copy->gossip.base_offer_time > min_offer_time ||
+           AwaitsController(*copy);
   });
   std::ranges::stable_sort(copies, {}, [](const CopyPointer& copy) { return copy->gossip.trim_time; });
   copies.resize((copies.size() + kTrimPeriodCount - 1) / kTrimPeriodCount);
@@ -141,13 +159,65 @@ void Gossip::TrimLogOnlyCopies() {
 
 void Gossip::RepairIncompleteCopies() {
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    if (IsIncomplete(*copy) && !copy->gossip.IsRunning()) RequestRound(copy);
+    if (IsIncomplete(*copy) && !copy->gossip.IsRunning()) StartRounds(copy, Lsn());
   }
 }
 
-void Gossip::RequestRound(const CopyPointer& copy) {
+void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
+  const EpochState& epochs = store_.GetEpochs();
+  for (const pb::NodeStatusRequest::LogOnlyBase& base : request.log_only_bases()) {
+    const CopyPointer copy = store_.FindCopy(base.segment(), base.copy_id());
+    const ChainPoint point{Lsn::FromValue(base.lsn()), base.record_count()};
+    // A fence reply promises every chunk above the VDL that this node has heard.
+    if (copy != nullptr && copy->is_log_only && copy->IsUsable() && base.volume_epoch() == epochs.GetEpoch() &&
+        point.lsn <= epochs.GetDurableLsn()) {
+      AdoptLogOnlyBase(copy, point);
+    }
+  }
+  const auto request_round = [&](SegmentId segment, Lsn required_lsn) {
+    const auto entry = store_.GetCopies().find(segment);
+    if (entry != store_.GetCopies().end()) RequestRecords(entry->second, required_lsn);
+  };
+  for (const SegmentId segment : request.gossip_segments()) request_round(segment, Lsn::GetMax());
+  for (const auto& target : request.catch_up_targets()) request_round(target.segment(), Lsn::FromValue(target.lsn()));
+}
+
+bool Gossip::AwaitsController(const SegmentCopy& copy) const {
+  if (!copy.is_log_only) return false;
+  // A learner is of no use without a controller, so it waits for its first base however long that takes.
+  if (copy.state.IsFilling() && copy.chain.GetTail() == Lsn()) return true;
+  // A base is at most VDL, so while that stands still, only the peers can supply more.
+  if (!store_.GetEpochs().IsVolumeCommitting()) return false;
+  const std::optional<size_t> index = copy.rule.FindMember(copy.id);
+  return !index || (copy.rule.GetVoters() & GetMemberBit(*index)) == 0 || GetTime() < copy.gossip.deferral_end;
+}
+
+void Gossip::AdoptLogOnlyBase(const CopyPointer& copy, ChainPoint base) {
+  // A controller that is no longer active repeats its last offer.
+  if (base.lsn > copy->chain.GetBase()) copy->gossip.base_offer_time = GetTime();
+  if (base.lsn <= copy->chain.GetTail() && !copy->state.IsFilling()) return RaiseLogOnlyBase(*copy, base);
+  if (copy->IsWritingPages()) return;
+  // If this base leaves a hole before the writer's chunks, the next one closes it.
+  if (base.lsn > copy->chain.GetTail()) copy->gossip.deferral_end = GetTime() + options_.announcement_timeout;
+  Spawn([this, copy, base, epoch = store_.GetEpochs().GetEpoch()] {
+    if (!copy->IsUsable() || store_.GetEpochs().GetEpoch() != epoch) return;
+    RecordProbe("storage.log_only_base_adopted");
+    RaiseLogOnlyBase(*copy, base);
+    if (copy->state.IsFilling() && copy->chain.GetBase() >= base.lsn) {
+      copy->state.FinishFilling();
+      store_.NotifyChange();
+    }
+  });
+}
+
+void Gossip::RequestRecords(const CopyPointer& copy, Lsn required_lsn) {
+  if (copy->chain.GetTail() < required_lsn) StartRounds(copy, required_lsn);
+}
+
+void Gossip::StartRounds(const CopyPointer& copy, Lsn required_lsn) {
+  if (AwaitsController(*copy)) return;
   ResetIdleTime();
-  copy->gossip.RequestRound();
+  copy->gossip.RequestRound(required_lsn);
   if (!copy->gossip.TryStart()) return;
   Spawn([this, copy] {
     RunRounds(*copy);
@@ -203,14 +273,13 @@ absl::StatusOr<pb::CompareCopiesReply> Gossip::CompareWithPeer(Peer& peer, const
     peer.answer_time = reply.ok() ? GetTime() : TimePoint::min();
     return reply;
   };
-  const auto needs_attempt = [&] { return !peer.is_connecting && peer.answer_time < GetTime() - kConnectionLifetime; };
-  if (!needs_attempt()) return send_request();
+  if (!NeedsConnection(peer)) return send_request();
 
   // The limit is per site, so that attempts to reach a site that is down do not delay the others.
   Semaphore& attempts =
       connection_attempts_by_site_.try_emplace(site, options_.max_connection_attempts_per_site).first->second;
   attempts.Acquire();
-  if (!is_needed || !needs_attempt()) {
+  if (!is_needed || !NeedsConnection(peer)) {
     attempts.Release();
     return is_needed ? send_request() : absl::CancelledError("the round has ended");
   }
@@ -233,13 +302,21 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
   pb::CompareCopiesRequest request;
   *request.mutable_progress() = store_.GetEpochs().GetProgress();
   request.add_copies();
-  for (size_t index = 0; index < rule.GetMembers().size(); ++index) {
+  const Duration hedge_delay = NeedsOneSource(copy) ? kConnectionHedgeDelay : 0ms;
+  Duration connection_delay{};
+  for (size_t count = 0; count < rule.GetMembers().size(); ++count) {
+    // Copies start at different members, which spreads their requests over the sites.
+    const size_t index = (copy.id / 2 + count) % rule.GetMembers().size();
     const pb::Copy& member = rule.GetMembers()[index];
     const std::shared_ptr<Peer> peer = peers_.FindPeer(member.node());
     if (peer == nullptr || (members & GetMemberBit(index)) == 0) continue;
     *request.mutable_copies(0) = CreateCopyReference(copy.segment, member.id());
     ++answers->pending_count;
-    Spawn([this, answers, request, peer, index, site = member.site()] {
+    const Duration delay =
+        NeedsConnection(*peer) ? std::exchange(connection_delay, connection_delay + hedge_delay) : 0ms;
+    Spawn([this, answers, request, peer, index, delay, site = member.site()] {
+      if (delay > 0ms) Sleep(delay);
+      if (!answers->are_needed) return;
       const auto reply = CompareWithPeer(*peer, site, request, answers->are_needed);
       if (reply.ok()) store_.GetEpochs().AdoptProgress(reply->progress());
       if (reply.ok() && reply->copies_size() == 1 && reply->copies(0).status().state() != pb::COPY_FAILED) {
@@ -252,7 +329,7 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
 
   // Once there are enough, the others get a moment longer, since a transfer is faster with more sources.
   TimePoint deadline = kNoDeadline;
-  while (answers->pending_count > 0 && !CanFillHole(copy, answers->peers)) {
+  while (answers->pending_count > 0 && !HasSource(copy, answers->peers)) {
     if (deadline == kNoDeadline && HasEnoughPeers(copy, rule, answers->peers)) {
       deadline = GetTime() + options_.min_gossip_retry_delay;
     }
@@ -264,19 +341,13 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
 
 void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint32_t membership_epoch,
                                 std::span<const PeerCopy> peers) {
-  std::vector<Lsn> durable_scls(rule.GetMembers().size());
-  const MemberSet full_copies = SelectCompletePeers(peers) & rule.GetFullCopies();
-  for (const PeerCopy& peer : peers) {
-    if ((full_copies & GetMemberBit(peer.member_index)) == 0) continue;
-    // As for an acknowledgement (I10): a newer membership may drop this peer without passing these records on.
-    if (peer.description.status().membership_epoch() > membership_epoch) continue;
-    durable_scls[peer.member_index] = Lsn::FromValue(peer.description.durable_scl());
-  }
-  const Lsn base_lsn = rule.GetQuorumLsn(durable_scls);
-  if (base_lsn <= copy.chain.GetBase()) return;
-  const ChainPoint base = std::ranges::find(peers, base_lsn, [](const PeerCopy& peer) {
-                            return peer.GetDurablePoint().lsn;
-                          })->GetDurablePoint();
+  std::vector<const pb::CopyStatus*> statuses(rule.GetMembers().size());
+  for (const PeerCopy& peer : peers) statuses[peer.member_index] = &peer.description.status();
+  if (const auto base = FindLogOnlyBase(rule, membership_epoch, statuses)) RaiseLogOnlyBase(copy, *base);
+}
+
+void Gossip::RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base) {
+  if (base.lsn <= copy.chain.GetBase() || copy.IsWritingPages()) return;
   if (base.lsn > copy.chain.GetTail()) {
     RecordProbe("storage.log_only_jump");
     const PageWriteLock lock(copy);

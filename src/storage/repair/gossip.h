@@ -17,9 +17,12 @@ namespace hexad::storage {
 // Synchronizes copies with their peers: fills holes and missing tails, completes learners, brings unverified copies
 // to their targets (I6), and advances the base of log-only copies. It belongs to the main loop.
 //
-// A copy that needs any of this runs rounds in a fiber of its own. A round compares it with every peer, and pulls
-// what it lacks. Nothing is ever pushed. Otherwise, the node makes at most one request in each
-// gossip period.
+// A copy that needs any of this runs rounds in a fiber of its own. A round compares it with its peers until it has
+// found a source, and pulls what it lacks. Nothing is ever pushed. Otherwise, the node makes at most one request in
+// each gossip period.
+//
+// Log-only copies ask their peers only if no controller supplies their bases. In a site outage each node gets dozens at
+// once, and the handshakes with all their peers would stop commits. See journal/storms.md.
 class Gossip {
  public:
   Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
@@ -27,9 +30,13 @@ class Gossip {
 
   void Start();
   // Starts a round now, or after the one that is running. Does not suspend.
-  void RequestRound(const CopyPointer& copy);
+  void RequestRound(const CopyPointer& copy) { StartRounds(copy, Lsn::GetMax()); }
+  // The same, if the copy's chain ends below `required_lsn`. That round may need only one peer.
+  void RequestRecords(const CopyPointer& copy, Lsn required_lsn);
   // Starts rounds for the copies that have a hole, are filling or are below their target. Does not suspend.
   void RepairIncompleteCopies();
+  // Starts the rounds that `request` asks for, and adopts its bases. Does not suspend.
+  void HandleStatusRequest(const pb::NodeStatusRequest& request);
   // Returns to one comparison in each period. Call when the node may have missed chunks.
   void ResetIdleTime() { idle_period_count_ = 0; }
 
@@ -38,6 +45,9 @@ class Gossip {
  private:
   void CompareWithNextPeer();
   void TrimLogOnlyCopies();
+  // True if the copy leaves it to the controller's bases to bring it forward.
+  [[nodiscard]] bool AwaitsController(const SegmentCopy& copy) const;
+  void StartRounds(const CopyPointer& copy, Lsn required_lsn);
   void RunRounds(SegmentCopy& copy);
   // Returns true if the copy has reached every peer that answered.
   bool RunRound(SegmentCopy& copy);
@@ -50,6 +60,9 @@ class Gossip {
   // `rule` is that of `membership_epoch`.
   void AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint32_t membership_epoch,
                           std::span<const PeerCopy> peers);
+  void AdoptLogOnlyBase(const CopyPointer& copy, ChainPoint base);
+  // Suspends if `base` is beyond the chain. Does nothing while another call is suspended.
+  void RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base);
   // Extends the chain from the peers' logs and, where those start too late, from their pages.
   void CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
   // Fails if a request to `source` does.

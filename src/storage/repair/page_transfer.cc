@@ -124,6 +124,7 @@ void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
       return;
     }
     stripe_bytes = *received_bytes;
+    fetched_bytes_ += stripe_bytes;
     pb::NodeStatus::Transfer& transfer = *job.copy.transfer;
     transfer.set_copied_bytes(transfer.copied_bytes() + options_.transfer_page_count * kPageBytes);
   }

@@ -26,6 +26,8 @@ class PageTransfer {
   // transfers take so long that `sources` is outdated. Suspends.
   bool TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
 
+  [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
+
  private:
   struct Job;
 
@@ -40,6 +42,7 @@ class PageTransfer {
   EventLoop& background_loop_;
   CatchUpThrottle& throttle_;
   PrioritySemaphore transfer_slots_;
+  uint64_t fetched_bytes_ = 0;
 };
 
 }  // namespace hexad::storage

@@ -34,9 +34,6 @@ struct PeerCopy {
   [[nodiscard]] Lsn GetScl() const { return Lsn::FromValue(description.status().scl()); }
   [[nodiscard]] Lsn GetBase() const { return Lsn::FromValue(description.base_lsn()); }
   [[nodiscard]] ChainPoint GetBasePoint() const { return {GetBase(), description.base_record_count()}; }
-  [[nodiscard]] ChainPoint GetDurablePoint() const {
-    return {Lsn::FromValue(description.durable_scl()), description.durable_record_count()};
-  }
   [[nodiscard]] bool HasChunkAfter(Lsn lsn) const {
     return description.log_start() <= lsn.GetValue() && GetScl() > lsn;
   }

@@ -93,7 +93,7 @@ absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
     // A writer with an older membership may yet commit a record that step 4 of a change has counted this copy for.
     if (copy->membership_epoch <= target.membership_epoch()) copy->state.AddTarget(pgcl);
     // A copy that has missed only the tail of an idle segment has no hole to notice.
-    if (copy->chain.GetTail() < pgcl) gossip_.RequestRound(copy);
+    gossip_.RequestRecords(copy, pgcl);
   }
   store_.AdvanceScls(store_.GetWal().GetDurablePosition());
   return absl::OkStatus();

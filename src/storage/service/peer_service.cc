@@ -42,10 +42,7 @@ absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& re
     }
     const ChunkChain& chain = copy->chain;
     pb::CopyDescription& description = *reply.add_copies();
-    copy->GetStatus(*description.mutable_status());
-    const ChainPoint durable_point = chain.FindPoint(std::min(chain.GetScl(), store_.GetEpochs().GetDurableLsn()));
-    description.set_durable_scl(durable_point.lsn.GetValue());
-    description.set_durable_record_count(durable_point.record_count);
+    copy->GetStatus(store_.GetEpochs().GetDurableLsn(), *description.mutable_status());
     description.set_log_start(chain.GetStart().GetValue());
     description.set_base_lsn(chain.GetBase().GetValue());
     description.set_base_record_count(chain.FindPoint(chain.GetBase()).record_count);

@@ -229,10 +229,7 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
   if (!request.snapshot().empty()) HEXAD_RETURN_IF_ERROR(memberships_.InstallSnapshot(request.snapshot()));
   HEXAD_RETURN_IF_ERROR(memberships_.WaitForRevision(request.min_revision()));
-  for (const SegmentId segment : request.gossip_segments()) {
-    const auto entry = store_.GetCopies().find(segment);
-    if (entry != store_.GetCopies().end()) gossip_.RequestRound(entry->second);
-  }
+  gossip_.HandleStatusRequest(request);
   HEXAD_ASSIGN_OR_RETURN(const DiskSpace space, environment_.GetDisk().GetSpace());
   reply.set_capacity_bytes(space.capacity_bytes);
   reply.set_available_bytes(space.available_bytes);
@@ -251,7 +248,7 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   reply.set_stored_bytes(store_.GetPageFileBytes() + store_.GetWal().GetFileBytes());
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
-    copy->GetStatus(status);
+    copy->GetStatus(store_.GetEpochs().GetDurableLsn(), status);
     status.set_fetch_progress_count(copy->fetch_progress_count);
     if (copy->transfer) *reply.add_transfers() = *copy->transfer;
   }

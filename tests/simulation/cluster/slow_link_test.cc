@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "controller/controller.pb.h"
+#include "rpc/rpc_client.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/cluster/page_engine.h"
 
@@ -116,6 +118,12 @@ class SlowLinkTest : public testing::Test {
            std::ranges::all_of(GetNodes({"c0", "c1"}), [&](Machine* node) { return list_scls(node) == expected_scls; });
   }
 
+  uint32_t FetchLaggingCopyCount() {
+    RpcClient client(cluster_->GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(), *EventLoop::GetCurrent(),
+                     SimulatedCluster::GetAddress(*cluster_->GetControllers().front()));
+    return client.Call<pb::ClusterStatus>(pb::ClusterStatusRequest(), GetTime() + 5s).value().lagging_copy_count();
+  }
+
   // Site c misses kVolumeBytes, and returns behind a limited link. `disturb` runs once it is catching up.
   void ExpectSiteToCatchUp(uint64_t bytes_per_second, const std::function<void()>& disturb = [] {}) {
     const Machines nodes = GetNodes({"c0", "c1"});
@@ -127,9 +135,11 @@ class SlowLinkTest : public testing::Test {
     const uint64_t missed_bytes = nodes.size() * kVolumeBytes;
     const Duration ideal_duration = Duration(1s) * missed_bytes / bytes_per_second;
     Sleep(ideal_duration / 3);
+    EXPECT_GT(FetchLaggingCopyCount(), 0);
     disturb();
     EXPECT_TRUE(WaitUntil([&] { return HasSiteCaughtUp(); }, ideal_duration, 1s));
     EXPECT_LE(GetNetwork().GetLimitedBytes(*nodes[0]), missed_bytes * 6 / 5);
+    EXPECT_TRUE(WaitUntil([&] { return FetchLaggingCopyCount() == 0; }, 1s));
 
     std::ranges::for_each(GetNodes({"a0", "a1"}), &Machine::CutPower);
     Sleep(2s);
@@ -193,6 +203,34 @@ TEST_F(SlowLinkTest, ReturningSiteFetchesChunksOnce) {
   RunTest([&] {
     ExpectSiteToCatchUp(100 * kKiB);
     EXPECT_EQ(cluster_->GetSimulator().GetProbeCount("storage.full_transfer"), 0);
+  });
+}
+
+TEST_F(SlowLinkTest, ReturningNodeReplacesAllItsPagesInLittleMoreSpace) {
+  configuration_.storage.retained_wal_bytes = 0;
+  RunTest([&] {
+    const auto rewrite_volume = [&] {
+      ASSERT_EQ(engines_.front().Commit(CreateTransaction(kPagesPerSegment), 10s), absl::OkStatus());
+      Sleep(5 * configuration_.storage.max_redo_age);
+    };
+    rewrite_volume();
+    Machine& node = cluster_->GetMachine("c0");
+    node.Kill();
+    rewrite_volume();
+    const uint64_t old_bytes = node.GetDisk().GetUsedBytes();
+    uint64_t peak_bytes = 0;
+    node.GetDisk().SetOperationObserver([&] { peak_bytes = std::max(peak_bytes, node.GetDisk().GetUsedBytes()); });
+    GetNetwork().LimitBandwidth({&node}, 400 * kKiB);
+    node.Restart();
+    // What has been transferred survives a restart.
+    Sleep(6s);
+    node.Restart();
+    EXPECT_TRUE(WaitUntil([&] { return HasSiteCaughtUp(); }, 30s));
+    node.GetDisk().SetOperationObserver(nullptr);
+    const uint64_t transfer_bytes = configuration_.storage.max_transfer_count * kVolumeBytes / kSegmentCount;
+    EXPECT_GT(old_bytes, kVolumeBytes);
+    EXPECT_LE(peak_bytes, old_bytes + transfer_bytes * 3 / 2);
+    EXPECT_LE(GetNetwork().GetLimitedBytes(node), kVolumeBytes * 11 / 10 + transfer_bytes);
   });
 }
 

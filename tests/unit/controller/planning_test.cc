@@ -121,7 +121,7 @@ TEST_F(PlanningTest, LearnerBecomesJointOnlyOnceCaughtUp) {
   EXPECT_FALSE(Plan());
   Report({"b3"}, {.scl = 99});
   EXPECT_FALSE(Plan());
-  EXPECT_THAT(awaited_, ElementsAre(Pair("b3", ElementsAre(0))));
+  EXPECT_THAT(awaited_, ElementsAre(Pair("b3", ElementsAre(Pair(0, Lsn::FromValue(100))))));
   Report({"b3"}, {.scl = 100});
   const pb::Membership joint = Plan().value();
   EXPECT_EQ(ListNodes(joint.voters()), kOldSet);
@@ -148,7 +148,7 @@ TEST_F(PlanningTest, NewSetMustReachHighestSclOfReadQuorum) {
   EXPECT_FALSE(Plan());
   Report({"a1", "a2"}, {.scl = 150});
   EXPECT_FALSE(Plan());
-  EXPECT_THAT(awaited_, Contains(Pair("b3", ElementsAre(0))));
+  EXPECT_THAT(awaited_, Contains(Pair("b3", ElementsAre(Pair(0, Lsn::FromValue(100))))));
   Report({"b3"}, {.scl = 100});
   EXPECT_EQ(PlanVoters(), kNewSet);
 }

@@ -92,6 +92,9 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(status_request), (Kinds{kStorage, kController, kServer, kOperator}));
   status_request.set_snapshot("memberships");
   EXPECT_EQ(list_permitted_kinds(status_request), Kinds{kController});
+  status_request.clear_snapshot();
+  status_request.add_log_only_bases();
+  EXPECT_EQ(list_permitted_kinds(status_request), Kinds{kController});
   for (const auto& [kind, client] : clients) EXPECT_EQ(CanAppend(*client, {}), kind == kServer);
 }
 

@@ -4,6 +4,7 @@
 
 #include "protocol/append_frame.h"
 #include "protocol/cuts.h"
+#include "protocol/log_only_base.h"
 
 namespace hexad::storage {
 namespace {
@@ -198,6 +199,27 @@ void TestCluster::CommitChunks(const NodeList& nodes, size_t chunk_count, size_t
     if (!is_read_point_held_) min_read_point_ = durable_lsn_;
   }
   SendChunks(nodes, "");
+}
+
+void TestCluster::OfferLogOnlyBase(size_t node, const std::function<void(pb::NodeStatusRequest::LogOnlyBase&)>& edit) {
+  std::vector<pb::CopyStatus> replies;
+  std::ranges::transform(kVoters, std::back_inserter(replies), [&](size_t voter) { return GetCopyStatus(voter); });
+  const QuorumRule rule(membership_);
+  std::vector<const pb::CopyStatus*> statuses(rule.GetMembers().size());
+  for (const pb::CopyStatus& reply : replies) {
+    if (const std::optional<size_t> index = rule.FindMember(reply.copy_id())) statuses[*index] = &reply;
+  }
+  const ChainPoint point = FindLogOnlyBase(rule, membership_.epoch(), statuses).value();
+  pb::NodeStatusRequest request;
+  pb::NodeStatusRequest::LogOnlyBase& base = *request.add_log_only_bases();
+  base.set_copy_id(GetCopyStatus(node).copy_id());
+  base.set_volume_epoch(GetVolumeEpoch().epoch());
+  base.set_lsn(point.lsn.GetValue());
+  base.set_record_count(point.record_count);
+  if (edit) edit(base);
+  SendChunks({node}, "");
+  EXPECT_TRUE(WaitUntil([&] { return GetLastReply(node).frame_count() > 0; }, 1s));
+  EXPECT_TRUE(Call<pb::NodeStatus>(node, request).ok());
 }
 
 pb::NodeStatus TestCluster::GetNodeStatus(size_t node) {

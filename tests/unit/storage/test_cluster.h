@@ -62,6 +62,8 @@ class TestCluster {
   // Sends new chunks, and after each waits for `nodes` and advances VDL. The minimum read point follows unless held.
   void CommitChunks(const NodeList& nodes, size_t chunk_count, size_t record_count = 20);
   void HoldReadPoint(bool is_held) { is_read_point_held_ = is_held; }
+  // Tells the node's log-only copy its base, as a controller would. `edit` may change the message first.
+  void OfferLogOnlyBase(size_t node, const std::function<void(pb::NodeStatusRequest::LogOnlyBase&)>& edit = {});
   // The last reply on the node's append stream.
   const pb::AppendReply& GetLastReply(size_t node) { return nodes_[node].stream->last_reply; }
 

@@ -154,6 +154,7 @@ TEST_F(DivergenceTest, CopiesOfFormatVersionOneAgreeOnTheRecordCount) {
 
     // A log-only copy starts at its peers' durable point.
     AddLearner(kSpareNode, true);
+    OfferLogOnlyBase(kSpareNode);
     ASSERT_TRUE(WaitUntilLevel(kSpareNode));
     EXPECT_EQ(FetchRecordCount(kSpareNode), uncounted_total + 300 * 20);
   });

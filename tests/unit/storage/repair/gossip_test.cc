@@ -186,6 +186,7 @@ TEST_F(GossipTest, LogOnlyCopyKeepsChunksUntilFourFullCopiesHaveThem) {
     CommitBeyondRetainedLog(kVoters);
     for (const size_t node : {4, 5}) GetMachine(node).Kill();
     AddLearner(kSpareNode, /*is_log_only=*/true);
+    OfferLogOnlyBase(kSpareNode);
     ASSERT_TRUE(WaitUntilLevel(kSpareNode));
     EXPECT_FALSE(HasPages(kSpareNode));
 
@@ -208,10 +209,25 @@ TEST_F(GossipTest, LogOnlyCopyKeepsChunksUntilFourFullCopiesHaveThem) {
   });
 }
 
+TEST_F(GossipTest, LogOnlyLearnerIgnoresBaseOfAnotherEpochOrAboveItsVdl) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    AddLearner(kSpareNode, /*is_log_only=*/true);
+    OfferLogOnlyBase(kSpareNode, [](auto& base) { base.set_volume_epoch(base.volume_epoch() - 1); });
+    OfferLogOnlyBase(kSpareNode, [](auto& base) { base.set_lsn(base.lsn() + 1); });
+    Sleep(10s);
+    EXPECT_EQ(GetCopyStatus(kSpareNode).state(), pb::COPY_FILLING);
+    EXPECT_EQ(GetCopyStatus(kSpareNode).scl(), 0);
+    OfferLogOnlyBase(kSpareNode);
+    EXPECT_TRUE(WaitUntilLevel(kSpareNode, 100ms));
+  });
+}
+
 TEST_F(GossipTest, LogOnlyCopyWithOutdatedMembershipKeepsChunks) {
   RunTest([&] {
     CommitChunks(kVoters, 3);
     AddLearner(kSpareNode, /*is_log_only=*/true);
+    OfferLogOnlyBase(kSpareNode);
     ASSERT_TRUE(WaitUntilLevel(kSpareNode));
     pb::CompareCopiesRequest request;
     *request.add_copies() = CreateCopyReference(0, GetCopyStatus(kSpareNode).copy_id());

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <vector>
+
+#include "protocol/lsn.h"
+#include "protocol/storage.pb.h"
+#include "runtime/clock.h"
+
+namespace hexad::controller {
+
+// Tells a copy that is catching up from one that has merely replied before its peers. It holds for one volume epoch,
+// and belongs to the controller's loop.
+class LagTracker {
+ public:
+  // Ignores the copies of segments from `segment_count` on.
+  void RecordReply(const pb::NodeStatus& status, size_t segment_count, TimePoint now);
+  // True if `status`, which was requested at `request_time`, lacks a record that another copy had reported as durable
+  // a second or more earlier.
+  [[nodiscard]] bool IsLagging(const pb::CopyStatus& status, TimePoint request_time) const;
+
+ private:
+  struct Sample {
+    TimePoint time = TimePoint::min();
+    // For each segment, the highest CopyStatus.durable_scl that had been reported by `time`.
+    std::vector<Lsn> durable_lsns;
+  };
+
+  std::vector<Lsn> durable_lsns_;
+  // Newest first.
+  std::array<Sample, 4> samples_;
+};
+
+}  // namespace hexad::controller

@@ -1,0 +1,166 @@
+// Faults to which every segment reacts at once, on nodes that have a fifth of a core each.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "controller/controller.pb.h"
+#include "rpc/rpc_client.h"
+#include "simulation/cluster/page_engine.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr size_t kNodesPerSite = 20;
+constexpr size_t kNodesPerProcessor = 10;
+// Each node has 40 copies, as one of 400 GB does.
+constexpr SegmentId kSegmentCount = 20 * kNodesPerSite;
+constexpr Duration kMaxPause = 250ms;
+
+class StormTest : public testing::Test {
+ protected:
+  // Every timeout has its default.
+  StormTest() {
+    configuration_.server_count = 0;
+    configuration_.node_counts.fill(kNodesPerSite);
+    configuration_.storage.min_wal_file_bytes = configuration_.storage.max_wal_file_bytes = size_t{256} << 10;
+    configuration_.storage.max_wal_group_bytes = size_t{64} << 10;
+    configuration_.controller.initial_segment_count = kSegmentCount;
+    configuration_.controller.repair.max_extra_voter_change_count = kSegmentCount / 4;
+  }
+
+  void RunTest(const std::function<void()>& body) {
+    cluster_.emplace(1, configuration_);
+    cluster_->GetSimulator().RunFiber([&](Environment&) {
+      writer_.emplace(*cluster_, "writer", "a");
+      ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 60s));
+      const Machines& nodes = cluster_->GetNodes();
+      for (size_t index = 0; index < nodes.size(); ++index) {
+        nodes[index]->processor =
+            index % kNodesPerProcessor == 0 ? std::make_shared<SimulatedProcessor>() : nodes[index - 1]->processor;
+      }
+      ASSERT_EQ(CommitToSegments(0, 1), absl::OkStatus());
+      body();
+    });
+  }
+
+  absl::Status CommitToSegments(SegmentId first_segment, SegmentId step) {
+    RedoTransaction transaction;
+    for (SegmentId segment = first_segment; segment < kSegmentCount; segment += step) {
+      PageEngine::AddPage({segment, 1}, "contents", transaction);
+    }
+    return writer_->Commit(transaction, 30s);
+  }
+
+  // Commits to a third of the segments at a time. Fails the test if one is refused, or takes kMaxPause.
+  void CommitUntil(const std::function<bool()>& condition, Duration timeout) {
+    const TimePoint deadline = GetTime() + timeout;
+    while (!condition()) {
+      ASSERT_LT(GetTime(), deadline);
+      const TimePoint start_time = GetTime();
+      ASSERT_EQ(CommitToSegments(commit_count_++ % 3, 3), absl::OkStatus());
+      ASSERT_LT((GetTime() - start_time) / 1ms, kMaxPause / 1ms);
+      SleepUntil(start_time + 100ms);
+    }
+  }
+
+  size_t CountSegments(const std::function<bool(const pb::Membership&)>& predicate) {
+    return std::ranges::count_if(cluster_->ReadVolume().memberships, predicate);
+  }
+  size_t CountSegmentsWithVoters(int voter_count) {
+    return CountSegments([&](const pb::Membership& membership) { return membership.voters_size() == voter_count; });
+  }
+  void CommitUntilVoterCount(int voter_count, Duration timeout) {
+    CommitUntil([&] { return CountSegmentsWithVoters(voter_count) == kSegmentCount; }, timeout);
+  }
+
+  void SetSiteIsolated(bool is_isolated) { cluster_->SetIsolated(cluster_->ListMachinesInSite("c"), is_isolated); }
+
+  pb::ClusterStatus FetchClusterStatus() {
+    RpcClient client(cluster_->GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(), *EventLoop::GetCurrent(),
+                     SimulatedCluster::GetAddress(*cluster_->GetControllers().front()));
+    return client.Call<pb::ClusterStatus>(pb::ClusterStatusRequest(), GetTime() + 5s).value();
+  }
+
+  ClusterConfiguration configuration_;
+  std::optional<SimulatedCluster> cluster_;
+  std::optional<PageEngine> writer_;
+  size_t commit_count_ = 0;
+};
+
+TEST_F(StormTest, LogOnlyVotersJoinInGroupsWithoutPausingCommits) {
+  RunTest([&] {
+    SetSiteIsolated(true);
+    size_t max_changing_count = 0;
+    CommitUntil(
+        [&] {
+          max_changing_count = std::max(max_changing_count, CountSegments([](const pb::Membership& membership) {
+                                          return membership.learners_size() + membership.next_voters_size() > 0;
+                                        }));
+          return CountSegmentsWithVoters(10) == kSegmentCount;
+        },
+        20s);
+    EXPECT_EQ(max_changing_count, configuration_.controller.repair.max_extra_voter_change_count);
+
+    // The new voters are complete soon afterwards, so a stalled node blocks nothing.
+    CommitUntil([end_time = GetTime() + 2s] { return GetTime() > end_time; }, 5s);
+    cluster_->GetMachine("b3").Pause();
+    CommitUntil([end_time = GetTime() + 4s] { return GetTime() > end_time; }, 10s);
+  });
+}
+
+TEST_F(StormTest, SuccessorOfControllerResumesJoinsWithoutPausingCommits) {
+  RunTest([&] {
+    SetSiteIsolated(true);
+    CommitUntil([&] { return CountSegmentsWithVoters(10) > 0; }, 15s);
+    const std::string active_name = FetchClusterStatus().active_controller();
+    ASSERT_LT(CountSegmentsWithVoters(10), kSegmentCount);
+    cluster_->GetMachine(active_name).CutPower();
+    CommitUntilVoterCount(10, 20s);
+  });
+}
+
+TEST_F(StormTest, LogOnlyVotersJoinWhileOneNodeAfterAnotherBlocksCommits) {
+  RunTest([&] {
+    SetSiteIsolated(true);
+    bool is_committing = true;
+    Event finished;
+    Spawn([&] {
+      for (; is_committing; Sleep(100ms)) CommitToSegments(0, 1).IgnoreError();
+      finished.Notify();
+    });
+    // Each stall is too short for a repair.
+    for (size_t index = 0; index < 2 * kNodesPerSite && CountSegmentsWithVoters(10) < kSegmentCount; ++index) {
+      Machine& node = *cluster_->GetNodes()[index];
+      node.Pause();
+      Sleep(700ms);
+      node.Resume();
+    }
+    EXPECT_EQ(CountSegmentsWithVoters(10), kSegmentCount);
+    is_committing = false;
+    finished.Wait();
+  });
+}
+
+TEST_F(StormTest, SiteReturnsAndLogOnlyVotersLeaveWithoutPausingCommits) {
+  RunTest([&] {
+    SetSiteIsolated(true);
+    CommitUntilVoterCount(10, 20s);
+    SetSiteIsolated(false);
+    CommitUntilVoterCount(6, 30s);
+    EXPECT_EQ(FetchClusterStatus().lagging_copy_count(), 0);
+  });
+}
+
+TEST_F(StormTest, CommitsResumeSoonAfterPowerLossEverywhere) {
+  RunTest([&] {
+    Machines machines = cluster_->GetMachines();
+    machines.push_back(&writer_->GetMachine());
+    std::ranges::for_each(machines, &Machine::CutPower);
+    std::ranges::for_each(machines, &Machine::Restart);
+    Sleep(100ms);
+    EXPECT_TRUE(WaitUntil([&] { return writer_->IsPromoted() && CommitToSegments(0, 1).ok(); }, 10s));
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
