@@ -6,7 +6,7 @@ import json
 import re
 from pathlib import Path
 
-ROLES = ("writer", "replica", "storage", "client")
+ROLES = ("writer", "replica", "storage", "control", "client")
 SITE_COUNT = 3
 COPY_COUNT = 6
 ETCD_MEMBERS_PER_SITE = 3
@@ -76,11 +76,13 @@ class Layout:
         return (self.list_hosts("replica") + self.list_hosts("storage"))[:COPY_COUNT - 1]
 
     def list_processes(self, build_name: str) -> list[Process]:
-        """etcd members and controllers share the storage hosts. The first server is the first writer."""
+        """etcd members and controllers run on a site's control hosts, or else on its storage hosts. The first server is
+        the first writer."""
         storage_hosts = self.list_hosts("storage")
         placements = [("server", host) for host in [self.writer, *self.list_hosts("replica")]]
         for site in dict.fromkeys(host.site for host in storage_hosts):
-            site_hosts = itertools.cycle(host for host in storage_hosts if host.site == site)
+            control_hosts = [host for host in self.list_hosts("control") if host.site == site]
+            site_hosts = itertools.cycle(control_hosts or [host for host in storage_hosts if host.site == site])
             placements += [(kind, next(site_hosts)) for kind in ["etcd"] * ETCD_MEMBERS_PER_SITE + ["controller"]]
         placements += [("storage", host) for host in storage_hosts for _ in range(host.node_count)]
 
