@@ -195,8 +195,7 @@ class LoadRun {
   void FinishLoad(BenchResult& result) {
     // A pause that has not ended counts too.
     for (LoadGroup* group : groups_) {
-      Duration& longest_pause = group->result.measured.longest_pause;
-      longest_pause = std::max(longest_pause, group->pause_detector.RecordProgress(clock_.GetTime()));
+      group->result.measured.RecordPause(group->pause_detector.RecordProgress(clock_.GetTime()));
     }
     std::ranges::for_each(workers_, &LoadWorker::StopLoad);
     std::ranges::for_each(connectors_, &Connector::StopConnecting);

@@ -132,7 +132,7 @@ void LoadWorker::HandleOutcome(const Operation& operation, Outcome outcome, std:
       ++statistics_.acknowledged_count;
       statistics_.row_count += operation.row_count;
       statistics_.latencies.AddSample(now - operation.scheduled_time);
-      statistics_.longest_pause = std::max(statistics_.longest_pause, pause_detector_.RecordProgress(now));
+      statistics_.RecordPause(pause_detector_.RecordProgress(now));
       break;
     }
     case Outcome::kRefused:

@@ -22,6 +22,7 @@ Json DescribeLoad(const Statistics& measured, const Statistics& total, double se
       {"p999_ms", ConvertToMilliseconds(measured.latencies.GetQuantile(0.999))},
       {"max_ms", ConvertToMilliseconds(measured.latencies.GetQuantile(1))},
       {"longest_pause_ms", ConvertToMilliseconds(measured.longest_pause)},
+      {"blocked_ms", ConvertToMilliseconds(measured.blocked_time)},
       {"acknowledged", total.acknowledged_count},
       {"refused", total.refused_count},
       {"unknown", total.unknown_count},

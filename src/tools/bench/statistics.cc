@@ -43,7 +43,14 @@ void Statistics::MergeStatistics(const Statistics& other) {
     error_counts[sql_state] += count;
   }
   longest_pause = std::max(longest_pause, other.longest_pause);
+  blocked_time += other.blocked_time;
   latencies.MergeHistogram(other.latencies);
+}
+
+void Statistics::RecordPause(Duration pause) {
+  constexpr Duration kMaxUnblockedPause = 100ms;
+  longest_pause = std::max(longest_pause, pause);
+  if (pause > kMaxUnblockedPause) blocked_time += pause;
 }
 
 Duration PauseDetector::RecordProgress(TimePoint now) {

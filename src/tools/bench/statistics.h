@@ -29,6 +29,7 @@ class LatencyHistogram {
 // What one kind of load did during one interval.
 struct Statistics {
   void MergeStatistics(const Statistics& other);
+  void RecordPause(Duration pause);
 
   uint64_t row_count = 0;  // Of acknowledged transactions.
   uint64_t acknowledged_count = 0;
@@ -38,6 +39,7 @@ struct Statistics {
   uint64_t lost_connection_count = 0;
   std::map<std::string, uint64_t> error_counts;  // By SQLSTATE.
   Duration longest_pause{};                      // Between two acknowledgements.
+  Duration blocked_time{};                       // The sum of such pauses that exceed 100 ms.
   LatencyHistogram latencies;
 };
 
