@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "controller/controller.pb.h"
 #include "rpc/rpc_client.h"
@@ -63,14 +64,31 @@ class StormTest : public testing::Test {
     }
   }
 
-  size_t CountSegments(const std::function<bool(const pb::Membership&)>& predicate) {
-    return std::ranges::count_if(cluster_->ReadVolume().memberships, predicate);
-  }
   size_t CountSegmentsWithVoters(int voter_count) {
-    return CountSegments([&](const pb::Membership& membership) { return membership.voters_size() == voter_count; });
+    return std::ranges::count(cluster_->ReadVolume().memberships, voter_count, &pb::Membership::voters_size);
   }
   void CommitUntilVoterCount(int voter_count, Duration timeout) {
     CommitUntil([&] { return CountSegmentsWithVoters(voter_count) == kSegmentCount; }, timeout);
+  }
+
+  // Returns once every segment has ten voters.
+  size_t MeasureMaxChangingCount() {
+    std::set<SegmentId> changing_segments;
+    size_t max_count = 0;
+    size_t finished_count = 0;
+    for (metadata::Revision revision = 0; finished_count < kSegmentCount; Sleep(1ms)) {
+      const metadata::VolumeView view = cluster_->GetStore().ReadVolume(revision, kNoDeadline).value();
+      revision = view.revision;
+      for (const pb::Membership& membership : view.memberships) {
+        if (membership.learners_size() + membership.next_voters_size() > 0) {
+          changing_segments.insert(membership.segment());
+        } else {
+          finished_count += changing_segments.erase(membership.segment());
+        }
+      }
+      max_count = std::max(max_count, changing_segments.size());
+    }
+    return max_count;
   }
 
   void SetSiteIsolated(bool is_isolated) { cluster_->SetIsolated(cluster_->ListMachinesInSite("c"), is_isolated); }
@@ -91,14 +109,13 @@ TEST_F(StormTest, LogOnlyVotersJoinInGroupsWithoutPausingCommits) {
   RunTest([&] {
     SetSiteIsolated(true);
     size_t max_changing_count = 0;
-    CommitUntil(
-        [&] {
-          max_changing_count = std::max(max_changing_count, CountSegments([](const pb::Membership& membership) {
-                                          return membership.learners_size() + membership.next_voters_size() > 0;
-                                        }));
-          return CountSegmentsWithVoters(10) == kSegmentCount;
-        },
-        20s);
+    Event finished;
+    Spawn([&] {
+      max_changing_count = MeasureMaxChangingCount();
+      finished.Notify();
+    });
+    CommitUntilVoterCount(10, 20s);
+    finished.Wait();
     EXPECT_EQ(max_changing_count, configuration_.controller.repair.max_extra_voter_change_count);
 
     // The new voters are complete soon afterwards, so a stalled node blocks nothing.
