@@ -46,16 +46,20 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     start = commands.add_parser("start", help="start those of this host's processes that are not running")
     stop = commands.add_parser("stop", help="stop this host's processes")
     measure = commands.add_parser("measure", help="run a scenario on each system in turn")
-    for command in (start, stop):
+    stall = commands.add_parser("stall", help="run on every storage host: keeps one of the cluster's nodes stopped")
+    for command in (start, stop, stall):
         command.add_argument("address", help="this host, as the hosts file names it")
         command.add_argument("directory", type=Path, help="for the data and the logs")
-    for command in (start, stop, measure):
+    for command in (start, stop, measure, stall):
         command.add_argument("--system", action="append", choices=[*layout.build_names, FLOOR, POSTGRES],
                              help=f"may be repeated (default: all but {POSTGRES})")
     start.add_argument("--after-power-loss", action="store_true",
                        help="first remove what a reboot would, for a power loss that was only simulated")
     start.add_argument("--floor-file-mib", type=int, default=2048, help="the size of a floor node's page file")
     stop.add_argument("--erase", action="store_true", help="kill the processes and delete their data")
+    stall.add_argument("--start-time", type=float, required=True, help="Unix time; the same on every host")
+    stall.add_argument("--duration", type=int, default=60, help="seconds")
+    stall.add_argument("--site", action="append", help="may be repeated (default: all)")
     measure.add_argument("scenario", choices=SCENARIOS,
                          help="; ".join(f"{name}: {scenario.description}" for name, scenario in SCENARIOS.items()))
     measure.add_argument("--duration", type=int, default=10, help="seconds of each run, at least 2")
@@ -91,6 +95,9 @@ def run_host_command(bundle: Path) -> None:
         print(format_summary(results))
         return
     runner = HostRunner(bundle, layout, layout.get_host(arguments.address), arguments.directory)
+    if arguments.command == "stall":
+        runner.stall_nodes(systems[0], arguments.site, arguments.start_time, arguments.duration)
+        return
     for system in systems:
         if arguments.command == "stop":
             runner.stop_system(system, arguments.erase)

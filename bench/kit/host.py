@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import random
 import resource
 import shutil
 import signal
@@ -19,6 +20,7 @@ FLOOR = "floor"
 POSTGRES = "postgres"
 START_TIMEOUT_S = 300
 STOP_TIMEOUT_S = 30
+MIN_STALL_S, MAX_STALL_S = 0.1, 20
 
 
 def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = START_TIMEOUT_S) -> None:
@@ -108,6 +110,26 @@ class HostRunner:
         if should_erase:
             shutil.rmtree(directory, ignore_errors=True)
             self.remove_boot_directory(system)
+
+    def stall_nodes(self, build_name: str, sites: list[str] | None, start_time: float, duration_s: int) -> None:
+        """Every host draws the same consecutive stalls, of log-uniform lengths, and applies those of its own nodes."""
+        nodes = [process for process in self.layout.list_processes(build_name)
+                 if process.kind == "storage" and (not sites or process.host.site in sites)]
+        generator = random.Random(start_time)
+        end_time = start_time + duration_s
+        while nodes and start_time < end_time:
+            node = generator.choice(nodes)
+            resume_time = min(start_time + MIN_STALL_S * (MAX_STALL_S / MIN_STALL_S) ** generator.random(), end_time)
+            if node.host == self.host:
+                time.sleep(max(0, start_time - time.time()))
+                if pid := find_running_pid(self.directory / build_name / node.name):
+                    print(f"{start_time:.1f}: stopping {node.name} for {resume_time - start_time:.1f} s", flush=True)
+                    try:
+                        os.kill(pid, signal.SIGSTOP)
+                        time.sleep(max(0, resume_time - time.time()))
+                    finally:
+                        os.kill(pid, signal.SIGCONT)
+            start_time = resume_time
 
     def get_boot_directory(self, system: str) -> Path:
         digest = hashlib.sha256(bytes(self.directory / system)).hexdigest()
