@@ -102,7 +102,11 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   table.ReadSize("disk_reserve", options.disk_reserve_bytes, 64 * kMebibyte);
   table.ReadSize("repair_rate_under_load", options.loaded_transfer_bytes_per_second, kMebibyte);
   table.ReadDuration("scrub_period", options.scrub_period);
-  table.ReadBoolean("use_page_cache", options.use_page_cache);
+  options.page_cache_bytes = std::min(options.redo_memory_bytes, machine.memory_bytes / 4);
+  table.ReadSize("page_cache_size", options.page_cache_bytes, 0);
+  bool use_page_cache = true;
+  table.ReadBoolean("use_page_cache", use_page_cache);
+  if (!use_page_cache) options.page_cache_bytes = 0;
 }
 
 void ReadControllerOptions(TableReader& table, ProcessConfig& process) {

@@ -33,9 +33,6 @@ class File {
 
   // Holes and bytes past the end of the file read as zero.
   virtual absl::Status Read(std::span<const ReadRequest> requests) = 0;
-  // The same, but even a direct file is read through the kernel's page cache. A cache hit may return without
-  // suspending, and says nothing about the bytes on the disk.
-  virtual absl::Status ReadCached(std::span<const ReadRequest> requests) { return Read(requests); }
   virtual absl::Status Write(std::span<const WriteRequest> requests) = 0;
   // fdatasync. After a failure, unsynced data may be lost even if a later Sync succeeds.
   virtual absl::Status Sync() = 0;

@@ -27,6 +27,7 @@ hexad_add_library(storage
     copy/run_marker.cc
     pages/materializer.cc
     pages/page_builder.cc
+    pages/page_cache.cc
     pages/page_file.cc
     pages/page_image.cc
     pages/page_store.cc
@@ -36,6 +37,7 @@ hexad_add_library(storage
     repair/peer_directory.cc
     repair/scrubber.cc
     service/append_receiver.cc
+    service/batch_read.cc
     service/peer_service.cc
     service/volume_service.cc
     wal/wal.cc

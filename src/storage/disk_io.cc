@@ -20,8 +20,14 @@ constexpr size_t kMaxConcurrentFiles = 8;
 constexpr std::array kReadRetryDelays = {1ms, 10ms, 40ms, 100ms, 200ms};
 constexpr Duration kSpacePollPeriod = 100ms;
 
+bool TryRead(File& file, std::span<const ReadRequest> requests) {
+  const absl::Status status = ReadWithRetries(file, requests);
+  if (!status.ok()) spdlog::error("disk read failed: {}", status.ToString());
+  return status.ok();
+}
+
 // Reads extents[index] into contents[index] for each of `indexes`, which are in one file and ordered by offset.
-void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> indexes, ReadMode mode,
+void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> indexes,
                      std::vector<std::string>& contents) {
   struct Range {
     uint64_t begin;
@@ -49,12 +55,7 @@ void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> in
   for (const Range& range : ranges) {
     requests.push_back({range.begin, std::span(buffer).subspan(range.buffer_offset, range.end - range.begin)});
   }
-  File& file = *extents[indexes.front()].file;
-  const absl::Status status = ReadWithRetries(file, requests, mode);
-  if (!status.ok()) {
-    spdlog::error("disk read failed: {}", status.ToString());
-    return;
-  }
+  if (!TryRead(*extents[indexes.front()].file, requests)) return;
   for (size_t rank = 0; rank < indexes.size(); ++rank) {
     contents[indexes[rank]].assign(buffer.data() + buffer_offsets[rank], extents[indexes[rank]].size);
   }
@@ -90,8 +91,8 @@ bool IsResourceShortage(const absl::Status& status) {
   return absl::IsResourceExhausted(status) || absl::IsUnavailable(status);
 }
 
-absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests, ReadMode mode) {
-  absl::Status status = mode == ReadMode::kCached ? file.ReadCached(requests) : file.Read(requests);
+absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests) {
+  absl::Status status = file.Read(requests);
   for (const Duration delay : kReadRetryDelays) {
     if (status.ok() || absl::IsNotFound(status)) break;
     RecordProbe("storage.read_retried");
@@ -109,7 +110,7 @@ absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t siz
   return buffer;
 }
 
-std::vector<std::string> ReadExtents(std::span<const Extent> extents, ReadMode mode) {
+std::vector<std::string> ReadExtents(std::span<const Extent> extents) {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < extents.size(); ++index) {
     if (extents[index].file != nullptr) indexes.push_back(index);
@@ -125,10 +126,19 @@ std::vector<std::string> ReadExtents(std::span<const Extent> extents, ReadMode m
   }
 
   std::vector<std::string> contents(extents.size());
-  const auto read_file = [&](size_t file_index) { ReadFileExtents(extents, files[file_index], mode, contents); };
+  const auto read_file = [&](size_t file_index) { ReadFileExtents(extents, files[file_index], contents); };
   if (files.size() == 1) read_file(0);
   if (files.size() > 1) RunConcurrently(files.size(), kMaxConcurrentFiles, read_file);
   return contents;
+}
+
+std::string_view ReadExtent(const Extent& extent, std::span<char> buffer) {
+  const uint64_t begin = RoundDownToBlock(extent.offset);
+  const size_t size = RoundUpToBlock(extent.offset + extent.size) - begin;
+  HEXAD_CHECK(size <= buffer.size());
+  const ReadRequest request{begin, buffer.first(size)};
+  if (!TryRead(*extent.file, {&request, 1})) return {};
+  return {buffer.data() + (extent.offset - begin), extent.size};
 }
 
 }  // namespace hexad::storage

@@ -36,12 +36,9 @@ std::shared_ptr<File> OpenDirectFile(Environment& environment, const std::string
 // True if the disk is full or the process is out of descriptors. Neither says anything about stored data.
 bool IsResourceShortage(const absl::Status& status);
 
-// Background work reads directly: it must see damage on the disk, and must not displace the pages that servers read.
-enum class ReadMode { kDirect, kCached };
-
 // Repeats a failed read for about a third of a second. Never returns DataLoss: an I/O error does not prove that the
 // stored bytes are wrong. Suspends.
-absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests, ReadMode mode = ReadMode::kDirect);
+absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests);
 
 // Reads `size` bytes from a block-aligned `offset`, with retries. Suspends.
 absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t size);
@@ -57,6 +54,10 @@ struct Extent {
 
 // Reads unaligned extents in parallel, merging those that are close. An extent that cannot be read despite retries
 // is returned empty. Suspends unless every `file` is null.
-std::vector<std::string> ReadExtents(std::span<const Extent> extents, ReadMode mode = ReadMode::kDirect);
+std::vector<std::string> ReadExtents(std::span<const Extent> extents);
+
+// The same for one extent, without a copy: returns the part of `buffer` that holds it. `buffer` is aligned, and has
+// room for the extent's blocks.
+std::string_view ReadExtent(const Extent& extent, std::span<char> buffer);
 
 }  // namespace hexad::storage

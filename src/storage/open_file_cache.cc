@@ -59,11 +59,6 @@ absl::Status CachedFile::Read(std::span<const ReadRequest> requests) {
   return file->Read(requests);
 }
 
-absl::Status CachedFile::ReadCached(std::span<const ReadRequest> requests) {
-  HEXAD_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, AcquireFile());
-  return file->ReadCached(requests);
-}
-
 absl::Status CachedFile::Resize(uint64_t size) {
   HEXAD_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, AcquireFile());
   return file->Resize(size);

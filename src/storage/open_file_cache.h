@@ -45,7 +45,6 @@ class CachedFile final : public File {
   absl::Status PinDescriptor() { return AcquireFile(/*should_pin=*/true).status(); }
 
   absl::Status Read(std::span<const ReadRequest> requests) override;
-  absl::Status ReadCached(std::span<const ReadRequest> requests) override;
   absl::Status Resize(uint64_t size) override;
   absl::StatusOr<uint64_t> GetSize() override;
 

@@ -30,14 +30,15 @@ class StorageNode::Components {
         peers_(environment.GetNetwork(), background_loop_),
         page_throttle_(*store_, options, options.loaded_transfer_bytes_per_second),
         indexer_(*store_, options),
-        materializer_(*store_, options, background_loop_),
+        page_cache_(options.page_cache_bytes),
+        materializer_(*store_, page_cache_, options, background_loop_),
         transfer_(*store_, options, background_loop_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, materializer_),
         scrubber_(*store_, options, peers_),
         retired_files_(environment, options, store_->GetIncarnation()),
         memberships_(cluster_store, *store_, options, peers_, gossip_, retired_files_),
         registration_monitor_(environment, cluster_store, *store_, options),
-        volume_service_(environment, *store_, options, materializer_, gossip_, memberships_),
+        volume_service_(environment, *store_, page_cache_, options, materializer_, gossip_, memberships_),
         peer_service_(*store_, memberships_, page_throttle_) {}
 
   absl::Status Start(const metadata::NodeView& view) {
@@ -81,6 +82,9 @@ class StorageNode::Components {
     sink.AddCounter("hexad_storage_records_total", "Redo records logged.", store_->GetChunkLog().GetRecordCount());
     sink.AddCounter("hexad_storage_wal_syncs_total", "Durable WAL writes.", wal.GetSyncCount());
     sink.AddCounter("hexad_storage_page_reads_total", "Page read requests.", volume_service_.GetPageReadCount());
+    sink.AddCounter("hexad_storage_page_cache_hits_total", "Page reads that needed no disk read.",
+                    page_cache_.GetHitCount());
+    sink.AddGauge("hexad_storage_page_cache_bytes", "Pages in the node's cache.", page_cache_.GetCachedBytes());
     sink.AddCounter("hexad_storage_page_writes_total", "Page images written.",
                     store_->GetManifests().GetPageWriteCount());
     sink.AddCounter("hexad_storage_gossip_bytes_total", "Redo fetched from peers.", gossip_.GetFetchedBytes());
@@ -115,6 +119,7 @@ class StorageNode::Components {
   PeerDirectory peers_;
   CatchUpThrottle page_throttle_;
   ChunkIndexer indexer_;
+  PageCache page_cache_;
   Materializer materializer_;
   PageTransfer transfer_;
   Gossip gossip_;

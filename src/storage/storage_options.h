@@ -57,13 +57,15 @@ struct StorageOptions {
   size_t min_garbage_bytes = size_t{8} << 20;
   // Each period, the scrubber verifies `batch_page_count` pages.
   Duration scrub_period = 500ms;
-  // Servers' page reads go through the kernel's page cache, which puts the node's spare memory to use.
-  bool use_page_cache = true;
-  // A smaller batch of reads stays on the main loop, which saves two thread switches.
+
+  // Bounds the pages that are kept for servers' reads. Allocated as needed. With 0, every read goes to the disk.
+  size_t page_cache_bytes = size_t{1} << 30;
+  // A full cache admits few pages, but always one that a read has built from this many records.
+  size_t min_admitted_record_count = 32;
+  // A batch with fewer misses stays on the main loop, which saves two thread switches.
   size_t min_detached_read_count = 8;
-  // With that, a read that applies this many records keeps its page in memory until the next materialization. Such
-  // pages take at most a quarter as much again as the redo memory.
-  size_t min_built_page_record_count = 8;
+  // Once three quarters of a batch's misses are read, its reply waits for the rest for once or twice this long.
+  Duration slow_read_timeout = 5ms;
 
   // Each period, the node compares its copies with one peer.
   Duration gossip_period = 1s;

@@ -22,7 +22,8 @@ inline StorageOptions CreateSmallStorageOptions() {
   options.truncation_step_bytes = size_t{16} << 10;
   options.batch_page_count = 4;
   options.min_detached_read_count = 2;
-  options.min_built_page_record_count = 2;
+  options.page_cache_bytes = size_t{512} << 10;
+  options.min_admitted_record_count = 2;
   options.min_garbage_bytes = size_t{4} << 10;
   options.max_fetch_bytes = size_t{16} << 10;
   options.max_fetch_chunk_count = 32;

@@ -98,14 +98,7 @@ class SystemDisk final : public Disk {
         std::call_once(direct_io_warning_,
                        [&] { spdlog::warn("{} does not support O_DIRECT; using the page cache", path_.native()); });
       }
-      FileDescriptor cached_file(openat(directory_.GetNumber(), name.c_str(), O_RDONLY | O_CLOEXEC));
-      if (!cached_file.IsOpen()) {
-        return CheckResult(-1, "open", name);
-      }
-      // Turns read-ahead off. Only a hint, so its result does not matter.
-      posix_fadvise(cached_file.GetNumber(), 0, 0, POSIX_FADV_RANDOM);
-      return std::make_unique<SystemFile>(std::move(file), std::move(cached_file), path_ / name, mode, pool_,
-                                          use_io_uring_);
+      return std::make_unique<SystemFile>(std::move(file), path_ / name, mode, pool_, use_io_uring_);
     });
   }
 
@@ -136,11 +129,11 @@ class SystemDisk final : public Disk {
     return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
   }
 
-  // Files get half of the descriptors, and each takes two.
+  // Files get half of the descriptors.
   [[nodiscard]] size_t GetOpenFileLimit() const override {
     rlimit limit{};
     HEXAD_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-    return limit.rlim_cur / 4;
+    return limit.rlim_cur / 2;
   }
 
  private:

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -19,10 +18,9 @@ using OperationList = absl::InlinedVector<DiskOperation, 4>;
 
 }  // namespace
 
-SystemFile::SystemFile(FileDescriptor descriptor, FileDescriptor cached_descriptor, std::string path, FileMode mode,
-                       BlockingPool& pool, bool use_io_uring)
+SystemFile::SystemFile(FileDescriptor descriptor, std::string path, FileMode mode, BlockingPool& pool,
+                       bool use_io_uring)
     : descriptor_(std::move(descriptor)),
-      cached_descriptor_(std::move(cached_descriptor)),
       path_(std::move(path)),
       mode_(mode),
       pool_(pool),
@@ -30,7 +28,7 @@ SystemFile::SystemFile(FileDescriptor descriptor, FileDescriptor cached_descript
 
 SystemFile::~SystemFile() {
   // Closing a removed file frees its blocks, which can take long.
-  pool_.SubmitTask([descriptor = std::move(descriptor_), cached_descriptor = std::move(cached_descriptor_)] {});
+  pool_.SubmitTask([descriptor = std::move(descriptor_)] {});
 }
 
 DiskOperation SystemFile::MakeWrite(Kind kind, const WriteRequest& request) const {
@@ -59,7 +57,7 @@ absl::Status SystemFile::TransferFully(std::span<DiskOperation> operations) {
       operation.offset += operation.result;
       operation.buffer = operation.buffer.subspan(operation.result);
       // A direct read cannot continue from an unaligned offset, and stops at one only at the end of the file.
-      const bool is_direct = mode_ != FileMode::kBuffered && operation.descriptor == descriptor_.GetNumber();
+      const bool is_direct = mode_ != FileMode::kBuffered;
       if (is_read && (operation.result == 0 || (is_direct && operation.result % kDiskBlockBytes != 0))) {
         std::ranges::fill(operation.buffer, 0);
       } else if (!operation.buffer.empty()) {
@@ -75,19 +73,6 @@ absl::Status SystemFile::Read(std::span<const ReadRequest> requests) {
   OperationList operations;
   for (const ReadRequest& request : requests) {
     operations.push_back({Kind::kRead, descriptor_.GetNumber(), request.offset, request.buffer});
-  }
-  return TransferFully(operations);
-}
-
-absl::Status SystemFile::ReadCached(std::span<const ReadRequest> requests) {
-  OperationList operations;
-  for (const ReadRequest& request : requests) {
-    const iovec vector{request.buffer.data(), request.buffer.size()};
-    const ssize_t size = preadv2(cached_descriptor_.GetNumber(), &vector, 1, request.offset, RWF_NOWAIT);
-    // A miss, an error and the end of the file all take the general path.
-    if (std::cmp_not_equal(size, request.buffer.size())) {
-      operations.push_back({Kind::kRead, cached_descriptor_.GetNumber(), request.offset, request.buffer});
-    }
   }
   return TransferFully(operations);
 }

@@ -15,13 +15,10 @@ namespace hexad {
 // Any loop may use it.
 class SystemFile final : public File {
  public:
-  // `cached_descriptor` is the same file, open for reading without O_DIRECT.
-  SystemFile(FileDescriptor descriptor, FileDescriptor cached_descriptor, std::string path, FileMode mode,
-             BlockingPool& pool, bool use_io_uring);
+  SystemFile(FileDescriptor descriptor, std::string path, FileMode mode, BlockingPool& pool, bool use_io_uring);
   ~SystemFile() override;
 
   absl::Status Read(std::span<const ReadRequest> requests) override;
-  absl::Status ReadCached(std::span<const ReadRequest> requests) override;
   absl::Status Write(std::span<const WriteRequest> requests) override;
   absl::Status Sync() override;
   absl::Status WriteDurably(const WriteRequest& request) override;
@@ -39,7 +36,6 @@ class SystemFile final : public File {
   void RaiseKnownSize(uint64_t size);
 
   FileDescriptor descriptor_;
-  FileDescriptor cached_descriptor_;
   const std::string path_;
   const FileMode mode_;
   BlockingPool& pool_;

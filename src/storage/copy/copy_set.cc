@@ -29,8 +29,8 @@ pb::CopyRecord CreateCopyRecord(SegmentId segment, uint64_t copy_id, bool is_log
 
 void AlignRedoWithChain(SegmentCopy& copy) {
   if (copy.is_log_only) return;
+  if (copy.indexed_lsn > copy.chain.GetTail()) ++copy.cut_count;
   copy.indexed_lsn = std::clamp(copy.indexed_lsn, copy.chain.GetBase(), copy.chain.GetTail());
-  copy.built_pages.Clear();
   copy.redo.RemoveRecordsAbove(copy.indexed_lsn);
   copy.redo.ReleaseRecordsUpTo(copy.chain.GetBase());
   copy.indexed_bytes = copy.chain.GetRedoBytes(copy.chain.GetBase(), copy.indexed_lsn);

@@ -14,7 +14,6 @@
 #include "storage/copy/copy_state.h"
 #include "storage/copy/gossip_schedule.h"
 #include "storage/copy/redo_index.h"
-#include "storage/pages/built_pages.h"
 #include "storage/pages/page_store.h"
 
 namespace hexad::storage {
@@ -84,7 +83,8 @@ struct SegmentCopy {
   RedoIndex redo;
   Lsn indexed_lsn;
   uint64_t indexed_bytes = 0;
-  BuiltPages built_pages;
+  // How often indexed records have been removed from the end. Pages that were built before may include them.
+  uint32_t cut_count = 0;
 
   PageStore pages;
   // What the next manifest records. The chain's base follows once that is durable.

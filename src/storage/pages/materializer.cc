@@ -79,8 +79,9 @@ bool ApplyRecords(SegmentId segment, const RedoSnapshot& redo, const PageRecords
 
 }  // namespace
 
-Materializer::Materializer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop)
-    : store_(store), options_(options), background_loop_(background_loop) {}
+Materializer::Materializer(CopyStore& store, PageCache& cache, const StorageOptions& options,
+                           EventLoop& background_loop)
+    : store_(store), cache_(cache), options_(options), background_loop_(background_loop) {}
 
 void Materializer::Start() {
   Spawn([this] { RunMaintenance(); });
@@ -232,6 +233,7 @@ bool Materializer::MaterializeCopy(SegmentCopy& copy) {
   const RedoAddress end = copy.redo.FindEnd(target);
   const auto redo_bytes = static_cast<double>(copy.chain.GetRedoBytes(base, target));
   copy.materialization_time = GetTime();
+  cache_.AdvancePages(copy, target);
 
   PageRecords grouped;
   RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end, [&] { Sleep(sort_pause_); }); });

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "storage/copy/copy_store.h"
+#include "storage/pages/page_cache.h"
 
 namespace hexad::storage {
 
@@ -26,7 +27,7 @@ struct Backlog {
 // Pages are written only a little faster than redo arrives, because a burst of writes delays the WAL's.
 class Materializer {
  public:
-  Materializer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop);
+  Materializer(CopyStore& store, PageCache& cache, const StorageOptions& options, EventLoop& background_loop);
 
   void Start();
 
@@ -62,6 +63,7 @@ class Materializer {
                     const TransformImages& transform);
 
   CopyStore& store_;
+  PageCache& cache_;
   const StorageOptions& options_;
   EventLoop& background_loop_;
   Backlog backlog_;

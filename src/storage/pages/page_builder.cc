@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/inlined_vector.h"
 #include "protocol/redo_operations.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -13,16 +14,19 @@ namespace {
 // A hot page can have a million outstanding records, which must not hold up the commits on the same loop.
 constexpr size_t kRecordsPerYield = 2048;
 constexpr size_t kChunksPerRead = 16;
-constexpr size_t kBuiltPageMemoryDivisor = 4;
+
+absl::Status MakeDamageError(const SegmentCopy& copy, PageIndex page) {
+  return MakeError(absl::StatusCode::kUnavailable, "page {} of segment {} is damaged", page, copy.segment);
+}
 
 absl::Status ReportDamage(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages) {
   store.ReportDamagedPages(copy, pages);
-  return MakeError(absl::StatusCode::kUnavailable, "page {} of segment {} is damaged", pages.front(), copy.segment);
+  return MakeDamageError(copy, pages.front());
 }
 
-absl::StatusOr<std::vector<Page>> ReadStoredPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
-                                                  ReadMode mode) {
-  const StoredImages stored = copy.pages.ReadImages(pages, mode);
+absl::StatusOr<std::vector<Page>> ReadStoredPages(CopyStore& store, SegmentCopy& copy,
+                                                  std::span<const PageIndex> pages) {
+  const StoredImages stored = copy.pages.ReadImages(pages);
   if (!stored.damaged_pages.empty()) return ReportDamage(store, copy, stored.damaged_pages);
   std::vector<Page> results(pages.size());
   for (size_t index = 0; index < pages.size(); ++index) {
@@ -32,9 +36,9 @@ absl::StatusOr<std::vector<Page>> ReadStoredPages(CopyStore& store, SegmentCopy&
   return results;
 }
 
-// Adds the number of records to `record_count`.
-void ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page& page, size_t& record_count) {
-  std::vector<RedoAddress> addresses;
+// Returns the number of records.
+size_t ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page& page) {
+  absl::InlinedVector<RedoAddress, 32> addresses;
   for (RedoAddress address = last_record; address != 0; address = redo.GetPreviousRecord(address)) {
     redo.PrefetchRecord(address);
     const RedoRecord record = redo.GetRecord(address);
@@ -47,7 +51,7 @@ void ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page
     ApplyIfNewer(redo.GetRecord(addresses[count - 1]), page).IgnoreError();
     if (count % kRecordsPerYield == 0) Yield();
   }
-  record_count += addresses.size();
+  return addresses.size();
 }
 
 // The chunks that are not indexed, and may have a record of `pages` at or below `lsn`.
@@ -82,12 +86,6 @@ absl::Status ApplyUnindexedChunks(CopyStore& store, SegmentCopy& copy, std::span
   return absl::OkStatus();
 }
 
-bool HasMemoryForBuiltPage(CopyStore& store) {
-  size_t page_count = 0;
-  for (const auto& [segment, copy] : store.GetCopies()) page_count += copy->built_pages.GetPageCount();
-  return page_count < store.GetOptions().redo_memory_bytes / kBuiltPageMemoryDivisor / kPageBytes;
-}
-
 }  // namespace
 
 absl::Status ApplyIfNewer(const RedoRecord& record, Page& page) {
@@ -107,51 +105,70 @@ absl::Status ApplyIfNewer(const RedoRecord& record, Page& page) {
   return status;
 }
 
-std::optional<DetachedPageRead> DetachedPageRead::Locate(const SegmentCopy& copy, PageIndex page, Lsn lsn,
-                                                         ReadMode mode) {
-  if (copy.built_pages.FindPage(page, lsn) != nullptr || !ListUnindexedChunks(copy, {&page, 1}, lsn).empty())
-    return std::nullopt;
-  return DetachedPageRead{copy.pages.LocateImage(page), copy.redo.GetSnapshot(), copy.redo.FindLastRecord(page, lsn),
-                          lsn, mode};
+bool HasUnindexedRecords(const SegmentCopy& copy, PageIndex page, Lsn lsn) {
+  return copy.indexed_lsn < std::min(lsn, copy.chain.GetTail()) && !ListUnindexedChunks(copy, {&page, 1}, lsn).empty();
 }
 
-bool DetachedPageRead::BuildPage(const StorageOptions& options, Page& page) const {
-  const std::vector<std::string> images = ReadExtents({&image_location.extent, 1}, mode);
-  if (!image_location.IsExpectedImage(images.front()) || !DecodePageImage(images.front(), page)) return false;
-  size_t record_count = 0;
-  ApplyIndexedRecords(redo, last_record, page, record_count);
-  return page.lsn <= lsn && !IsPageInvalid(page) &&
-         (mode != ReadMode::kCached || record_count < options.min_built_page_record_count);
+PageRead::PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, const Page* older_version)
+    : copy_(std::move(copy)),
+      lsn_(lsn),
+      image_location_(older_version == nullptr ? copy_->pages.LocateImage(page) : ImageLocation()),
+      redo_(copy_->redo.GetSnapshot()),
+      last_record_(copy_->redo.FindLastRecord(page, lsn)),
+      cached_{.page = older_version == nullptr ? nullptr : std::make_unique<Page>(*older_version),
+              .id = {copy_->segment, page},
+              .copy_id = copy_->id,
+              .cut_count = copy_->cut_count,
+              .complete_lsn = std::clamp(lsn, copy_->chain.GetBase(), copy_->indexed_lsn)},
+      is_cache_enabled_(cache.IsEnabled()),
+      is_admitted_(older_version != nullptr || cache.ShouldAdmitPage()) {}
+
+bool PageRead::BuildPage(const StorageOptions& options, Page& page) {
+  if (cached_.page != nullptr) {
+    page = *cached_.page;
+  } else if (!image_location_.ReadPage(page)) {
+    is_damaged_ = true;
+    return false;
+  }
+  const size_t record_count = ApplyIndexedRecords(redo_, last_record_, page);
+  const bool should_cache = is_admitted_ || (is_cache_enabled_ && record_count >= options.min_admitted_record_count);
+  cached_.page = should_cache && !IsPageInvalid(page) ? std::make_unique<Page>(page) : nullptr;
+  return true;
+}
+
+void PageRead::Finish(CopyStore& store, PageCache& cache) {
+  if (is_damaged_) store.ReportDamagedPages(*copy_, {&cached_.id.index, 1});
+  if (cached_.page != nullptr) cache.InsertPage(std::move(cached_));
+}
+
+absl::Status ReadCachedPage(CopyStore& store, PageCache& cache, const CopyPointer& copy, PageIndex index, Lsn lsn,
+                            Page& page) {
+  if (HasUnindexedRecords(*copy, index, lsn)) {
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadPages(store, *copy, {&index, 1}, lsn));
+    page = pages.front();
+    return absl::OkStatus();
+  }
+  const PageCache::Lookup lookup = cache.FindPage(*copy, index, lsn);
+  if (lookup.is_current) {
+    page = *lookup.page;
+    return absl::OkStatus();
+  }
+  PageRead read(copy, index, lsn, cache, lookup.page);
+  const bool is_intact = read.BuildPage(store.GetOptions(), page);
+  read.Finish(store, cache);
+  return is_intact ? absl::OkStatus() : MakeDamageError(*copy, index);
 }
 
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
-                                            Lsn lsn, ReadMode mode) {
+                                            Lsn lsn) {
   // All three sources are located before the first suspension, so materialization cannot open a gap between them.
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   std::vector<RedoAddress> last_records;
   last_records.reserve(pages.size());
   for (const PageIndex page : pages) last_records.push_back(copy.redo.FindLastRecord(page, lsn));
   const std::vector<ChunkLocation> chunks = ListUnindexedChunks(copy, pages, lsn);
-  const bool uses_built_page = mode == ReadMode::kCached && pages.size() == 1;
-  const uint64_t generation = copy.built_pages.GetGeneration();
-  std::vector<Page> results;
-  if (const Page* const page = uses_built_page ? copy.built_pages.FindPage(pages.front(), lsn) : nullptr) {
-    RecordProbe("storage.built_page_read");
-    results.push_back(*page);
-  }
-  const bool was_built = !results.empty();
-  if (!was_built) {
-    HEXAD_ASSIGN_OR_RETURN(results, ReadStoredPages(store, copy, pages, mode));
-  }
-
-  size_t record_count = 0;
-  for (size_t index = 0; index < pages.size(); ++index) {
-    ApplyIndexedRecords(redo, last_records[index], results[index], record_count);
-  }
-  if (uses_built_page && generation == copy.built_pages.GetGeneration() &&
-      (was_built || (record_count >= store.GetOptions().min_built_page_record_count && HasMemoryForBuiltPage(store)))) {
-    copy.built_pages.SavePage(pages.front(), results.front());
-  }
+  HEXAD_ASSIGN_OR_RETURN(std::vector<Page> results, ReadStoredPages(store, copy, pages));
+  for (size_t index = 0; index < pages.size(); ++index) ApplyIndexedRecords(redo, last_records[index], results[index]);
   for (size_t index = 0; index < chunks.size(); index += kChunksPerRead) {
     const auto batch = std::span(chunks).subspan(index, std::min(kChunksPerRead, chunks.size() - index));
     HEXAD_RETURN_IF_ERROR(ApplyUnindexedChunks(store, copy, batch, pages, lsn, results));

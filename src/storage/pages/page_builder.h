@@ -1,35 +1,53 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "storage/copy/copy_store.h"
+#include "storage/pages/page_cache.h"
 
 namespace hexad::storage {
 
 // Reads pages of a copy whose chain has every record up to `lsn`, which no cut can void. Each result is the stored
 // page with its records up to `lsn` applied, so it is newer than `lsn` if the stored page is. It may be invalid.
-// Returns Unavailable if a page is damaged, and schedules its repair. Suspends if it must. kCached also uses and fills
-// the copy's built pages.
+// Returns Unavailable if a page is damaged, and schedules its repair. Suspends if it must. It reads the disk,
+// whatever is cached.
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
-                                            Lsn lsn, ReadMode mode = ReadMode::kDirect);
+                                            Lsn lsn);
 
-// A read of one page that needs nothing more of the main loop. It must be destroyed on that loop.
-struct DetachedPageRead {
-  // The arguments are those of ReadPages. Returns nothing if the page is built, or some of its records may not be
-  // indexed.
-  static std::optional<DetachedPageRead> Locate(const SegmentCopy& copy, PageIndex page, Lsn lsn, ReadMode mode);
+// The same for a server's read, which uses and fills `cache`.
+absl::Status ReadCachedPage(CopyStore& store, PageCache& cache, const CopyPointer& copy, PageIndex index, Lsn lsn,
+                            Page& page);
 
-  // Runs on any loop, and suspends. Returns false if the result needs more than a reply, which ReadPages provides: the
-  // page is damaged, invalid or newer than `lsn`, or has so many records that it should be kept as a built page.
-  bool BuildPage(const StorageOptions& options, Page& page) const;
+// True if the page may have records up to `lsn` that are only in the WAL. Only ReadPages can then build it.
+bool HasUnindexedRecords(const SegmentCopy& copy, PageIndex page, Lsn lsn);
 
-  ImageLocation image_location;
-  RedoSnapshot redo;
-  RedoAddress last_record = 0;
-  Lsn lsn;
-  ReadMode mode = ReadMode::kDirect;
+// A server's read that the page cache could not answer at once. Only BuildPage may run on another loop than the main
+// one.
+class PageRead {
+ public:
+  // The arguments are as for ReadPages, and HasUnindexedRecords is false. `older_version` is null, or the page that
+  // `cache` has just returned.
+  PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, const Page* older_version);
+
+  [[nodiscard]] Lsn GetLsn() const { return lsn_; }
+  // Returns false if the stored page is damaged. Suspends.
+  bool BuildPage(const StorageOptions& options, Page& page);
+  // Caches the page, or schedules its repair.
+  void Finish(CopyStore& store, PageCache& cache);
+
+ private:
+  CopyPointer copy_;
+  Lsn lsn_;
+  ImageLocation image_location_;
+  RedoSnapshot redo_;
+  RedoAddress last_record_;
+  // Before BuildPage it has the older version, and afterwards the page to cache.
+  CachedPage cached_;
+  bool is_cache_enabled_;
+  bool is_admitted_;
+  bool is_damaged_ = false;
 };
 
 // Applies a record, unless the page already includes it. If it does not apply, the page becomes invalid and the cause

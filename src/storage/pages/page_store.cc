@@ -1,6 +1,7 @@
 #include "storage/pages/page_store.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "runtime/check.h"
@@ -29,16 +30,23 @@ bool ImageLocation::IsExpectedImage(std::string_view image) const {
   return extent.file == nullptr || (IsValidPageImage(segment, image) && GetPageImageHeader(image).page_index == page);
 }
 
+bool ImageLocation::ReadPage(Page& page_contents) const {
+  if (extent.file == nullptr) return DecodePageImage({}, page_contents);
+  alignas(kDiskBlockBytes) std::array<char, RoundUpToBlock(kMaxPageImageBytes) + kDiskBlockBytes> buffer;
+  const std::string_view image = ReadExtent(extent, buffer);
+  return IsExpectedImage(image) && DecodePageImage(image, page_contents);
+}
+
 ImageLocation PageStore::LocateImage(PageIndex page) const {
   if (page >= locations_.size() || locations_[page].size == 0) return {segment_, page};
   const Location location = locations_[page];
   return {segment_, page, {slots_[location.slot].file, location.slot, location.offset, location.size}};
 }
 
-StoredImages PageStore::ReadImages(std::span<const PageIndex> pages, ReadMode mode) const {
+StoredImages PageStore::ReadImages(std::span<const PageIndex> pages) const {
   std::vector<Extent> extents(pages.size());
   for (size_t index = 0; index < pages.size(); ++index) extents[index] = LocateImage(pages[index]).extent;
-  StoredImages stored{ReadExtents(extents, mode)};
+  StoredImages stored{ReadExtents(extents)};
   for (size_t index = 0; index < pages.size(); ++index) {
     if (ImageLocation{segment_, pages[index], extents[index]}.IsExpectedImage(stored.images[index])) continue;
     stored.images[index].clear();

@@ -26,6 +26,8 @@ struct ImageLocation {
 
   // True if `image`, which was read from `extent`, is intact, or the page was never written.
   [[nodiscard]] bool IsExpectedImage(std::string_view image) const;
+  // Returns false if the image is damaged or unreadable. Suspends unless the page was never written.
+  [[nodiscard]] bool ReadPage(Page& page_contents) const;
 };
 
 // One copy's stored pages, log-structured: a write adds files, and a table of 8.5 bytes for each page locates its
@@ -38,7 +40,7 @@ class PageStore {
 
   [[nodiscard]] ImageLocation LocateImage(PageIndex page) const;
   // Suspends, after it has located the images.
-  [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages, ReadMode mode = ReadMode::kDirect) const;
+  [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages) const;
   // Reads another block of each file that holds one of `pages`. An error means that more than those pages is
   // unreadable. Suspends.
   [[nodiscard]] absl::Status CheckFiles(std::span<const PageIndex> pages) const;

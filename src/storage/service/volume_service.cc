@@ -8,14 +8,11 @@
 #include "protocol/cuts.h"
 #include "protocol/read_batch.h"
 #include "runtime/fiber.h"
-#include "runtime/probe.h"
 #include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
 namespace {
-
-constexpr size_t kMaxConcurrentBatchReads = 96;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
@@ -31,15 +28,17 @@ PageIndex GetWrittenPageLimit(const SegmentCopy& copy) {
 
 }  // namespace
 
-VolumeService::VolumeService(Environment& environment, CopyStore& store, const StorageOptions& options,
-                             const Materializer& materializer, Gossip& gossip, MembershipFollower& memberships)
+VolumeService::VolumeService(Environment& environment, CopyStore& store, PageCache& cache,
+                             const StorageOptions& options, const Materializer& materializer, Gossip& gossip,
+                             MembershipFollower& memberships)
     : environment_(environment),
       store_(store),
+      cache_(cache),
       options_(options),
       materializer_(materializer),
       gossip_(gossip),
       memberships_(memberships),
-      reader_loops_{&environment.CreateEventLoop("reader-0"), &environment.CreateEventLoop("reader-1")} {}
+      batch_executor_(store, cache) {}
 
 void VolumeService::AddHandlers(RpcServer& server) {
   const auto add_handler =
@@ -130,31 +129,26 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
   return copy;
 }
 
-absl::StatusOr<std::vector<Page>> VolumeService::ReadVersion(const pb::SegmentVersion& version,
-                                                             std::span<const PageIndex> pages, ReadMode mode) {
-  HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(version));
-  const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn());
-  HEXAD_ASSIGN_OR_RETURN(std::vector<Page> results, ReadPages(store_, *copy, pages, snapshot_lsn, mode));
-  for (size_t index = 0; index < pages.size(); ++index) {
-    if (results[index].lsn <= snapshot_lsn) continue;
+absl::Status VolumeService::CheckPage(const pb::SegmentVersion& version, PageIndex index, const Page& page) const {
+  if (const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn()); page.lsn > snapshot_lsn) {
     return MakeError(absl::StatusCode::kOutOfRange, "page {} of segment {} is stored at {}, above snapshot_lsn {}",
-                     pages[index], copy->segment, results[index].lsn, snapshot_lsn);
+                     index, version.segment(), page.lsn, snapshot_lsn);
   }
-  if (const auto page = std::ranges::find_if(results, IsPageInvalid); page != results.end()) {
-    return MakeError(absl::StatusCode::kDataLoss,
-                     "page {} of segment {} is invalid until it is initialized again, because a committed redo record "
-                     "did not apply to it. The log of node {} names the record",
-                     pages[page - results.begin()], copy->segment, options_.name);
-  }
-  return results;
+  if (!IsPageInvalid(page)) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kDataLoss,
+                   "page {} of segment {} is invalid until it is initialized again, because a committed redo record "
+                   "did not apply to it. The log of node {} names the record",
+                   index, version.segment(), options_.name);
 }
 
 absl::Status VolumeService::HandleReadPage(const pb::ReadPageRequest& request, pb::ReadPageReply& reply) {
   ++page_read_count_;
-  const PageIndex page = request.page_index();
-  const ReadMode mode = options_.use_page_cache ? ReadMode::kCached : ReadMode::kDirect;
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), {&page, 1}, mode));
-  reply.mutable_page()->assign(GetPageBytes(pages.front()));
+  HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(request.version()));
+  const Lsn snapshot_lsn = Lsn::FromValue(request.version().snapshot_lsn());
+  Page page;
+  HEXAD_RETURN_IF_ERROR(ReadCachedPage(store_, cache_, copy, request.page_index(), snapshot_lsn, page));
+  HEXAD_RETURN_IF_ERROR(CheckPage(request.version(), request.page_index(), page));
+  reply.mutable_page()->assign(GetPageBytes(page));
   return absl::OkStatus();
 }
 
@@ -170,37 +164,12 @@ absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request,
     reads.push_back(*read);
   }
   page_read_count_ += reads.size();
-  const ReadMode mode = options_.use_page_cache ? ReadMode::kCached : ReadMode::kDirect;
-  std::string& results = *reply.mutable_results();
-  std::vector<bool> is_answered(reads.size());
-  if (reads.size() >= options_.min_detached_read_count) {
-    std::vector<std::pair<size_t, DetachedPageRead>> detached_reads;
-    detached_reads.reserve(reads.size());
-    for (size_t index = 0; index < reads.size(); ++index) {
-      const pb::SegmentVersion& version = request.versions(static_cast<int>(reads[index].version_index));
-      const absl::StatusOr<CopyPointer> copy = FindVersion(version);
-      if (!copy.ok()) continue;
-      auto read =
-          DetachedPageRead::Locate(**copy, reads[index].page_index, Lsn::FromValue(version.snapshot_lsn()), mode);
-      if (read) detached_reads.emplace_back(index, *std::move(read));
-    }
-    RecordProbe("storage.detached_reads");
-    RunOnLoop(*reader_loops_[next_reader_index_++ % reader_loops_.size()], [&] {
-      RunConcurrently(detached_reads.size(), kMaxConcurrentBatchReads, [&](size_t rank) {
-        const auto& [index, read] = detached_reads[rank];
-        Page page;
-        is_answered[index] = read.BuildPage(options_, page);
-        if (is_answered[index]) AppendReadResult(index, page, reads[index].query, results);
-      });
-    });
+  std::vector<ReadableVersion> versions;
+  versions.reserve(request.versions_size());
+  for (const pb::SegmentVersion& version : request.versions()) {
+    versions.push_back({FindVersion(version).value_or(nullptr), Lsn::FromValue(version.snapshot_lsn())});
   }
-  if (std::ranges::find(is_answered, false) == is_answered.end()) return absl::OkStatus();
-  RunConcurrently(reads.size(), kMaxConcurrentBatchReads, [&](size_t index) {
-    if (is_answered[index]) return;
-    const BatchedRead& read = reads[index];
-    const auto pages = ReadVersion(request.versions(static_cast<int>(read.version_index)), {&read.page_index, 1}, mode);
-    if (pages.ok()) AppendReadResult(index, pages->front(), read.query, results);
-  });
+  batch_executor_.ExecuteReads(versions, reads, *reply.mutable_results());
   return absl::OkStatus();
 }
 
@@ -213,8 +182,12 @@ absl::Status VolumeService::HandleDigestPages(const pb::DigestPagesRequest& requ
        begin += indexes.size()) {
     indexes.resize(std::min<size_t>(options_.batch_page_count, page_limit - begin));
     std::iota(indexes.begin(), indexes.end(), begin);
-    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(request.version(), indexes, ReadMode::kDirect));
+    // The copy may have failed or been removed during the previous read.
+    HEXAD_RETURN_IF_ERROR(FindVersion(request.version()).status());
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages,
+                           ReadPages(store_, *copy, indexes, Lsn::FromValue(request.version().snapshot_lsn())));
     for (size_t index = 0; index < pages.size(); ++index) {
+      HEXAD_RETURN_IF_ERROR(CheckPage(request.version(), indexes[index], pages[index]));
       if (pages[index].lsn == Lsn()) continue;
       reply.add_page_indexes(indexes[index]);
       // Page::checksum and Page::reserved are always zero here.

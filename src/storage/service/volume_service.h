@@ -1,19 +1,18 @@
 #pragma once
 
-#include <array>
-
 #include "rpc/rpc_server.h"
 #include "storage/copy/copy_store.h"
 #include "storage/copy/membership_follower.h"
 #include "storage/pages/materializer.h"
 #include "storage/repair/gossip.h"
+#include "storage/service/batch_read.h"
 
 namespace hexad::storage {
 
 // Serves the calls of protocol/storage.proto. It belongs to the main loop.
 class VolumeService {
  public:
-  VolumeService(Environment& environment, CopyStore& store, const StorageOptions& options,
+  VolumeService(Environment& environment, CopyStore& store, PageCache& cache, const StorageOptions& options,
                 const Materializer& materializer, Gossip& gossip, MembershipFollower& memberships);
 
   void AddHandlers(RpcServer& server);
@@ -33,18 +32,17 @@ class VolumeService {
   absl::StatusOr<CopyPointer> FindUsableCopy(SegmentId segment, uint64_t copy_id);
   // The copy, if it can serve exactly this version (I7).
   absl::StatusOr<CopyPointer> FindVersion(const pb::SegmentVersion& version);
-  absl::StatusOr<std::vector<Page>> ReadVersion(const pb::SegmentVersion& version, std::span<const PageIndex> pages,
-                                                ReadMode mode);
+  // Fails unless a server may receive `page`.
+  [[nodiscard]] absl::Status CheckPage(const pb::SegmentVersion& version, PageIndex index, const Page& page) const;
 
   Environment& environment_;
   CopyStore& store_;
+  PageCache& cache_;
   const StorageOptions& options_;
   const Materializer& materializer_;
   Gossip& gossip_;
   MembershipFollower& memberships_;
-  // Build the pages of large batches, which would otherwise delay each other and the acknowledgements of commits.
-  const std::array<EventLoop*, 2> reader_loops_;
-  size_t next_reader_index_ = 0;
+  BatchReadExecutor batch_executor_;
   uint64_t page_read_count_ = 0;
 };
 

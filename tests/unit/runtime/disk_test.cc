@@ -41,19 +41,16 @@ class FileTest : public RuntimeTest, public testing::WithParamInterface<std::tup
   }
 };
 
-TEST_P(FileTest, CachedReadSeesTheLatestWriteAndZerosPastTheEnd) {
+TEST_P(FileTest, ReadSeesTheLatestWriteAndZerosPastTheEnd) {
   RunWithFile([](File& file) {
     for (const char value : {'a', 'b'}) {
       const Block written_block = MakeBlock(value);
       EXPECT_THAT(file.WriteDurably({0, written_block}), IsOk());
-      // The first read of a direct file misses the page cache, and the second hits it.
-      for (int read_count = 0; read_count < 2; ++read_count) {
-        std::array<Block, 2> blocks = {MakeBlock('?'), MakeBlock('?')};
-        const std::array<ReadRequest, 2> requests = {{{0, blocks[0]}, {kDiskBlockBytes, blocks[1]}}};
-        EXPECT_THAT(file.ReadCached(requests), IsOk());
-        EXPECT_EQ(blocks[0], written_block);
-        EXPECT_EQ(blocks[1], MakeBlock(0));
-      }
+      std::array<Block, 2> blocks = {MakeBlock('?'), MakeBlock('?')};
+      const std::array<ReadRequest, 2> requests = {{{0, blocks[0]}, {kDiskBlockBytes, blocks[1]}}};
+      EXPECT_THAT(file.Read(requests), IsOk());
+      EXPECT_EQ(blocks[0], written_block);
+      EXPECT_EQ(blocks[1], MakeBlock(0));
     }
   });
 }

@@ -52,28 +52,6 @@ TEST_F(StorageNodeTest, ServesEveryVersionFromTheMinimumReadPointOn) {
   });
 }
 
-TEST_F(StorageNodeTest, BuiltPagesServeNeitherOlderSnapshotsNorReadsAfterMaterialization) {
-  GetOptions().redo_memory_bytes = size_t{8} << 20;
-  RunTest([&] {
-    for (int round = 0; round < 3; ++round) {
-      HoldReadPoint(true);
-      CommitChunks({0}, 20);
-      const LogModel old_version = GetModel();
-      for (int step = 0; step < 2; ++step) {
-        CommitChunks({0}, 20);
-        EXPECT_TRUE(HasPages(0));
-      }
-      EXPECT_TRUE(HasPages(0, old_version));
-
-      // This releases records that the built pages lack.
-      HoldReadPoint(false);
-      CommitChunks({0}, 20);
-      WaitUntilMaterialized(0);
-      EXPECT_TRUE(HasPages(0));
-    }
-  });
-}
-
 TEST_F(StorageNodeTest, DigestsAreEqualWhetherOrNotPagesAreMaterialized) {
   RunTest([&] {
     CommitChunks(kVoters, 15);
