@@ -99,3 +99,9 @@ wait for it would lengthen every failover, to save only WAL space.
 
 `ReadPage` also gave up one retry delay before its deadline, so a statement timeout during a storage outage was usually
 reported as 58030. It now returns at the deadline.
+
+`EtcdClientTest.FailsOverPastPausedAndDeadMembers` failed once at a load average of 150: its unconditional write timed out.
+SIGSTOP goes to one thread, and the others run until that one is scheduled. With its main thread starved, etcd answered 4 of
+20 writes sent after `kill` had returned, and none of 20 after `waitpid`. A member that answers becomes the trusted one, and
+gets the write that is sent only once. The test, and `hexad local pause`, now wait until the process has stopped. The
+failure itself did not recur in three attempts, so this cause is inferred.
