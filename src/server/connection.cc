@@ -111,7 +111,8 @@ void Connection::OpenSession() {
     Spawn(*loop_, [self = shared_from_this()] { self->RunOnOwningLoop(&Connection::Terminate); });
   };
   session_ = context_.database.CreateSession(
-      {login.user, login.database, stream_->GetPeerAddress(), login.is_read_only, terminate}, channel_);
+      {login.user, login.database, stream_->GetPeerAddress(), login.is_read_only, terminate, login.stays_read_only},
+      channel_);
   channel_.SetSession(*session_);
   processor_.emplace(*session_, channel_, context_.options);
 

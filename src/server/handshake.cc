@@ -65,7 +65,7 @@ std::variant<Login, CancelKey> Handshake::Run(const std::optional<ProxiedOrigin>
       Login login = ParseStartupPacket(code, fields);
       Authenticate(login);
       CheckDatabaseName(login.database);
-      login.is_read_only |= origin && origin->is_read_only;
+      login.stays_read_only = origin && origin->stays_read_only;
       return login;
     }
   }

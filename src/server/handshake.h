@@ -26,6 +26,8 @@ struct Login {
   std::string user;
   std::string database;
   bool is_read_only = false;
+  // See ProxiedOrigin.
+  bool stays_read_only = false;
   // The other parameters of the startup packet, in order.
   std::vector<std::pair<std::string, std::string>> parameters;
 };
@@ -35,7 +37,7 @@ struct ProxiedOrigin {
   bool is_encrypted = false;
   std::string channel_binding;
   // The session is for a replica, and stays read-only if this server is promoted.
-  bool is_read_only = false;
+  bool stays_read_only = false;
 };
 
 // One login. It belongs to the fiber that runs it.

@@ -120,7 +120,7 @@ SessionLink::Options ProxyService::MakeLinkOptions(const pb::OpenProxyLink& requ
     return frontend_->StartProxiedSession(loop_index, std::move(stream),
                                           {.is_encrypted = client.is_encrypted(),
                                            .channel_binding = client.channel_binding(),
-                                           .is_read_only = role == pb::ServerRole::REPLICA});
+                                           .stays_read_only = role == pb::ServerRole::REPLICA});
   };
   const Authenticator* authenticator = environment_.GetNetwork().GetAuthenticator();
   if (const std::optional<CertificateHolder> holder = channel.GetPeerHolder(); holder && authenticator != nullptr) {

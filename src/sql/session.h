@@ -149,6 +149,8 @@ struct SessionOptions {
   bool is_read_only_user = false;
   // Called from any thread by pg_terminate_backend, never after the session is destroyed.
   std::function<void()> terminate;
+  // The session behaves as on a replica even after its server has been promoted.
+  bool stays_read_only = false;
 };
 
 // State that sessions share: the schema cache and the session list. Thread-safe.

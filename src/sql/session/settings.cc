@@ -238,7 +238,7 @@ Settings::Settings(const engine::Engine& engine, const SessionOptions& session_o
 
 std::string Settings::GetText(SettingId setting) const {
   const std::string_view name = GetSettingName(setting);
-  const bool is_standby = engine_.GetRole() != engine::Role::kWriter;
+  const bool is_standby = engine_.GetRole() != engine::Role::kWriter || session_options_.stays_read_only;
   if (name == "in_hot_standby") return FormatBoolean(is_standby);
   if (name == "is_superuser") return FormatBoolean(!session_options_.is_read_only_user);
   if (name == "session_authorization") return session_options_.user;
@@ -251,7 +251,8 @@ std::string Settings::GetText(SettingId setting) const {
 
 bool Settings::IsWritingForbidden() const {
   // A deposed writer is left to the engine, whose error tells the client to look for the new writer.
-  return session_options_.is_read_only_user || engine_.GetRole() == engine::Role::kReplica;
+  return session_options_.is_read_only_user || session_options_.stays_read_only ||
+         engine_.GetRole() == engine::Role::kReplica;
 }
 
 void Settings::SetStartupValue(SettingId setting, std::string_view text) {

@@ -147,7 +147,8 @@ TEST(ProxyFailover, AReadSessionContinuesAndStaysReadOnlyAfterAPromotion) {
     EXPECT_EQ(cluster.LogIn()->RunQuery(kIncrement), kUpdated);
     EXPECT_EQ(reader->RunQuery("SELECT balance FROM accounts WHERE id = 1"), "T D:1 C:SELECT 1 Z:I");
     EXPECT_EQ(reader->RunQuery(kIncrement), "E:25006 Z:I");
-    EXPECT_NE(reader->RunQuery(fmt::format("BEGIN READ WRITE; {}; COMMIT", kIncrement)).find("E:"), std::string::npos);
+    EXPECT_EQ(reader->RunQuery("SET TRANSACTION READ WRITE"), "N:25P01 E:0A000 Z:I");
+    EXPECT_EQ(reader->RunQuery("SHOW is_superuser"), "T D:on C:SHOW Z:I");
   });
 }
 

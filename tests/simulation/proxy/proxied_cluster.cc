@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <limits>
+#include <optional>
 #include <sstream>
 
 #include "absl/strings/escaping.h"
@@ -90,8 +92,10 @@ std::unique_ptr<server::TestClient> ProxiedCluster::LogInDirectly(const Machine&
 }
 
 double ProxiedCluster::ReadMetric(Machine& machine, std::string_view prefix) {
-  std::istringstream lines;
-  RunOnLoop(machine.GetMainLoop(), [&] { lines.str(machine.GetEnvironment().GetMetrics().RenderMetrics()); });
+  const auto text = std::make_shared<std::optional<std::string>>();
+  Spawn(machine.GetMainLoop(), [text, &machine] { *text = machine.GetEnvironment().GetMetrics().RenderMetrics(); });
+  if (!WaitUntil([&] { return text->has_value(); }, 1s, 1ms)) return std::numeric_limits<double>::quiet_NaN();
+  std::istringstream lines(**text);
   double sum = 0;
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with(prefix)) sum += std::stod(line.substr(line.rfind(' ')));

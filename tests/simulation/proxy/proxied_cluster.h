@@ -39,7 +39,7 @@ class ProxiedCluster : public SimulatedCluster {
   // The same, but past the proxies.
   std::unique_ptr<server::TestClient> LogInDirectly(const Machine& server);
 
-  // The sum of the samples whose names and labels start with `prefix`.
+  // The sum of the samples whose names and labels start with `prefix`, or NaN if the process ends meanwhile.
   static double ReadMetric(Machine& machine, std::string_view prefix);
 
  private:

@@ -1,6 +1,7 @@
 hexad_add_test(rpc_test
   SOURCES
     rpc_test.cc
+    session_link_test.cc
   LIBRARIES hexad_rpc hexad_simulation)
 hexad_add_test(authorization_test
   SOURCES authorization_test.cc ../runtime/test_support.cc
