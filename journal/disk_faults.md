@@ -96,3 +96,5 @@ The random fault that fills a disk allowed the node to exit, and so could not sh
 and with a disk that refuses overwrites, renames and removals as a copy-on-write file system does, two kinds of exit remained:
 the removal of an unfinished page file, and a start (formatting, retiring files, rewriting the last WAL group). These, and the
 rename of a recycled WAL file, now wait for space. A failed sync of the directory still ends the process, as its retry proves nothing.
+
+Seed 3002066 then found a third: a clean stop while the WAL waited for space ended with an error. That write is now abandoned.

@@ -154,7 +154,7 @@ void Wal::Start(std::function<void()> on_durable) {
 
 void Wal::Stop() {
   is_stopped_ = true;
-  if (!groups_.empty() && groups_.front().IsSealed()) WaitUntilDurable(groups_.front().GetPaddedEnd());
+  while (!groups_.empty() && groups_.front().IsSealed() && !is_write_abandoned_) durable_condition_.Wait();
 }
 
 WalPosition Wal::Append(WalEntryType type, std::string_view payload) {
@@ -221,6 +221,11 @@ void Wal::WriteGroups() {
     const absl::Status status = WriteGroup(*file.file, group);
     write_latency_ += (std::min(GetTime() - *start_time, kMaxLatencySample) - write_latency_) / kLatencySampleCount;
     request_start_times_.erase(start_time);
+    if (absl::IsResourceExhausted(status)) {
+      // The node is stopping, and has acknowledged nothing in this group.
+      is_write_abandoned_ = true;
+      return durable_condition_.NotifyAll();
+    }
     if (!status.ok()) ExitOnDiskError(environment_, status, GetWalFileName(file.number));
 
     ++sync_count_;

@@ -42,7 +42,7 @@ class Wal {
                        absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry);
   // Starts writing, after Recover. `on_durable` runs whenever the durable position advances.
   void Start(std::function<void()> on_durable);
-  // Suspends until the write in flight has finished. The durable position never advances again.
+  // Suspends until the write in flight has finished, or found the disk full. The durable position never advances again.
   void Stop();
 
   // Returns the position of the payload. Does not suspend.
@@ -119,6 +119,7 @@ class Wal {
   WalPosition durable_position_ = 0;
   ConditionVariable durable_condition_;
   bool is_stopped_ = false;
+  bool is_write_abandoned_ = false;
   uint64_t sync_count_ = 0;
   Duration write_latency_{};
   // Of the reads and the write that are in flight, oldest first.

@@ -49,6 +49,22 @@ TEST_F(DiskSpaceTest, FullDiskKeepsServingAndCatchesUpOnceThereIsSpace) {
   });
 }
 
+TEST_F(DiskSpaceTest, NodeStopsCleanlyWhileItsWalWaitsForSpace) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    GetMachine(0).GetDisk().GetOptions().is_copy_on_write = true;
+    GetMachine(0).GetDisk().GetOptions().capacity_bytes = 0;
+    CommitChunks({1, 2, 3, 4}, 1);
+    ASSERT_TRUE(WaitUntil([&] { return GetSimulator().GetProbeCount("storage.wal_write_refused") > 0; }, 30s));
+    ShutDownNode(0);
+    EXPECT_THAT(GetMachine(0).GetExitReason(), testing::Not(testing::HasSubstr("the disk is full")));
+    SetAvailableBytes(100 * kReserveBytes);
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    ASSERT_TRUE(WaitUntilLevel(0));
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
 // The node has no warning: the disk fills between two of its measurements, at each step in turn.
 void FillDiskAtEachStep(bool is_copy_on_write) {
   std::map<std::string, uint64_t> probe_counts = {{"storage.wal_file_refused", 0},
