@@ -1,18 +1,19 @@
 """Runs Hexad, the floor and the PostgreSQL peer on separate machines. It opens no remote shell."""
 
 import argparse
-import dataclasses
 import json
 import re
 import subprocess
 import sys
 from pathlib import Path
 
-from .bundle import create_bundle
+from .bundle import create_bundle, has_proxy_command
+from .client_group import join_client_group
 from .host import FLOOR, POSTGRES, HostRunner, raise_descriptor_limit
 from .layout import LAYOUT_FILE, KitError, Layout, load_layout, parse_hosts
 from .measurement import RunOptions, format_summary, measure_scenario
 from .scenarios import SCENARIOS
+from .variants import DIRECT, ROUTES, list_variants, parse_connection_counts
 
 PARENT_DIRECTORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = PARENT_DIRECTORY.parent / "build/release"
@@ -35,7 +36,8 @@ def run_bundle_command() -> None:
     parser.add_argument("--base-port", type=int, default=7000)
     arguments = parser.parse_args()
     programs = dict(arguments.build or [("hexad", BUILD_DIRECTORY / "hexad")])
-    layout = Layout(parse_hosts(arguments.hosts), list(programs), arguments.base_port)
+    layout = Layout(parse_hosts(arguments.hosts), list(programs), arguments.base_port,
+                    [name for name, program in programs.items() if has_proxy_command(program)])
     create_bundle(arguments.output_directory, layout, programs, BUILD_DIRECTORY / "ledger_roofline", arguments.set)
     print(f"Copy {arguments.output_directory} to each host, and run `run start ADDRESS DIRECTORY` in it.")
 
@@ -70,10 +72,35 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--load-connections", type=int, default=8)
     measure.add_argument("--skip-load", action="store_true", help="keep the tables of the previous measurement")
     measure.add_argument("--replica-reads", action="store_true", help="10,000 point reads/s on each replica")
-    measure.add_argument("--connections", type=int, help="replaces the scenario's connection count")
-    measure.add_argument("--postgres-connections", type=int, help="the peer's client count")
+    measure.add_argument("--route", action="append", choices=ROUTES,
+                         help="may be repeated (default: both, but only direct for pooled connections)")
+    measure.add_argument("--connections", type=parse_connection_counts, action="append", default=[],
+                         metavar="[VARIANT=]COUNT[,COUNT...]",
+                         help="replaces the scenario's connection count; VARIANT is SYSTEM, ROUTE or SYSTEM:ROUTE")
+    measure.add_argument("--client-hosts", type=int, default=1, metavar="COUNT",
+                         help="divide the rate and the connections among this many hosts, which all run this command")
+    measure.add_argument("--address", help="this client host (default: the first whose address this machine has)")
+    measure.add_argument("--floor-interval-us", type=int, help="the floor's batch interval (default: search)")
+    measure.add_argument("--floor-nodes", type=int, help="the floor's fan-out, a multiple of 6 (default: search)")
     measure.add_argument("--output", type=Path, help="a JSON file for all figures of every run")
     return parser
+
+
+def run_measure_command(bundle: Path, layout: Layout, systems: list[str], arguments: argparse.Namespace) -> None:
+    if arguments.duration < 2 or arguments.repeats < 1 or arguments.client_hosts < 1:
+        raise KitError("--duration must be at least 2, and --repeats and --client-hosts at least 1")
+    raise_descriptor_limit()
+    options = RunOptions(arguments.duration, arguments.rate, arguments.accounts, arguments.replica_reads,
+                         arguments.initial_entries, arguments.load_connections, arguments.floor_interval_us,
+                         arguments.floor_nodes, arguments.repeats, should_load=not arguments.skip_load)
+    scenario = SCENARIOS[arguments.scenario]
+    routes = list(dict.fromkeys(arguments.route or (ROUTES if scenario.pipeline_depth == 1 else [DIRECT])))
+    variants = list_variants(layout, systems, routes, scenario, dict(arguments.connections))
+    with join_client_group(layout, arguments.address, arguments.client_hosts) as group:
+        results = measure_scenario(bundle, layout, variants, options, group)
+    if arguments.output:
+        arguments.output.write_text(json.dumps(results, indent=1) + "\n")
+    print(format_summary(results))
 
 
 def run_host_command(bundle: Path) -> None:
@@ -81,18 +108,7 @@ def run_host_command(bundle: Path) -> None:
     arguments = create_host_parser(layout).parse_args()
     systems = arguments.system or [*layout.build_names, FLOOR]
     if arguments.command == "measure":
-        if arguments.duration < 2 or arguments.repeats < 1:
-            raise KitError("--duration must be at least 2, and --repeats at least 1")
-        raise_descriptor_limit()
-        options = RunOptions(arguments.duration, arguments.rate, arguments.accounts, arguments.replica_reads,
-                             arguments.postgres_connections, arguments.initial_entries, arguments.load_connections)
-        scenario = SCENARIOS[arguments.scenario]
-        scenario = dataclasses.replace(scenario, connection_count=arguments.connections or scenario.connection_count)
-        results = measure_scenario(bundle, layout, systems, scenario, options, arguments.repeats,
-                                   should_load=not arguments.skip_load)
-        if arguments.output:
-            arguments.output.write_text(json.dumps(results, indent=1) + "\n")
-        print(format_summary(results))
+        run_measure_command(bundle, layout, systems, arguments)
         return
     runner = HostRunner(bundle, layout, layout.get_host(arguments.address), arguments.directory)
     if arguments.command == "stall":

@@ -13,7 +13,7 @@ BENCH_DIRECTORY = Path(__file__).resolve().parents[1]
 # The parts of the C library must match the host's dynamic loader.
 HOST_LIBRARY = re.compile(r"lib(c|m|dl|rt|pthread|resolv)\.so")
 POSTGRES_PROGRAMS = ("initdb", "pg_basebackup", "pg_ctl", "postgres", "psql")
-THIRD_PORT_KEYS = {"etcd": "peer_port", "controller": "status_port", "server": "client_port"}
+THIRD_PORT_KEYS = {"etcd": "peer_port", "controller": "status_port", "server": "client_port", "proxy": "read_port"}
 LAUNCHER = """#!/bin/sh
 bundle=$(dirname "$(realpath "$0")")
 export PATH="$bundle/bin:$PATH" LD_LIBRARY_PATH="$bundle/lib" PYTHONPATH="$bundle" PYTHONDONTWRITEBYTECODE=1
@@ -27,6 +27,11 @@ def get_hexad_program(bundle: Path, build_name: str) -> Path:
 
 def get_cluster_directory(bundle: Path, build_name: str) -> Path:
     return bundle / "clusters" / build_name
+
+
+def has_proxy_command(program: Path) -> bool:
+    usage = subprocess.run([program, "--help"], capture_output=True, text=True, check=True).stdout
+    return bool(re.search(r"^ +proxy ", usage, re.MULTILINE))
 
 
 def replace_file(source: Path, destination: Path) -> None:
@@ -69,12 +74,14 @@ def format_cluster_file(layout: Layout, build_name: str, settings: list[str]) ->
         if not (match := re.fullmatch(r"(\w+)\.(\w+)=(.+)", setting)):
             raise KitError(f"--set: expected TABLE.KEY=VALUE, got {setting!r}")
         table, key, value = match.groups()
+        if table == "proxy" and build_name not in layout.proxy_build_names:
+            continue
         literal = value if re.fullmatch(r"\d+|true|false", value) else json.dumps(value)
         lines.append(f"{'' if table == 'volume' else 'defaults.'}{table}.{key} = {literal}")
     for process in layout.list_processes(build_name):
         table_values = {"name": process.name, "site": process.host.site, "host": process.host.address,
-                        "port": process.port, "metrics_host": process.host.address,
-                        "metrics_port": process.metrics_port}
+                        "client_port" if process.kind == "proxy" else "port": process.port,
+                        "metrics_host": process.host.address, "metrics_port": process.metrics_port}
         if process.kind in THIRD_PORT_KEYS:
             table_values[THIRD_PORT_KEYS[process.kind]] = process.port + 2
         if process.kind == "controller":

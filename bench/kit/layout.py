@@ -46,6 +46,8 @@ class Layout:
     hosts: list[Host]
     build_names: list[str]
     base_port: int
+    # Older builds have no proxy.
+    proxy_build_names: list[str]
 
     @property
     def floor_port(self) -> int:
@@ -55,6 +57,11 @@ class Layout:
     @property
     def postgres_port(self) -> int:
         return self.base_port + 1
+
+    @property
+    def group_port(self) -> int:
+        """Where the first client host awaits the others."""
+        return self.base_port + 2
 
     @property
     def writer(self) -> Host:
@@ -77,7 +84,7 @@ class Layout:
 
     def list_processes(self, build_name: str) -> list[Process]:
         """etcd members and controllers run on a site's control hosts, or else on its storage hosts. The first server is
-        the first writer."""
+        the first writer. Each client host has a proxy."""
         storage_hosts = self.list_hosts("storage")
         placements = [("server", host) for host in [self.writer, *self.list_hosts("replica")]]
         for site in dict.fromkeys(host.site for host in storage_hosts):
@@ -85,6 +92,8 @@ class Layout:
             site_hosts = itertools.cycle(control_hosts or [host for host in storage_hosts if host.site == site])
             placements += [(kind, next(site_hosts)) for kind in ["etcd"] * ETCD_MEMBERS_PER_SITE + ["controller"]]
         placements += [("storage", host) for host in storage_hosts for _ in range(host.node_count)]
+        if build_name in self.proxy_build_names:
+            placements += [("proxy", host) for host in self.list_hosts("client")]
 
         first_port = self.base_port + 10 + PORTS_PER_BUILD * self.build_names.index(build_name)
         ports = {host: itertools.count(first_port, 3) for host in self.hosts}

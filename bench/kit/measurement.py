@@ -10,6 +10,7 @@ import socket
 import statistics
 import subprocess
 import sys
+import time
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,9 +18,11 @@ from pathlib import Path
 from typing import Any
 
 from .bundle import get_cluster_directory, get_hexad_program
+from .client_group import ClientGroup
 from .host import FLOOR, POSTGRES, START_TIMEOUT_S, get_postgres_password, wait_for_listener
 from .layout import COPY_COUNT, KitError, Layout, Process
 from .scenarios import Scenario
+from .variants import PROXY, Variant
 
 Figures = dict[str, Any]
 
@@ -28,10 +31,10 @@ METRIC_LINE = re.compile(r"^(\w+) (\S+)$", re.MULTILINE)
 # Each is the metric hexad_NAME_total. Older builds lack some.
 WRITER_COUNTERS = ("redo_sent_bytes", "page_reads", "read_received_bytes", "engine_cell_reads", "engine_frame_upgrades")
 FLOOR_INTERVALS_US = (250, 500, 1000, 2000)
-# postgres_peer.sh permits 1,100.
-MAX_POSTGRES_CONNECTIONS = 1024
+SUMMED_FIGURES = {"row_changes_per_s", "transactions_per_s", "acknowledged", "refused", "unknown", "unsent",
+                  "lost_connections", "generator_cpu_cores"}
 SUMMARY_COLUMNS = ("row_changes_per_s", "p50_ms", "p99_ms", "p999_ms", "longest_pause_ms", "writer_cpu_us",
-                   "replica_cpu_us", "storage_cpu_us", *WRITER_COUNTERS)
+                   "replica_cpu_us", "storage_cpu_us", "proxy_cpu_us", "generator_cpu_cores", *WRITER_COUNTERS)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,9 +43,12 @@ class RunOptions:
     rate: int  # 0 for a closed loop.
     account_count: int
     has_replica_reads: bool
-    postgres_connection_count: int | None
     initial_entry_count: int
     load_connection_count: int
+    floor_interval_us: int | None
+    floor_node_count: int | None
+    repeat_count: int
+    should_load: bool
 
 
 def run_program(*command: object) -> str:
@@ -73,35 +79,61 @@ def sample_counters(processes: list[Process]) -> dict[tuple[str, str], float]:
         return {key: value for counters in executor.map(fetch_counters, processes) for key, value in counters.items()}
 
 
+def merge_figures(runs: list[Figures]) -> Figures:
+    """Adds the rates of several hosts, and takes the highest of their latencies."""
+    if len(runs) == 1:
+        return runs[0]
+    merged: Figures = {"hosts": runs} | {key: runs[0][key] for key in ("reads", "verified") if key in runs[0]}
+    for key in runs[0].keys() & SUMMED_FIGURES:
+        merged[key] = sum(run[key] for run in runs)
+    return merged | {key: max(run[key] for run in runs) for key in runs[0] if key.endswith("_ms")}
+
+
+def divide_scenario(scenario: Scenario, group: ClientGroup) -> Scenario:
+    return dataclasses.replace(scenario, connection_count=group.get_share(scenario.connection_count))
+
+
 class LedgerRunner:
     """`hexad bench`, which verifies every run, on a build of Hexad or on the peer."""
 
-    def __init__(self, bundle: Path, layout: Layout, system: str, scenario: Scenario, options: RunOptions):
-        self.label = system
+    def __init__(self, bundle: Path, layout: Layout, variant: Variant, options: RunOptions, group: ClientGroup):
+        self.label = variant.label
         self.options = options
+        self.group = group
         # One load generator serves all systems.
         self.command = [str(get_hexad_program(bundle, layout.build_names[0])), "bench", "--json",
                         f"--accounts={options.account_count}"]
-        if scenario.is_large:
+        if variant.scenario.is_large:
             self.command += ["--idempotency-index", "--verify=lookup"]
-        self.read_arguments: list[str] = []
+        self.run_arguments = divide_scenario(variant.scenario, group).list_bench_arguments()
         self.processes: list[Process] = []
-        if system == POSTGRES:
+        if variant.system == POSTGRES:
             self.command.append(f"--dsn=host={layout.writer.address} port={layout.postgres_port} user=postgres "
                                 f"dbname=postgres sslmode=require password={get_postgres_password(bundle)}")
-            count = options.postgres_connection_count or min(scenario.connection_count, MAX_POSTGRES_CONNECTIONS)
-            scenario = dataclasses.replace(scenario, connection_count=count)
         else:
-            program, directory = get_hexad_program(bundle, system), f"--dir={get_cluster_directory(bundle, system)}"
-            with contextlib.suppress(KitError):
-                run_program(program, "status", directory, "--wait=10")
-            self.command.append("--dsn=" + run_program(program, "dsn", directory).strip())
-            self.processes = [item for item in layout.list_processes(system) if item.kind in ("server", "storage")]
-            if options.has_replica_reads:
-                self.read_arguments = [
-                    "--read-dsn=" + run_program(program, "dsn", directory, "--server", process.name).strip()
-                    for process in self.processes if process.host.role == "replica"]
-        self.run_arguments = scenario.list_bench_arguments()
+            self.add_cluster(bundle, layout, variant)
+
+    def add_cluster(self, bundle: Path, layout: Layout, variant: Variant) -> None:
+        program = get_hexad_program(bundle, variant.system)
+        directory = f"--dir={get_cluster_directory(bundle, variant.system)}"
+        processes = layout.list_processes(variant.system)
+        with contextlib.suppress(KitError):
+            run_program(program, "status", directory, "--wait=10")
+        dsn_arguments = []
+        if variant.route == PROXY:
+            dsn_arguments = [f"--proxy={process.name}" for process in processes
+                             if (process.kind, process.host) == ("proxy", self.group.host)]
+            if not dsn_arguments:
+                raise KitError("only a client host has a proxy; run `measure` on one, or pass --route=direct")
+        self.command.append("--dsn=" + run_program(program, "dsn", directory, *dsn_arguments).strip())
+        if self.group.index > 0:
+            return
+        kinds = ("server", "storage", "proxy") if variant.route == PROXY else ("server", "storage")
+        self.processes = [process for process in processes if process.kind in kinds]
+        if self.options.has_replica_reads:
+            self.run_arguments += [
+                "--read-dsn=" + run_program(program, "dsn", directory, "--server", process.name).strip()
+                for process in processes if process.host.role == "replica"]
 
     def load_tables(self) -> None:
         """Passes the progress lines through to stderr."""
@@ -111,49 +143,81 @@ class LedgerRunner:
         if subprocess.run(command, stdout=subprocess.DEVNULL).returncode != 0:
             raise KitError(f"hexad bench failed to load the tables on {self.label}")
 
+    def create_run_command(self) -> list[str]:
+        duration_s = self.options.duration_s
+        command = [*self.command, *self.run_arguments, "--skip-load", f"--duration={duration_s}",
+                   f"--warmup={max(2, duration_s // 5)}"]
+        if self.options.rate:
+            command.append(f"--rate={self.group.get_share(self.options.rate)}")
+        if self.group.size > 1:
+            first_transfer_id = max(self.group.gather_values(time.time_ns() // 1000))
+            command += [f"--generator-count={self.group.size}", f"--generator-index={self.group.index}",
+                        f"--first-transfer-id={first_transfer_id}"]
+        return command
+
     def measure_run(self) -> Figures:
         """Adds the processes' costs for each row change, between the ends of the first and the last second."""
         duration_s = self.options.duration_s
-        command = [*self.command, *self.run_arguments, *self.read_arguments, "--skip-load", f"--duration={duration_s}",
-                   f"--warmup={max(2, duration_s // 5)}", *([f"--rate={self.options.rate}"] * bool(self.options.rate))]
         messages, samples, row_count = [], [], 0
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process, \
-                ThreadPoolExecutor(1) as executor:
-            assert process.stdout and process.stderr
+        with ThreadPoolExecutor(1) as executor, \
+                subprocess.Popen(self.create_run_command(), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                 stderr=subprocess.PIPE, text=True) as process:
+            assert process.stdin and process.stdout and process.stderr
             output = executor.submit(process.stdout.read)
             for line in process.stderr:
                 messages.append(line)
-                if (match := PROGRESS_LINE.match(line)) and (second := int(match[1])) <= duration_s:
+                if line.startswith("ready;"):
+                    with process.stdin:
+                        self.group.gather_values()
+                        process.stdin.write("\n")
+                elif (match := PROGRESS_LINE.match(line)) and (second := int(match[1])) <= duration_s:
                     row_count += int(match[2]) if second > 1 else 0
                     samples += [sample_counters(self.processes)] if second in (1, duration_s) else []
+            result_text = output.result()
         if process.returncode != 0:
             raise KitError(f"hexad bench failed on {self.label}:\n{''.join(messages[-20:])}")
+        row_count = sum(self.group.gather_values(row_count))
         costs: dict[str, float] = collections.defaultdict(float)
         for key in samples[0].keys() & samples[-1].keys():
             costs[key[1]] += (samples[-1][key] - samples[0][key]) / max(row_count, 1)
-        return dict(json.loads(output.result()) | costs)
+        figures = merge_figures(self.group.gather_values(json.loads(result_text)))
+        return figures | dict(self.group.gather_values(costs)[0])
 
 
 class FloorRunner:
     """The floor's client, at the batch interval and fan-out that gave the highest rate in short closed loops."""
 
-    def __init__(self, bundle: Path, layout: Layout, label: str, address: str, scenario: Scenario, options: RunOptions):
-        self.label = label
+    def __init__(self, bundle: Path, layout: Layout, variant: Variant, address: str, options: RunOptions,
+                 group: ClientGroup):
+        self.label = variant.label
         self.options = options
+        self.group = group
         self.command = [bundle / "bin/ledger_roofline", "client", address]
-        node_count = len(layout.list_hosts("storage"))
+        max_node_count = len(layout.list_hosts("storage")) // COPY_COUNT * COPY_COUNT
+        if options.floor_node_count not in (None, *range(COPY_COUNT, max_node_count + 1, COPY_COUNT)):
+            raise KitError(f"--floor-nodes must be a multiple of {COPY_COUNT}, up to {max_node_count}")
         candidates = [
-            scenario.get_floor_settings() | {"interval_us": interval_us, "log_nodes": count, "read_nodes": count}
+            divide_scenario(variant.scenario, group).get_floor_settings()
+            | {"interval_us": interval_us, "log_nodes": count, "read_nodes": count}
             for interval_us, count in itertools.product(
-                FLOOR_INTERVALS_US, {COPY_COUNT, node_count - node_count % COPY_COUNT})]
-        self.settings = max(candidates, key=lambda item: self.run_client(item | {"seconds": 1})["row_changes_per_s"])
+                [options.floor_interval_us] if options.floor_interval_us else FLOOR_INTERVALS_US,
+                [options.floor_node_count] if options.floor_node_count else sorted({COPY_COUNT, max_node_count}))]
+        self.settings = candidates[0]
+        if len(candidates) > 1:
+            self.settings = max(candidates,
+                                key=lambda item: float(self.run_client(item | {"seconds": 1})["row_changes_per_s"]))
+            print(f"{self.label}: the best settings are --floor-interval-us={self.settings['interval_us']} "
+                  f"--floor-nodes={self.settings['log_nodes']}", file=sys.stderr, flush=True)
 
-    def run_client(self, settings: dict[str, int]) -> dict[str, float]:
+    def run_client(self, settings: dict[str, int]) -> Figures:
+        self.group.gather_values()
         output = run_program(*self.command, *(f"{name}={value}" for name, value in settings.items()))
-        return {name: float(value) for name, value in re.findall(r"(\w+)=(\S+)", output)}
+        figures = {name: float(value) for name, value in re.findall(r"(\w+)=(\S+)", output)}
+        return merge_figures(self.group.gather_values(figures))
 
     def measure_run(self) -> Figures:
-        return self.run_client(self.settings | {"seconds": self.options.duration_s, "rate": self.options.rate})
+        rate = self.group.get_share(self.options.rate)
+        return self.run_client(self.settings | {"seconds": self.options.duration_s, "rate": rate})
 
 
 @contextlib.contextmanager
@@ -170,24 +234,28 @@ def run_floor_proxy(bundle: Path, writer_address: str) -> Iterator[str]:
         proxy.wait()
 
 
-def measure_scenario(bundle: Path, layout: Layout, systems: list[str], scenario: Scenario, options: RunOptions,
-                     repeat_count: int, should_load: bool) -> dict[str, list[Figures]]:
-    """Alternates the systems, because a set of machines changes its speed within minutes."""
+def measure_scenario(bundle: Path, layout: Layout, variants: list[Variant], options: RunOptions,
+                     group: ClientGroup) -> dict[str, list[Figures]]:
+    """Alternates the variants, because a set of machines changes its speed within minutes."""
+    if len(set(group.gather_values(repr((variants, options))))) > 1:
+        raise KitError("the client hosts were given different options")
     with contextlib.ExitStack() as cleanup:
         runners: list[LedgerRunner | FloorRunner] = []
-        for system in systems:
-            if system != FLOOR:
-                runners.append(ledger_runner := LedgerRunner(bundle, layout, system, scenario, options))
-                if should_load:
+        loaded_systems = set()
+        for variant in variants:
+            if variant.system != FLOOR:
+                runners.append(ledger_runner := LedgerRunner(bundle, layout, variant, options, group))
+                if options.should_load and group.index == 0 and variant.system not in loaded_systems:
                     ledger_runner.load_tables()
+                    loaded_systems.add(variant.system)
                 continue
             wait_for_listener(layout.writer.address, layout.floor_port)
-            addresses = {"floor, direct": f"{layout.writer.address}:{layout.floor_port}"}
-            if scenario.has_ordinary_connections:
-                addresses["floor, proxy"] = cleanup.enter_context(run_floor_proxy(bundle, addresses["floor, direct"]))
-            runners += [FloorRunner(bundle, layout, *entry, scenario, options) for entry in addresses.items()]
+            address = f"{layout.writer.address}:{layout.floor_port}"
+            if variant.route == PROXY:
+                address = cleanup.enter_context(run_floor_proxy(bundle, address))
+            runners.append(FloorRunner(bundle, layout, variant, address, options, group))
         results: dict[str, list[Figures]] = {runner.label: [] for runner in runners}
-        for runner in runners * repeat_count:
+        for runner in runners * options.repeat_count:
             results[runner.label].append(figures := runner.measure_run())
             print(f"{runner.label}: {figures['row_changes_per_s']:.0f} row changes/s, p99 {figures['p99_ms']} ms",
                   file=sys.stderr, flush=True)

@@ -13,10 +13,6 @@ class Scenario:
     is_interactive: bool = False
     is_large: bool = False
 
-    @property
-    def has_ordinary_connections(self) -> bool:
-        return self.pipeline_depth == 1 and self.connection_count > 1
-
     def list_bench_arguments(self) -> list[str]:
         return [f"--connections={self.connection_count}", f"--distribution={self.distribution}",
                 "--interactive" if self.is_interactive else f"--pipeline-depth={self.pipeline_depth}",

@@ -38,7 +38,7 @@ def readable_directory():
 def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory):
     directory = readable_directory
     subnet = f"127.{random.randrange(2, 255)}.{random.randrange(256)}"
-    placements = ["a writer", "b replica", *(f"{site} Storage" for site in "abcabc")]
+    placements = ["a writer", "b replica", "a client", "b client", *(f"{site} Storage" for site in "abcabc")]
     hosts = {f"{subnet}.{index}": placement for index, placement in enumerate(placements, 1)}
     hosts_text = "\ufeff# Saved on Windows\r\n" + "".join(f"{address} {text}\r\n" for address, text in hosts.items())
     assert (result := create_bundle(hosts_text, directory)).returncode == 0, result.stderr
@@ -52,23 +52,40 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
         with ThreadPoolExecutor(len(hosts)) as executor:
             list(executor.map(lambda address: run_kit(command, address, directory / address, *arguments), hosts))
 
-    def measure(*arguments, scenario="lone"):
+    def measure(*arguments, scenario="lone", address=f"{subnet}.3"):
+        output_file = directory / f"{address}.json"
         run_kit("measure", scenario, "--duration=2", "--repeats=1", "--accounts=1000", "--initial-entries=3000",
-                f"--output={directory}/results.json", *arguments)
-        return {label: run for label, (run,) in json.loads((directory / "results.json").read_text()).items()}
+                f"--output={output_file}", f"--address={address}", *arguments)
+        return {label: run for label, (run,) in json.loads(output_file.read_text()).items()}
+
+    def measure_on_both_clients(*arguments, scenario):
+        with ThreadPoolExecutor(2) as executor:
+            first, second = executor.map(
+                lambda index: measure("--client-hosts=2", *arguments, scenario=scenario, address=f"{subnet}.{index}"),
+                (3, 4))
+        assert first == second
+        return first
 
     try:
         run_on_all_hosts("start", "--floor-file-mib=32", *SYSTEMS)
-        results = measure("--replica-reads", *SYSTEMS)
-        assert list(results) == ["hexad", "floor, direct", "postgres"]
+        results = measure("--replica-reads", "--route=direct", *SYSTEMS)
+        assert list(results) == ["hexad, direct", "floor, direct", "postgres"]
         assert all(run["row_changes_per_s"] > 0 for run in results.values())
-        assert results["hexad"]["verified"] and results["postgres"]["verified"]
-        assert results["hexad"]["reads"]["acknowledged"] > 0 and "writer_cpu_us" in results["hexad"]
+        direct_run = results["hexad, direct"]
+        assert direct_run["verified"] and results["postgres"]["verified"]
+        assert direct_run["reads"]["acknowledged"] > 0 and "writer_cpu_us" in direct_run
+
+        results = measure_on_both_clients("--route=proxy", "--connections=4", "--connections=floor:proxy=2,6",
+                                          "--floor-interval-us=500", "--floor-nodes=6", scenario="cached")
+        assert list(results) == ["hexad, proxy", "floor, proxy, 2 connections", "floor, proxy, 6 connections"]
+        proxy_run = results["hexad, proxy"]
+        assert [run["verified"] for run in proxy_run["hosts"]] == [True, True] and "proxy_cpu_us" in proxy_run
+        assert proxy_run["acknowledged"] == sum(run["acknowledged"] for run in proxy_run["hosts"])
 
         run_on_all_hosts("stop", *SYSTEMS)
         run_on_all_hosts("start", "--system=hexad", "--after-power-loss")
-        assert measure("--system=hexad", "--skip-load")["hexad"]["verified"]
-        large_run = measure("--system=hexad", scenario="large-pooled")["hexad"]
+        assert measure("--system=hexad", "--route=direct", "--skip-load")["hexad, direct"]["verified"]
+        large_run = measure_on_both_clients("--system=hexad", scenario="large-pooled")["hexad, direct"]
         assert large_run["verified"] and {"read_received_bytes", "engine_cell_reads"} <= large_run.keys()
     finally:
         run_on_all_hosts("stop", "--erase", *SYSTEMS)
