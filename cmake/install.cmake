@@ -8,7 +8,7 @@ install(FILES packaging/systemd/hexad.sysusers DESTINATION lib/sysusers.d RENAME
 set(unit_template packaging/systemd/hexad.service.in)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${unit_template})
 file(READ ${unit_template} template)
-foreach(kind etcd storage controller server)
+foreach(kind etcd storage controller server proxy)
   # systemd stops units in the reverse of their start order, and a clean stop needs etcd.
   set(target hexad-etcd.target)
   set(ordering $<IF:$<STREQUAL:${kind},etcd>,Before,After>=${target})

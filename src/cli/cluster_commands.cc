@@ -153,17 +153,47 @@ void AddCertificateCommands(CLI::App& app) {
       ->required();
 }
 
+// The first proxy if `name` is empty.
+const ProcessConfig& GetProxy(const ClusterDirectory& cluster, const std::string& name) {
+  const ClusterConfig& config = cluster.GetConfig();
+  if (!name.empty()) return config.GetProcess(ProcessKind::kProxy, name);
+  if (const ProcessList proxies = config.ListProcesses(ProcessKind::kProxy); !proxies.empty()) return *proxies.front();
+  throw CommandError(
+      "--proxy: the cluster has no proxy. {}",
+      config.is_local
+          ? fmt::format("`hexad local up --dir {} --proxies 1` adds one", cluster.GetFile().parent_path().string())
+          : fmt::format("Add a [[proxy]] table to {}, and run `hexad init`", cluster.GetFile().string()));
+}
+
 }  // namespace
 
 void AddDsnCommand(CLI::App& parent) {
-  const auto server_name = std::make_shared<std::string>();
-  const auto print_dsn = [server_name](const ClusterDirectory& cluster) {
-    const ProcessConfig* server =
-        server_name->empty() ? nullptr : &cluster.GetConfig().GetProcess(ProcessKind::kServer, *server_name);
-    fmt::print("{}\n", cluster.FormatDsn(server));
+  struct Options {
+    std::string server_name;
+    std::string proxy_name;
+    const CLI::Option* proxy = nullptr;
+    bool is_for_replicas = false;
   };
-  AddClusterCommand(parent, "dsn", "Print a libpq connection string, password included", print_dsn)
-      .add_option("--server", *server_name, "Connect to this server instead of finding the writer");
+  const auto options = std::make_shared<Options>();
+  const auto format_dsn = [options](const ClusterDirectory& cluster) {
+    if (options->proxy->count() > 0) {
+      return cluster.FormatProxyDsn(GetProxy(cluster, options->proxy_name), options->is_for_replicas);
+    }
+    if (options->server_name.empty()) return cluster.FormatDsn();
+    return cluster.FormatDsn(&cluster.GetConfig().GetProcess(ProcessKind::kServer, options->server_name));
+  };
+  CLI::App& command =
+      AddClusterCommand(parent, "dsn", "Print a libpq connection string, password included",
+                        [format_dsn](const ClusterDirectory& cluster) { fmt::print("{}\n", format_dsn(cluster)); });
+  CLI::Option* server =
+      command.add_option("--server", options->server_name, "Connect to this server instead of finding the writer");
+  CLI::Option* proxy =
+      command.add_option("--proxy", options->proxy_name, "Connect through this proxy, or without NAME the first one")
+          ->type_name("[NAME]")
+          ->expected(0, 1)
+          ->excludes(server);
+  options->proxy = proxy;
+  command.add_flag("--replicas", options->is_for_replicas, "Use the proxy's read port")->needs(proxy);
 }
 
 void AddClusterCommands(CLI::App& app) {

@@ -12,7 +12,7 @@
 
 namespace hexad::cli {
 
-// etcd, storage, controller, server
+// etcd, storage, controller, server, proxy
 void AddDaemonCommands(CLI::App& app);
 // init, dsn, status, verify, switchover, certificates
 void AddClusterCommands(CLI::App& app);

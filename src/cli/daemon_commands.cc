@@ -23,6 +23,7 @@ void AddDaemonCommands(CLI::App& app) {
   AddDaemonCommand(app, ProcessKind::kStorage, "Run a storage node");
   AddDaemonCommand(app, ProcessKind::kController, "Run a controller");
   AddDaemonCommand(app, ProcessKind::kServer, "Run a database server");
+  AddDaemonCommand(app, ProcessKind::kProxy, "Run a session proxy");
 }
 
 }  // namespace hexad::cli

@@ -94,6 +94,9 @@ void AddUpCommand(CLI::App& group) {
   up.add_option("--nodes-per-site", options->nodes_per_site, "Storage nodes in each site [4]")
       ->check(CLI::Range(2, 1000));
   up.add_option("--replicas", options->replica_count, "Servers besides the writer [5]")->check(CLI::Range(0, 15));
+  up.add_option("--proxies", options->proxy_count,
+                "Session proxies, one in a site; also adds them to an existing cluster [1]")
+      ->check(CLI::Range(0, 3));
   up.add_option("--segment-size", options->segment_size, "The size of a segment [10GiB]")->check(CreateSizeValidator());
   up.add_option("--segments", options->initial_segment_count, "The initial segment count [the storage node count]")
       ->check(CLI::Range(1, 65'536));

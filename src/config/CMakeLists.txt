@@ -7,4 +7,4 @@ hexad_add_library(config
     process_config_reader.cc
     process_directory.cc
     table_reader.cc
-  LIBRARIES hexad_controller hexad_server hexad_storage tomlplusplus::tomlplusplus)
+  LIBRARIES hexad_controller hexad_proxy hexad_server hexad_storage tomlplusplus::tomlplusplus)

@@ -46,6 +46,15 @@ size_t CountInSite(const ClusterConfig& config, ProcessKind kind, const std::str
   return std::ranges::count(config.ListProcesses(kind), site, &ProcessConfig::site);
 }
 
+bool IsOnLoopback(const ProcessConfig& process) {
+  return process.host.starts_with("127.") || process.host == "localhost" || process.host == "::1";
+}
+
+// Such a proxy serves only the application on its own machine, which the cluster file does not identify.
+bool IsOnUnnamedMachine(const ClusterConfig& config, const ProcessConfig& process) {
+  return process.kind == ProcessKind::kProxy && IsOnLoopback(process) && !IsOnLoopback(config.processes.front());
+}
+
 void ValidateUniqueness(const ClusterConfig& config) {
   std::map<std::string, std::string> owners;
   for (const ProcessConfig& process : config.processes) {
@@ -55,11 +64,14 @@ void ValidateUniqueness(const ClusterConfig& config) {
       if (!is_new) throw CommandError("{}: {} is also the {}", owner, resource, entry->second);
     };
     claim_resource(fmt::format("'{}'", process.name), "name");
-    claim_resource(process.GetAddress(), "port");
-    claim_resource(FormatAddress(process.host, process.metrics_port), "metrics_port");
-    if (process.service_port != 0) {
-      claim_resource(FormatAddress(process.host, process.service_port), GetServicePortKey(process.kind));
-    }
+    const auto claim_port = [&](uint16_t port, std::string_view key) {
+      const std::string machine = IsOnUnnamedMachine(config, process) ? " on the machine of " + process.name : "";
+      if (port != 0) claim_resource(FormatAddress(process.host, port) + machine, key);
+    };
+    claim_port(process.port, "port");
+    claim_port(process.metrics_port, "metrics_port");
+    claim_port(process.service_port, GetServicePortKey(process.kind));
+    claim_port(process.read_port, "read_port");
     if (process.data_directory.is_absolute()) {
       claim_resource(fmt::format("{}:{}", process.host, (process.data_directory / "").lexically_normal().string()),
                      "directory");
@@ -67,13 +79,11 @@ void ValidateUniqueness(const ClusterConfig& config) {
   }
 }
 
-bool IsLoopbackHost(const std::string& host) {
-  return host.starts_with("127.") || host == "localhost" || host == "::1";
-}
-
 void ValidateReachability(const ClusterConfig& config) {
-  const auto loopback_process = std::ranges::find_if(config.processes, IsLoopbackHost, &ProcessConfig::host);
-  const auto remote_process = std::ranges::find_if_not(config.processes, IsLoopbackHost, &ProcessConfig::host);
+  const auto loopback_process = std::ranges::find_if(config.processes, [](const ProcessConfig& process) {
+    return process.kind != ProcessKind::kProxy && IsOnLoopback(process);
+  });
+  const auto remote_process = std::ranges::find_if_not(config.processes, IsOnLoopback);
   if (loopback_process != config.processes.end() && remote_process != config.processes.end()) {
     throw CommandError("host of {}: {} (on {}) cannot reach the loopback address {}", loopback_process->name,
                        remote_process->name, remote_process->host, loopback_process->host);
@@ -83,7 +93,8 @@ void ValidateReachability(const ClusterConfig& config) {
 }  // namespace
 
 std::string_view GetKindName(ProcessKind kind) {
-  constexpr std::array<std::string_view, kProcessKinds.size()> kNames = {"etcd", "storage", "controller", "server"};
+  constexpr std::array<std::string_view, kProcessKinds.size()> kNames = {"etcd", "storage", "controller", "server",
+                                                                         "proxy"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -117,7 +128,9 @@ const ProcessConfig& ClusterConfig::GetProcess(ProcessKind kind, std::string_vie
 
 std::vector<std::string> ClusterConfig::ListSites() const {
   std::set<std::string> sites;
-  for (const ProcessConfig& process : processes) sites.insert(process.site);
+  for (const ProcessConfig& process : processes) {
+    if (process.kind != ProcessKind::kProxy) sites.insert(process.site);
+  }
   return {sites.begin(), sites.end()};
 }
 
@@ -163,7 +176,7 @@ ClusterConfig ParseClusterConfig(const toml::table& document, const MachineResou
 
 void ValidateTopology(const ClusterConfig& config) {
   for (const ProcessKind kind : kProcessKinds) {
-    if (config.ListProcesses(kind).empty()) {
+    if (kind != ProcessKind::kProxy && config.ListProcesses(kind).empty()) {
       throw CommandError("{0}: the cluster needs at least one [[{0}]] table", GetKindName(kind));
     }
   }
@@ -174,6 +187,12 @@ void ValidateTopology(const ClusterConfig& config) {
   for (const std::string& site : sites) {
     if (const size_t node_count = CountInSite(config, ProcessKind::kStorage, site); node_count < 2) {
       throw CommandError("storage: each site needs at least 2 storage nodes, and site {} has {}", site, node_count);
+    }
+  }
+  for (const ProcessConfig* proxy : config.ListProcesses(ProcessKind::kProxy)) {
+    if (std::ranges::count(sites, proxy->site) == 0) {
+      throw CommandError("site of {}: expected the nearest of the sites {}, got {:?}", proxy->name,
+                         fmt::join(sites, ", "), proxy->site);
     }
   }
   ValidateUniqueness(config);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "controller/controller_options.h"
+#include "proxy/proxy_options.h"
 #include "runtime/host/files.h"
 #include "runtime/host/machine.h"
 #include "runtime/system_environment.h"
@@ -23,9 +24,9 @@ inline constexpr int kConfigFormatVersion = 1;
 inline constexpr std::string_view kLoopbackHost = "127.0.0.1";
 inline constexpr uint32_t kLocalSubnetCount = 16'384;
 
-enum class ProcessKind { kEtcd, kStorage, kController, kServer };
+enum class ProcessKind { kEtcd, kStorage, kController, kServer, kProxy };
 inline constexpr std::array kProcessKinds = {ProcessKind::kEtcd, ProcessKind::kStorage, ProcessKind::kController,
-                                             ProcessKind::kServer};
+                                             ProcessKind::kServer, ProcessKind::kProxy};
 
 // The name of the kind's tables in the cluster file, and of the subcommand that runs it.
 std::string_view GetKindName(ProcessKind kind);
@@ -47,10 +48,13 @@ struct ProcessConfig {
   std::string name;
   std::string site;
   std::string host{kLoopbackHost};
-  // Where other Hexad processes reach this one, over mutual TLS.
+  // Where other Hexad processes reach this one, over mutual TLS. 0 for a proxy, which none reaches.
   uint16_t port = 0;
-  // A server's client_port, a controller's status_port or an etcd member's peer_port. 0 for a storage node.
+  // The client_port of a server or proxy, a controller's status_port or an etcd member's peer_port. 0 for a storage
+  // node.
   uint16_t service_port = 0;
+  // A proxy's port for sessions on the replicas. 0 for other kinds.
+  uint16_t read_port = 0;
   std::string metrics_host{kLoopbackHost};
   uint16_t metrics_port = 0;
   // Relative to the process directory, unless absolute.
@@ -63,6 +67,7 @@ struct ProcessConfig {
   storage::StorageOptions storage;
   controller::ControllerOptions controller;
   server::ServerOptions server;
+  proxy::ProxyOptions proxy;
 };
 
 using ProcessList = std::vector<const ProcessConfig*>;
@@ -73,7 +78,7 @@ struct ClusterConfig {
   [[nodiscard]] const ProcessConfig* FindProcess(std::string_view name) const;
   // Throws unless there is such a process.
   [[nodiscard]] const ProcessConfig& GetProcess(ProcessKind kind, std::string_view name) const;
-  // Sorted.
+  // Sorted. A proxy only names a site, so it adds none.
   [[nodiscard]] std::vector<std::string> ListSites() const;
 
   uint64_t segment_bytes = uint64_t{10} << 30;

@@ -59,12 +59,15 @@ class ClusterDirectory {
 
   // A libpq connection string for `server`, or else one that finds the writer among all servers.
   [[nodiscard]] std::string FormatDsn(const ProcessConfig* server = nullptr) const;
+  // One for the writer or, if `is_for_replicas`, for a replica, through `proxy`.
+  [[nodiscard]] std::string FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas) const;
 
  private:
   ClusterDirectory(const Path& file, std::string text);
 
   [[nodiscard]] Path GetAuthorityFile() const { return admin_.path / "ca.key"; }
   void CreateSecrets() const;
+  [[nodiscard]] std::string FormatLoginParameters(std::chrono::seconds connect_timeout) const;
   [[nodiscard]] const toml::table& GetTable(const ProcessConfig& process) const;
   [[nodiscard]] std::string FormatProcessFile(const ProcessConfig& process) const;
 

@@ -26,7 +26,9 @@ constexpr std::array<DefaultPorts, kProcessKinds.size()> kDefaultPorts{{
     {7410, 7411, 0, ""},
     {7420, 7421, 7422, "status_port"},
     {7430, 7431, 5432, "client_port"},
+    {0, 7441, 6432, "client_port"},
 }};
+constexpr uint16_t kDefaultReadPort = 6433;
 
 void ReadIdentifier(TableReader& table, std::string_view key, std::string& value) {
   static const std::regex pattern("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
@@ -48,7 +50,8 @@ void ReadHost(TableReader& table, std::string_view key, std::string& value) {
 void ReadAddresses(TableReader& table, ProcessConfig& process) {
   ReadHost(table, "host", process.host);
   if (process.host == "0.0.0.0" || process.host == "::") {
-    table.RejectKey("host", "expected the address at which other processes reach this one, got a wildcard address");
+    table.RejectKey("host", fmt::format("expected the address at which {} reach this one, got a wildcard address",
+                                        process.kind == ProcessKind::kProxy ? "clients" : "other processes"));
   }
   ReadHost(table, "metrics_host", process.metrics_host);
 
@@ -56,7 +59,7 @@ void ReadAddresses(TableReader& table, ProcessConfig& process) {
   process.port = defaults.port;
   process.metrics_port = defaults.metrics_port;
   process.service_port = defaults.service_port;
-  table.ReadInteger("port", process.port, 1, UINT16_MAX);
+  if (process.port != 0) table.ReadInteger("port", process.port, 1, UINT16_MAX);
   table.ReadInteger("metrics_port", process.metrics_port, 1, UINT16_MAX);
   if (process.service_port != 0) table.ReadInteger(defaults.service_port_key, process.service_port, 1, UINT16_MAX);
 }
@@ -163,6 +166,23 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadSize("replica_backlog", volume.replica_backlog_bytes, kMebibyte);
 }
 
+void ReadProxyOptions(TableReader& table, const MachineResources& machine, ProcessConfig& process) {
+  process.read_port = kDefaultReadPort;
+  table.ReadInteger("read_port", process.read_port, 1, UINT16_MAX);
+
+  proxy::ProxyOptions& options = process.proxy;
+  options.site = process.site;
+  options.client_address = FormatAddress(process.host, process.service_port);
+  options.read_address = FormatAddress(process.host, process.read_port);
+  // As many as a server on a like machine has session loops, so that the links divide evenly among them.
+  options.thread_count = std::clamp<size_t>(machine.core_count * 3 / 4, 1, 12);
+  table.ReadInteger("thread_count", options.thread_count, 1, kMaxThreadCount);
+  table.ReadInteger("max_connections", options.max_connections, 1, 100'000);
+  table.ReadDuration("server_wait_timeout", options.server_wait_timeout);
+  table.ReadDuration("max_batch_interval", options.max_batch_interval, Duration::zero());
+  if (options.max_batch_interval > 100ms) table.RejectKey("max_batch_interval", "expected at most \"100ms\"");
+}
+
 }  // namespace
 
 std::string_view GetServicePortKey(ProcessKind kind) {
@@ -188,6 +208,9 @@ ProcessConfig ReadProcessConfig(ProcessKind kind, TableReader& table, const Mach
       break;
     case ProcessKind::kServer:
       ReadServerOptions(table, machine, process);
+      break;
+    case ProcessKind::kProxy:
+      ReadProxyOptions(table, machine, process);
       break;
   }
   table.RejectUnknownKeys();

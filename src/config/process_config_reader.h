@@ -10,7 +10,7 @@ namespace hexad {
 // The key of ProcessConfig::service_port. Empty for a storage node.
 std::string_view GetServicePortKey(ProcessKind kind);
 
-// Reads one [[etcd]], [[storage]], [[controller]] or [[server]] table.
+// Reads one process's table, such as a [[server]].
 ProcessConfig ReadProcessConfig(ProcessKind kind, TableReader& table, const MachineResources& machine);
 
 }  // namespace hexad

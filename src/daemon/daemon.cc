@@ -10,6 +10,7 @@
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/switchover.h"
 #include "daemon/etcd/supervisor.h"
+#include "proxy/proxy.h"
 #include "runtime/fiber.h"
 #include "runtime/fiber_stack.h"
 #include "runtime/host/command_error.h"
@@ -30,12 +31,16 @@ class Daemon {
  public:
   Daemon(const ProcessDirectory& directory, const ClusterConfig& config, const ProcessConfig& process)
       : process_(process), environment_(CreateEnvironment(directory, process)) {
+    // A proxy has no access to etcd, and serves no other process.
+    if (process.kind == ProcessKind::kProxy) return;
     environment_.RunFiber([&] {
       client_ = std::make_unique<ClusterClient>(environment_, config, process.site);
       StartAccessControl(environment_, config, client_->GetEtcd(), kRevocationPeriod);
     });
   }
 
+  SystemEnvironment& GetEnvironment() { return environment_; }
+  // Not for a proxy.
   ClusterClient& GetClient() { return *client_; }
 
   // Constructs a component in a fiber on the main loop.
@@ -53,7 +58,8 @@ class Daemon {
       if (status.ok()) status = start();
       if (!status.ok()) environment_.ExitProcess(fmt::format("cannot start {}: {}", process_.name, GetMessage(status)));
     };
-    spdlog::info("starting {} in site {} on {} (hexad {})", process_.name, process_.site, process_.GetAddress(),
+    spdlog::info("starting {} in site {} on {} (hexad {})", process_.name, process_.site,
+                 FormatAddress(process_.host, process_.port != 0 ? process_.port : process_.service_port),
                  HEXAD_VERSION);
     environment_.RunUntilSignal(start_or_exit, std::move(shutdown), kShutdownTimeout);
     spdlog::info("{} has stopped", process_.name);
@@ -149,23 +155,41 @@ void HandOverWriterRole(ClusterClient& client, const ProcessConfig& process) {
   }
 }
 
-// What remains after three descriptors for each loop and for each storage node, and a reserve for etcd, the other
-// servers, metrics and nodes that join later.
-size_t CountClientDescriptors(const server::ServerOptions& options, size_t node_count) {
+// What remains after three descriptors for each loop and for each storage node, and a reserve for etcd, the servers,
+// metrics and nodes that join later.
+size_t CountClientDescriptors(size_t loop_count, size_t node_count) {
   constexpr size_t kMinReserve = 256;
   constexpr size_t kMaxReserve = 2048;
   const size_t limit = GetDescriptorLimit();
-  const size_t loop_count =
-      options.frontend.session_thread_count + options.volume.network_thread_count + options.volume.read_thread_count;
   return limit - std::min(limit, 3 * (loop_count + node_count) + std::clamp(limit / 8, kMinReserve, kMaxReserve));
+}
+
+std::vector<std::string> ListServerAddresses(const ClusterConfig& config) {
+  std::vector<std::string> addresses;
+  for (const ProcessConfig* server : config.ListProcesses(ProcessKind::kServer))
+    addresses.push_back(server->GetAddress());
+  return addresses;
+}
+
+[[noreturn]] void RunProxy(Daemon& daemon, const ClusterConfig& config, const ProcessConfig& process) {
+  proxy::ProxyOptions options = process.proxy;
+  options.server_addresses = ListServerAddresses(config);
+  options.client_descriptor_count = CountClientDescriptors(options.thread_count, 0);
+  options.max_stack_count = GetStackCapacity();
+  proxy::Proxy* proxy = nullptr;
+  daemon.GetEnvironment().RunFiber([&] { proxy = new proxy::Proxy(daemon.GetEnvironment(), std::move(options)); });
+  daemon.Run([proxy] { return proxy->Start(); }, [] {});
 }
 
 [[noreturn]] void RunServer(Daemon& daemon, const ProcessConfig& process) {
   server::ServerOptions options = process.server;
   options.volume.is_preferred_writer =
       daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kServer).front()->name == process.name;
+  options.frontend.server_addresses = ListServerAddresses(daemon.GetClient().GetConfig());
+  const size_t loop_count =
+      options.frontend.session_thread_count + options.volume.network_thread_count + options.volume.read_thread_count;
   options.frontend.client_descriptor_count =
-      CountClientDescriptors(options, daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kStorage).size());
+      CountClientDescriptors(loop_count, daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kStorage).size());
   options.frontend.max_stack_count = GetStackCapacity();
   auto& server = daemon.CreateComponent<server::Server>(std::move(options));
   daemon.Run([&server] { return server.Start(); }, [&] { HandOverWriterRole(daemon.GetClient(), process); });
@@ -190,6 +214,7 @@ void RunDaemon(ProcessKind kind, const ProcessDirectory& directory) {
   Daemon daemon(directory, config, *process);
   if (kind == ProcessKind::kStorage) RunStorageNode(daemon, *process);
   if (kind == ProcessKind::kController) RunController(daemon, directory, *process);
+  if (kind == ProcessKind::kProxy) RunProxy(daemon, config, *process);
   RunServer(daemon, *process);
 }
 

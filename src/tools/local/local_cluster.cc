@@ -125,6 +125,7 @@ void LocalCluster::StartProcesses(const ProcessList& processes) const {
 void LocalCluster::WaitUntilListening(const ProcessList& processes, Duration timeout) const {
   WaitForEachProcess(processes, timeout, "listen", [this](const ProcessConfig* process) {
     CheckProcessesRunning({process});
+    if (process->kind == ProcessKind::kProxy) return IsPortListening(process->host, process->read_port);
     // etcd opens its metrics port last, once it has joined.
     return IsPortListening(process->host, process->kind == ProcessKind::kEtcd ? process->metrics_port : process->port);
   });
@@ -192,7 +193,8 @@ void LocalCluster::ShutDown() const {
   // Nothing of this directory runs, and the namespaces are the copy's.
   if (FindRunningCopy()) return;
   const ClusterConfig& config = cluster_.GetConfig();
-  // Servers and controllers have nothing to save, and a switchover or a repair would be wasted.
+  // These have nothing to save, and a switchover or a repair would be wasted.
+  KillProcesses(config.ListProcesses(ProcessKind::kProxy));
   KillProcesses(config.ListProcesses(ProcessKind::kServer));
   KillProcesses(config.ListProcesses(ProcessKind::kController));
 

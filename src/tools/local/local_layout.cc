@@ -14,10 +14,16 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kSites = {"a", "b", "c"};
 constexpr size_t kEtcdMembersPerSite = 3;
-// For storage nodes that are added later.
+// For storage nodes and proxies that are added later.
 constexpr size_t kSparePortCount = 20;
 
 std::string FormatMebibytes(uint64_t byte_count) { return fmt::format("{}MiB", byte_count / kMebibyte); }
+
+// A proxy shares the cores with its clients and with the writer.
+toml::table CreateProxyDefaults(const MachineResources& machine) {
+  return toml::table{{"thread_count", std::clamp<int64_t>(static_cast<int64_t>(machine.core_count) / 8, 1, 8)},
+                     {"max_spin_duration", "0us"}};
+}
 
 // Caches get a third of the memory and redo a quarter; the rest is left to the page cache and the clients. Any server
 // may become the writer, so each has the writer's threads, which cost little while they are idle.
@@ -39,7 +45,10 @@ toml::table DivideMachine(const LocalLayout& layout, const MachineResources& mac
     server.insert("max_spin_duration", "0us");
     storage.insert("max_spin_duration", "0us");
   }
-  return toml::table{{"server", server}, {"storage", storage}, {"etcd", toml::table{{"thread_count", 1}}}};
+  return toml::table{{"server", server},
+                     {"storage", storage},
+                     {"proxy", CreateProxyDefaults(machine)},
+                     {"etcd", toml::table{{"thread_count", 1}}}};
 }
 
 // The host reaches a namespace only at its site's address, so every port is opened there.
@@ -54,10 +63,36 @@ toml::table& GetOrCreateTable(toml::table& parent, std::string_view key) {
   return *parent.emplace<toml::table>(key).first->second.as_table();
 }
 
+std::vector<std::string_view> ListPortKeys(ProcessKind kind) {
+  if (kind == ProcessKind::kStorage) return {"port", "metrics_port"};
+  return {GetServicePortKey(kind), kind == ProcessKind::kProxy ? "read_port" : "port", "metrics_port"};
+}
+
+// Returns the host and ports of a process that joins the cluster in `site`.
+toml::table CreateAddressTable(const ClusterConfig& config, ProcessKind kind, const std::string& site) {
+  const auto neighbor = std::ranges::find(config.processes, site, &ProcessConfig::site);
+  if (neighbor == config.processes.end()) {
+    throw CommandError("--site: expected one of {}, got {:?}", fmt::join(config.ListSites(), ", "), site);
+  }
+  uint16_t last_port = 0;
+  for (const ProcessConfig& process : config.processes) {
+    last_port = std::max({last_port, process.port, process.metrics_port, process.service_port, process.read_port});
+  }
+  toml::table table;
+  SetHost(kind, neighbor->host, table);
+  for (const std::string_view key : ListPortKeys(kind)) {
+    do {
+      ++last_port;
+    } while (!IsPortFree(std::string(kLoopbackHost), last_port));
+    table.insert(key, last_port);
+  }
+  return table;
+}
+
 }  // namespace
 
 size_t LocalLayout::CountPorts() const {
-  const size_t other_process_count = replica_count + 1 + (1 + kEtcdMembersPerSite) * kSites.size();
+  const size_t other_process_count = replica_count + 1 + proxy_count + (1 + kEtcdMembersPerSite) * kSites.size();
   return 2 * nodes_per_site * kSites.size() + 3 * other_process_count + kSparePortCount;
 }
 
@@ -70,13 +105,12 @@ toml::table CreateLocalDocument(const LocalLayout& layout, const MachineResource
     toml::array tables;
     for (size_t index = 0; index < process_count; ++index) {
       const size_t site_index = index % kSites.size();
-      const std::string number = kind == ProcessKind::kController ? "" : std::to_string(index / kSites.size() + 1);
+      const bool is_one_per_site = kind == ProcessKind::kController || kind == ProcessKind::kProxy;
+      const std::string number = is_one_per_site ? "" : std::to_string(index / kSites.size() + 1);
       toml::table table{{"name", fmt::format("{}-{}{}", GetKindName(kind), kSites[site_index], number)},
                         {"site", kSites[site_index]}};
       if (layout.subnet_index) SetHost(kind, SiteNetwork::GetSiteHost(*layout.subnet_index, site_index), table);
-      if (!GetServicePortKey(kind).empty()) table.insert(GetServicePortKey(kind), next_port++);
-      table.insert("port", next_port++);
-      table.insert("metrics_port", next_port++);
+      for (const std::string_view key : ListPortKeys(kind)) table.insert(key, next_port++);
       tables.push_back(std::move(table));
     }
     document.insert(GetKindName(kind), std::move(tables));
@@ -85,27 +119,26 @@ toml::table CreateLocalDocument(const LocalLayout& layout, const MachineResource
   add_processes(ProcessKind::kController, kSites.size());
   add_processes(ProcessKind::kEtcd, kEtcdMembersPerSite * kSites.size());
   add_processes(ProcessKind::kStorage, layout.nodes_per_site * kSites.size());
+  if (layout.proxy_count > 0) add_processes(ProcessKind::kProxy, layout.proxy_count);
   return document;
 }
 
 toml::table CreateLocalNodeTable(const ClusterConfig& config, const std::string& site) {
-  const auto neighbor = std::ranges::find(config.processes, site, &ProcessConfig::site);
-  if (neighbor == config.processes.end()) {
-    throw CommandError("--site: expected one of {}, got {:?}", fmt::join(config.ListSites(), ", "), site);
+  return CreateAddressTable(config, ProcessKind::kStorage, site);
+}
+
+void AddLocalProxies(size_t proxy_count, const MachineResources& machine, toml::table& document) {
+  const std::string_view kind_name = GetKindName(ProcessKind::kProxy);
+  GetOrCreateTable(document, "defaults").insert(kind_name, CreateProxyDefaults(machine));
+  for (const std::string& site : ParseClusterConfig(document, machine).ListSites()) {
+    const ClusterConfig config = ParseClusterConfig(document, machine);
+    const ProcessList proxies = config.ListProcesses(ProcessKind::kProxy);
+    if (proxies.size() >= proxy_count || std::ranges::count(proxies, site, &ProcessConfig::site) > 0) continue;
+    toml::table table = CreateAddressTable(config, ProcessKind::kProxy, site);
+    table.insert("name", fmt::format("{}-{}", kind_name, site));
+    table.insert("site", site);
+    document.emplace<toml::array>(kind_name).first->second.as_array()->push_back(std::move(table));
   }
-  uint16_t last_port = 0;
-  for (const ProcessConfig& process : config.processes) {
-    last_port = std::max({last_port, process.port, process.metrics_port, process.service_port});
-  }
-  toml::table table;
-  SetHost(ProcessKind::kStorage, neighbor->host, table);
-  for (const std::string_view key : {"port", "metrics_port"}) {
-    do {
-      ++last_port;
-    } while (!IsPortFree(std::string(kLoopbackHost), last_port));
-    table.insert(key, last_port);
-  }
-  return table;
 }
 
 void ApplySetting(const std::string& setting, toml::table& document) {

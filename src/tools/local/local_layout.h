@@ -16,6 +16,8 @@ struct LocalLayout {
 
   size_t nodes_per_site = 4;
   size_t replica_count = 5;
+  // At most one in each site.
+  size_t proxy_count = 1;
   uint16_t base_port = 0;
   // Set if each site has a network namespace.
   std::optional<uint32_t> subnet_index;
@@ -26,6 +28,9 @@ toml::table CreateLocalDocument(const LocalLayout& layout, const MachineResource
 
 // Returns the host and ports of a new storage node in `site`.
 toml::table CreateLocalNodeTable(const ClusterConfig& config, const std::string& site);
+
+// Adds proxies on free ports, in the sites that have none, until there are `proxy_count`.
+void AddLocalProxies(size_t proxy_count, const MachineResources& machine, toml::table& document);
 
 // Applies "volume.KEY=VALUE", or "KIND.KEY=VALUE" for every process of that kind. A string needs no quotes.
 void ApplySetting(const std::string& setting, toml::table& document);

@@ -35,6 +35,7 @@ ClusterDirectory CreateCluster(const Path& file, const LocalUpOptions& options) 
   LocalLayout layout;
   layout.nodes_per_site = options.nodes_per_site.value_or(layout.nodes_per_site);
   layout.replica_count = options.replica_count.value_or(layout.replica_count);
+  layout.proxy_count = options.proxy_count.value_or(layout.proxy_count);
   if (options.base_port && *options.base_port + layout.CountPorts() > UINT16_MAX) {
     throw CommandError("--base-port: the cluster needs {} ports, which do not fit above {}", layout.CountPorts(),
                        *options.base_port);
@@ -80,8 +81,13 @@ ClusterDirectory ReopenCluster(const Path& file, const LocalUpOptions& options) 
   if (options.use_namespaces && !config.subnet_index) {
     throw CommandError("--netns: the existing cluster is on loopback; omit the flag, or use another --dir");
   }
-  if (options.settings.empty() && !options.cache_size) return cluster;
-  return SaveWithSettings(file, cluster.GetDocument(), options);
+  const size_t proxy_count = config.ListProcesses(ProcessKind::kProxy).size();
+  const bool adds_proxies = options.proxy_count > proxy_count;
+  if (!adds_proxies) CheckFlagUnchanged("--proxies", options.proxy_count, proxy_count);
+  if (options.settings.empty() && !options.cache_size && !adds_proxies) return cluster;
+  toml::table document = cluster.GetDocument();
+  if (adds_proxies) AddLocalProxies(*options.proxy_count, DetectMachineResources(), document);
+  return SaveWithSettings(file, std::move(document), options);
 }
 
 // Empty if a client can log in and write.
@@ -125,6 +131,10 @@ void PrintNextSteps(const ClusterDirectory& cluster) {
   const ClusterConfig& config = cluster.GetConfig();
   const std::string& page_address = config.ListProcesses(ProcessKind::kController).front()->controller.http_address;
   fmt::print("  Connect:      psql \"$(hexad local dsn --dir {})\"\n", cluster.GetFile().parent_path().string());
+  if (!config.ListProcesses(ProcessKind::kProxy).empty()) {
+    fmt::print("  One address:  psql \"$(hexad local dsn --dir {} --proxy)\"\n",
+               cluster.GetFile().parent_path().string());
+  }
   if (config.subnet_index) {
     fmt::print("  Status page:  https://{}/ (password in {})\n", page_address,
                cluster.GetAdminDirectory().GetStatusPasswordFile().string());
@@ -150,7 +160,9 @@ void RunLocalUp(const LocalUpOptions& options) {
     local_cluster.SignalProcesses(already_running, SIGCONT);
     ProcessList processes = local_cluster.ListAllProcesses();
     if (options.omit_servers) {
-      std::erase_if(processes, [](const ProcessConfig* process) { return process->kind == ProcessKind::kServer; });
+      std::erase_if(processes, [](const ProcessConfig* process) {
+        return process->kind == ProcessKind::kServer || process->kind == ProcessKind::kProxy;
+      });
       local_cluster.StartProcesses(processes);
       return;
     }

@@ -12,6 +12,7 @@ struct LocalUpOptions {
   std::string directory;
   std::optional<size_t> nodes_per_site;
   std::optional<size_t> replica_count;
+  std::optional<size_t> proxy_count;
   std::optional<std::string> segment_size;
   std::optional<uint32_t> initial_segment_count;
   std::optional<std::string> cache_size;

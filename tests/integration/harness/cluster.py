@@ -16,7 +16,7 @@ from .waiting import DEFAULT_TIMEOUT_S, wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
-PROCESS_KINDS = ("etcd", "storage", "controller", "server")
+PROCESS_KINDS = ("etcd", "storage", "controller", "server", "proxy")
 FAILURE_PATTERN = re.compile(
     r"check failed|\bcritical\b|Sanitizer|runtime error:|terminate called|^panic:|certificate of \S+ does not permit")
 # Small enough that many clusters run side by side.
@@ -134,13 +134,14 @@ class Cluster:
 
     def list_names(self, kind: str | None = None, site: str | None = None) -> list[str]:
         config = self.read_config()
-        tables = [table for table_kind in ([kind] if kind else PROCESS_KINDS) for table in config[table_kind]]
+        kinds = [kind] if kind else PROCESS_KINDS
+        tables = [table for table_kind in kinds for table in config.get(table_kind, [])]
         return [table["name"] for table in tables if site in (None, table["site"])]
 
     def get_process_config(self, name: str) -> dict[str, Any]:
         """Returns the process's table: host, port, metrics_port, and client_port, status_port or peer_port."""
         config = self.read_config()
-        table = next(table for kind in PROCESS_KINDS for table in config[kind] if table["name"] == name)
+        table = next(table for kind in PROCESS_KINDS for table in config.get(kind, []) if table["name"] == name)
         return {"host": "127.0.0.1"} | table
 
     def get_pid(self, name: str) -> int | None:

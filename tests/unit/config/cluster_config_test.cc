@@ -69,6 +69,37 @@ TEST(ClusterConfigTest, RejectsImpossibleTopology) {
   }
 }
 
+constexpr const char* kProxyTable = "[[proxy]]\nname = 'proxy-1'\nsite = 'b'\n";
+
+TEST(ClusterConfigTest, ProxiesOfSeveralApplicationMachinesShareTheLoopbackDefaults) {
+  const ClusterConfig config =
+      ParseText(CreateMinimalClusterText() + kProxyTable + "[[proxy]]\nname = 'proxy-2'\nsite = 'c'\n");
+  for (const std::string_view name : {"proxy-1", "proxy-2"}) {
+    const proxy::ProxyOptions& options = config.GetProcess(ProcessKind::kProxy, name).proxy;
+    EXPECT_EQ(options.client_address, "127.0.0.1:6432");
+    EXPECT_EQ(options.read_address, "127.0.0.1:6433");
+    EXPECT_EQ(options.thread_count, 6);
+  }
+}
+
+TEST(ClusterConfigTest, RejectsInvalidProxy) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"port = 7000", "cluster.toml:40: proxy.port: unknown key"},
+      {"directory = 'data'", "proxy.directory: unknown key"},
+      {"read_port = 0", "proxy.read_port: expected an integer from 1 to 65535"},
+      {"read_port = 6432", "read_port of proxy-1: 127.0.0.1:6432 on the machine of proxy-1 is also the client_port"},
+      {"host = '192.0.2.3'\nclient_port = 5432", "192.0.2.3:5432 is also the client_port of server-a1"},
+      {"host = '0.0.0.0'", "proxy.host: expected the address at which clients reach this one"},
+      {"max_batch_interval = '1s'", "proxy.max_batch_interval: expected at most"},
+      {"[[proxy]]\nname = 'proxy-2'\nsite = 'd'", "site of proxy-2: expected the nearest of the sites a, b, c"},
+      {"[[proxy]]\nname = 'server-a1'\nsite = 'a'", "'server-a1' is also the name of server-a1"},
+  };
+  for (const auto& [suffix, expected_message] : cases) {
+    const std::string text = CreateMinimalClusterText() + kProxyTable + suffix;
+    EXPECT_THAT([&] { ParseText(text); }, ThrowsCommandError(expected_message)) << suffix;
+  }
+}
+
 TEST(ClusterConfigTest, RefusesNewerFormat) {
   EXPECT_THAT([] { ParseText("format_version = 2\nnew_key = 1\n"); }, ThrowsCommandError("needs a newer hexad"));
 }

@@ -44,6 +44,18 @@ TEST(LocalLayoutTest, SettingsAcceptNumbersAndUnquotedStrings) {
   EXPECT_THAT([&] { ApplySetting("cache_size=1.5GiB", document); }, ThrowsCommandError("expected TABLE.KEY=VALUE"));
 }
 
+TEST(LocalLayoutTest, AddsProxiesToSitesWithoutOne) {
+  for (const size_t initial_count : {0, 1}) {
+    toml::table document = CreateLocalDocument({.proxy_count = initial_count, .base_port = 20'000}, kTestMachine);
+    AddLocalProxies(2, kTestMachine, document);
+    const ClusterConfig config = ParseClusterConfig(document, kTestMachine);
+    ValidateTopology(config);
+    EXPECT_EQ(config.ListProcesses(ProcessKind::kProxy).size(), 2);
+    EXPECT_EQ(config.GetProcess(ProcessKind::kProxy, "proxy-a").site, "a");
+    EXPECT_EQ(config.GetProcess(ProcessKind::kProxy, "proxy-b").site, "b");
+  }
+}
+
 using PortReservationTest = TemporaryDirectoryTest;
 
 TEST_F(PortReservationTest, RangesOfStoppedClustersDoNotOverlap) {
