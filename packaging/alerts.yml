@@ -44,6 +44,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The replica {{ $labels.replica }} lags by {{ $value | humanizeDuration }}."}
 
+      - alert: HexadProxyHasNoWriter
+        expr: hexad_proxy_writer_epoch == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The proxy {{ $labels.instance }} reaches no writer, so its clients cannot log in."}
+
+      - alert: HexadProxyLosesSessions
+        expr: changes(hexad_proxy_lost_sessions_total[15m]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "The proxy {{ $labels.instance }} has repeatedly lost its connections to a server."}
+
       - alert: HexadDiskSpaceLow
         expr: hexad_storage_disk_available_bytes / hexad_storage_disk_capacity_bytes < 0.15
         for: 5m

@@ -180,7 +180,7 @@ void ReadProxyOptions(TableReader& table, const MachineResources& machine, Proce
   table.ReadInteger("max_connections", options.max_connections, 1, 100'000);
   table.ReadDuration("server_wait_timeout", options.server_wait_timeout);
   table.ReadDuration("max_batch_interval", options.max_batch_interval, Duration::zero());
-  if (options.max_batch_interval > 100ms) table.RejectKey("max_batch_interval", "expected at most \"100ms\"");
+  if (options.max_batch_interval > 10ms) table.RejectKey("max_batch_interval", "expected at most \"10ms\"");
 }
 
 }  // namespace

@@ -79,6 +79,10 @@ def test_example_cluster_file_is_valid(tmp_path):
     result = run_hexad("init", shutil.copy(REPOSITORY / "packaging/cluster.toml", tmp_path))
     assert result.stderr == ""
     assert (tmp_path / "storage-c3/process.toml").exists()
+    # An application's machine learns only of the servers, and no other process needs a restart for a new proxy.
+    proxy_text = (tmp_path / "proxy-a1/process.toml").read_text()
+    assert set(re.findall(r"^\[\[(\w+)", proxy_text, re.M)) == {"proxy", "server"}
+    assert "proxy" not in (tmp_path / "server-a1/process.toml").read_text()
 
 
 def test_processes_run_from_copied_directories(create_cluster, tmp_path):
@@ -101,6 +105,7 @@ def test_processes_run_from_copied_directories(create_cluster, tmp_path):
         run_hexad("status", cluster_file, "--wait", DEFAULT_TIMEOUT_S)
         dsn = run_hexad("dsn", "--dir", cluster_file).stdout.strip()
         run_hexad("bench", "--dsn", f"{dsn} sslmode=verify-full", "--accounts=1000", "--connections=4", "--duration=1")
+        psycopg.connect(run_hexad("dsn", "--proxy", "--dir", cluster_file).stdout, sslmode="verify-full").close()
         run_hexad("verify", cluster_file)
         assert "no [local] table" in run_hexad("local", "wipe", "all", "--dir", cluster_file, check=False).stderr
         Cluster(tmp_path).check_logs()
@@ -110,7 +115,7 @@ def test_installed_units_are_valid(tmp_path):
     subprocess.run(["cmake", "--install", BINARY.parent, "--component", "hexad", "--prefix", tmp_path / "usr"],
                    stdout=subprocess.PIPE, check=True)
     shutil.copytree("/lib/systemd/system", tmp_path / "lib/systemd/system", symlinks=True)
-    units = [f"hexad-{kind}@{kind}-a1.service" for kind in ("etcd", "storage", "controller", "server")]
+    units = [f"hexad-{kind}@{kind}-a1.service" for kind in ("etcd", "storage", "controller", "server", "proxy")]
     result = subprocess.run(["systemd-analyze", "verify", f"--root={tmp_path}", *units], capture_output=True, text=True)
     assert (result.returncode, result.stdout + result.stderr) == (0, "")
     shutil.rmtree(tmp_path / "usr")

@@ -81,6 +81,21 @@ void DropRemovedNodes(const ClusterConfig& config, pb::ClusterStatus& cluster) {
 
 }  // namespace
 
+std::vector<ProxyStatus> ListProxyStatuses(const ClusterConfig& config, const std::vector<pb::ServerStatus>& servers) {
+  const pb::ServerStatus* writer = FindWriter(servers);
+  std::vector<ProxyStatus> statuses;
+  for (const ProcessConfig* proxy : config.ListProcesses(ProcessKind::kProxy)) {
+    ProxyStatus& status = statuses.emplace_back(ProxyStatus{.name = proxy->name, .site = proxy->site});
+    for (const pb::ServerStatus& server : servers) {
+      const auto link = std::ranges::find(server.proxies(), proxy->name, &pb::ServerStatus::Proxy::name);
+      if (link == server.proxies().end()) continue;
+      status.follows_writer |= &server == writer;
+      status.session_count += link->session_count();
+    }
+  }
+  return statuses;
+}
+
 std::string StatusReport::GetWriteRefusal() const {
   const bool has_open_writer = FindWriter(servers) != nullptr && FindWriter(servers)->write_refusal().empty();
   // Neither a failover nor a repair can start before that wait ends.
@@ -145,6 +160,7 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
       [&] { report.etcd_wait = client.DescribeEtcdWait(); },
   };
   RunConcurrently(queries.size(), queries.size(), [&](size_t index) { queries[index](); });
+  report.proxies = ListProxyStatuses(client.GetConfig(), report.servers);
   if (report.cluster) DropRemovedNodes(client.GetConfig(), *report.cluster);
   if (!report.IsStorageKnown() && report.HasEtcdLeader()) report.surveyed_storage = SurveyStorageNodes(client);
   return report;
@@ -169,6 +185,13 @@ nlohmann::json ConvertStatusToJson(const StatusReport& report) {
 
   json["servers"] = nlohmann::json::array();
   for (const pb::ServerStatus& server : report.servers) json["servers"].push_back(ConvertMessage(server));
+  json["proxies"] = nlohmann::json::array();
+  for (const ProxyStatus& proxy : report.proxies) {
+    json["proxies"].push_back({{"name", proxy.name},
+                               {"site", proxy.site},
+                               {"follows_writer", proxy.follows_writer},
+                               {"session_count", proxy.session_count}});
+  }
   const pb::ServerStatus* writer = FindWriter(report.servers);
   json["writer"] = writer ? nlohmann::json(writer->name()) : nlohmann::json();
   const nlohmann::json writer_json = ConvertMessage(writer ? *writer : pb::ServerStatus());

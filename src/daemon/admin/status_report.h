@@ -14,6 +14,17 @@
 
 namespace hexad {
 
+// A proxy of the cluster file, as the servers see it. It may listen where the operator cannot reach it.
+struct ProxyStatus {
+  std::string name;
+  std::string site;
+  bool follows_writer = false;
+  // On all servers.
+  size_t session_count = 0;
+};
+
+std::vector<ProxyStatus> ListProxyStatuses(const ClusterConfig& config, const std::vector<pb::ServerStatus>& servers);
+
 // What `hexad status` shows. Its parts come from different processes, so each is available without the others.
 struct StatusReport {
   // Empty if writes are possible.
@@ -33,6 +44,7 @@ struct StatusReport {
   [[nodiscard]] std::string DescribeHealthProblem(std::chrono::duration<double> max_report_age) const;
 
   std::vector<pb::ServerStatus> servers;
+  std::vector<ProxyStatus> proxies;
   // Absent if no controller replies.
   std::optional<pb::ClusterStatus> cluster;
   size_t etcd_member_count = 0;

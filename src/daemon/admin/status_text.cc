@@ -117,6 +117,18 @@ std::string DescribeEtcd(const StatusReport& report) {
                      unhealthy.empty() ? "" : "; not " + FormatShortList(unhealthy));
 }
 
+std::string DescribeProxies(const std::vector<ProxyStatus>& proxies) {
+  std::vector<std::string> detached_names;
+  size_t session_count = 0;
+  for (const ProxyStatus& proxy : proxies) {
+    if (!proxy.follows_writer) detached_names.push_back(proxy.name);
+    session_count += proxy.session_count;
+  }
+  return fmt::format("{}/{} follow the writer, {} session{}{}", proxies.size() - detached_names.size(), proxies.size(),
+                     session_count, session_count == 1 ? "" : "s",
+                     detached_names.empty() ? "" : "; not " + FormatShortList(detached_names));
+}
+
 std::string FormatServers(const StatusReport& report) {
   const pb::ServerStatus* writer = FindWriter(report.servers);
   std::vector<Row> rows{{"SERVER", "SITE", "ROLE", "POSITION", "LAG P99"}};
@@ -181,6 +193,7 @@ std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
   }
   summary.push_back({"Controller", DescribeController(report)});
   summary.push_back({"etcd", DescribeEtcd(report)});
+  if (!report.proxies.empty()) summary.push_back({"Proxies", DescribeProxies(report.proxies)});
   return FormatTable(summary) + "\n" + FormatServers(report) + FormatNodes(report.GetStorageStatus(), list_all_nodes);
 }
 

@@ -30,6 +30,23 @@ TEST(StatusReportTest, IgnoresWriterOfOlderEpoch) {
             nullptr);
 }
 
+TEST(StatusReportTest, ProxyOfADeposedWriterDoesNotFollowTheWriter) {
+  StatusReport report{
+      .servers = {CreateServer("old", pb::ServerStatus::WRITER, 2), CreateServer("new", pb::ServerStatus::WRITER, 4)}};
+  ClusterConfig config;
+  for (const std::string name : {"stale", "current", "down"}) {
+    config.processes.push_back({.kind = ProcessKind::kProxy, .name = name});
+  }
+  for (const auto& [server_index, name] : {std::pair(0, "stale"), std::pair(0, "current"), std::pair(1, "current")}) {
+    pb::ServerStatus::Proxy& proxy = *report.servers[server_index].add_proxies();
+    proxy.set_name(name);
+    proxy.set_session_count(5);
+  }
+  report.proxies = ListProxyStatuses(config, report.servers);
+  EXPECT_THAT(FormatStatusText(report, false), HasSubstr("1/3 follow the writer, 15 sessions; not stale, down"));
+  EXPECT_EQ(ConvertStatusToJson(report)["proxies"][1]["session_count"], 10);
+}
+
 TEST(StatusReportTest, ReportsWithoutControllerOrEtcd) {
   const StatusReport report{.servers = {CreateServer("server-a1", pb::ServerStatus::REPLICA, 2)},
                             .etcd_member_count = 3,
