@@ -48,6 +48,14 @@ def cluster(tmp_path_factory):
         yield shared_cluster
 
 
+@pytest.fixture(params=["direct", "proxy"])
+def route(request, cluster):
+    """Runs a test twice on the shared cluster. It must precede any fixture that connects."""
+    cluster.uses_proxy = request.param == "proxy"
+    yield request.param
+    cluster.uses_proxy = False
+
+
 @pytest.fixture
 def start_load():
     """A function that takes the arguments of Load, and returns once its commits are being acknowledged."""

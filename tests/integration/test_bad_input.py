@@ -1,18 +1,16 @@
 """Bad input gets a clear error or backpressure, in bounded memory, and loses nothing."""
 
-import contextlib
 import random
-import socket
 import ssl
 import struct
 
 import psycopg
 import pytest
 
+from harness.sockets import (SSL_REQUEST, STARTUP_PACKET, exchange_bytes, open_socket, open_tls_session,
+                             start_tls_without_certificate)
+
 MIB = 2**20
-SSL_REQUEST = struct.pack("!II", 8, 80877103)
-STARTUP_PACKET = struct.pack("!II", 20, 3 << 16) + b"user\0hexad\0\0"
-SOCKET_TIMEOUT_S = 120
 
 
 @pytest.fixture
@@ -111,7 +109,7 @@ def test_copy_error_names_its_line_in_any_batch(connection, value_size):
         assert raised.value.diag.message_detail == f"Key (k)=(1) already exists. COPY t, line {line_number}."
 
 
-def test_oversized_message_ends_only_its_connection(cluster, connection):
+def test_oversized_message_ends_only_its_connection(cluster, route, connection):
     with pytest.raises(psycopg.OperationalError):
         cluster.open_connection().execute(b"DELETE FROM kept --" + b"x" * 65 * MIB)
 
@@ -145,29 +143,6 @@ def list_addresses(cluster, kinds, port_names):
     return [(process["host"], process[name]) for process in processes for name in port_names if name in process]
 
 
-def exchange_bytes(stream, data):
-    """Sends `data`, and returns what arrives until the server closes the connection. A timeout fails the test."""
-    received = b""
-    with stream:
-        with contextlib.suppress(ConnectionError, ssl.SSLError):
-            stream.sendall(data)
-        with contextlib.suppress(ConnectionError, ssl.SSLError):
-            while piece := stream.recv(65536):
-                received += piece
-    return received
-
-
-def open_socket(address):
-    return socket.create_connection(address, SOCKET_TIMEOUT_S)
-
-
-def start_tls_without_certificate(stream):
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    return context.wrap_socket(stream)
-
-
 def test_every_port_survives_malformed_traffic(cluster, connection):
     generator = random.Random(1)
     # Each is invalid or above every port's limit, so no server may wait for more.
@@ -179,8 +154,8 @@ def test_every_port_survives_malformed_traffic(cluster, connection):
         b"POST / HTTP/1.1\r\nContent-Length: 99999999999999999999\r\n\r\n",
         b"GET / HTTP/1.1\r\nHeader: " + b"x" * 4 * MIB,
     ]
-    port_names = ["port", "client_port", "peer_port", "status_port", "metrics_port"]
-    addresses = list_addresses(cluster, ["etcd", "storage", "controller", "server"], port_names)
+    port_names = ["port", "client_port", "read_port", "peer_port", "status_port", "metrics_port"]
+    addresses = list_addresses(cluster, ["etcd", "storage", "controller", "server", "proxy"], port_names)
     for address in addresses:
         for payload in payloads:
             assert b"200 OK" not in exchange_bytes(open_socket(address), payload), address
@@ -203,9 +178,5 @@ def test_client_port_explains_each_refusal(cluster, connection):
     assert b"invalid message length" in exchange_bytes(open_socket(address), struct.pack("!I", 2**31))
     assert b"requires TLS" in exchange_bytes(open_socket(address), STARTUP_PACKET)
     assert b"unencrypted data" in exchange_bytes(open_socket(address), SSL_REQUEST + STARTUP_PACKET)
-
-    stream = open_socket(address)
-    stream.sendall(SSL_REQUEST)
-    assert stream.recv(1) == b"S"
     query = b"Q" + struct.pack("!I", 21) + b"DELETE FROM kept\0"
-    assert b"expected a SASL response" in exchange_bytes(start_tls_without_certificate(stream), STARTUP_PACKET + query)
+    assert b"expected a SASL response" in exchange_bytes(open_tls_session(address), STARTUP_PACKET + query)

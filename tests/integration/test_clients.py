@@ -1,4 +1,4 @@
-"""Unmodified PostgreSQL clients."""
+"""Unmodified PostgreSQL clients, directly and through the proxy."""
 
 import datetime
 import re
@@ -17,6 +17,8 @@ from psycopg.conninfo import conninfo_to_dict
 
 from harness import DEFAULT_TIMEOUT_S, wait_until
 
+pytestmark = pytest.mark.usefixtures("route")
+
 JDBC_DRIVER = "/usr/share/java/postgresql.jar"
 ALL_TYPES_COLUMNS = """(k int PRIMARY KEY, small smallint, large bigint, amount numeric(20, 4), flag boolean, note text,
     code char(3), name varchar(20), data bytea, id uuid, day date, local_time timestamp, instant timestamptz)"""
@@ -31,10 +33,6 @@ def run_client(*command, input_text=""):
     result = subprocess.run(list(map(str, command)), input=input_text, capture_output=True, text=True, timeout=600)
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
-
-
-def get_writer_parameters(cluster):
-    return conninfo_to_dict(cluster.get_server_dsn(cluster.wait_for_writer()))
 
 
 def fetch_value(connection, query):
@@ -108,17 +106,16 @@ def test_libpq_routes_by_role(cluster, connection):
 
 
 @pytest.fixture(scope="module")
-def pgbench_dsn(cluster):
+def pgbench_tables(cluster):
     run_client("pgbench", "-i", cluster.dsn)
-    return cluster.dsn
 
 
 @pytest.mark.parametrize("mode", ["simple", "extended", "prepared"])
 @pytest.mark.parametrize("script", ["tpcb-like", "simple-update", "select-only"])
-def test_pgbench_runs_its_builtin_scripts(connection, pgbench_dsn, script, mode):
+def test_pgbench_runs_its_builtin_scripts(cluster, connection, pgbench_tables, script, mode):
     balance_query = "SELECT sum(abalance) FROM pgbench_accounts"
     initial_balance = fetch_value(connection, balance_query)
-    output = run_client("pgbench", "-b", script, "-M", mode, "-c", 4, "-t", 50, pgbench_dsn)
+    output = run_client("pgbench", "-b", script, "-M", mode, "-c", 4, "-t", 50, cluster.dsn)
     assert "processed: 200/200" in output
     row_count, delta = connection.execute("SELECT count(*), coalesce(sum(delta), 0) FROM pgbench_history").fetchone()
     assert row_count == (0 if script == "select-only" else 200)
@@ -127,7 +124,7 @@ def test_pgbench_runs_its_builtin_scripts(connection, pgbench_dsn, script, mode)
 
 @pytest.mark.parametrize("workload", ["oltp_write_only", "oltp_read_write"])
 def test_sysbench_runs(cluster, connection, workload):
-    parameters = get_writer_parameters(cluster)
+    parameters = conninfo_to_dict(cluster.get_writer_dsn())
     command = ["sysbench", workload, "--db-driver=pgsql", "--auto_inc=off", "--table-size=2000", "--threads=4"]
     command += [f"--pgsql-{name}={parameters[name]}" for name in ("host", "port", "user", "password")]
     command += [f"--pgsql-db={parameters['dbname']}"]

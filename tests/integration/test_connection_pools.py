@@ -32,7 +32,7 @@ def connection(cluster):
 
 
 def run_with_asyncpg_pool(cluster, use_pool):
-    parameters = conninfo_to_dict(cluster.get_server_dsn(cluster.wait_for_writer()))
+    parameters = conninfo_to_dict(cluster.get_writer_dsn())
     options = {name: parameters[name] for name in ("host", "port", "user", "password")}
 
     async def run_in_pool():
@@ -42,12 +42,12 @@ def run_with_asyncpg_pool(cluster, use_pool):
     return asyncio.run(run_in_pool())
 
 
-def test_asyncpg_pool_inserts_once(cluster, connection):
+def test_asyncpg_pool_inserts_once(cluster, route, connection):
     assert run_with_asyncpg_pool(cluster, lambda pool: pool.execute("INSERT INTO t VALUES ($1)", 1)) == "INSERT 0 1"
     assert connection.execute("SELECT k FROM t").fetchall() == [(1,)]
 
 
-def test_asyncpg_prepares_again_after_a_schema_change(cluster, connection):
+def test_asyncpg_prepares_again_after_a_schema_change(cluster, route, connection):
     async def read_recreated_tables(pool):
         rows = []
         for columns in ("k int DEFAULT 1", "k int DEFAULT 1, v text DEFAULT 'a'", "k text DEFAULT 'b', v int"):

@@ -6,7 +6,6 @@ import os
 import resource
 import socket
 import ssl
-import struct
 import subprocess
 import sys
 import time
@@ -15,8 +14,8 @@ import psycopg
 import pytest
 
 from harness import BINARY
+from harness.sockets import SSL_REQUEST
 
-SSL_REQUEST = struct.pack("!II", 8, 80877103)
 LARGE_QUERY = "SELECT value FROM filler"
 # Takes a row lock, and sends the query that it then reads from its input. It reads no reply.
 CLIENT_SOURCE = """

@@ -1,10 +1,11 @@
 """Runs the same statements on Hexad and on PostgreSQL, and requires the same responses.
 
-HEXAD_SQL_SEEDS=FIRST:COUNT chooses the seeds.
+HEXAD_SQL_SEEDS=FIRST:COUNT chooses the seeds. Every fifth also runs through the proxy.
 """
 
 import decimal
 import os
+from itertools import product
 
 import pytest
 from psycopg import pq
@@ -13,6 +14,7 @@ from sql_client import SqlClient, create_reference_database
 from sql_generator import Statement, StatementGenerator
 
 FIRST_SEED, SEED_COUNT = map(int, os.environ.get("HEXAD_SQL_SEEDS", "1:20").split(":"))
+SEEDS = range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
 STATEMENTS_PER_SEED = 500
 NUMERIC_OID = 1700
 CHAR_OID = 1042
@@ -57,12 +59,13 @@ class ClientPair:
 
 
 @pytest.fixture
-def pair(cluster, postgres):
+def pair(cluster, route, postgres):
     with SqlClient(cluster.dsn) as hexad, SqlClient(create_reference_database(postgres.dsn)) as reference:
         yield ClientPair(hexad, reference)
 
 
-@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+@pytest.mark.parametrize("route, seed", [*product(["direct"], SEEDS), *product(["proxy"], SEEDS[::5])],
+                         indirect=["route"])
 def test_random_statements_match_postgres(pair, seed):
     generator = StatementGenerator(seed)
     creations = [generator.generate_create_table() for _ in range(2)]

@@ -81,7 +81,7 @@ def run_pipelines(dsn, seed):
     return changes, receipts
 
 
-def test_concurrent_pipelines_commit_what_they_report(cluster):
+def test_concurrent_pipelines_commit_what_they_report(cluster, route):
     with SqlClient(cluster.dsn) as client:
         client.execute_checked(SETUP)
         with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:

@@ -74,8 +74,10 @@ def test_no_client_learns_of_an_undurable_commit(create_cluster):
     assert read_rows(writer) == [(1, 0), (2, 7)]
 
 
-def test_commit_timeout_and_retry_report_an_unknown_outcome(create_cluster):
+@pytest.mark.parametrize("uses_proxy", [False, True], ids=["direct", "proxy"])
+def test_commit_timeout_and_retry_report_an_unknown_outcome(create_cluster, uses_proxy):
     cluster = create_cluster(settings=SETTINGS | {"server.commit_timeout": "10s"})
+    cluster.uses_proxy = uses_proxy
     writer = cluster.open_connection()
     start_undurable_commit(cluster, writer)
 
@@ -111,8 +113,10 @@ def test_deposition_reports_an_unknown_outcome(create_cluster):
         assert read_rows(reader) in (INITIAL_ROWS, [(1, 0), (2, 7)])
 
 
-def test_new_writes_are_refused_while_a_commit_waits(create_cluster):
+@pytest.mark.parametrize("uses_proxy", [False, True], ids=["direct", "proxy"])
+def test_new_writes_are_refused_while_a_commit_waits(create_cluster, uses_proxy):
     cluster = create_cluster(settings={"server.silence_timeout": "5s", "server.commit_timeout": "600s"})
+    cluster.uses_proxy = uses_proxy
     writer = cluster.open_connection()
     client = cluster.open_connection()
     open_transaction = cluster.open_connection()

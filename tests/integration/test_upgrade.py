@@ -49,6 +49,10 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
         write_rows(cluster, 9000)
         assert connection.execute("SELECT count(*) FROM keyless").fetchone() == (keyless_count + 300,)
 
+    assert "--proxies 1` adds one" in cluster.run_command("dsn", "--proxy", check=False).stderr
+    cluster.bring_up("--proxies", 1)
+    cluster.uses_proxy = True
+
     # Old and new records are materialized together, and read back with empty caches.
     expected_results = read_results(cluster, None, queries)
     cluster.kill_processes("all")

@@ -56,6 +56,8 @@ class Cluster:
         self.last_change_time = time.monotonic()
         # Replaces the connect_timeout of `dsn`, which is short so that a client skips a server that is paused.
         self.connect_timeout_s: int | None = None
+        # Sends connections that name no server through the first proxy.
+        self.uses_proxy = False
 
     def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs `hexad ARGUMENTS --dir DIR`, with the options of run_hexad."""
@@ -115,7 +117,11 @@ class Cluster:
     @property
     def dsn(self) -> str:
         """Finds the writer among all servers."""
-        return self.format_dsn()
+        return self.format_dsn("--proxy") if self.uses_proxy else self.format_dsn()
+
+    def get_writer_dsn(self) -> str:
+        """Has a single host."""
+        return self.dsn if self.uses_proxy else self.get_server_dsn(self.wait_for_writer())
 
     def get_server_dsn(self, name: str) -> str:
         return self.format_dsn("--server", name)
@@ -127,6 +133,8 @@ class Cluster:
     def open_connection(self, server: str | None = None, **options: Any) -> psycopg.Connection[Any]:
         """Returns an autocommit psycopg connection to the writer, or to `server`."""
         defaults: dict[str, Any] = {"autocommit": True, "connect_timeout": DEFAULT_TIMEOUT_S}
+        if self.uses_proxy and options.get("target_session_attrs") == "standby":
+            return psycopg.connect(self.format_dsn("--proxy", "--replicas"), **defaults | options)
         return psycopg.connect(self.get_server_dsn(server) if server else self.dsn, **defaults | options)
 
     def read_config(self) -> dict[str, Any]:
