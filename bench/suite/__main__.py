@@ -17,7 +17,7 @@ from types import FrameType
 
 from harness import BINARY, REPOSITORY
 
-from . import fault_scenarios, peer_scenarios, sql_scenarios, throughput_scenarios
+from . import fault_scenarios, peer_scenarios, proxy_scenarios, sql_scenarios, throughput_scenarios
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
 
@@ -40,6 +40,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "overload": throughput_scenarios.measure_overload,
     "replicas": throughput_scenarios.measure_replica_cost,
     "failover": fault_scenarios.measure_failover,
+    "proxy": proxy_scenarios.measure_proxy,
     "sql": sql_scenarios.measure_sql,
 }
 MIN_FREE_BYTES = 4 << 30
