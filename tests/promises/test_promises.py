@@ -16,8 +16,9 @@ REPOSITORY = Path(__file__).parents[2]
         ("release", ["--seed=1", "--duration=60", "--exhaustive", "--rate=5000"]),
         ("asan", ["--seed=2", "--duration=60", "--rate=1000"]),
         ("tsan", ["--seed=3", "--duration=60", "--rate=500"]),
+        ("release", ["--seed=4", "--duration=60", "--rate=5000", "--proxy"]),
     ],
-    ids=["release", "asan", "tsan"],
+    ids=["release", "asan", "tsan", "proxy"],
 )
 @pytest.mark.timeout(1800)
 def test_promises_hold_under_faults(preset, flags, tmp_path):

@@ -47,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keep-data", action="store_true", help="keep the disks of a cluster that failed the check")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--dsn", help="record on these existing servers and inject no faults: the output of hexad dsn")
+    source.add_argument("--proxy", action="store_true", help="write through a proxy in each site, and add their faults")
     source.add_argument("--history", type=Path, help="only check this saved history")
     return parser.parse_args()
 
@@ -104,6 +105,7 @@ def run_seed(arguments: argparse.Namespace, seed: int, duration: float, output_d
         arguments.base_port,
         arguments.exhaustive,
         arguments.small,
+        arguments.proxy,
     )
     start = time.monotonic()
     if arguments.dsn:

@@ -85,14 +85,15 @@ class Cluster:
                 env=SANITIZER_ENVIRONMENT | os.environ | (environment or {}),
             )
 
-    def create(self, flags: list[str]) -> None:
+    def create(self, flags: list[str], uses_proxies: bool) -> None:
+        flags = flags + [f"--proxies={len(SITES)}"] * uses_proxies
         logging.info("hexad local up %s", " ".join(flags))
         self.require_command("local", "up", *flags)
         cluster_file = tomllib.loads((self.directory / "cluster.toml").read_text())
-        for kind in ("storage", "server", "controller", "etcd"):
+        for kind in ("storage", "server", "controller", "etcd") + ("proxy",) * uses_proxies:
             for table in cluster_file[kind]:
                 name, host = table["name"], table.get("host", "127.0.0.1")
-                self.processes[name] = Process(name, kind, table["site"], host, table["port"])
+                self.processes[name] = Process(name, kind, table["site"], host, table.get("port", 0))
         self._started = set(self.processes)
         if "--netns" in flags:
             for site in SITES:
@@ -123,6 +124,20 @@ class Cluster:
 
     def get_dsn(self, server: str | None = None) -> str:
         return self.require_command("local", "dsn", *(["--server", server] if server else [])).strip()
+
+    def get_proxy_dsn(self, proxy: str, is_for_replicas: bool = False) -> str:
+        return self.require_command("local", "dsn", f"--proxy={proxy}", *["--replicas"] * is_for_replicas).strip()
+
+    def list_connected_ports(self, name: str, peer_ports: set[int]) -> list[int]:
+        """Returns the local ports of the process's connections to `peer_ports`."""
+        directory = Path(f"/proc/{self._find_process_id(name)}")
+        try:
+            rows = [line.split() for line in (directory / "net/tcp").read_text().splitlines()[1:]]
+            socket_names = {Path(os.path.realpath(path)).name for path in (directory / "fd").iterdir()}
+        except OSError:
+            return []
+        return [int(row[1][-4:], 16) for row in rows
+                if f"socket:[{row[9]}]" in socket_names and int(row[2][-4:], 16) in peer_ports]
 
     def get_status(self) -> dict[str, Any]:
         status: dict[str, Any] = json.loads(self.require_command("status", "--json"))

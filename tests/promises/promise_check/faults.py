@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from . import clock_faults, disk_faults, network_faults, process_faults
+from . import clock_faults, disk_faults, network_faults, process_faults, proxy_faults
 from .episode import Fault
 
 
@@ -22,6 +22,12 @@ def are_namespaces_permitted() -> bool:
         "-c",
         "ip link add type bridge && ip link add type veth && nft add table ip t",
     )
+
+
+def select_proxy_faults(has_namespaces: bool) -> list[Fault]:
+    """Lists each several times, so that most episodes have one."""
+    faults: list[Fault] = [proxy_faults.kill_proxies, proxy_faults.pause_proxies]
+    return (faults + [proxy_faults.cut_off_proxy] * has_namespaces) * 3
 
 
 def select_faults(binary: Path, has_namespaces: bool) -> tuple[list[Fault], list[str]]:

@@ -31,11 +31,9 @@ class Operator:
         self.cluster = cluster
         self.time_scale = time_scale
         self.recorder = workload.recorder
+        self.get_writer = workload.get_writer_name
         self._availability_timeout = 30 * time_scale
         self._repair_timeout = 120 * time_scale
-
-    def get_writer(self) -> str:
-        return self.recorder.last_acknowledged.server if self.recorder.last_acknowledged else "server-a1"
 
     @contextmanager
     def expect(self, promise: str, situation: str, requirement: Requirement) -> Iterator[None]:

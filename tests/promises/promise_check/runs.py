@@ -11,13 +11,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
 from . import audits, bulk, faults
 from .background_load import BackgroundLoad
 from .cluster import Cluster
 from .history import History
 from .runbook import Operator
 from .schedule import Schedule
-from .workload import CheckAborted, Workload
+from .workload import CheckAborted, ProxyDsns, Workload
 
 Figures = dict[str, Any]
 
@@ -30,6 +32,7 @@ class RunOptions:
     base_port: int | None = None
     is_exhaustive: bool = False
     is_small: bool = False
+    uses_proxies: bool = False
 
 
 def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[str]:
@@ -93,6 +96,12 @@ def draw_load_flags(generator: random.Random, options: RunOptions) -> list[str]:
     ]
 
 
+def join_dsns(dsns: list[str]) -> str:
+    """Returns a connection string that tries the host of each in turn."""
+    addresses = {key: ",".join(conninfo_to_dict(dsn)[key] for dsn in dsns) for key in ("host", "port")}
+    return str(make_conninfo(dsns[0], connect_timeout=2, **addresses))
+
+
 def start_load(
     stack: ExitStack, dsn: str, seed: int, options: RunOptions, output_directory: Path
 ) -> BackgroundLoad | None:
@@ -121,22 +130,27 @@ def record_failure(workload: Workload) -> Iterator[None]:
 def run_local(seed: int, duration: float, options: RunOptions, output_directory: Path) -> tuple[History, Figures]:
     has_namespaces = faults.are_namespaces_permitted()
     permitted_faults, skip_messages = faults.select_faults(options.binary, has_namespaces)
+    if options.uses_proxies:
+        permitted_faults += faults.select_proxy_faults(has_namespaces)
     figures: Figures = {"skipped_faults": skip_messages}
     cluster = Cluster(options.binary, output_directory / "cluster", options.time_scale)
     with ExitStack() as stack:
         stack.callback(cluster.shut_down)
         flags = draw_cluster_flags(random.Random(f"cluster/{seed}"), options)
-        cluster.create(flags + ["--netns"] * has_namespaces)
+        cluster.create(flags + ["--netns"] * has_namespaces, options.uses_proxies)
         servers = cluster.select_names("server")
         dsns = {server: cluster.get_dsn(server) for server in servers}
-        workload = Workload(dsns, seed, options.time_scale, get_max_bulk_row_count(flags, options))
+        proxies = {name: ProxyDsns(cluster.get_proxy_dsn(name), cluster.get_proxy_dsn(name, is_for_replicas=True))
+                   for name in cluster.select_names("proxy")}
+        load_dsn = join_dsns([proxy.writer for proxy in proxies.values()]) if proxies else cluster.get_dsn()
+        workload = Workload(dsns, seed, options.time_scale, get_max_bulk_row_count(flags, options), proxies)
         stack.callback(workload.stop_clients)
         operator = Operator(cluster, workload, options.time_scale)
         schedule = Schedule(operator, permitted_faults, seed)
         with record_failure(workload):
             workload.create_tables()
             figures["redo_bytes_per_row_and_copy"] = audits.check_write_traffic(cluster, workload)
-            load = start_load(stack, cluster.get_dsn(), seed, options, output_directory)
+            load = start_load(stack, load_dsn, seed, options, output_directory)
             workload.start_clients()
             schedule.run_episodes(duration, options.is_exhaustive)
             logging.info("== final state")

@@ -28,7 +28,7 @@ class Schedule:
         self._operator = operator
         self._cluster = operator.cluster
         self._random = random.Random(f"schedule/{seed}")
-        self._kind_count = len(faults) + len(SCENARIOS)
+        self._kind_count = len(set(faults)) + len(SCENARIOS)
         self._faults = cycle_shuffled(faults, self._random)
         self._scenarios = cycle_shuffled(SCENARIOS, self._random)
 

@@ -1,6 +1,7 @@
-"""The recording clients. They need only a connection string for each server."""
+"""The recording clients. They need only a connection string for each server, and for each port of any proxies."""
 
 import functools
+import itertools
 import os
 import random
 import threading
@@ -8,7 +9,7 @@ import time
 import traceback
 from collections.abc import Callable
 from contextlib import closing
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from . import bulk, pipelines, statements
 from .connection import Connection
@@ -41,10 +42,23 @@ def wait_until(get_result: Callable[[], Result | None], timeout: float, descript
     return result
 
 
+class ProxyDsns(NamedTuple):
+    writer: str
+    replicas: str
+
+
 class Workload:
-    def __init__(self, dsns: dict[str, str], seed: int, time_scale: float, max_bulk_row_count: int) -> None:
+    """With `proxies`, every write goes through one of them, and readers use them beside the servers."""
+
+    def __init__(self, dsns: dict[str, str], seed: int, time_scale: float, max_bulk_row_count: int,
+                 proxies: dict[str, ProxyDsns] | None = None) -> None:
         self.recorder = Recorder()
         self._dsns = dsns
+        self._proxy_dsns = {name: proxy.writer for name, proxy in (proxies or {}).items()}
+        self._read_port_dsns = {f"{name}/read": proxy.replicas for name, proxy in (proxies or {}).items()}
+        self._all_dsns = dsns | self._proxy_dsns | self._read_port_dsns
+        self._session_numbers = itertools.count()
+        self._observed_writer_name = next(iter(dsns))
         self._random = random.Random(f"workload/{seed}")
         self._time_scale = time_scale
         self._max_bulk_row_count = max_bulk_row_count
@@ -94,6 +108,18 @@ class Workload:
                 self._start_client(server, self._read_heads, max_think_time, timeout=15)
             self._start_client(server, self._read_snapshot, max_think_time=0.1, timeout=15)
             self._start_client(server, self._read_bulk_table, max_think_time=4, timeout=15)
+        for server in self._proxy_dsns | self._read_port_dsns:
+            for max_think_time in (0.1, 6):
+                self._start_client(server, self._read_heads, max_think_time, timeout=15)
+        for server in self._read_port_dsns:
+            self._start_client(server, self._read_snapshot, max_think_time=0.1, timeout=15)
+        for server in self._dsns if self._proxy_dsns else []:
+            self._start_client(server, self._observe_role, max_think_time=0.1, timeout=1)
+
+    def get_writer_name(self) -> str:
+        """Returns the server that was last seen to be the writer. A proxy's session does not reveal its server."""
+        transaction = self.recorder.last_acknowledged
+        return transaction.server if transaction and not self._proxy_dsns else self._observed_writer_name
 
     def stop_clients(self) -> None:
         self._stop_event.set()
@@ -136,20 +162,23 @@ class Workload:
 
     def _connect(self, server: str | None, timeout: float) -> Connection | None:
         """If `server` is None, connects to any server that claims to be the writer, trying the last known one first."""
-        candidates = [server] if server else random.sample(list(self._dsns), len(self._dsns))
+        writer_names = list(self._proxy_dsns or self._dsns)
+        candidates = [server] if server else random.sample(writer_names, len(writer_names))
         if not server and self.recorder.last_acknowledged and random.random() < 0.5:
             candidates.insert(0, self.recorder.last_acknowledged.server)
         for candidate in candidates:
+            # Through a read port, only one session's reads are ordered.
+            name = f"{candidate}/{next(self._session_numbers)}" if candidate in self._read_port_dsns else candidate
             try:
                 connection = Connection(
-                    candidate,
-                    f"{self._dsns[candidate]} target_session_attrs=any "
+                    name,
+                    f"{self._all_dsns[candidate]} target_session_attrs=any "
                     f"connect_timeout={round(2 * self._time_scale)}",
                     timeout,
                 )
             except ConnectionError:
                 continue
-            if server or connection.is_writer:
+            if connection.is_writer or (server and server not in self._proxy_dsns):
                 return connection
             connection.close()
         return None
@@ -172,6 +201,10 @@ class Workload:
 
         self._threads.append(threading.Thread(target=run_client, daemon=True))
         self._threads[-1].start()
+
+    def _observe_role(self, connection: Connection, generator: random.Random) -> None:
+        if connection.execute("SELECT pg_is_in_recovery()").results == [[["f"]]]:
+            self._observed_writer_name = connection.server
 
     def _write_probe(self, connection: Connection, generator: random.Random) -> None:
         """Waits for no row lock, so it measures availability."""
