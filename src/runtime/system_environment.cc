@@ -69,6 +69,7 @@ class LinuxEnvironment final : public SystemEnvironment {
       }
     }
     main_loop_ = &CreateEventLoop("main-loop");
+    metrics_.AddCollector([this](MetricSink& sink) { CollectLoopMetrics(sink); });
     if (has_tls) {
       metrics_.AddCollector([this](MetricSink& sink) { tls_context_.CollectMetrics(sink); });
       Spawn(*main_loop_, [this] { WatchCertificateFiles(); });
@@ -177,6 +178,16 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
  private:
+  void CollectLoopMetrics(MetricSink& sink) {
+    std::map<std::string, Duration> cpu_times;
+    const std::scoped_lock lock(loops_mutex_);
+    for (const SystemEventLoop& loop : loops_) cpu_times[loop.GetName()] += loop.GetCpuTime();
+    for (const auto& [name, cpu_time] : cpu_times) {
+      sink.AddCounter("hexad_loop_cpu_seconds_total", "User and system CPU time of an event loop's thread.",
+                      cpu_time / 1.0s, {{"loop", name}});
+    }
+  }
+
   [[noreturn]] void WatchCertificateFiles() {
     absl::Status previous_status;
     while (true) {

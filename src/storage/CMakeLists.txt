@@ -25,6 +25,8 @@ hexad_add_library(storage
     copy/redo_block_pool.cc
     copy/redo_index.cc
     copy/run_marker.cc
+    pages/cleaning_policy.cc
+    pages/match_reuse.cc
     pages/materializer.cc
     pages/page_builder.cc
     pages/page_cache.cc

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/align/aligned_alloc.hpp>
+#include <boost/align/aligned_delete.hpp>
 #include <tuple>
 
 #include "runtime/check.h"
@@ -14,8 +16,9 @@ namespace hexad::storage {
 namespace {
 
 // Reading this many unneeded bytes costs about as much as one more request.
-constexpr uint64_t kMaxMergedGapBytes = 16 << 10;
-constexpr size_t kMaxConcurrentFiles = 8;
+constexpr uint64_t kMaxMergedGapBytes = 8 << 10;
+// The reads of that many files share one submission.
+constexpr size_t kMaxConcurrentFiles = 64;
 // The delays before the attempts after the first. In total they are well below `disk_stall_timeout`.
 constexpr std::array kReadRetryDelays = {1ms, 10ms, 40ms, 100ms, 200ms};
 constexpr Duration kSpacePollPeriod = 100ms;
@@ -49,11 +52,15 @@ void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> in
     buffer_offsets.push_back(range.buffer_offset + (extent.offset - range.begin));
   }
 
-  AlignedBuffer buffer(buffer_bytes, '\0');
+  // Not initialized, because the reads fill it.
+  const std::unique_ptr<char, boost::alignment::aligned_delete> memory(
+      static_cast<char*>(boost::alignment::aligned_alloc(kDiskBlockBytes, std::max(buffer_bytes, kDiskBlockBytes))));
+  HEXAD_CHECK(memory != nullptr, "cannot allocate {} bytes", buffer_bytes);
+  const std::span buffer(memory.get(), buffer_bytes);
   std::vector<ReadRequest> requests;
   requests.reserve(ranges.size());
   for (const Range& range : ranges) {
-    requests.push_back({range.begin, std::span(buffer).subspan(range.buffer_offset, range.end - range.begin)});
+    requests.push_back({range.begin, buffer.subspan(range.buffer_offset, range.end - range.begin)});
   }
   if (!TryRead(*extents[indexes.front()].file, requests)) return;
   for (size_t rank = 0; rank < indexes.size(); ++rank) {

@@ -87,6 +87,10 @@ class StorageNode::Components {
     sink.AddGauge("hexad_storage_page_cache_bytes", "Pages in the node's cache.", page_cache_.GetCachedBytes());
     sink.AddCounter("hexad_storage_page_writes_total", "Page images written.",
                     store_->GetManifests().GetPageWriteCount());
+    sink.AddCounter("hexad_storage_cleaned_pages_total", "The part of the page writes that cleaning has made.",
+                    materializer_.GetCounters().cleaned_page_count);
+    sink.AddCounter("hexad_storage_background_page_reads_total", "Page images read by materialization and cleaning.",
+                    materializer_.GetCounters().page_read_count);
     sink.AddCounter("hexad_storage_gossip_bytes_total", "Redo fetched from peers.", gossip_.GetFetchedBytes());
     sink.AddCounter("hexad_storage_transfer_bytes_total", "Page images fetched from peers.",
                     transfer_.GetFetchedBytes());
@@ -102,6 +106,9 @@ class StorageNode::Components {
     sink.AddGauge("hexad_storage_copies", "Segment copies on the node.", store_->GetCopies().size());
     sink.AddGauge("hexad_storage_wal_bytes", "Size of the WAL.", wal.GetFileBytes());
     sink.AddGauge("hexad_storage_page_file_bytes", "Size of the page files.", store_->GetPageFileBytes());
+    uint64_t live_bytes = 0;
+    for (const auto& [segment, copy] : store_->GetCopies()) live_bytes += copy->pages.GetLiveBytes();
+    sink.AddGauge("hexad_storage_live_page_bytes", "Size of each page's newest image.", live_bytes);
     sink.AddGauge("hexad_storage_backlog_bytes", "Redo that is not yet materialized.", backlog.total_bytes);
     sink.AddGauge("hexad_storage_redo_memory_bytes", "Backlog that is held in memory.", store_->GetIndexedBytes());
     sink.AddGauge("hexad_storage_redo_pool_bytes", "Memory for redo, used or free.",

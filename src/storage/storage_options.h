@@ -52,7 +52,7 @@ struct StorageOptions {
   size_t min_pages_per_second = 2000;
   // Pages in one background read.
   size_t batch_page_count = 64;
-  // A copy's page files are cleaned when dead images exceed both this share of the live ones, and the minimum.
+  // Page files are cleaned when the node's dead images exceed both this share of the live ones, and the minimum.
   double max_garbage_ratio = 0.5;
   size_t min_garbage_bytes = size_t{8} << 20;
   // Each period, the scrubber verifies `batch_page_count` pages.

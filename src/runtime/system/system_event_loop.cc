@@ -29,19 +29,28 @@ constexpr int kSleepAllowanceFactor = 3;
 }  // namespace
 
 SystemEventLoop::SystemEventLoop(std::string name, Duration max_spin_duration)
-    : max_spin_duration_(max_spin_duration),
+    : name_(std::move(name)),
+      max_spin_duration_(max_spin_duration),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  HEXAD_CHECK(epoll_.IsOpen() && wake_event_.IsOpen() && timer_.IsOpen(), "cannot create event loop {}: {}", name,
+  HEXAD_CHECK(epoll_.IsOpen() && wake_event_.IsOpen() && timer_.IsOpen(), "cannot create event loop {}: {}", name_,
               std::strerror(errno));
   // Each write and each expiry is a new edge, so neither descriptor is ever read.
   AddDescriptor(wake_event_.GetNumber(), EPOLLIN | EPOLLET, nullptr);
   AddDescriptor(timer_.GetNumber(), EPOLLIN | EPOLLET, &timer_state_);
-  std::thread([this, name = std::move(name)] {
-    pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+  std::thread thread([this] {
+    pthread_setname_np(pthread_self(), name_.substr(0, 15).c_str());
     RunForever();
-  }).detach();
+  });
+  HEXAD_CHECK(pthread_getcpuclockid(thread.native_handle(), &cpu_clock_) == 0);
+  thread.detach();
+}
+
+Duration SystemEventLoop::GetCpuTime() const {
+  timespec time{};
+  HEXAD_CHECK(clock_gettime(cpu_clock_, &time) == 0, "{}", std::strerror(errno));
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 SystemEventLoop& SystemEventLoop::GetCurrentSystemLoop() {

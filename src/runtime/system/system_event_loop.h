@@ -34,6 +34,10 @@ class SystemEventLoop final : public EventLoop {
   [[nodiscard]] const Clock& GetClock() const override { return clock_; }
   [[nodiscard]] LoopLoad GetLoad(TimePoint now) const override;
 
+  [[nodiscard]] const std::string& GetName() const { return name_; }
+  // The user and system time of its thread. Thread-safe.
+  [[nodiscard]] Duration GetCpuTime() const;
+
   // Thread-safe. After removal from another thread, the handler must live until a task posted afterwards has run.
   void AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
   void ModifyDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
@@ -57,6 +61,8 @@ class SystemEventLoop final : public EventLoop {
   bool TrySpinUntil(TimePoint end_time);
   void SleepUntilWoken();
 
+  const std::string name_;
+  clockid_t cpu_clock_{};
   const Duration max_spin_duration_;
   const SystemClock clock_;
   const FileDescriptor epoll_;

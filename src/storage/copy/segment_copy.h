@@ -53,6 +53,7 @@ struct SegmentCopy {
   [[nodiscard]] bool IsUsable() const { return state.IsUsable(); }
   [[nodiscard]] bool HasPages() const { return IsUsable() && !is_log_only; }
   [[nodiscard]] bool IsWritingPages() const { return is_writing_pages_; }
+  [[nodiscard]] bool CanWritePages() const { return HasPages() && !IsWritingPages() && damaged_pages.empty(); }
 
   void GetStatus(pb::CopyStatus& status) const {
     status.set_segment(segment);

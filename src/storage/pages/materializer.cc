@@ -29,7 +29,16 @@ constexpr double kMaxThresholdJitter = 0.2;
 
 // Redo is materialized at least this much faster than it arrives.
 constexpr double kMinSpeedRatio = 1.2;
+// A job that starts late runs up to this many times faster, which makes up for the time that commits take.
+constexpr double kMaxLateness = 2;
 constexpr double kRateSmoothing = 0.1;
+// While redo waits to be materialized, cleaning writes at most this many pages for each materialized one. Uniform
+// updates need 0.7 at the default `max_garbage_ratio`.
+constexpr size_t kMaxCleaningRatio = 3;
+// The weight that the earlier jobs keep in the measured ratio, after each job.
+constexpr double kJobDecay = 0.875;
+// A materialization commits after about this many files, which frees those that it has superseded by then.
+constexpr size_t kFilesPerCommit = 4;
 // Sorting a copy's records is paced too. The nodes of one machine start together, and would take a core each.
 constexpr Duration kMaxSortPause = 2ms;
 
@@ -50,9 +59,10 @@ constexpr int kReclaimingAgeDivisor = 32;
 constexpr size_t kBatchConcurrency = 3;
 constexpr size_t kPrefetchDistance = 8;
 
-bool CanWritePages(const SegmentCopy& copy) {
-  return copy.HasPages() && !copy.IsWritingPages() && copy.damaged_pages.empty();
-}
+// A page that has changed by no more than this reuses its previous compression, except once in a period of versions.
+constexpr size_t kMaxSimilarRecordCount = 4;
+constexpr size_t kMaxSimilarOperationBytes = 512;
+constexpr uint16_t kCompressionPeriod = 16;
 
 // Replaces `image` with the result of applying the records of grouped.pages[index], or clears it if it already
 // includes them. Returns false if it is damaged.
@@ -61,16 +71,27 @@ bool ApplyRecords(SegmentId segment, const RedoSnapshot& redo, const PageRecords
   Page page;
   if (!DecodePageImage(image, page)) return false;
   const Lsn stored_lsn = page.lsn;
+  const uint16_t stored_version = page.version;
+  size_t operation_bytes = 0;
   for (size_t offset = grouped.offsets[index]; offset < grouped.offsets[index + 1]; ++offset) {
     if (offset + kPrefetchDistance < grouped.records.size()) {
       redo.PrefetchRecord(grouped.records[offset + kPrefetchDistance]);
     }
-    if (const absl::Status status = ApplyIfNewer(redo.GetRecord(grouped.records[offset]), page); !status.ok()) {
+    const RedoRecord record = redo.GetRecord(grouped.records[offset]);
+    operation_bytes += record.operations.size();
+    if (const absl::Status status = ApplyIfNewer(record, page); !status.ok()) {
       spdlog::error("a page is invalid until it is initialized again: {}", GetMessage(status));
     }
   }
+  // The version restarts when the page is initialized.
+  const size_t record_count = grouped.offsets[index + 1] - grouped.offsets[index];
+  const bool is_similar = !image.empty() && page.version == stored_version + record_count &&
+                          record_count <= kMaxSimilarRecordCount && operation_bytes <= kMaxSimilarOperationBytes &&
+                          page.version / kCompressionPeriod == stored_version / kCompressionPeriod;
   if (page.lsn == stored_lsn) {
     image.clear();
+  } else if (is_similar) {
+    UpdatePageImage({segment, grouped.pages[index]}, page, image);
   } else {
     EncodePageImage({segment, grouped.pages[index]}, page, image);
   }
@@ -145,8 +166,12 @@ void Materializer::UpdatePace() {
       is_idle_ || store_.GetDiskSpace().IsReclaiming()
           ? 0
           : std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
-  const double pages_per_second = std::max(static_cast<double>(options_.min_pages_per_second),
-                                           kMinSpeedRatio * redo_bytes_per_second_ / redo_bytes_per_page_);
+  // Materialization and cleaning take turns, so each must leave the other its share of the time.
+  const double cleaning_ratio =
+      std::min<double>(recent_cleaned_page_count_ / std::max(recent_materialized_page_count_, 1.), kMaxCleaningRatio);
+  const double pages_per_second =
+      std::max(static_cast<double>(options_.min_pages_per_second),
+               kMinSpeedRatio * lateness_ * (1 + cleaning_ratio) * redo_bytes_per_second_ / redo_bytes_per_page_);
   page_interval_ = std::chrono::duration_cast<Duration>(1s * pause_ratio / pages_per_second);
   sort_pause_ = std::chrono::duration_cast<Duration>(kMaxSortPause * pause_ratio);
 }
@@ -171,12 +196,13 @@ void Materializer::RunJobs() {
   while (true) {
     MeasureBacklog();
     const CopyPointer selected = SelectCopyToMaterialize();
-    bool has_progress = selected != nullptr && MaterializeCopy(*selected);
-    // Cleaning alternates with materialization, so that disk use follows the live data even under overload.
-    const CopyPointer dirty = SelectCopyToClean();
-    has_progress |= dirty != nullptr && CleanCopy(*dirty);
+    const size_t materialized_count = selected == nullptr ? 0 : MaterializeCopy(*selected);
+    const size_t cleaned_count = CleanAfterJob(materialized_count);
+    const double decay = materialized_count > 0 ? kJobDecay : 1;
+    recent_materialized_page_count_ = decay * recent_materialized_page_count_ + static_cast<double>(materialized_count);
+    recent_cleaned_page_count_ = decay * recent_cleaned_page_count_ + static_cast<double>(cleaned_count);
     store_.GetManifests().ReleaseFiles();
-    if (has_progress) continue;
+    if (materialized_count + cleaned_count > 0) continue;
     // Under pressure, redo that is only in the WAL is being indexed, and commits may be waiting for this node.
     const bool awaits_indexer = selected == nullptr && GetPressure() > kStartPressure;
     measurement_event_.Wait(awaits_indexer ? GetTime() + options_.maintenance_period / kIndexerPollsPerPeriod
@@ -186,15 +212,6 @@ void Materializer::RunJobs() {
 
 Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
   return std::min(copy.indexed_lsn, store_.GetEpochs().GetMaterializableLsn(copy));
-}
-
-CopyPointer Materializer::SelectCopyToClean() const {
-  const DiskSpaceMonitor& space = store_.GetDiskSpace();
-  if (!space.HasSpace(SpaceUse::kCleaning, kMaxPageImageBytes)) return nullptr;
-  for (const auto& [segment, copy] : store_.GetCopies()) {
-    if (CanWritePages(*copy) && copy->pages.NeedsCleaning(space.IsReclaiming())) return copy;
-  }
-  return nullptr;
 }
 
 CopyPointer Materializer::SelectCopyToMaterialize() const {
@@ -210,7 +227,7 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
   CopyPointer selected;
   uint64_t selected_bytes = 0;
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    if (!CanWritePages(*copy)) continue;
+    if (!copy->CanWritePages()) continue;
     const ChunkChain& chain = copy->chain;
     const Lsn target = GetTargetLsn(*copy);
     const WalFileNumber oldest_file = chain.GetOldestFile(chain.GetBase());
@@ -225,13 +242,15 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
   return selected;
 }
 
-bool Materializer::MaterializeCopy(SegmentCopy& copy) {
+size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
   const PageWriteLock lock(copy);
   const Lsn base = copy.chain.GetBase();
   const Lsn target = GetTargetLsn(copy);
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   const RedoAddress end = copy.redo.FindEnd(target);
   const auto redo_bytes = static_cast<double>(copy.chain.GetRedoBytes(base, target));
+  const std::chrono::duration<double> age = GetTime() - copy.materialization_time;
+  lateness_ = std::clamp(age / std::max<Duration>(options_.max_redo_age, 1ms), 1., kMaxLateness);
   copy.materialization_time = GetTime();
   cache_.AdvancePages(copy, target);
 
@@ -239,32 +258,66 @@ bool Materializer::MaterializeCopy(SegmentCopy& copy) {
   RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end, [&] { Sleep(sort_pause_); }); });
   redo_bytes_per_page_ = redo_bytes / static_cast<double>(grouped.pages.size());
   UpdatePace();
-  return RewritePages(copy, grouped.pages, target, SpaceUse::kPageWrite, [&](size_t first_index, StoredImages& batch) {
-    for (size_t index = 0; index < batch.images.size(); ++index) {
-      if (!ApplyRecords(copy.segment, redo, grouped, first_index + index, batch.images[index])) {
-        batch.damaged_pages.push_back(grouped.pages[first_index + index]);
-      }
+
+  size_t done_count = 0;
+  while (true) {
+    const auto pages = std::span(grouped.pages).subspan(done_count);
+    const RewriteResult result =
+        RewritePages(copy, pages, target, SpaceUse::kPageWrite, [&](size_t first_index, StoredImages& batch) {
+          for (size_t index = 0; index < batch.images.size(); ++index) {
+            if (!ApplyRecords(copy.segment, redo, grouped, done_count + first_index + index, batch.images[index])) {
+              batch.damaged_pages.push_back(pages[first_index + index]);
+            }
+          }
+        });
+    done_count += result.page_count;
+    if (result.page_count == 0 || !result.has_space || done_count == grouped.pages.size() || !copy.IsUsable()) {
+      return done_count;
     }
-  });
+  }
 }
 
-bool Materializer::CleanCopy(SegmentCopy& copy) {
+size_t Materializer::CleanAfterJob(size_t materialized_page_count) {
+  size_t total_count = 0;
+  // One step always follows a job, so that disk use follows the live data even under overload.
+  while (const size_t page_count = RunCleaningStep()) {
+    total_count += page_count;
+    if (total_count >= kMaxCleaningRatio * materialized_page_count || GetPressure() > kUrgentPressure) break;
+  }
+  return total_count;
+}
+
+size_t Materializer::RunCleaningStep() {
+  const DiskSpaceMonitor& space = store_.GetDiskSpace();
+  if (!space.HasSpace(SpaceUse::kCleaning, kMaxPageImageBytes)) return 0;
+  const std::optional<CleaningStep> step = PlanCleaningStep(store_, space.IsReclaiming());
+  if (!step) return 0;
   RecordProbe("storage.pages_cleaned");
+  SegmentCopy& copy = *step->copy;
   const PageWriteLock lock(copy);
-  const bool is_reclaiming = store_.GetDiskSpace().IsReclaiming();
   std::vector<PageIndex> pages;
   uint64_t image_bytes = 0;
   RunOnLoop(background_loop_, [&] {
-    pages = copy.pages.ListPagesToClean(is_reclaiming);
+    pages = copy.pages.ListPagesInFiles(step->slot_indexes);
     image_bytes = copy.pages.GetImageBytes(pages);
   });
   // Copying only a part of a file would take space and free none.
-  if (!store_.GetDiskSpace().HasSpace(SpaceUse::kCleaning, image_bytes)) return false;
-  return RewritePages(copy, pages, copy.chain.GetBase(), SpaceUse::kCleaning, [](size_t, StoredImages&) {});
+  if (!space.HasSpace(SpaceUse::kCleaning, image_bytes)) return 0;
+  const size_t page_count =
+      RewritePages(copy, pages, copy.chain.GetBase(), SpaceUse::kCleaning, [](size_t, StoredImages&) {}).page_count;
+  counters_.cleaned_page_count += page_count;
+  return page_count;
 }
 
-bool Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, SpaceUse space_use,
-                                const TransformImages& transform) {
+Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base,
+                                                       SpaceUse space_use, const TransformImages& transform) {
+  // The batches in progress should still fit in the last file.
+  const uint64_t max_bytes =
+      kFilesPerCommit * options_.max_page_file_bytes -
+      std::min(options_.max_page_file_bytes, kBatchConcurrency * options_.batch_page_count * kMaxPageImageBytes);
+  uint64_t written_bytes = 0;
+  size_t started_count = 0;
+  uint64_t read_count = 0;
   std::vector<PageIndex> damaged_pages;
   absl::StatusOr<std::vector<PageFile>> files;
   bool has_space = true;
@@ -275,16 +328,20 @@ bool Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
     RunConcurrently((pages.size() + batch_size - 1) / batch_size, kBatchConcurrency, [&](size_t batch_index) {
       // Each failed read takes all of its retries, so a disk that fails every read must not be asked for every page.
       if (!has_space || damaged_pages.size() >= kBatchConcurrency * batch_size) return;
+      if (written_bytes >= max_bytes && space_use != SpaceUse::kCleaning) return;
+      const size_t first_index = batch_index * batch_size;
+      const auto batch_pages = pages.subspan(first_index, std::min(batch_size, pages.size() - first_index));
+      started_count += batch_pages.size();
       const TimePoint start_time = std::max(next_start_time, GetTime());
       next_start_time = start_time + page_interval_.load() * batch_size;
       SleepUntil(start_time);
-      const size_t first_index = batch_index * batch_size;
-      StoredImages batch =
-          copy.pages.ReadImages(pages.subspan(first_index, std::min(batch_size, pages.size() - first_index)));
+      StoredImages batch = copy.pages.ReadImages(batch_pages);
+      read_count += std::ranges::count_if(batch.images, [](const std::string& image) { return !image.empty(); });
       if (batch.damaged_pages.empty()) transform(first_index, batch);
       damaged_pages.insert(damaged_pages.end(), batch.damaged_pages.begin(), batch.damaged_pages.end());
       if (!damaged_pages.empty()) return;
       for (const std::string& image : batch.images) {
+        written_bytes += image.size();
         if (has_space && !image.empty() && !writer.AddImage(image)) has_space = false;
       }
     });
@@ -294,11 +351,13 @@ bool Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pa
       writer.Discard();
     }
   });
+  counters_.page_read_count += read_count;
   store_.ReportDamagedPages(copy, damaged_pages);
-  if (!files.ok() || (!has_space && files->empty())) return false;
+  if (!files.ok() || (!has_space && files->empty())) return {};
   if (!has_space) RecordProbe("storage.pages_written_in_part");
-  store_.GetManifests().CommitPages(copy, *files, has_space ? copy.chain.FindPoint(base) : copy.manifest_base);
-  return true;
+  const bool is_complete = has_space && started_count == pages.size();
+  store_.GetManifests().CommitPages(copy, *files, is_complete ? copy.chain.FindPoint(base) : copy.manifest_base);
+  return {started_count, has_space};
 }
 
 }  // namespace hexad::storage

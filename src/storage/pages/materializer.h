@@ -6,6 +6,7 @@
 #include <span>
 
 #include "storage/copy/copy_store.h"
+#include "storage/pages/cleaning_policy.h"
 #include "storage/pages/page_cache.h"
 
 namespace hexad::storage {
@@ -19,18 +20,28 @@ struct Backlog {
   uint64_t held_bytes = 0;
 };
 
+// Since the process started.
+struct MaterializerCounters {
+  // Stored images that materialization and cleaning have read.
+  uint64_t page_read_count = 0;
+  // Pages that cleaning has written again.
+  uint64_t cleaned_page_count = 0;
+};
+
 // Turns redo into stored pages, cleans page files, and tells the append streams when to slow down. It schedules on
 // the main loop, and computes on the background loop.
 //
 // It materializes one whole copy at a time, the one with the largest backlog, and as late as memory allows. The
 // copies therefore fall out of phase, and each accumulates about twice its share of the memory between writes.
-// Pages are written only a little faster than redo arrives, because a burst of writes delays the WAL's.
+// Pages are written only a little faster than the arriving redo and the cleaning that it causes require, because a
+// burst delays the WAL's writes and the servers' reads. See journal/materialization.md.
 class Materializer {
  public:
   Materializer(CopyStore& store, PageCache& cache, const StorageOptions& options, EventLoop& background_loop);
 
   void Start();
 
+  [[nodiscard]] const MaterializerCounters& GetCounters() const { return counters_; }
   // These reflect the last maintenance period.
   [[nodiscard]] const Backlog& GetBacklog() const { return backlog_; }
   [[nodiscard]] uint32_t GetHeldPercent() const;
@@ -53,14 +64,21 @@ class Materializer {
   void RunJobs();
   [[nodiscard]] Lsn GetTargetLsn(const SegmentCopy& copy) const;
   [[nodiscard]] CopyPointer SelectCopyToMaterialize() const;
-  [[nodiscard]] CopyPointer SelectCopyToClean() const;
-  // These return false if they have committed nothing.
-  bool MaterializeCopy(SegmentCopy& copy);
-  bool CleanCopy(SegmentCopy& copy);
-  // Writes new images of `pages` on the background loop, and commits them with `base` unless one is damaged. If space
-  // runs out, it commits the images so far and keeps the base, so that cleaning can free their predecessors.
-  bool RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, SpaceUse space_use,
-                    const TransformImages& transform);
+  // These three return the number of pages that they have handled, which is 0 if they have committed nothing.
+  size_t MaterializeCopy(SegmentCopy& copy);
+  size_t RunCleaningStep();
+  // Cleans until the node has few enough dead images, or materialization cannot wait any longer.
+  size_t CleanAfterJob(size_t materialized_page_count);
+
+  struct RewriteResult {
+    // The first pages, which need no further call. 0 if nothing was committed.
+    size_t page_count = 0;
+    bool has_space = true;
+  };
+  // Writes new images of `pages` on the background loop, and commits them unless one is damaged. It stops after a few
+  // files, or if space runs out, so that their predecessors can be freed. The base rises to `base` with the last page.
+  RewriteResult RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, SpaceUse space_use,
+                             const TransformImages& transform);
 
   CopyStore& store_;
   PageCache& cache_;
@@ -74,6 +92,12 @@ class Materializer {
   double redo_bytes_per_second_ = 0;
   // In the latest materialization.
   double redo_bytes_per_page_ = kPageBytes;
+  // Of the latest materialization: its redo's age as a multiple of `max_redo_age`, and at least 1.
+  double lateness_ = 1;
+  // Decaying sums over the recent jobs.
+  double recent_materialized_page_count_ = 0;
+  double recent_cleaned_page_count_ = 0;
+  MaterializerCounters counters_;
   // Read by the background loop.
   std::atomic<Duration> page_interval_{};
   std::atomic<Duration> sort_pause_{};

@@ -33,6 +33,8 @@ inline constexpr size_t kMaxPageImageBytes = sizeof(PageImageHeader) + kPageByte
 
 // Replaces `image`.
 void EncodePageImage(PageId id, const Page& page, std::string& image);
+// The same, but faster if `image` is a valid one of a version that differs in few bytes. It compresses no new bytes.
+void UpdatePageImage(PageId id, const Page& page, std::string& image);
 
 // Verifies the checksum. Safe on arbitrary input.
 bool IsValidPageImage(SegmentId segment, std::string_view image);

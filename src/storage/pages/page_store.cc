@@ -11,11 +11,7 @@ namespace hexad::storage {
 namespace {
 
 constexpr PageIndex kGroupPageCount = 16;
-// A file is small below this fraction of the maximum size. When there are too many, the smallest half are merged.
 constexpr size_t kSmallFileDivisor = 4;
-constexpr size_t kMaxSmallFileCount = 32;
-// Divides the tolerated amount of dead images while the node is reclaiming space.
-constexpr uint64_t kReclaimingGarbageDivisor = 8;
 
 bool IsSmallFile(uint64_t image_bytes, const StorageOptions& options) {
   return image_bytes < options.max_page_file_bytes / kSmallFileDivisor;
@@ -130,43 +126,17 @@ void PageStore::AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const {
   }
 }
 
-std::vector<size_t> PageStore::SelectFilesToClean(bool is_reclaiming) const {
-  const auto max_garbage_bytes =
-      std::max<uint64_t>(options_.min_garbage_bytes, static_cast<uint64_t>(options_.max_garbage_ratio * live_bytes_)) /
-      (is_reclaiming ? kReclaimingGarbageDivisor : 1);
-  uint64_t garbage_bytes = stored_bytes_ - live_bytes_;
-  std::vector<size_t> candidates;
-  if (garbage_bytes <= max_garbage_bytes && small_file_count_ <= kMaxSmallFileCount) return candidates;
+std::vector<FileUsage> PageStore::ListFileUsage() const {
+  std::vector<FileUsage> files;
   for (size_t index = 0; index < slots_.size(); ++index) {
-    if (slots_[index].file != nullptr) candidates.push_back(index);
+    if (slots_[index].file != nullptr) files.push_back({index, slots_[index].image_bytes, slots_[index].live_bytes});
   }
-
-  size_t count = 0;
-  if (garbage_bytes <= max_garbage_bytes) {
-    std::ranges::sort(candidates, {}, [&](size_t index) { return std::pair(slots_[index].image_bytes, index); });
-    count = kMaxSmallFileCount / 2;
-  } else {
-    // Greedy: the emptiest files free the most space for each byte that is copied.
-    std::ranges::sort(candidates, {}, [&](size_t index) {
-      const Slot& slot = slots_[index];
-      return std::pair(static_cast<double>(slot.live_bytes) / static_cast<double>(slot.image_bytes), index);
-    });
-    uint64_t copied_bytes = 0;
-    while (garbage_bytes > max_garbage_bytes * 3 / 4 && copied_bytes < options_.max_page_file_bytes) {
-      const Slot& slot = slots_[candidates[count++]];
-      garbage_bytes -= slot.image_bytes - slot.live_bytes;
-      copied_bytes += slot.live_bytes;
-      // Space for a second file is certain only once the first has been freed.
-      if (is_reclaiming) break;
-    }
-  }
-  candidates.resize(count);
-  return candidates;
+  return files;
 }
 
-std::vector<PageIndex> PageStore::ListPagesToClean(bool is_reclaiming) const {
+std::vector<PageIndex> PageStore::ListPagesInFiles(std::span<const size_t> slot_indexes) const {
   std::vector<bool> is_selected(slots_.size());
-  for (const size_t index : SelectFilesToClean(is_reclaiming)) is_selected[index] = true;
+  for (const size_t index : slot_indexes) is_selected[index] = true;
   std::vector<PageIndex> pages;
   for (PageIndex page = 0; page < GetPageLimit(); ++page) {
     if (locations_[page].size > 0 && is_selected[locations_[page].slot]) pages.push_back(page);

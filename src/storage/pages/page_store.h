@@ -30,6 +30,13 @@ struct ImageLocation {
   [[nodiscard]] bool ReadPage(Page& page_contents) const;
 };
 
+struct FileUsage {
+  // Names the file until the next one is installed.
+  size_t slot_index = 0;
+  uint64_t image_bytes = 0;
+  uint64_t live_bytes = 0;
+};
+
 // One copy's stored pages, log-structured: a write adds files, and a table of 8.5 bytes for each page locates its
 // newest image. No stored byte is overwritten, so a crash tears no page. See journal/page_store.md.
 //
@@ -65,14 +72,16 @@ class PageStore {
   // Appends every file to `obsolete_files`. They stay readable as long as the store exists.
   void AbandonFiles(std::vector<ObsoleteFile>& obsolete_files) const;
 
-  // True if there are too many dead images, or too many small files. `is_reclaiming` tolerates fewer dead images.
-  [[nodiscard]] bool NeedsCleaning(bool is_reclaiming) const { return !SelectFilesToClean(is_reclaiming).empty(); }
-  // The pages that must be written again to free the files that are most worth it.
-  [[nodiscard]] std::vector<PageIndex> ListPagesToClean(bool is_reclaiming) const;
+  [[nodiscard]] std::vector<FileUsage> ListFileUsage() const;
+  // The pages whose newest images are in these files.
+  [[nodiscard]] std::vector<PageIndex> ListPagesInFiles(std::span<const size_t> slot_indexes) const;
+  // Files of less than a quarter of the maximum size.
+  [[nodiscard]] size_t GetSmallFileCount() const { return small_file_count_; }
 
   // Oldest first.
   [[nodiscard]] std::vector<pb::PageFileRecord> ListFiles() const;
   [[nodiscard]] uint64_t GetStoredBytes() const { return stored_bytes_; }
+  [[nodiscard]] uint64_t GetLiveBytes() const { return live_bytes_; }
 
  private:
   struct Location {
@@ -89,8 +98,6 @@ class PageStore {
     uint64_t image_bytes = 0;
     uint64_t live_bytes = 0;
   };
-
-  [[nodiscard]] std::vector<size_t> SelectFilesToClean(bool is_reclaiming) const;
 
   Environment& environment_;
   const StorageOptions& options_;

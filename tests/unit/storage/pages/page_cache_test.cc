@@ -125,6 +125,7 @@ TEST_F(PageCacheTest, EvictsPagesBeyondItsCapacity) {
 TEST_F(PageCacheTest, BatchOmitsOneSlowReadAndWaitsForASlowDisk) {
   GetOptions().page_cache_bytes = 0;
   GetOptions().scrub_period = 1h;
+  GetOptions().max_page_file_bytes = size_t{1} << 20;
   RunTest([&] {
     StoreAllPages();
     simulation::SimulatedDisk& disk = GetMachine(0).GetDisk();

@@ -1,0 +1,359 @@
+// Drives one storage node's WAL, page store and read path on a real disk, without a network. It updates and reads
+// uniformly chosen rows at fixed rates, and checks every read. journal/materialization.md has the results.
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <random>
+
+#include "protocol/encoding.h"
+#include "protocol/redo_operations.h"
+#include "runtime/fiber.h"
+#include "runtime/system_environment.h"
+#include "storage/copy/chunk_indexer.h"
+#include "storage/copy/manifest.h"
+#include "storage/pages/materializer.h"
+#include "storage/service/batch_read.h"
+#include "tools/bench/statistics.h"
+
+namespace hexad::storage {
+namespace {
+
+// A row is a keyed cell: its header, a key of one byte, the LSN of its last update, and a payload.
+constexpr size_t kRowBytes = 80;
+constexpr size_t kValueOffset = 2;
+constexpr size_t kRowsPerPage = 96;
+constexpr size_t kPagesPerLoadChunk = 32;
+constexpr Duration kTickPeriod = 1ms;
+constexpr Epoch kEpoch = 1;
+constexpr double kMegabyte = 1e6;
+
+struct BenchmarkOptions {
+  std::filesystem::path directory = std::filesystem::temp_directory_path();
+  size_t page_count = 1'000'000;
+  size_t copy_count = 8;
+  size_t random_row_bytes = kRowBytes;
+  double record_rate = 11'750;
+  double read_rate = 5'700;
+  double max_redo_age_seconds = 6;
+  size_t cache_mebibytes = 0;
+  int duration_seconds = 1800;
+  int report_seconds = 60;
+};
+
+// Counters since the start of the process.
+struct Totals {
+  TimePoint time;
+  uint64_t record_count = 0;
+  uint64_t read_count = 0;
+  uint64_t page_write_count = 0;
+  MaterializerCounters materializer;
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+  double process_cpu_seconds = 0;
+  double main_cpu_seconds = 0;
+};
+
+// Since the last report.
+struct Samples {
+  bench::LatencyHistogram read_latencies;
+  bench::LatencyHistogram commit_latencies;
+  uint64_t omitted_read_count = 0;
+  uint64_t max_backlog_bytes = 0;
+  double max_disk_ratio = 0;
+};
+
+void CheckStatus(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
+
+double GetCpuSeconds(const rusage& usage) {
+  return static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+         static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+// Includes the page files that are being written, and the removed ones that are not yet truncated.
+uint64_t MeasurePageFileBytes() {
+  uint64_t total_bytes = 0;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    if (!std::filesystem::read_symlink(descriptor, error).filename().native().starts_with(kPageFilePrefix)) continue;
+    const uintmax_t size = std::filesystem::file_size(descriptor, error);
+    if (!error) total_bytes += size;
+  }
+  return total_bytes;
+}
+
+pb::Manifest FormatDirectory(Environment& environment, const StorageOptions& options) {
+  Wal::Create(environment, options);
+  pb::Manifest manifest;
+  manifest.set_first_wal_file(kFirstWalFile);
+  manifest.mutable_progress()->mutable_volume_epoch()->set_epoch(kEpoch);
+  CheckStatus(WriteManifest(environment.GetDisk(), manifest));
+  return manifest;
+}
+
+StorageOptions CreateStorageOptions(const BenchmarkOptions& options) {
+  StorageOptions storage;
+  storage.max_redo_age = std::chrono::duration_cast<Duration>(options.max_redo_age_seconds * 1s);
+  return storage;
+}
+
+// It belongs to the main loop, and lives until the process ends.
+class NodeBenchmark {
+ public:
+  NodeBenchmark(Environment& environment, const BenchmarkOptions& options)
+      : options_(options),
+        storage_options_(CreateStorageOptions(options)),
+        store_(environment, storage_options_, FormatDirectory(environment, storage_options_)),
+        cache_(options.cache_mebibytes << 20),
+        indexer_(store_, storage_options_),
+        materializer_(store_, cache_, storage_options_, environment.CreateEventLoop("materializer")),
+        executor_(store_, cache_),
+        builders_(options.copy_count),
+        pages_(options.page_count) {
+    environment.ShortenTimeSlice(*EventLoop::GetCurrent());
+    CheckStatus(store_.Recover(/*known_position=*/0));
+    store_.Start();
+    for (SegmentId segment = 0; segment < options.copy_count; ++segment) {
+      copies_.push_back(store_.CreateCopy(segment, segment + 1, /*is_log_only=*/false));
+    }
+    indexer_.Start();
+    materializer_.Start();
+  }
+
+  void LoadPages() {
+    for (size_t number = 0; number < pages_.size(); ++number) {
+      std::vector<std::string> rows;
+      for (size_t index = 0; index < kRowsPerPage; ++index) rows.push_back(CreateRow(index));
+      std::string operations;
+      AppendInitialize(operations);
+      AppendInsertCells(operations, 0, std::vector<std::string_view>(rows.begin(), rows.end()));
+      AddRecord(number, operations);
+      if (number % (kPagesPerLoadChunk * copies_.size()) != 0 && number + 1 < pages_.size()) continue;
+      CommitRecords();
+      while (materializer_.GetAcknowledgementDelay() > 0ns) Sleep(storage_options_.maintenance_period);
+    }
+    while (store_.GetIndexedBytes() > 0) Sleep(storage_options_.maintenance_period);
+  }
+
+  void RunLoad() {
+    fmt::print(
+        "seconds,records_per_s,reads_per_s,omitted_reads,max_outstanding_records_per_page,max_disk_ratio,read_p50_ms,"
+        "read_p99_ms,commit_p99_ms,page_reads_per_record,page_writes_per_record,read_mb_per_s,written_mb_per_s,"
+        "main_cpu_us_per_record,other_cpu_us_per_record\n");
+    const TimePoint start_time = GetTime();
+    Spawn([this] { SampleSizes(); });
+    Totals previous = GetTotals();
+    for (TimePoint tick = start_time; tick <= start_time + options_.duration_seconds * 1s; tick += kTickPeriod) {
+      SleepUntil(tick);
+      const double seconds = (tick - start_time) / 1.0s;
+      for (; static_cast<double>(record_count_) < seconds * options_.record_rate; ++record_count_) UpdateRow();
+      Spawn([this, tick] {
+        CommitRecords();
+        samples_.commit_latencies.AddSample(GetTime() - tick);
+      });
+      const uint64_t read_count = static_cast<uint64_t>(seconds * options_.read_rate) - read_count_;
+      read_count_ += read_count;
+      if (read_count > 0) Spawn([this, tick, read_count] { ReadRows(read_count, tick); });
+      if (tick == start_time || (tick - start_time) % (options_.report_seconds * 1s) != 0ns) continue;
+      const Totals totals = GetTotals();
+      PrintReport(seconds, std::exchange(previous, totals), totals);
+    }
+  }
+
+ private:
+  struct PageState {
+    Lsn lsn;
+    uint16_t version = 0;
+  };
+
+  // The row that the record at `lsn` updates.
+  static size_t GetRowIndex(Lsn lsn) { return lsn.GetValue() % kRowsPerPage; }
+
+  [[nodiscard]] PageId GetPageId(size_t number) const {
+    return {static_cast<SegmentId>(number % copies_.size()), static_cast<PageIndex>(number / copies_.size())};
+  }
+
+  std::string CreateRow(size_t index) {
+    std::string row{char{2}, static_cast<char>(index)};
+    AppendFixed(last_lsn_ + 1, row);
+    while (row.size() < options_.random_row_bytes) AppendFixed(random_(), row);
+    row.resize(std::max(options_.random_row_bytes, kValueOffset + sizeof(Lsn)));
+    row.resize(kRowBytes, ' ');
+    return row;
+  }
+
+  void AddRecord(size_t number, std::string_view operations) {
+    PageState& page = pages_[number];
+    last_lsn_ = last_lsn_ + 1;
+    builders_[GetPageId(number).segment].AddRecord({last_lsn_, GetPageId(number), page.version, true, operations});
+    page = {last_lsn_, GetNextPageVersion(page.version, operations)};
+  }
+
+  void UpdateRow() {
+    std::string value;
+    AppendFixed(last_lsn_ + 1, value);
+    std::string operations;
+    AppendSpliceCell(operations, GetRowIndex(last_lsn_ + 1), kValueOffset, value.size(), value);
+    record_bytes_ = RedoIndex::GetRecordBytes({.operations = operations});
+    AddRecord(random_() % pages_.size(), operations);
+  }
+
+  void AppendChunks() {
+    std::string chunks;
+    for (const CopyPointer& copy : copies_) {
+      ChunkBuilder& builder = builders_[copy->segment];
+      if (builder.IsEmpty()) continue;
+      builder.FinishChunk(copy->segment, copy->chain.GetTail(), last_lsn_, /*should_compress=*/false, chunks);
+    }
+    CheckStatus(store_.GetChunkLog().AppendChunks(chunks).status());
+  }
+
+  void CommitRecords() {
+    AppendChunks();
+    const Lsn lsn = last_lsn_;
+    store_.GetWal().WaitUntilDurable(store_.GetWal().GetAppendPosition());
+    store_.GetEpochs().AdvanceReadPoints(lsn, lsn);
+  }
+
+  // Reads the most recently updated row of each of `count` pages.
+  void ReadRows(size_t count, TimePoint start_time) {
+    AppendChunks();
+    std::vector<ReadableVersion> versions;
+    versions.reserve(copies_.size());
+    for (const CopyPointer& copy : copies_) versions.push_back({copy, last_lsn_});
+    std::string keys(count, '\0');
+    std::vector<BatchedRead> reads;
+    std::vector<PageState> expected_pages;
+    for (size_t index = 0; index < count; ++index) {
+      const size_t number = random_() % pages_.size();
+      expected_pages.push_back(pages_[number]);
+      keys[index] = static_cast<char>(GetRowIndex(pages_[number].lsn));
+      reads.push_back({GetPageId(number).segment, GetPageId(number).index, CellQuery{{&keys[index], 1}}});
+    }
+    std::string results;
+    executor_.ExecuteReads(versions, reads, results);
+    size_t result_count = 0;
+    for (std::string_view input = results; !input.empty(); ++result_count) {
+      const std::optional<ReadResult> result = ConsumeReadResult(input);
+      HEXAD_CHECK(result.has_value());
+      const auto& summary = std::get<PageSummary>(result->contents);
+      const PageState& expected = expected_pages.at(result->read_index);
+      std::string_view value = summary.cell.substr(kValueOffset);
+      Lsn row_lsn;
+      HEXAD_CHECK(ConsumeFixed(value, row_lsn) && row_lsn == expected.lsn && summary.lsn == expected.lsn &&
+                      summary.version == expected.version,
+                  "a read returned the row at {} of the page at {}, expected {}", row_lsn, summary.lsn, expected.lsn);
+    }
+    samples_.read_latencies.AddSample(GetTime() - start_time, count);
+    samples_.omitted_read_count += count - result_count;
+  }
+
+  void SampleSizes() {
+    while (true) {
+      Sleep(500ms);
+      uint64_t live_bytes = 0;
+      for (const CopyPointer& copy : copies_) live_bytes += copy->pages.GetLiveBytes();
+      const double disk_ratio = static_cast<double>(MeasurePageFileBytes()) / static_cast<double>(live_bytes);
+      samples_.max_disk_ratio = std::max(samples_.max_disk_ratio, disk_ratio);
+      samples_.max_backlog_bytes = std::max(samples_.max_backlog_bytes, store_.GetIndexedBytes());
+    }
+  }
+
+  Totals GetTotals() {
+    constexpr uint64_t kSectorBytes = 512;
+    rusage process{};
+    rusage thread{};
+    HEXAD_CHECK(getrusage(RUSAGE_SELF, &process) == 0 && getrusage(RUSAGE_THREAD, &thread) == 0);
+    return {.time = GetTime(),
+            .record_count = record_count_,
+            .read_count = read_count_,
+            .page_write_count = store_.GetManifests().GetPageWriteCount(),
+            .materializer = materializer_.GetCounters(),
+            .read_bytes = process.ru_inblock * kSectorBytes,
+            .written_bytes = process.ru_oublock * kSectorBytes,
+            .process_cpu_seconds = GetCpuSeconds(process),
+            .main_cpu_seconds = GetCpuSeconds(thread)};
+  }
+
+  void PrintReport(double elapsed_seconds, const Totals& before, const Totals& after) {
+    const auto get_change = [&](auto Totals::* field) { return static_cast<double>(after.*field - before.*field); };
+    const double seconds = (after.time - before.time) / 1.0s;
+    const double record_count = get_change(&Totals::record_count);
+    const double main_cpu_seconds = get_change(&Totals::main_cpu_seconds);
+    const auto page_read_count =
+        static_cast<double>(after.materializer.page_read_count - before.materializer.page_read_count);
+    fmt::print("{:.0f},{:.0f},{:.0f},{},{:.3f},{:.3f},{:.2f},{:.2f},{:.2f},{:.2f},{:.2f},{:.0f},{:.0f},{:.1f},{:.1f}\n",
+               elapsed_seconds, record_count / seconds, get_change(&Totals::read_count) / seconds,
+               samples_.omitted_read_count,
+               static_cast<double>(samples_.max_backlog_bytes) / static_cast<double>(record_bytes_ * pages_.size()),
+               samples_.max_disk_ratio, samples_.read_latencies.GetQuantile(0.5) / 1.0ms,
+               samples_.read_latencies.GetQuantile(0.99) / 1.0ms, samples_.commit_latencies.GetQuantile(0.99) / 1.0ms,
+               page_read_count / record_count, get_change(&Totals::page_write_count) / record_count,
+               get_change(&Totals::read_bytes) / kMegabyte / seconds,
+               get_change(&Totals::written_bytes) / kMegabyte / seconds, 1e6 * main_cpu_seconds / record_count,
+               1e6 * (get_change(&Totals::process_cpu_seconds) - main_cpu_seconds) / record_count);
+    std::fflush(stdout);
+    samples_ = {};
+  }
+
+  const BenchmarkOptions options_;
+  const StorageOptions storage_options_;
+  CopyStore store_;
+  PageCache cache_;
+  ChunkIndexer indexer_;
+  Materializer materializer_;
+  BatchReadExecutor executor_;
+  std::vector<CopyPointer> copies_;
+
+  std::mt19937_64 random_{std::random_device()()};
+  std::vector<ChunkBuilder> builders_;
+  std::vector<PageState> pages_;
+  Lsn last_lsn_{kEpoch, 0};
+  size_t record_bytes_ = 1;
+  uint64_t record_count_ = 0;
+  uint64_t read_count_ = 0;
+  Samples samples_;
+};
+
+int RunCommand(int argc, char** argv) {
+  BenchmarkOptions options;
+  CLI::App app("Measures one storage node whose page writes carry about one record each, and prints CSV");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--directory", options.directory, "Parent of the temporary files, which take 14 kB for each page")
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--pages", options.page_count)->check(CLI::Range(1000, 100'000'000));
+  app.add_option("--copies", options.copy_count)->check(CLI::Range(6, 1000));
+  app.add_option("--random-bytes", options.random_row_bytes, "The incompressible part of each row")
+      ->check(CLI::Range(size_t{0}, kRowBytes));
+  app.add_option("--record-rate", options.record_rate, "Updates/s")->check(CLI::PositiveNumber);
+  app.add_option("--read-rate", options.read_rate, "Cell reads/s")->check(CLI::Range(0, 250'000));
+  app.add_option("--max-redo-age", options.max_redo_age_seconds, "Seconds. Scale it down with --pages")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--cache", options.cache_mebibytes, "The node's page cache, in MiB");
+  app.add_option("--duration", options.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
+  app.add_option("--report", options.report_seconds, "Seconds for each line")->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+
+  options.directory /= fmt::format("hexad_node_benchmark_{}", getpid());
+  CheckStatus(ConfigureLogging("warning"));
+  const absl::StatusOr<SystemEnvironment*> environment = CreateSystemEnvironment({.data_directory = options.directory});
+  CheckStatus(environment.status());
+  (*environment)->RunFiber([&] {
+    NodeBenchmark& benchmark = *new NodeBenchmark(**environment, options);
+    benchmark.LoadPages();
+    benchmark.RunLoad();
+    // The node cannot be stopped, and its background loop may be creating a file. So its directory goes first.
+    const std::filesystem::path removed_directory = options.directory.native() + ".removed";
+    std::filesystem::rename(options.directory, removed_directory);
+    for (std::error_code error; std::filesystem::exists(removed_directory);) {
+      std::filesystem::remove_all(removed_directory, error);
+    }
+    EndProcess(EXIT_SUCCESS);
+  });
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace hexad::storage
+
+int main(int argc, char** argv) { hexad::EndProcess(hexad::storage::RunCommand(argc, argv)); }

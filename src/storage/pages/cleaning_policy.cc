@@ -1,0 +1,77 @@
+#include "storage/pages/cleaning_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hexad::storage {
+namespace {
+
+// When a copy has more small files than this, the smallest half are merged.
+constexpr size_t kMaxSmallFileCount = 32;
+// Divides the tolerated amount of dead images while the node is reclaiming space.
+constexpr double kReclaimingGarbageDivisor = 8;
+// A step copies at most this fraction of a small copy, so that it takes only files that are nearly the emptiest.
+constexpr uint64_t kStepDivisor = 16;
+
+double GetLiveRatio(uint64_t live_bytes, uint64_t stored_bytes) {
+  return stored_bytes == 0 ? 1 : static_cast<double>(live_bytes) / static_cast<double>(stored_bytes);
+}
+
+double GetLiveRatio(const PageStore& pages) { return GetLiveRatio(pages.GetLiveBytes(), pages.GetStoredBytes()); }
+
+// Greedy: the emptiest files free the most space for each byte that is copied.
+std::vector<size_t> SelectEmptiestFiles(const PageStore& pages, uint64_t max_copied_bytes) {
+  std::vector<FileUsage> files = pages.ListFileUsage();
+  const auto get_live_ratio = [](const FileUsage& file) { return GetLiveRatio(file.live_bytes, file.image_bytes); };
+  std::ranges::stable_sort(files, {}, get_live_ratio);
+  std::vector<size_t> slot_indexes;
+  uint64_t copied_bytes = 0;
+  for (const FileUsage& file : files) {
+    copied_bytes += file.live_bytes;
+    if (!slot_indexes.empty() && (copied_bytes > max_copied_bytes || get_live_ratio(file) > GetLiveRatio(pages))) break;
+    slot_indexes.push_back(file.slot_index);
+  }
+  return slot_indexes;
+}
+
+std::vector<size_t> SelectSmallestFiles(const PageStore& pages) {
+  std::vector<FileUsage> files = pages.ListFileUsage();
+  std::ranges::stable_sort(files, {}, &FileUsage::image_bytes);
+  std::vector<size_t> slot_indexes(kMaxSmallFileCount / 2);
+  std::ranges::transform(std::span(files).first(slot_indexes.size()), slot_indexes.begin(), &FileUsage::slot_index);
+  return slot_indexes;
+}
+
+}  // namespace
+
+std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, bool is_reclaiming) {
+  uint64_t live_bytes = 0;
+  uint64_t garbage_bytes = 0;
+  CopyPointer emptiest;
+  CopyPointer fragmented;
+  // A copy that cannot be cleaned is not counted, or the others would be rewritten endlessly to make up for it.
+  for (const auto& [segment, copy] : copies.GetCopies()) {
+    if (!copy->CanWritePages()) continue;
+    const PageStore& pages = copy->pages;
+    live_bytes += pages.GetLiveBytes();
+    garbage_bytes += pages.GetStoredBytes() - pages.GetLiveBytes();
+    if (emptiest == nullptr || GetLiveRatio(pages) < GetLiveRatio(emptiest->pages)) emptiest = copy;
+    if (pages.GetSmallFileCount() > kMaxSmallFileCount) fragmented = copy;
+  }
+
+  const StorageOptions& options = copies.GetOptions();
+  const double max_garbage_bytes = std::max(static_cast<double>(options.min_garbage_bytes),
+                                            options.max_garbage_ratio * static_cast<double>(live_bytes)) /
+                                   (is_reclaiming ? kReclaimingGarbageDivisor : 1);
+  if (static_cast<double>(garbage_bytes) > max_garbage_bytes) {
+    // While reclaiming, space for a second file is certain only once the first has been freed.
+    const uint64_t max_copied_bytes =
+        is_reclaiming ? 0
+                      : std::min<uint64_t>(options.max_page_file_bytes, emptiest->pages.GetLiveBytes() / kStepDivisor);
+    return CleaningStep{emptiest, SelectEmptiestFiles(emptiest->pages, max_copied_bytes)};
+  }
+  if (fragmented != nullptr) return CleaningStep{fragmented, SelectSmallestFiles(fragmented->pages)};
+  return std::nullopt;
+}
+
+}  // namespace hexad::storage
