@@ -25,11 +25,14 @@ constexpr std::string_view kNodeStatusType = "hexad.pb.NodeStatusRequest";
 constexpr std::string_view kAppendType = "hexad.pb.OpenAppendStream";
 constexpr size_t kMaxLoggedNameBytes = 100;
 
-// Fences, epochs, appends, relays, page reads and redo streams are for servers only, like every type that is not here.
+// Fences, epochs, appends, relays, single page reads and redo streams are for servers only, like every type that is not
+// here.
 constexpr std::array kPermissions = {
     Permission{"hexad.pb.CompareCopiesRequest", kStorage},
     Permission{"hexad.pb.FetchPagesRequest", kStorage},
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
+    // From a relay. A node can fetch the same pages for repair.
+    Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
     Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
     Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},

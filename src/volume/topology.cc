@@ -74,6 +74,11 @@ std::vector<Node*> Topology::ListNodes() const {
   return nodes_;
 }
 
+size_t Topology::GetNodeCount() const {
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  return nodes_.size();
+}
+
 std::vector<RoutePointer> Topology::ListRoutes() const {
   const std::scoped_lock lock(mutex_);
   return routes_;

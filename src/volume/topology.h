@@ -80,6 +80,7 @@ class Topology {
   [[nodiscard]] const std::vector<EventLoop*>& GetNetworkLoops() const { return network_loops_; }
   [[nodiscard]] const std::vector<EventLoop*>& GetCallLoops() const { return call_loops_; }
   [[nodiscard]] std::vector<Node*> ListNodes() const;
+  [[nodiscard]] size_t GetNodeCount() const;
   // In segment order.
   [[nodiscard]] std::vector<RoutePointer> ListRoutes() const;
   // Null for a segment that has not been adopted.

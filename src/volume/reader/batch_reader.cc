@@ -23,7 +23,9 @@ constexpr size_t kMinPacedRequestCount = 8;
 constexpr int kBatchesPerRoundTrip = 5;
 constexpr Duration kMinBatchInterval = 250us;
 constexpr Duration kMaxBatchInterval = 2ms;
-constexpr size_t kTypicalRequestReadCount = 64;
+// Of one request.
+constexpr size_t kTypicalReadCount = 64;
+constexpr size_t kTypicalRelayedReadCount = 4;
 
 }  // namespace
 
@@ -32,9 +34,8 @@ struct BatchReader::Request {
   pb::ReadBatchRequest message;
   // Constant once the request has been sent.
   std::vector<Read> reads;
-  // The most copies that any of the reads has asked before.
+  // How many copies each of the reads has asked before.
   int earlier_attempt_count = 0;
-  size_t first_attempt_count = 0;
   Lsn snapshot;
   TimePoint start_time;
   // Whichever is set first has passed the unanswered reads on.
@@ -43,7 +44,11 @@ struct BatchReader::Request {
 };
 
 BatchReader::BatchReader(VolumeState& state, ReadCounters& counters, MemberLookup get_members_at)
-    : state_(state), counters_(counters), get_members_at_(std::move(get_members_at)), selector_(state.options.site) {}
+    : state_(state),
+      counters_(counters),
+      get_members_at_(std::move(get_members_at)),
+      selector_(state.options.site),
+      relays_(state.environment.GetNetwork(), state.topology.GetCallLoops(), state.options.silence_timeout) {}
 
 void BatchReader::StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                             Volume::ReadCallback callback) {
@@ -77,6 +82,7 @@ void BatchReader::QueueReads(std::vector<Read>& reads) {
 }
 
 void BatchReader::Run() {
+  bool is_paced = false;
   for (std::vector<Read> reads;; reads.clear()) {
     const TimePoint start_time = GetTime();
     {
@@ -88,9 +94,10 @@ void BatchReader::Run() {
       queue_event_.Wait(overdue_time);
       continue;
     }
-    SendBatch(reads);
+    // A lone read takes no extra hop.
+    SendBatch(reads, is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count);
     std::unique_lock lock = LockWithSpinning(mutex_);
-    const bool is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
+    is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
     const Duration interval =
         std::clamp<Duration>(selector_.GetMeanLatency() / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval);
     lock.unlock();
@@ -117,7 +124,7 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
   return kNoDeadline;
 }
 
-void BatchReader::SendBatch(std::vector<Read>& reads) {
+void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   Lsn snapshot;
   for (const Read& read : reads) snapshot = std::max(snapshot, read.min_snapshot);
   // Each has the segment and the index of a read.
@@ -128,8 +135,8 @@ void BatchReader::SendBatch(std::vector<Read>& reads) {
 
   const TimePoint now = GetTime();
   std::vector<RequestPointer> requests;
-  // The last attempts are not hedged, so they get requests of their own.
-  absl::flat_hash_map<std::pair<const Node*, bool>, Request*> open_requests;
+  // By node and attempt count, as each attempt has its own timeout and path.
+  absl::flat_hash_map<std::pair<const Node*, int>, Request*> open_requests;
   ReadDeliveries failures;
   for (auto next = order.begin(); next != order.end();) {
     const SegmentId segment = next->first;
@@ -142,7 +149,8 @@ void BatchReader::SendBatch(std::vector<Read>& reads) {
       const std::unique_lock lock = LockWithSpinning(mutex_);
       return selector_.SelectQuickMembers(*route, candidates, preferred, now);
     };
-    const MemberSet first_choices = members != 0 ? select_quick_members(members) : 0;
+    MemberSet first_choices = members != 0 ? select_quick_members(members) : 0;
+    if (uses_relays && members != 0) first_choices = selector_.PreferOwnSite(*route, first_choices);
 
     for (; next != order.end() && next->first == segment; ++next) {
       Read& read = reads[next->second];
@@ -157,11 +165,13 @@ void BatchReader::SendBatch(std::vector<Read>& reads) {
           read.page_id.index, attempt_count == 0 ? first_choices : select_quick_members(candidates));
       read.asked_members |= GetMemberBit(member);
 
-      Request*& request = open_requests[{route->nodes[member], attempt_count == kMaxAttemptCount - 1}];
+      Request*& request = open_requests[{route->nodes[member], attempt_count}];
       if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {
         request = requests.emplace_back(std::make_shared<Request>()).get();
         request->node = route->nodes[member];
-        request->reads.reserve(std::min(reads.size(), kTypicalRequestReadCount));
+        request->earlier_attempt_count = attempt_count;
+        request->reads.reserve(
+            std::min(reads.size() / 4 + 1, uses_relays ? kTypicalRelayedReadCount : kTypicalReadCount));
       }
       auto& versions = *request->message.mutable_versions();
       if (versions.empty() || versions.rbegin()->segment() != segment) {
@@ -173,16 +183,18 @@ void BatchReader::SendBatch(std::vector<Read>& reads) {
       }
       AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.query.GetQuery()},
                  *request->message.mutable_reads());
-      request->earlier_attempt_count = std::max(request->earlier_attempt_count, attempt_count);
-      request->first_attempt_count += attempt_count == 0 ? 1 : 0;
       request->reads.push_back(std::move(read));
     }
   }
-  for (const RequestPointer& request : requests) SendRequest(request, snapshot);
+  for (const RequestPointer& request : requests) {
+    // The relay may be why the first attempt has failed.
+    SendRequest(request, snapshot, uses_relays && request->earlier_attempt_count == 0);
+  }
+  relays_.SendCalls();
 }
 
-void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot) {
-  counters_.read_count += request->first_attempt_count;
+void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed) {
+  if (request->earlier_attempt_count == 0) counters_.read_count += request->reads.size();
   counters_.request_count += request->reads.size();
   request->snapshot = snapshot;
   request->start_time = GetTime();
@@ -192,9 +204,13 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot) {
   lock.unlock();
   const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
   sent_requests_.emplace(request->start_time + (is_last_attempt ? kLastAttemptTimeout : hedge_delay), request);
-  request->node->GetClient()->StartCall(
-      request->message, request->start_time + kRequestTimeout,
-      [this, request](const absl::StatusOr<std::string_view>& body) { HandleReply(*request, body); });
+  const TimePoint deadline = request->start_time + kRequestTimeout;
+  auto handle_reply = [this, request](const absl::StatusOr<std::string_view>& body) { HandleReply(*request, body); };
+  if (is_relayed) {
+    relays_.QueueCall(*request->node, request->message, deadline, std::move(handle_reply));
+  } else {
+    request->node->GetClient()->StartCall(request->message, deadline, std::move(handle_reply));
+  }
 }
 
 void BatchReader::HandleReply(Request& request, const absl::StatusOr<std::string_view>& body) {

@@ -12,6 +12,7 @@
 #include "volume/reader/copy_selector.h"
 #include "volume/reader/pending_reads.h"
 #include "volume/reader/read_counters.h"
+#include "volume/reader/read_relays.h"
 #include "volume/volume.h"
 #include "volume/volume_state.h"
 
@@ -19,7 +20,8 @@ namespace hexad::volume {
 
 // Serves Volume::StartRead with one request to each node for all the reads of an interval, and with no fiber or timer
 // for a read. The reads that a request leaves unanswered, or has not answered in time, join the next batch and go to
-// other copies. Only a read's first result counts. Thread-safe. See journal/cell_reads.md.
+// other copies. Under load, a large cluster's first attempts go through relays. Only a read's first result counts.
+// Thread-safe. See journal/cell_reads.md.
 class BatchReader {
  public:
   // Returns the members that are known to have reached an LSN, or all members.
@@ -60,8 +62,8 @@ class BatchReader {
   void QueueReads(std::vector<Read>& reads);
 
   // Only from Run.
-  void SendBatch(std::vector<Read>& reads);
-  void SendRequest(const RequestPointer& request, Lsn snapshot);
+  void SendBatch(std::vector<Read>& reads, bool uses_relays);
+  void SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed);
   // Adds the reads of the requests that have become overdue. Returns when the next one does.
   TimePoint CollectOverdueReads(std::vector<Read>& reads);
 
@@ -86,6 +88,8 @@ class BatchReader {
   CopySelector selector_;
   // By the time at which each becomes overdue. Only for Run.
   std::multimap<TimePoint, std::weak_ptr<Request>> sent_requests_;
+  // Only for Run.
+  ReadRelays relays_;
 };
 
 }  // namespace hexad::volume

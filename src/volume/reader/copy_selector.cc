@@ -57,6 +57,14 @@ MemberSet CopySelector::SelectQuickMembers(const Route& route, MemberSet candida
   return candidates;
 }
 
+MemberSet CopySelector::PreferOwnSite(const Route& route, MemberSet members) const {
+  MemberSet local_members = 0;
+  for (size_t member = 0; member < route.nodes.size(); ++member) {
+    if (route.nodes[member]->site == own_site_) local_members |= GetMemberBit(member);
+  }
+  return (members & local_members) != 0 ? members & local_members : members;
+}
+
 // Rendezvous hashing, so that a page's second choice is stable too.
 size_t CopySelector::ChooseMember(PageIndex page, MemberSet members) {
   std::pair<uint32_t, size_t> best;

@@ -17,6 +17,8 @@ class CopySelector {
 
   // Returns at least one of `candidates`, which is not empty. `preferred` are the members known to be complete.
   MemberSet SelectQuickMembers(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now);
+  // Returns those of `members` that are in this server's site, or else all of them. Needs no mutex.
+  [[nodiscard]] MemberSet PreferOwnSite(const Route& route, MemberSet members) const;
   // Returns the page's usual copy among `members`, which is not empty.
   static size_t ChooseMember(PageIndex page, MemberSet members);
 

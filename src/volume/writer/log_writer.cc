@@ -12,8 +12,6 @@
 namespace hexad::volume {
 namespace {
 
-// A silent relay is replaced within this fraction of `silence_timeout`, so that its nodes stay reachable.
-constexpr int kRelayTimeoutDivisor = 3;
 // Pending redo without progress for this many silence timeouts refuses writes. Availability::DescribeRefusal names it.
 constexpr int kStallTimeoutCount = 4;
 // Writes wait while the oldest pending batch is this many silence timeouts old. On slow storage, a bound on bytes alone
@@ -50,7 +48,7 @@ void LogWriter::AdoptRoutes(const std::vector<RoutePointer>& routes) {
   // The groups are complete before any new stream runs.
   for (const Node* node : new_nodes) {
     if (node->relay_group_index == relay_groups_.size())
-      relay_groups_.emplace_back(state_.environment.GetNetwork(), options.silence_timeout / kRelayTimeoutDivisor);
+      relay_groups_.emplace_back(state_.environment.GetNetwork(), options.silence_timeout);
     node->loop.Post([node, &group = relay_groups_[node->relay_group_index]] { group.AddNode(*node); });
   }
   if (nodes.size() >= options.min_relayed_node_count) std::ranges::for_each(relay_groups_, &RelayGroup::Enable);

@@ -10,8 +10,13 @@ namespace {
 
 // One failed node does not leave the group without a relay, and a failed site is given up quickly.
 constexpr int kMaxConsecutiveAttemptCount = 2;
+// A silent relay is replaced within this fraction of `silence_timeout`, so that its nodes stay reachable.
+constexpr int kRelayTimeoutDivisor = 3;
 
 }  // namespace
+
+RelayGroup::RelayGroup(Network& network, Duration silence_timeout)
+    : network_(network), timeout_(silence_timeout / kRelayTimeoutDivisor) {}
 
 absl::StatusOr<std::unique_ptr<Stream>> RelayGroup::Connect(const Node& node) {
   if (is_connecting_) {

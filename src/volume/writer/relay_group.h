@@ -9,13 +9,13 @@
 
 namespace hexad::volume {
 
-// The nodes with one Node::relay_group_index. One of them relays the append streams of all, so that a batch costs the
+// The nodes with one Node::relay_group_index. One of them relays the streams of all, so that a batch costs the
 // writer one message and a new writer one TLS handshake for each group. When that node fails, the next takes over.
 // Use it on the nodes' loop.
 class RelayGroup {
  public:
-  // A relay that is silent for `timeout` is replaced.
-  RelayGroup(Network& network, Duration timeout) : network_(network), timeout_(timeout) {}
+  // A relay that is silent for a fraction of `silence_timeout` is replaced.
+  RelayGroup(Network& network, Duration silence_timeout);
 
   void AddNode(const Node& node) { nodes_.push_back(&node); }
   // Thread-safe.

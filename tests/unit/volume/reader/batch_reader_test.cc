@@ -7,6 +7,7 @@
 
 #include "protocol/redo_operations.h"
 #include "protocol/storage.pb.h"
+#include "rpc/relay_server.h"
 #include "rpc/rpc_server.h"
 #include "simulation/simulator.h"
 
@@ -46,10 +47,11 @@ class BatchReaderTest : public testing::Test {
       copy.set_id(index + 1);
       copy.set_node(node.name());
       copy.set_site(node.site());
-      simulator_.AddMachine(node.name(), "site0").Start([this, node](Environment& environment) {
+      nodes.emplace_back(&simulator_.AddMachine(node.name(), "site0"))->Start([this, node](Environment& environment) {
         RpcServer server;
         server.HandleCalls<pb::ReadBatchRequest, pb::ReadBatchReply>(
             std::bind_front(&BatchReaderTest::HandleRequest, this, node.name()));
+        server.HandleStreams<pb::OpenRelay>(std::bind_front(&ServeRelay, std::ref(environment.GetNetwork())));
         EXPECT_TRUE(server.Listen(environment.GetNetwork(), node.address()).ok());
         simulation::SleepForever();
       });
@@ -58,8 +60,8 @@ class BatchReaderTest : public testing::Test {
     server.Start([&](Environment& environment) {
       metadata::ClusterStore store(simulator_.GetKeyValueStore().GetDirectClient());
       EventLoop* const loop = &environment.CreateEventLoop("read");
-      VolumeState state{environment, store, VolumeOptions{.site = "site0"},
-                        Topology(environment.GetNetwork(), {loop}, {loop}, 1), MetadataPoller(store, 1s, nullptr)};
+      VolumeState state{environment, store, options, Topology(environment.GetNetwork(), {loop}, {loop}, 1),
+                        MetadataPoller(store, 1s, nullptr)};
       state.topology.ApplyView(view);
       ReadCounters counters;
       BatchReader reader(state, counters, [](const Route&, Lsn) { return ~MemberSet{0}; });
@@ -94,6 +96,24 @@ class BatchReaderTest : public testing::Test {
     return nodes;
   }
 
+  // Starts 20 reads every 100 us, and expects each to succeed.
+  void RunLoad(Duration duration) {
+    std::vector<std::pair<const Read*, PageIndex>> reads;
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time; Sleep(100us)) {
+      for (int count = 0; count < 20; ++count) {
+        const PageIndex index = reads.size();
+        reads.emplace_back(&StartRead({0, index}), index);
+      }
+    }
+    Sleep(options.silence_timeout);
+    for (const auto& [read, page_index] : reads) ExpectCell(*read, page_index);
+    reads_.clear();
+  }
+
+  uint64_t CountRelayedRequests() { return simulator_.GetProbeCount("volume.relayed_read"); }
+
+  VolumeOptions options{.site = "site0"};
+  std::vector<simulation::Machine*> nodes;
   std::deque<ReceivedRequest> requests;
 
  private:
@@ -250,6 +270,48 @@ TEST_F(BatchReaderTest, RepliesAfterFailureAreIgnored) {
     Sleep(10s);
     EXPECT_EQ(read.outcomes.size(), 1);
     EXPECT_EQ(read.page.lsn, Lsn());
+  });
+}
+
+bool ServeReadSlowly(size_t /*request_index*/, PageIndex /*page_index*/, Page& /*page*/) {
+  Sleep(100us);
+  return true;
+}
+
+TEST_F(BatchReaderTest, OnlyLoadGoesThroughRelays) {
+  options.min_relayed_node_count = 6;
+  RunTest(ServeReadSlowly, [&] {
+    const Read& read = StartRead({0, 1});
+    Sleep(100ms);
+    ExpectCell(read, 1);
+    EXPECT_EQ(CountRelayedRequests(), 0);
+    RunLoad(50ms);
+    EXPECT_GT(CountRelayedRequests(), requests.size() / 2);
+  });
+}
+
+TEST_F(BatchReaderTest, SmallClusterUsesNoRelays) {
+  options.min_relayed_node_count = 7;
+  RunTest(ServeReadSlowly, [&] {
+    RunLoad(50ms);
+    EXPECT_EQ(CountRelayedRequests(), 0);
+  });
+}
+
+TEST_F(BatchReaderTest, ReadsSurviveTheStallOfEachRelay) {
+  options.min_relayed_node_count = 0;
+  RunTest(ServeReadSlowly, [&] {
+    for (simulation::Machine* const node : nodes) {
+      RunLoad(20ms);
+      node->Pause();
+      RunLoad(20ms);
+      Sleep(2s);
+      const uint64_t relayed_count = CountRelayedRequests();
+      RunLoad(20ms);
+      EXPECT_GT(CountRelayedRequests(), relayed_count);
+      node->Resume();
+      Sleep(10s);
+    }
   });
 }
 
