@@ -4,7 +4,9 @@ hexad_add_library(engine
     btree/committer.cc
     btree/node.cc
     btree/node_edits.cc
+    btree/old_version_reader.cc
     btree/overflow.cc
+    btree/scan_read_ahead.cc
     btree/snapshot_reader.cc
     btree/stamp_reset_log.cc
     btree/tree_cursor.cc
@@ -32,6 +34,8 @@ hexad_add_library(engine
     maintenance/verifier.cc
     transaction/deferred_locks.cc
     transaction/key_prefetcher.cc
+    transaction/lookahead_budget.cc
+    transaction/session_speculative_reader.cc
     transaction/session_transaction.cc
     transaction/session_transaction_commit.cc
     transaction/session_transaction_locks.cc

@@ -50,9 +50,13 @@ struct KeyRange {
 class Cursor {
  public:
   virtual ~Cursor() = default;
+  // A hint that the caller will read every entry, so the first pages can be loaded together.
+  virtual void ExpectFullRead() {}
   // Moves to the next entry, or to the first. The views are valid until the next call. Stays false after the last.
   virtual bool ReadNext(std::string_view& key, std::string_view& value) = 0;
 };
+
+class SpeculativeReader;
 
 // What must hold before a session's output so far may reach its client.
 struct OutputBarrier {
@@ -92,13 +96,14 @@ class Transaction {
 
   // Announces that `key` will soon be read or locked. The next such call looks up all announced keys at once, which
   // overlaps their page loads and processor cache misses and shortens lock holds. Announce up to 128 keys at a time, in
-  // the order of their use. Never suspends or throws, and may be called outside a transaction.
-  virtual void Prefetch(TreeId tree, std::string_view key) = 0;
+  // the order of their use. Never suspends or throws, and may be called outside a transaction. Returns false if the
+  // key was ignored.
+  virtual bool Prefetch(TreeId tree, std::string_view key) = 0;
   // The same, for a key that will be locked. If it is present and locked, the wait may come before the transaction's
   // first row lock instead of after it.
-  virtual void PrefetchForUpdate(TreeId tree, std::string_view key) = 0;
-  // The same, for the start of a scan, which needs the whole leaf.
-  virtual void PrefetchRange(TreeId tree, std::string_view start) = 0;
+  virtual bool PrefetchForUpdate(TreeId tree, std::string_view key) = 0;
+  // For reads that depend on other reads, and for ranges. It lives as long as this object.
+  virtual SpeculativeReader& GetSpeculativeReader() = 0;
   // For a bulk statement that is about to lock `keys`. Prefetches only the locks. Never suspends or throws.
   virtual void PrefetchLocks(TreeId tree, std::span<const std::string> keys) = 0;
   // A hint, for a bulk statement: true if one cached leaf covers both keys, so that announcing the keys between them

@@ -12,6 +12,7 @@ hexad_add_library(server
     message_writer.cc
     output_queue.cc
     parameters.cc
+    pipeline_prefetcher.cc
     proxy_service.cc
     query_processor.cc
     scram.cc

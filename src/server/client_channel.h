@@ -41,6 +41,8 @@ class ClientChannel final : public sql::Client {
   Message ReceiveMessage();
   // The same, but returns once any input is buffered, and consumes none.
   void WaitForInput();
+  // Buffers more input if that needs no wait. Earlier messages' payloads become invalid. Never throws.
+  void ReceiveAvailableInput() { reader_.FillWithoutWaiting(); }
   // What has arrived after that message.
   [[nodiscard]] std::string_view GetBufferedInput() const { return reader_.GetBufferedBytes(); }
   // True while ReceiveMessage waits for the client between statements.

@@ -57,4 +57,10 @@ absl::Status MessageReader::Fill(TimePoint deadline) {
   return absl::OkStatus();
 }
 
+void MessageReader::FillWithoutWaiting() {
+  // A buffer of this size is below the unit in which the quota is charged, so Fill does not throw.
+  static_assert(kStreamingCapacity < engine::MemoryCharge::kUnitBytes);
+  if (buffered_.size() <= kStreamingCapacity * 7 / 8) Fill(TimePoint()).IgnoreError();
+}
+
 }  // namespace hexad::server

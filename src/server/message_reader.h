@@ -115,6 +115,8 @@ class MessageReader {
 
   // Reads from the stream once. Suspends. Throws 53200 if the quota does not allow the buffer to grow.
   absl::Status Fill(TimePoint deadline);
+  // The same, if input is available and the buffer has room. Leaves any error to the next Fill.
+  void FillWithoutWaiting();
 
   // The bytes after the last message taken.
   [[nodiscard]] std::string_view GetBufferedBytes() const { return buffered_; }

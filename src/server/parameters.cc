@@ -2,6 +2,7 @@
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
+#include "server/message_writer.h"
 
 namespace hexad::server {
 
@@ -38,6 +39,21 @@ void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, co
     return;
   }
   sql::DecodeValue(type, format, fields.ReadBytes(length), time_zone, value);
+}
+
+void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
+                    const sql::TimeZone& time_zone, std::vector<sql::Format>& formats, std::span<sql::Value> values) {
+  ReadFormats(fields, formats);
+  const size_t parameter_count = fields.ReadInteger<uint16_t>();
+  CheckFormatCount(formats, parameter_count, "parameters");
+  if (parameter_count != types.size()) {
+    throw engine::Error(sql_state::kProtocolViolation,
+                        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                        parameter_count, statement_name, types.size());
+  }
+  for (size_t i = 0; i < parameter_count; ++i) {
+    ReadParameter(fields, types[i], SelectFormat(formats, i), time_zone, values[i]);
+  }
 }
 
 }  // namespace hexad::server

@@ -23,4 +23,8 @@ void CheckFormatCount(std::span<const sql::Format> formats, size_t item_count, s
 void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::TimeZone& time_zone,
                    sql::Value& value);
 
+// Reads the parameter formats and values of a Bind message. `formats` is scratch space.
+void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
+                    const sql::TimeZone& time_zone, std::vector<sql::Format>& formats, std::span<sql::Value> values);
+
 }  // namespace hexad::server

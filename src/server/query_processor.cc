@@ -16,8 +16,6 @@ namespace {
 // transaction it runs for longer, so that it rarely yields while holding row locks.
 constexpr size_t kMessagesPerYield = 256;
 constexpr size_t kMessagesPerYieldInTransaction = 2048;
-// With the current statement, this fills the engine's batch of announced keys.
-constexpr size_t kMaxPrefetchedBindCount = 63;
 
 constexpr char kStatementTarget = 'S';
 constexpr char kPortalTarget = 'P';
@@ -80,6 +78,7 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
       if (is_between_transactions) {
         channel_.WaitForInput();
         if (should_pause()) return;
+        prefetcher_.ReceiveInputIfDue();
       }
       if ((bind_checkpoint_ || !deferred_binds_.empty()) && !IsNextMessageRewindable()) FinishDeferredStatements();
       const Message message = channel_.ReceiveMessage();
@@ -145,7 +144,7 @@ void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage typ
   session_.AbortStatement();
   channel_.AppendError(session_.GetLastCommitLsn() == previous_commit_lsn_ ? error : DescribeErrorAfterCommit(error));
   is_skipping_to_sync_ = !EndsQueryCycle(type);
-  prefetched_bind_count_ = 0;
+  prefetcher_.Reset();
   bind_checkpoint_.reset();
   if (is_skipping_to_sync_) channel_.Flush();
 }
@@ -177,6 +176,7 @@ void QueryProcessor::HandleQuery(FieldReader& fields) {
   sql::ValidateText(text);
   unnamed_statement_.reset();
   unnamed_portal_.statement.reset();
+  prefetcher_.Reset();
 
   auto parsed_statements = session_.Parse(text);
   if (parsed_statements.empty()) parsed_statements.push_back(nullptr);
@@ -227,7 +227,8 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   const std::string_view statement_name = fields.ReadString();
   const StatementPointer& statement = FindStatement(statement_name);
   BoundPortal& bound = BindPortal(portal_name, statement);
-  ReadParameters(fields, statement_name, statement->GetParameterTypes(), bound.portal->GetParameters());
+  ReadParameters(fields, statement_name, statement->GetParameterTypes(), session_.GetTimeZone(), parameter_formats_,
+                 bound.portal->GetParameters());
   ReadFormats(fields, bound.result_formats);
   fields.ExpectEnd();
   if (bound.result_formats.size() > 1 && statement->ReturnsRows()) {
@@ -235,55 +236,7 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   }
   bound.statement = statement;
   AppendMessage(BackendMessage::kBindComplete, channel_.GetStatementOutput(*statement));
-
-  if (prefetched_bind_count_ > 0) {
-    --prefetched_bind_count_;
-  } else {
-    PrefetchBufferedBinds(bound);
-  }
-}
-
-void QueryProcessor::ReadParameters(FieldReader& fields, std::string_view statement_name,
-                                    std::span<const sql::TypeId> types, std::span<sql::Value> values) {
-  ReadFormats(fields, parameter_formats_);
-  const size_t parameter_count = fields.ReadInteger<uint16_t>();
-  CheckFormatCount(parameter_formats_, parameter_count, "parameters");
-  if (parameter_count != types.size()) {
-    throw engine::Error(sql_state::kProtocolViolation,
-                        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
-                        parameter_count, statement_name, types.size());
-  }
-  const sql::TimeZone& time_zone = session_.GetTimeZone();
-  for (size_t i = 0; i < parameter_count; ++i) {
-    ReadParameter(fields, types[i], SelectFormat(parameter_formats_, i), time_zone, values[i]);
-  }
-}
-
-// Overlaps the cache misses of a pipeline, which would otherwise follow one another with row locks held.
-void QueryProcessor::PrefetchBufferedBinds(const BoundPortal& current) {
-  std::string_view input = channel_.GetBufferedInput();
-  try {
-    while (prefetched_bind_count_ < kMaxPrefetchedBindCount) {
-      const std::optional<Message> message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
-      // A Parse message may change what a later statement name refers to.
-      if (!message || message->type == FrontendMessage::kParse) return;
-      // What follows is usually another transaction, whose locks this one should not wait for.
-      if (message->type == FrontendMessage::kSync && prefetched_bind_count_ > 0) return;
-      if (message->type != FrontendMessage::kBind) continue;
-      // A statement that is alone gains nothing.
-      if (prefetched_bind_count_++ == 0) session_.Prefetch(*current.statement, current.portal->GetParameters());
-      FieldReader fields(message->payload);
-      fields.ReadString();
-      const std::string_view statement_name = fields.ReadString();
-      const sql::PreparedStatement& statement = *FindStatement(statement_name);
-      prefetch_parameters_.resize(statement.GetParameterTypes().size());
-      ReadParameters(fields, statement_name, statement.GetParameterTypes(), prefetch_parameters_);
-      session_.Prefetch(statement, prefetch_parameters_);
-    }
-  } catch (const engine::Error&) {
-    // The error is reported when its message is handled.
-    RecordProbe("server.prefetch_error");
-  }
+  prefetcher_.HandleBind(*statement, bound.portal->GetParameters());
 }
 
 void QueryProcessor::HandleDescribe(FieldReader& fields) {
@@ -318,7 +271,7 @@ void QueryProcessor::HandleExecute(FieldReader& fields) {
   const BoundPortal& bound = FindPortal(name);
   const std::optional<ClientChannel::Checkpoint> checkpoint = std::exchange(bind_checkpoint_, std::nullopt);
   // A statement that is alone gains nothing.
-  const bool is_in_pipeline = prefetched_bind_count_ > 0 || !deferred_binds_.empty();
+  const bool is_in_pipeline = prefetcher_.HasAnnouncedBinds() || !deferred_binds_.empty();
   if (checkpoint && is_in_pipeline && name.empty() && session_.TryDefer(*bound.portal)) {
     if (deferred_binds_.empty()) deferral_checkpoint_ = *checkpoint;
     deferred_binds_.push_back(checkpoint->payload);
@@ -347,7 +300,8 @@ void QueryProcessor::FinishDeferredStatements() {
     const std::string_view statement_name = fields.ReadString();
     const StatementPointer& statement = FindStatement(statement_name);
     session_.Bind(*retry_portal_, statement);
-    ReadParameters(fields, statement_name, statement->GetParameterTypes(), retry_portal_->GetParameters());
+    ReadParameters(fields, statement_name, statement->GetParameterTypes(), session_.GetTimeZone(), parameter_formats_,
+                   retry_portal_->GetParameters());
     session_.ExecuteDeferred(*retry_portal_);
   });
   deferred_binds_.clear();
@@ -361,7 +315,7 @@ bool QueryProcessor::UndoDeferredStatements() {
   channel_.Rewind(deferral_checkpoint_);
   deferred_binds_.clear();
   bind_checkpoint_.reset();
-  prefetched_bind_count_ = 0;
+  prefetcher_.Reset();
   return true;
 }
 

@@ -13,6 +13,7 @@
 #include "absl/functional/function_ref.h"
 #include "server/client_channel.h"
 #include "server/frontend_options.h"
+#include "server/pipeline_prefetcher.h"
 #include "sql/session.h"
 
 namespace hexad::server {
@@ -56,7 +57,6 @@ class QueryProcessor {
   void HandleExecute(FieldReader& fields);
   void HandleClose(FieldReader& fields);
   void FinishQueryCycle();
-  void PrefetchBufferedBinds(const BoundPortal& current);
 
   // Whether the next message can be received and handled with no effect that UndoDeferredStatements leaves.
   [[nodiscard]] bool IsNextMessageRewindable() const;
@@ -65,9 +65,6 @@ class QueryProcessor {
   // Returns false if there were none.
   bool UndoDeferredStatements();
 
-  // Reads the parameter formats and values of a Bind message.
-  void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
-                      std::span<sql::Value> values);
   const StatementPointer& FindStatement(std::string_view name);
   BoundPortal& FindPortal(std::string_view name);
   // Returns the portal called `name`, bound to `statement`, and not yet marked as open.
@@ -86,9 +83,7 @@ class QueryProcessor {
   // The session's last commit before the last ReadyForQuery.
   Lsn previous_commit_lsn_;
   size_t messages_since_yield_ = 0;
-  // How many of the next Bind messages PrefetchBufferedBinds has seen.
-  size_t prefetched_bind_count_ = 0;
-  std::vector<sql::Value> prefetch_parameters_;
+  PipelinePrefetcher prefetcher_{session_, channel_, options_.max_message_bytes, unnamed_statement_};
 
   // Precedes the Bind message of the unnamed portal, until that is executed or cannot be rewound.
   std::optional<ClientChannel::Checkpoint> bind_checkpoint_;

@@ -3,9 +3,11 @@ find_library(PG_QUERY_LIBRARY pg_query REQUIRED)
 hexad_add_library(sql
   SOURCES
     access/access_path.cc
+    access/row_requester.cc
     access/table_codec.cc
     access/table_scanner.cc
     access/table_writer.cc
+    access/table_writer_requests.cc
     catalog/catalog.cc
     catalog/system_views.cc
     catalog/table.cc

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "engine/engine.h"
+#include "engine/speculative_reader.h"
 #include "sql/types.h"
 
 namespace hexad::sql {
@@ -80,6 +81,15 @@ class Portal {
   [[nodiscard]] virtual bool IsOpen() const = 0;
 };
 
+// The statements that a client has sent after the one that is executing. Its session's fiber owns it.
+class Pipeline {
+ public:
+  virtual ~Pipeline() = default;
+  // Precedes a statement on a table while cache misses are expected. Returns true if the pages that `request_reads`
+  // requests have been loaded. Suspends, and throws as SpeculativeReader::LoadPages does.
+  virtual bool LoadPages(absl::FunctionRef<void()> request_reads) = 0;
+};
+
 // The byte in ReadyForQuery.
 enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
 
@@ -111,9 +121,15 @@ class Session {
   // Starts an implicit transaction if none is open. A `row_limit` of 0 means none.
   virtual ExecutionResult Execute(Portal& portal, uint64_t row_limit) = 0;
 
-  // A hint that `statement` will soon run with `parameters`: announces its row's key to the engine. Never suspends, and
-  // an error leaves the session unchanged. Give at most 64 hints at a time, in the order of execution.
-  virtual void Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) = 0;
+  // A hint that `statement` will soon run with `parameters`: announces its row's keys to the engine. Returns true if it
+  // reads nothing else. Never suspends, and an error leaves the session unchanged. Give at most 64 hints at a time, in
+  // the order of execution.
+  virtual bool Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) = 0;
+  // For the callbacks of GetSpeculativeReader: requests what `statement` would read first. Never suspends or throws.
+  virtual void RequestReads(const PreparedStatement& statement, std::span<const Value> parameters) = 0;
+  virtual engine::SpeculativeReader& GetSpeculativeReader() = 0;
+  // Null for none.
+  virtual void SetPipeline(Pipeline* pipeline) = 0;
 
   // Deferred locking, as in engine::Transaction. TryDefer returns true if the portal's next execution takes no locks.
   // That, and the repetition of a stale statement, use ExecuteDeferred, which throws 40001 unless it writes one row.

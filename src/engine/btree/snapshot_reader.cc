@@ -11,12 +11,16 @@ PageView SnapshotReader::ReadPage(PageId page_id, Lsn snapshot) {
 
 PageView SnapshotReader::ReadCell(PageId page_id, std::string_view key, Lsn snapshot) {
   if (const Page* const page = FindOldVersion(page_id, snapshot)) return {{}, *page};
+  if (old_version_reader_.IsSnapshotOld(snapshot) && old_version_reader_.StartRead(page_id, snapshot, key)) {
+    if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) return {{}, *page};
+  }
   uncached_cell_ = pool_.TryReadUncachedCell(page_id, key, snapshot, context_);
   if (uncached_cell_) return {{}, *uncached_cell_};
   return GetVersion(pool_.LatchLeafShared(page_id, key, context_), snapshot);
 }
 
 const Page* SnapshotReader::FindOldVersion(PageId page_id, Lsn snapshot) {
+  if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) return page;
   if (use_count_ == 0) return nullptr;
   for (OldVersion& version : old_versions_) {
     if (version.page_id != page_id || version.snapshot != snapshot) continue;
@@ -35,18 +39,23 @@ PageView SnapshotReader::GetVersion(SharedLatch latch, Lsn snapshot) {
   version.last_use = ++use_count_;
   // The entry names no page until the read has succeeded, nor one that would serve only one key.
   version.page_id = kReservedPage;
-  pool_.ReadOldVersion(latch, snapshot, context_, *version.page);
+  old_version_reader_.ReadVersion(latch, snapshot, *version.page);
   if (!IsPartialPage(*version.page)) version.page_id = page_id;
   version.snapshot = snapshot;
   return {{}, *version.page};
 }
 
 void SnapshotReader::CopyPage(PageId page_id, Lsn snapshot, Access access, Page& result) {
+  if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) {
+    result = *page;
+    if (access == Access::kScan) old_version_reader_.DiscardVersion(page_id, snapshot);
+    return;
+  }
   SharedLatch latch = pool_.LatchShared(page_id, context_, access);
   if (latch.GetPage().lsn <= snapshot) {
     result = latch.GetPage();
   } else {
-    pool_.ReadOldVersion(latch, snapshot, context_, result);
+    old_version_reader_.ReadVersion(latch, snapshot, result);
   }
 }
 
@@ -75,12 +84,15 @@ bool SnapshotReader::ReadEntry(PageId root, std::string_view key, Lsn snapshot, 
   PageView leaf = ReadHintedLeaf(root, key, snapshot, hint);
   const CellPosition position =
       leaf.latch ? hint.FindPosition(leaf.latch.GetFrame(), key) : SearchCells(leaf.page, key);
-  if (!position.is_match) return false;
-  const LeafEntry entry = ParseLeafCell(GetCell(leaf.page, position.index));
-  value = entry.value;
+  const LeafEntry entry = position.is_match ? ParseLeafCell(GetCell(leaf.page, position.index)) : LeafEntry();
+  if (position.is_match) value = entry.value;
+  const PageId partial_page_id =
+      leaf.latch && IsPartialPage(leaf.page) ? leaf.latch.GetFrame().GetPageId() : kReservedPage;
   leaf.latch.Release();
+  // No write follows on a replica, so the frame has served its purpose.
+  if (partial_page_id != kReservedPage) pool_.DiscardReplicaCell(partial_page_id);
   if (entry.is_overflow) ExpandReference(snapshot, value);
-  return true;
+  return position.is_match;
 }
 
 double SnapshotReader::EstimateRangeFraction(PageId root, const KeyRange& range, Lsn snapshot) {
@@ -121,6 +133,7 @@ void SnapshotReader::ExpandReference(Lsn snapshot, std::string& value) {
 
 void SnapshotReader::DiscardOldVersions() {
   uncached_cell_ = nullptr;
+  old_version_reader_.Clear();
   if (std::exchange(use_count_, 0) > 0) old_versions_ = {};
 }
 

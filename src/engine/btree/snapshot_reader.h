@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "engine/btree/node.h"
+#include "engine/btree/old_version_reader.h"
 #include "engine/btree/overflow.h"
 #include "engine/btree/tree_search.h"
 #include "engine/cache/buffer_pool.h"
@@ -30,9 +31,12 @@ struct PageView {
 // For one fiber, which holds the snapshots that it passes. Methods may suspend and throw Error.
 class SnapshotReader {
  public:
-  SnapshotReader(BufferPool& pool, const CallContext& context) : pool_(pool), context_(context) {}
+  // Old versions are read ahead only with a `read_ahead_quota`.
+  SnapshotReader(BufferPool& pool, const CallContext& context, MemoryQuota* read_ahead_quota = nullptr)
+      : pool_(pool), context_(context), old_version_reader_(pool, context, read_ahead_quota) {}
 
   BufferPool& GetPool() { return pool_; }
+  OldVersionReader& GetOldVersionReader() { return old_version_reader_; }
   [[nodiscard]] LoopIndex GetLoop() const { return context_.loop; }
 
   PageView ReadPage(PageId page_id, Lsn snapshot);
@@ -69,6 +73,7 @@ class SnapshotReader {
 
   BufferPool& pool_;
   const CallContext& context_;
+  OldVersionReader old_version_reader_;
   // Repeated descents at an old snapshot would otherwise rebuild the same inner nodes.
   std::array<OldVersion, 8> old_versions_;
   std::shared_ptr<const Page> uncached_cell_;

@@ -6,8 +6,8 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kMaxListedLeafCount = 1024;
-// A scan of this many leaves or fewer counts as a normal use of them.
-constexpr size_t kMaxShortScanLeafCount = 2;
+// A scan's first leaves count as a normal use of them.
+constexpr size_t kShortScanLeafCount = 3;
 
 }  // namespace
 
@@ -21,21 +21,25 @@ TreeCursor::TreeCursor(SnapshotReader& reader, TreeId tree, PageId root, Lsn sna
       range_(std::move(range)),
       is_reverse_(is_reverse),
       unlisted_range_(range_),
-      read_ahead_(reader.GetPool(), reader.GetLoop(), Access::kScan) {}
+      read_ahead_(reader, snapshot) {}
+
+void TreeCursor::ExpectFullRead() {
+  read_ahead_.OpenWindow();
+  max_leaf_count_ = std::max(max_leaf_count_, 2 * read_ahead_.GetWindow());
+}
 
 bool TreeCursor::ReadNextLeaf() {
-  if (next_leaf_index_ == leaves_.size()) {
-    if (!unlisted_range_) return false;
-    ListLeaves();
-  }
+  while (unlisted_range_ && leaves_.size() - next_leaf_index_ <= read_ahead_.GetWindow()) ListLeaves();
+  if (next_leaf_index_ == leaves_.size()) return false;
   const PageId page_id = leaves_[next_leaf_index_];
-  read_ahead_.PrefetchAfter(leaves_, next_leaf_index_);
-  reader_.CopyPage(page_id, snapshot_, leaves_.size() <= kMaxShortScanLeafCount ? Access::kNormal : Access::kScan,
-                   leaf_);
+  read_ahead_.ReadLeaf(std::span(leaves_).subspan(next_leaf_index_),
+                       read_leaf_count_ < kShortScanLeafCount ? Access::kNormal : Access::kScan, leaf_);
   ++next_leaf_index_;
   PrepareLaterLeaves();
-  if (GetCellCount(leaf_) == 0 && page_id != root_ && maintenance_ != nullptr) {
-    maintenance_->AddMergeRequest({tree_, page_id, 0, parent_key_});
+  if (!parents_.empty() && parents_.front().end_leaf_number == read_leaf_count_) parents_.erase(parents_.begin());
+  ++read_leaf_count_;
+  if (GetCellCount(leaf_) == 0 && !parents_.empty()) {
+    maintenance_->AddMergeRequest({tree_, page_id, 0, parents_.front().key});
   }
   begin_index_ = range_.start.empty() ? 0 : SearchCells(leaf_, range_.start).index;
   end_index_ = range_.end ? SearchCells(leaf_, *range_.end).index : GetCellCount(leaf_);
@@ -45,7 +49,7 @@ bool TreeCursor::ReadNextLeaf() {
 // Prefetches what the read-ahead will look up, in two stages, and aims ReadNext's prefetches at the next leaf.
 void TreeCursor::PrepareLaterLeaves() {
   BufferPool& pool = reader_.GetPool();
-  const size_t index = next_leaf_index_ + pool.GetReadAheadCount();
+  const size_t index = next_leaf_index_ + read_ahead_.GetWindow();
   if (index < leaves_.size()) pool.GetFrames().GetTable().PrefetchFrame(leaves_[index]);
   if (index + 1 < leaves_.size()) pool.GetFrames().GetTable().PrefetchBucket(leaves_[index + 1]);
   if (next_leaf_index_ == leaves_.size()) return;
@@ -56,10 +60,10 @@ void TreeCursor::PrepareLaterLeaves() {
 }
 
 void TreeCursor::ListLeaves() {
-  leaves_.clear();
-  next_leaf_index_ = 0;
+  leaves_.erase(leaves_.begin(), leaves_.begin() + std::exchange(next_leaf_index_, 0));
   std::optional<std::string> upper_bound;
-  for (PageId page_id = root_; leaves_.empty();) {
+  std::optional<PageId> next_parent;
+  for (PageId page_id = root_;;) {
     const PageView view = reader_.ReadPage(page_id, snapshot_);
     const Page& node = view.page;
     if (GetLevel(node) == 0) {
@@ -70,17 +74,31 @@ void TreeCursor::ListLeaves() {
     const size_t index = FindFirstChild(node);
     if (GetLevel(node) > 1) {
       if (index + 1 < GetCellCount(node)) upper_bound = GetKey(node, index + 1);
+      if (read_ahead_.GetWindow() > 0) next_parent = FindNextChild(node, index);
       page_id = GetChild(node, index);
       continue;
     }
-    if (maintenance_ != nullptr) parent_key_ = GetKey(node, index);
     if (is_reverse_) {
       ListLeavesReverse(node, index);
     } else {
       ListLeavesForward(node, index, upper_bound);
     }
+    if (maintenance_ != nullptr) {
+      parents_.push_back({std::string(GetKey(node, index)), read_leaf_count_ + leaves_.size()});
+    }
+    break;
   }
   max_leaf_count_ = std::min(2 * max_leaf_count_, kMaxListedLeafCount);
+  if (next_parent && read_leaf_count_ >= kShortScanLeafCount) read_ahead_.PrefetchPage(*next_parent, Access::kNormal);
+}
+
+std::optional<PageId> TreeCursor::FindNextChild(const Page& node, size_t index) const {
+  if (is_reverse_) {
+    if (index == 0 || GetKey(node, index) <= range_.start) return std::nullopt;
+    return GetChild(node, index - 1);
+  }
+  if (index + 1 == GetCellCount(node) || (range_.end && GetKey(node, index + 1) >= *range_.end)) return std::nullopt;
+  return GetChild(node, index + 1);
 }
 
 size_t TreeCursor::FindFirstChild(const Page& node) const {
@@ -109,7 +127,7 @@ void TreeCursor::ListLeavesReverse(const Page& parent, size_t index) {
       unlisted_range_.reset();
       return;
     }
-    if (index == 0 || leaves_.size() == max_leaf_count_) {
+    if (index == 0 || leaves_.size() >= max_leaf_count_) {
       unlisted_range_->end = GetKey(parent, index);
       return;
     }

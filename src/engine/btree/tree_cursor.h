@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
+#include "engine/btree/scan_read_ahead.h"
 #include "engine/btree/snapshot_reader.h"
 #include "engine/maintenance/maintenance_queue.h"
 #include "runtime/processor.h"
@@ -20,6 +22,9 @@ class TreeCursor {
   // Empty leaves are reported to `maintenance`, unless it is null.
   TreeCursor(SnapshotReader& reader, TreeId tree, PageId root, Lsn snapshot, KeyRange range, bool is_reverse,
              MaintenanceQueue* maintenance = nullptr);
+
+  // As Cursor::ExpectFullRead.
+  void ExpectFullRead();
 
   // As Cursor::ReadNext.
   bool ReadNext(std::string_view& key, std::string_view& value) {
@@ -40,9 +45,18 @@ class TreeCursor {
  private:
   static constexpr size_t kPrefetchedLinesPerEntry = 4;
 
+  // A key that the parent of some listed leaves covers, and the number of the leaf after them.
+  struct Parent {
+    std::string key;
+    size_t end_leaf_number = 0;
+  };
+
   bool ReadNextLeaf();
   void PrepareLaterLeaves();
+  // Appends to `leaves_`.
   void ListLeaves();
+  // The child after the one at `index`, in the scan's direction, if the range reaches it.
+  [[nodiscard]] std::optional<PageId> FindNextChild(const Page& node, size_t index) const;
   [[nodiscard]] size_t FindFirstChild(const Page& node) const;
   void ListLeavesForward(const Page& parent, size_t index, std::optional<std::string> upper_bound);
   void ListLeavesReverse(const Page& parent, size_t index);
@@ -60,10 +74,11 @@ class TreeCursor {
   std::optional<KeyRange> unlisted_range_;
   size_t max_leaf_count_ = 1;
   std::vector<PageId> leaves_;
-  // A key that the parent of `leaves_` covers.
-  std::string parent_key_;
   size_t next_leaf_index_ = 0;
-  ReadAhead read_ahead_;
+  size_t read_leaf_count_ = 0;
+  // Only with `maintenance_`.
+  absl::InlinedVector<Parent, 1> parents_;
+  ScanReadAhead read_ahead_;
   // The part of the next leaf that is still to be moved into the processor's cache, while this one is read.
   const char* prefetch_begin_ = nullptr;
   const char* prefetch_end_ = nullptr;

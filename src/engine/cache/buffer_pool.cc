@@ -94,6 +94,7 @@ SharedLatch BufferPool::LatchShared(PageId page_id, const CallContext& context, 
 }
 
 void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access access) {
+  DiscardReplicaCell(page_id);
   const Frame* const cached_frame = FindFrame(page_id);
   if (cached_frame == nullptr) {
     Frame& frame = AllocateFrame(context);
@@ -102,7 +103,7 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
       if (FinishLoad(frame, status.ok()) && !status.ok()) ThrowReadError(status, page_id, context);
       return;
     }
-  } else if (cached_frame->is_partial) {
+  } else if (cached_frame->is_partial && snapshots_.IsWriter()) {
     const absl::Status status = UpgradeFrame(page_id, context.loop, context.deadline);
     if (!status.ok()) ThrowReadError(status, page_id, context);
   }
@@ -148,7 +149,7 @@ void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, L
 
 void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop) {
   const PageId page_id = frame.GetPageId();
-  if (query && !(snapshots_.IsWriter() && ShouldReadCell(page_id))) query = std::nullopt;
+  if (query && !ShouldReadCell(page_id)) query = std::nullopt;
   if (query) states_[loop].cell_read_count.Add(1);
   prefetch_count_.Add(loop, 1);
   // If the read fails, whoever needs the page repeats it and reports its error.
@@ -165,15 +166,15 @@ void BufferPool::ReserveLoads(size_t page_count, const CallContext& context,
   states_[context.loop].admission_wait_us.Add((GetTime() - start_time) / 1us);
 }
 
-void BufferPool::ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result) {
-  const PageId page_id = latch.GetFrame().GetPageId();
+bool BufferPool::TryRollBackPage(SharedLatch& latch, Lsn snapshot, LoopIndex loop, Page& result) {
   const bool is_rolled_back =
-      undo_log_.RollBackPage(context.loop, latch.GetPage(), latch.GetFrame().undo_chain, snapshot, result);
+      undo_log_.RollBackPage(loop, latch.GetPage(), latch.GetFrame().undo_chain, snapshot, result);
   latch.Release();
-  if (is_rolled_back) {
-    states_[context.loop].rollback_count.Add(1);
-    return;
-  }
+  if (is_rolled_back) states_[loop].rollback_count.Add(1);
+  return is_rolled_back;
+}
+
+void BufferPool::ReadStoredVersion(PageId page_id, Lsn snapshot, const CallContext& context, Page& result) {
   RecordProbe("engine.old_version_read");
   states_[context.loop].old_version_read_count.Add(1);
   const absl::Status status = ReadStoredPage(page_id, snapshot, result, context.deadline);
@@ -302,6 +303,9 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid) {
   frame.is_partial = is_valid && IsPartialPage(*frame.page);
   if (frame.is_partial) RecordProbe("engine.partial_frame");
   frame.is_loading = false;
+  for (const auto& [record, operations] : load->pending_records) {
+    load->is_stale |= frame.is_partial && record.lsn > frame.page->lsn;
+  }
   if (!is_valid || load->is_stale) {
     RecordProbe("engine.load_discarded");
     frames_.FreeFrame(frame);
@@ -329,6 +333,10 @@ void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, Loop
     Frame* const frame = FindFrame(record.page);
     if (frame == nullptr) return;
     if (TryLatchExclusive(*frame, record.page)) {
+      if (frame->is_partial && record.lsn > frame->page->lsn) {
+        RecordProbe("engine.replica_cell_outdated");
+        return frames_.FreeFrame(*frame);
+      }
       // A page that was loaded during this delivery already has the record.
       if (record.lsn > frame->page->lsn) ApplyRecord(*frame, record, position, loop);
       frame->UnlatchExclusive();

@@ -3,7 +3,8 @@
 //
 // On the writer, a miss for one key loads only that key's cell, as a partial page (protocol/partial_page.h). Such a
 // frame counts as missing for another key and for the page as a whole, which upgrades it in place. Only TryLatchShared,
-// TryLatchExclusive and LatchLeafShared give a partial frame. A replica has none, as its redo moves hidden cells.
+// TryLatchExclusive and LatchLeafShared give a partial frame. A replica's redo moves hidden cells, so it discards a
+// partial frame instead of changing or upgrading it.
 #pragma once
 
 #include <atomic>
@@ -43,6 +44,14 @@ class BufferPool {
   // How many pages a reader should load ahead of need.
   [[nodiscard]] size_t GetReadAheadCount() const { return read_ahead_count_; }
 
+  // Changes whenever `loop` starts a read from the volume.
+  uint64_t GetReadCount(LoopIndex loop) {
+    const LoopState& state = states_[loop];
+    return state.load_count.GetValue() + state.cell_read_count.GetValue() + state.old_version_read_count.GetValue();
+  }
+  // How many more frames ReserveLoads would admit at once.
+  size_t GetSpareFrameCount() { return throttle_.GetSpareFrameCount(); }
+
   Frame* FindFrame(PageId page_id) { return frames_.GetTable().FindFrame(page_id); }
 
   SharedLatch TryLatchShared(Frame& frame, PageId page_id, LoopIndex loop, Access access = Access::kNormal) {
@@ -77,14 +86,17 @@ class BufferPool {
   // be cached, or has changed since `snapshot`.
   std::shared_ptr<const Page> TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
                                                   const CallContext& context);
+  // On a replica, frees the page's frame if that is partial and can be latched at once. Never suspends.
+  void DiscardReplicaCell(PageId page_id);
   // Hold `result` while loading a transaction's pages. Suspends, so that under overload transactions load all their
   // pages at once, in turn. Loading them one by one takes so long that the first are evicted.
   void ReserveLoads(size_t page_count, const CallContext& context, std::optional<LoadThrottle::Reservation>& result,
                     LoadThrottle::Priority priority = LoadThrottle::Priority::kNormal);
 
-  // Sets `result` to the page in `latch` as of `snapshot`: from the undo log, or else from the volume.
-  // Releases `latch`.
-  void ReadOldVersion(SharedLatch& latch, Lsn snapshot, const CallContext& context, Page& result);
+  // Sets `result` to the page in `latch` as of `snapshot`, if the undo log reaches that far. Releases `latch`.
+  bool TryRollBackPage(SharedLatch& latch, Lsn snapshot, LoopIndex loop, Page& result);
+  // Reads the page as of `snapshot` from the volume, without caching it.
+  void ReadStoredVersion(PageId page_id, Lsn snapshot, const CallContext& context, Page& result);
 
   // Makes the unused frame `frame` the cache's entry for `page_id`, unless it has one.
   bool TryInsertFrame(Frame& frame, PageId page_id);

@@ -81,7 +81,19 @@ bool BufferPool::ShouldReadCell(PageId page_id) {
   return !is_warming && !miss_filter_.RecordMiss(page_id);
 }
 
+void BufferPool::DiscardReplicaCell(PageId page_id) {
+  if (snapshots_.IsWriter()) return;
+  Frame* const frame = FindFrame(page_id);
+  if (frame == nullptr || !frame->is_partial || !TryLatchExclusive(*frame, page_id)) return;
+  // After a promotion, a commit may have changed the frame.
+  frame->is_partial && !snapshots_.IsWriter() ? frames_.FreeFrame(*frame) : frame->UnlatchExclusive();
+}
+
 void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
+  if (!snapshots_.IsWriter()) {
+    DiscardReplicaCell(page_id);
+    return StartPrefetch(page_id, std::nullopt, loop, Access::kNormal);
+  }
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
   prefetch_count_.Add(loop, 1);
   Spawn([this, page_id, loop] {

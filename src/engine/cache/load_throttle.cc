@@ -30,6 +30,12 @@ bool LoadThrottle::HasCapacity(size_t undurable_count) const {
   return reserved_count_ == 0 || CountSpareFrames(undurable_count) > 0;
 }
 
+size_t LoadThrottle::GetSpareFrameCount() {
+  const size_t undurable_count = frames_.CountUndurablePartialFrames();
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  return waiters_.empty() ? CountSpareFrames(undurable_count) : 0;
+}
+
 void LoadThrottle::Admit(Reservation& reservation) {
   reserved_count_ += reservation.frame_count_;
   reservation.is_admitted_ = true;

@@ -39,6 +39,9 @@ class LoadThrottle {
   // The cache starts at most `max_load_count` batched loads, and a transaction would read any more in turn.
   LoadThrottle(FramePool& frames, size_t max_load_count);
 
+  // Zero while any transaction waits.
+  size_t GetSpareFrameCount();
+
  private:
   // These need `mutex_`.
   [[nodiscard]] size_t CountSpareFrames(size_t undurable_count) const;

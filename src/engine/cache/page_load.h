@@ -35,7 +35,7 @@ struct PageLoad {
 
   const LoopIndex loop;
   const Access access;
-  // A replica has skipped records since the load began.
+  // A replica has skipped records since the load began, or has received one for a partial page.
   bool is_stale = false;
   absl::InlinedVector<std::shared_ptr<LoadWaiter>, 1> waiters;
   // The records for the page that a replica has received since the load began, with their operations.

@@ -7,6 +7,8 @@
 #include "engine/locks/row_locks.h"
 #include "engine/locks/tree_locks.h"
 #include "engine/memory_quota.h"
+#include "engine/transaction/lookahead_budget.h"
+#include "engine/transaction/miss_history.h"
 
 namespace hexad::engine {
 
@@ -38,6 +40,9 @@ struct Components {
   RowLocks row_locks{environment, wait_graph, options.cache_bytes};
   TreeLocks tree_locks{wait_graph};
   MemoryQuota write_set_quota{options.total_transaction_bytes, "total_transaction_memory"};
+  MemoryQuota old_version_quota{options.cache_bytes / 4, "the memory for reading old page versions ahead"};
+  MissHistory miss_history{pool};
+  LookaheadBudget lookahead_budget{pool};
 };
 
 }  // namespace hexad::engine

@@ -62,27 +62,35 @@ void KeyPrefetcher::CompleteDescents(const CallContext& context) {
   pool_.ReserveLoads(std::ranges::count(descents_, Stage::kMissing, &Descent::stage), context, reservation);
   for (size_t round = 0; round < kMaxLoadRoundCount; ++round) {
     PrefetchMissingPages(context.loop);
-    absl::InlinedVector<PageId, 32> page_ids;
-    for (const Descent& descent : descents_) {
-      if (descent.stage == Stage::kMissing) page_ids.push_back(descent.page_id);
-    }
+    PageList page_ids;
+    ListMissingPages(page_ids);
     pool_.WaitForLoads(page_ids, context);
-    // Another loop has written these frames, so each would be a processor cache miss in turn.
-    for (const PageId page_id : page_ids) pool_.GetFrames().GetTable().PrefetchFrame(page_id);
-    for (Descent& descent : descents_) {
-      if (descent.stage != Stage::kMissing) continue;
-      descent.needs_only_cell ? pool_.LoadLeaf(descent.page_id, descent.GetQuery(), context)
-                              : pool_.LoadPage(descent.page_id, context);
-      // If the load has failed, the key's statement repeats it and reports the error.
-      descent.stage = pool_.FindFrame(descent.page_id) != nullptr ? Stage::kEnterNode : Stage::kFinished;
-    }
+    ResumeDescents(context);
     if (!RunDescents(context.loop)) return;
   }
 }
 
+void KeyPrefetcher::ListMissingPages(PageList& page_ids) const {
+  for (const Descent& descent : descents_) {
+    if (descent.stage == Stage::kMissing) page_ids.push_back(descent.page_id);
+  }
+}
+
+void KeyPrefetcher::ResumeDescents(const CallContext& context) {
+  // Another loop has written these frames, so each would be a processor cache miss in turn.
+  for (const Descent& descent : descents_) {
+    if (descent.stage == Stage::kMissing) pool_.GetFrames().GetTable().PrefetchFrame(descent.page_id);
+  }
+  for (Descent& descent : descents_) {
+    if (descent.stage != Stage::kMissing) continue;
+    descent.needs_only_cell ? pool_.LoadLeaf(descent.page_id, descent.GetQuery(), context)
+                            : pool_.LoadPage(descent.page_id, context);
+    // If the load has failed, the key's statement repeats it and reports the error.
+    descent.stage = pool_.FindFrame(descent.page_id) != nullptr ? Stage::kEnterNode : Stage::kFinished;
+  }
+}
+
 void KeyPrefetcher::PrefetchMissingPages(LoopIndex loop) {
-  // A replica has no frame for a cell. A lone key has nothing to overlap with, so its statement reads the cell itself.
-  if (!snapshots_.IsWriter() && descents_.size() == 1 && descents_.front().needs_only_cell) return;
   for (auto descent = descents_.begin(); descent != descents_.end(); ++descent) {
     if (descent->stage != Stage::kMissing) continue;
     const auto needs_other_key = [&](const Descent& other) {
@@ -125,8 +133,7 @@ KeyPrefetcher::Stage KeyPrefetcher::EnterNode(Descent& descent, LoopIndex loop) 
     return Stage::kFinished;
   }
   const bool is_partial = IsPartialPage(latch.GetPage());
-  if (is_partial && (descent.use == Use::kScanStart || !CoversKey(latch.GetPage(), descent.key)))
-    return Stage::kMissing;
+  if (is_partial && !CoversKey(latch.GetPage(), descent.key)) return Stage::kMissing;
   descent.frame = frame;
   if (is_partial) return FinishDescent(descent, latch, GetPartialPosition(latch.GetPage()));
   descent.version = latch.GetVersion();
@@ -148,7 +155,7 @@ KeyPrefetcher::Stage KeyPrefetcher::SearchNode(Descent& descent, LoopIndex loop)
   if (GetLevel(node) == 0) return FinishDescent(descent, latch, position);
   if (GetCellCount(node) == 0) return Stage::kFinished;
   descent.page_id = GetChild(node, GetChildIndex(position));
-  descent.needs_only_cell = GetLevel(node) == 1 && descent.use != Use::kScanStart;
+  descent.needs_only_cell = GetLevel(node) == 1;
   pool_.GetFrames().GetTable().PrefetchBucket(descent.page_id);
   return Stage::kPrefetchFrame;
 }

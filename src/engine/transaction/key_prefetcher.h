@@ -19,7 +19,7 @@ class KeyPrefetcher {
  public:
   KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots) : pool_(pool), snapshots_(snapshots) {}
 
-  enum class Use : uint8_t { kRead, kLock, kScanStart };
+  enum class Use : uint8_t { kRead, kLock };
 
   // Forgets the keys of earlier batches.
   void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, Use use);
@@ -33,6 +33,16 @@ class KeyPrefetcher {
   void ResolveKeysAndLoadPages(const CallContext& context) {
     if (!is_resolved_) CompleteDescents(context);
   }
+
+  // The steps of ResolveKeysAndLoadPages, for a caller that loads other pages in the same rounds.
+  using PageList = absl::InlinedVector<PageId, 32>;
+  [[nodiscard]] bool IsResolved() const { return is_resolved_; }
+  // Returns true if a descent has stopped at a page that is not cached.
+  bool RunDescents(LoopIndex loop);
+  void ListMissingPages(PageList& page_ids) const;
+  void PrefetchMissingPages(LoopIndex loop);
+  // Follows the wait for those pages. Suspends if a load has not started or has failed.
+  void ResumeDescents(const CallContext& context);
 
   // Keys are expected in the order in which they were added. Returns an invalid hint if there is none.
   LeafHint TakeHint(TreeId tree, std::string_view key, uint64_t hash);
@@ -67,9 +77,6 @@ class KeyPrefetcher {
 
   void StartDescents(LoopIndex loop);
   void CompleteDescents(const CallContext& context);
-  // Returns true if a descent has stopped at a page that is not cached.
-  bool RunDescents(LoopIndex loop);
-  void PrefetchMissingPages(LoopIndex loop);
   // These return the next stage.
   static Stage FinishDescent(Descent& descent, const SharedLatch& leaf, CellPosition position);
   Stage EnterNode(Descent& descent, LoopIndex loop);

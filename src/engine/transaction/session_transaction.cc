@@ -22,7 +22,7 @@ void CheckValueSize(std::string_view value) {
 SessionTransaction::SessionTransaction(Components& engine, SessionId session)
     : engine_(engine),
       owner_(session),
-      reader_(engine.pool, context_),
+      reader_(engine.pool, context_, &engine.old_version_quota),
       prefetcher_(engine.pool, engine.snapshots),
       reservation_(engine.row_locks, owner_),
       transaction_snapshot_(engine.snapshots),
@@ -45,11 +45,16 @@ void SessionTransaction::Begin() {
                 role == Role::kStarting ? "the database system is starting up" : "this server is no longer the writer");
   }
   is_writer_ = role == Role::kWriter;
+  UpdateLoop();
+  engine_.miss_history.CountTransaction(context_.loop);
+  pacer_.BeginTransaction(engine_.row_locks.BeginTransaction(owner_, context_.loop));
+  BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
+}
+
+void SessionTransaction::UpdateLoop() {
   if (std::exchange(event_loop_, EventLoop::GetCurrent()) != EventLoop::GetCurrent()) {
     context_.loop = engine_.loops.GetCurrentIndex();
   }
-  pacer_.BeginTransaction(engine_.row_locks.BeginTransaction(owner_, context_.loop));
-  BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
 }
 
 void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) {

@@ -9,6 +9,7 @@
 #include "engine/transaction/components.h"
 #include "engine/transaction/deferred_locks.h"
 #include "engine/transaction/key_prefetcher.h"
+#include "engine/transaction/session_speculative_reader.h"
 #include "engine/transaction/transaction_cursor.h"
 #include "engine/transaction/write_set.h"
 #include "engine/transaction/yield_pacer.h"
@@ -28,13 +29,13 @@ class SessionTransaction final : public Transaction {
   void AdvanceSnapshot(Lsn lsn) override;
   void CheckWriteAvailability() override;
 
-  void Prefetch(TreeId tree, std::string_view key) override { AnnounceKey(tree, key, KeyPrefetcher::Use::kRead); }
-  void PrefetchRange(TreeId tree, std::string_view start) override {
-    AnnounceKey(tree, start, KeyPrefetcher::Use::kScanStart);
+  bool Prefetch(TreeId tree, std::string_view key) override {
+    return AnnounceKey(tree, key, KeyPrefetcher::Use::kRead);
   }
-  void PrefetchForUpdate(TreeId tree, std::string_view key) override {
-    AnnounceKey(tree, key, KeyPrefetcher::Use::kLock);
+  bool PrefetchForUpdate(TreeId tree, std::string_view key) override {
+    return AnnounceKey(tree, key, KeyPrefetcher::Use::kLock);
   }
+  SpeculativeReader& GetSpeculativeReader() override { return speculative_reader_; }
   void PrefetchLocks(TreeId tree, std::span<const std::string> keys) override;
   bool IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) override;
   bool ExistsAtSnapshot(TreeId tree) override;
@@ -89,6 +90,9 @@ class SessionTransaction final : public Transaction {
 
   [[nodiscard]] Savepoint GetPosition() const;
 
+  // The session may have moved since its last transaction.
+  void UpdateLoop();
+
   // Raises the output barrier, and the session's later snapshots, to `lsn`.
   void RecordObservation(Lsn lsn);
   void AcquireSnapshot(Snapshot& snapshot);
@@ -115,7 +119,7 @@ class SessionTransaction final : public Transaction {
   void AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits);
   // `required_isolation` is kRepeatableRead to check the row against the transaction's snapshot.
   bool LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value);
-  void AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use);
+  bool AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use);
   // Reads again what may have changed since the deferred statements read it.
   void RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement);
   // May suspend, before the transaction's first row lock.
@@ -180,6 +184,9 @@ class SessionTransaction final : public Transaction {
   Duration lock_timeout_{};
   Snapshot statement_snapshot_;
   YieldPacer pacer_;
+
+  SessionSpeculativeReader speculative_reader_{
+      {engine_, context_, reader_, prefetcher_, write_set_, transaction_snapshot_, statement_snapshot_}};
 };
 
 }  // namespace hexad::engine

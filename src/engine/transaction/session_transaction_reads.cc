@@ -7,14 +7,14 @@
 
 namespace hexad::engine {
 
-void SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use) {
-  // The session's loop is known from its first transaction on.
-  if (event_loop_ != EventLoop::GetCurrent()) return;
+bool SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use) {
+  UpdateLoop();
   const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
-  if (!root || key.size() > kMaxKeyBytes) return;
+  if (!root || key.size() > kMaxKeyBytes) return false;
   const uint64_t hash = HashKey(tree, key);
   if (is_writer_) engine_.row_locks.PrefetchLock(hash);
   prefetcher_.AddKey(context_.loop, tree, *root, key, hash, use);
+  return true;
 }
 
 bool SessionTransaction::IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) {

@@ -31,6 +31,9 @@ class TransactionCursor final : public Cursor {
   TransactionCursor(const Source& source, const Snapshot& snapshot, TreeId tree, std::optional<TreeVersion> version,
                     KeyRange range, bool is_reverse);
 
+  void ExpectFullRead() override {
+    if (committed_) committed_->ExpectFullRead();
+  }
   bool ReadNext(std::string_view& key, std::string_view& value) override;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/probe.h"
+#include "sql/access/speculation.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
 
@@ -13,9 +14,11 @@ namespace {
 constexpr char kAfterAllColumns = '\xff';
 // A lookup through an index costs about as much as scanning this many rows (journal/sql_execution.md).
 constexpr double kScannedRowsPerLookup = 12;
-// Each batch of prefetched rows is twice the previous one, so a LIMIT wastes at most as many lookups as it uses.
+// While the rows are cached, each batch of prefetched ones is twice the previous one, so a LIMIT wastes at most as many
+// lookups as it uses.
 constexpr size_t kMinPrefetchedRowCount = 4;
 constexpr size_t kMaxPrefetchedRowCount = 64;
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 
 bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
   for (const Index* source : {&index, &table.primary_key}) {
@@ -29,7 +32,7 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 }  // namespace
 
 ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
-    : table(table), filter(std::move(request.filter)) {
+    : table(table), filter(std::move(request.filter)), locks_rows(request.locks_rows) {
   FoldConstants(filter, context);
   const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
   path = ChooseAccessPath(table, indexes, filter, request.order, request.is_limited);
@@ -43,17 +46,30 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
   codec = RowCodec(table, request.columns);
 }
 
-void TableScanner::Open() {
-  next_prefix_ = prefix_count_ = 0;
+void TableScanner::Open(std::optional<uint64_t> row_limit) {
   next_entry_ = entry_count_ = 0;
   reads_table_ = IsByPrimaryKey();
-  const AccessPath& path = plan_.path;
   if (plan_.table.generate_rows != nullptr) {
     view_rows_ = plan_.table.generate_rows(context_);
     std::ranges::reverse(view_rows_);
     return;
   }
-  row_filter_ = &path.residual_filter;
+  row_filter_ = &plan_.path.residual_filter;
+  ComputeRanges(row_limit);
+  if (plan_.can_bypass_index) BypassIndexIfUnselective();
+  // A lone range leaves its rows to ReadEntryBatch, and a lone key's reads depend on each other up to its row.
+  const bool is_point_lookup = plan_.path.IsPointLookup();
+  if (prefix_count_ <= 1 && !(is_point_lookup && request_change_)) {
+    loaded_prefix_end_ = prefix_count_;
+  } else {
+    loaded_prefix_end_ = context_.has_loaded_first_pages && is_point_lookup ? TakeBatchRowCount() : 0;
+  }
+}
+
+void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {
+  const AccessPath& path = plan_.path;
+  next_prefix_ = prefix_count_ = 0;
+  batch_row_limit_ = row_limit;
   if (plan_.filter && plan_.filter->kind == ExpressionKind::kConstant && !IsTrue(plan_.filter->value)) return;
   if (path.has_range &&
       !(EncodeBound(path.lower_bound, /*is_upper=*/false, start_suffix_) &&
@@ -61,7 +77,55 @@ void TableScanner::Open() {
     return;
   }
   ComputePrefixes();
-  if (plan_.can_bypass_index) BypassIndexIfUnselective();
+}
+
+// The path's expressions call no volatile function.
+void TableScanner::RequestReads(std::optional<uint64_t> row_limit) {
+  // A scan of the whole table reads ahead by itself.
+  if (plan_.path.equalities.empty() && !plan_.path.has_range && !row_limit) return;
+  ComputeRanges(row_limit);
+  RequestPrefixReads(TakeBatchRowCount());
+}
+
+void TableScanner::LoadPrefixPages() {
+  loaded_prefix_end_ = next_prefix_ + 1;
+  if (!context_.speculative_reader.ExpectsCacheMisses()) return;
+  const size_t row_count = TakeBatchRowCount();
+  LoadRequestedPages(context_, [&] { loaded_prefix_end_ = RequestPrefixReads(row_count); });
+}
+
+size_t TableScanner::RequestPrefixReads(size_t row_count) {
+  size_t index = next_prefix_;
+  for (; index < prefix_count_ && row_count > 0 && context_.speculative_reader.HasCapacity(); ++index) {
+    if (plan_.path.IsPointLookup()) {
+      GetRequester().RequestKey(prefixes_[index]);
+      --row_count;
+    } else {
+      const size_t entry_count = GetRequester().RequestRange(
+          {MakeRange(prefixes_[index]), plan_.path.is_reverse, row_count, batch_row_limit_.has_value()});
+      row_count -= std::max<size_t>(entry_count, 1);
+    }
+  }
+  return index;
+}
+
+size_t TableScanner::TakeBatchRowCount() {
+  const size_t max_count = GetMaxRequestedRowCount(context_, request_change_ ? plan_.table.indexes.size() : 0);
+  if (!batch_row_limit_) return max_count;
+  const size_t row_count = std::clamp<uint64_t>(*batch_row_limit_, 1, max_count);
+  batch_row_limit_ = 2 * row_count;
+  return row_count;
+}
+
+RowRequester& TableScanner::GetRequester() {
+  if (requester_ == nullptr) requester_ = std::make_unique<RowRequester>(plan_, context_, request_change_);
+  return *requester_;
+}
+
+void TableScanner::OpenCursor(engine::TreeId tree, engine::KeyRange range, bool is_reverse) {
+  cursor_ = context_.transaction.Scan(tree, std::move(range), is_reverse);
+  if (!batch_row_limit_) cursor_->ExpectFullRead();
+  reads_cursor_directly_ = reads_table_ && !request_change_;
 }
 
 void TableScanner::BypassIndexIfUnselective() {
@@ -74,7 +138,7 @@ void TableScanner::BypassIndexIfUnselective() {
   reads_table_ = true;
   row_filter_ = &plan_.filter;
   prefix_count_ = 0;
-  cursor_ = context_.transaction.Scan(plan_.table.primary_key.tree, {}, /*is_reverse=*/false);
+  OpenCursor(plan_.table.primary_key.tree, {}, /*is_reverse=*/false);
 }
 
 void TableScanner::ComputePrefixes() {
@@ -126,13 +190,14 @@ engine::KeyRange TableScanner::MakeRange(const std::string& prefix) const {
 
 bool TableScanner::ReadEntry(std::string_view& key, std::string_view& value) {
   const AccessPath& path = plan_.path;
-  while (cursor_ == nullptr || !(LooksUpRows() ? ReadPrefetchedEntry(key, value) : cursor_->ReadNext(key, value))) {
+  while (cursor_ == nullptr || !ReadCursorEntry(key, value)) {
     cursor_.reset();
     if (next_prefix_ == prefix_count_) return false;
     context_.transaction.CheckForInterrupt();
+    LoadPrefixPagesIfDue();
     const std::string& prefix = prefixes_[next_prefix_++];
     if (!path.IsPointLookup()) {
-      cursor_ = context_.transaction.Scan(path.index->tree, MakeRange(prefix), path.is_reverse);
+      OpenCursor(path.index->tree, MakeRange(prefix), path.is_reverse);
     } else if (context_.transaction.Get(path.index->tree, prefix, entry_buffer_)) {
       key = prefix;
       value = entry_buffer_;
@@ -142,16 +207,38 @@ bool TableScanner::ReadEntry(std::string_view& key, std::string_view& value) {
   return true;
 }
 
-bool TableScanner::ReadPrefetchedEntry(std::string_view& key, std::string_view& value) {
-  if (next_entry_ == entry_count_) {
-    const size_t max_count = std::clamp(2 * entry_count_, kMinPrefetchedRowCount, kMaxPrefetchedRowCount);
-    entries_.resize(std::max(entries_.size(), max_count));
-    for (next_entry_ = entry_count_ = 0; entry_count_ < max_count && cursor_->ReadNext(key, value); ++entry_count_) {
-      entries_[entry_count_].key = key;
-      entries_[entry_count_].value = value;
-      context_.transaction.Prefetch(plan_.table.primary_key.tree,
-                                    DecodeIndexEntry(plan_.table, *plan_.path.index, key, value, row_));
+void TableScanner::ReadEntryBatch() {
+  const bool expects_misses = context_.speculative_reader.ExpectsCacheMisses();
+  const size_t max_count = expects_misses
+                               ? TakeBatchRowCount()
+                               : std::clamp(2 * entry_count_, kMinPrefetchedRowCount, kMaxPrefetchedRowCount);
+  next_entry_ = entry_count_ = 0;
+  std::string_view key;
+  std::string_view value;
+  for (size_t byte_count = 0; entry_count_ < max_count && byte_count < kMaxBatchBytes && cursor_->ReadNext(key, value);
+       byte_count += key.size() + value.size()) {
+    if (entry_count_ == entries_.size()) entries_.emplace_back();
+    entries_[entry_count_].key = key;
+    entries_[entry_count_++].value = value;
+    if (expects_misses) continue;
+    context_.transaction.Prefetch(plan_.table.primary_key.tree,
+                                  DecodeIndexEntry(plan_.table, *plan_.path.index, key, value, row_));
+  }
+  if (!expects_misses || entry_count_ == 0) return;
+  LoadRequestedPages(context_, [this] {
+    for (const IndexEntry& entry : std::span(entries_).first(entry_count_)) {
+      reads_table_ ? GetRequester().RequestChange(entry.key, entry.value)
+                   : GetRequester().RequestIndexedRow(entry.key, entry.value);
     }
+  });
+}
+
+bool TableScanner::ReadCursorEntry(std::string_view& key, std::string_view& value) {
+  if (next_entry_ == entry_count_) {
+    if (!LooksUpRows() && !(request_change_ && context_.speculative_reader.ExpectsCacheMisses())) {
+      return cursor_->ReadNext(key, value);
+    }
+    ReadEntryBatch();
     if (entry_count_ == 0) return false;
   }
   key = entries_[next_entry_].key;
@@ -200,6 +287,7 @@ bool TableScanner::ReadLockedRow() {
   if (prefix_count_ == 1 && IsByPrimaryKey() && plan_.path.IsPointLookup() &&
       context_.isolation == engine::Isolation::kReadCommitted) {
     if (next_prefix_ == prefix_count_) return false;
+    LoadPrefixPagesIfDue();
     const size_t savepoint = transaction.CreateSavepoint();
     key_ = prefixes_[next_prefix_++];
     const bool is_match =

@@ -1,6 +1,7 @@
 // Reads, and optionally locks, the rows of a table that satisfy a filter.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "sql/access/access_path.h"
+#include "sql/access/row_requester.h"
 #include "sql/access/table_codec.h"
 
 namespace hexad::sql {
@@ -32,12 +34,21 @@ struct ScanPlan {
     return is_known ? path.equalities[position].data() : nullptr;
   }
 
+  // Whether the path is one whole key of its index.
+  [[nodiscard]] bool HasOneKey() const {
+    return path.IsPointLookup() &&
+           std::ranges::all_of(path.equalities, [](const auto& values) { return values.size() == 1; });
+  }
+  // Whether the scan reads that key and nothing else.
+  [[nodiscard]] bool ReadsOneKey() const { return HasOneKey() && (path.index == &table.primary_key || is_index_only); }
+
   const Table& table;
   std::optional<Expression> filter;
   AccessPath path;
   RowCodec codec;
   // The index entries hold every needed column.
   bool is_index_only = false;
+  bool locks_rows = false;
   // Each execution may read the whole table instead, if the index's ranges turn out to be wide.
   bool can_bypass_index = false;
 };
@@ -45,16 +56,22 @@ struct ScanPlan {
 // Can be opened again for each execution, and then allocates nothing for a lookup by key. Its session's fiber owns it.
 class TableScanner {
  public:
-  TableScanner(const ScanPlan& plan, ExecutionContext& context)
-      : plan_(plan), context_(context), row_(plan.table.columns.size()) {}
+  // Give `request_change` if the caller changes index entries of the rows.
+  TableScanner(const ScanPlan& plan, ExecutionContext& context, RowRequester::ChangeRequester request_change = nullptr)
+      : plan_(plan), context_(context), request_change_(std::move(request_change)), row_(plan.table.columns.size()) {}
 
-  // Computes the key ranges from the statement's parameters.
-  void Open();
+  // Computes the key ranges from the statement's parameters. `row_limit` is a hint that the caller stops after that
+  // many rows.
+  void Open(std::optional<uint64_t> row_limit = std::nullopt);
   // Close or destroy an open scanner before its transaction ends.
   void Close() {
     cursor_.reset();
     next_entry_ = entry_count_ = 0;
+    // Rows can be large.
+    if (reads_table_) entries_.clear();
   }
+  // As Plan::RequestReads, for a scanner that is not open.
+  void RequestReads(std::optional<uint64_t> row_limit = std::nullopt);
 
   // Moves to the next row that satisfies the filter at the snapshot.
   bool ReadRow() {
@@ -81,18 +98,33 @@ class TableScanner {
   [[nodiscard]] bool LooksUpRows() const { return !reads_table_ && !plan_.is_index_only; }
   // Inline for the rows of an open range of the table, which are most rows that are read.
   bool ReadUnfilteredRow() {
-    if (cursor_ == nullptr || !reads_table_ || !cursor_->ReadNext(key_, stored_value_)) return ReadRowOfAnySource();
+    if (cursor_ == nullptr || !reads_cursor_directly_ || !cursor_->ReadNext(key_, stored_value_)) {
+      return ReadRowOfAnySource();
+    }
     plan_.codec.DecodeRow(key_, stored_value_, row_);
     return true;
   }
   bool ReadRowOfAnySource();
+  void ComputeRanges(std::optional<uint64_t> row_limit);
   void ComputePrefixes();
   void BypassIndexIfUnselective();
   bool EncodeBound(const std::optional<RangeBound>& bound, bool is_upper, std::string& suffix);
   [[nodiscard]] engine::KeyRange MakeRange(const std::string& prefix) const;
   bool ReadEntry(std::string_view& key, std::string_view& value);
-  // Reads from `cursor_`, which is on a secondary index, a batch at a time, so that the rows' lookups overlap.
-  bool ReadPrefetchedEntry(std::string_view& key, std::string_view& value);
+  void OpenCursor(engine::TreeId tree, engine::KeyRange range, bool is_reverse);
+  // Reads from `cursor_`, a batch at a time if the entries lead to other keys, so that those lookups overlap.
+  bool ReadCursorEntry(std::string_view& key, std::string_view& value);
+  void ReadEntryBatch();
+  // Precedes the use of the next prefix.
+  void LoadPrefixPagesIfDue() {
+    if (next_prefix_ == loaded_prefix_end_) LoadPrefixPages();
+  }
+  void LoadPrefixPages();
+  // Requests about `row_count` rows from the next prefix on. Returns the end of the prefixes that it has covered.
+  size_t RequestPrefixReads(size_t row_count);
+  // How many rows the next round of reads is for.
+  size_t TakeBatchRowCount();
+  RowRequester& GetRequester();
   void ReadIndexedRow(std::string_view index_key, std::string_view index_value);
   bool ReadViewRow();
   // Decodes `locked_row_buffer_`, and applies the filter.
@@ -100,11 +132,18 @@ class TableScanner {
 
   const ScanPlan& plan_;
   ExecutionContext& context_;
+  const RowRequester::ChangeRequester request_change_;
+  // Null until a cache miss is expected.
+  std::unique_ptr<RowRequester> requester_;
+  // Absent if the caller reads all rows. Otherwise it doubles with each batch.
+  std::optional<uint64_t> batch_row_limit_;
 
   // The encodings of the equalities. Those in [next_prefix_, prefix_count_) remain to be read, in scan order.
   std::vector<std::string> prefixes_;
   size_t prefix_count_ = 0;
   size_t next_prefix_ = 0;
+  // The prefixes below this have had their pages loaded, or need no round of their own.
+  size_t loaded_prefix_end_ = 0;
   // Appended to a prefix, these give the start and the end of its range.
   std::string start_suffix_;
   std::string end_suffix_;
@@ -115,6 +154,8 @@ class TableScanner {
   size_t next_entry_ = 0;
   // The entries are the table's own: the path uses the primary key, or this execution bypasses its index.
   bool reads_table_ = false;
+  // The same, and they lead to no other key.
+  bool reads_cursor_directly_ = false;
   // The part of the filter that this execution's ranges do not ensure.
   const std::optional<Expression>* row_filter_ = &plan_.filter;
   // The remaining rows of a system view, in reverse.

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/access/speculation.h"
 #include "sql/access/table_codec.h"
 #include "sql/expression/binder.h"
 
@@ -34,10 +35,18 @@ class TableWriter {
   void UpdateRow(std::string_view key, std::span<Value> row);
   void DeleteRow(std::string_view key, std::span<const Value> row);
 
+  // These make the requests of engine::SpeculativeReader for the three changes, between rows. Like the changes, they
+  // overwrite `row` and the last key, and may throw. `certainties` has one element for each column.
+  void RequestInsertionReads(std::span<const Value> row, std::span<const Certainty> certainties);
+  void RequestUpdateReads(std::string_view key, std::span<Value> row);
+  void RequestDeletionReads(std::string_view key, std::span<const Value> row);
+
   // The key of the row that was last inserted or updated.
   [[nodiscard]] const std::string& GetLastKey() const { return key_; }
   // Whether UpdateRow can move a row's entry in `index`.
   [[nodiscard]] bool CanChangeEntries(const Index& index) const;
+  // Whether UpdateRow can touch any key but the row's.
+  [[nodiscard]] bool CanChangeOtherKeys() const { return can_change_key_ || !changed_indexes_.empty(); }
   // True if no expression is volatile, and UpdateRow locks no key of its own.
   [[nodiscard]] bool CanDeferLocks() const;
 
@@ -56,6 +65,9 @@ class TableWriter {
   // Inserts `entry_`. Returns false if its key is a duplicate.
   bool TryInsertEntry(const Index& index);
   void EraseEntry(const Index& index, const IndexEntry& entry);
+  void RequestEntry(const Index& index, const IndexEntry& entry, Certainty certainty);
+  // Requests `entry_`, of a row whose key has `key_certainty`.
+  void RequestNewEntry(const Index& index, std::span<const Certainty> certainties, Certainty key_certainty);
 
   const Table& table_;
   ExecutionContext& context_;
@@ -70,6 +82,7 @@ class TableWriter {
   std::string stored_value_;
   std::string discarded_value_;
   IndexEntry entry_;
+  std::vector<Certainty> updated_certainties_;
   // One for each unique index, in the order in which InsertRow checks them.
   std::vector<AnnouncedKeys> announced_keys_;
   size_t announced_row_count_ = 0;

@@ -5,6 +5,7 @@
 
 #include "engine/engine.h"
 #include "engine/memory_quota.h"
+#include "engine/speculative_reader.h"
 #include "sql/session.h"
 #include "sql/session/settings.h"
 
@@ -25,6 +26,7 @@ struct ExecutionContext {
   const SessionOptions& session_options;
   Client& client;
   engine::Transaction& transaction;
+  engine::SpeculativeReader& speculative_reader;
   Settings& settings;
   SessionCatalog& catalog;
   Lsn last_commit_lsn;
@@ -38,6 +40,8 @@ struct ExecutionContext {
   TimePoint deadline = kNoDeadline;
   // The memory that expressions have allocated for large results.
   size_t expression_bytes = 0;
+  // The pipeline has loaded the pages of Plan::RequestReads.
+  bool has_loaded_first_pages = false;
   // While planning: how many of the table's indexes, from the first, the statement may read.
   size_t max_usable_index_count = SIZE_MAX;
 

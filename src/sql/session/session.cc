@@ -6,6 +6,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
+#include "sql/access/speculation.h"
 #include "sql/row_codec.h"
 #include "sql/session/session_registry.h"
 #include "sql/statements/planner.h"
@@ -96,6 +97,7 @@ class SqlSession final : public Session {
                  .session_options = options_,
                  .client = client,
                  .transaction = *transaction_,
+                 .speculative_reader = transaction_->GetSpeculativeReader(),
                  .settings = settings_,
                  .catalog = catalog_},
         parser_(shared.options.parse_cache_bytes),
@@ -175,16 +177,28 @@ class SqlSession final : public Session {
     return result;
   }
 
-  void Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
+  bool Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
     const Plan* plan = static_cast<const SessionStatement&>(statement).plan.get();
+    if (plan == nullptr || plan->table == nullptr) return true;
+    context_.parameters = parameters;
+    size_t key_count = PrefetchKey(*plan, plan->table->primary_key) ? 1 : 0;
+    for (const Index& index : plan->table->indexes) {
+      if (index.is_unique && PrefetchKey(*plan, index)) ++key_count;
+    }
+    // The announced keys lead to the newest pages, which an earlier statement's snapshot may not be able to use.
+    const bool has_snapshot = block_.HasEngineTransaction() && context_.isolation == engine::Isolation::kRepeatableRead;
+    return key_count > 0 && key_count == plan->independent_key_count && !has_snapshot;
+  }
+
+  void RequestReads(const PreparedStatement& statement, std::span<const Value> parameters) override {
+    Plan* const plan = static_cast<const SessionStatement&>(statement).plan.get();
     if (plan == nullptr || plan->table == nullptr) return;
     context_.parameters = parameters;
-    PrefetchKey(*plan, plan->table->primary_key);
-    // The commit looks up the entries of other indexes, all at once.
-    for (const Index& index : plan->table->indexes) {
-      if (index.is_unique) PrefetchKey(*plan, index);
-    }
+    Speculate(context_, [plan] { plan->RequestReads(); });
   }
+
+  engine::SpeculativeReader& GetSpeculativeReader() override { return context_.speculative_reader; }
+  void SetPipeline(Pipeline* pipeline) override { pipeline_ = pipeline; }
 
   bool TryDefer(const Portal& base_portal) override {
     const auto& portal = static_cast<const SessionPortal&>(base_portal);
@@ -237,23 +251,18 @@ class SqlSession final : public Session {
     return plan != nullptr && plan->can_defer_locks;
   }
 
-  void PrefetchKey(const Plan& plan, const Index& index) {
+  bool PrefetchKey(const Plan& plan, const Index& index) {
     prefetch_key_.clear();
-    size_t position = 0;
-    for (; position < index.columns.size(); ++position) {
+    for (size_t position = 0; position < index.columns.size(); ++position) {
       const Expression* expression = plan.FindKeyExpression(index, position);
       // A function may have an effect, or suspend.
-      if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) break;
+      if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) return false;
       AppendKeyColumn(expression->type.id, EvaluateExpression(*expression, {}, context_), prefetch_key_);
     }
-    if (prefetch_key_.empty()) return;
-    if (position < index.columns.size()) {
-      transaction_->PrefetchRange(index.tree, prefetch_key_);
-    } else if (plan.statement_class == StatementClass::kRead || plan.is_lock_wait_forbidden) {
-      transaction_->Prefetch(index.tree, prefetch_key_);
-    } else {
-      transaction_->PrefetchForUpdate(index.tree, prefetch_key_);
-    }
+    if (prefetch_key_.empty()) return false;
+    return plan.statement_class == StatementClass::kRead || plan.is_lock_wait_forbidden
+               ? transaction_->Prefetch(index.tree, prefetch_key_)
+               : transaction_->PrefetchForUpdate(index.tree, prefetch_key_);
   }
 
   // PostgreSQL would run the whole query, so a feature that is missing here must not leave half of it committed.
@@ -372,6 +381,9 @@ class SqlSession final : public Session {
     if (statement_class != StatementClass::kSession && statement_class != StatementClass::kTransactionExit) {
       portals_.OnStatementBegin(statement_class);
       BeginDataStatement(statement);
+      context_.has_loaded_first_pages = pipeline_ != nullptr && statement.plan->table != nullptr &&
+                                        context_.speculative_reader.ExpectsCacheMisses() &&
+                                        pipeline_->LoadPages([&] { RequestReads(statement, portal.GetParameters()); });
     }
     context_.parameters = portal.GetParameters();
     Plan& plan = *statement.plan;
@@ -434,6 +446,7 @@ class SqlSession final : public Session {
   TransactionBlock block_{context_, portals_};
   StatementMap named_statements_;
   const SessionState state_{context_, block_, portals_, named_statements_};
+  Pipeline* pipeline_ = nullptr;
   std::string prefetch_key_;
   // Fits "INSERT 0" and any count.
   std::array<char, 32> tag_buffer_{};

@@ -12,13 +12,22 @@ class DeletePlan final : public WritePlan {
       : WritePlan("DELETE", context, target, std::move(returning)),
         writer_(target, context),
         scan_(target, std::move(request), context),
-        scanner_(scan_, context) {}
+        scanner_(scan_, context, MakeChangeRequester()) {
+    independent_key_count = scan_.ReadsOneKey() && target.indexes.empty() ? 1 : 0;
+  }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     return scan_.FindKeyExpression(index, position);
   }
 
+  void RequestReads() override { scanner_.RequestReads(); }
+
  private:
+  RowRequester::ChangeRequester MakeChangeRequester() {
+    if (table->indexes.empty()) return nullptr;
+    return [this](std::string_view key, std::span<Value> row) { writer_.RequestDeletionReads(key, row); };
+  }
+
   void WriteRows() override {
     scanner_.Open();
     const absl::Cleanup close_scanner = [this] { scanner_.Close(); };

@@ -69,6 +69,10 @@ class InsertPlan final : public WritePlan {
     can_defer_locks = values_.row_count == 1 && conflict.syntax == nullptr && !returns_rows &&
                       writer_.CanDeferLocks() && std::ranges::none_of(values_.values, CallsVolatileFunction) &&
                       std::ranges::none_of(defaults_, CallsVolatileFunction, &Assignment::value);
+    if (values_.row_count == 1 && conflict.syntax == nullptr && target.HasPrimaryKey() &&
+        std::ranges::all_of(target.indexes, &Index::is_unique)) {
+      independent_key_count = 1 + target.indexes.size();
+    }
   }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
@@ -76,14 +80,60 @@ class InsertPlan final : public WritePlan {
     return column == values_.columns.end() ? nullptr : &values_.values[column - values_.columns.begin()];
   }
 
+  void RequestReads() override { RequestRowReads(0); }
+
  private:
+  [[nodiscard]] size_t GetBatchRowCount() const { return GetMaxRequestedRowCount(GetContext(), table->indexes.size()); }
+
+  // Returns the end of the rows, from `row_index` on, that need no further call.
+  size_t LoadRowPages(size_t row_index) {
+    ExecutionContext& context = GetContext();
+    if (values_.row_count == 1 && table->indexes.empty()) return 1;
+    if (row_index == 0 && context.has_loaded_first_pages) return GetBatchRowCount();
+    if (!context.speculative_reader.ExpectsCacheMisses()) return row_index + 1;
+    LoadRequestedPages(context, [&] { RequestRowReads(row_index); });
+    return row_index + GetBatchRowCount();
+  }
+
+  void RequestRowReads(size_t first_row_index) {
+    ExecutionContext& context = GetContext();
+    certainties_.resize(new_row_.size());
+    const auto predict_column = [&](size_t column, const Expression& expression) {
+      certainties_[column] = PredictValue(expression, {}, context, new_row_[column]);
+    };
+    const size_t end_index = std::min(values_.row_count, first_row_index + GetBatchRowCount());
+    auto value = values_.values.begin() + static_cast<ptrdiff_t>(first_row_index * values_.columns.size());
+    for (size_t index = first_row_index; index < end_index && context.speculative_reader.HasCapacity(); ++index) {
+      for (const size_t column : values_.columns) predict_column(column, *value++);
+      for (const auto& [column, expression] : defaults_) predict_column(column, expression);
+      writer_.RequestInsertionReads(new_row_, certainties_);
+      for (const Index* arbiter : arbiters_) RequestConflictReads(*arbiter);
+    }
+  }
+
+  void RequestConflictReads(const Index& index) {
+    using enum engine::SpeculativeReader::Use;
+    engine::SpeculativeReader& reader = GetContext().speculative_reader;
+    const engine::TreeId row_tree = table->primary_key.tree;
+    if (GetKeyCertainty(index, certainties_) != Certainty::kExact) return;
+    if (!EncodeIndexColumns(*table, index, new_row_, arbiter_key_)) return;
+    existing_key_ = arbiter_key_;
+    if (index.tree != row_tree && !reader.PeekValue(index.tree, arbiter_key_, kLock, existing_key_)) return;
+    if (!writer_.CanChangeOtherKeys()) return reader.RequestKey(row_tree, existing_key_, kLock);
+    if (!reader.PeekValue(row_tree, existing_key_, kLock, existing_value_)) return;
+    codec_.DecodeRow(existing_key_, existing_value_, existing_and_new_row_);
+    writer_.RequestUpdateReads(existing_key_, existing_and_new_row_);
+  }
+
   void WriteRows() override {
     ExecutionContext& context = GetContext();
     std::optional<KeySet> written_keys;
     if (updates_on_conflict_ && values_.row_count > 1) written_keys.emplace(context, "ON CONFLICT DO UPDATE");
 
     auto value = values_.values.begin();
+    size_t loaded_row_count = 0;
     for (size_t row_index = 0; row_index < values_.row_count; ++row_index) {
+      if (row_index == loaded_row_count) loaded_row_count = LoadRowPages(row_index);
       for (const size_t column : values_.columns) new_row_[column] = EvaluateExpression(*value++, {}, context);
       for (const auto& [column, expression] : defaults_) new_row_[column] = EvaluateExpression(expression, {}, context);
       writer_.ValidateRow(new_row_);
@@ -181,6 +231,7 @@ class InsertPlan final : public WritePlan {
   // Without DO UPDATE, only the new row.
   Row existing_and_new_row_;
   std::span<Value> new_row_;
+  std::vector<Certainty> certainties_;
   std::string arbiter_key_;
   std::string existing_key_;
   std::string existing_value_;

@@ -58,6 +58,9 @@ class Plan {
   [[nodiscard]] virtual const Expression* FindKeyExpression(const Index& /*index*/, size_t /*position*/) const {
     return nullptr;
   }
+  // Makes the requests of engine::SpeculativeReader for the first rows, with the context's parameters. The plan may be
+  // outdated, but is not executing. Throws what an execution would for those values.
+  virtual void RequestReads() {}
 
   StatementClass statement_class;
   // The command tag, without its row count.
@@ -69,6 +72,8 @@ class Plan {
   bool is_lock_wait_forbidden = false;
   // It writes at most one row, whose key depends on no stored data, and it may run twice: see Session::TryDefer.
   bool can_defer_locks = false;
+  // Unless it is zero, the statement reads only this many keys, all of which FindKeyExpression describes.
+  size_t independent_key_count = 0;
   // The plan avoids indexes that were newer than one execution's snapshot, so the next execution plans again.
   bool is_temporary = false;
   // The stored table that the statement uses, if any.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/access/speculation.h"
 #include "sql/catalog/system_views.h"
 #include "sql/limits.h"
 #include "sql/statements/select_query.h"
@@ -61,9 +62,28 @@ class SelectPlan final : public Plan {
     if (query_.scans.empty() && query_.scans.emplace_back(source, std::move(request), context).path.is_ordered) {
       query_.sort_keys.clear();
     }
+    independent_key_count = query_.scans.size() == 1 && query_.scans.front().ReadsOneKey() ? 1 : 0;
   }
 
-  Outcome Execute() override { return {.rows = OpenSelectStream(query_, result_columns, context_)}; }
+  Outcome Execute() override {
+    if (query_.scans.size() > 1 && !context_.has_loaded_first_pages &&
+        context_.speculative_reader.ExpectsCacheMisses()) {
+      LoadRequestedPages(context_, [this] { RequestReads(); });
+    }
+    return {.rows = OpenSelectStream(query_, result_columns, context_)};
+  }
+
+  void RequestReads() override {
+    for (const std::optional<Expression>* count : {&query_.offset, &query_.limit}) {
+      if (*count && CallsVolatileFunction(**count)) return;
+    }
+    if (requesting_scanners_.empty()) {
+      requesting_scanners_.reserve(query_.scans.size());
+      for (const ScanPlan& scan : query_.scans) requesting_scanners_.emplace_back(scan, context_);
+    }
+    const std::optional<uint64_t> row_limit = GetScannedRowLimit(query_, EvaluateRowWindow(query_, context_));
+    for (TableScanner& scanner : requesting_scanners_) scanner.RequestReads(row_limit);
+  }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     return query_.scans.front().FindKeyExpression(index, position);
@@ -72,6 +92,8 @@ class SelectPlan final : public Plan {
  private:
   ExecutionContext& context_;
   SelectQuery query_;
+  // For RequestReads, one for each scan.
+  std::vector<TableScanner> requesting_scanners_;
 };
 
 void RejectUnsupportedClauses(const ast::Select& select) {

@@ -27,6 +27,16 @@ struct SelectQuery {
   std::optional<Expression> limit;
 };
 
+// The values of OFFSET and LIMIT.
+struct RowWindow {
+  uint64_t offset = 0;
+  std::optional<uint64_t> limit;
+};
+
+RowWindow EvaluateRowWindow(const SelectQuery& query, ExecutionContext& context);
+// How many rows each scan yields before the query stops, or nothing if it needs them all.
+std::optional<uint64_t> GetScannedRowLimit(const SelectQuery& query, const RowWindow& window);
+
 std::unique_ptr<RowStream> OpenSelectStream(const SelectQuery& query, std::span<const ResultColumn> columns,
                                             ExecutionContext& context);
 

@@ -77,17 +77,18 @@ std::optional<uint64_t> EvaluateRowCount(const std::optional<Expression>& expres
 
 class SelectStream final : public RowStream {
  public:
-  SelectStream(const SelectQuery& query, std::span<const ResultColumn> columns, ExecutionContext& context)
+  SelectStream(const SelectQuery& query, std::span<const ResultColumn> columns, const RowWindow& window,
+               ExecutionContext& context)
       : query_(query),
         columns_(columns),
         context_(context),
         scanner_(query.scans.front(), context),
-        skip_count_(EvaluateRowCount(query.offset, "OFFSET", sql_state::kInvalidRowCountInOffset, context).value_or(0)),
-        remaining_count_(EvaluateRowCount(query.limit, "LIMIT", sql_state::kInvalidRowCountInLimit, context)),
+        skip_count_(window.offset),
+        remaining_count_(window.limit),
         output_(columns.size()) {
     if (remaining_count_ == 0) return;
     if (query.is_distinct) distinct_rows_.emplace(context, "DISTINCT");
-    if (!query.has_scan_per_aggregate) scanner_.Open();
+    if (!query.has_scan_per_aggregate) scanner_.Open(GetScannedRowLimit(query, window));
     if (!query.sort_keys.empty()) SortRows();
   }
 
@@ -135,7 +136,7 @@ class SelectStream final : public RowStream {
     if (query_.has_scan_per_aggregate) {
       for (size_t index = 0; index < accumulators.size(); ++index) {
         TableScanner scanner(query_.scans[index], context_);
-        scanner.Open();
+        scanner.Open(/*row_limit=*/1);
         if (scanner.ReadRow()) accumulators[index].AddRow(scanner.GetRow());
       }
     } else {
@@ -212,9 +213,20 @@ class SelectStream final : public RowStream {
 
 }  // namespace
 
+RowWindow EvaluateRowWindow(const SelectQuery& query, ExecutionContext& context) {
+  return {EvaluateRowCount(query.offset, "OFFSET", sql_state::kInvalidRowCountInOffset, context).value_or(0),
+          EvaluateRowCount(query.limit, "LIMIT", sql_state::kInvalidRowCountInLimit, context)};
+}
+
+std::optional<uint64_t> GetScannedRowLimit(const SelectQuery& query, const RowWindow& window) {
+  if (query.has_scan_per_aggregate) return 1;
+  if (!window.limit || !query.aggregates.empty() || !query.sort_keys.empty()) return std::nullopt;
+  return window.offset + *window.limit;
+}
+
 std::unique_ptr<RowStream> OpenSelectStream(const SelectQuery& query, std::span<const ResultColumn> columns,
                                             ExecutionContext& context) {
-  return std::make_unique<SelectStream>(query, columns, context);
+  return std::make_unique<SelectStream>(query, columns, EvaluateRowWindow(query, context), context);
 }
 
 }  // namespace hexad::sql

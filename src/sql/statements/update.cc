@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "absl/cleanup/cleanup.h"
 #include "sql/access/table_scanner.h"
 #include "sql/access/table_writer.h"
@@ -17,12 +15,10 @@ class UpdatePlan final : public WritePlan {
         scan_(target,
               {.filter = std::move(filter), .columns = ColumnSet(target.columns.size(), true), .locks_rows = true},
               context),
-        scanner_(scan_, context),
+        scanner_(scan_, context, MakeChangeRequester()),
         moves_scanned_entries_(writer_.CanChangeEntries(*scan_.path.index)) {
-    const AccessPath& path = scan_.path;
-    const bool has_one_key =
-        path.index == &target.primary_key && path.IsPointLookup() &&
-        std::ranges::all_of(path.equalities, [](const auto& values) { return values.size() == 1; });
+    const bool has_one_key = scan_.ReadsOneKey();
+    independent_key_count = has_one_key && !writer_.CanChangeOtherKeys() ? 1 : 0;
     can_defer_locks = has_one_key && !returns_rows && writer_.CanDeferLocks() && scan_.filter &&
                       !CallsVolatileFunction(*scan_.filter);
   }
@@ -31,7 +27,14 @@ class UpdatePlan final : public WritePlan {
     return scan_.FindKeyExpression(index, position);
   }
 
+  void RequestReads() override { scanner_.RequestReads(); }
+
  private:
+  RowRequester::ChangeRequester MakeChangeRequester() {
+    if (!writer_.CanChangeOtherKeys()) return nullptr;
+    return [this](std::string_view key, std::span<Value> row) { writer_.RequestUpdateReads(key, row); };
+  }
+
   void WriteRows() override {
     scanner_.Open();
     const absl::Cleanup close_scanner = [this] { scanner_.Close(); };

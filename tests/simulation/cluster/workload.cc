@@ -11,6 +11,7 @@
 
 #include "engine/btree/node.h"
 #include "engine/error.h"
+#include "engine/speculative_reader.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
 
@@ -304,6 +305,15 @@ class Workload::Client {
     for (size_t& row : row_indexes) {
       row = random_.DrawIndex(options_.rows_per_group);
       if (random_.DrawBoolean(0.3)) transaction_->Prefetch(tree, FormatRowKey(options_, group, row));
+    }
+    if (row_indexes.size() == 2) {
+      engine::SpeculativeReader& reader = transaction_->GetSpeculativeReader();
+      const auto request_rows = [&] {
+        for (const size_t row : row_indexes) {
+          reader.RequestKey(tree, FormatRowKey(options_, group, row), engine::SpeculativeReader::Use::kRead);
+        }
+      };
+      reader.LoadPages(request_rows, engine::SpeculativeReader::Wait::kForAllPages);
     }
     std::string value;
     const TransactionId head = transaction_->Get(tree, FormatHeadKey(group), value) ? ParseNumber(value) : 0;

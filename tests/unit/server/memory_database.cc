@@ -22,9 +22,9 @@ void MemoryDatabase::StartFrontend() {
   HEXAD_CHECK(status.ok(), "{}", GetMessage(status));
 }
 
-void MemoryDatabase::StartVolume() {
+void MemoryDatabase::StartVolume(engine::Role role) {
   volume_.Start(*engine_);
-  while (engine_->GetRole() != engine::Role::kWriter) Sleep(1ms);
+  while (engine_->GetRole() != role) Sleep(1ms);
 }
 
 void MemoryDatabase::SetPassword(const std::string& password) {

@@ -18,9 +18,9 @@ class MemoryDatabase {
   MemoryDatabase(Environment& environment, const FrontendOptions& options,
                  const engine::EngineOptions& engine_options = {});
 
-  // Both are called from a fiber. StartVolume returns once the engine is the writer.
+  // Both are called from a fiber. StartVolume returns once the engine has `role`.
   void StartFrontend();
-  void StartVolume();
+  void StartVolume(engine::Role role = engine::Role::kWriter);
 
   volume::MemoryStorage& GetStorage() { return storage_; }
   // These two are called on the loop that called StartFrontend.

@@ -262,6 +262,78 @@ TEST_P(CellChangeTest, ReplicaDoesNotUseCellNewerThanItsSnapshot) {
   });
 }
 
+// Leaves a partial frame for `key` on the replica of `reader`, or the load of one.
+void AnnounceKeys(Transaction& reader, TreeId tree, uint64_t key) {
+  EXPECT_TRUE(reader.Prefetch(tree, MakeKey(key)) && reader.Prefetch(tree, MakeKey(kFirstFillerKey / 2)));
+  GetValue(reader, tree, MakeKey(kFirstFillerKey / 2));
+}
+
+TEST_P(CellChangeTest, ReplicaDiscardsCellWhoseLeafChanges) {
+  RunCellTest([&] {
+    const uint64_t key = change.key;
+    TestServer& replica = database->StartServer();
+    EvictLeaves(replica);
+    ResetCounts();
+    const auto reader = replica.Begin(Isolation::kRepeatableRead);
+    const std::optional<std::string> old_value = FindRow(key);
+    AnnounceKeys(*reader, tree, key);
+    EXPECT_EQ(CountProbe("partial_frame"), 2);
+    CommitChange(change);
+    replica.volume.DeliverRedo();
+    EXPECT_EQ(CountProbe("replica_cell_outdated"), 1);
+    ExpectRow(replica, key);
+    EXPECT_EQ(GetValue(*reader, tree, MakeKey(key)), old_value);
+  });
+}
+
+TEST_P(CellChangeTest, ReplicaDiscardsCellWhoseLeafChangesDuringItsRead) {
+  RunCellTest([&] {
+    TestServer& replica = database->StartServer();
+    EvictLeaves(replica);
+    ResetCounts();
+    Event reply;
+    bool is_first_read = true;
+    InterceptNextRead([&] {
+      if (std::exchange(is_first_read, false)) reply.Wait();
+      return absl::OkStatus();
+    });
+    AnnounceKeys(*replica.Begin(), tree, change.key);
+    CommitChange(change);
+    replica.volume.DeliverRedo();
+    reply.Notify();
+    ExpectRow(replica, change.key);
+    EXPECT_EQ(CountProbe("load_discarded"), 1);
+  });
+}
+
+TEST_P(CellChangeTest, PromotedReplicaChangesItsPartialFrame) {
+  RunCellTest([&] {
+    TestServer& replica = database->StartServer();
+    EvictLeaves(replica);
+    AnnounceKeys(*replica.Begin(), tree, change.key);
+    replica.volume.Promote();
+    replica.WaitForRole(Role::kWriter);
+    writer = &replica;
+    ResetCounts();
+    ExpectLockedRow(change.key);
+    EXPECT_EQ(CountReads(), 0);
+    CommitChange(change);
+    ExpectLockedRow(kOtherKey);
+  });
+}
+
+TEST_F(CellReadTest, ReplicaReplacesPartialFrameForAnotherKey) {
+  RunCellTest([&] {
+    TestServer& replica = database->StartServer();
+    EvictLeaves(replica);
+    AnnounceKeys(*replica.Begin(), tree, kPresentKey);
+    ResetCounts();
+    for (const uint64_t key : {kOtherKey, kPresentKey, kAbsentKey}) ExpectRow(replica, key);
+    EXPECT_EQ(CountReads(), 1);
+    EXPECT_EQ(CountProbe("frame_upgraded"), 0);
+  });
+}
+
 TEST_F(CellReadTest, CacheWithFreeFramesLoadsWholePages) {
   RunCellTest([&] {
     writer = &database->RestartWriter();
@@ -423,9 +495,15 @@ TEST_F(CellReadTest, UpgradeIsNotRepeatedAtTheSamePosition) {
 // As when a descent has followed a pointer to a page that is then freed and discarded.
 TEST_F(CellReadTest, LoadIsRepeatedIfItsVersionIsCollected) {
   RunCellTest([&] {
-    InterceptNextRead([&] {
+    const auto collect_version = [&] {
       CommitChange({kFirstFillerKey, "new"});
       return absl::OutOfRangeError("collected");
+    };
+    // The scan's batched read fails, and then so does the read that replaces it.
+    InterceptNextRead([&] {
+      const absl::Status status = collect_version();
+      InterceptNextRead(collect_version);
+      return status;
     });
     const auto reader = writer->Begin();
     EXPECT_EQ(ReadRemainingEntries(*reader->Scan(tree, {MakeKey(kOtherKey), MakeKey(kOtherKey + 1)}, false)).size(), 1);
