@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/log_only_base.h"
+#include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -174,12 +175,10 @@ void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
       AdoptLogOnlyBase(copy, point);
     }
   }
-  const auto request_round = [&](SegmentId segment, Lsn required_lsn) {
-    const auto entry = store_.GetCopies().find(segment);
-    if (entry != store_.GetCopies().end()) RequestRecords(entry->second, required_lsn);
-  };
-  for (const SegmentId segment : request.gossip_segments()) request_round(segment, Lsn::GetMax());
-  for (const auto& target : request.catch_up_targets()) request_round(target.segment(), Lsn::FromValue(target.lsn()));
+  for (const pb::NodeStatusRequest::CatchUpTarget& target : request.catch_up_targets()) {
+    const auto entry = store_.GetCopies().find(target.segment());
+    if (entry != store_.GetCopies().end()) RequestRecords(entry->second, Lsn::FromValue(target.lsn()));
+  }
 }
 
 bool Gossip::AwaitsController(const SegmentCopy& copy) const {
@@ -226,7 +225,7 @@ void Gossip::StartRounds(const CopyPointer& copy, Lsn required_lsn) {
 }
 
 void Gossip::RunRounds(SegmentCopy& copy) {
-  Duration retry_delay = options_.min_gossip_retry_delay;
+  Backoff backoff(store_.GetEnvironment(), {options_.min_gossip_retry_delay, options_.max_gossip_retry_delay});
   while (copy.IsUsable()) {
     copy.gossip.BeginRound();
     const Lsn old_tail = copy.chain.GetTail();
@@ -234,10 +233,8 @@ void Gossip::RunRounds(SegmentCopy& copy) {
     const bool is_caught_up = RunRound(copy);
     if (is_caught_up && !copy.gossip.IsRoundRequested() && !IsIncomplete(copy)) return;
     // Without a hole, the tail also advances through the writer's chunks, which says nothing about the round.
-    if (copy.chain.GetTail() > old_tail && (was_blocked || !is_caught_up))
-      retry_delay = options_.min_gossip_retry_delay;
-    Sleep(retry_delay);
-    retry_delay = std::min(2 * retry_delay, options_.max_gossip_retry_delay);
+    if (copy.chain.GetTail() > old_tail && (was_blocked || !is_caught_up)) backoff.Reset();
+    backoff.SleepBeforeRetry();
   }
 }
 

@@ -197,7 +197,7 @@ class RecoveryAttempt {
       RecordProbe("recovery.replicate_tail");
       const TimePoint round_end = GetTime() + round_time;
       NodeSurvey<pb::NodeStatus> survey(round_end);
-      RequestGossip(pending, survey);
+      RequestGossip(pending, segment_lsns, survey);
       while (!pending.empty() && survey.CollectReplies(accept_reply)) drop_replicated(survey);
       for (const RoutePointer& route : pending) {
         if (!IsTailSpreading(*route, segment_lsns[route->segment], survey)) continue;
@@ -224,14 +224,19 @@ class RecoveryAttempt {
     return has_holder && has_progress;
   }
 
-  void RequestGossip(const std::vector<RoutePointer>& routes, NodeSurvey<pb::NodeStatus>& survey) const {
+  void RequestGossip(const std::vector<RoutePointer>& routes, const std::vector<Lsn>& segment_lsns,
+                     NodeSurvey<pb::NodeStatus>& survey) const {
     const std::vector<Node*> nodes = state_.topology.ListNodes();
     std::vector<pb::NodeStatusRequest> requests(nodes.size());
     for (const RoutePointer& route : routes) {
-      for (const Node* node : route->nodes) requests[node->index].add_gossip_segments(route->segment);
+      for (const Node* node : route->nodes) {
+        pb::NodeStatusRequest::CatchUpTarget& target = *requests[node->index].add_catch_up_targets();
+        target.set_segment(route->segment);
+        target.set_lsn(segment_lsns[route->segment].GetValue());
+      }
     }
     for (const Node* node : nodes) {
-      if (!requests[node->index].gossip_segments().empty()) survey.StartCall(*node, requests[node->index]);
+      if (!requests[node->index].catch_up_targets().empty()) survey.StartCall(*node, requests[node->index]);
     }
   }
 

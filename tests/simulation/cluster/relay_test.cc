@@ -148,7 +148,11 @@ TEST(ConnectionLimitTest, RestartedNodeLimitsConcurrentGossipAttemptsInEachSite)
     node.Restart();
     // Every copy starts a round at once, as when the node has missed chunks of all its segments.
     pb::NodeStatusRequest request;
-    for (SegmentId segment = 0; segment < 32; ++segment) request.add_gossip_segments(segment);
+    for (SegmentId segment = 0; segment < 32; ++segment) {
+      pb::NodeStatusRequest::CatchUpTarget& target = *request.add_catch_up_targets();
+      target.set_segment(segment);
+      target.set_lsn(Lsn::GetMax().GetValue());
+    }
     RpcClient client(scenario.GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(), *EventLoop::GetCurrent(),
                      Scenario::GetAddress(node));
     ASSERT_TRUE(WaitUntil([&] { return client.Call<pb::NodeStatus>(request, GetTime() + 1s).ok(); }, 5s));

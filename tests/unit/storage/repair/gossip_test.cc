@@ -65,7 +65,7 @@ TEST_F(GossipTest, GossipsAChunkAboveVdlOnRequest) {
     SendChunks({3}, GetModel().CreateChunk(5, kPageCount));
     ASSERT_TRUE(WaitUntilLevel(3));
     pb::NodeStatusRequest request;
-    request.add_gossip_segments(0);
+    request.add_catch_up_targets()->set_lsn(GetModel().GetTail().GetValue());
     ASSERT_TRUE(Call<pb::NodeStatus>(0, request).ok());
     EXPECT_TRUE(WaitUntilLevel(0, 100ms));
   });
