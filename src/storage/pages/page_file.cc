@@ -57,8 +57,11 @@ PageFileWriter::PageFileWriter(Environment& environment, const StorageOptions& o
 PageFileWriter::~PageFileWriter() = default;
 
 bool PageFileWriter::AddImage(std::string_view image) {
-  if (!status_.ok() || !resources_.space.TryConsume(resources_.space_use, image.size())) return false;
-  if (outputs_.empty() || outputs_.back()->GetSize() >= options_.max_page_file_bytes) {
+  const bool starts_file = outputs_.empty() || outputs_.back()->GetSize() >= options_.max_page_file_bytes;
+  // A file's images and its index are each padded to a block.
+  const size_t disk_bytes = image.size() + sizeof(PageFileEntry) + (starts_file ? 2 * kDiskBlockBytes : 0);
+  if (!status_.ok() || !resources_.space.TryConsume(resources_.space_use, disk_bytes)) return false;
+  if (starts_file) {
     const uint64_t number = first_number_ + outputs_.size();
     Output& output = *outputs_.emplace_back(std::make_unique<Output>());
     output.name = GetPageFileName(copy_id_, number);
