@@ -15,7 +15,8 @@ constexpr size_t kNodesPerSite = 20;
 constexpr size_t kNodesPerProcessor = 10;
 // Each node has 40 copies, as one of 400 GB does.
 constexpr SegmentId kSegmentCount = 20 * kNodesPerSite;
-constexpr Duration kMaxPause = 250ms;
+// With a handshake for each pair of nodes, commits take 170 ms or more.
+constexpr Duration kMaxPause = 100ms;
 
 class StormTest : public testing::Test {
  protected:
