@@ -89,7 +89,8 @@ def issue_certificate_without_kind(cluster, name):
 
 
 def test_certificates_without_a_kind_get_that_of_their_name(create_cluster, tmp_path):
-    cluster = create_cluster()
+    # That release had no proxy.
+    cluster = create_cluster(proxies=0)
     cluster.bring_down()
     # One member has a new certificate already.
     for name in {"admin", *cluster.list_names()} - {"etcd-c3"}:

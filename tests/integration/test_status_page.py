@@ -81,7 +81,7 @@ def test_page_follows_load_and_failures(create_cluster, start_load, browser):
     assert len(read_texts(browser, ".node.good")) == 9
     assert len(read_texts(browser, "#segments .good")) >= segment_count
     wait_for_text(browser, "#servers", "server-a1\ta\twriter")
-    wait_for_text(browser, "#proxies", "proxy-a\tyes")
+    wait_for_text(browser, "#proxies", "1/1 connected proxies follow the writer, 0 sessions")
     wait_until(lambda: read_texts(browser, ".figure")[0] != "0", "the page shows throughput")
     for chart in ("throughput", "latency"):
         assert browser.execute_script(f"return document.querySelector('#{chart} polyline').getBBox().height") > 0
