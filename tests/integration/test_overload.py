@@ -29,7 +29,8 @@ sys.stdin.read()
 """
 
 
-def test_vanished_clients_lose_their_locks_and_a_slow_one_does_not(create_cluster):
+@pytest.mark.parametrize("dsn_argument", ["--server=server-a1", "--proxy"], ids=["direct", "proxy"])
+def test_vanished_clients_lose_their_locks_and_a_slow_one_does_not(create_cluster, dsn_argument):
     cluster = create_cluster(netns=True, nodes_per_site=2)
     connection = cluster.open_connection()
     connection.execute("CREATE TABLE register (id int PRIMARY KEY, value int); "
@@ -46,7 +47,7 @@ def test_vanished_clients_lose_their_locks_and_a_slow_one_does_not(create_cluste
     with contextlib.ExitStack() as cleanup:
         def start_client(row_id, query, prefix):
             client = cleanup.enter_context(subprocess.Popen(
-                [*prefix, sys.executable, "-c", CLIENT_SOURCE, cluster.get_server_dsn("server-a1"), str(row_id), query],
+                [*prefix, sys.executable, "-c", CLIENT_SOURCE, cluster.format_dsn(dsn_argument), str(row_id), query],
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
             cleanup.callback(client.kill)
             assert client.stdout.readline() == "sent\n"
