@@ -18,7 +18,7 @@ from .context import Context, check_answer
 from .results import Result
 
 FAILOVER_COUNT = 3
-OPENING_PATTERN = re.compile(r"^(\S+) info opened epoch", re.MULTILINE)
+OPENING_PATTERN = re.compile(r"^(\S+) info the database is open for writing", re.MULTILINE)
 
 
 def measure_lone_commits(context: Context, cluster: Cluster) -> Result:
@@ -51,7 +51,6 @@ def commit_continuously(dsn: str, commit_times: dict[int, float], end_event: thr
 
 
 def measure_resumption(cluster: Cluster, action: str) -> Result:
-    """A writer has opened once it has logged the end of its recovery."""
     with cluster.open_connection() as connection:
         connection.execute("DROP TABLE IF EXISTS failovers; CREATE TABLE failovers (k bigint PRIMARY KEY)")
     commit_times: dict[int, float] = {}

@@ -146,6 +146,7 @@ class BTreeEngine final : public Engine {
       engine_.committer.Commit(reader.GetLoop(), {load_pages, describe_changes});
     }
     AdvanceRole(Role::kWriter);
+    spdlog::info("the database is open for writing");
     for (const TreeLocation& location : dropped_trees) engine_.maintenance.AddDroppedTree(location.tree);
     engine_.maintenance.StartWorker();
     return true;
