@@ -63,15 +63,18 @@ void AwaitReplies(const SegmentHealth& health, MemberSet members, AwaitedNodes& 
   }
 }
 
+MemberSet SelectInstalledVoters(const Segment& segment, const SegmentHealth& health) {
+  return health.SelectMembers(health.GetCurrentMembers() & segment.voters, [&](const Member& member) {
+    return member.status->membership_epoch() >= segment.membership.epoch();
+  });
+}
+
 // Step 3. Returns what a write quorum of the new set must reach, once that is known.
 std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, AwaitedNodes& awaited) {
   ChangeProgress& progress = segment.progress;
   // From now on these acknowledge only under the joint membership, so no later record is committed by the old set
   // alone.
-  const MemberSet installed = health.SelectMembers(health.GetCurrentMembers(), [&](const Member& member) {
-    return member.status->membership_epoch() >= segment.membership.epoch();
-  });
-  const MemberSet witnesses = installed & segment.voters;
+  const MemberSet witnesses = SelectInstalledVoters(segment, health);
   // Every trusted read quorum gives a valid target. Keeping the lowest means that a target whose only holder has died
   // is replaced, and that the target does not recede under load.
   if (const std::optional<Lsn> lsn = health.FindTrustedReadQuorumLsn(witnesses)) {
@@ -136,7 +139,8 @@ MemberSet SelectCaughtUp(Segment& segment, const SegmentHealth& health, const Re
   ChangeProgress& progress = segment.progress;
   // Replies are not simultaneous, so under load a copy can be compared only with an earlier sample of its peers.
   if (!progress.catch_up_lsn || now - progress.catch_up_sample_time > options.max_catch_up_lag) {
-    progress.catch_up_lsn = health.FindReadQuorumLsn(health.GetCurrentMembers() & segment.voters);
+    // Older replies would omit records that the writer sent before it knew of the learners.
+    progress.catch_up_lsn = health.FindReadQuorumLsn(SelectInstalledVoters(segment, health));
     progress.catch_up_sample_time = now;
   }
   return progress.catch_up_lsn ? health.SelectReached(*progress.catch_up_lsn) : 0;

@@ -197,8 +197,13 @@ void Gossip::AdoptLogOnlyBase(const CopyPointer& copy, ChainPoint base) {
   if (base.lsn > copy->chain.GetBase()) copy->gossip.base_offer_time = GetTime();
   if (base.lsn <= copy->chain.GetTail() && !copy->state.IsFilling()) return RaiseLogOnlyBase(*copy, base);
   if (copy->IsWritingPages()) return;
-  // If this base leaves a hole before the writer's chunks, the next one closes it.
-  if (base.lsn > copy->chain.GetTail()) copy->gossip.deferral_end = GetTime() + options_.announcement_timeout;
+  // If this base leaves a hole before the writer's chunks, the next one closes it. Should the controller fail, the
+  // copies that it leaves behind do not all turn to their peers at once.
+  if (base.lsn > copy->chain.GetTail()) {
+    const Duration max_deferral = 2 * options_.announcement_timeout;
+    copy->gossip.deferral_end =
+        GetTime() + Backoff(store_.GetEnvironment(), {max_deferral, max_deferral}).DrawNextDelay();
+  }
   Spawn([this, copy, base, epoch = store_.GetEpochs().GetEpoch()] {
     if (!copy->IsUsable() || store_.GetEpochs().GetEpoch() != epoch) return;
     RecordProbe("storage.log_only_base_adopted");
