@@ -13,6 +13,7 @@ from .host import FLOOR, POSTGRES, HostRunner, raise_descriptor_limit
 from .layout import LAYOUT_FILE, KitError, Layout, load_layout, parse_hosts
 from .measurement import RunOptions, format_summary, measure_scenario
 from .scenarios import SCENARIOS
+from .table_workloads import add_workload_commands, run_workload_command
 from .variants import DIRECT, ROUTES, list_variants, parse_connection_counts
 
 PARENT_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -83,6 +84,7 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--floor-interval-us", type=int, help="the floor's batch interval (default: search)")
     measure.add_argument("--floor-nodes", type=int, help="the floor's fan-out, a multiple of 6 (default: search)")
     measure.add_argument("--output", type=Path, help="a JSON file for all figures of every run")
+    add_workload_commands(commands, layout)
     return parser
 
 
@@ -106,6 +108,9 @@ def run_measure_command(bundle: Path, layout: Layout, systems: list[str], argume
 def run_host_command(bundle: Path) -> None:
     layout = load_layout(bundle)
     arguments = create_host_parser(layout).parse_args()
+    if arguments.command in ("workload", "scan"):
+        run_workload_command(bundle, layout, arguments)
+        return
     systems = arguments.system or [*layout.build_names, FLOOR]
     if arguments.command == "measure":
         run_measure_command(bundle, layout, systems, arguments)

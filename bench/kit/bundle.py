@@ -102,6 +102,7 @@ def create_bundle(bundle: Path, layout: Layout, programs: dict[str, Path], floor
         raise KitError("etcd is not in PATH")
     copy_program(Path(etcd), bundle / "bin/etcd", bundle)
     copy_program(floor, bundle / "bin/ledger_roofline", bundle)
+    copy_program(floor.with_name("table_workloads"), bundle / "bin/table_workloads", bundle)
     copy_postgres(bundle)
     shutil.copytree(BENCH_DIRECTORY / "kit", bundle / "kit", dirs_exist_ok=True,
                     ignore=shutil.ignore_patterns("__pycache__"))

@@ -17,7 +17,7 @@ from types import FrameType
 
 from harness import BINARY, REPOSITORY
 
-from . import fault_scenarios, peer_scenarios, proxy_scenarios, sql_scenarios, throughput_scenarios
+from . import fault_scenarios, peer_scenarios, proxy_scenarios, sql_scenarios, table_scenarios, throughput_scenarios
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
 
@@ -35,6 +35,8 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "redo": throughput_scenarios.measure_redo,
     "cache": peer_scenarios.measure_small_cache,
     "large": peer_scenarios.measure_large_ledger,
+    "tables": table_scenarios.measure_table_workloads,
+    "cold": table_scenarios.measure_cold_reads,
     "settlement": throughput_scenarios.measure_settlement,
     "connections": throughput_scenarios.measure_connections,
     "overload": throughput_scenarios.measure_overload,

@@ -78,6 +78,16 @@ def measure_disk_read_rate(context: Context) -> float:
     return float(sum(job["read"]["iops"] for job in json.loads(output)["jobs"]))
 
 
+def restart_with_cache(cluster: Cluster, cache_bytes: int) -> None:
+    cluster.wait_for_status(
+        lambda status: all(node["backlog_bytes"] < 1 << 20 for node in status["nodes"]), "the data is materialized"
+    )
+    cluster.bring_down()
+    settings = ("--set", f"server.cache_size={cache_bytes >> 10}KiB", "--set", "storage.max_redo_age=60s")
+    cluster.change_processes("local", "up", *settings)
+    cluster.wait_until_healthy()
+
+
 def measure_beyond_cache(context: Context, unscaled_cache_bytes: int, data_to_cache_ratio: int) -> Result:
     """The uniform ledger with a unique index on random keys. Each table gets half of the data."""
     cache_bytes = max(context.scale_count(unscaled_cache_bytes), MIN_CACHE_BYTES)
@@ -90,13 +100,7 @@ def measure_beyond_cache(context: Context, unscaled_cache_bytes: int, data_to_ca
     # Loading is quicker with the default cache. It leaves the data in page files, and not in the nodes' redo memory.
     with context.start_cluster({"storage.max_redo_age": "3s"}, segment_size="16MiB") as cluster:
         run_generator(context, cluster, "load", None, **load_flags)
-        cluster.wait_for_status(
-            lambda status: all(node["backlog_bytes"] < 1 << 20 for node in status["nodes"]), "the data is materialized"
-        )
-        cluster.bring_down()
-        settings = ("--set", f"server.cache_size={cache_bytes >> 10}KiB", "--set", "storage.max_redo_age=60s")
-        cluster.change_processes("local", "up", *settings)
-        cluster.wait_until_healthy()
+        restart_with_cache(cluster, cache_bytes)
         result = run_best_generator(context, cluster, f"{data_to_cache_ratio}x cache", (64, 256), flags)
     figures = result.figures
     figures["disk_reads_per_s"] = measure_disk_read_rate(context)

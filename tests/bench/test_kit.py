@@ -58,6 +58,11 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
                 f"--output={output_file}", f"--address={address}", *arguments)
         return {label: run for label, (run,) in json.loads(output_file.read_text()).items()}
 
+    def run_tables(*arguments):
+        output_file = directory / "tables.json"
+        run_kit(*arguments, "--groups=256", "--repeats=1", f"--output={output_file}", f"--address={subnet}.3")
+        return json.loads(output_file.read_text())
+
     def measure_on_both_clients(*arguments, scenario):
         with ThreadPoolExecutor(2) as executor:
             first, second = executor.map(
@@ -81,6 +86,12 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
         proxy_run = results["hexad, proxy"]
         assert [run["verified"] for run in proxy_run["hosts"]] == [True, True] and "proxy_cpu_us" in proxy_run
         assert proxy_run["acknowledged"] == sum(run["acknowledged"] for run in proxy_run["hosts"])
+
+        results = run_tables("workload", "payments", "--duration=2", "--connections=2", "--system=hexad",
+                             "--system=postgres")
+        assert list(results) == ["hexad, direct", "postgres"] and all(run["verified"] for (run,) in results.values())
+        results = run_tables("scan", "--on-replica")
+        assert list(results) == ["hexad, direct, new snapshot", "hexad, direct, old snapshot"]
 
         run_on_all_hosts("stop", *SYSTEMS)
         run_on_all_hosts("start", "--system=hexad", "--after-power-loss")

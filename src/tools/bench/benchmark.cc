@@ -74,38 +74,32 @@ struct LoadGroup {
 
 class LoadRun {
  public:
-  LoadRun(const BenchOptions& options, const Ledger& ledger, const DataSource& source,
-          std::span<const DataSource> read_sources, std::span<StreamRecord> records)
-      : options_(options) {
+  LoadRun(const BenchOptions& options, const DataSource& source, WorkloadFactory create_workload) : options_(options) {
     Connector& connector = connectors_.emplace_back(source, kWriteConnectorThreadCount);
-    const bool deletes_entries = options.live_entry_count > 0;
-    const size_t thread_count = options.thread_count;
-    for (size_t index = 0; index < thread_count; ++index) {
-      const size_t connection_count = (options.connection_count + index) / thread_count;
+    for (size_t index = 0; index < options.thread_count; ++index) {
+      const size_t connection_count = (options.connection_count + index) / options.thread_count;
       const double share = static_cast<double>(connection_count) / options.connection_count;
-      const uint64_t max_entry_count =
-          deletes_entries ? static_cast<uint64_t>(options.live_entry_count * share) : kUnlimitedEntryCount;
-      AddWorker(online_, connector, std::make_unique<WriteWorkload>(ledger, index, max_entry_count, records[index]),
+      AddWorker(online_, connector, create_workload(index, share),
                 {.connection_count = connection_count,
                  .pipeline_depth = options.pipeline_depth,
                  .statements_per_sync = options.interactive ? 1 : kMaxStatementsPerSync,
                  .rows_per_second = options.row_changes_per_second * share,
                  .send_interval = std::chrono::microseconds(options.send_interval_microseconds)});
     }
-    if (options.batch_row_count > 0) {
-      const uint64_t max_entry_count = deletes_entries ? options.batch_row_count : kUnlimitedEntryCount;
-      AddWorker(batches_, connector,
-                std::make_unique<WriteWorkload>(ledger, thread_count, max_entry_count, records[thread_count]),
-                {.connection_count = kBatchConnectionCount,
-                 .statements_per_sync = kMaxStatementsPerSync,
-                 .rows_per_second = options.batches_per_second * options.batch_row_count,
-                 .has_fixed_intervals = true});
-    }
-    for (const DataSource& read_source : read_sources) {
-      AddWorker(reads_, connectors_.emplace_back(read_source, kReadConnectorThreadCount),
-                std::make_unique<ReadWorkload>(ledger, random_()),
-                {.connection_count = options.read_connection_count, .rows_per_second = options.reads_per_second});
-    }
+  }
+
+  void AddBatches(std::unique_ptr<Workload> workload) {
+    AddWorker(batches_, connectors_.front(), std::move(workload),
+              {.connection_count = kBatchConnectionCount,
+               .statements_per_sync = kMaxStatementsPerSync,
+               .rows_per_second = options_.batches_per_second * options_.batch_row_count,
+               .has_fixed_intervals = true});
+  }
+
+  void AddReads(const Ledger& ledger, const DataSource& read_source) {
+    AddWorker(reads_, connectors_.emplace_back(read_source, kReadConnectorThreadCount),
+              std::make_unique<ReadWorkload>(ledger, random_()),
+              {.connection_count = options_.read_connection_count, .rows_per_second = options_.reads_per_second});
   }
 
   ~LoadRun() { std::ranges::for_each(connectors_, &Connector::StopConnecting); }
@@ -231,7 +225,28 @@ class LoadRun {
   size_t connection_count_ = 0;
 };
 
+absl::Status RunLedger(const BenchOptions& options, const Ledger& ledger, const DataSource& source,
+                       std::span<const DataSource> read_sources, std::span<StreamRecord> records, BenchResult& result) {
+  const auto create_workload = [&](size_t index, uint64_t max_entry_count) {
+    return std::make_unique<WriteWorkload>(
+        ledger, index, options.live_entry_count > 0 ? max_entry_count : kUnlimitedEntryCount, records[index]);
+  };
+  LoadRun run(options, source, [&](size_t index, double share) {
+    return create_workload(index, static_cast<uint64_t>(options.live_entry_count * share));
+  });
+  if (options.batch_row_count > 0) run.AddBatches(create_workload(options.thread_count, options.batch_row_count));
+  for (const DataSource& read_source : read_sources) run.AddReads(ledger, read_source);
+  return run.RunLoad(result);
+}
+
 }  // namespace
+
+absl::StatusOr<BenchResult> RunWorkloads(const BenchOptions& options, const DataSource& source,
+                                         WorkloadFactory create_workload) {
+  BenchResult result{.seed = options.seed};
+  HEXAD_RETURN_IF_ERROR(LoadRun(options, source, create_workload).RunLoad(result));
+  return result;
+}
 
 absl::StatusOr<BenchResult> RunBenchmark(const BenchOptions& options) {
   HEXAD_ASSIGN_OR_RETURN(const DataSource source, DataSource::ParseDsn(options.dsn));
@@ -249,7 +264,7 @@ absl::StatusOr<BenchResult> RunBenchmark(const BenchOptions& options) {
                       options.first_transfer_id != 0 ? options.first_transfer_id : baseline.max_transfer_id + 1);
   std::vector<StreamRecord> records(ledger.GetStreamCount());
   BenchResult result{.seed = options.seed};
-  HEXAD_RETURN_IF_ERROR(LoadRun(options, ledger, source, read_sources, records).RunLoad(result));
+  HEXAD_RETURN_IF_ERROR(RunLedger(options, ledger, source, read_sources, records, result));
   if (options.skip_verification) {
     return result;
   }

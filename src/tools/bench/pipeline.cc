@@ -156,6 +156,8 @@ void Pipeline::HandleStatementResult(RunningOperation& running, PGresult& result
   } else if (tag != definition.expected_tag) {
     observer_.HandleWrongAnswer(
         fmt::format(R"("{}" returned "{}", expected "{}")", definition.query, tag, definition.expected_tag));
+  } else if (!workload_.IsResultExpected(running.operation, index, result)) {
+    observer_.HandleWrongAnswer(fmt::format(R"("{}" returned wrong rows)", definition.query));
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <libpq-fe.h>
+
 #include <array>
 #include <cstdint>
 #include <deque>
@@ -44,6 +46,8 @@ struct Operation {
   uint32_t statement_count = 0;
   bool is_deletion = false;
   absl::InlinedVector<Transfer, 2> transfers;
+  // For a workload that keeps its own description of the operation.
+  uint64_t id = 0;
 };
 
 enum class Outcome { kAcknowledged, kRefused, kUnknown };
@@ -58,6 +62,11 @@ class Workload {
   virtual Operation CreateOperation() = 0;
   [[nodiscard]] virtual const StatementDefinition& GetDefinition(const Operation& operation, uint32_t index) const = 0;
   virtual void BindParameters(const Operation& operation, uint32_t index, BoundStatement& statement) = 0;
+  // For a statement that has succeeded with its expected tag. The rows are in the binary format.
+  [[nodiscard]] virtual bool IsResultExpected(const Operation& /*operation*/, uint32_t /*index*/,
+                                              const PGresult& /*result*/) const {
+    return true;
+  }
   virtual void RecordOutcome(const Operation& operation, Outcome outcome) = 0;
 };
 
