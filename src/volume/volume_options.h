@@ -89,12 +89,13 @@ struct VolumeOptions {
   size_t replica_backlog_bytes = size_t{64} << 20;
   // Replicas pass the redo on to each other, so the writer sends it to only one.
   bool forwards_redo = true;
-  // A replica that keeps waiting for redo which has been durable for this long gets another source. That takes about
-  // twice as long, which `replica_backlog_bytes` must cover.
+  // A replica that keeps waiting for redo which has been durable for this long gets another source. That takes two to
+  // five times as long, which `replica_backlog_bytes` must cover.
   Duration max_forwarding_lag = 80ms;
   // A batch is sealed at this size. At most half of kMaxChunkRecordBytes.
   size_t max_batch_bytes = size_t{512} << 10;
-  // While batches are in flight, the next one waits for this fraction of the commit latency, up to a limit.
+  // While batches are in flight, the next one waits for this fraction of the commit latency, up to a limit. With
+  // three in flight, the limit is at least a third of a lasting latency.
   int batches_per_round_trip = 2;
   Duration max_batch_interval = 2ms;
   // A batch that took N messages also delays the next by N times this, which caps the message rate of a large cluster.

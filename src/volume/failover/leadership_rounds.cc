@@ -5,15 +5,24 @@
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/spin_lock.h"
 #include "volume/writer/durability_tracker.h"
 
 namespace hexad::volume {
 namespace {
 
-// A batch needs disk writes in every segment that it or an earlier batch touches, so reads wait for one only this long.
-constexpr Duration kMaxBatchWait = 5ms;
+// Probes overlap, so that a read waits for little more than one round trip, but each costs four messages and wake-ups.
+constexpr size_t kMaxPendingProbeCount = 4;
+constexpr Duration kMinOverlapInterval = 250us;
+// Under write load the network is scarce, and a batch serves a read within a commit's latency anyway.
+constexpr Duration kMinIntervalBesideBatches = 2ms;
+// A probe goes to the other voters too after two round trips, and at least this long.
+constexpr Duration kMinHedgeDelay = 1ms;
 // A probe that has no quorum after this long is hedged with a read of etcd.
-constexpr Duration kProbeHedgeDelay = 20ms;
+constexpr Duration kMetadataHedgeDelay = 20ms;
+// This often a probe goes to all voters, to find the fastest quorum.
+constexpr Duration kSelectionPeriod = 200ms;
+constexpr MemberSet kAllMembers = ~MemberSet{0};
 constexpr BackoffPolicy kQueryBackoff{.initial_delay = 10ms, .max_delay = 500ms};
 
 }  // namespace
@@ -23,15 +32,15 @@ LeadershipRounds::LeadershipRounds(VolumeState& state, uint64_t writer_token, Ep
       writer_token_(writer_token),
       epoch_(epoch),
       callbacks_(std::move(callbacks)),
-      metadata_witness_{Backoff(state.environment, kQueryBackoff)} {
-  Spawn(state.environment.CreateEventLoop("volume-rounds"), [this] { Run(); });
+      loop_(state.environment.CreateEventLoop("volume-rounds")) {
+  Spawn(loop_, [this] { RunTimers(); });
 }
 
 absl::Status LeadershipRounds::ConfirmLeadership(TimePoint deadline) {
   const uint64_t round = last_begun_round_ + 1;
   for (uint64_t requested_round = requested_round_; requested_round < round;) {
     if (requested_round_.compare_exchange_weak(requested_round, round)) {
-      round_requested_.Notify();
+      Advance();
       break;
     }
   }
@@ -41,110 +50,196 @@ absl::Status LeadershipRounds::ConfirmLeadership(TimePoint deadline) {
              : status;
 }
 
-void LeadershipRounds::Run() {
-  for (absl::Status status; !absl::IsAborted(status);) {
-    const uint64_t round = requested_round_;
-    if (completed_round_.GetValue() >= round) {
-      round_requested_.Wait();
-      continue;
-    }
-    const bool is_round_pending = callbacks_.has_unsealed_records() || last_begun_round_ >= round;
-    if (is_round_pending && completed_round_.WaitFor(round, GetTime() + kMaxBatchWait).ok()) continue;
-    status = RunProbeRound();
+void LeadershipRounds::Abort() {
+  is_aborted_ = true;
+  completed_round_.Abort();
+}
+
+void LeadershipRounds::RunTimers() {
+  while (!is_aborted_) {
+    std::unique_lock lock(mutex_);
+    const TimePoint deadline = timer_time_;
+    lock.unlock();
+    if (timer_moved_.Wait(deadline)) continue;
+    lock.lock();
+    timer_time_ = kNoDeadline;
+    lock.unlock();
+    Advance();
   }
 }
 
-absl::Status LeadershipRounds::RunProbeRound() {
+void LeadershipRounds::Advance() {
+  if (is_aborted_) return;
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  const TimePoint now = GetTime();
+  while (!probes_.empty() && probes_.front().round <= completed_round_.GetValue()) probes_.pop_front();
+  TimePoint due_time = BeginProbeIfDue(now);
+  if (!probes_.empty()) {
+    due_time = std::min(due_time, HedgeIfDue(now));
+    QueryWitnesses(now);
+  }
+  // The timer only moves earlier, so consecutive reads wake its loop once for each hedge delay, and not each time.
+  if (due_time < timer_time_) {
+    timer_time_ = due_time;
+    timer_moved_.Notify();
+  }
+}
+
+TimePoint LeadershipRounds::BeginProbeIfDue(TimePoint now) {
+  const uint64_t round = requested_round_;
+  if (round <= std::max(last_probe_.round, completed_round_.GetValue())) return kNoDeadline;
+  Duration interval{};
+  if (probes_.size() >= kMaxPendingProbeCount) {
+    interval = kMetadataHedgeDelay;
+  } else if (callbacks_.has_unsealed_records() || last_begun_round_ >= round) {
+    interval = std::clamp(round_trip_, kMinIntervalBesideBatches, kMetadataHedgeDelay);
+  } else if (!probes_.empty()) {
+    interval = std::max<Duration>(round_trip_ / (kMaxPendingProbeCount - 1), kMinOverlapInterval);
+  }
+  if (now < last_probe_.start_time + interval) return last_probe_.start_time + interval;
+
   RecordProbe("leadership.probe_round");
-  const TimePoint start_time = GetTime();
-  probe_round_ = BeginRound();
-  SelectRoute();
-  for (size_t index = 0; index < route_->nodes.size(); ++index) {
-    if ((route_->rule.GetVoters() & GetMemberBit(index)) == 0) continue;
-    const Node& node = *route_->nodes[index];
-    Witness& witness =
-        node_witnesses_.try_emplace(node.index, Witness{Backoff(state_.environment, kQueryBackoff)}).first->second;
-    StartQueries(witness, [this, &node](uint64_t round) { return ProbeNode(node, round); });
+  last_probe_ = {BeginRound(), now};
+  if (probes_.size() >= kMaxPendingProbeCount) probes_.pop_back();
+  probes_.push_back(last_probe_);
+  SelectRoute(now);
+  if (selection_time_ < now - kSelectionPeriod) queried_members_ = kAllMembers;
+  return kNoDeadline;
+}
+
+TimePoint LeadershipRounds::HedgeIfDue(TimePoint now) {
+  const TimePoint start_time = probes_.front().start_time;
+  if (now >= start_time + kMetadataHedgeDelay) no_quorum_since_ = std::min(no_quorum_since_, start_time);
+  if (no_quorum_since_ != kNoDeadline) {
+    SelectRoute(now);
+    queried_members_ = kAllMembers;
+    if (!std::exchange(is_reading_metadata_, true)) Spawn(loop_, [this] { ReadMetadata(); });
+    return now + kMetadataHedgeDelay;
   }
-  if (no_quorum_since_ != kNoDeadline) StartMetadataReads();
-  absl::Status status = completed_round_.WaitFor(probe_round_, start_time + kProbeHedgeDelay);
-  if (absl::IsDeadlineExceeded(status)) {
-    no_quorum_since_ = std::min(no_quorum_since_, start_time);
-    StartMetadataReads();
-  }
-  return status;
+  const TimePoint hedge_time = start_time + std::clamp(2 * round_trip_, kMinHedgeDelay, kMetadataHedgeDelay);
+  if (queried_members_ != kAllMembers && now < hedge_time) return hedge_time;
+  queried_members_ = kAllMembers;
+  return start_time + kMetadataHedgeDelay;
 }
 
 // Stays with one segment while it has a quorum, because another's nodes may be slower.
-void LeadershipRounds::SelectRoute() {
-  if (no_quorum_since_ < GetTime() - state_.options.silence_timeout) {
-    no_quorum_since_ = GetTime();
+void LeadershipRounds::SelectRoute(TimePoint now) {
+  if (no_quorum_since_ < now - state_.options.silence_timeout) {
+    no_quorum_since_ = now;
     if (state_.topology.FindRoute(++probed_segment_) == nullptr) probed_segment_ = 0;
   }
   RoutePointer route = state_.topology.FindRoute(probed_segment_);
   if (route == route_) return;
   route_ = std::move(route);
-  member_rounds_.assign(route_->nodes.size(), 0);
+  ++route_number_;
+  queried_members_ = kAllMembers;
+  witnesses_.clear();
+  while (witnesses_.size() < route_->nodes.size()) witnesses_.push_back({Backoff(state_.environment, kQueryBackoff)});
 }
 
-void LeadershipRounds::StartQueries(Witness& witness, std::function<bool(uint64_t round)> query) {
-  if (std::exchange(witness.is_running, true)) return;
-  Spawn([this, &witness, query = std::move(query)] {
-    while (std::max(witness.queried_round, completed_round_.GetValue()) < probe_round_) {
-      witness.queried_round = probe_round_;
-      query(witness.queried_round) ? witness.backoff.Reset() : witness.backoff.SleepBeforeRetry();
+void LeadershipRounds::QueryWitnesses(TimePoint now) {
+  for (size_t index = 0; index < witnesses_.size(); ++index) {
+    Witness& witness = witnesses_[index];
+    if ((route_->rule.GetVoters() & queried_members_ & GetMemberBit(index)) == 0 ||
+        witness.queried_round >= last_probe_.round || witness.pending_count >= kMaxPendingProbeCount ||
+        now < witness.retry_time) {
+      continue;
     }
-    witness.is_running = false;
-  });
+    witness.queried_round = last_probe_.round;
+    ++witness.pending_count;
+    RecordProbe("leadership.query");
+    pb::LeadershipProbe request;
+    request.set_segment(route_->segment);
+    request.set_copy_id(route_->rule.GetMembers()[index].id());
+    route_->nodes[index]->GetClient()->StartCall(
+        request, now + state_.options.silence_timeout,
+        [this, route = route_, route_number = route_number_, index,
+         query = Probe{last_probe_.round, now}](const absl::StatusOr<std::string_view>& body) {
+          HandleReply(route_number, index, query, CheckReply(*route, index, body));
+        });
+  }
 }
 
-bool LeadershipRounds::ProbeNode(const Node& node, uint64_t round) {
-  const RoutePointer route = route_;
-  const size_t member_index = std::ranges::find(route->nodes, &node) - route->nodes.begin();
-  if (member_index == route->nodes.size()) return true;
-  pb::LeadershipProbe request;
-  request.set_segment(route->segment);
-  request.set_copy_id(route->rule.GetMembers()[member_index].id());
-  const absl::StatusOr<pb::LeadershipReply> reply =
-      node.GetClient()->Call<pb::LeadershipReply>(request, GetTime() + state_.options.silence_timeout);
-  if (!reply.ok()) return false;
-  if (reply->epoch() > epoch_) callbacks_.handle_fence(node);
-  if (reply->epoch() != epoch_ || reply->copies().empty() || !HasKnownScl(reply->copies(0).state())) return false;
+bool LeadershipRounds::CheckReply(const Route& route, size_t member_index,
+                                  const absl::StatusOr<std::string_view>& body) {
+  pb::LeadershipReply reply;
+  if (!body.ok() || !ParseMessage(*body, reply).ok()) return false;
+  if (reply.epoch() > epoch_) callbacks_.handle_fence(*route.nodes[member_index]);
+  if (reply.epoch() != epoch_ || reply.copies().empty() || !HasKnownScl(reply.copies(0).state())) return false;
   // A successor may have fenced a newer set of copies, and none of those that this route still names (I10).
-  if (reply->copies(0).membership_epoch() > route->membership_epoch) {
+  if (reply.copies(0).membership_epoch() > route.membership_epoch) {
     state_.metadata.RequestRefresh();
     return false;
   }
-  if (route == route_) RecordReply(member_index, round);
   return true;
 }
 
-// The members may be at different rounds, as a slow one skips those that began while it was being asked.
-void LeadershipRounds::RecordReply(size_t member_index, uint64_t round) {
-  const uint64_t previous_round = std::exchange(member_rounds_[member_index], round);
-  for (const uint64_t candidate : member_rounds_) {
-    if (candidate <= previous_round || candidate > round) continue;
-    const QuorumRule& rule = route_->rule;
-    if (rule.IsWriteQuorum(rule.SelectMembers([&](size_t index) { return member_rounds_[index] >= candidate; }))) {
-      no_quorum_since_ = kNoDeadline;
-      CompleteRound(candidate);
+void LeadershipRounds::HandleReply(uint64_t route_number, size_t member_index, const Probe& query,
+                                   bool is_confirmation) {
+  std::unique_lock lock = LockWithSpinning(mutex_);
+  if (route_number != route_number_) return;
+  const TimePoint now = GetTime();
+  Witness& witness = witnesses_[member_index];
+  --witness.pending_count;
+  uint64_t round = 0;
+  if (is_confirmation) {
+    witness.backoff.Reset();
+    round = RecordReply(member_index, query.round);
+  } else {
+    witness.queried_round = 0;
+    witness.retry_time = now + witness.backoff.DrawNextDelay();
+    if ((queried_members_ & GetMemberBit(member_index)) != 0) queried_members_ = kAllMembers;
+  }
+  if (round != 0) {
+    no_quorum_since_ = kNoDeadline;
+    round_trip_ += (std::min(now - query.start_time, kMetadataHedgeDelay) - round_trip_) / 8;
+    if (queried_members_ == kAllMembers) {
+      queried_members_ =
+          route_->rule.SelectMembers([&](size_t index) { return witnesses_[index].vouched_round >= round; });
+      selection_time_ = now;
     }
   }
+  lock.unlock();
+  if (round != 0) CompleteRound(round);
+  Advance();
 }
 
-void LeadershipRounds::StartMetadataReads() {
-  StartQueries(metadata_witness_, [this](uint64_t round) {
+// The members may be at different rounds, as a slow one skips those that began while it was being asked.
+uint64_t LeadershipRounds::RecordReply(size_t member_index, uint64_t round) {
+  const uint64_t previous_round = witnesses_[member_index].vouched_round;
+  witnesses_[member_index].vouched_round = std::max(previous_round, round);
+  const QuorumRule& rule = route_->rule;
+  uint64_t quorum_round = 0;
+  for (const Witness& witness : witnesses_) {
+    const uint64_t candidate = witness.vouched_round;
+    if (candidate <= std::max(previous_round, quorum_round) || candidate > round) continue;
+    const MemberSet members =
+        rule.SelectMembers([&](size_t index) { return witnesses_[index].vouched_round >= candidate; });
+    if (rule.IsWriteQuorum(members) && !rule.IsWriteQuorum(members & ~GetMemberBit(member_index)))
+      quorum_round = candidate;
+  }
+  return quorum_round;
+}
+
+void LeadershipRounds::ReadMetadata() {
+  for (Backoff backoff(state_.environment, kQueryBackoff); !is_aborted_;) {
+    std::unique_lock lock(mutex_);
+    const uint64_t round = last_probe_.round;
+    is_reading_metadata_ = no_quorum_since_ != kNoDeadline && completed_round_.GetValue() < round;
+    if (!is_reading_metadata_) return;
+    lock.unlock();
     RecordProbe("leadership.metadata_round");
     const absl::StatusOr<metadata::VolumeView> view =
         state_.store.ReadVolume(state_.metadata.GetView()->revision, GetTime() + state_.options.silence_timeout);
-    if (!view.ok()) return false;
-    if (!view->volume.has_value() || view->volume->writer_token() != writer_token_) {
-      state_.metadata.RequestRefresh();
-      return false;
+    if (view.ok() && view->volume.has_value() && view->volume->writer_token() == writer_token_) {
+      backoff.Reset();
+      CompleteRound(round);
+      Advance();
+    } else {
+      if (view.ok()) state_.metadata.RequestRefresh();
+      backoff.SleepBeforeRetry();
     }
-    CompleteRound(round);
-    return true;
-  });
+  }
 }
 
 }  // namespace hexad::volume

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
-#include <map>
+#include <mutex>
 #include <vector>
 
 #include "runtime/backoff.h"
@@ -17,10 +18,11 @@ namespace hexad::volume {
 //   - a batch, which completes with its write quorums;
 //   - a probe of one segment's voters, which completes once a write quorum of them is still in this epoch (I10);
 //   - a linearizable read of etcd that still names this writer.
-// Batches cost nothing extra, so the others run only while a request waits and no batch serves it soon.
+// Batches cost nothing extra. The others run only while a request waits, and at a limited rate.
 //
-// The public methods are thread-safe. Everything else belongs to a loop of its own. Probes use the connections
-// for page reads, which are already open at a promotion.
+// Thread-safe. A request starts its own probe, and the reply that completes a quorum wakes it, so the loop of this
+// class, which runs the timers, is not on a read's path. Probes use the connections for page reads, which are already
+// open at a promotion. See journal/leadership.md.
 class LeadershipRounds {
  public:
   struct Callbacks {
@@ -40,46 +42,73 @@ class LeadershipRounds {
   uint64_t BeginRound() { return ++last_begun_round_; }
   void CompleteRound(uint64_t round) { completed_round_.Raise(round); }
   // Fails every present and later confirmation.
-  void Abort() { completed_round_.Abort(); }
+  void Abort();
 
  private:
-  // A node, or etcd. It has at most one request in progress.
+  // A member of the probed segment.
   struct Witness {
     Backoff backoff;
-    bool is_running = false;
+    TimePoint retry_time = TimePoint::min();
+    size_t pending_count = 0;
+    // The latest rounds that it has been asked about, and has vouched for.
     uint64_t queried_round = 0;
+    uint64_t vouched_round = 0;
+  };
+  struct Probe {
+    uint64_t round;
+    TimePoint start_time;
   };
 
-  void Run();
-  absl::Status RunProbeRound();
-  void SelectRoute();
-  // Calls `query` with `probe_round_`, and again with each later one that is incomplete. It returns false on failure.
-  void StartQueries(Witness& witness, std::function<bool(uint64_t round)> query);
-  bool ProbeNode(const Node& node, uint64_t round);
-  void RecordReply(size_t member_index, uint64_t round);
-  void StartMetadataReads();
+  void RunTimers();
+  // Starts whatever is due, and makes RunTimers call it again when more is.
+  void Advance();
+  // These need `mutex_`, and return when they are next due.
+  TimePoint BeginProbeIfDue(TimePoint now);
+  TimePoint HedgeIfDue(TimePoint now);
+  // These need `mutex_` too.
+  void SelectRoute(TimePoint now);
+  void QueryWitnesses(TimePoint now);
+  // Returns the latest round that has a quorum because of this reply, or 0.
+  uint64_t RecordReply(size_t member_index, uint64_t round);
+
+  // True if `body` shows that the node's copy is still in this writer's epoch.
+  bool CheckReply(const Route& route, size_t member_index, const absl::StatusOr<std::string_view>& body);
+  void HandleReply(uint64_t route_number, size_t member_index, const Probe& query, bool is_confirmation);
+  void ReadMetadata();
 
   VolumeState& state_;
   const uint64_t writer_token_;
   const Epoch epoch_;
   const Callbacks callbacks_;
 
+  EventLoop& loop_;
+
   alignas(64) std::atomic<uint64_t> last_begun_round_ = 0;
   std::atomic<uint64_t> requested_round_ = 0;
-  Event round_requested_;
+  std::atomic<bool> is_aborted_ = false;
   Watermark completed_round_;
 
-  // The latest round that is not a batch.
-  uint64_t probe_round_ = 0;
+  std::mutex mutex_;
+  // When RunTimers next wakes, unless `timer_moved_` is notified.
+  TimePoint timer_time_ = kNoDeadline;
+  Event timer_moved_;
+  // The latest round that is not a batch, and those of them that are incomplete.
+  Probe last_probe_{0, TimePoint::min()};
+  std::deque<Probe> probes_;
+  // Smoothed, until a quorum has replied.
+  Duration round_trip_{};
   SegmentId probed_segment_ = 0;
   RoutePointer route_;
-  // For each member of `route_`, the latest round that it has vouched for.
-  std::vector<uint64_t> member_rounds_;
+  // Rises whenever `route_` changes. Earlier replies then do not count.
+  uint64_t route_number_ = 0;
+  // One for each member of `route_`.
+  std::vector<Witness> witnesses_;
+  // The members that probes go to: the first quorum that answered, or all until one has.
+  MemberSet queried_members_ = 0;
+  TimePoint selection_time_ = TimePoint::min();
   // Since when the probes of this segment have found no quorum, or kNoDeadline.
   TimePoint no_quorum_since_ = kNoDeadline;
-  // By Node::index.
-  std::map<size_t, Witness> node_witnesses_;
-  Witness metadata_witness_;
+  bool is_reading_metadata_ = false;
 };
 
 }  // namespace hexad::volume

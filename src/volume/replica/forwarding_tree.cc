@@ -11,6 +11,11 @@ constexpr int kMaxDoublingCount = 8;
 // A root in the writer's site saves one stream between sites. A replica there is preferred this many silence timeouts
 // after its first fault.
 constexpr int kRootPreferenceTimeoutCount = 4;
+// A source that delivers some redo is left only at this multiple of `max_forwarding_lag`.
+constexpr int kSlowSourceLagFactor = 3;
+// Of a replica that has caught up since its last change of source. On overloaded machines every replica stalls now and
+// then, and each change costs a TLS handshake.
+constexpr int kMaxRecoveredChangeCount = 2;
 
 Duration DoubleRepeatedly(Duration duration, int count) { return duration * (1 << std::min(count, kMaxDoublingCount)); }
 
@@ -39,12 +44,18 @@ void ForwardingTree::RemoveMember(const Member& member, TimePoint now) {
 }
 
 void ForwardingTree::HandleReport(Member& member, const pb::ReplicaReport& report, TimePoint now) {
-  member.position = Lsn::FromValue(report.position());
+  const bool has_advanced =
+      std::exchange(member.position, Lsn::FromValue(report.position())).GetValue() < report.position();
   member.report_time = now;
   member.is_receiving_transaction = report.is_receiving_transaction();
-  if (compute_lag_(member.position) <= options_.max_forwarding_lag) member.source_change_count = 0;
+  const Duration lag = compute_lag_(member.position);
+  if (lag <= options_.max_forwarding_lag) {
+    const bool is_stable = now - member.source_change_time > options_.silence_timeout;
+    member.source_change_count = std::min(member.source_change_count, is_stable ? 0 : kMaxRecoveredChangeCount);
+  }
   // One report proves little: this process or the replica may just have been descheduled.
-  if (!IsStarved(member, report, now)) {
+  if (lag <= options_.max_forwarding_lag * (has_advanced ? kSlowSourceLagFactor : 1) ||
+      !IsWaitingForForwarder(member, report, now)) {
     member.starved_since = kNoDeadline;
   } else if (member.starved_since == kNoDeadline) {
     member.starved_since = now;
@@ -56,10 +67,8 @@ void ForwardingTree::HandleReport(Member& member, const pb::ReplicaReport& repor
   AssignSources(now);
 }
 
-bool ForwardingTree::IsStarved(const Member& member, const pb::ReplicaReport& report, TimePoint now) const {
-  if (member.source == nullptr || report.is_busy() || compute_lag_(member.position) <= options_.max_forwarding_lag) {
-    return false;
-  }
+bool ForwardingTree::IsWaitingForForwarder(const Member& member, const pb::ReplicaReport& report, TimePoint now) const {
+  if (member.source == nullptr || report.is_busy()) return false;
   // A replica forwards a transaction only once it has all of it.
   for (const Member* other = &member; other != nullptr; other = other->source) {
     if (other->is_receiving_transaction && now - other->report_time <= options_.max_forwarding_lag) return false;
@@ -118,6 +127,7 @@ void ForwardingTree::AssignSources(TimePoint now) {
     if (std::exchange(member.source, source) == source) continue;
     member.starved_since = kNoDeadline;
     ++member.source_change_count;
+    member.source_change_time = now;
     member.handle_source_change();
   }
 }

@@ -38,8 +38,9 @@ class ForwardingTree {
     // The faults that starved other replicas. Each doubles the time until it is the preferred root again.
     int fault_count = 0;
     TimePoint starved_since = kNoDeadline;
-    // Since it last had no lag. Each doubles the time that the next source gets, so that some source has enough.
+    // The recent ones. Each doubles the time that the next source gets, so that some source has enough.
     int source_change_count = 0;
+    TimePoint source_change_time;
     // After a fault of its link, the writer is its source until this time.
     TimePoint direct_until = TimePoint::min();
     // Consecutive such faults. Each doubles that time.
@@ -57,7 +58,7 @@ class ForwardingTree {
   void HandleReport(Member& member, const pb::ReplicaReport& report, TimePoint now);
 
  private:
-  [[nodiscard]] bool IsStarved(const Member& member, const pb::ReplicaReport& report, TimePoint now) const;
+  [[nodiscard]] bool IsWaitingForForwarder(const Member& member, const pb::ReplicaReport& report, TimePoint now) const;
   void RecordFaults(Member& starved, TimePoint now);
   // The best forwarder in `site`, or in any site if that is null. May be null.
   [[nodiscard]] const Member* SelectForwarder(const std::string* site) const;

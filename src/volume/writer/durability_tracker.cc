@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "runtime/probe.h"
+#include "runtime/processor.h"
 
 namespace hexad::volume {
 namespace {
@@ -14,6 +15,7 @@ constexpr size_t kMaxUnadoptedSegmentCount = size_t{1} << 16;
 // Only full copies slow the writer down when materialization is behind, and only they serve reads. If log-only voters
 // could complete a quorum by themselves, the full copies' lag would have no bound. See journal/site_outage.md.
 constexpr int kMinFullCopyCount = 2;
+constexpr int kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -30,8 +32,12 @@ void DurabilityTracker::SetRoute(RoutePointer route) {
   if (route->segment >= segments_.size()) segments_.resize(route->segment + 1);
   Segment& segment = segments_[route->segment];
   segment.route = std::move(route);
-  const std::vector<Acknowledgement> earlier = std::exchange(segment.counted, {});
-  for (const pb::Copy& copy : segment.route->rule.GetMembers()) segment.counted.push_back({.copy_id = copy.id()});
+  segment.membership_epoch = segment.route->membership_epoch;
+  const std::vector<Acknowledgement> earlier(segment.counted.begin(), segment.counted.end());
+  segment.counted.clear();
+  for (const pb::Copy& copy : segment.route->rule.GetMembers()) {
+    segment.counted.push_back({.copy_id = copy.id(), .node = segment.route->nodes[segment.counted.size()]});
+  }
   for (const Acknowledgement& acknowledgement : earlier) TryCount(segment, acknowledgement);
   std::erase_if(segment.deferred, [&](const Acknowledgement& deferred) { return TryCount(segment, deferred); });
   AdvanceSegment(segment);
@@ -43,7 +49,7 @@ void DurabilityTracker::AddBatch(BatchPointer batch) {
   for (const Batch::ChunkRange& chunk : pending.batch->chunks) {
     HEXAD_CHECK(chunk.segment < segments_.size() && segments_[chunk.segment].route != nullptr,
                 "redo was appended for segment {}, which does not exist", chunk.segment);
-    segments_[chunk.segment].pending.push_back(&pending);
+    segments_[chunk.segment].pending.push_back({pending.batch->end, &pending});
   }
 }
 
@@ -54,8 +60,8 @@ bool DurabilityTracker::RecordStatus(const Node& node, const pb::CopyStatus& sta
   }
   Segment& segment = segments_[status.segment()];
   const bool is_usable = HasKnownScl(status.state());
-  const Acknowledgement acknowledgement{status.copy_id(), status.membership_epoch(),
-                                        is_usable ? Lsn::FromValue(status.scl()) : Lsn(), is_usable, &node};
+  const Acknowledgement acknowledgement{status.copy_id(), status.membership_epoch(), is_usable,
+                                        is_usable ? Lsn::FromValue(status.scl()) : Lsn(), &node};
   std::erase_if(segment.deferred, [&](const Acknowledgement& other) { return other.copy_id == status.copy_id(); });
   if (!TryCount(segment, acknowledgement)) {
     RecordProbe("volume.deferred_acknowledgement");
@@ -64,6 +70,23 @@ bool DurabilityTracker::RecordStatus(const Node& node, const pb::CopyStatus& sta
   }
   AdvanceSegment(segment);
   return true;
+}
+
+bool DurabilityTracker::RecordReply(const Node& node, const pb::AppendReply& reply) {
+  bool is_topology_current = true;
+  for (int index = -kPrefetchDistance; index < reply.copies_size(); ++index) {
+    if (index + kPrefetchDistance < reply.copies_size())
+      PrefetchSegment(reply.copies(index + kPrefetchDistance).segment());
+    if (index >= 0) is_topology_current &= RecordStatus(node, reply.copies(index));
+  }
+  return is_topology_current;
+}
+
+void DurabilityTracker::PrefetchSegment(SegmentId segment) const {
+  if (segment >= segments_.size()) return;
+  for (size_t offset = 0; offset < sizeof(Segment); offset += kCacheLineBytes) {
+    PrefetchLine(reinterpret_cast<const char*>(&segments_[segment]) + offset);
+  }
 }
 
 void DurabilityTracker::DiscardAcknowledgements(const Node& node) {
@@ -93,32 +116,34 @@ pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& n
 
 // Returns false if the acknowledgement must wait for a newer route. One from a former member is consumed.
 bool DurabilityTracker::TryCount(Segment& segment, const Acknowledgement& acknowledgement) {
-  if (segment.route == nullptr || acknowledgement.membership_epoch > segment.route->membership_epoch) return false;
+  if (segment.route == nullptr || acknowledgement.membership_epoch > segment.membership_epoch) return false;
   const auto counted = std::ranges::find(segment.counted, acknowledgement.copy_id, &Acknowledgement::copy_id);
   // A stream may reach a node that has taken over another's address. Discarding is by stream, so only the copy's own
   // stream counts (I6).
-  if (counted != segment.counted.end() &&
-      segment.route->nodes[counted - segment.counted.begin()] == acknowledgement.node) {
-    *counted = acknowledgement;
-  }
+  if (counted != segment.counted.end() && counted->node == acknowledgement.node) *counted = acknowledgement;
   return true;
 }
 
 MemberSet DurabilityTracker::GetMembersAt(const Segment& segment, Lsn lsn) {
   MemberSet members = 0;
   for (size_t index = 0; index < segment.counted.size(); ++index) {
-    if (segment.counted[index].scl >= lsn && segment.counted[index].is_usable) members |= GetMemberBit(index);
+    // Without a branch, which would be unpredictable.
+    const Acknowledgement& counted = segment.counted[index];
+    members |= (static_cast<MemberSet>(counted.scl >= lsn) & static_cast<MemberSet>(counted.is_usable)) << index;
   }
   return members;
 }
 
 void DurabilityTracker::AdvanceSegment(Segment& segment) {
-  while (!segment.pending.empty() &&
-         IsCommitQuorum(segment.route->rule, GetMembersAt(segment, segment.pending.front()->batch->end))) {
-    segment.pgcl = segment.pending.front()->batch->end;
-    --segment.pending.front()->pending_chunk_count;
-    segment.pending.pop_front();
+  const PendingChunk* chunk = segment.pending.begin();
+  for (; chunk != segment.pending.end(); ++chunk) {
+    const MemberSet members = GetMembersAt(segment, chunk->end);
+    // The count spares most statuses a read of the route.
+    if (std::popcount(members) < kWriteQuorumSize || !IsCommitQuorum(segment.route->rule, members)) break;
+    segment.pgcl = chunk->end;
+    --chunk->batch->pending_chunk_count;
   }
+  if (chunk != segment.pending.begin()) segment.pending.erase(segment.pending.begin(), chunk);
 }
 
 BatchPointer DurabilityTracker::TakeCompleteBatch() {
@@ -141,7 +166,7 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
   std::set<size_t> node_indexes;
   for (const Segment& segment : segments_) {
     if (segment.pending.empty()) continue;
-    const Lsn end = segment.pending.back()->batch->end;
+    const Lsn end = segment.pending.back().end;
     for (size_t index = 0; index < segment.counted.size(); ++index) {
       const Acknowledgement& counted = segment.counted[index];
       const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);

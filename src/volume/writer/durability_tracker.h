@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "protocol/storage.pb.h"
+#include "runtime/spin_lock.h"
 #include "volume/batch.h"
 #include "volume/topology.h"
 
@@ -22,7 +24,8 @@ bool IsCommitQuorum(const QuorumRule& rule, MemberSet members);
 // mutex guards it.
 //
 // A batch counts its chunks that lack a write quorum, and an acknowledgement looks only at its own segment's oldest
-// chunks, so the cost of advancing VCL does not depend on the number of segments.
+// chunks, so the cost of advancing VCL does not depend on the number of segments. With thousands of active segments,
+// there are millions of statuses a second and their cost is cache misses, so what a status reads is contiguous.
 class DurabilityTracker {
  public:
   // `segment_lsns` has the end of each segment's last chunk when the epoch opened.
@@ -37,6 +40,8 @@ class DurabilityTracker {
   // The caller has checked the volume epoch. Returns false if the status is for a membership that has not been
   // adopted; it then counts once that is (I10).
   bool RecordStatus(const Node& node, const pb::CopyStatus& status);
+  // The same for each status of `reply`. Returns false if any call would.
+  bool RecordReply(const Node& node, const pb::AppendReply& reply);
   // Stops counting what `node` has acknowledged of the chunks that lack a write quorum, because it may be restarting
   // on an old disk (I6). Its next status counts again.
   void DiscardAcknowledgements(const Node& node);
@@ -45,6 +50,7 @@ class DurabilityTracker {
 
   // Removes and returns the oldest batch if all of its chunks have a write quorum; otherwise returns null.
   BatchPointer TakeCompleteBatch();
+  [[nodiscard]] size_t GetBatchCount() const { return batches_.size(); }
   // The oldest batch that has not been taken, or null.
   [[nodiscard]] const Batch* GetOldestBatch() const {
     return batches_.empty() ? nullptr : batches_.front().batch.get();
@@ -64,31 +70,38 @@ class DurabilityTracker {
   struct Acknowledgement {
     uint64_t copy_id = 0;
     uint32_t membership_epoch = 0;
-    Lsn scl;
     bool is_usable = true;
+    Lsn scl;
     const Node* node = nullptr;
   };
   struct PendingBatch {
     BatchPointer batch;
     size_t pending_chunk_count;
   };
-  struct Segment {
+  struct PendingChunk {
+    Lsn end;
+    PendingBatch* batch;
+  };
+  struct alignas(kCacheLineBytes) Segment {
     RoutePointer route;
-    // One for each member of the route.
-    std::vector<Acknowledgement> counted;
-    // The latest of each copy that is ahead of the route.
-    std::vector<Acknowledgement> deferred;
+    // The route's.
+    uint32_t membership_epoch = 0;
     // The end of the last chunk that has had a write quorum. It never falls.
     Lsn pgcl;
-    // The batches whose chunk of this segment lacks a write quorum: those above PGCL.
-    std::deque<PendingBatch*> pending;
+    // The latest of each copy that is ahead of the route.
+    std::vector<Acknowledgement> deferred;
+    // One for each member of the route, with that member's node.
+    absl::InlinedVector<Acknowledgement, 6> counted;
+    // The chunks that lack a write quorum, which are those above PGCL, oldest first.
+    absl::InlinedVector<PendingChunk, 3> pending;
   };
 
+  void PrefetchSegment(SegmentId segment) const;
   static bool TryCount(Segment& segment, const Acknowledgement& acknowledgement);
   static MemberSet GetMembersAt(const Segment& segment, Lsn lsn);
   static void AdvanceSegment(Segment& segment);
 
-  std::deque<Segment> segments_;
+  std::vector<Segment> segments_;
   std::deque<PendingBatch> batches_;
 };
 

@@ -17,6 +17,10 @@ constexpr int kStallTimeoutCount = 4;
 // Writes wait while the oldest pending batch is this many silence timeouts old. On slow storage, a bound on bytes alone
 // admits more than can become durable before its commits time out, and their retries then keep the queue full.
 constexpr int kMaxBacklogTimeoutCount = 2;
+// With this many batches in flight, the interval grows with the latency. Further batches would shorten a commit by
+// little, and where the latency comes from a queue of packets they would lengthen it.
+constexpr int kMinBatchCountForPacing = 3;
+constexpr Duration kMaxSustainedLatency = 30ms;
 
 bool IsBacklogTooOld(const DurabilityTracker& tracker, const VolumeOptions& options) {
   const Batch* oldest = tracker.GetOldestBatch();
@@ -40,6 +44,7 @@ LogWriter::LogWriter(VolumeState& state, RecoveredLog log, LeadershipRounds& rou
 
 void LogWriter::AdoptRoutes(const std::vector<RoutePointer>& routes) {
   const std::vector<Node*> nodes = state_.topology.ListNodes();
+  std::unique_lock dispatch_lock(dispatch_mutex_);
   std::unique_lock lock(mutex_);
   // A node that joins later is presumed reachable, so that segments placed on it do not refuse writes for a moment.
   const bool is_presumed_reachable = !streams_.empty();
@@ -58,15 +63,19 @@ void LogWriter::AdoptRoutes(const std::vector<RoutePointer>& routes) {
     streams_.push_back(std::make_unique<AppendStream>(
         state_.environment.GetNetwork(), *node, volume_epoch_, options, is_presumed_reachable, attempts,
         relay_groups_[node->relay_group_index], static_cast<AppendStream::Owner&>(*this)));
+    destinations_.push_back({node, streams_.back().get()});
   }
-  dispatched_lsns_.resize(nodes.size());
   relayed_lsns_.resize(relay_groups_.size());
   for (const RoutePointer& route : routes) {
     if (route->segment == routes_.size()) routes_.emplace_back();
     routes_[route->segment] = route;
+    segment_node_indexes_.resize(routes_.size());
+    segment_node_indexes_[route->segment].clear();
+    for (const Node* node : route->nodes) segment_node_indexes_[route->segment].push_back(node->index);
     tracker_.SetRoute(route);
   }
   segment_count_.store(static_cast<uint32_t>(routes_.size()), std::memory_order_release);
+  dispatch_lock.unlock();
   if (!routes.empty()) health_changed_.Notify();
   AdvanceDurablePoints(std::move(lock));
 }
@@ -140,8 +149,11 @@ Duration LogWriter::ComputeBatchInterval(size_t message_count) const {
   const Duration min_interval = options.message_interval * message_count;
   if (tracker_.GetOldestBatch() == nullptr) return min_interval;
   if (message_count < options.min_wide_message_count) {
-    return std::max(min_interval,
-                    std::min(smoothed_latency_ / options.batches_per_round_trip, options.max_batch_interval));
+    const Duration max_interval =
+        tracker_.GetBatchCount() < kMinBatchCountForPacing
+            ? options.max_batch_interval
+            : std::max(options.max_batch_interval, sustained_latency_ / kMinBatchCountForPacing);
+    return std::max(min_interval, std::min(smoothed_latency_ / options.batches_per_round_trip, max_interval));
   }
   // The latency includes the wait for the seal, so half of it keeps about one batch in flight (journal/scale.md).
   return std::max(min_interval,
@@ -175,26 +187,28 @@ void LogWriter::RunSealer() {
 }
 
 size_t LogWriter::DispatchBatch(const BatchPointer& batch) {
-  const std::vector<EventLoop*>& loops = state_.topology.GetNetworkLoops();
-  std::vector<std::vector<Delivery>> deliveries(loops.size());
-  size_t message_count = 0;
   {
     const std::scoped_lock lock(mutex_);
     batch_rounds_.push_back(rounds_.BeginRound());
     sealed_lsn_ = batch->end;
     tracker_.AddBatch(batch);
     sealed_bytes_ += batch->record_bytes;
-    for (const Batch::ChunkRange& location : batch->chunks) {
-      for (const Node* node : routes_[location.segment]->nodes) {
-        deliveries[node->loop_index].push_back({streams_[node->index].get(), batch->GetChunk(location)});
-        if (std::exchange(dispatched_lsns_[node->index], batch->end) != batch->end &&
-            (!streams_[node->index]->IsRelayed() ||
-             std::exchange(relayed_lsns_[node->relay_group_index], batch->end) != batch->end)) {
-          ++message_count;
-        }
+  }
+  const std::vector<EventLoop*>& loops = state_.topology.GetNetworkLoops();
+  std::vector<std::vector<Delivery>> deliveries(loops.size());
+  size_t message_count = 0;
+  std::unique_lock lock(dispatch_mutex_);
+  for (const Batch::ChunkRange& location : batch->chunks) {
+    for (const uint32_t node_index : segment_node_indexes_[location.segment]) {
+      auto& [node, stream, dispatched_lsn] = destinations_[node_index];
+      deliveries[node->loop_index].push_back({stream, batch->GetChunk(location)});
+      if (std::exchange(dispatched_lsn, batch->end) != batch->end &&
+          (!stream->IsRelayed() || std::exchange(relayed_lsns_[node->relay_group_index], batch->end) != batch->end)) {
+        ++message_count;
       }
     }
   }
+  lock.unlock();
   for (size_t index = 0; index < loops.size(); ++index) {
     if (deliveries[index].empty()) continue;
     loops[index]->Post([batch, deliveries = std::move(deliveries[index])] {
@@ -222,9 +236,8 @@ pb::VerificationTargets LogWriter::ListVerificationTargets(const Node& node) {
 
 void LogWriter::HandleReply(const Node& node, const pb::AppendReply& reply) {
   if (reply.copies().empty()) return;
-  std::unique_lock lock(mutex_);
-  bool is_topology_current = true;
-  for (const pb::CopyStatus& status : reply.copies()) is_topology_current &= tracker_.RecordStatus(node, status);
+  std::unique_lock lock = LockWithSpinning(mutex_);
+  const bool is_topology_current = tracker_.RecordReply(node, reply);
   AdvanceDurablePoints(std::move(lock));
   if (!is_topology_current) state_.metadata.RequestRefresh();
 }
@@ -252,6 +265,8 @@ void LogWriter::AdvanceDurablePoints(std::unique_lock<std::mutex> lock) {
     const Duration latency = now - batch->append_time;
     commit_latencies_.RecordLatency(now, latency);
     smoothed_latency_ += (latency - smoothed_latency_) / 8;
+    const Duration sample = std::min(latency, kMaxSustainedLatency);
+    sustained_latency_ = std::min(sample, sustained_latency_ + (sample - sustained_latency_) / 32);
   }
   window_opened_.NotifyAll();
   if (GetUndurableBytes() <= state_.options.max_undurable_bytes) admission_changed_.NotifyAll();

@@ -67,6 +67,12 @@ class LogWriter final : private AppendStream::Owner {
     AppendStream* stream;
     std::string_view chunk;
   };
+  struct Destination {
+    const Node* node;
+    AppendStream* stream;
+    // The end of the last batch that had a chunk for it.
+    Lsn dispatched_lsn;
+  };
 
   // The least time between a batch that took `message_count` messages and the next. Needs `mutex_`.
   [[nodiscard]] Duration ComputeBatchInterval(size_t message_count) const;
@@ -99,6 +105,15 @@ class LogWriter final : private AppendStream::Owner {
   std::atomic<uint32_t> segment_count_ = 0;
   std::atomic<Lsn> min_read_point_;
 
+  // Guards what divides a batch among the nodes, so that acknowledgements do not wait for that. It precedes `mutex_`.
+  alignas(64) std::mutex dispatch_mutex_;
+  // Node::index of each segment's members.
+  std::vector<absl::InlinedVector<uint32_t, 6>> segment_node_indexes_;
+  // Indexed by Node::index.
+  std::vector<Destination> destinations_;
+  // For each relay group, the end of the last batch that had a chunk for it.
+  std::vector<Lsn> relayed_lsns_;
+
   alignas(64) mutable std::mutex mutex_;
   DurabilityTracker tracker_;
   std::vector<RoutePointer> routes_;
@@ -107,9 +122,6 @@ class LogWriter final : private AppendStream::Owner {
   std::deque<RelayGroup> relay_groups_;
   // Indexed by Node::index.
   std::vector<std::unique_ptr<AppendStream>> streams_;
-  // For each node and each relay group, the end of the last batch that had a chunk for it.
-  std::vector<Lsn> dispatched_lsns_;
-  std::vector<Lsn> relayed_lsns_;
   // The round of each batch in `tracker_`.
   std::deque<uint64_t> batch_rounds_;
   // Also read without the lock.
@@ -124,6 +136,8 @@ class LogWriter final : private AppendStream::Owner {
   Availability availability_;
   std::string stop_reason_;
   Duration smoothed_latency_{};
+  // Rises slowly and falls at once, so that one stall does not delay the batches after it.
+  Duration sustained_latency_{};
   LatencyWindow commit_latencies_;
   TimePoint last_completion_time_;
   TimePoint last_resend_time_;

@@ -153,6 +153,30 @@ TEST(LeadershipRoundTest, IdleWriterConfirmsReadsWithoutRedoOrEtcd) {
   });
 }
 
+TEST(LeadershipRoundTest, ProbeAsksFourVotersAndAvoidsThoseThatFail) {
+  for (const auto fault : {&Machine::Kill, &Machine::Pause}) {
+    RunScenario(CreateConfiguration(), [fault](Scenario& scenario) {
+      Scenario::CutPower(scenario.GetControllers());
+      StopWrites(scenario);
+      const uint64_t metadata_round_count = GetProbeCount(scenario, "leadership.metadata_round");
+      const auto expect_four_queries = [&] {
+        const uint64_t query_count = GetProbeCount(scenario, "leadership.query");
+        const uint64_t round_count = GetProbeCount(scenario, "leadership.probe_round");
+        scenario.RunLoad(300ms);
+        const auto rounds = static_cast<double>(GetProbeCount(scenario, "leadership.probe_round") - round_count);
+        EXPECT_GT(rounds, 200);
+        EXPECT_NEAR((GetProbeCount(scenario, "leadership.query") - query_count) / rounds, 4, 0.2);
+      };
+      expect_four_queries();
+      // The writer's own site answers first, so both are among the four.
+      for (Machine* node : scenario.GetMachines({"a0", "a1"})) (node->*fault)();
+      expect_four_queries();
+      EXPECT_EQ(GetProbeCount(scenario, "leadership.metadata_round"), metadata_round_count);
+      scenario.GetWorkload().SetWritesEnabled(true);
+    });
+  }
+}
+
 TEST(LeadershipRoundTest, EtcdConfirmsReadsWithThreeCopies) {
   for (const auto fault : {&Machine::Kill, &Machine::Pause}) {
     RunScenario(CreateConfiguration(), [fault](Scenario& scenario) {

@@ -80,6 +80,19 @@ TEST_F(ForwardingTreeTest, BusyLeafChangesNothing) {
   EXPECT_EQ(change_count_, 0);
 }
 
+TEST_F(ForwardingTreeTest, SlowSourceIsLeftOnlyAtThreeTimesTheLag) {
+  const auto run_with_lag = [&](int64_t lag_ms) {
+    RunFor(1s, [&](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+      if (member.request.replica() != "b2") return;
+      report.set_position(std::max<int64_t>(member.position.GetValue() + 1, durable_value_ - lag_ms));
+    });
+  };
+  run_with_lag(200);
+  EXPECT_EQ(DescribeTree(), kInitialTree);
+  run_with_lag(300);
+  EXPECT_EQ(members_["b2"]->source, nullptr);
+}
+
 TEST_F(ForwardingTreeTest, LargeTransactionChangesNothingWhileTheRootReceivesIt) {
   change_count_ = 0;
   RunFor(5s, [](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
