@@ -216,10 +216,15 @@ TEST_F(NetworkTest, ReloadsRenewedFilesAndIgnoresBrokenOnes) {
   SystemEnvironment& renewed = CreateEnvironment(options);
   environment_.RunFiber([&] {
     EXPECT_FALSE(OpenConnection(renewed.GetNetwork()).client.ok());
-    const std::string old_metrics = renewed.GetMetrics().RenderMetrics();
-    EXPECT_THAT(old_metrics, testing::HasSubstr("hexad_certificate_expiry_timestamp_seconds"));
+    const auto get_expiry_sample = [&] {
+      const std::string metrics = renewed.GetMetrics().RenderMetrics();
+      const size_t offset = metrics.find("\nhexad_certificate_expiry_timestamp_seconds");
+      return offset == std::string::npos ? "" : metrics.substr(offset, metrics.find('\n', offset + 1) - offset);
+    };
+    const std::string old_sample = get_expiry_sample();
+    ASSERT_NE(old_sample, "");
     options = WriteTlsFiles("renewed", authority_);
-    while (renewed.GetMetrics().RenderMetrics() == old_metrics) {
+    while (get_expiry_sample() == old_sample) {
       Sleep(1ms);
     }
     EXPECT_THAT(OpenConnection(renewed.GetNetwork()).server_status, IsOk());
