@@ -29,6 +29,10 @@ class GossipSchedule {
   }
   // The highest of the requests that the current round serves. Lsn::GetMax() asks for whatever any peer has.
   [[nodiscard]] Lsn GetRequiredLsn() const { return required_lsn_; }
+  // True if the next round is to fetch up to a known LSN above `tail`, which the current one does not seek.
+  [[nodiscard]] bool HasNewTarget(Lsn tail) const {
+    return requested_lsn_ > tail && requested_lsn_ != required_lsn_ && requested_lsn_ != Lsn::GetMax();
+  }
 
   // When the periodic comparison last chose a peer of this copy, and how often it has.
   TimePoint comparison_time;

@@ -22,6 +22,8 @@ constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
 // A copy that needs only one source connects to one more peer after each such delay.
 constexpr Duration kConnectionHedgeDelay = 25ms;
+// A round that waits for a silent peer notices a new target within this time. A recovery may be waiting for it.
+constexpr Duration kTargetCheckPeriod = 50ms;
 
 // The copy is known to lack chunks that a peer should have.
 bool IsBehind(const SegmentCopy& copy) { return copy.chain.GetHoleEnd().has_value() || copy.state.HasTarget(); }
@@ -50,7 +52,9 @@ Lsn GetHighestScl(std::span<const PeerCopy> peers) {
 // True if a round need not wait for the peers that have not answered yet.
 bool HasEnoughPeers(const SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
   if (copy.is_log_only) return rule.IsWriteQuorum(SelectCompletePeers(peers) & rule.GetFullCopies());
-  return IsIncomplete(copy) && GetHighestScl(peers) > copy.chain.GetTail() &&
+  const Lsn tail = copy.chain.GetTail();
+  // The answers may predate the records of a new target, so the next round should begin.
+  return ((IsIncomplete(copy) && GetHighestScl(peers) > tail) || copy.gossip.HasNewTarget(tail)) &&
          rule.IsReadQuorum(SelectCompletePeers(peers));
 }
 
@@ -332,11 +336,11 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
 
   // Once there are enough, the others get a moment longer, since a transfer is faster with more sources.
   TimePoint deadline = kNoDeadline;
-  while (answers->pending_count > 0 && !HasSource(copy, answers->peers)) {
+  while (answers->pending_count > 0 && !HasSource(copy, answers->peers) && GetTime() < deadline) {
     if (deadline == kNoDeadline && HasEnoughPeers(copy, rule, answers->peers)) {
       deadline = GetTime() + options_.min_gossip_retry_delay;
     }
-    if (!answers->event.Wait(deadline)) break;
+    answers->event.Wait(std::min(deadline, GetTime() + kTargetCheckPeriod));
   }
   answers->are_needed = false;
   return answers->peers;

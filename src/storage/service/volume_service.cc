@@ -122,7 +122,7 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
                      options_.name, copy->is_log_only ? "log-only" : "incomplete");
   }
   if (copy->chain.GetScl() < required_scl || IsVoid(store_.GetEpochs().GetVolumeEpoch(), required_scl)) {
-    if (version.is_retry() && copy->chain.GetTail() < required_scl) gossip_.RequestRound(copy);
+    if (version.is_retry()) gossip_.RequestRecords(copy, required_scl);
     return MakeError(absl::StatusCode::kUnavailable, "required_scl {} of segment {} is void, or above the SCL {}",
                      required_scl, copy->segment, copy->chain.GetScl());
   }

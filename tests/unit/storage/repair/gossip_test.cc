@@ -71,6 +71,53 @@ TEST_F(GossipTest, GossipsAChunkAboveVdlOnRequest) {
   });
 }
 
+// A recovery waits for this.
+class SilentPeerTest : public GossipTest {
+ protected:
+  static constexpr size_t kSilentNode = 1;
+  static constexpr size_t kHolderNode = 3;
+
+  SilentPeerTest() { GetOptions().gossip_period = 1h; }
+
+  void ExpectPromptCatchUp() {
+    SendChunks({kHolderNode}, GetModel().CreateChunk(5, kPageCount));
+    ASSERT_TRUE(WaitUntilLevel(kHolderNode));
+    for (int count = 0; count < 2; ++count) RequestCatchUp(GetModel().GetTail());
+    EXPECT_TRUE(WaitUntilLevel(0, 200ms));
+  }
+
+  void RequestCatchUp(Lsn lsn) {
+    pb::NodeStatusRequest request;
+    request.add_catch_up_targets()->set_lsn(lsn.GetValue());
+    ASSERT_TRUE(Call<pb::NodeStatus>(0, request).ok());
+  }
+};
+
+TEST_F(SilentPeerTest, DoesNotDelayARequestedCatchUp) {
+  RunTest([&] {
+    GetMachine(kSilentNode).Pause();
+    ExpectPromptCatchUp();
+  });
+}
+
+TEST_F(SilentPeerTest, DoesNotDelayACatchUpThatFollowsAnother) {
+  RunTest([&] {
+    GetMachine(kSilentNode).Pause();
+    ExpectPromptCatchUp();
+    Sleep(50ms);
+    ExpectPromptCatchUp();
+  });
+}
+
+TEST_F(SilentPeerTest, DoesNotDelayACatchUpDuringARoundThatFoundNoSource) {
+  RunTest([&] {
+    GetMachine(kSilentNode).Pause();
+    RequestCatchUp(Lsn::GetMax());
+    Sleep(50ms);
+    ExpectPromptCatchUp();
+  });
+}
+
 TEST_F(GossipTest, CutTailOfAnIsolatedNodeDoesNotSpread) {
   RunTest([&] {
     CommitChunks(kVoters, 3);
