@@ -33,7 +33,9 @@ size_t ChooseBulkFillBytes(std::span<const EditedCell> cells) {
   if (key.size() - CountCommonPrefix(GetCellKey(cells[0].cell), key) < kMinSparseSuffixBytes) return kBulkFillBytes;
   // Such a tree has a density of 1 / level^2, from half full to full.
   const double fraction = ComputeChecksum(key) / 0x1p32;
-  return static_cast<size_t>(kSlottedCapacityBytes / (1 + fraction));
+  // Inner nodes with one child each would make every level of the tree as wide as the one below it.
+  const size_t min_bytes = std::min(GetStoredBytes(cells[0]) + GetStoredBytes(cells[1]), kBulkFillBytes);
+  return std::max(static_cast<size_t>(kSlottedCapacityBytes / (1 + fraction)), min_bytes);
 }
 
 // True if old cell `index` is the one that was placed in the heap last.

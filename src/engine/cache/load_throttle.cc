@@ -43,7 +43,7 @@ void LoadThrottle::Admit(Reservation& reservation) {
 
 LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, size_t frame_count, Priority priority,
                                        TimePoint deadline)
-    : throttle_(throttle), frame_count_(frame_count) {
+    : throttle_(throttle), frame_count_(frame_count), priority_(priority) {
   const size_t undurable_count = throttle.frames_.CountUndurablePartialFrames();
   const TimePoint now = GetTime();
   std::unique_lock lock = LockWithSpinning(throttle.mutex_);
@@ -54,7 +54,10 @@ LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, size_t frame_coun
     return;
   }
   RecordProbe("engine.prefetch_waits");
-  const auto entry = waiters.insert(priority == Priority::kCommit ? waiters.begin() : waiters.end(), this);
+  const auto entry = waiters.insert(priority == Priority::kCommit
+                                        ? std::ranges::find(waiters, Priority::kNormal, &Reservation::priority_)
+                                        : waiters.end(),
+                                    this);
   while (!is_admitted_) {
     const TimePoint timeout_time = std::min(deadline, throttle.last_admission_time_ + kProgressTimeout);
     if (GetTime() < timeout_time) {

@@ -32,6 +32,7 @@ class LoadThrottle {
 
     LoadThrottle& throttle_;
     const size_t frame_count_;
+    const Priority priority_;
     bool is_admitted_ = false;
     ConditionVariable admitted_;
   };

@@ -5,8 +5,10 @@ target_link_libraries(hexad_memory_volume PUBLIC hexad_protocol)
 hexad_add_test(engine_test
   SOURCES
     test_database.cc
+    btree/node_edits_test.cc
     bulk/bulk_load_test.cc
     cache/cell_read_test.cc
+    cache/load_throttle_test.cc
     cache/replica_test.cc
     locks/lock_test.cc
     maintenance/space_test.cc
