@@ -20,7 +20,7 @@ LoadThrottle::LoadThrottle(FramePool& frames, size_t max_load_count)
 
 size_t LoadThrottle::CountSpareFrames(size_t undurable_count) const {
   const size_t frame_count = frames_.GetFrameCount();
-  const size_t max_count = std::max(frame_count / 4, (frame_count - frames_.GetInnerNodeCount()) * 3 / 4);
+  const size_t max_count = std::max(frame_count / 4, (frame_count - frames_.GetInnerNodeCount()) * 7 / 8);
   const size_t limit = std::min(max_reserved_count_, max_count - std::min(max_count, undurable_count));
   return limit - std::min(limit, reserved_count_);
 }
