@@ -163,6 +163,7 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadSize("max_undurable_redo", volume.max_undurable_bytes, kMebibyte);
   table.ReadBoolean("lease_reads", volume.uses_lease_reads);
   table.ReadBoolean("relays_redo", volume.forwards_redo);
+  volume.replica_backlog_bytes = std::max(volume.replica_backlog_bytes, process.server.engine.cache_bytes / 16);
   table.ReadSize("replica_backlog", volume.replica_backlog_bytes, kMebibyte);
 }
 

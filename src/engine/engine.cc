@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
+#include "engine/cache/frame_observer.h"
 #include "engine/error.h"
 #include "engine/maintenance/maintenance_worker.h"
 #include "engine/maintenance/verifier.h"
@@ -76,6 +77,7 @@ class BTreeEngine final : public Engine {
     for (const RedoRecord& record : records) {
       if (record.page == kFormatPage) engine_.snapshots.SetSchemaLsn(record.lsn);
     }
+    if (position.GetCounter() == 0) ObserveRetainedFrames();
     PublishPosition(position, false);
   }
 
@@ -102,10 +104,26 @@ class BTreeEngine final : public Engine {
   // and then they read their version from the volume.
   void MoveToPosition(Lsn position, bool is_contiguous) {
     engine_.snapshots.SetLoadLsn(position);
-    if (std::exchange(has_position_, true) && is_contiguous) return;
-    RecordProbe("engine.cache_discarded");
-    engine_.pool.DiscardAllPages();
-    engine_.snapshots.SetSchemaLsn(position);
+    if (has_position_ && !is_contiguous) ++dropped_cache_count_;
+    if (!std::exchange(has_position_, true) || !is_contiguous) {
+      RecordProbe("engine.cache_discarded");
+      engine_.pool.DiscardAllPages();
+      engine_.snapshots.SetSchemaLsn(position);
+    }
+    ObserveRetainedFrames();
+  }
+
+  void ObserveRetainedFrames() {
+    if (frame_observer == nullptr) return;
+    FramePool& frames = engine_.pool.GetFrames();
+    const LoopIndex loop = engine_.loops.GetCurrentIndex();
+    for (size_t index = 0; index < frames.GetInitializedFrameCount(); ++index) {
+      Frame& frame = frames.GetFrame(index);
+      const PageId page_id = frame.GetPageId();
+      if (const SharedLatch latch = engine_.pool.TryLatchShared(frame, page_id, loop, Access::kScan)) {
+        ObserveFrame(engine_.volume, FrameEvent::kRetained, page_id, latch.GetPage());
+      }
+    }
   }
 
   void PublishPosition(Lsn position, bool is_writer) {
@@ -179,6 +197,8 @@ class BTreeEngine final : public Engine {
   void CollectMetrics(MetricSink& sink) {
     engine_.pool.CollectMetrics(sink);
     engine_.writer.CollectMetrics(sink);
+    sink.AddCounter("hexad_engine_cache_drops_total", "Times that the cache was emptied because redo was missed.",
+                    static_cast<double>(dropped_cache_count_));
     sink.AddCounter("hexad_engine_lock_waits_total", "Lock requests that had to suspend.",
                     static_cast<double>(engine_.wait_graph.GetWaitCount()));
     sink.AddCounter("hexad_engine_deadlocks_total", "Statements cancelled to end a deadlock.",
@@ -189,6 +209,7 @@ class BTreeEngine final : public Engine {
   Components engine_;
   // Used only by the listener's calls, which do not overlap.
   bool has_position_ = false;
+  std::atomic<uint64_t> dropped_cache_count_ = 0;
   std::mutex position_mutex_;
   ConditionVariable position_changed_;
 };

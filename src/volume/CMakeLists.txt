@@ -9,6 +9,7 @@ hexad_add_library(volume
     failover/election.cc
     failover/leadership_rounds.cc
     failover/lease_keeper.cc
+    failover/missed_redo.cc
     failover/node_survey.cc
     failover/recovery.cc
     failover/recovery_monitor.cc

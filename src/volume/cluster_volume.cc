@@ -44,7 +44,7 @@ class ClusterVolume final : public Volume {
   }
 
   void Start(VolumeListener& listener) override {
-    follower_.emplace(state_, listener);
+    follower_.emplace(state_, listener, backlog_);
     state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) {
       ExportMetrics(GetStatus(), sink);
       ExportMetrics(read_counters_, sink);
@@ -52,10 +52,11 @@ class ClusterVolume final : public Volume {
     // Lease renewal has a loop to itself, where no load can delay it.
     EventLoop& control_loop = state_.environment.CreateEventLoop("volume-control");
     Spawn(control_loop, [this] { state_.metadata.Run(); });
-    Spawn(control_loop, [this, &listener] { RunRoles(listener); });
+    EventLoop& peer_loop = state_.environment.CreateEventLoop("volume-peers");
+    Spawn(control_loop, [this, &listener, &peer_loop] { RunRoles(listener, peer_loop); });
     Spawn(control_loop, [this] { RefreshConnections(); });
     Spawn(state_.environment.CreateEventLoop("read-batches"), [this] { batch_reader_.Run(); });
-    EventLoop& peer_loop = state_.environment.CreateEventLoop("volume-peers");
+    Spawn(peer_loop, [this] { backlog_.RunTrimming(); });
     Spawn(peer_loop, [this] {
       ServePeers();
       follower_->Run();
@@ -136,13 +137,13 @@ class ClusterVolume final : public Volume {
     }
   }
 
-  [[noreturn]] void RunRoles(VolumeListener& listener) {
+  [[noreturn]] void RunRoles(VolumeListener& listener, EventLoop& peer_loop) {
     CheckUnrecordedEngine(state_);
     // Nothing suspends between the view that shows the claim and the start of the term, so the term sees every later
     // view, and the topology never holds a membership from after a deposition.
-    published_term_ = &term_.emplace(state_, listener, WinElection(state_, *follower_));
+    published_term_ = &term_.emplace(state_, listener, backlog_, peer_loop, WinElection(state_, *follower_));
     follower_->Stop();
-    term_->Run();
+    term_->Run(*follower_);
   }
 
   [[noreturn]] void RefreshConnections() {
@@ -219,6 +220,7 @@ class ClusterVolume final : public Volume {
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;
+  RedoBacklog backlog_{state_.durable_lsn, state_.options.replica_backlog_bytes, state_.options.heartbeat_period};
   std::optional<RedoFollower> follower_;
   // Set on the control loop; other loops use the pointer.
   std::optional<WriterTerm> term_;

@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import contextlib
+import random
+import re
 import threading
 import time
 
@@ -104,6 +106,49 @@ def test_replicas_show_prefixes_and_never_move_backward(create_cluster, start_lo
         ring.wait_for_readers()
     finally:
         ring.stop_threads()
+    load.finish_and_verify()
+
+
+@pytest.mark.parametrize("event", ["failover", "large_commit"])
+def test_servers_keep_their_caches(create_cluster, start_load, event):
+    cluster = create_cluster(replicas=3, cache_size="256MiB", settings={"server.replica_backlog": "16MiB"})
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE unchanged (id int PRIMARY KEY, padding text)")
+        with connection.cursor().copy("COPY unchanged FROM STDIN") as copy:
+            copy.write("".join(f"{index}\t{'x' * 1500}\n" for index in range(4000)))
+    load = start_load(cluster.dsn, accounts=1000, rate=2000, connections=8)
+    writer = cluster.wait_for_writer()
+    replicas = [name for name in cluster.list_names("server") if name != writer]
+
+    def count_scan_loads(name):
+        def fetch_load_count():
+            return float(re.search(r"^hexad_engine_page_loads_total\S* (\S+)", cluster.fetch_metrics(name), re.M)[1])
+
+        with cluster.open_connection() as connection:
+            table = f"marker_{time.monotonic_ns()}"
+            connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
+        with cluster.open_connection(name) as connection:
+            def has_marker():
+                with contextlib.suppress(psycopg.errors.UndefinedTable):
+                    return connection.execute(f"SELECT count(*) FROM {table}").fetchone()
+
+            wait_until(has_marker, f"{name} has caught up")
+            old_count = fetch_load_count()
+            assert connection.execute("SELECT count(padding) FROM unchanged").fetchone() == (4000,)
+        return fetch_load_count() - old_count
+
+    assert min(map(count_scan_loads, replicas)) > 700
+    if event == "failover":
+        cluster.kill_processes(writer)
+        cluster.wait_for_writer(writer)
+    else:
+        with cluster.open_connection() as connection, connection.transaction():
+            connection.execute("CREATE TABLE large (id int PRIMARY KEY, contents bytea)")
+            connection.cursor().executemany("INSERT INTO large VALUES (%s, %s)",
+                                            [(index, random.randbytes(1 << 19)) for index in range(96)])
+    load.wait_for_commits()
+    # A new writer also loads the pages that the load and the allocator need.
+    assert max(map(count_scan_loads, replicas)) < 100
     load.finish_and_verify()
 
 

@@ -231,15 +231,25 @@ void BufferPool::ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn posit
 }
 
 void BufferPool::DiscardAllPages() {
-  for (size_t index = 0; index < frames_.GetInitializedFrameCount(); ++index) {
+  // The cost of a frame is the cache miss of its bucket.
+  constexpr size_t kPrefetchDistance = 16;
+  constexpr size_t kFramesPerYield = 8192;
+  // A later frame gets its first page after the caller has advanced the load position.
+  const size_t frame_count = frames_.GetInitializedFrameCount();
+  for (size_t index = 0; index < frame_count; ++index) {
+    if ((index + 1) % kFramesPerYield == 0) Yield();
+    if (index + kPrefetchDistance < frame_count) {
+      frames_.GetTable().PrefetchBucketToWrite(frames_.GetFrame(index + kPrefetchDistance).GetPageId());
+    }
     Frame& frame = frames_.GetFrame(index);
     for (FiberBackoff backoff;; backoff.Wait()) {
       const PageId page_id = frame.GetPageId();
-      if (page_id == kReservedPage || UpdateLoad(page_id, [](PageLoad& load) { load.is_stale = true; })) break;
+      if (page_id == kReservedPage) break;
       if (TryLatchExclusive(frame, page_id)) {
         frames_.FreeFrame(frame);
         break;
       }
+      if (UpdateLoad(page_id, [](PageLoad& load) { load.is_stale = true; })) break;
     }
   }
 }

@@ -17,6 +17,10 @@ namespace {
 constexpr int kFirstWriterWaitCount = 10;
 // More than a jumbo frame.
 constexpr size_t kLargeMessageBytes = 10'000;
+// A successor reads this many missed records in tens of milliseconds.
+constexpr uint64_t kMaxSuccessorLagRecordCount = uint64_t{1} << 17;
+// The last choice waits this many polls of etcd, since the servers see the lease lapse up to two polls apart.
+constexpr int kLastChoicePollCount = 3;
 
 bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, const RedoFollower& follower) {
   if (!view.old_etcd_reporters.empty()) return false;
@@ -60,17 +64,29 @@ absl::Status CheckEtcdIsCurrent(VolumeState& state, std::span<const pb::Metadata
 }
 
 // A claim ends all verification, so without these quorums it could block a volume that the old writer would unblock.
-absl::Status CheckReadQuorums(VolumeState& state) {
+// Returns the highest SCL that they report.
+absl::StatusOr<Lsn> CheckReadQuorums(VolumeState& state) {
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout);
   for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, pb::NodeStatusRequest());
   std::vector<pb::MetadataPosition> positions;
   Epoch node_epoch = 0;
+  uint64_t highest_scl = 0;
   HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(state.topology.ListRoutes(), [&](const pb::NodeStatus& status) {
     positions.push_back(status.metadata_position());
     node_epoch = std::max(node_epoch, status.epoch());
+    for (const pb::CopyStatus& copy : status.copies()) highest_scl = std::max(highest_scl, copy.scl());
     return true;
   }));
-  return CheckEtcdIsCurrent(state, positions, node_epoch);
+  HEXAD_RETURN_IF_ERROR(CheckEtcdIsCurrent(state, positions, node_epoch));
+  return Lsn::FromValue(highest_scl);
+}
+
+// Such a server would start with a cold cache, or delay the recovery and perhaps cost every replica its cache.
+bool IsLastChoice(const VolumeState& state, const ObservedView& view, const RedoFollower& follower, Lsn highest_scl) {
+  const Lsn position = state.durable_lsn.GetLsn();
+  // MayClaimVolume ranks the servers that have never attached.
+  if (position == Lsn() || view.lease.successor() == state.options.name) return false;
+  return follower.HasColdCache() || position + kMaxSuccessorLagRecordCount < highest_scl;
 }
 
 absl::Status CheckWriteQuorums(VolumeState& state, size_t padding_bytes = 0) {
@@ -125,7 +141,7 @@ void AnswerSwitchoverRequest(VolumeState& state, const ObservedView& view, TimeP
     return;
   }
   const absl::Status status =
-      view.lease.is_write_blocked() ? CheckReadQuorums(state) : CheckWriteQuorums(state, kLargeMessageBytes);
+      view.lease.is_write_blocked() ? CheckReadQuorums(state).status() : CheckWriteQuorums(state, kLargeMessageBytes);
   if (status.ok()) {
     answer.set_is_accepted(true);
   } else {
@@ -148,6 +164,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
   TimePoint switchover_failing_since = kNoDeadline;
   Backoff survey_backoff(state.environment, {options.metadata_poll_period, options.silence_timeout / 2});
   absl::Status last_failure;
+  std::optional<metadata::Revision> deferred_lease_revision;
   while (true) {
     const std::shared_ptr<const ObservedView> view = state.metadata.WaitForView(kNoDeadline);
     if (!view->volume.has_value()) continue;
@@ -157,7 +174,8 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
       OfferToReplaceBlockedWriter(state, *view, reachable_since);
       continue;
     }
-    if (const absl::Status status = CheckReadQuorums(state); !status.ok()) {
+    const absl::StatusOr<Lsn> highest_scl = CheckReadQuorums(state);
+    if (const absl::Status& status = highest_scl.status(); !status.ok()) {
       RecordProbe("election.no_read_quorum");
       if (std::exchange(last_failure, status) != status) {
         spdlog::warn("not claiming the volume: {}", GetMessage(status));
@@ -166,6 +184,13 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
       continue;
     }
     survey_backoff.Reset();
+    if (deferred_lease_revision != view->lease_revision && IsLastChoice(state, *view, follower, *highest_scl)) {
+      RecordProbe("election.last_choice");
+      deferred_lease_revision = view->lease_revision;
+      Sleep(kLastChoicePollCount * options.metadata_poll_period);
+      state.metadata.RequestRefresh();
+      continue;
+    }
     pb::VolumeRecord claim = *view->volume;
     const Epoch epoch = claim.volume_epoch().epoch() + 1;
     if (epoch >= Lsn::kMaxEpoch) state.environment.ExitProcess("the volume has used all of its epochs");

@@ -1,10 +1,13 @@
 #include "volume/failover/recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "protocol/cuts.h"
 #include "runtime/backoff.h"
 #include "runtime/probe.h"
+#include "volume/failover/missed_redo.h"
 #include "volume/failover/node_survey.h"
 #include "volume/failover/tail_analysis.h"
 #include "volume/writer/durability_tracker.h"
@@ -33,11 +36,12 @@ class RecoveryAttempt {
  public:
   // The routes are fixed before any node is asked. A reply that preceded a membership change could otherwise count
   // in a read quorum of the new set, although its copy did not yet hold what the old set had acknowledged.
-  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch, TailAnalysis& tail, RecoveryMonitor& monitor,
-                  TailReadPolicy& read_policy)
+  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch, TailAnalysis& tail, MissedRedo& missed_redo,
+                  RecoveryMonitor& monitor, TailReadPolicy& read_policy)
       : state_(state),
         volume_epoch_(volume_epoch),
         tail_(tail),
+        missed_redo_(missed_redo),
         monitor_(monitor),
         read_policy_(read_policy),
         routes_(state.topology.ListRoutes()),
@@ -54,6 +58,7 @@ class RecoveryAttempt {
     const Lsn cut = tail_.FindCut();
     RecoveredLog log{volume_epoch_, tail_.GetSegmentLsns(cut)};
     HEXAD_RETURN_IF_ERROR(ReplicateTail(log.segment_lsns));
+    FetchMissedRedo();
     OpenNextEpoch(cut, log.segment_lsns, log.volume_epoch);
     if (const size_t max_count = state_.options.max_cut_count;
         std::cmp_greater(log.volume_epoch.cuts_size(), max_count) && HasFencedEveryCopy()) {
@@ -144,29 +149,34 @@ class RecoveryAttempt {
                        : MakeError(absl::StatusCode::kUnavailable, "cannot read the tail: {}", GetMessage(status));
   }
 
-  absl::Status ReadRanges(const Node& node, const pb::ReadTailRequest& ranges) {
+  absl::Status ReadRanges(const Node& node, pb::ReadTailRequest ranges) {
     const auto record_progress = [&monitor = monitor_, &loop = *EventLoop::GetCurrent()] {
       loop.Post([&monitor] { monitor.RecordProgress(); });
     };
-    while (true) {
-      pb::ReadTailRequest request;
-      request.set_epoch(volume_epoch_.epoch());
-      for (pb::ReadTailRequest::Range range : ranges.ranges()) {
-        range.set_after_lsn(tail_.GetReadLsn(range.segment()).GetValue());
-        if (range.after_lsn() < range.last_lsn()) *request.add_ranges() = range;
-      }
-      if (request.ranges().empty()) return absl::OkStatus();
-      HEXAD_ASSIGN_OR_RETURN(const auto reply, node.GetClient()->CallWithProgressTimeout<pb::ReadTailReply>(
-                                                   request, read_policy_.timeout, record_progress));
-      if (reply.chunks().empty()) {
-        return MakeError(absl::StatusCode::kUnavailable, "{} no longer has the tail that it reported", node.name);
-      }
-      for (std::string_view input = reply.chunks(); !input.empty();) {
-        HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(input));
-        HEXAD_RETURN_IF_ERROR(tail_.AddChunk(chunk));
-      }
-      monitor_.RecordProgress();
+    ranges.set_epoch(volume_epoch_.epoch());
+    for (pb::ReadTailRequest::Range& range : *ranges.mutable_ranges()) {
+      range.set_after_lsn(tail_.GetReadLsn(range.segment()).GetValue());
     }
+    const auto call = [&](const pb::ReadTailRequest& request) {
+      return node.GetClient()->CallWithProgressTimeout<pb::ReadTailReply>(request, read_policy_.timeout,
+                                                                          record_progress);
+    };
+    return ReadTailRanges(node, std::move(ranges), call, [&](const Chunk& chunk) {
+      HEXAD_RETURN_IF_ERROR(tail_.AddChunk(chunk));
+      missed_redo_.AddChunk(chunk);
+      monitor_.RecordProgress();
+      return absl::OkStatus();
+    });
+  }
+
+  // ReadTail has supplied the chunks above the durable LSN.
+  void FetchMissedRedo() {
+    const absl::Status status =
+        missed_redo_.FetchChunks(volume_epoch_, routes_, fences_, tail_.GetSegmentLsns(tail_.GetDurableLsn()),
+                                 state_.options.silence_timeout, monitor_);
+    if (status.ok()) return;
+    RecordProbe("recovery.missed_redo_unavailable");
+    spdlog::warn("cannot catch up: {}", GetMessage(status));
   }
 
   // Has the copies gossip until the kept tail has a write quorum, counted as for any write (I10). Gives up once no
@@ -243,6 +253,7 @@ class RecoveryAttempt {
   VolumeState& state_;
   const pb::VolumeEpoch& volume_epoch_;
   TailAnalysis& tail_;
+  MissedRedo& missed_redo_;
   RecoveryMonitor& monitor_;
   TailReadPolicy& read_policy_;
   const std::vector<RoutePointer> routes_;
@@ -269,14 +280,16 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
 
 }  // namespace
 
-RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, RecoveryMonitor& monitor) {
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
+                        RecoveryMonitor& monitor) {
   // The position that this server reached as a replica is a VDL too, and its cache depends on it.
   TailAnalysis tail(std::max(GetOpenedLsn(claim.volume_epoch()), state.durable_lsn.GetLsn()));
   Backoff backoff(state.environment, kRetryPolicy);
   TailReadPolicy read_policy{.timeout = state.options.silence_timeout};
   monitor.Start();
   while (true) {
-    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(state, claim.volume_epoch(), tail, monitor, read_policy).Run();
+    absl::StatusOr<RecoveredLog> log =
+        RecoveryAttempt(state, claim.volume_epoch(), tail, missed_redo, monitor, read_policy).Run();
     if (log.ok()) {
       PublishCut(state, claim, log->volume_epoch);
       monitor.Stop();

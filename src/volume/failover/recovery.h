@@ -8,6 +8,8 @@
 
 namespace hexad::volume {
 
+class MissedRedo;
+
 struct RecoveredLog {
   // The open epoch, whose last cut is this recovery's.
   pb::VolumeEpoch volume_epoch;
@@ -17,7 +19,8 @@ struct RecoveredLog {
 
 // `claim` is the record that this server wrote, and `state.topology` is from a view that shows it. Suspends until the
 // volume is open, however long a quorum or a missing record takes to appear. If this server is deposed meanwhile, the
-// caller's metadata handler ends the process.
-RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, RecoveryMonitor& monitor);
+// caller's metadata handler ends the process. Adds to `missed_redo` the chunks that it needs, if the nodes supply them.
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
+                        RecoveryMonitor& monitor);
 
 }  // namespace hexad::volume

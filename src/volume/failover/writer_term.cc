@@ -6,8 +6,8 @@
 #include "protocol/redo_operations.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "volume/failover/missed_redo.h"
 #include "volume/reader/copy_verifier.h"
-#include "volume/replica/redo_follower.h"
 #include "volume/writer/read_point.h"
 
 namespace hexad::volume {
@@ -21,32 +21,57 @@ constexpr uint64_t kReservedLsnCount = uint64_t{1} << 36;
 
 }  // namespace
 
-WriterTerm::WriterTerm(VolumeState& state, VolumeListener& listener, pb::VolumeRecord claim)
+WriterTerm::WriterTerm(VolumeState& state, VolumeListener& listener, RedoBacklog& backlog, EventLoop& peer_loop,
+                       pb::VolumeRecord claim)
     : state_(state),
       listener_(listener),
+      backlog_(backlog),
       loop_(*EventLoop::GetCurrent()),
+      peer_loop_(peer_loop),
       claim_(std::move(claim)),
       lease_(state, claim_.writer_token()),
       recovery_monitor_(state.options, claim_.volume_epoch(),
                         [this](bool is_blocked) { lease_.SetWriteBlocked(is_blocked); }) {}
 
-void WriterTerm::Run() {
+void WriterTerm::Run(RedoFollower& follower) {
   const TimePoint start_time = GetTime();
   spdlog::info("recovering the volume in epoch {}", claim_.volume_epoch().epoch());
-  RecoveredLog log = RecoverLog(state_, claim_, recovery_monitor_);
+  auto missed_redo = std::make_unique<MissedRedo>(state_.durable_lsn.GetLsn());
+  RecoveredLog log = RecoverLog(state_, claim_, *missed_redo, recovery_monitor_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
+  RunOnLoop(peer_loop_, [&] {
+    ApplyMissedRedo(log, *missed_redo, follower);
+    missed_redo.reset();
+    backlog_.ContinueAt(GetOpenedLsn(log.volume_epoch));
+  });
+  // Depose restarts the process, and has not stopped a log that opens after it.
+  while (is_deposed_) Sleep(state_.options.lease_wait);
   const bool is_contiguous = HasEveryRecord(log.volume_epoch, state_.durable_lsn.GetLsn(), log.segment_lsns);
   const bool is_empty = std::ranges::all_of(log.segment_lsns, [](Lsn lsn) { return lsn == Lsn(); });
   OpenLog(std::move(log));
   SuperviseWrites(is_contiguous, is_empty);
 }
 
+// Only a published cut makes the tail durable, so no reader sees it earlier.
+void WriterTerm::ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_redo, RedoFollower& follower) {
+  const std::scoped_lock lock(listener_mutex_);
+  const Lsn position = state_.durable_lsn.GetLsn();
+  if (position == Lsn() || is_deposed_) return;
+  state_.segment_positions.SetPositions(log.segment_lsns);
+  for (const pb::Cut& cut : log.volume_epoch.cuts()) {
+    if (cut.opened_epoch() <= position.GetEpoch()) continue;
+    const absl::Status status = follower.ApplyTail(missed_redo.TakeChunks(Lsn::FromValue(cut.last_lsn())), cut);
+    if (!status.ok()) return spdlog::warn("cannot catch up: {}", GetMessage(status));
+  }
+  RecordProbe("recovery.caught_up");
+}
+
 void WriterTerm::OpenLog(RecoveredLog log) {
   const Lsn opened_lsn = GetOpenedLsn(log.volume_epoch);
   state_.segment_positions.SetPositions(log.segment_lsns);
   state_.durable_lsn.Raise(opened_lsn);
-  publisher_ = std::make_unique<RedoPublisher>(state_, opened_lsn);
+  publisher_ = std::make_unique<RedoPublisher>(state_, backlog_);
   const auto handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); };
   rounds_ = std::make_unique<LeadershipRounds>(
       state_, claim_.writer_token(), log.volume_epoch.epoch(),
@@ -54,8 +79,8 @@ void WriterTerm::OpenLog(RecoveredLog log) {
                                   .handle_fence = handle_fence});
   log_writer_ = std::make_unique<LogWriter>(
       state_, std::move(log), *rounds_,
-      LogWriter::Callbacks{.handle_complete_batch = [this](const BatchPointer& batch) { publisher_->AddBatch(batch); },
-                           .handle_durability = [this] { publisher_->NotifyDurability(); },
+      LogWriter::Callbacks{.handle_complete_batch = [this](const BatchPointer& batch) { backlog_.AddBatch(batch); },
+                           .handle_durability = [this] { backlog_.NotifyDurability(); },
                            .handle_fence = handle_fence});
   log_writer_->AdoptRoutes(state_.topology.ListRoutes());
   published_log_writer_ = log_writer_.get();
@@ -73,7 +98,8 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
     {
       const std::scoped_lock lock(listener_mutex_);
       if (is_deposed_) return;
-      listener_.HandlePromotion(state_.durable_lsn.GetLsn(), is_contiguous);
+      if (!is_contiguous && !is_empty) spdlog::warn("promoting with an empty cache");
+      RunOnLoop(peer_loop_, [&] { listener_.HandlePromotion(state_.durable_lsn.GetLsn(), is_contiguous); });
     }
     is_promoted_ = true;
     // Replicas of the previous writer must attach before their snapshots are known. An empty volume has no version to

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "volume/failover/lease_keeper.h"
+#include "volume/replica/redo_follower.h"
 #include "volume/replica/redo_publisher.h"
 #include "volume/volume.h"
 #include "volume/writer/log_writer.h"
@@ -16,11 +17,14 @@ namespace hexad::volume {
 // Constructed and run on the loop that polls etcd; the const methods and the request handlers are thread-safe.
 class WriterTerm {
  public:
-  // `claim` is the record that won the election.
-  WriterTerm(VolumeState& state, VolumeListener& listener, pb::VolumeRecord claim);
+  // `claim` is the record that won the election. Work that grows with the redo or the cache runs on `peer_loop`, the
+  // follower's, so that it cannot delay the lease.
+  WriterTerm(VolumeState& state, VolumeListener& listener, RedoBacklog& backlog, EventLoop& peer_loop,
+             pb::VolumeRecord claim);
 
-  // Recovers the volume, promotes the listener, and then supervises the term.
-  [[noreturn]] void Run();
+  // Recovers the volume, brings the stopped `follower` to the end of the log, promotes the listener, and then
+  // supervises the term.
+  [[noreturn]] void Run(RedoFollower& follower);
 
   // Gets every later view from etcd, and adopts it or ends the term (I10).
   void HandleView(const metadata::VolumeView& view);
@@ -37,6 +41,8 @@ class WriterTerm {
   void FillStatus(pb::ServerStatus& status);
 
  private:
+  // Stops at the first cut that `missed_redo` does not lead to.
+  void ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_redo, RedoFollower& follower);
   void OpenLog(RecoveredLog log);
   [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
   [[noreturn]] void AdvanceReadPoint();
@@ -48,7 +54,9 @@ class WriterTerm {
 
   VolumeState& state_;
   VolumeListener& listener_;
+  RedoBacklog& backlog_;
   EventLoop& loop_;
+  EventLoop& peer_loop_;
   const pb::VolumeRecord claim_;
   LeaseKeeper lease_;
   RecoveryMonitor recovery_monitor_;
@@ -56,7 +64,7 @@ class WriterTerm {
   std::unique_ptr<LeadershipRounds> rounds_;
   std::unique_ptr<LogWriter> log_writer_;
   std::atomic<LogWriter*> published_log_writer_ = nullptr;
-  // Keeps the listener's promotion and deposition from overlapping.
+  // Keeps the calls to the listener from overlapping.
   FiberMutex listener_mutex_;
   bool is_switching_over_ = false;
   std::atomic<bool> is_promoted_ = false;

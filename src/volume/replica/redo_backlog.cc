@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/append_frame.h"
+#include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -10,29 +11,76 @@ namespace hexad::volume {
 namespace {
 
 constexpr size_t kTargetFrameBytes = size_t{1} << 20;
+constexpr size_t kMaxBytesPerTrim = size_t{4} << 20;
+constexpr Duration kTrimPeriod = 1s;
+
+// A lone commit's batch is mostly overhead.
+size_t CountBytes(const BatchPointer& batch) {
+  if (batch == nullptr) return 0;
+  return sizeof(Batch) + batch->record_bytes + batch->chunks.capacity() * sizeof(Batch::ChunkRange);
+}
 
 }  // namespace
 
-void RedoBacklog::Open(Lsn start) {
-  const std::scoped_lock lock(mutex_);
-  entries_.clear();
-  record_bytes_ = 0;
-  start_ = start;
-  durability_raised_.NotifyAll();
+void RedoBacklog::RunTrimming() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const bool is_trimmed = TrimEntries(GetTime());
+    lock.unlock();
+    Sleep(is_trimmed ? kTrimPeriod : 1ms);
+  }
 }
 
-void RedoBacklog::AddBatch(const BatchPointer& batch, size_t max_bytes) {
+void RedoBacklog::ContinueAt(Lsn position) {
+  constexpr size_t kEntriesPerYield = 1024;
+  std::unique_lock lock(mutex_);
+  if (GetEndBefore(entries_.end()) == position) return;
+  std::deque<Entry> removed_entries = std::exchange(entries_, {});
+  largest_transactions_.clear();
+  retained_bytes_ = incomplete_bytes_ = 0;
+  start_ = position;
+  lock.unlock();
+  for (; !removed_entries.empty(); removed_entries.pop_back()) {
+    if (removed_entries.size() % kEntriesPerYield == 0) Yield();
+  }
+}
+
+void RedoBacklog::AddBatch(const BatchPointer& batch) {
+  const TimePoint now = GetTime();
+  const size_t bytes = CountBytes(batch);
+  const std::scoped_lock lock(mutex_);
+  entries_.push_back({batch->end, batch, now});
+  retained_bytes_ += bytes;
+  incomplete_bytes_ += bytes;
+  while (!largest_transactions_.empty() && largest_transactions_.back().bytes <= incomplete_bytes_) {
+    largest_transactions_.pop_back();
+  }
+  largest_transactions_.push_back({batch->end, incomplete_bytes_});
+  if (batch->ends_transaction) incomplete_bytes_ = 0;
+  TrimEntries(now);
+}
+
+void RedoBacklog::AddCut(Lsn opened_lsn) {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
-  entries_.push_back({batch, now});
-  record_bytes_ += batch->record_bytes;
-  // A replica that has been silent for longer than the timeout is dropped anyway.
-  const TimePoint oldest_time = now - 2 * state_.options.silence_timeout;
-  while (entries_.size() > 1 && (record_bytes_ > max_bytes || entries_.front().arrival_time < oldest_time)) {
-    start_ = entries_.front().batch->end;
-    record_bytes_ -= entries_.front().batch->record_bytes;
-    entries_.pop_front();
+  entries_.push_back({opened_lsn, nullptr, now});
+}
+
+bool RedoBacklog::TrimEntries(TimePoint now) {
+  const Lsn durable_lsn = durable_lsn_.GetLsn();
+  for (size_t removed_bytes = 0; !entries_.empty(); entries_.pop_front()) {
+    const Entry& entry = entries_.front();
+    const size_t largest_bytes = largest_transactions_.empty() ? 0 : largest_transactions_.front().bytes;
+    const bool is_expired = entry.end <= durable_lsn && now - entry.arrival_time > kMaxBacklogAge;
+    if (!is_expired && retained_bytes_ <= max_bytes_ + 2 * largest_bytes) break;
+    if (removed_bytes >= kMaxBytesPerTrim) return false;
+    const size_t bytes = CountBytes(entry.batch);
+    removed_bytes += bytes;
+    retained_bytes_ -= bytes;
+    start_ = entry.end;
+    if (largest_bytes > 0 && largest_transactions_.front().end <= start_) largest_transactions_.pop_front();
   }
+  return true;
 }
 
 void RedoBacklog::NotifyDurability() {
@@ -42,7 +90,9 @@ void RedoBacklog::NotifyDurability() {
 
 bool RedoBacklog::HasRedoAfter(Lsn position) const {
   const std::scoped_lock lock(mutex_);
-  return position >= start_;
+  if (position < start_) return false;
+  const auto entry = FindEntryAfter(position);
+  return entry == entries_.end() || entry->batch != nullptr || GetEndBefore(entry) == position;
 }
 
 std::optional<TimePoint> RedoBacklog::FindArrivalTime(Lsn position) const {
@@ -51,8 +101,12 @@ std::optional<TimePoint> RedoBacklog::FindArrivalTime(Lsn position) const {
   return entry == entries_.end() ? std::nullopt : std::optional(entry->arrival_time);
 }
 
-std::deque<RedoBacklog::Entry>::const_iterator RedoBacklog::FindEntryAfter(Lsn position) const {
-  return std::ranges::upper_bound(entries_, position, {}, [](const Entry& entry) { return entry.batch->end; });
+RedoBacklog::EntryIterator RedoBacklog::FindEntryAfter(Lsn position) const {
+  return std::ranges::upper_bound(entries_, position, {}, &Entry::end);
+}
+
+Lsn RedoBacklog::GetEndBefore(const EntryIterator& entry) const {
+  return entry == entries_.begin() ? start_ : std::prev(entry)->end;
 }
 
 absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position, Duration frame_interval,
@@ -62,27 +116,31 @@ absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position, Duration fram
   std::vector<BatchPointer> batches;
   while (!should_stop()) {
     std::unique_lock lock(mutex_);
-    if (state_.durable_lsn.GetLsn() <= sent_lsn) {
-      durability_raised_.Wait(lock, GetTime() + state_.options.heartbeat_period);
-    }
-    if (start_ == Lsn::GetMax()) return absl::UnavailableError("this server is not following a writer");
-    const Lsn durable_lsn = state_.durable_lsn.GetLsn();
+    if (durable_lsn_.GetLsn() <= sent_lsn) durability_raised_.Wait(lock, GetTime() + heartbeat_period_);
+    const Lsn durable_lsn = durable_lsn_.GetLsn();
     if (sent_lsn < start_ && sent_lsn < durable_lsn) {
       RecordProbe("volume.replica_dropped");
       return absl::OutOfRangeError("it fell behind the retained redo");
     }
     size_t frame_bytes = 0;
+    std::optional<Lsn> cut;
     for (auto entry = FindEntryAfter(sent_lsn);
-         entry != entries_.end() && entry->batch->end <= durable_lsn && frame_bytes < kTargetFrameBytes; ++entry) {
-      frame_bytes += batches.emplace_back(entry->batch)->encoded_chunks.size();
-      sent_lsn = entry->batch->end;
-      if (entry->batch->ends_transaction) position = sent_lsn;
+         entry != entries_.end() && entry->end <= durable_lsn && frame_bytes < kTargetFrameBytes && !cut; ++entry) {
+      if (entry->batch != nullptr) {
+        frame_bytes += batches.emplace_back(entry->batch)->encoded_chunks.size();
+      } else if (batches.empty()) {
+        cut = GetEndBefore(entry);
+      } else {
+        break;
+      }
+      sent_lsn = entry->end;
+      if (cut || entry->batch->ends_transaction) position = sent_lsn;
     }
     lock.unlock();
 
     const TimePoint send_time = GetTime();
     std::string& output = channel.BeginFrame();
-    AppendFrameHeader(position, position, output);
+    AppendFrameHeader(position, cut.value_or(position), output);
     for (const BatchPointer& batch : batches) output.append(batch->encoded_chunks);
     channel.EndFrame();
     batches.clear();

@@ -8,26 +8,39 @@
 #include "absl/functional/function_ref.h"
 #include "rpc/channel.h"
 #include "volume/batch.h"
-#include "volume/volume_state.h"
+#include "volume/watermark.h"
 
 namespace hexad::volume {
 
-// The newest redo that this server has, and the sending of it to replicas. Thread-safe.
+// No backlog retains durable redo that is older.
+inline constexpr Duration kMaxBacklogAge = 60s;
+
+// The newest redo that this server has, and the sending of it to replicas. It continues across cuts, and across this
+// server's promotion. Thread-safe.
 //
-// It is bounded in size and age. A replica that falls behind it is dropped, so no replica ever slows this server.
+// It holds `max_bytes`, and twice its largest transaction besides, so that such a transaction is sent even if another
+// follows it. A replica that falls behind it is dropped, so no replica ever slows this server.
+//
+// A stream crosses a cut with a frame of its own: its `durable_lsn` is the start of the opened epoch, and its
+// `min_read_point` is the cut.
 class RedoBacklog {
  public:
-  explicit RedoBacklog(VolumeState& state) : state_(state) {}
+  RedoBacklog(const LsnWatermark& durable_lsn, size_t max_bytes, Duration heartbeat_period)
+      : durable_lsn_(durable_lsn), max_bytes_(max_bytes), heartbeat_period_(heartbeat_period) {}
 
-  // Empties the backlog. The next batch will be the one that follows `start`.
-  void Open(Lsn start);
-  // Empties the backlog, and ends every SendRedo.
-  void Close() { Open(Lsn::GetMax()); }
+  // Releases the redo that has expired, and what AddBatch leaves of a large transaction.
+  [[noreturn]] void RunTrimming();
 
-  // Batches come in order. They are sent once the durable LSN covers them. Retains at most `max_bytes`, or one batch.
-  void AddBatch(const BatchPointer& batch, size_t max_bytes);
+  // The next batch will be the one that follows `position`. Empties the backlog, unless it ends there. Suspends.
+  void ContinueAt(Lsn position);
+  // Batches come in order. They are sent once the durable LSN covers them.
+  void AddBatch(const BatchPointer& batch);
+  // The backlog ends at a cut, and the log continues at `opened_lsn`.
+  void AddCut(Lsn opened_lsn);
+  // Wakes every SendRedo.
   void NotifyDurability();
 
+  // False also for a position that a cut has voided.
   [[nodiscard]] bool HasRedoAfter(Lsn position) const;
   // When the first retained batch that ends after `position` was added.
   [[nodiscard]] std::optional<TimePoint> FindArrivalTime(Lsn position) const;
@@ -40,19 +53,36 @@ class RedoBacklog {
 
  private:
   struct Entry {
+    Lsn end;
+    // Null for a cut.
     BatchPointer batch;
     TimePoint arrival_time;
   };
+  using EntryIterator = std::deque<Entry>::const_iterator;
+  struct TransactionSize {
+    Lsn end;
+    size_t bytes = 0;
+  };
 
-  [[nodiscard]] std::deque<Entry>::const_iterator FindEntryAfter(Lsn position) const;
+  // These need `mutex_`.
+  [[nodiscard]] EntryIterator FindEntryAfter(Lsn position) const;
+  [[nodiscard]] Lsn GetEndBefore(const EntryIterator& entry) const;
+  // Removes a bounded amount, because a commit may be waiting. Returns false if more is to be removed.
+  bool TrimEntries(TimePoint now);
 
-  VolumeState& state_;
+  const LsnWatermark& durable_lsn_;
+  const size_t max_bytes_;
+  const Duration heartbeat_period_;
   mutable std::mutex mutex_;
   ConditionVariable durability_raised_;
-  // Every batch after `start_`.
+  // Every batch and cut after `start_`.
   std::deque<Entry> entries_;
   Lsn start_ = Lsn::GetMax();
-  size_t record_bytes_ = 0;
+  size_t retained_bytes_ = 0;
+  // Each retained transaction that is larger than all later ones, so the first is the largest.
+  std::deque<TransactionSize> largest_transactions_;
+  // Of the transaction whose last batch has not been added.
+  size_t incomplete_bytes_ = 0;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };
 

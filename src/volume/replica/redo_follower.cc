@@ -18,6 +18,13 @@ constexpr Duration kMinReportInterval = 10ms;
 // Buffers are released after a delivery of more records than this.
 constexpr size_t kMaxRetainedRecordCount = size_t{1} << 16;
 
+BatchPointer CreateBatch(std::string_view chunks, Lsn end, bool ends_transaction) {
+  return std::make_shared<Batch>(Batch{.end = end,
+                                       .ends_transaction = ends_transaction,
+                                       .record_bytes = chunks.size(),
+                                       .encoded_chunks = std::string(chunks)});
+}
+
 }  // namespace
 
 bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std::vector<Lsn>& segment_lsns) {
@@ -34,7 +41,7 @@ void RedoFollower::Run() {
     if (is_open && view->volume->writer() != state_.options.name) {
       const absl::Status status = FollowWriter(*view->volume);
       is_attached_ = false;
-      backlog_.Close();
+      backlog_.NotifyDurability();
       if (!is_stopped_ && std::exchange(last_failure, status) != status) {
         spdlog::warn("not following writer {}: {}", view->volume->writer(), GetMessage(status));
       }
@@ -58,6 +65,19 @@ void RedoFollower::Stop() {
   is_stopped_ = true;
   const std::scoped_lock lock(delivery_mutex_);
 }
+
+absl::Status RedoFollower::ApplyTail(std::string_view chunks, const pb::Cut& cut) {
+  const Lsn last_lsn = Lsn::FromValue(cut.last_lsn());
+  const std::scoped_lock lock(delivery_mutex_);
+  std::string().swap(incomplete_chunks_);
+  if (!chunks.empty()) {
+    HEXAD_RETURN_IF_ERROR(ApplyFrame({last_lsn, last_lsn, chunks}));
+    RecordProbe("recovery.applied_tail");
+  }
+  return CrossCut(last_lsn, Lsn(cut.opened_epoch(), 0));
+}
+
+bool RedoFollower::HasColdCache() const { return GetTime() < cold_cache_deadline_.load(); }
 
 absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
   const VolumeOptions& options = state_.options;
@@ -195,8 +215,8 @@ absl::Status RedoFollower::HandleFrame(Attachment& attachment, uint64_t source_n
 absl::Status RedoFollower::ForwardRedo(const pb::OpenForwardedStream& request, Channel& channel) {
   ++forwarded_stream_count_;
   // The writer has paced the frames already.
-  absl::Status status =
-      backlog_.SendRedo(channel, Lsn::FromValue(request.position()), Duration::zero(), [] { return false; });
+  absl::Status status = backlog_.SendRedo(channel, Lsn::FromValue(request.position()), Duration::zero(),
+                                          [this] { return !IsAttached(); });
   --forwarded_stream_count_;
   return status;
 }
@@ -215,9 +235,13 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
       position == old_position ||
       HasEveryRecord(state_.metadata.GetView()->volume->volume_epoch(), old_position, segment_lsns);
   RecordProbe(is_contiguous ? "replica.resumed" : "replica.skipped");
+  if (!is_contiguous && old_position != Lsn()) {
+    spdlog::warn("dropping the cache: the writer no longer has the redo after LSN {}", old_position);
+    cold_cache_deadline_ = GetTime() + kMaxBacklogAge;
+  }
   std::string().swap(incomplete_chunks_);
   state_.segment_positions.SetPositions(std::move(segment_lsns));
-  backlog_.Open(position);
+  backlog_.ContinueAt(position);
   state_.durable_lsn.Raise(position);
   listener_.HandleAttachment(position, is_contiguous);
   if (last_commit_time_.load() == TimePoint()) last_commit_time_ = GetTime();
@@ -233,9 +257,11 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     incomplete_chunks_.append(input);
     return absl::OkStatus();
   }
+  if (frame.durable_lsn.GetCounter() == 0) return CrossCut(frame.min_read_point, frame.durable_lsn);
   if (!incomplete_chunks_.empty()) input = incomplete_chunks_.append(input);
 
   records_.clear();
+  std::vector<BatchPointer> batches;
   std::string_view unretained = input;
   Lsn last_chunk_end;
   for (size_t buffer_count = 0; !input.empty();) {
@@ -244,7 +270,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     if (chunk.end > frame.durable_lsn) break;
     // A large transaction is retained in parts that each fit a frame.
     if (chunk.end != last_chunk_end && unretained.size() - input.size() >= state_.options.max_batch_bytes) {
-      RetainForForwarding(unretained.substr(0, unretained.size() - input.size()), last_chunk_end, false);
+      batches.push_back(CreateBatch(unretained.substr(0, unretained.size() - input.size()), last_chunk_end, false));
       unretained = input;
     }
     last_chunk_end = chunk.end;
@@ -263,7 +289,8 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
     return MakeError(absl::StatusCode::kDataLoss, "{} records do not lead from LSN {} to {}", records_.size(),
                      old_position, frame.durable_lsn);
   }
-  RetainForForwarding(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true);
+  batches.push_back(CreateBatch(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true));
+  for (const BatchPointer& batch : batches) backlog_.AddBatch(batch);
   state_.durable_lsn.Raise(frame.durable_lsn);
   backlog_.NotifyDurability();
   // The frame is forwarded first, so that each hop adds no time for applying it to the lag.
@@ -279,13 +306,18 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   return absl::OkStatus();
 }
 
-void RedoFollower::RetainForForwarding(std::string_view chunks, Lsn end, bool ends_transaction) {
-  if (!state_.options.forwards_redo) return;
-  backlog_.AddBatch(std::make_shared<Batch>(Batch{.end = end,
-                                                  .ends_transaction = ends_transaction,
-                                                  .record_bytes = chunks.size(),
-                                                  .encoded_chunks = std::string(chunks)}),
-                    state_.options.replica_backlog_bytes);
+absl::Status RedoFollower::CrossCut(Lsn cut, Lsn opened_lsn) {
+  if (const Lsn position = state_.durable_lsn.GetLsn(); position != cut) {
+    return MakeError(absl::StatusCode::kDataLoss, "epoch {} follows LSN {}, and this server is at {}",
+                     opened_lsn.GetEpoch(), cut, position);
+  }
+  RecordProbe("replica.crossed_cut");
+  std::string().swap(incomplete_chunks_);
+  backlog_.AddCut(opened_lsn);
+  state_.durable_lsn.Raise(opened_lsn);
+  backlog_.NotifyDurability();
+  listener_.HandleRedo({}, opened_lsn);
+  return absl::OkStatus();
 }
 
 }  // namespace hexad::volume

@@ -23,12 +23,15 @@ bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std
 // It belongs to the loop that serves peers, except where a method says otherwise.
 class RedoFollower {
  public:
-  RedoFollower(VolumeState& state, VolumeListener& listener) : state_(state), listener_(listener), backlog_(state) {}
+  RedoFollower(VolumeState& state, VolumeListener& listener, RedoBacklog& backlog)
+      : state_(state), listener_(listener), backlog_(backlog) {}
 
   // Returns soon after Stop.
   void Run();
-  // Thread-safe. Suspends until no call to the listener is running; none follows.
+  // Thread-safe. Suspends until no call to the listener is running; only ApplyTail's follow.
   void Stop();
+  // After Stop: delivers `chunks` and moves to the epoch that `cut` opened. Fails unless they lead exactly to the cut.
+  absl::Status ApplyTail(std::string_view chunks, const pb::Cut& cut);
 
   // Serves another replica until the stream fails.
   absl::Status ForwardRedo(const pb::OpenForwardedStream& request, Channel& channel);
@@ -37,6 +40,8 @@ class RedoFollower {
   [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
   // Thread-safe. The last epoch whose writer this server has seen exit, or 0.
   [[nodiscard]] Epoch GetExitedWriterEpoch() const { return exited_writer_epoch_; }
+  // Thread-safe. True if this server has recently dropped its cache, because it was beyond the backlog.
+  [[nodiscard]] bool HasColdCache() const;
   // True while a stream of redo is open.
   [[nodiscard]] bool IsAttached() const { return is_attached_ && !is_stopped_; }
 
@@ -73,18 +78,19 @@ class RedoFollower {
   void ReceiveFromForwarder(Attachment& attachment, uint64_t source_number, Channel& channel);
   absl::Status HandleFrame(Attachment& attachment, uint64_t source_number, std::string_view payload);
   absl::Status Attach(const pb::ReplicaAttachment& attachment);
-  // Needs `delivery_mutex_`.
+  // These need `delivery_mutex_`, and change neither the position nor the backlog if they fail.
   absl::Status ApplyFrame(const AppendFrame& frame);
-  void RetainForForwarding(std::string_view chunks, Lsn end, bool ends_transaction);
+  absl::Status CrossCut(Lsn cut, Lsn opened_lsn);
 
   VolumeState& state_;
   VolumeListener& listener_;
   std::atomic<TimePoint> last_commit_time_;
+  std::atomic<TimePoint> cold_cache_deadline_ = TimePoint::min();
   std::atomic<Epoch> exited_writer_epoch_ = 0;
   std::atomic<bool> is_stopped_ = false;
   // Held while the position changes.
   FiberMutex delivery_mutex_;
-  RedoBacklog backlog_;
+  RedoBacklog& backlog_;
   size_t forwarded_stream_count_ = 0;
   bool is_attached_ = false;
 

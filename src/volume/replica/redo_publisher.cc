@@ -15,15 +15,8 @@ constexpr Duration kMinFrameInterval = 2ms;
 
 }  // namespace
 
-RedoPublisher::RedoPublisher(VolumeState& state, Lsn opened_lsn)
-    : state_(state), backlog_(state), tree_(state.options, std::bind_front(&RedoPublisher::ComputeLag, this)) {
-  backlog_.Open(opened_lsn);
-}
-
-void RedoPublisher::AddBatch(const BatchPointer& batch) {
-  const std::scoped_lock lock(mutex_);
-  backlog_.AddBatch(batch, replicas_.empty() ? 0 : state_.options.replica_backlog_bytes);
-}
+RedoPublisher::RedoPublisher(VolumeState& state, RedoBacklog& backlog)
+    : state_(state), backlog_(backlog), tree_(state.options, std::bind_front(&RedoPublisher::ComputeLag, this)) {}
 
 absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Channel& channel) {
   const pb::ReplicaAttachment attachment = AttachReplica(request);

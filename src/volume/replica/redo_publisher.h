@@ -6,7 +6,6 @@
 
 #include "protocol/server.pb.h"
 #include "rpc/channel.h"
-#include "volume/batch.h"
 #include "volume/latency_window.h"
 #include "volume/replica/forwarding_tree.h"
 #include "volume/replica/redo_backlog.h"
@@ -19,11 +18,7 @@ namespace hexad::volume {
 // Every replica attaches and reports here. ForwardingTree decides which of them get their frames here too.
 class RedoPublisher {
  public:
-  RedoPublisher(VolumeState& state, Lsn opened_lsn);
-
-  // Batches come in order, once complete. They are sent once the durable LSN covers them.
-  void AddBatch(const BatchPointer& batch);
-  void NotifyDurability() { backlog_.NotifyDurability(); }
+  RedoPublisher(VolumeState& state, RedoBacklog& backlog);
 
   // Serves one replica until the stream fails. The caller has confirmed that this server is still the writer.
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
@@ -49,7 +44,7 @@ class RedoPublisher {
   [[nodiscard]] bool IsRecent(const Replica& replica, TimePoint now) const;
 
   VolumeState& state_;
-  RedoBacklog backlog_;
+  RedoBacklog& backlog_;
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;
   ForwardingTree tree_;

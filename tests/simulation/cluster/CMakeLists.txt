@@ -13,7 +13,7 @@ target_link_libraries(hexad_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_c
 add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2)
 # The seeds must also reach the worst cases of the fault model. Probes are printed in alphabetical order.
 set_tests_properties(Simulation.FixedSeeds PROPERTIES PASS_REGULAR_EXPRESSION
-  "budget.2_old_1_lost.*engine.uncached_cell_read.*engine.upgrade_merged.*fault.most_directories_empty.*fault.older_etcd.*hidden_commit.without_writer.*shadow.changed_partial_frame.*200 runs, 0 failed")
+  "budget.2_old_1_lost.*engine.uncached_cell_read.*engine.upgrade_merged.*fault.most_directories_empty.*fault.older_etcd.*hidden_commit.without_writer.*recovery.applied_tail.*shadow.changed_partial_frame.*shadow.retained_frame.*200 runs, 0 failed")
 add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2)
 set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULAR_EXPRESSION
   "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
@@ -26,5 +26,5 @@ hexad_add_test(simulated_cluster_test
   SOURCES availability_test.cc disk_identity_test.cc durability_hazards_test.cc faults/fault_budget_test.cc history_test.cc read_hazards_test.cc relay_test.cc
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
-          commit_progress_test.cc forwarding_test.cc leadership_test.cc storm_test.cc
+          commit_progress_test.cc forwarding_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
   LIBRARIES hexad_simulated_cluster)

@@ -15,6 +15,7 @@ using engine::FrameEvent;
 constexpr Duration kMaxBatchingDelay = 20ms;
 
 const char* GetProbeName(FrameEvent event, const Page& page) {
+  if (event == FrameEvent::kRetained) return "shadow.retained_frame";
   if (event == FrameEvent::kUpgraded) return "shadow.upgraded_frame";
   if (event == FrameEvent::kPartialFrameChanged) return "shadow.changed_partial_frame";
   return IsPartialPage(page) ? "shadow.loaded_partial_frame" : "shadow.loaded_whole_frame";
@@ -85,10 +86,13 @@ void CheckedVolume::CheckFrame(const Volume& volume, FrameEvent event, PageId pa
   const auto* const checked_volume = dynamic_cast<const CheckedVolume*>(&volume);
   if (checked_volume == nullptr) return;
   ShadowLog& log = checked_volume->log_;
-  // All of this writer's records, durable or not.
-  ShadowLog::Version expected = log.ComputePage(page_id, Lsn(volume.GetDurableLsn().GetEpoch(), Lsn::kMaxCounter));
-  // The record that discards a freed page bypasses the cache.
-  if (page.lsn < expected.page.lsn && page.lsn == expected.undiscarded_lsn) {
+  // A writer's frames have all of its records, durable or not.
+  const bool is_writer = event != FrameEvent::kRetained;
+  const Lsn durable_lsn = volume.GetDurableLsn();
+  ShadowLog::Version expected =
+      log.ComputePage(page_id, is_writer ? Lsn(durable_lsn.GetEpoch(), Lsn::kMaxCounter) : durable_lsn);
+  // The record that discards a freed page bypasses the writer's cache.
+  if (is_writer && page.lsn < expected.page.lsn && page.lsn == expected.undiscarded_lsn) {
     RecordProbe("shadow.frame_of_freed_page");
     expected = log.ComputePage(page_id, page.lsn);
   }

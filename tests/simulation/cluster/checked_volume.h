@@ -9,9 +9,10 @@
 
 namespace hexad::simulation {
 
-// Aborts the simulation unless each batched read's result, and each frame that the writer loads, upgrades or changes
-// while it is partial, agrees with the shadow log. It can also delay reads and their replies, which hedging otherwise
-// keeps short, and refuse a delayed read whose version has been replaced. The loops of one server process share it.
+// Aborts the simulation unless these agree with the shadow log: each batched read's result, each frame that the writer
+// loads, upgrades or changes while it is partial, and each frame that any server keeps at an attachment, a cut or its
+// promotion. It can also delay reads and their replies, which hedging otherwise keeps short, and refuse a delayed read
+// whose version has been replaced. The loops of one server process share it.
 class CheckedVolume final : public ObservedVolume {
  public:
   CheckedVolume(Volume& target, ShadowLog& log, Random& random, double delay_probability);

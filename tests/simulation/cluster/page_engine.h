@@ -35,6 +35,10 @@ class PageEngine : public volume::VolumeListener {
   [[nodiscard]] bool IsAttached() const { return is_attached_; }
   // How often it was told to drop its cache at an attachment.
   [[nodiscard]] size_t GetGapCount() const { return gap_count_; }
+  // Those that it has received as a replica or a successor.
+  [[nodiscard]] size_t GetRecordCount() const { return record_count_; }
+  // `hook` runs at the start of HandlePromotion.
+  void SetPromotionHook(std::function<void()> hook) { promotion_hook_ = std::move(hook); }
   [[nodiscard]] bool IsPromoted() const { return is_promoted_ && machine_.IsRunning(); }
 
   // Adds a record that replaces the page.
@@ -67,8 +71,11 @@ class PageEngine : public volume::VolumeListener {
     is_attached_ = true;
     gap_count_ += !is_contiguous;
   }
-  void HandleRedo(std::span<const RedoRecord> /*records*/, Lsn /*position*/) override {}
-  void HandlePromotion(Lsn /*position*/, bool /*is_contiguous*/) override { is_promoted_ = true; }
+  void HandleRedo(std::span<const RedoRecord> records, Lsn /*position*/) override { record_count_ += records.size(); }
+  void HandlePromotion(Lsn /*position*/, bool /*is_contiguous*/) override {
+    if (promotion_hook_) promotion_hook_();
+    is_promoted_ = true;
+  }
   void HandleDeposition() override { is_promoted_ = false; }
   Lsn GetOldestSnapshot() override { return volume_->GetDurableLsn(); }
   absl::StatusOr<std::string> CheckContents() override { return ""; }
@@ -80,6 +87,8 @@ class PageEngine : public volume::VolumeListener {
   bool is_attached_ = false;
   bool is_promoted_ = false;
   size_t gap_count_ = 0;
+  size_t record_count_ = 0;
+  std::function<void()> promotion_hook_;
 };
 
 }  // namespace hexad::simulation

@@ -3,6 +3,7 @@ hexad_add_test(volume_test
     failover/tail_analysis_test.cc
     reader/batch_reader_test.cc
     replica/forwarding_tree_test.cc
+    replica/redo_backlog_test.cc
     writer/availability_test.cc
     writer/durability_tracker_test.cc
     writer/read_point_test.cc
