@@ -143,7 +143,10 @@ TEST_F(StormTest, LogOnlyVotersJoinWhileOneNodeAfterAnotherBlocksCommits) {
     bool is_committing = true;
     Event finished;
     Spawn([&] {
-      for (; is_committing; Sleep(100ms)) CommitToSegments(0, 1).IgnoreError();
+      while (is_committing) {
+        CommitToSegments(0, 1).IgnoreError();
+        Sleep(100ms);
+      }
       finished.Notify();
     });
     // Each stall is too short for a repair.
