@@ -95,13 +95,23 @@ size_t SessionStream::ComputeSendLimit() {
   return std::min(send_window_bytes_, kSessionTurnBytes - batch_bytes_);
 }
 
+void SessionStream::QueueData(std::string_view data) {
+  link_->pacer_.RecordActivity(activity_period_);
+  link_->QueueFrame({id_, SessionFrame::Kind::kData, data});
+  send_window_bytes_ -= data.size();
+  batch_bytes_ += data.size();
+}
+
+bool SessionStream::TryWrite(std::string_view data) {
+  if (link_ == nullptr || data.size() > ComputeSendLimit()) return false;
+  QueueData(data);
+  return true;
+}
+
 absl::Status SessionStream::Write(std::string_view data, TimePoint deadline) {
   while (link_ != nullptr) {
     if (const std::string_view chunk = data.substr(0, ComputeSendLimit()); !chunk.empty()) {
-      link_->pacer_.RecordActivity(activity_period_);
-      link_->QueueFrame({id_, SessionFrame::Kind::kData, chunk});
-      send_window_bytes_ -= chunk.size();
-      batch_bytes_ += chunk.size();
+      QueueData(chunk);
       data.remove_prefix(chunk.size());
     }
     if (data.empty()) return absl::OkStatus();

@@ -23,6 +23,8 @@ class SessionStream final : public Stream {
 
   absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline) override;
   absl::Status Write(std::string_view data, TimePoint deadline) override;
+  // Queues all of `data` and returns true, unless that would suspend or fail. No Write may be pending.
+  bool TryWrite(std::string_view data);
   void Close() override;
   absl::StatusOr<std::string> AcceptTls(TimePoint deadline) override;
   [[nodiscard]] bool IsClosedByPeer() const override { return link_ == nullptr; }
@@ -41,6 +43,7 @@ class SessionStream final : public Stream {
   void ReturnCredit(size_t read_bytes);
   // The bytes that the window and the session's turn allow now.
   size_t ComputeSendLimit();
+  void QueueData(std::string_view data);
 
   // Null once either end has closed the session.
   SessionLink* link_;

@@ -13,6 +13,7 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber_stack.h"
+#include "runtime/processor.h"
 
 namespace hexad {
 namespace {
@@ -22,15 +23,20 @@ using boost::context::detail::make_fcontext;
 
 constexpr size_t kFiberBytes = (sizeof(Fiber) + 63) / 64 * 64;
 
+// Covers the frames that a session returns through after a read.
+constexpr size_t kPrefetchedFrameBytes = 1024;
+
 thread_local Fiber* current_fiber = nullptr;
+// The last one that this thread has scheduled on its own loop.
+thread_local Fiber* last_scheduled_fiber = nullptr;
 
 }  // namespace
 
 Fiber::Fiber(EventLoop& loop, Task body, std::span<char> stack)
     : loop_(loop),
+      other_context_(make_fcontext(this, stack.size() - kFiberBytes, &RunBody)),
       body_(std::move(body)),
       stack_(stack),
-      other_context_(make_fcontext(this, stack.size() - kFiberBytes, &RunBody)),
       next_(std::exchange(loop.first_fiber_, this)),
       link_to_this_(&loop.first_fiber_) {
   if (next_ != nullptr) {
@@ -42,6 +48,9 @@ Fiber::Fiber(EventLoop& loop, Task body, std::span<char> stack)
 }
 
 Fiber::~Fiber() {
+  if (last_scheduled_fiber == this) {
+    last_scheduled_fiber = nullptr;
+  }
   *link_to_this_ = next_;
   if (next_ != nullptr) {
     next_->link_to_this_ = link_to_this_;
@@ -82,7 +91,26 @@ void Fiber::RunBody(boost::context::detail::transfer_t transfer) noexcept {
   fiber.Suspend();
 }
 
+void Fiber::Schedule() {
+  if (&loop_ == EventLoop::GetCurrent()) {
+    if (Fiber* previous = std::exchange(last_scheduled_fiber, this)) {
+      previous->next_scheduled_ = this;
+      previous->next_scheduled_frames_ = other_context_;
+    }
+  }
+  loop_.Post([this] { Resume(); });
+}
+
+// Thousands of sessions take turns, so each stack has left the processor's caches and its TLB by its next turn.
+void Fiber::PrefetchNextScheduled() {
+  if (next_scheduled_ != nullptr) {
+    PrefetchLine(std::exchange(next_scheduled_, nullptr));
+    PrefetchBytes({static_cast<const char*>(next_scheduled_frames_), kPrefetchedFrameBytes});
+  }
+}
+
 void Fiber::Resume() {
+  PrefetchNextScheduled();
   Fiber* const caller = std::exchange(current_fiber, this);
   SwapExceptionState();
 #ifdef __SANITIZE_ADDRESS__

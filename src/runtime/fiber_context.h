@@ -29,9 +29,7 @@ class Fiber {
   // Runs the fiber until it suspends or returns. Only from a task of its loop.
   void Resume();
   // Posts Resume. Thread-safe, and may precede Suspend, because the loop runs one task at a time.
-  void Schedule() {
-    loop_.Post([this] { Resume(); });
-  }
+  void Schedule();
 
   // Suspends. If `deadline` passes first, calls `claim_timeout` on the loop: it returns true if no notifier can call
   // Schedule any more, and false if one has called it or is about to. Returns false after a claimed timeout.
@@ -71,15 +69,21 @@ class Fiber {
   static void RunBody(boost::context::detail::transfer_t transfer) noexcept;
   void FinishSwitchFromCaller();
   void SwapExceptionState();
+  void PrefetchNextScheduled();
 
+  // The members that a switch uses come first, in one cache line.
   EventLoop& loop_;
-  Task body_;
-  std::span<char> stack_;
   // The side that is not running: the fiber's context while it is suspended, and its caller's while it runs.
   boost::context::detail::fcontext_t other_context_;
   ExceptionState other_exception_state_;
   bool finished_ = false;
   bool timed_out_ = false;
+  // The fiber that this thread scheduled after this one, and its innermost frames. Only prefetched: it may have ended.
+  const Fiber* next_scheduled_ = nullptr;
+  const void* next_scheduled_frames_ = nullptr;
+
+  Task body_;
+  std::span<char> stack_;
 
   // Links in the loop's list of fibers.
   Fiber* next_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "engine/sql_state.h"
+#include "rpc/session_stream.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "server/message_writer.h"
@@ -22,8 +23,24 @@ void ReleaseIfLarge(Container& container) {
 
 }  // namespace
 
+OutputQueue::OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout)
+    : stream_(stream),
+      proxied_stream_(dynamic_cast<SessionStream*>(&stream)),
+      engine_(engine),
+      commit_timeout_(commit_timeout) {}
+
+bool OutputQueue::TrySendAtOnce(const engine::OutputBarrier& barrier) {
+  if (proxied_stream_ == nullptr || !ranges_.empty() || !bytes_in_flight_.empty() || !engine_.IsSatisfied(barrier) ||
+      !proxied_stream_->TryWrite(buffer_)) {
+    return false;
+  }
+  buffer_.clear();
+  ReleaseIfLarge(buffer_);
+  return true;
+}
+
 void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
-  if (is_closed_) return;
+  if (is_closed_ || TrySendAtOnce(barrier)) return;
   ranges_.push_back({buffer_.size(), barrier});
   sender_event_.Notify();
 }

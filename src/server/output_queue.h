@@ -11,6 +11,10 @@
 #include "runtime/network.h"
 #include "runtime/synchronization.h"
 
+namespace hexad {
+class SessionStream;
+}
+
 namespace hexad::server {
 
 enum class SenderResult {
@@ -25,11 +29,11 @@ enum class SenderResult {
 // The session's fiber appends messages and seals them with a barrier. A second fiber on the same loop runs
 // RunSender, which writes sealed bytes in order, each only once its barrier is satisfied. Nothing else writes
 // to the stream, and no request, cancellation or error can release bytes early. Because the sender runs only while
-// the session is suspended, all output that is ready by then takes one write.
+// the session is suspended, all output that is ready by then takes one write. A proxy's link combines writes
+// itself, so there Seal sends output that is next in order and needs no wait.
 class OutputQueue {
  public:
-  OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout)
-      : stream_(stream), engine_(engine), commit_timeout_(commit_timeout) {}
+  OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout);
 
   // Whole messages are appended to this. The sender may replace its contents whenever the session suspends.
   std::string& GetBuffer() { return buffer_; }
@@ -66,10 +70,13 @@ class OutputQueue {
   };
 
   [[nodiscard]] size_t GetSealedBytes() const { return ranges_.empty() ? 0 : ranges_.back().end; }
+  bool TrySendAtOnce(const engine::OutputBarrier& barrier);
   void WaitForFirstBarrier();
   bool SendReleasedRanges();
 
   Stream& stream_;
+  // `stream_`, if the session is proxied.
+  SessionStream* const proxied_stream_;
   engine::Engine& engine_;
   const Duration commit_timeout_;
 

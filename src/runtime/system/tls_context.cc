@@ -104,9 +104,9 @@ absl::StatusOr<OpenSslPointer<SSL>> TlsContext::CreateSession(TlsRole role) {
   } else {
     SSL_set_verify(session.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_set_default_read_buffer_len(session.get(), kPeerReadBufferBytes);
-    // A storage node has hundreds of idle peers.
-    SSL_set_mode(session.get(), SSL_MODE_RELEASE_BUFFERS);
   }
+  // Most connections are idle, and a buffer that another has just freed is still in the processor's cache.
+  SSL_set_mode(session.get(), SSL_MODE_RELEASE_BUFFERS);
   if (role == TlsRole::kMutualClient) {
     SSL_set_connect_state(session.get());
   } else {
