@@ -8,6 +8,13 @@
 #include "runtime/probe.h"
 
 namespace hexad {
+namespace {
+
+// The sessions that these frames wake run, and their output may leave, before further ones wake. Otherwise all of a
+// link's sessions travel as one convoy, and the server, the proxy and the clients take turns instead of overlapping.
+constexpr size_t kFramesPerYield = 32;
+
+}  // namespace
 
 absl::Status SessionLink::Run() {
   Event sender_finished;
@@ -29,7 +36,8 @@ absl::Status SessionLink::Run() {
 }
 
 absl::Status SessionLink::ReceiveFrames() {
-  while (true) {
+  for (size_t frame_count = 1;; ++frame_count) {
+    if (frame_count % kFramesPerYield == 0) Yield();
     HEXAD_ASSIGN_OR_RETURN(const std::string_view bytes,
                            channel_.HasBufferedFrame() ? channel_.ReceiveFrame(kNoDeadline) : WaitForFrame());
     HEXAD_ASSIGN_OR_RETURN(const SessionFrame frame, ParseSessionFrame(bytes));
