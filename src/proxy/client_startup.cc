@@ -45,13 +45,12 @@ absl::StatusOr<ClientStartup> ReadClientStartup(Stream& stream, server::LoginThr
   ClientStartup startup;
   startup.client.set_address(stream.GetPeerAddress());
   TimePoint deadline = GetTime() + options.startup_timeout;
-  std::optional<server::LoginThrottle::Slot> login_slot;
   bool has_refused_gss = false;
   while (true) {
     HEXAD_ASSIGN_OR_RETURN(startup.packet, ReadPacket(stream, deadline));
     const uint32_t code = GetField(startup.packet, 1);
     if (code == server::kSslRequestCode && !startup.client.is_encrypted()) {
-      login_slot.emplace(throttle);
+      const server::LoginThrottle::Slot login_slot(throttle);
       deadline = GetTime() + options.startup_timeout;
       HEXAD_RETURN_IF_ERROR(stream.Write("S", deadline));
       HEXAD_ASSIGN_OR_RETURN(*startup.client.mutable_channel_binding(), stream.AcceptTls(deadline));

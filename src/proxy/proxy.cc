@@ -22,15 +22,15 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr BackoffPolicy kOpenBackoff{.initial_delay = 2ms, .max_delay = 100ms};
 
 // A connection takes a descriptor and two fiber stacks, as it does on a server.
-size_t ComputeConnectionLimit(const ProxyOptions& options) {
-  const server::ConnectionLimits limits =
+server::ConnectionLimits ComputeLimits(const ProxyOptions& options) {
+  server::ConnectionLimits limits =
       server::ComputeConnectionLimits({.max_connections = options.max_connections,
                                        .client_descriptor_count = options.client_descriptor_count,
                                        .max_stack_count = options.max_stack_count});
   if (limits.session_count < options.max_connections) {
     spdlog::warn("max_connections is {}, but {}", options.max_connections, limits.cause);
   }
-  return limits.session_count;
+  return limits;
 }
 
 }  // namespace
@@ -56,7 +56,7 @@ class Proxy::Service {
   }
 
  private:
-  // A client's connection and its slot. It belongs to the proxy's loop, and then to that of its link.
+  // A client's connection and its slots. It belongs to the proxy's loop, and then to that of its link.
   struct Client {
     Client(Service& owner, std::unique_ptr<Stream> accepted) : service(owner), stream(std::move(accepted)) {
       ++service.connection_count_;
@@ -64,6 +64,7 @@ class Proxy::Service {
     ~Client() {
       stream.reset();
       --service.connection_count_;
+      if (has_session_slot) service.session_slots_.Release();
       service.connection_slots_.Release();
     }
     Client(const Client&) = delete;
@@ -72,6 +73,7 @@ class Proxy::Service {
     Service& service;
     std::unique_ptr<Stream> stream;
     ClientStartup startup;
+    bool has_session_slot = false;
   };
 
   [[noreturn]] void AcceptForever(Listener& listener, pb::ServerRole::Role role) {
@@ -99,13 +101,24 @@ class Proxy::Service {
     // A client takes the end of this connection to mean that the request was delivered.
     if (startup->cancel_request) return router_.CancelStatement(*startup->cancel_request);
     client->startup = *std::move(startup);
+    client->has_session_slot = session_slots_.TryAcquire();
+    if (!client->has_session_slot) {
+      return RefuseLogin(*client->stream, engine::Error(sql_state::kTooManyConnections,
+                                                        "too many clients already: on the proxy, {}", limits_.cause));
+    }
 
     ++waiting_login_count_;
     const absl::Cleanup end_wait = [this] { --waiting_login_count_; };
     const TimePoint deadline = GetTime() + options_.server_wait_timeout;
     Backoff backoff(environment_, kOpenBackoff);
     do {
-      if (GetTime() >= deadline) return RefuseLogin(*client->stream, role);
+      if (GetTime() >= deadline) {
+        ++login_timeout_count_;
+        return RefuseLogin(
+            *client->stream,
+            engine::Error(sql_state::kCannotConnectNow, "the proxy has found no {} within {} ms",
+                          role == pb::ServerRole::WRITER ? "writer" : "replica", options_.server_wait_timeout / 1ms));
+      }
       if (const std::shared_ptr<Link> link = router_.AcquireLink(role)) {
         if (TryStartSession(client, link, deadline)) return;
         RecordProbe("proxy.open_retried");
@@ -131,11 +144,7 @@ class Proxy::Service {
     return client == nullptr;
   }
 
-  void RefuseLogin(Stream& stream, pb::ServerRole::Role role) {
-    ++login_timeout_count_;
-    const engine::Error error(sql_state::kCannotConnectNow, "the proxy has found no {} within {} ms",
-                              role == pb::ServerRole::WRITER ? "writer" : "replica",
-                              options_.server_wait_timeout / 1ms);
+  void RefuseLogin(Stream& stream, const engine::Error& error) const {
     std::string message;
     server::AppendDiagnostic(server::BackendMessage::kErrorResponse, "FATAL", error, message);
     stream.Write(message, GetTime() + options_.close_timeout).IgnoreError();
@@ -154,7 +163,9 @@ class Proxy::Service {
   EventLoop& loop_ = *EventLoop::GetCurrent();
   Router router_{environment_, options_};
   server::LoginThrottle login_throttle_{options_.max_concurrent_logins, options_.login_slot_timeout};
-  Semaphore connection_slots_{ComputeConnectionLimit(options_)};
+  const server::ConnectionLimits limits_ = ComputeLimits(options_);
+  Semaphore connection_slots_{limits_.connection_count};
+  Semaphore session_slots_{limits_.session_count};
   std::unique_ptr<Listener> client_listener_;
   std::unique_ptr<Listener> read_listener_;
   std::atomic<size_t> connection_count_ = 0;

@@ -20,15 +20,15 @@ struct ProxyOptions {
   std::vector<std::string> server_addresses;
   // The loops that carry sessions. Logins and routing run on the loop that calls Proxy::Start.
   size_t thread_count = 4;
-  // Bounds the open client connections of both ports, logins included. Further ones wait in the kernel's accept queue.
+  // Bounds the sessions of both ports; further logins get 53300. As many again may be starting up or cancelling.
   size_t max_connections = 10'000;
   // The descriptors that clients may use, and the fiber stacks of the whole process. Either may lower the bound.
   size_t client_descriptor_count = SIZE_MAX;
   size_t max_stack_count = SIZE_MAX;
 
-  // See server::LoginThrottle.
+  // See server::LoginThrottle. Here a slot covers only the TLS handshake.
   size_t max_concurrent_logins = 256;
-  Duration login_slot_timeout = 2s;
+  Duration login_slot_timeout = 500ms;
   // Bounds the time from accepting a connection to its request for TLS, and from its admission to its startup packet.
   Duration startup_timeout = 10s;
   // How long a login waits for a server with the role that it needs, before it gets 57P03.

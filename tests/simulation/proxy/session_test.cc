@@ -155,16 +155,17 @@ TEST(ProxiedSession, EndsIfItsClientNeverReadsTheLastMessages) {
   });
 }
 
-TEST(ProxiedSession, WaitsForAConnectionSlotOfTheProxy) {
-  RunProxiedScenario({.proxy = {.thread_count = 1, .max_connections = 1}}, [](ProxiedCluster& cluster) {
-    std::unique_ptr<TestClient> first = cluster.LogIn();
-    const TimePoint start_time = GetTime();
-    Spawn([&] {
-      Sleep(3s);
-      first.reset();
-    });
+TEST(ProxiedSession, IsRefusedByAFullProxyWhichStillCancels) {
+  RunProxiedScenario({.proxy = {.thread_count = 1, .max_connections = 2}}, [](ProxiedCluster& cluster) {
+    Clients clients = LogInConcurrently(cluster, 2);
+    EXPECT_EQ(TestClient(cluster.GetClientEnvironment(), cluster.GetProxyAddress()).LogIn(), "FATAL:53300");
+    ASSERT_EQ(clients[0]->RunQuery(kLockFirstAccount), kLocked);
+    ASSERT_EQ(clients[1]->RunQuery(kIncrement), "");
+    server::SendCancelRequest(cluster.GetClientEnvironment(), clients[1]->GetCancelKey(), cluster.GetProxyAddress());
+    EXPECT_EQ(clients[1]->ReadReply(), "E:57014 Z:I");
+    clients[0].reset();
+    Sleep(10ms);
     EXPECT_EQ(cluster.LogIn()->RunQuery(kIncrement), kUpdated);
-    EXPECT_GE(GetTime() - start_time, 3s);
   });
 }
 
