@@ -135,12 +135,15 @@ class BufferPool {
   bool FinishLoad(Frame& frame, bool is_valid);
   // Reads the page at the load position, and again if that has advanced and the first version has been collected.
   absl::Status ReadLatestPage(PageId page_id, Page& page, TimePoint deadline);
+  // Reads at or after the load position, outside the cache. Returns null if the read fails or `deadline` passes.
+  std::shared_ptr<Page> TryReadInBatch(PageId page_id, const std::optional<CellQuery>& query, TimePoint deadline);
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
   bool ShouldReadCell(PageId page_id);
   void StartUpgrade(PageId page_id, LoopIndex loop);
   // Returns the page's frame, pinned, if it is partial and not already being upgraded.
   Frame* BeginUpgrade(PageId page_id, LoopIndex loop);
-  absl::Status UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline);
+  // A prefetch tries a batched read first.
+  absl::Status UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline, bool is_prefetch = false);
   void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
   // Calls `update` on the load of `page_id` under the page's lock, if that is in progress.
   template <typename Update>

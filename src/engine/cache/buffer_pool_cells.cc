@@ -58,6 +58,16 @@ void BufferPool::PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex 
 std::shared_ptr<const Page> BufferPool::TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
                                                             const CallContext& context) {
   if (snapshots_.IsWriter() || FindFrame(page_id) != nullptr || !ShouldReadCell(page_id)) return nullptr;
+  states_[context.loop].cell_read_count.Add(1);
+  std::shared_ptr<const Page> page = TryReadInBatch(page_id, CellQuery{key}, context.deadline);
+  if (page == nullptr && GetTime() >= context.deadline) ThrowStatementTimeout();
+  if (page == nullptr || page->lsn > snapshot) return nullptr;
+  RecordProbe("engine.uncached_cell_read");
+  return page;
+}
+
+std::shared_ptr<Page> BufferPool::TryReadInBatch(PageId page_id, const std::optional<CellQuery>& query,
+                                                 TimePoint deadline) {
   // The read may outlive this call.
   struct Result {
     Page page;
@@ -65,14 +75,11 @@ std::shared_ptr<const Page> BufferPool::TryReadUncachedCell(PageId page_id, std:
     Event finished;
   };
   const auto result = std::make_shared_for_overwrite<Result>();
-  states_[context.loop].cell_read_count.Add(1);
-  volume_.StartRead(page_id, CellQuery{key}, snapshots_.GetLoadLsn(), result->page, [result](bool is_valid) {
+  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), result->page, [result](bool is_valid) {
     result->is_valid = is_valid;
     result->finished.Notify();
   });
-  if (!result->finished.Wait(context.deadline)) ThrowStatementTimeout();
-  if (!result->is_valid || result->page.lsn > snapshot) return nullptr;
-  RecordProbe("engine.uncached_cell_read");
+  if (!result->finished.Wait(deadline) || !result->is_valid) return nullptr;
   return {result, &result->page};
 }
 
@@ -98,7 +105,7 @@ void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
   prefetch_count_.Add(loop, 1);
   Spawn([this, page_id, loop] {
     // Whoever needs the page repeats the read and reports its error.
-    UpgradeFrame(page_id, loop, kNoDeadline).IgnoreError();
+    UpgradeFrame(page_id, loop, kNoDeadline, /*is_prefetch=*/true).IgnoreError();
     prefetch_count_.Add(loop, -1);
   });
 }
@@ -119,12 +126,16 @@ Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
   }
 }
 
-absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline) {
+absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline, bool is_prefetch) {
   Frame* const frame = BeginUpgrade(page_id, loop);
   if (frame == nullptr) return absl::OkStatus();
   RecordProbe("engine.frame_upgraded");
-  const auto whole = std::make_unique_for_overwrite<Page>();
-  absl::Status status = ReadLatestPage(page_id, *whole, deadline);
+  absl::Status status;
+  std::shared_ptr<Page> whole = is_prefetch ? TryReadInBatch(page_id, std::nullopt, deadline) : nullptr;
+  if (whole == nullptr) {
+    whole = std::make_shared_for_overwrite<Page>();
+    status = ReadLatestPage(page_id, *whole, deadline);
+  }
   if (status.ok()) {
     for (FiberBackoff backoff; !TryLatchExclusive(*frame, page_id);) backoff.Wait();
     if (whole->lsn > frame->page->lsn) {
