@@ -26,5 +26,5 @@ hexad_add_test(simulated_cluster_test
   SOURCES availability_test.cc disk_identity_test.cc durability_hazards_test.cc faults/fault_budget_test.cc history_test.cc read_hazards_test.cc relay_test.cc
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
-          commit_progress_test.cc forwarding_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
+          commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
   LIBRARIES hexad_simulated_cluster)

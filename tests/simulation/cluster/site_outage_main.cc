@@ -8,6 +8,7 @@
 
 #include "protocol/redo_operations.h"
 #include "runtime/check.h"
+#include "simulation/cluster/promotion_listener.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "volume/cluster_volume.h"
 
@@ -34,19 +35,6 @@ struct Arguments {
   int measured_seconds = 600;
   bool lists_blocked_commits = false;
   bool is_verbose = false;
-};
-
-// An engine with no state, which only waits to be promoted.
-class PromotionListener : public volume::VolumeListener {
- public:
-  void HandleAttachment(Lsn /*position*/, bool /*is_contiguous*/) override {}
-  void HandleRedo(std::span<const RedoRecord> /*records*/, Lsn /*position*/) override {}
-  void HandlePromotion(Lsn /*position*/, bool /*is_contiguous*/) override { promoted.Notify(); }
-  void HandleDeposition() override { HEXAD_CHECK(false, "the only server was deposed"); }
-  Lsn GetOldestSnapshot() override { return Lsn::GetMax(); }
-  absl::StatusOr<std::string> CheckContents() override { return "no contents"; }
-
-  Event promoted;
 };
 
 class SiteOutageExperiment {
