@@ -49,6 +49,7 @@ void RollBackCommits(Scenario& scenario, const Machines& old_nodes, const Machin
   for (Machine* node : old_nodes) snapshots.push_back(node->GetDisk().TakeSnapshot());
   scenario.SetIsolated(stale_nodes, true);
   const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
+  scenario.GetWorkload().SkipReadDelays(50ms);
   scenario.RunLoad(50ms);
   ASSERT_GT(scenario.GetCounters().acknowledged_count, acknowledged_count);
   for (Machine* machine : scenario.GetMachines()) {
