@@ -15,8 +15,9 @@ namespace {
 using namespace bench;
 
 constexpr int kMaxSeconds = 7 * 24 * 3600;
-// One thread drives about 350,000 row changes/s. Surplus threads cost CPU time in wake-ups.
-constexpr unsigned kMaxDefaultThreadCount = 6;
+// With a packet for each transaction, one thread drives about 130,000 row changes/s, and its own queue then counts in
+// the latency. Surplus threads cost CPU time in wake-ups.
+constexpr unsigned kMaxDefaultThreadCount = 9;
 
 void AddLoadOptions(CLI::App& command, BenchOptions& options) {
   command.add_option("--dsn", options.dsn, "libpq connection string. The tables of an earlier run are replaced")
