@@ -119,3 +119,18 @@ builds did not differ.
 Such a load remains 30 times slower than one in key order, as it reads two pages for each row. So `hexad bench` draws each
 initial idempotency key from an interval of its own, in ascending order. Building the index afterwards is no option
 there: its entries must fit into half of the cache.
+
+## Waves of splits
+
+A bulk load filled every leaf to 15/16. Under uniform insertions, all leaves then became full at about the same time. On
+100,000,000 indexed entries, successive runs sent 438, 682, 1,174 and 1,748 bytes of redo for each row change, and
+received 150, 293, 612 and 1,618 bytes of reads. The rate fell from 157,000 to 105,000 row changes/s, the last run with
+twice the connections. The first run had flattered the system as much as the last one hurt it. Glombiewski, Seeger and
+Graefe describe this in "Waves of Misery After Index Creation" (2019).
+
+A leaf whose keys are sparse now gets a fill drawn from the distribution of a tree that has grown by random insertions. Six
+runs after such a load sent 529 to 593 bytes, and received 210 to 309. Keys count as sparse if neighbours differ five or
+more bytes before their end, so consecutive integers still fill 15/16.
+
+The cost is space: such leaves start 69% full, also where no key will ever fall between them, as in an index on a
+timestamp. The first version also gave an inner node one child if its keys had over 2 KiB; a piece now has at least two cells.

@@ -41,11 +41,7 @@ code changed, on machines whose speed drifted by 20%. [docs/performance.md](../d
 clock evicted what had just been loaded. A commit that failed three times then pinned its pages under one mutex, loading
 them in turn: about 30 commits/s. Counting undurable partial frames against one limit, in order of arrival, doubled the rate.
 
-## What limits it now
-
-The floor reaches 250,000 to 310,000 on the same 768 connections, and 182,000 when it sends as many bytes as Hexad does
-with its replicas. Hexad's writer machine is 72% busy with 8% steal, of which the network's tunnel takes 1.3 cores. A
-transaction waits about 25 ms for its 14 reads, although a request's median is 8 ms: it waits for the slowest of 12 nodes.
+### Wrong guesses at 128,000 row changes/s
 
 | Guess | Test | Result |
 |---|---|---|
@@ -55,17 +51,52 @@ transaction waits about 25 ms for its 14 reads, although a request's median is 8
 | The nodes' page cache costs more than it saves, as every materialization empties it | `use_page_cache = false` | 146,000 with a p99 of 63 ms, and minutes later 112,000 on 1,024 connections. Undecided; the default stays, as one machine needs it |
 | A second round of reads | Counted | 0.2% of transactions once the inner nodes are cached |
 
-That leaves the writer's CPU (28 to 30 µs for each row change, spread over many functions, with 6% to 9% in context
-switches) and the cache's size: five eighths of 128 MiB holds about 640 transactions, since each cell takes a whole frame.
+## Finishing a read on the loop that started it
+
+A profile at 25 µs for each row change showed no hot function, but a read crossed cores about 25 times: a map of loads
+under a sharded mutex, a shared read object, global counters, the free list and the queue of committed frames. The reading
+thread also wrote the page that the session's thread used next.
+
+Now a read travels as a value with a ticket, and its result is posted to the loop that started it, which builds the page.
+The load hangs off its frame, under a lock in the page table's bucket. Frames are taken and returned in batches.
+
+25 separate machines with 18 storage nodes; 200,000,000 accounts and 100,000,000 indexed entries (27 GB). Single runs of 10
+to 45 s. The second row also has the [staggered fill](bulk_load.md#waves-of-splits), so it pays for more splits than the first.
+
+| Step | Cache | Connections | Row changes/s | p99 | Writer CPU |
+|---|---|---|---|---|---|
+| Before | 256 MiB | 1,024 direct | 157,000 | 124 ms | 24 to 26 µs |
+| Before, during a wave of splits | 256 MiB | 2,048 direct | 105,000 | 1 s; p99.9 45 s | 38 µs |
+| Reads finish on their loop; the throttle below | 256 MiB | 1,024 direct | 191,000 | 93 ms | 20 µs |
+| The same | 256 MiB | 2,048 direct | 222,000 | 137 ms | 19 µs |
+| Through the proxy; the nodes' own page cache | 256 MiB | 2,048 | 203,000 | 166 ms | 19 µs |
+| The same | 512 MiB | 2,048 | 312,000 | 123 ms | 15 µs |
+
+**The throttle had three faults.** It admitted five eighths of the frames, although inner nodes took three eighths. That was
+more than the limit on batched loads, beyond which a transaction reads its keys in turn. And after 0.5 s it admitted every
+waiter, even if the queue was moving. The limit now leaves room for the inner nodes, and the timeout counts from the last admission.
+
+**The proxy gained nothing, because frames were the limit.** A transaction holds 16 frames for 27 ms of reads and about 17 ms of
+commit, and with 256 MiB it then waited 40 ms for admission. A request's mean was 10 to 12 ms, of which 6 to 8 were the
+writer's tunnel, but a transaction waits for the slowest of about ten. This limit belongs to a scaled-down cache, so these were not built:
+
+| Option | Gain, calculated | Why not |
+|---|---|---|
+| Evict a committed partial frame before it is durable, and remember its LSN by hash | 1.65 times the loads in flight | While writes lack a quorum, unrelated pages with the same hash could not be read |
+| Allocate the page when the reply arrives | 1.35 times | A second kind of frame in every lookup |
+| Overlap the unused middles of partial pages | 4 times | One compaction would overwrite the neighbours |
+
+## Batches through relays
+
+At 600 nodes a direct request carries about one read. Under load, first attempts therefore go through one relay for each
+group, and to the reader's own site where that is no slower, which makes 12 messages for a batch. Each node keeps its own
+RPC connection inside the relay's, so timeouts, hedges and errors did not change. One call to the relay that gathers its
+group's replies would cost the writer less CPU, but a stalled node would delay the whole group.
 
 ## Not done
 
-- A pipeline announces one transaction at a time, so 12 pooled connections reach only 20,000 row changes/s. They need
-  loads for the following transactions.
-- A session's first transaction announces nothing, and reads its keys in turn.
-- The index keys of a deleted or updated row are not announced. A replica with several announced keys loads whole pages.
-- Batches bypass the relays, so at 600 nodes they will be nearly empty.
-- Cleaning still shares materialization's pace.
+- A range read, or two keys in one leaf, reads the whole leaf, with its free space.
+- Reads at an old snapshot are not batched.
 
 ## The cost for cached data
 
