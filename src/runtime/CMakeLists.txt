@@ -7,6 +7,7 @@ hexad_add_library(runtime
     backoff.cc
     certificates.cc
     check.cc
+    disk.cc
     event_loop.cc
     fiber.cc
     fiber_context.cc

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
 
 namespace hexad {
@@ -25,14 +26,22 @@ struct WriteRequest {
   std::span<const char> data;
 };
 
-// Every operation suspends, and may be called from any loop, concurrently. The requests of one call run in parallel.
-// A full disk is ResourceExhausted. Until Sync returns, a power loss may keep any subset of the written sectors.
+// Every operation but StartRead suspends, and may be called from any loop, concurrently. The requests of one call run
+// in parallel. A full disk is ResourceExhausted. Until Sync returns, a power loss may keep any subset of the written
+// sectors.
 class File {
  public:
+  using ReadCallback = absl::AnyInvocable<void(absl::Status)>;
+
   virtual ~File() = default;
 
   // Holes and bytes past the end of the file read as zero.
   virtual absl::Status Read(std::span<const ReadRequest> requests) = 0;
+  // The same with no fiber, for many reads at once. Those that a loop starts together share one system call, also if
+  // their files differ. `callback` runs later on this loop, and must not suspend. The file must live until then.
+  virtual void StartRead(const ReadRequest& request, ReadCallback callback);
+  // What the offset and size of a direct read must be multiples of. It divides kDiskBlockBytes. Does not suspend.
+  [[nodiscard]] virtual size_t GetReadAlignment() const { return kDiskBlockBytes; }
   virtual absl::Status Write(std::span<const WriteRequest> requests) = 0;
   // fdatasync. After a failure, unsynced data may be lost even if a later Sync succeeds.
   virtual absl::Status Sync() = 0;

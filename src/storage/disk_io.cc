@@ -8,65 +8,44 @@
 #include <boost/align/aligned_delete.hpp>
 #include <tuple>
 
+#include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/synchronization.h"
 
 namespace hexad::storage {
 namespace {
 
 // Reading this many unneeded bytes costs about as much as one more request.
 constexpr uint64_t kMaxMergedGapBytes = 8 << 10;
-// The reads of that many files share one submission.
-constexpr size_t kMaxConcurrentFiles = 64;
 // The delays before the attempts after the first. In total they are well below `disk_stall_timeout`.
 constexpr std::array kReadRetryDelays = {1ms, 10ms, 40ms, 100ms, 200ms};
 constexpr Duration kSpacePollPeriod = 100ms;
 
-bool TryRead(File& file, std::span<const ReadRequest> requests) {
-  const absl::Status status = ReadWithRetries(file, requests);
-  if (!status.ok()) spdlog::error("disk read failed: {}", status.ToString());
-  return status.ok();
+// `status` is the result of the first attempt.
+absl::Status RetryRead(absl::Status status, File& file, std::span<const ReadRequest> requests) {
+  for (const Duration delay : kReadRetryDelays) {
+    if (status.ok() || absl::IsNotFound(status)) break;
+    RecordProbe("storage.read_retried");
+    if (delay == kReadRetryDelays.front()) spdlog::warn("repeating a disk read: {}", GetMessage(status));
+    Sleep(delay);
+    status = file.Read(requests);
+  }
+  return status;
 }
 
-// Reads extents[index] into contents[index] for each of `indexes`, which are in one file and ordered by offset.
-void ReadFileExtents(std::span<const Extent> extents, std::span<const size_t> indexes,
-                     std::vector<std::string>& contents) {
-  struct Range {
-    uint64_t begin;
-    uint64_t end;
-    size_t buffer_offset;
-  };
-  std::vector<Range> ranges;
-  std::vector<size_t> buffer_offsets;
-  size_t buffer_bytes = 0;
-  for (const size_t index : indexes) {
-    const Extent& extent = extents[index];
-    const uint64_t begin = RoundDownToBlock(extent.offset);
-    if (ranges.empty() || begin > ranges.back().end + kMaxMergedGapBytes) {
-      ranges.push_back({begin, begin, buffer_bytes});
-    }
-    Range& range = ranges.back();
-    range.end = std::max(range.end, RoundUpToBlock(extent.offset + extent.size));
-    buffer_bytes = range.buffer_offset + (range.end - range.begin);
-    buffer_offsets.push_back(range.buffer_offset + (extent.offset - range.begin));
+// A part of a file that a direct read can take.
+struct BlockRange {
+  explicit BlockRange(const Extent& extent) {
+    const size_t alignment = extent.file->GetReadAlignment();
+    begin = extent.offset / alignment * alignment;
+    end = (extent.offset + extent.size + alignment - 1) / alignment * alignment;
   }
 
-  // Not initialized, because the reads fill it.
-  const std::unique_ptr<char, boost::alignment::aligned_delete> memory(
-      static_cast<char*>(boost::alignment::aligned_alloc(kDiskBlockBytes, std::max(buffer_bytes, kDiskBlockBytes))));
-  HEXAD_CHECK(memory != nullptr, "cannot allocate {} bytes", buffer_bytes);
-  const std::span buffer(memory.get(), buffer_bytes);
-  std::vector<ReadRequest> requests;
-  requests.reserve(ranges.size());
-  for (const Range& range : ranges) {
-    requests.push_back({range.begin, buffer.subspan(range.buffer_offset, range.end - range.begin)});
-  }
-  if (!TryRead(*extents[indexes.front()].file, requests)) return;
-  for (size_t rank = 0; rank < indexes.size(); ++rank) {
-    contents[indexes[rank]].assign(buffer.data() + buffer_offsets[rank], extents[indexes[rank]].size);
-  }
-}
+  uint64_t begin;
+  uint64_t end;
+};
 
 }  // namespace
 
@@ -99,15 +78,32 @@ bool IsResourceShortage(const absl::Status& status) {
 }
 
 absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests) {
-  absl::Status status = file.Read(requests);
-  for (const Duration delay : kReadRetryDelays) {
-    if (status.ok() || absl::IsNotFound(status)) break;
-    RecordProbe("storage.read_retried");
-    if (delay == kReadRetryDelays.front()) spdlog::warn("repeating a disk read: {}", GetMessage(status));
-    Sleep(delay);
-    status = file.Read(requests);
+  return RetryRead(file.Read(requests), file, requests);
+}
+
+void ReadInParallel(std::span<const FileRead> reads, absl::FunctionRef<void(size_t, bool)> handle_result) {
+  absl::InlinedVector<std::pair<size_t, bool>, 4> results;
+  results.reserve(reads.size());
+  Event result_event;
+  const auto finish_read = [&](size_t index, const absl::Status& status) {
+    if (!status.ok()) spdlog::error("disk read failed: {}", status.ToString());
+    results.emplace_back(index, status.ok());
+    result_event.Notify();
+  };
+  const auto handle_first_attempt = [&](size_t index, absl::Status status) {
+    if (status.ok()) return finish_read(index, status);
+    Spawn(
+        [&, index, status] { finish_read(index, RetryRead(status, *reads[index].file, {&reads[index].request, 1})); });
+  };
+  for (size_t index = 0; index < reads.size(); ++index) {
+    reads[index].file->StartRead(reads[index].request, [&handle_first_attempt, index](absl::Status status) {
+      handle_first_attempt(index, std::move(status));
+    });
   }
-  return status;
+  for (size_t rank = 0; rank < reads.size(); ++rank) {
+    while (rank == results.size()) result_event.Wait();
+    handle_result(results[rank].first, results[rank].second);
+  }
 }
 
 absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t size) {
@@ -124,28 +120,54 @@ std::vector<std::string> ReadExtents(std::span<const Extent> extents) {
   }
   std::ranges::sort(indexes, {},
                     [&](size_t index) { return std::tuple(extents[index].file_number, extents[index].offset, index); });
-  std::vector<std::span<const size_t>> files;
-  for (auto begin = indexes.begin(); begin != indexes.end();) {
-    const auto end = std::find_if(
-        begin, indexes.end(), [&](size_t index) { return extents[index].file_number != extents[*begin].file_number; });
-    files.emplace_back(begin, end);
-    begin = end;
+
+  // Each read covers indexes[first_rank] up to the next read's first extent.
+  struct MergedRead {
+    BlockRange range;
+    size_t first_rank;
+  };
+  std::vector<MergedRead> merged_reads;
+  for (size_t rank = 0; rank < indexes.size(); ++rank) {
+    const Extent& extent = extents[indexes[rank]];
+    const BlockRange range(extent);
+    if (rank > 0 && extent.file_number == extents[indexes[rank - 1]].file_number &&
+        range.begin <= merged_reads.back().range.end + kMaxMergedGapBytes) {
+      merged_reads.back().range.end = std::max(merged_reads.back().range.end, range.end);
+    } else {
+      merged_reads.push_back({range, rank});
+    }
+  }
+
+  size_t buffer_bytes = kDiskBlockBytes;
+  for (const MergedRead& merged : merged_reads) buffer_bytes += RoundUpToBlock(merged.range.end - merged.range.begin);
+  // Not initialized, because the reads fill it.
+  const std::unique_ptr<char, boost::alignment::aligned_delete> buffer(
+      static_cast<char*>(boost::alignment::aligned_alloc(kDiskBlockBytes, buffer_bytes)));
+  HEXAD_CHECK(buffer != nullptr, "cannot allocate {} bytes", buffer_bytes);
+  std::vector<FileRead> reads;
+  reads.reserve(merged_reads.size());
+  for (char* position = buffer.get(); const auto& [range, first_rank] : merged_reads) {
+    reads.push_back({extents[indexes[first_rank]].file.get(), {range.begin, {position, range.end - range.begin}}});
+    position += RoundUpToBlock(range.end - range.begin);
   }
 
   std::vector<std::string> contents(extents.size());
-  const auto read_file = [&](size_t file_index) { ReadFileExtents(extents, files[file_index], contents); };
-  if (files.size() == 1) read_file(0);
-  if (files.size() > 1) RunConcurrently(files.size(), kMaxConcurrentFiles, read_file);
+  ReadInParallel(reads, [&](size_t read_index, bool is_read) {
+    const ReadRequest& request = reads[read_index].request;
+    const size_t end_rank = read_index + 1 < reads.size() ? merged_reads[read_index + 1].first_rank : indexes.size();
+    for (size_t rank = merged_reads[read_index].first_rank; is_read && rank < end_rank; ++rank) {
+      const Extent& extent = extents[indexes[rank]];
+      contents[indexes[rank]].assign(request.buffer.data() + (extent.offset - request.offset), extent.size);
+    }
+  });
   return contents;
 }
 
-std::string_view ReadExtent(const Extent& extent, std::span<char> buffer) {
-  const uint64_t begin = RoundDownToBlock(extent.offset);
-  const size_t size = RoundUpToBlock(extent.offset + extent.size) - begin;
-  HEXAD_CHECK(size <= buffer.size());
-  const ReadRequest request{begin, buffer.first(size)};
-  if (!TryRead(*extent.file, {&request, 1})) return {};
-  return {buffer.data() + (extent.offset - begin), extent.size};
+ExtentRead::ExtentRead(const Extent& extent, std::span<char> buffer) {
+  const BlockRange range(extent);
+  HEXAD_CHECK(range.end - range.begin <= buffer.size());
+  read = {extent.file.get(), {range.begin, buffer.first(range.end - range.begin)}};
+  contents = {buffer.data() + (extent.offset - range.begin), extent.size};
 }
 
 }  // namespace hexad::storage

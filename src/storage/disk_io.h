@@ -40,6 +40,15 @@ bool IsResourceShortage(const absl::Status& status);
 // stored bytes are wrong. Suspends.
 absl::Status ReadWithRetries(File& file, std::span<const ReadRequest> requests);
 
+struct FileRead {
+  File* file = nullptr;
+  ReadRequest request{};
+};
+
+// Submits all of `reads` at once, and repeats each that fails as ReadWithRetries does. Calls `handle_result`, which may
+// suspend, in this fiber and in the order of completion. Suspends.
+void ReadInParallel(std::span<const FileRead> reads, absl::FunctionRef<void(size_t index, bool is_read)> handle_result);
+
 // Reads `size` bytes from a block-aligned `offset`, with retries. Suspends.
 absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t size);
 
@@ -56,8 +65,14 @@ struct Extent {
 // is returned empty. Suspends unless every `file` is null.
 std::vector<std::string> ReadExtents(std::span<const Extent> extents);
 
-// The same for one extent, without a copy: returns the part of `buffer` that holds it. `buffer` is aligned, and has
-// room for the extent's blocks.
-std::string_view ReadExtent(const Extent& extent, std::span<char> buffer);
+// The read of the blocks that hold one extent.
+struct ExtentRead {
+  // `extent` has a file, and outlives this. `buffer` is aligned, and has room for the extent's blocks.
+  ExtentRead(const Extent& extent, std::span<char> buffer);
+
+  FileRead read;
+  // The extent within the buffer.
+  std::string_view contents;
+};
 
 }  // namespace hexad::storage

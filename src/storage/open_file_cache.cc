@@ -20,6 +20,7 @@ std::shared_ptr<File> OpenFileCache::InsertFile(CachedFile& handle, std::unique_
     evicted_file = std::move(open_handles_.front()->file_);
     open_handles_.pop_front();
   }
+  read_alignment_ = file->GetReadAlignment();
   handle.file_ = std::move(file);
   handle.position_ = open_handles_.insert(open_handles_.end(), &handle);
   return evicted_file;
@@ -57,6 +58,19 @@ absl::StatusOr<std::shared_ptr<File>> CachedFile::AcquireFile(bool should_pin) {
 absl::Status CachedFile::Read(std::span<const ReadRequest> requests) {
   HEXAD_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, AcquireFile());
   return file->Read(requests);
+}
+
+void CachedFile::StartRead(const ReadRequest& request, ReadCallback callback) {
+  std::unique_lock lock(cache_.mutex_);
+  std::shared_ptr<File> file = file_;
+  if (file != nullptr && !is_pinned_)
+    cache_.open_handles_.splice(cache_.open_handles_.end(), cache_.open_handles_, position_);
+  lock.unlock();
+  if (file == nullptr) return File::StartRead(request, std::move(callback));
+  File& open_file = *file;
+  open_file.StartRead(request, [file = std::move(file), callback = std::move(callback)](absl::Status status) mutable {
+    callback(std::move(status));
+  });
 }
 
 absl::Status CachedFile::Resize(uint64_t size) {

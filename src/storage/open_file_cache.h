@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -29,6 +30,8 @@ class OpenFileCache {
 
   Disk& disk_;
   const size_t capacity_;
+  // Of the last file that was opened. All are on one file system.
+  std::atomic<size_t> read_alignment_ = kDiskBlockBytes;
   std::mutex mutex_;
   // The handles that are open and not pinned, least recently used first.
   std::list<CachedFile*> open_handles_;
@@ -45,6 +48,8 @@ class CachedFile final : public File {
   absl::Status PinDescriptor() { return AcquireFile(/*should_pin=*/true).status(); }
 
   absl::Status Read(std::span<const ReadRequest> requests) override;
+  void StartRead(const ReadRequest& request, ReadCallback callback) override;
+  [[nodiscard]] size_t GetReadAlignment() const override { return cache_.read_alignment_; }
   absl::Status Resize(uint64_t size) override;
   absl::StatusOr<uint64_t> GetSize() override;
 

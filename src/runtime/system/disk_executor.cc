@@ -9,6 +9,9 @@
 #include <atomic>
 #include <cerrno>
 #include <cstring>
+#include <deque>
+#include <memory>
+#include <utility>
 
 #include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
@@ -86,6 +89,11 @@ class IoRing final : public PollHandler {
     batch.finished.Wait();
   }
 
+  void StartOperation(const DiskOperation& operation, absl::AnyInvocable<void(int64_t)> callback) {
+    queued_operations_.push_back(std::make_unique<DetachedOperation>(operation, std::move(callback)));
+    ScheduleSubmission();
+  }
+
   void HandleEvents(uint32_t /*epoll_events*/) override {
     io_uring_cqe* completion = nullptr;
     while (io_uring_peek_cqe(&ring_, &completion) == 0) {
@@ -93,15 +101,43 @@ class IoRing final : public PollHandler {
       submission.operation->result = completion->res;
       io_uring_cqe_seen(&ring_, completion);
       free_entries_.Release();
-      submission.batch->CompleteOperation();
+      if (submission.batch != nullptr) {
+        submission.batch->CompleteOperation();
+      } else {
+        const std::unique_ptr<DetachedOperation> detached(submission.detached);
+        detached->callback(detached->operation.result);
+      }
     }
+    if (!queued_operations_.empty()) ScheduleSubmission();
   }
 
  private:
+  struct DetachedOperation;
+
+  // Has either a batch or a detached operation.
   struct Submission {
     DiskOperation* operation;
     Batch* batch;
+    DetachedOperation* detached;
   };
+
+  // The ring owns it while it is in flight.
+  struct DetachedOperation {
+    DiskOperation operation;
+    absl::AnyInvocable<void(int64_t)> callback;
+    Submission submission{&operation, nullptr, this};
+  };
+
+  void ScheduleSubmission() {
+    if (std::exchange(is_submission_scheduled_, true)) return;
+    Spawn([this] {
+      is_submission_scheduled_ = false;
+      for (; !queued_operations_.empty() && free_entries_.TryAcquire(); queued_operations_.pop_front()) {
+        PrepareEntry(queued_operations_.front().release()->submission);
+      }
+      SubmitEntries();
+    });
+  }
 
   void PrepareEntry(Submission& submission) {
     const DiskOperation& operation = *submission.operation;
@@ -132,7 +168,15 @@ class IoRing final : public PollHandler {
   io_uring ring_{};
   bool is_available_;
   Semaphore free_entries_{kRingEntryCount};
+  std::deque<std::unique_ptr<DetachedOperation>> queued_operations_;
+  bool is_submission_scheduled_ = false;
 };
+
+IoRing& GetRing() {
+  // Each loop has its own thread, which never exits.
+  thread_local IoRing ring;
+  return ring;
+}
 
 }  // namespace
 
@@ -147,13 +191,16 @@ void ExecuteInPool(BlockingPool& pool, std::span<DiskOperation> operations) {
   batch.finished.Wait();
 }
 
+bool IsRingAvailable() { return GetRing().IsAvailable(); }
+
 bool TryExecuteInRing(std::span<DiskOperation> operations) {
-  // Each loop has its own thread, which never exits.
-  thread_local IoRing ring;
-  if (ring.IsAvailable()) {
-    ring.ExecuteOperations(operations);
-  }
-  return ring.IsAvailable();
+  if (!IsRingAvailable()) return false;
+  GetRing().ExecuteOperations(operations);
+  return true;
+}
+
+void StartInRing(const DiskOperation& operation, absl::AnyInvocable<void(int64_t)> callback) {
+  GetRing().StartOperation(operation, std::move(callback));
 }
 
 }  // namespace hexad

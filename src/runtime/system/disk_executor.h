@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "absl/functional/any_invocable.h"
 #include "runtime/system/blocking_pool.h"
 
 namespace hexad {
@@ -23,5 +24,12 @@ void ExecuteInPool(BlockingPool& pool, std::span<DiskOperation> operations);
 
 // The same through the current loop's io_uring. Returns false, having done nothing, if the kernel forbids io_uring.
 bool TryExecuteInRing(std::span<DiskOperation> operations);
+
+// False if the kernel forbids io_uring.
+bool IsRingAvailable();
+
+// Queues `operation` on the current loop's io_uring, which is available, and submits it after the loop's ready tasks.
+// Never suspends. While the ring is full, it yields to the operations of fibers. `callback` runs on this loop.
+void StartInRing(const DiskOperation& operation, absl::AnyInvocable<void(int64_t result)> callback);
 
 }  // namespace hexad

@@ -16,6 +16,18 @@ namespace {
 using Kind = DiskOperation::Kind;
 using OperationList = absl::InlinedVector<DiskOperation, 4>;
 
+// Linux reports it from 6.1 on. Most disks take 512 bytes, which saves a quarter of the bytes of a page's read.
+size_t FindReadAlignment([[maybe_unused]] int descriptor) {
+#ifdef STATX_DIOALIGN
+  struct statx attributes{};
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
+      (attributes.stx_mask & STATX_DIOALIGN) != 0 && attributes.stx_dio_offset_align > 0) {
+    return std::min<size_t>(attributes.stx_dio_offset_align, kDiskBlockBytes);
+  }
+#endif
+  return kDiskBlockBytes;
+}
+
 }  // namespace
 
 SystemFile::SystemFile(FileDescriptor descriptor, std::string path, FileMode mode, BlockingPool& pool,
@@ -24,7 +36,8 @@ SystemFile::SystemFile(FileDescriptor descriptor, std::string path, FileMode mod
       path_(std::move(path)),
       mode_(mode),
       pool_(pool),
-      use_io_uring_(use_io_uring) {}
+      use_io_uring_(use_io_uring),
+      read_alignment_(FindReadAlignment(descriptor_.GetNumber())) {}
 
 SystemFile::~SystemFile() {
   // Closing a removed file frees its blocks, which can take long.
@@ -58,7 +71,7 @@ absl::Status SystemFile::TransferFully(std::span<DiskOperation> operations) {
       operation.buffer = operation.buffer.subspan(operation.result);
       // A direct read cannot continue from an unaligned offset, and stops at one only at the end of the file.
       const bool is_direct = mode_ != FileMode::kBuffered;
-      if (is_read && (operation.result == 0 || (is_direct && operation.result % kDiskBlockBytes != 0))) {
+      if (is_read && (operation.result == 0 || (is_direct && operation.result % read_alignment_ != 0))) {
         std::ranges::fill(operation.buffer, 0);
       } else if (!operation.buffer.empty()) {
         operations[partial_count++] = operation;
@@ -75,6 +88,19 @@ absl::Status SystemFile::Read(std::span<const ReadRequest> requests) {
     operations.push_back({Kind::kRead, descriptor_.GetNumber(), request.offset, request.buffer});
   }
   return TransferFully(operations);
+}
+
+void SystemFile::StartRead(const ReadRequest& request, ReadCallback callback) {
+  if (!use_io_uring_ || !IsRingAvailable()) return File::StartRead(request, std::move(callback));
+  StartInRing({Kind::kRead, descriptor_.GetNumber(), request.offset, request.buffer},
+              [this, request, callback = std::move(callback)](int64_t result) mutable {
+                if (std::cmp_equal(result, request.buffer.size())) return callback(absl::OkStatus());
+                if (result < 0 && result != -EINTR && result != -EAGAIN) {
+                  return callback(MakeFileError(static_cast<int>(-result), "read", path_));
+                }
+                // Read continues a partial transfer, and handles the end of the file.
+                File::StartRead(request, std::move(callback));
+              });
 }
 
 absl::Status SystemFile::Write(std::span<const WriteRequest> requests) {

@@ -15,10 +15,13 @@ namespace hexad {
 // Any loop may use it.
 class SystemFile final : public File {
  public:
+  // Blocks.
   SystemFile(FileDescriptor descriptor, std::string path, FileMode mode, BlockingPool& pool, bool use_io_uring);
   ~SystemFile() override;
 
   absl::Status Read(std::span<const ReadRequest> requests) override;
+  void StartRead(const ReadRequest& request, ReadCallback callback) override;
+  [[nodiscard]] size_t GetReadAlignment() const override { return read_alignment_; }
   absl::Status Write(std::span<const WriteRequest> requests) override;
   absl::Status Sync() override;
   absl::Status WriteDurably(const WriteRequest& request) override;
@@ -40,6 +43,7 @@ class SystemFile final : public File {
   const FileMode mode_;
   BlockingPool& pool_;
   const bool use_io_uring_;
+  const size_t read_alignment_;
 
   // Equal when every completed modification is durable. They start unequal, because a previous process may have left
   // unsynced data in the page cache.

@@ -66,6 +66,9 @@ class RedoIndex {
   [[nodiscard]] const RedoSnapshot& GetSnapshot() const { return snapshot_; }
   // The last record of `page` at or below `lsn`, or 0.
   [[nodiscard]] RedoAddress FindLastRecord(PageIndex page, Lsn lsn) const;
+  void PrefetchLastRecord(PageIndex page) const {
+    if (page < last_records_.size() && last_records_[page] != 0) snapshot_.PrefetchRecord(last_records_[page]);
+  }
   // The first record above `lsn`, or the address after the last record.
   [[nodiscard]] RedoAddress FindEnd(Lsn lsn) const;
   // Above the index of every page that has a record.

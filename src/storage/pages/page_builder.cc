@@ -123,10 +123,10 @@ PageRead::PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, 
       is_cache_enabled_(cache.IsEnabled()),
       is_admitted_(older_version != nullptr || cache.ShouldAdmitPage()) {}
 
-bool PageRead::BuildPage(const StorageOptions& options, Page& page) {
+bool PageRead::BuildPage(const StorageOptions& options, std::string_view image, Page& page) {
   if (cached_.page != nullptr) {
     page = *cached_.page;
-  } else if (!image_location_.ReadPage(page)) {
+  } else if (!image_location_.IsExpectedImage(image) || !DecodePageImage(image, page)) {
     is_damaged_ = true;
     return false;
   }
@@ -154,7 +154,7 @@ absl::Status ReadCachedPage(CopyStore& store, PageCache& cache, const CopyPointe
     return absl::OkStatus();
   }
   PageRead read(copy, index, lsn, cache, lookup.page);
-  const bool is_intact = read.BuildPage(store.GetOptions(), page);
+  const bool is_intact = read.BuildPage(store.GetOptions(), ReadExtents({&read.GetExtent(), 1}).front(), page);
   read.Finish(store, cache);
   return is_intact ? absl::OkStatus() : MakeDamageError(*copy, index);
 }

@@ -6,6 +6,7 @@
 
 #include "storage/copy/copy_store.h"
 #include "storage/pages/page_cache.h"
+#include "storage/pages/page_image.h"
 
 namespace hexad::storage {
 
@@ -27,13 +28,18 @@ bool HasUnindexedRecords(const SegmentCopy& copy, PageIndex page, Lsn lsn);
 // one.
 class PageRead {
  public:
+  // Holds the blocks of any image.
+  static constexpr size_t kBufferBytes = RoundUpToBlock(kMaxPageImageBytes + kDiskBlockBytes - 1);
+
   // The arguments are as for ReadPages, and HasUnindexedRecords is false. `older_version` is null, or the page that
   // `cache` has just returned.
   PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, const Page* older_version);
 
   [[nodiscard]] Lsn GetLsn() const { return lsn_; }
-  // Returns false if the stored page is damaged. Suspends.
-  bool BuildPage(const StorageOptions& options, Page& page);
+  // What the caller must read for BuildPage. It has no file if that is nothing.
+  [[nodiscard]] const Extent& GetExtent() const { return image_location_.extent; }
+  // `image` is empty if it was not read. Returns false if the stored page is damaged. Suspends if it has many records.
+  bool BuildPage(const StorageOptions& options, std::string_view image, Page& page);
   // Caches the page, or schedules its repair.
   void Finish(CopyStore& store, PageCache& cache);
 

@@ -15,6 +15,9 @@ namespace {
 
 // About 20 µs of the main loop.
 constexpr size_t kMaxAdvanceRecordCount = 128;
+// The header and the slots of a typical leaf.
+constexpr size_t kPrefetchedBytes = 512;
+constexpr size_t kLineBytes = 64;
 // A full cache admits one miss in this many.
 constexpr uint64_t kAdmissionPeriod = 8;
 // AdvancePages pauses after about 0.1 ms of work: this many units, of which skipping an entry costs one.
@@ -34,6 +37,15 @@ PageCache::Lookup PageCache::FindPage(const SegmentCopy& copy, PageIndex page, L
   entries_[index].is_referenced = true;
   ++hit_count_;
   return lookup;
+}
+
+void PageCache::PrefetchPage(const SegmentCopy& copy, PageIndex page) const {
+  copy.redo.PrefetchLastRecord(page);
+  const auto position = indexes_.find(PageId{copy.segment, page});
+  if (position == indexes_.end()) return;
+  const auto* const bytes = reinterpret_cast<const char*>(entries_[position->second].cached.page.get());
+  for (size_t offset = 0; offset < kPrefetchedBytes; offset += kLineBytes) PrefetchLine(bytes + offset);
+  PrefetchLine(bytes + kPageBytes / 2);
 }
 
 PageCache::Lookup PageCache::AdvanceEntry(uint32_t index, const SegmentCopy& copy, Lsn lsn) {

@@ -37,6 +37,9 @@ class PageCache {
   // Every record of the page up to `lsn` is indexed, and no cut can void it. Does not suspend.
   Lookup FindPage(const SegmentCopy& copy, PageIndex page, Lsn lsn);
 
+  // Starts loading what FindPage and a search of the page need first, so that the waits of a batch overlap.
+  void PrefetchPage(const SegmentCopy& copy, PageIndex page) const;
+
   // Whether the next miss is to be inserted. A full cache admits only a few, which costs a page that is read often
   // little time, and saves most of the copying when the data is far larger than the cache.
   [[nodiscard]] bool ShouldAdmitPage();

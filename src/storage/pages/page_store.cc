@@ -1,7 +1,6 @@
 #include "storage/pages/page_store.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "runtime/check.h"
@@ -24,13 +23,6 @@ PageStore::PageStore(Environment& environment, const StorageOptions& options, Se
 
 bool ImageLocation::IsExpectedImage(std::string_view image) const {
   return extent.file == nullptr || (IsValidPageImage(segment, image) && GetPageImageHeader(image).page_index == page);
-}
-
-bool ImageLocation::ReadPage(Page& page_contents) const {
-  if (extent.file == nullptr) return DecodePageImage({}, page_contents);
-  alignas(kDiskBlockBytes) std::array<char, RoundUpToBlock(kMaxPageImageBytes) + kDiskBlockBytes> buffer;
-  const std::string_view image = ReadExtent(extent, buffer);
-  return IsExpectedImage(image) && DecodePageImage(image, page_contents);
 }
 
 ImageLocation PageStore::LocateImage(PageIndex page) const {

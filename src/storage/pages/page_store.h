@@ -26,8 +26,6 @@ struct ImageLocation {
 
   // True if `image`, which was read from `extent`, is intact, or the page was never written.
   [[nodiscard]] bool IsExpectedImage(std::string_view image) const;
-  // Returns false if the image is damaged or unreadable. Suspends unless the page was never written.
-  [[nodiscard]] bool ReadPage(Page& page_contents) const;
 };
 
 struct FileUsage {

@@ -4,6 +4,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "runtime/fiber.h"
+#include "runtime/huge_pages.h"
 #include "runtime/probe.h"
 #include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
@@ -14,6 +15,11 @@ namespace {
 // A reply leaves without at most this fraction of its misses. Each of them is read again elsewhere, so a disk that is
 // slow for all reads must not lead to that.
 constexpr size_t kOmittedMissDivisor = 4;
+// Bounds the misses in progress. It is several times what a disk or a loop's ring serves in parallel.
+constexpr size_t kBufferCount = 4 * kMaxBatchReadCount;
+// The main loop builds small batches only while the node has fewer misses in progress, because they share its ring with
+// the WAL.
+constexpr size_t kMaxMainLoopMissCount = 64;
 // The size of a typical result for a cell.
 constexpr size_t kCellResultBytes = 128;
 
@@ -32,19 +38,36 @@ struct BatchReadExecutor::Miss {
   bool has_query = false;
   bool may_insert = false;
   absl::InlinedVector<char, 48> key;
+  char* buffer = nullptr;
 };
 
 struct BatchReadExecutor::MissBatch {
   // Runs on any loop, and suspends.
   void BuildPages(const StorageOptions& options) {
-    RunConcurrently(misses.size(), kMaxBatchReadCount, [&](size_t index) {
-      Miss& miss = misses[index];
-      Page page;
-      const bool is_servable = miss.read.BuildPage(options, page) && IsServable(page, miss.read.GetLsn());
-      const std::scoped_lock lock(mutex);
-      if (is_servable) AppendReadResult(miss.read_index, page, miss.GetQuery(), results);
-      ++finished_count;
+    std::vector<FileRead> reads;
+    std::vector<std::pair<Miss*, std::string_view>> images;
+    reads.reserve(misses.size());
+    images.reserve(misses.size());
+    for (Miss& miss : misses) {
+      if (miss.read.GetExtent().file == nullptr) {
+        BuildPage(options, miss, {});
+        continue;
+      }
+      const ExtentRead extent_read(miss.read.GetExtent(), {miss.buffer, PageRead::kBufferBytes});
+      reads.push_back(extent_read.read);
+      images.emplace_back(&miss, extent_read.contents);
+    }
+    ReadInParallel(reads, [&](size_t index, bool is_read) {
+      BuildPage(options, *images[index].first, is_read ? images[index].second : std::string_view());
     });
+  }
+
+  void BuildPage(const StorageOptions& options, Miss& miss, std::string_view image) {
+    Page page;
+    const bool is_servable = miss.read.BuildPage(options, image, page) && IsServable(page, miss.read.GetLsn());
+    const std::scoped_lock lock(mutex);
+    if (is_servable) AppendReadResult(miss.read_index, page, miss.GetQuery(), results);
+    ++finished_count;
   }
 
   std::vector<Miss> misses;
@@ -59,11 +82,22 @@ BatchReadExecutor::BatchReadExecutor(CopyStore& store, PageCache& cache)
     : store_(store),
       cache_(cache),
       reader_loops_{&store.GetEnvironment().CreateEventLoop("reader-0"),
-                    &store.GetEnvironment().CreateEventLoop("reader-1")} {}
+                    &store.GetEnvironment().CreateEventLoop("reader-1")},
+      buffer_memory_(MapMemory(kBufferCount * PageRead::kBufferBytes)),
+      buffer_semaphore_(kBufferCount) {
+  for (size_t count = kBufferCount; count > 0; --count) {
+    free_buffers_.push_back(buffer_memory_.get() + (count - 1) * PageRead::kBufferBytes);
+  }
+}
 
 void BatchReadExecutor::ExecuteReads(std::span<const ReadableVersion> versions, std::span<const BatchedRead> reads,
                                      std::string& results) {
-  results.reserve(reads.size() * kCellResultBytes);
+  size_t result_bytes = 0;
+  for (const BatchedRead& read : reads) {
+    result_bytes += kCellResultBytes + (read.query ? 0 : kPageBytes);
+    if (const CopyPointer& copy = versions[read.version_index].copy) cache_.PrefetchPage(*copy, read.page_index);
+  }
+  results.reserve(result_bytes);
   std::vector<Miss> misses;
   std::vector<size_t> unindexed_reads;
   for (size_t index = 0; index < reads.size(); ++index) {
@@ -92,6 +126,7 @@ void BatchReadExecutor::ExecuteReads(std::span<const ReadableVersion> versions, 
   if (!misses.empty()) {
     batch = std::make_shared<MissBatch>();
     batch->misses = std::move(misses);
+    batch->results.reserve(result_bytes / reads.size() * batch->misses.size());
     Spawn([this, batch] { ExecuteMisses(*batch); });
   }
   RunConcurrently(unindexed_reads.size(), kMaxBatchReadCount, [&](size_t rank) {
@@ -116,19 +151,30 @@ void BatchReadExecutor::ExecuteReads(std::span<const ReadableVersion> versions, 
     has_required = batch->finished_count >= required_count;
   }
   const std::scoped_lock lock(batch->mutex);
+  if (results.empty()) return results.swap(batch->results);
   results += batch->results;
 }
 
 void BatchReadExecutor::ExecuteMisses(MissBatch& batch) {
   const StorageOptions& options = store_.GetOptions();
-  if (batch.misses.size() < options.min_detached_read_count) {
+  buffer_semaphore_.Acquire(batch.misses.size());
+  for (Miss& miss : batch.misses) {
+    miss.buffer = free_buffers_.back();
+    free_buffers_.pop_back();
+  }
+  if (batch.misses.size() < options.min_detached_read_count &&
+      kBufferCount - free_buffers_.size() < kMaxMainLoopMissCount) {
     batch.BuildPages(options);
   } else {
     RecordProbe("storage.detached_reads");
     RunOnLoop(*reader_loops_[next_reader_index_++ % reader_loops_.size()], [&] { batch.BuildPages(options); });
   }
   batch.finished_event.Notify();
-  for (Miss& miss : batch.misses) miss.read.Finish(store_, cache_);
+  for (Miss& miss : batch.misses) {
+    miss.read.Finish(store_, cache_);
+    free_buffers_.push_back(miss.buffer);
+  }
+  buffer_semaphore_.Release(batch.misses.size());
 }
 
 }  // namespace hexad::storage

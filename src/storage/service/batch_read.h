@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/read_batch.h"
+#include "runtime/synchronization.h"
 #include "storage/copy/copy_store.h"
 #include "storage/pages/page_cache.h"
 
@@ -25,7 +26,8 @@ class BatchReadExecutor {
   BatchReadExecutor(CopyStore& store, PageCache& cache);
 
   // Appends to `results` those of `reads` that succeed. It omits a few that take far longer than the rest, which the
-  // server then asks another copy for. Each `version_index` is within `versions`. Suspends.
+  // server then asks another copy for. There are at most kMaxBatchReadCount, and each `version_index` is within
+  // `versions`. Suspends.
   void ExecuteReads(std::span<const ReadableVersion> versions, std::span<const BatchedRead> reads,
                     std::string& results);
 
@@ -40,6 +42,10 @@ class BatchReadExecutor {
   // Build the pages of large batches, which would otherwise delay each other and the acknowledgements of commits.
   const std::array<EventLoop*, 2> reader_loops_;
   size_t next_reader_index_ = 0;
+  // Each miss in progress has a buffer. The last one released is used first, so few of them are ever touched.
+  const std::shared_ptr<char[]> buffer_memory_;
+  std::vector<char*> free_buffers_;
+  Semaphore buffer_semaphore_;
 };
 
 }  // namespace hexad::storage

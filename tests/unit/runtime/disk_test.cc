@@ -55,6 +55,40 @@ TEST_P(FileTest, ReadSeesTheLatestWriteAndZerosPastTheEnd) {
   });
 }
 
+TEST_P(FileTest, StartedReadsCompleteBeyondTheRingSizeAndPastTheEnd) {
+  constexpr size_t kBlockCount = 700;
+  RunWithFile([](File& file) {
+    std::vector<Block> blocks(kBlockCount + 1);
+    std::vector<WriteRequest> writes;
+    for (size_t index = 0; index < kBlockCount; ++index) {
+      blocks[index] = MakeBlock(static_cast<char>(1 + index % 251));
+      writes.push_back({index * kDiskBlockBytes, blocks[index]});
+    }
+    blocks.back() = MakeBlock(0);
+    ASSERT_THAT(file.Write(writes), IsOk());
+
+    // Each read takes the last unit of a block.
+    const size_t size = file.GetReadAlignment();
+    ASSERT_EQ(kDiskBlockBytes % size, 0);
+    std::vector<Block> results(blocks.size(), MakeBlock('?'));
+    size_t finished_count = 0;
+    Event finished_event;
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      file.StartRead({(index + 1) * kDiskBlockBytes - size, std::span(results[index]).first(size)},
+                     [&](const absl::Status& status) {
+                       EXPECT_THAT(status, IsOk());
+                       if (++finished_count == blocks.size()) finished_event.Notify();
+                     });
+    }
+    EXPECT_EQ(finished_count, 0);
+    EXPECT_EQ(ReadBlock(file, 3), blocks[3]);
+    ASSERT_TRUE(finished_event.Wait(GetTime() + 60s));
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      ASSERT_EQ(std::string_view(results[index].data(), size), std::string_view(blocks[index].data(), size)) << index;
+    }
+  });
+}
+
 TEST_P(FileTest, TransfersConcurrentBatchesLargerThanTheRing) {
   constexpr size_t kBatchSize = 400;
   RunWithFile([](File& file) {
