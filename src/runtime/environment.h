@@ -38,6 +38,10 @@ class Environment {
   // Lets `loop` preempt other threads when it wakes, without raising its share of the CPU. Only a hint.
   virtual void ShortenTimeSlice(EventLoop& /*loop*/) {}
 
+  // Trades the latency of `loop` for CPU time: it never spins, and while File::StartRead has reads in flight it wakes
+  // once for many of them, which may delay its other work by a fraction of a millisecond. Only a hint.
+  virtual void PreferThroughput(EventLoop& /*loop*/) {}
+
   // Uniform, and not for secrets.
   virtual uint64_t DrawRandom() = 0;
 

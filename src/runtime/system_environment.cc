@@ -20,6 +20,7 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/system/boot_directory.h"
+#include "runtime/system/disk_executor.h"
 #include "runtime/system/log_sink.h"
 #include "runtime/system/system_disk.h"
 #include "runtime/system/system_event_loop.h"
@@ -95,6 +96,13 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
   void ShortenTimeSlice(EventLoop& loop) override { loop.Post(RequestShortTimeSlice); }
+
+  void PreferThroughput(EventLoop& loop) override {
+    loop.Post([] {
+      SystemEventLoop::GetCurrentSystemLoop().DisableSpinning();
+      EnableCompletionBatching();
+    });
+  }
 
   uint64_t DrawRandom() override {
     thread_local std::mt19937_64 generator = [] {

@@ -27,6 +27,11 @@ using Kind = DiskOperation::Kind;
 constexpr unsigned kRingEntryCount = 256;
 // A longer transfer completes partially, and the caller continues it.
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
+// A batching ring waits for this many completions, or for this long.
+constexpr unsigned kCompletionBatchSize = 32;
+constexpr Duration kMaxCompletionWait = 250us;
+
+thread_local bool is_batching_enabled = false;
 
 struct Batch {
   void CompleteOperation() {
@@ -56,12 +61,16 @@ int64_t ExecuteSynchronously(const DiskOperation& operation) {
 
 class IoRing final : public PollHandler {
  public:
-  IoRing() {
-    const int result = io_uring_queue_init(kRingEntryCount, &ring_, 0);
+  // A batching ring takes only detached operations. The loop does not poll it: a fiber waits for it in the kernel.
+  explicit IoRing(bool is_batching) : is_batching_(is_batching) {
+    // With these flags, from Linux 6.1 on, a completion does not interrupt the thread.
+    constexpr unsigned kBatchingFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
+    int result = is_batching ? io_uring_queue_init(kRingEntryCount, &ring_, kBatchingFlags) : -EINVAL;
+    if (result == -EINVAL) result = io_uring_queue_init(kRingEntryCount, &ring_, 0);
     // This feature marks Linux 5.12, before which the kernel's io_uring workers were unreliable.
     is_available_ = result == 0 && (ring_.features & IORING_FEAT_NATIVE_WORKERS) != 0;
     if (is_available_) {
-      SystemEventLoop::GetCurrentSystemLoop().AddDescriptor(ring_.ring_fd, EPOLLIN, this);
+      if (!is_batching) SystemEventLoop::GetCurrentSystemLoop().AddDescriptor(ring_.ring_fd, EPOLLIN, this);
     } else {
       spdlog::info("io_uring is unavailable ({}); a thread pool does the disk I/O",
                    result == 0 ? "it requires Linux 5.12" : std::strerror(-result));
@@ -105,6 +114,7 @@ class IoRing final : public PollHandler {
         submission.batch->CompleteOperation();
       } else {
         const std::unique_ptr<DetachedOperation> detached(submission.detached);
+        --detached_count_;
         detached->callback(detached->operation.result);
       }
     }
@@ -131,12 +141,32 @@ class IoRing final : public PollHandler {
   void ScheduleSubmission() {
     if (std::exchange(is_submission_scheduled_, true)) return;
     Spawn([this] {
+      if (is_batching_) return RunBatches();
       is_submission_scheduled_ = false;
-      for (; !queued_operations_.empty() && free_entries_.TryAcquire(); queued_operations_.pop_front()) {
-        PrepareEntry(queued_operations_.front().release()->submission);
-      }
-      SubmitEntries();
+      SubmitQueuedOperations();
     });
+  }
+
+  void SubmitQueuedOperations() {
+    for (; !queued_operations_.empty() && free_entries_.TryAcquire(); queued_operations_.pop_front()) {
+      PrepareEntry(queued_operations_.front().release()->submission);
+      ++detached_count_;
+    }
+    SubmitEntries();
+  }
+
+  void RunBatches() {
+    while (detached_count_ > 0 || !queued_operations_.empty()) {
+      SubmitQueuedOperations();
+      __kernel_timespec timeout{.tv_nsec = kMaxCompletionWait / 1ns};
+      io_uring_cqe* completion = nullptr;
+      // A timeout or an interruption is no error. The kernel posts only some of the deferred completions before either.
+      io_uring_wait_cqes(&ring_, &completion, std::min(detached_count_, kCompletionBatchSize), &timeout, nullptr);
+      if (io_uring_cq_ready(&ring_) < detached_count_) io_uring_get_events(&ring_);
+      HandleEvents(EPOLLIN);
+      Yield();
+    }
+    is_submission_scheduled_ = false;
   }
 
   void PrepareEntry(Submission& submission) {
@@ -165,17 +195,26 @@ class IoRing final : public PollHandler {
     }
   }
 
+  const bool is_batching_;
   io_uring ring_{};
   bool is_available_;
   Semaphore free_entries_{kRingEntryCount};
   std::deque<std::unique_ptr<DetachedOperation>> queued_operations_;
+  // In flight.
+  unsigned detached_count_ = 0;
   bool is_submission_scheduled_ = false;
 };
 
 IoRing& GetRing() {
   // Each loop has its own thread, which never exits.
-  thread_local IoRing ring;
+  thread_local IoRing ring(/*is_batching=*/false);
   return ring;
+}
+
+IoRing& GetDetachedRing() {
+  if (!is_batching_enabled) return GetRing();
+  thread_local IoRing ring(/*is_batching=*/true);
+  return ring.IsAvailable() ? ring : GetRing();
 }
 
 }  // namespace
@@ -200,7 +239,9 @@ bool TryExecuteInRing(std::span<DiskOperation> operations) {
 }
 
 void StartInRing(const DiskOperation& operation, absl::AnyInvocable<void(int64_t)> callback) {
-  GetRing().StartOperation(operation, std::move(callback));
+  GetDetachedRing().StartOperation(operation, std::move(callback));
 }
+
+void EnableCompletionBatching() { is_batching_enabled = true; }
 
 }  // namespace hexad

@@ -32,4 +32,8 @@ bool IsRingAvailable();
 // Never suspends. While the ring is full, it yields to the operations of fibers. `callback` runs on this loop.
 void StartInRing(const DiskOperation& operation, absl::AnyInvocable<void(int64_t result)> callback);
 
+// From now on, the current loop's thread waits for several of those operations at a time, and meanwhile runs nothing
+// else, for at most 0.25 ms.
+void EnableCompletionBatching();
+
 }  // namespace hexad

@@ -38,6 +38,9 @@ class SystemEventLoop final : public EventLoop {
   // The user and system time of its thread. Thread-safe.
   [[nodiscard]] Duration GetCpuTime() const;
 
+  // Only from this loop.
+  void DisableSpinning() { max_spin_duration_ = Duration::zero(); }
+
   // Thread-safe. After removal from another thread, the handler must live until a task posted afterwards has run.
   void AddDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
   void ModifyDescriptor(int descriptor, uint32_t epoll_events, PollHandler* handler);
@@ -63,7 +66,7 @@ class SystemEventLoop final : public EventLoop {
 
   const std::string name_;
   clockid_t cpu_clock_{};
-  const Duration max_spin_duration_;
+  Duration max_spin_duration_;
   const SystemClock clock_;
   const FileDescriptor epoll_;
   const FileDescriptor wake_event_;

@@ -105,6 +105,7 @@ Materializer::Materializer(CopyStore& store, PageCache& cache, const StorageOpti
     : store_(store), cache_(cache), options_(options), background_loop_(background_loop) {}
 
 void Materializer::Start() {
+  store_.GetEnvironment().PreferThroughput(background_loop_);
   Spawn([this] { RunMaintenance(); });
   Spawn([this] { RunJobs(); });
 }

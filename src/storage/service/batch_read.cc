@@ -85,6 +85,7 @@ BatchReadExecutor::BatchReadExecutor(CopyStore& store, PageCache& cache)
                     &store.GetEnvironment().CreateEventLoop("reader-1")},
       buffer_memory_(MapMemory(kBufferCount * PageRead::kBufferBytes)),
       buffer_semaphore_(kBufferCount) {
+  for (EventLoop* const loop : reader_loops_) store.GetEnvironment().PreferThroughput(*loop);
   for (size_t count = kBufferCount; count > 0; --count) {
     free_buffers_.push_back(buffer_memory_.get() + (count - 1) * PageRead::kBufferBytes);
   }

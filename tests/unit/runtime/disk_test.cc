@@ -34,9 +34,10 @@ Block ReadBlock(File& file, uint64_t block_index) {
 // The parameters are use_io_uring and the file mode.
 class FileTest : public RuntimeTest, public testing::WithParamInterface<std::tuple<bool, FileMode>> {
  protected:
-  void RunWithFile(const std::function<void(File&)>& body) {
+  void RunWithFile(const std::function<void(File&)>& body, bool prefers_throughput = false) {
     const auto [use_io_uring, mode] = GetParam();
     SystemEnvironment& environment = CreateEnvironment({.data_directory = directory_, .use_io_uring = use_io_uring});
+    if (prefers_throughput) environment.PreferThroughput(environment.GetMainLoop());
     environment.RunFiber([&, mode = mode] { body(*GetValue(environment.GetDisk().OpenFile("file", mode))); });
   }
 };
@@ -55,38 +56,43 @@ TEST_P(FileTest, ReadSeesTheLatestWriteAndZerosPastTheEnd) {
   });
 }
 
-TEST_P(FileTest, StartedReadsCompleteBeyondTheRingSizeAndPastTheEnd) {
+// Starts more reads than a ring has entries, and one past the end of the file.
+void CheckStartedReads(File& file) {
   constexpr size_t kBlockCount = 700;
-  RunWithFile([](File& file) {
-    std::vector<Block> blocks(kBlockCount + 1);
-    std::vector<WriteRequest> writes;
-    for (size_t index = 0; index < kBlockCount; ++index) {
-      blocks[index] = MakeBlock(static_cast<char>(1 + index % 251));
-      writes.push_back({index * kDiskBlockBytes, blocks[index]});
-    }
-    blocks.back() = MakeBlock(0);
-    ASSERT_THAT(file.Write(writes), IsOk());
+  std::vector<Block> blocks(kBlockCount + 1);
+  std::vector<WriteRequest> writes;
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    blocks[index] = MakeBlock(static_cast<char>(1 + index % 251));
+    writes.push_back({index * kDiskBlockBytes, blocks[index]});
+  }
+  blocks.back() = MakeBlock(0);
+  ASSERT_THAT(file.Write(writes), IsOk());
 
-    // Each read takes the last unit of a block.
-    const size_t size = file.GetReadAlignment();
-    ASSERT_EQ(kDiskBlockBytes % size, 0);
-    std::vector<Block> results(blocks.size(), MakeBlock('?'));
-    size_t finished_count = 0;
-    Event finished_event;
-    for (size_t index = 0; index < blocks.size(); ++index) {
-      file.StartRead({(index + 1) * kDiskBlockBytes - size, std::span(results[index]).first(size)},
-                     [&](const absl::Status& status) {
-                       EXPECT_THAT(status, IsOk());
-                       if (++finished_count == blocks.size()) finished_event.Notify();
-                     });
-    }
-    EXPECT_EQ(finished_count, 0);
-    EXPECT_EQ(ReadBlock(file, 3), blocks[3]);
-    ASSERT_TRUE(finished_event.Wait(GetTime() + 60s));
-    for (size_t index = 0; index < blocks.size(); ++index) {
-      ASSERT_EQ(std::string_view(results[index].data(), size), std::string_view(blocks[index].data(), size)) << index;
-    }
-  });
+  // Each read takes the last unit of a block.
+  const size_t size = file.GetReadAlignment();
+  ASSERT_EQ(kDiskBlockBytes % size, 0);
+  std::vector<Block> results(blocks.size(), MakeBlock('?'));
+  size_t finished_count = 0;
+  Event finished_event;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    file.StartRead({(index + 1) * kDiskBlockBytes - size, std::span(results[index]).first(size)},
+                   [&](const absl::Status& status) {
+                     EXPECT_THAT(status, IsOk());
+                     if (++finished_count == blocks.size()) finished_event.Notify();
+                   });
+  }
+  EXPECT_EQ(finished_count, 0);
+  EXPECT_EQ(ReadBlock(file, 3), blocks[3]);
+  ASSERT_TRUE(finished_event.Wait(GetTime() + 60s));
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    ASSERT_EQ(std::string_view(results[index].data(), size), std::string_view(blocks[index].data(), size)) << index;
+  }
+}
+
+TEST_P(FileTest, CompletesStartedReads) { RunWithFile(CheckStartedReads); }
+
+TEST_P(FileTest, CompletesStartedReadsOnALoopThatPrefersThroughput) {
+  RunWithFile(CheckStartedReads, /*prefers_throughput=*/true);
 }
 
 TEST_P(FileTest, TransfersConcurrentBatchesLargerThanTheRing) {
