@@ -60,7 +60,8 @@ absl::Status MessageReader::Fill(TimePoint deadline) {
 void MessageReader::FillWithoutWaiting() {
   // A buffer of this size is below the unit in which the quota is charged, so Fill does not throw.
   static_assert(kStreamingCapacity < engine::MemoryCharge::kUnitBytes);
-  if (buffered_.size() <= kStreamingCapacity * 7 / 8) Fill(TimePoint()).IgnoreError();
+  // Reading the end of the stream would close it, before the buffered messages have been answered.
+  if (buffered_.size() <= kStreamingCapacity * 7 / 8 && !stream_.IsClosedByPeer()) Fill(TimePoint()).IgnoreError();
 }
 
 }  // namespace hexad::server

@@ -30,8 +30,8 @@ void PipelinePrefetcher::Reset() {
   RemoveLaterBinds(later_binds_.size());
 }
 
-void PipelinePrefetcher::AnnounceBatch(const sql::PreparedStatement& statement,
-                                       std::span<const sql::Value> parameters) {
+[[gnu::flatten]] void PipelinePrefetcher::AnnounceBatch(const sql::PreparedStatement& statement,
+                                                        std::span<const sql::Value> parameters) {
   batch_size_ = bind_index_ = 0;
   is_batch_loaded_ = false;
   unresolved_binds_.reset();

@@ -37,7 +37,8 @@ class PipelinePrefetcher final : public sql::Pipeline {
   void Reset();
   // Between transactions: buffers the messages that have arrived during a wait.
   void ReceiveInputIfDue() {
-    if (std::exchange(has_waited_, false) || IsLookaheadDue()) channel_.ReceiveAvailableInput();
+    const bool is_due = std::exchange(has_waited_, false) || IsLookaheadDue();
+    if (is_due && !channel_.GetBufferedInput().empty()) channel_.ReceiveAvailableInput();
   }
 
   bool LoadPages(absl::FunctionRef<void()> request_reads) override;

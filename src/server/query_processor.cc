@@ -76,9 +76,9 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
     FrontendMessage type = FrontendMessage::kTerminate;
     try {
       if (is_between_transactions) {
+        prefetcher_.ReceiveInputIfDue();
         channel_.WaitForInput();
         if (should_pause()) return;
-        prefetcher_.ReceiveInputIfDue();
       }
       if ((bind_checkpoint_ || !deferred_binds_.empty()) && !IsNextMessageRewindable()) FinishDeferredStatements();
       const Message message = channel_.ReceiveMessage();

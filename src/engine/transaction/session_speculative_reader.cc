@@ -79,7 +79,10 @@ void SessionSpeculativeReader::LoadPages(absl::FunctionRef<void()> make_requests
     // The loads that a lookahead has started need no admission.
     if (const size_t load_count = unawaited_count + std::ranges::count_if(page_ids, is_uncached);
         load_count > 0 && !reservation) {
-      pool_.ReserveLoads(load_count, session_.context, reservation);
+      // As for a commit, others may be waiting for the transaction's locks.
+      const bool is_writing = !session_.write_set.GetRows().empty();
+      pool_.ReserveLoads(load_count, session_.context, reservation,
+                         is_writing ? LoadThrottle::Priority::kCommit : LoadThrottle::Priority::kNormal);
     }
     const bool has_upgrade = StartLoads();
     if (has_descents) prefetcher.PrefetchMissingPages(GetLoop());

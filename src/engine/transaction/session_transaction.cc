@@ -51,10 +51,9 @@ void SessionTransaction::Begin() {
   BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
 }
 
-void SessionTransaction::UpdateLoop() {
-  if (std::exchange(event_loop_, EventLoop::GetCurrent()) != EventLoop::GetCurrent()) {
-    context_.loop = engine_.loops.GetCurrentIndex();
-  }
+void SessionTransaction::RecordLoop() {
+  event_loop_ = EventLoop::GetCurrent();
+  context_.loop = engine_.loops.GetCurrentIndex();
 }
 
 void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) {

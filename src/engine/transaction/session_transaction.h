@@ -91,7 +91,10 @@ class SessionTransaction final : public Transaction {
   [[nodiscard]] Savepoint GetPosition() const;
 
   // The session may have moved since its last transaction.
-  void UpdateLoop();
+  void UpdateLoop() {
+    if (event_loop_ != EventLoop::GetCurrent()) RecordLoop();
+  }
+  void RecordLoop();
 
   // Raises the output barrier, and the session's later snapshots, to `lsn`.
   void RecordObservation(Lsn lsn);

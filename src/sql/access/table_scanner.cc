@@ -18,6 +18,7 @@ constexpr double kScannedRowsPerLookup = 12;
 // lookups as it uses.
 constexpr size_t kMinPrefetchedRowCount = 4;
 constexpr size_t kMaxPrefetchedRowCount = 64;
+constexpr size_t kMaxRetainedBytes = 2048;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 
 bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
@@ -64,6 +65,15 @@ void TableScanner::Open(std::optional<uint64_t> row_limit) {
   } else {
     loaded_prefix_end_ = context_.has_loaded_first_pages && is_point_lookup ? TakeBatchRowCount() : 0;
   }
+}
+
+bool TableScanner::IsSmall() const {
+  size_t byte_count = GetAllocatedStringBytes(row_) + entry_buffer_.capacity() + row_buffer_.capacity() +
+                      locked_row_buffer_.capacity() + start_suffix_.capacity() + end_suffix_.capacity() +
+                      prefixes_.capacity() * sizeof(std::string) + entries_.capacity() * sizeof(IndexEntry);
+  for (const std::string& prefix : prefixes_) byte_count += prefix.capacity();
+  for (const IndexEntry& entry : entries_) byte_count += entry.key.capacity() + entry.value.capacity();
+  return byte_count <= kMaxRetainedBytes && plan_.table.generate_rows == nullptr;
 }
 
 void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {

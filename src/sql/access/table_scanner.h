@@ -70,6 +70,8 @@ class TableScanner {
     // Rows can be large.
     if (reads_table_) entries_.clear();
   }
+  // Whether a closed scanner holds so little memory that its statement should keep it.
+  [[nodiscard]] bool IsSmall() const;
   // As Plan::RequestReads, for a scanner that is not open.
   void RequestReads(std::optional<uint64_t> row_limit = std::nullopt);
 

@@ -91,6 +91,14 @@ inline bool IsSatisfied(const std::optional<Expression>& condition, std::span<co
 void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
                 Row& output);
 
+inline size_t GetAllocatedStringBytes(const Row& row) {
+  size_t byte_count = 0;
+  for (const Value& value : row) {
+    if (const auto* bytes = std::get_if<std::string>(&value)) byte_count += bytes->capacity();
+  }
+  return byte_count;
+}
+
 // CompareValues, with the commonest representation inline.
 inline std::strong_ordering CompareNonNull(TypeId type, const Value& left, const Value& right) {
   if (const auto* integer = std::get_if<int64_t>(&left)) return *integer <=> std::get<int64_t>(right);

@@ -9,14 +9,6 @@ constexpr size_t kMaxQuotedFieldBytes = 100;
 // Rows are decoded a batch at a time, so that the cache misses of their locks and leaves overlap.
 constexpr size_t kMaxBatchBytes = size_t{64} << 10;
 
-size_t GetAllocatedStringBytes(const Row& row) {
-  size_t byte_count = 0;
-  for (const Value& value : row) {
-    if (const auto* bytes = std::get_if<std::string>(&value)) byte_count += bytes->capacity();
-  }
-  return byte_count;
-}
-
 class CopyFromPlan final : public WritePlan {
  public:
   CopyFromPlan(ExecutionContext& context, const Table& target, std::vector<size_t> columns, CopyOptions options)

@@ -25,6 +25,8 @@ struct SelectQuery {
   bool locks_rows = false;
   std::optional<Expression> offset;
   std::optional<Expression> limit;
+  // The closed scanner of an earlier execution, if any, which saves the next one its allocations.
+  mutable std::unique_ptr<TableScanner> spare_scanner;
 };
 
 // The values of OFFSET and LIMIT.

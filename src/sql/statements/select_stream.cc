@@ -82,7 +82,8 @@ class SelectStream final : public RowStream {
       : query_(query),
         columns_(columns),
         context_(context),
-        scanner_(query.scans.front(), context),
+        owned_scanner_(query.spare_scanner != nullptr ? std::move(query.spare_scanner)
+                                                      : std::make_unique<TableScanner>(query.scans.front(), context)),
         skip_count_(window.offset),
         remaining_count_(window.limit),
         output_(columns.size()) {
@@ -90,6 +91,11 @@ class SelectStream final : public RowStream {
     if (query.is_distinct) distinct_rows_.emplace(context, "DISTINCT");
     if (!query.has_scan_per_aggregate) scanner_.Open(GetScannedRowLimit(query, window));
     if (!query.sort_keys.empty()) SortRows();
+  }
+
+  ~SelectStream() override {
+    scanner_.Close();
+    if (scanner_.IsSmall()) query_.spare_scanner = std::move(owned_scanner_);
   }
 
   const Row* ReadRow() override {
@@ -201,7 +207,8 @@ class SelectStream final : public RowStream {
   const SelectQuery& query_;
   std::span<const ResultColumn> columns_;
   ExecutionContext& context_;
-  TableScanner scanner_;
+  std::unique_ptr<TableScanner> owned_scanner_;
+  TableScanner& scanner_ = *owned_scanner_;
   uint64_t skip_count_;
   std::optional<uint64_t> remaining_count_;
   std::optional<KeySet> distinct_rows_;

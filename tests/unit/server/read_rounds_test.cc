@@ -362,10 +362,36 @@ TEST(ReadRoundsTest, LookaheadSkipsInvalidMessagesAndReportsThemInOrder) {
   });
 }
 
+TEST(ReadRoundsTest, StalledPipelinesDoNotStopTheLookaheadOfOthers) {
+  RunWithDatabase(Role::kWriter, [](Database& database) {
+    database.EvictLeaves();
+    const std::unique_ptr<TestClient> holder = database.Connect();
+    holder->RunQuery("BEGIN; SELECT id FROM accounts WHERE id = 0 FOR UPDATE");
+    // Each waits for that lock, after it has started the loads of its later transactions.
+    std::vector<std::unique_ptr<TestClient>> clients;
+    for (int first_id = 0; first_id < kFillerRowCount; first_id += 200) {
+      TestClient& client = *clients.emplace_back(database.Connect());
+      client.Exchange(EncodeParse("lock", "SELECT id FROM accounts WHERE id IN (0, $1) FOR UPDATE") +
+                      EncodeParse("read", "SELECT id FROM filler WHERE id = $1") + EncodeSync());
+      std::string request = EncodeBind("", "lock", {std::to_string(50 * first_id)}) + EncodeExecute() + EncodeSync();
+      for (int id = first_id; id < first_id + 200; id += 2) {
+        request += EncodeBind("", "read", {std::to_string(id)}) + EncodeExecute() + EncodeSync();
+      }
+      client.Send(request);
+      Sleep(1ms);
+    }
+    Sleep(2s);
+    const Database::Result result =
+        MeasurePipeline(database, "UPDATE accounts SET balance = 0 WHERE id = $1", 30, 10010, 10000);
+    EXPECT_EQ(CountOccurrences(result.reply, "UPDATE 1"), 30);
+    EXPECT_EQ(result.round_count, 1);
+  });
+}
+
 class RoleTest : public testing::TestWithParam<Role> {};
 INSTANTIATE_TEST_SUITE_P(ReadRounds, RoleTest, testing::Values(Role::kWriter, Role::kReplica));
 
-// This cache allows a window of 60 leaves. At 32, the scan would take over 125 rounds.
+// This cache allows a window of 60 leaves. At an old snapshot, no cached leaf can serve the scan.
 constexpr int kMaxScanRoundCount = 80;
 
 TEST_P(RoleTest, ScanReadsAheadAsFarAsTheCacheAllows) {
