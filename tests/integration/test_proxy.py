@@ -192,6 +192,20 @@ def test_malformed_input_ends_only_its_own_session(cluster, connection):
     assert read_metric(cluster, "hexad_proxy_lost_sessions_total") == 0
 
 
+def test_full_proxy_refuses_logins_and_still_cancels(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, replicas=0, settings={"proxy.max_connections": 2})
+    with connect(cluster) as holder, connect(cluster) as waiter, ThreadPoolExecutor(1) as executor:
+        with pytest.raises(psycopg.OperationalError, match="too many clients"):
+            connect(cluster)
+        holder.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)")
+        with holder.transaction():
+            holder.execute("DELETE FROM t")
+            wait = executor.submit(waiter.execute, "DELETE FROM t")
+            wait_until(lambda: waiter.cancel() or wait.done(), "the statement is cancelled")
+        assert isinstance(wait.exception(), psycopg.errors.QueryCanceled)
+    wait_until(lambda: try_connect(cluster), "a session has become free").close()
+
+
 def check_lock_release(cluster, proxy_name, start_fault, end_fault):
     """The proxy's sessions are idle, waiting for a lock, and behind a full window."""
     with cluster.open_connection() as direct, cluster.open_connection() as blocker, contextlib.ExitStack() as cleanup:
