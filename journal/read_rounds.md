@@ -60,6 +60,11 @@ Reads for each row change stayed at 1.5 to 1.6, so the lookahead's frames were n
 | Scan on a replica | 1,000,000 | 2,460,000 |
 | The same at an old snapshot | 131,000, with two reads for each leaf | 3,130,000, with one |
 
+The target of three times PostgreSQL is **missed** there. `scripts/bench tables --scale 0.5 --duration 3`, one run at a load
+average of about 200, gave 0.9 times for `payments` (7,500 against 8,500 row changes/s), 0.4 for `orders` (10,000 against 23,000)
+and 1.0 for `cards` (5,900 against 5,600). Both had a 16 MiB cache, but PostgreSQL's misses are reads of the kernel's page
+cache, and each of Hexad's wakes several threads of an overloaded machine.
+
 ## The cost for cached data
 
 Instructions for each statement, counted by callgrind in `memory_server`, against 37aceda. Repeated counts of the ledger differ by 2%.

@@ -47,6 +47,7 @@ class PaymentWorkload final : public TableWorkload {
   [[nodiscard]] std::vector<Fields> ListRows(size_t table_index, const Group& group) const override {
     if (table_index == 0) return {MakeWallet(group, 0), MakeWallet(group, 1)};
     std::vector<Fields> rows;
+    rows.reserve(kLiveCount);
     for (int64_t offset = 0; offset < kLiveCount; ++offset)
       rows.push_back(MakePayment(group, group.generation + offset));
     return rows;

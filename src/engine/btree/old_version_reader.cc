@@ -65,7 +65,7 @@ bool OldVersionReader::StartRead(PageId page_id, Lsn snapshot, std::optional<std
   return true;
 }
 
-void OldVersionReader::AddRead(VersionId id, std::shared_ptr<Read> read) {
+void OldVersionReader::AddRead(VersionId id, const std::shared_ptr<Read>& read) {
   if (versions_ == nullptr) versions_ = std::make_unique<Versions>(*quota_);
   auto& [reads, order, charge] = *versions_;
   size_t max_count = kMaxVersionCount;
@@ -77,7 +77,7 @@ void OldVersionReader::AddRead(VersionId id, std::shared_ptr<Read> read) {
   for (; !order.empty() && (reads.size() >= max_count || order.size() >= 2 * kMaxVersionCount); order.pop_front()) {
     reads.erase(order.front());
   }
-  reads.emplace(id, std::move(read));
+  reads.emplace(id, read);
   order.push_back(id);
 }
 

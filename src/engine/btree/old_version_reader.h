@@ -67,7 +67,7 @@ class OldVersionReader {
   };
 
   void MarkSnapshotOld(Lsn snapshot);
-  void AddRead(VersionId id, std::shared_ptr<Read> read);
+  void AddRead(VersionId id, const std::shared_ptr<Read>& read);
   const Page* WaitForStartedRead(VersionId id);
 
   BufferPool& pool_;
