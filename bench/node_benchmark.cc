@@ -35,7 +35,7 @@ struct BenchmarkOptions {
   size_t random_row_bytes = kRowBytes;
   double record_rate = 11'750;
   double read_rate = 5'700;
-  double max_redo_age_seconds = 6;
+  double max_redo_age_seconds = 3.5;
   size_t cache_mebibytes = 0;
   int duration_seconds = 1800;
   int report_seconds = 60;

@@ -111,7 +111,7 @@ def measure_beyond_cache(context: Context, unscaled_cache_bytes: int, data_to_ca
     result.note += f"{figures['page_read_requests'] / max(figures['page_reads'], 1):.3f} req/read, "
     result.note += f"{disk_share:.0%} of the disk's {format_number(figures['disk_reads_per_s'])} reads/s"
     if context.uses_peer:
-        # Below their own caches, both databases have the kernel's page cache, which this does not limit.
+        # Below their own caches, PostgreSQL has the kernel's and Hexad has its nodes', which this does not limit.
         with context.start_peer(f"shared_buffers = {cache_bytes >> 10}kB") as peer:
             run_generator(context, peer, "load", None, **load_flags)
             peer_result = run_best_generator(context, peer, "", (64, 192), flags)

@@ -103,6 +103,7 @@ class Daemon {
 
 [[noreturn]] void RunStorageNode(Daemon& daemon, const ProcessConfig& process) {
   auto& node = daemon.CreateComponent<storage::StorageNode>(process.storage);
+  node.SetMemoryCheck(IsMemoryLow);
   daemon.Run([&node] { return node.Start(); }, [&node] { node.Shutdown(); });
 }
 

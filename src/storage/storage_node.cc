@@ -21,7 +21,7 @@ namespace hexad::storage {
 class StorageNode::Components {
  public:
   Components(Environment& environment, metadata::ClusterStore& cluster_store, const StorageOptions& options,
-             std::unique_ptr<CopyStore> store)
+             std::unique_ptr<CopyStore> store, std::function<bool()> is_memory_low)
       : environment_(environment),
         options_(options),
         store_(std::move(store)),
@@ -30,7 +30,7 @@ class StorageNode::Components {
         peers_(environment.GetNetwork(), background_loop_),
         page_throttle_(*store_, options, options.loaded_transfer_bytes_per_second),
         indexer_(*store_, options),
-        page_cache_(options.page_cache_bytes),
+        page_cache_(options.page_cache_bytes, std::move(is_memory_low)),
         materializer_(*store_, page_cache_, options, background_loop_),
         transfer_(*store_, options, background_loop_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, materializer_),
@@ -148,7 +148,8 @@ StorageNode::~StorageNode() = default;
 absl::Status StorageNode::Start() {
   HEXAD_RETURN_IF_ERROR(ValidateOptions(options_));
   HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered, RecoverAndRegister(environment_, cluster_store_, options_));
-  components_ = std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store));
+  components_ =
+      std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store), is_memory_low_);
   return components_->Start(registered.view);
 }
 

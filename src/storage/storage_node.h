@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "absl/status/status.h"
@@ -16,6 +17,9 @@ class StorageNode {
   StorageNode(Environment& environment, metadata::ClusterStore& cluster_store, StorageOptions options);
   ~StorageNode();
 
+  // Call before Start. The page cache shrinks while `is_memory_low` returns true.
+  void SetMemoryCheck(std::function<bool()> is_memory_low) { is_memory_low_ = std::move(is_memory_low); }
+
   // Recovers the disk, registers in etcd and listens. Waits for etcd for as long as it takes. Fails if the options
   // are invalid, the address is in use, or the disk belongs to another node or cluster.
   absl::Status Start();
@@ -30,6 +34,7 @@ class StorageNode {
   Environment& environment_;
   metadata::ClusterStore& cluster_store_;
   const StorageOptions options_;
+  std::function<bool()> is_memory_low_;
   // Null until the disk is recovered.
   std::unique_ptr<Components> components_;
 };

@@ -6,12 +6,36 @@
 
 #include <algorithm>
 #include <ctime>
+#include <optional>
 #include <sstream>
+#include <vector>
 
 #include "runtime/host/files.h"
 
 namespace hexad {
 namespace {
+
+// This process's group of cgroup v2, and its ancestors.
+std::vector<Path> ListControlGroups() {
+  constexpr std::string_view kUnifiedPrefix = "0::/";
+  std::vector<Path> groups;
+  std::istringstream lines(TryReadFile("/proc/self/cgroup").value_or(""));
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with(kUnifiedPrefix)) continue;
+    groups.emplace_back("/sys/fs/cgroup");
+    for (const Path& component : Path(line.substr(kUnifiedPrefix.size()))) groups.push_back(groups.back() / component);
+  }
+  return groups;
+}
+
+// The number after the first word of a line, if that word is `name`.
+std::optional<uint64_t> FindCounter(const std::string& text, std::string_view name) {
+  std::istringstream lines(text);
+  for (std::string word, rest; lines >> word; std::getline(lines, rest)) {
+    if (uint64_t value = 0; word == name && lines >> value) return value;
+  }
+  return std::nullopt;
+}
 
 // An absent file and the value "max" both mean no limit.
 void ApplyControlGroupLimits(const Path& group, MachineResources& resources) {
@@ -35,17 +59,20 @@ MachineResources DetectMachineResources() {
   };
   if (cpu_set_t cores; sched_getaffinity(0, sizeof(cores), &cores) == 0) resources.core_count = CPU_COUNT(&cores);
 
-  constexpr std::string_view kUnifiedPrefix = "0::/";
-  std::istringstream lines(TryReadFile("/proc/self/cgroup").value_or(""));
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with(kUnifiedPrefix)) continue;
-    Path group = "/sys/fs/cgroup";
-    ApplyControlGroupLimits(group, resources);
-    for (const Path& component : Path(line.substr(kUnifiedPrefix.size()))) {
-      ApplyControlGroupLimits(group /= component, resources);
-    }
-  }
+  for (const Path& group : ListControlGroups()) ApplyControlGroupLimits(group, resources);
   return resources;
+}
+
+bool IsMemoryLow() {
+  constexpr uint64_t kLowMemoryDivisor = 10;
+  const std::string memory_info = TryReadFile("/proc/meminfo").value_or("");
+  const uint64_t total_kibibytes = FindCounter(memory_info, "MemTotal:").value_or(0);
+  if (FindCounter(memory_info, "MemAvailable:").value_or(UINT64_MAX) < total_kibibytes / kLowMemoryDivisor) return true;
+  return std::ranges::any_of(ListControlGroups(), [](const Path& group) {
+    uint64_t limit = 0;
+    return std::istringstream(TryReadFile(group / "memory.max").value_or("")) >> limit &&
+           FindCounter(TryReadFile(group / "memory.stat").value_or(""), "anon") > limit - limit / kLowMemoryDivisor;
+  });
 }
 
 size_t GetDescriptorLimit() {

@@ -13,6 +13,10 @@ struct MachineResources {
 // What this process may use, given its CPU affinity and the limits of its control group (cgroup v2).
 MachineResources DetectMachineResources();
 
+// True if less than a tenth of the machine's memory, or of the limit of a control group of this process, is free or
+// reclaimable. It reads a few files of the kernel.
+bool IsMemoryLow();
+
 // RLIMIT_NOFILE.
 size_t GetDescriptorLimit();
 

@@ -20,6 +20,10 @@ constexpr size_t kPrefetchedBytes = 512;
 constexpr size_t kLineBytes = 64;
 // A full cache admits one miss in this many.
 constexpr uint64_t kAdmissionPeriod = 8;
+// The machine's memory is checked once in this many insertions, which take 8 MiB.
+constexpr uint64_t kMemoryCheckPeriod = 1024;
+// The cache keeps this fraction of its largest size, which bounds the free entries that an eviction skips.
+constexpr size_t kMaxShrinkFactor = 16;
 // AdvancePages pauses after about 0.1 ms of work: this many units, of which skipping an entry costs one.
 constexpr size_t kUnitsPerPause = 16384;
 constexpr size_t kUnitsPerAdvance = 128;
@@ -95,16 +99,26 @@ void PageCache::InsertPage(CachedPage page) {
 }
 
 uint32_t PageCache::AllocateEntry() {
-  if (free_indexes_.empty() && entries_.size() < max_page_count_) {
+  if (insertion_count_++ % kMemoryCheckPeriod == 0) was_memory_low_ = is_memory_low_ != nullptr && is_memory_low_();
+  if (indexes_.size() == max_page_count_) EvictPage();
+  if (was_memory_low_) {
+    for (int count = 0; count < 2 && indexes_.size() > entries_.size() / kMaxShrinkFactor; ++count) EvictPage();
+  }
+  if (free_indexes_.empty()) {
     entries_.emplace_back();
     return entries_.size() - 1;
-  }
-  for (; free_indexes_.empty(); clock_index_ = (clock_index_ + 1) % entries_.size()) {
-    if (!std::exchange(entries_[clock_index_].is_referenced, false)) RemoveEntry(clock_index_);
   }
   const uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
   return index;
+}
+
+void PageCache::EvictPage() {
+  while (true) {
+    const size_t index = std::exchange(clock_index_, (clock_index_ + 1) % entries_.size());
+    Entry& entry = entries_[index];
+    if (entry.cached.page != nullptr && !std::exchange(entry.is_referenced, false)) return RemoveEntry(index);
+  }
 }
 
 void PageCache::RemoveEntry(uint32_t index) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -26,7 +27,10 @@ struct CachedPage {
 // belongs to the main loop. See journal/node_reads.md.
 class PageCache {
  public:
-  explicit PageCache(size_t capacity_bytes) : max_page_count_(capacity_bytes / kPageBytes) {}
+  // While `is_memory_low`, which may be null, returns true, insertions shrink the cache. Several nodes on one machine
+  // would otherwise each take their default share of it.
+  explicit PageCache(size_t capacity_bytes, std::function<bool()> is_memory_low = nullptr)
+      : max_page_count_(capacity_bytes / kPageBytes), is_memory_low_(std::move(is_memory_low)) {}
 
   struct Lookup {
     // Null unless the cache has a version at or below the LSN. Valid until the next call.
@@ -62,9 +66,15 @@ class PageCache {
 
   Lookup AdvanceEntry(uint32_t index, const SegmentCopy& copy, Lsn lsn);
   uint32_t AllocateEntry();
+  // The cache is not empty.
+  void EvictPage();
   void RemoveEntry(uint32_t index);
 
   const size_t max_page_count_;
+  const std::function<bool()> is_memory_low_;
+  // Its latest result.
+  bool was_memory_low_ = false;
+  uint64_t insertion_count_ = 0;
   std::vector<Entry> entries_;
   std::vector<uint32_t> free_indexes_;
   absl::flat_hash_map<PageId, uint32_t> indexes_;

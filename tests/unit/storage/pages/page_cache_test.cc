@@ -1,4 +1,6 @@
 // Servers' reads through the node's page cache, one at a time and in batches.
+#include "storage/pages/page_cache.h"
+
 #include <gmock/gmock.h>
 
 #include "protocol/read_batch.h"
@@ -142,6 +144,24 @@ TEST_F(PageCacheTest, BatchOmitsOneSlowReadAndWaitsForASlowDisk) {
     EXPECT_GE(ReadBatch(GetModel()), kPageCount * 3 / 4);
     EXPECT_EQ(GetHitCount(), 0);
   });
+}
+
+TEST(PageCacheMemoryTest, ShrinksWhileTheMachineIsLowOnMemory) {
+  constexpr size_t kCapacity = 2048;
+  bool is_memory_low = false;
+  PageCache cache(kCapacity * kPageBytes, [&] { return is_memory_low; });
+  PageIndex next_index = 0;
+  const auto insert_pages = [&] {
+    for (size_t count = 0; count < 2 * kCapacity; ++count) {
+      cache.InsertPage({.page = std::make_unique<Page>(), .id = {0, next_index++}});
+    }
+    return cache.GetCachedBytes() / kPageBytes;
+  };
+  EXPECT_EQ(insert_pages(), kCapacity);
+  is_memory_low = true;
+  EXPECT_LT(insert_pages(), kCapacity / 10);
+  is_memory_low = false;
+  EXPECT_EQ(insert_pages(), kCapacity);
 }
 
 }  // namespace
