@@ -90,9 +90,11 @@ absl::Status LinkPool::RunLink(Slot& slot) {
   const auto is_peer_alive = [server = server_] {
     return GetTime() - server->last_reply_time.load() < SessionLink::kSilenceTimeout / 2;
   };
-  const auto link = std::make_shared<Link>(
-      slot.loop, *std::move(channel),
-      SessionLink::Options{.max_batch_interval = context_.options.max_batch_interval, .is_peer_alive = is_peer_alive});
+  const auto link =
+      std::make_shared<Link>(slot.loop, *std::move(channel),
+                             SessionLink::Options{.max_batch_interval = context_.options.max_batch_interval,
+                                                  .delays_polling = true,
+                                                  .is_peer_alive = is_peer_alive});
   slot.link = link;
   const TimePoint start_time = GetTime();
   absl::Status status;

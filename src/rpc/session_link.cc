@@ -5,6 +5,7 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/poll_delay.h"
 #include "runtime/probe.h"
 
 namespace hexad {
@@ -146,6 +147,7 @@ void SessionLink::SendBatches() {
     sessions_awaiting_turn_.clear();
     const TimePoint now = GetTime();
     pacer_.RecordSend(now);
+    if (options_.delays_polling && pacer_.GetNextSendTime() > now) DelayPollingUntil(pacer_.GetNextSendTime());
     counters_.frame_count += std::exchange(batch_frame_count_, 0);
     ++counters_.write_count;
     // The receiving fiber then ends the link.
@@ -163,7 +165,10 @@ void SessionLink::WaitForBatch() {
   };
   wait_for_bytes(1, pacer_.GetNextSendTime() + kHeartbeatPeriod);
   if (channel_.GetQueuedBytes() == 0) QueueFrame({.kind = SessionFrame::Kind::kHeartbeat});
-  if (GetTime() < pacer_.GetNextSendTime()) wait_for_bytes(kSessionTurnBytes, pacer_.GetNextSendTime());
+  if (GetTime() >= pacer_.GetNextSendTime()) return;
+  wait_for_bytes(kSessionTurnBytes, pacer_.GetNextSendTime());
+  // A timer runs before the fibers whose input has arrived with it.
+  if (options_.delays_polling) Yield();
 }
 
 }  // namespace hexad

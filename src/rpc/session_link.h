@@ -39,6 +39,8 @@ class SessionLink {
 
   struct Options {
     Duration max_batch_interval{};
+    // While sends are paced, the loop sleeps from one to the next. For a proxy, whose clients would each wake it.
+    bool delays_polling = false;
     // Set on a server. It must not suspend. To refuse the session, it drops the stream and returns false.
     std::function<bool(std::unique_ptr<SessionStream>, const pb::ProxiedClient&)> accept_session;
     // Optional. True if there is other evidence that the peer runs, so that only its loop may be busy.

@@ -15,6 +15,7 @@ hexad_add_library(runtime
     http.cc
     huge_pages.cc
     metrics.cc
+    poll_delay.cc
     synchronization.cc
     system_environment.cc
     host/files.cc

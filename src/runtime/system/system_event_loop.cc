@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "runtime/check.h"
+#include "runtime/poll_delay.h"
 #include "runtime/spin_lock.h"
 
 namespace hexad {
@@ -151,6 +152,12 @@ bool SystemEventLoop::PollDescriptors(int timeout_ms) {
 }
 
 void SystemEventLoop::WaitForWork(TimePoint idle_start) {
+  if (const TimePoint end_time = std::min(GetPollDelayEnd(), timers_.GetEarliestDeadline()); end_time > idle_start) {
+    std::this_thread::sleep_for(end_time - idle_start);
+    spin_credit_ = 0;
+    PollDescriptors(0);
+    return;
+  }
   if (spin_credit_ >= kMinCreditForSpinning && TrySpinUntil(idle_start + max_spin_duration_)) {
     spin_credit_ = std::min(spin_credit_ + 1, kMaxSpinCredit);
     return;
