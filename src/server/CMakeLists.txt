@@ -3,6 +3,7 @@ find_package(ICU REQUIRED COMPONENTS uc)
 hexad_add_library(server
   SOURCES
     client_channel.cc
+    commit_releaser.cc
     connection.cc
     connection_limits.cc
     frontend.cc

@@ -67,6 +67,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
  public:
   Connection(ConnectionContext& context, std::unique_ptr<Stream> stream);
 
+  // See OutputQueue::UseLink.
+  void UseLink(SessionStream& stream, CommitReleaser& releaser) { output_.UseLink(stream, releaser); }
   // Runs the handshake. Returns false after serving a cancel request or sending a refusal. Suspends.
   bool Authenticate(const std::optional<ProxiedOrigin>& origin);
   // Serves the session on the current loop. Returns false once the connection has ended, and true if `should_move`

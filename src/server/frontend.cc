@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rpc/session_stream.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 
@@ -24,7 +25,8 @@ absl::Status Frontend::Start() {
   HEXAD_ASSIGN_OR_RETURN(listener_, environment_.GetNetwork().Listen(options_.client_address, Security::kNone));
   std::vector<EventLoop*> loops;
   for (size_t i = 0; i < options_.session_thread_count; ++i) {
-    SessionLoop& added = session_loops_.emplace_back(environment_.CreateEventLoop(fmt::format("session-{}", i)));
+    SessionLoop& added =
+        session_loops_.emplace_back(environment_.CreateEventLoop(fmt::format("session-{}", i)), context_.engine);
     loops.push_back(&added.loop);
     Spawn(added.loop, [this, &added] { CloseDisconnectedSessionsForever(added); });
   }
@@ -72,10 +74,12 @@ bool Frontend::ServeOnLoop(size_t loop_index, Connection& connection, absl::Func
   return is_moving;
 }
 
-bool Frontend::StartProxiedSession(size_t loop_index, std::unique_ptr<Stream> stream, ProxiedOrigin origin) {
+bool Frontend::StartProxiedSession(size_t loop_index, std::unique_ptr<SessionStream> stream, ProxiedOrigin origin) {
   if (!connection_slots_.TryAcquire()) return false;
   auto serve = [this, loop_index, stream = std::move(stream), origin = std::move(origin)]() mutable {
+    SessionStream& session_stream = *stream;
     const std::shared_ptr<Connection> connection = CreateConnection(std::move(stream));
+    connection->UseLink(session_stream, session_loops_[loop_index].releaser);
     if (connection->Authenticate(origin)) ServeOnLoop(loop_index, *connection, [] { return false; });
   };
   Spawn(GetSessionLoop(loop_index), std::move(serve), sql::kSessionStackBytes);

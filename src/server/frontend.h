@@ -7,6 +7,7 @@
 
 #include "absl/status/status.h"
 #include "runtime/environment.h"
+#include "server/commit_releaser.h"
 #include "server/connection.h"
 #include "server/loop_balancer.h"
 
@@ -28,13 +29,16 @@ class Frontend {
   [[nodiscard]] engine::Role GetRole() const { return context_.engine.GetRole(); }
   [[nodiscard]] EventLoop& GetSessionLoop(size_t loop_index) const { return session_loops_[loop_index].loop; }
   // Serves `stream`, which belongs to that loop, and never moves it. Returns false if no connection slot is free.
-  bool StartProxiedSession(size_t loop_index, std::unique_ptr<Stream> stream, ProxiedOrigin origin);
+  bool StartProxiedSession(size_t loop_index, std::unique_ptr<SessionStream> stream, ProxiedOrigin origin);
   // See ConnectionRegistry::CancelStatement.
   bool CancelStatement(CancelKey key) { return context_.registry.CancelStatement(key); }
 
  private:
   struct SessionLoop {
+    SessionLoop(EventLoop& event_loop, engine::Engine& engine) : loop(event_loop), releaser(event_loop, engine) {}
+
     EventLoop& loop;
+    CommitReleaser releaser;
     // Those that have logged in. Used only on `loop`.
     boost::intrusive::list<Connection> sessions;
   };

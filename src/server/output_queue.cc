@@ -8,6 +8,7 @@
 #include "rpc/session_stream.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "server/commit_releaser.h"
 #include "server/message_writer.h"
 
 namespace hexad::server {
@@ -23,26 +24,44 @@ void ReleaseIfLarge(Container& container) {
 
 }  // namespace
 
-OutputQueue::OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout)
-    : stream_(stream),
-      proxied_stream_(dynamic_cast<SessionStream*>(&stream)),
-      engine_(engine),
-      commit_timeout_(commit_timeout) {}
-
-bool OutputQueue::TrySendAtOnce(const engine::OutputBarrier& barrier) {
-  if (proxied_stream_ == nullptr || !ranges_.empty() || !bytes_in_flight_.empty() || !engine_.IsSatisfied(barrier) ||
-      !proxied_stream_->TryWrite(buffer_)) {
-    return false;
+void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
+  if (is_closed_) return;
+  ranges_.push_back({buffer_.size(), barrier});
+  if (is_linked()) return;
+  if (proxied_stream_ != nullptr && ranges_.size() == 1 && bytes_in_flight_.empty()) {
+    if (TrySendWithoutSuspending()) return;
+    if (!barrier.needs_leadership && !engine_.IsSatisfied(barrier) && releaser_->TryAddQueue(*this)) return;
   }
-  buffer_.clear();
-  ReleaseIfLarge(buffer_);
+  sender_event_.Notify();
+}
+
+void OutputQueue::HandleRelease() {
+  last_release_time_ = GetTime();
+  if (!TrySendWithoutSuspending() || !ranges_.empty()) sender_event_.Notify();
+}
+
+size_t OutputQueue::CountSatisfiedRanges(size_t start_index) const {
+  const std::span<const SealedRange> ranges = std::span(ranges_).subspan(start_index);
+  return std::ranges::find_if(ranges,
+                              [this](const SealedRange& range) { return !engine_.IsSatisfied(range.barrier); }) -
+         ranges.begin();
+}
+
+bool OutputQueue::TrySendWithoutSuspending() {
+  const size_t range_count = CountSatisfiedRanges(0);
+  if (range_count == 0) return false;
+  const size_t released_bytes = ranges_[range_count - 1].end;
+  if (!proxied_stream_->TryWrite({buffer_.data(), released_bytes})) return false;
+  buffer_.erase(0, released_bytes);
+  RemoveRanges(range_count);
+  HandleSentOutput();
   return true;
 }
 
-void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
-  if (is_closed_ || TrySendAtOnce(barrier)) return;
-  ranges_.push_back({buffer_.size(), barrier});
-  sender_event_.Notify();
+void OutputQueue::RemoveRanges(size_t range_count) {
+  const size_t removed_bytes = ranges_[range_count - 1].end;
+  ranges_.erase(ranges_.begin(), ranges_.begin() + static_cast<ptrdiff_t>(range_count));
+  for (SealedRange& range : ranges_) range.end -= removed_bytes;
 }
 
 void OutputQueue::WaitForSpace(size_t max_bytes) {
@@ -60,7 +79,7 @@ void OutputQueue::Close(std::optional<engine::Error> error) {
 }
 
 std::optional<TimePoint> OutputQueue::GetLastReleaseTime() const {
-  return is_waiting_for_barrier_ ? std::nullopt : std::optional(last_release_time_);
+  return is_waiting_for_barrier_ || is_linked() ? std::nullopt : std::optional(last_release_time_);
 }
 
 void OutputQueue::PauseSender() {
@@ -77,6 +96,8 @@ SenderResult OutputQueue::RunSender() {
         sender_event_.Wait();
         continue;
       }
+      // Takes the wait over from the CommitReleaser.
+      unlink();
       WaitForFirstBarrier();
       if (!SendReleasedRanges()) {
         Close(std::nullopt);
@@ -116,28 +137,29 @@ void OutputQueue::WaitForFirstBarrier() {
 
 // Writes the first range, whose barrier is satisfied, and the satisfied ranges that follow it.
 bool OutputQueue::SendReleasedRanges() {
-  const auto first_held = std::find_if(ranges_.begin() + 1, ranges_.end(), [this](const SealedRange& range) {
-    return !engine_.IsSatisfied(range.barrier);
-  });
-  const size_t released_bytes = std::prev(first_held)->end;
-  ranges_.erase(ranges_.begin(), first_held);
+  const size_t range_count = 1 + CountSatisfiedRanges(1);
+  const size_t released_bytes = ranges_[range_count - 1].end;
   if (released_bytes == buffer_.size()) {
     bytes_in_flight_.swap(buffer_);
   } else {
     bytes_in_flight_.assign(buffer_, 0, released_bytes);
     buffer_.erase(0, released_bytes);
   }
-  for (SealedRange& range : ranges_) range.end -= released_bytes;
+  RemoveRanges(range_count);
 
   const bool is_written = bytes_in_flight_.empty() || stream_.Write(bytes_in_flight_, kNoDeadline).ok();
   bytes_in_flight_.clear();
+  HandleSentOutput();
+  return is_written;
+}
+
+void OutputQueue::HandleSentOutput() {
   if (buffer_.empty()) {
     ReleaseIfLarge(buffer_);
     ReleaseIfLarge(bytes_in_flight_);
     ReleaseIfLarge(ranges_);
   }
   space_available_.NotifyAll();
-  return is_written;
 }
 
 }  // namespace hexad::server

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -17,6 +18,8 @@ class SessionStream;
 
 namespace hexad::server {
 
+class CommitReleaser;
+
 enum class SenderResult {
   kPaused,
   kClosed,
@@ -29,11 +32,24 @@ enum class SenderResult {
 // The session's fiber appends messages and seals them with a barrier. A second fiber on the same loop runs
 // RunSender, which writes sealed bytes in order, each only once its barrier is satisfied. Nothing else writes
 // to the stream, and no request, cancellation or error can release bytes early. Because the sender runs only while
-// the session is suspended, all output that is ready by then takes one write. A proxy's link combines writes
-// itself, so there Seal sends output that is next in order and needs no wait.
-class OutputQueue {
+// the session is suspended, all output that is ready by then takes one write.
+//
+// A proxy's link combines writes itself, and usually takes them without suspending. So while its sender is idle, a
+// proxied session's output is written under the same rule by Seal, or from its loop's CommitReleaser.
+class OutputQueue
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout);
+  OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout)
+      : stream_(stream), engine_(engine), commit_timeout_(commit_timeout) {}
+
+  // For a proxied session. `stream` is the constructor's.
+  void UseLink(SessionStream& stream, CommitReleaser& releaser) {
+    proxied_stream_ = &stream;
+    releaser_ = &releaser;
+  }
+  // These two are for the CommitReleaser that has linked this queue.
+  [[nodiscard]] const engine::OutputBarrier& GetFirstBarrier() const { return ranges_.front().barrier; }
+  void HandleRelease();
 
   // Whole messages are appended to this. The sender may replace its contents whenever the session suspends.
   std::string& GetBuffer() { return buffer_; }
@@ -70,13 +86,19 @@ class OutputQueue {
   };
 
   [[nodiscard]] size_t GetSealedBytes() const { return ranges_.empty() ? 0 : ranges_.back().end; }
-  bool TrySendAtOnce(const engine::OutputBarrier& barrier);
+  // The number of consecutive ranges from `start_index` on whose barriers are satisfied.
+  [[nodiscard]] size_t CountSatisfiedRanges(size_t start_index) const;
+  // Writes the satisfied ranges at the front to the link. Returns false if there are none, or they do not fit.
+  bool TrySendWithoutSuspending();
+  void RemoveRanges(size_t range_count);
   void WaitForFirstBarrier();
   bool SendReleasedRanges();
+  void HandleSentOutput();
 
   Stream& stream_;
-  // `stream_`, if the session is proxied.
-  SessionStream* const proxied_stream_;
+  // Null unless the session is proxied.
+  SessionStream* proxied_stream_ = nullptr;
+  CommitReleaser* releaser_ = nullptr;
   engine::Engine& engine_;
   const Duration commit_timeout_;
 
