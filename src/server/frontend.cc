@@ -118,7 +118,7 @@ void Frontend::CloseDisconnectedSessionsForever(SessionLoop& session_loop) const
 
 void Frontend::CollectMetrics(MetricSink& sink) {
   sink.AddGauge("hexad_server_connections", "Authenticated client connections.", context_.registry.GetCount());
-  sink.AddGauge("hexad_server_active_session_threads", "Session threads that the present load needs.",
+  sink.AddGauge("hexad_server_active_session_threads", "Session threads that direct connections now share.",
                 static_cast<double>(balancer_->GetActiveCount()));
   sink.AddCounter("hexad_server_session_moves_total", "Sessions moved to another thread.", move_count_);
   sink.AddCounter("hexad_server_refused_logins_total", "Client connections refused before authentication finished.",

@@ -13,7 +13,7 @@
 
 namespace hexad::server {
 
-// Serves the PostgreSQL protocol for a database. Between transactions, connections move among the
+// Serves the PostgreSQL protocol for a database. Between transactions, direct connections move among the
 // `session_thread_count` loops as LoopBalancer directs. Never destroyed after Start.
 class Frontend {
  public:
