@@ -1,6 +1,7 @@
 // The frames of a session link, through both of its ends. No input may crash an end, outlast the connection, or leave a
 // session open.
 
+#include <google/protobuf/stubs/logging.h>
 #include <gtest/gtest.h>
 
 #include "fuzz/fuzzer.h"
@@ -89,6 +90,7 @@ void FuzzLink(const std::string& first_frames, bool is_server) {
                              EncodeFrame(0, Kind::kHeartbeat) + EncodeFrame(2, Kind::kData, "other data") +
                              EncodeFrame(1, Kind::kCredit, {"\0", 1}) + EncodeFrame(2, Kind::kClose) +
                              EncodeFrame(2, Kind::kData, "late data");
+  const google::protobuf::LogSilencer log_silencer;
   simulation::Simulator simulator(fuzz::GetSeed(), {.fiber_timeout = std::chrono::years(1)});
   simulator.RunFiber([&](Environment&) {
     fuzz::RunFuzzer({sample}, 5000, [&](std::string_view input) { return RunLink(input, is_server); });

@@ -47,6 +47,29 @@ TEST(ProxiedSession, KeepsItsOwnSettingsAndTransaction) {
   });
 }
 
+// The longer stall outlasts the wait of the loop's CommitReleaser.
+TEST(ProxiedSession, GetsNoOutputThatRevealsAnUndurableCommit) {
+  for (const Duration stall : {30ms, 250ms}) {
+    RunProxiedScenario({.frontend = {.session_thread_count = 1}}, [stall](ProxiedCluster& cluster) {
+      const Clients clients = LogInConcurrently(cluster, 3);
+      cluster.SetLinksBlocked(cluster.GetNodes(), cluster.GetServers(), true);
+      clients[0]->Send(EncodeQuery(kIncrement));
+      Sleep(2ms);
+      clients[1]->Send(EncodeQuery(kIncrement) + EncodeQuery("BEGIN"));
+      Sleep(2ms);
+      clients[2]->Send(EncodeQuery("BEGIN; SELECT balance FROM accounts WHERE id = 1 FOR UPDATE"));
+      for (const auto& client : clients) EXPECT_EQ(client->ReadReply(stall / 3), "");
+      EXPECT_EQ(cluster.GetSimulator().GetProbeCount("server.release_returned_to_senders"), stall > 100ms ? 1 : 0);
+
+      cluster.SetLinksBlocked(cluster.GetNodes(), cluster.GetServers(), false);
+      EXPECT_EQ(clients[0]->ReadReply(), kUpdated);
+      EXPECT_EQ(clients[1]->ReadReply(), kUpdated);
+      EXPECT_EQ(clients[1]->ReadReply(), "C:BEGIN Z:T");
+      EXPECT_EQ(clients[2]->ReadReply(), "C:BEGIN T D:2 C:SELECT 1 Z:T");
+    });
+  }
+}
+
 TEST(ProxiedSession, GetsTheServersLoginErrors) {
   RunProxiedScenario({.frontend = {.max_connections = 2}}, [](ProxiedCluster& cluster) {
     const auto connect = [&] { return TestClient(cluster.GetClientEnvironment(), cluster.GetProxyAddress()); };
