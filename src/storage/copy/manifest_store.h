@@ -24,6 +24,13 @@ class ManifestStore {
   bool AdvanceMetadataPosition(const pb::MetadataPosition& position);
   // For the next manifest.
   void SetRunId(uint64_t run_id) { manifest_.set_run_id(run_id); }
+  // For the next manifest.
+  void SetScrubPosition(PageId page) {
+    manifest_.set_scrub_segment(page.segment);
+    manifest_.set_scrub_page_index(page.index);
+  }
+  // Suspends, also while the disk is full.
+  void SaveManifest();
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
 
@@ -41,8 +48,6 @@ class ManifestStore {
  private:
   void LoadCopy(const pb::CopyRecord& record);
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
-  // Waits while the disk is full.
-  void SaveManifest();
   void ReleaseWalFiles();
 
   Environment& environment_;

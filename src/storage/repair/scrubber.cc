@@ -11,6 +11,8 @@ namespace {
 
 // The WAL is read once in this many periods.
 constexpr int kWalCheckPeriodCount = 10;
+// A node without writes saves its manifest for no other reason.
+constexpr int kSavePeriodCount = 600;
 
 }  // namespace
 
@@ -18,13 +20,22 @@ Scrubber::Scrubber(CopyStore& store, const StorageOptions& options, PeerDirector
     : store_(store), options_(options), peers_(peers) {}
 
 void Scrubber::Start() {
+  const pb::Manifest& manifest = store_.GetManifests().GetManifest();
+  next_page_ = {manifest.scrub_segment(), manifest.scrub_page_index()};
   Spawn([this] {
     while (true) {
       Sleep(options_.scrub_period);
       VerifyNextPages();
+      store_.GetManifests().SetScrubPosition(next_page_);
       for (const CopyPointer& copy : store_.ListCopies()) {
         if (!copy->damaged_pages.empty() && !copy->IsWritingPages()) RepairPages(*copy);
       }
+    }
+  });
+  Spawn([this] {
+    while (true) {
+      Sleep(kSavePeriodCount * options_.scrub_period);
+      store_.GetManifests().SaveManifest();
     }
   });
   // A peer that is down delays these, which must not delay repairs.

@@ -9,6 +9,7 @@
 namespace hexad::storage {
 
 // Verifies all stored pages in turn, slowly, and repairs from a peer every page that it or any read found damaged.
+// After a restart it resumes from the position in the manifest.
 // It fails a copy whose files cannot be read, and ends the process if the WAL cannot. It belongs to the main loop.
 class Scrubber {
  public:

@@ -1,6 +1,7 @@
 // One node's promises: reads, fencing, memory limits, crashes and damaged disks.
 #include <gmock/gmock.h>
 
+#include "storage/copy/manifest.h"
 #include "unit/storage/test_cluster.h"
 
 namespace hexad::storage {
@@ -297,6 +298,32 @@ TEST_F(StorageNodeTest, CopyWithACorruptPageFileIndexFails) {
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_FAILED);
     EXPECT_EQ(ReadFirstPage(GetVersion(0, Lsn())), absl::StatusCode::kUnavailable);
+  });
+}
+
+TEST_F(StorageNodeTest, ScrubberResumesAfterARestart) {
+  GetOptions().scrub_period = 1s;
+  RunTest([&] {
+    const auto restart_and_read_position = [&] {
+      GetMachine(0).CutPower();
+      EXPECT_EQ(RestartNode(0), absl::OkStatus());
+      PageIndex position = 0;
+      RunOnLoop(GetMachine(0).GetMainLoop(),
+                [&] { position = ReadManifest(GetMachine(0).GetEnvironment().GetDisk())->scrub_page_index(); });
+      return position;
+    };
+    CommitChunks(kVoters, 20);
+    WaitUntilMaterialized(0);
+    PageIndex position = restart_and_read_position();
+    for (int run = 0; run < 3; ++run) {
+      CommitChunks(kVoters, 1);
+      WaitUntilMaterialized(0);
+      const PageIndex previous_position = std::exchange(position, restart_and_read_position());
+      EXPECT_GT(position, previous_position);
+    }
+    // An idle node saves its position too.
+    Sleep(610s);
+    EXPECT_NE(restart_and_read_position(), position);
   });
 }
 
