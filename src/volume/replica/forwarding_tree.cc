@@ -57,8 +57,10 @@ void ForwardingTree::HandleReport(Member& member, const pb::ReplicaReport& repor
   if (lag <= options_.max_forwarding_lag * (has_advanced ? kSlowSourceLagFactor : 1) ||
       !IsWaitingForForwarder(member, report, now)) {
     member.starved_since = kNoDeadline;
-  } else if (member.starved_since == kNoDeadline) {
+  } else if (member.starved_since == kNoDeadline || member.starved_lag - lag > (now - member.starved_since) / 4) {
+    // A replica that is catching up would otherwise take up to a whole backlog from the writer's link.
     member.starved_since = now;
+    member.starved_lag = lag;
   } else if (now - member.starved_since >=
              DoubleRepeatedly(options_.max_forwarding_lag / 2, member.source_change_count)) {
     member.starved_since = kNoDeadline;

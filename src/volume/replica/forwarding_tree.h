@@ -38,6 +38,8 @@ class ForwardingTree {
     // The faults that starved other replicas. Each doubles the time until it is the preferred root again.
     int fault_count = 0;
     TimePoint starved_since = kNoDeadline;
+    // Its lag at that time.
+    Duration starved_lag{};
     // The recent ones. Each doubles the time that the next source gets, so that some source has enough.
     int source_change_count = 0;
     TimePoint source_change_time;

@@ -93,6 +93,16 @@ TEST_F(ForwardingTreeTest, SlowSourceIsLeftOnlyAtThreeTimesTheLag) {
   EXPECT_EQ(members_["b2"]->source, nullptr);
 }
 
+TEST_F(ForwardingTreeTest, ReplicaThatIsCatchingUpKeepsItsForwarder) {
+  RunFor(30s);
+  change_count_ = 0;
+  int64_t lag_ms = 20'000;
+  RunFor(10s, [&](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+    if (member.request.replica() == "b2") report.set_position(durable_value_ - (lag_ms -= 10));
+  });
+  EXPECT_EQ(change_count_, 0);
+}
+
 TEST_F(ForwardingTreeTest, LargeTransactionChangesNothingWhileTheRootReceivesIt) {
   change_count_ = 0;
   RunFor(5s, [](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
