@@ -85,7 +85,7 @@ class BTreeEngine final : public Engine {
     MoveToPosition(position, is_contiguous);
     PublishPosition(position, true);
     Spawn(background_loop_, [this] {
-      engine_.allocator.Open();
+      engine_.allocator.Open(engine_.loops.GetCurrentIndex());
       RetryWhile(Role::kReplica, &BTreeEngine::TryOpenAsWriter);
     });
   }

@@ -6,23 +6,30 @@
 
 namespace hexad::engine {
 
-void PageAllocator::Open() {
-  const std::scoped_lock lock(mutex_);
+void PageAllocator::Open(LoopIndex loop) {
+  std::unique_lock lock(mutex_);
   geometry_ = volume_.GetGeometry();
   HEXAD_CHECK(geometry_.pages_per_segment > kFirstAllocatableIndex && geometry_.stripe_width > 0);
   discovery_end_segment_ = volume_.GetSegmentCount();
   segments_.resize(discovery_end_segment_ -
                    std::min(discovery_end_segment_, kOpenedStripeCount * geometry_.stripe_width));
   AddNewSegments();
+  if (GetGroupCount() == 1) return;
+  const std::vector<SegmentId> opened_segments = open_segments_;
+  for (const SegmentId segment : opened_segments) segments_[segment].needs_search = true;
+  lock.unlock();
+  for (const SegmentId segment : opened_segments) {
+    pool_.PrefetchPage(PageGroup{segment, GetGroupCount() - 1}.GetBitmapPage(), loop);
+  }
 }
 
 bool PageAllocator::DiscoverFreePages(const CallContext& context) {
   std::unique_lock lock(mutex_);
   for (; discovery_segment_ < discovery_end_segment_; ++discovery_segment_) {
     const Segment& segment = segments_[discovery_segment_];
-    if (!segment.has_unused_group &&
-        segment.read_group_count < PageGroup::CountPerSegment(geometry_.pages_per_segment)) {
-      const PageGroup group{discovery_segment_, segment.read_group_count};
+    if (segment.HasSkippedGroup() || (!segment.has_unused_group && segment.read_group_count < GetGroupCount())) {
+      const PageGroup group{discovery_segment_,
+                            segment.HasSkippedGroup() ? segment.first_skipped_group : segment.read_group_count};
       lock.unlock();
       ReadBitmap(group, context);
       return true;
@@ -51,8 +58,9 @@ bool PageAllocator::ReserveExtent(std::vector<PageId>& pages, const CallContext&
       open_segments_.erase(position);
     } else if (segment.unused_runs.empty()) {
       const PageGroup group{*position, segment.read_group_count};
+      const bool needs_search = segment.needs_search;
       lock.unlock();
-      ReadBitmap(group, context);
+      needs_search ? SkipToLastUsedGroup(group.segment, context) : ReadBitmap(group, context);
       lock.lock();
     } else {
       TakePages(segment.unused_runs, pages);
@@ -70,10 +78,29 @@ void PageAllocator::ReturnPages(std::span<const PageId> pages) {
   for (const PageId page : pages) {
     // Otherwise ReadBitmap will find the page.
     if (page.segment < segments_.size() &&
-        PageGroup::FindContaining(page).number < segments_[page.segment].read_group_count) {
+        segments_[page.segment].IsGroupRead(PageGroup::FindContaining(page).number)) {
       AddFreedPage(page);
     }
   }
+}
+
+// A full segment, whose last bitmap Open has requested, needs no further read.
+void PageAllocator::SkipToLastUsedGroup(SegmentId segment_id, const CallContext& context) {
+  const auto is_unused = [&](uint32_t number) {
+    return pool_.LatchShared(PageGroup{segment_id, number}.GetBitmapPage(), context).GetPage().lsn == Lsn();
+  };
+  uint32_t last_used_group = GetGroupCount() - 1;
+  if (is_unused(last_used_group)) {
+    for (uint32_t number = 0; number < last_used_group; ++number) {
+      pool_.PrefetchPage(PageGroup{segment_id, number}.GetBitmapPage(), context.loop);
+    }
+    while (last_used_group > 0 && is_unused(last_used_group)) --last_used_group;
+  }
+  const std::scoped_lock lock(mutex_);
+  Segment& segment = segments_[segment_id];
+  if (!std::exchange(segment.needs_search, false) || segment.read_group_count >= last_used_group) return;
+  segment.first_skipped_group = std::exchange(segment.read_group_count, last_used_group);
+  segment.end_skipped_group = last_used_group;
 }
 
 void PageAllocator::ReadBitmap(PageGroup group, const CallContext& context) {
@@ -81,13 +108,19 @@ void PageAllocator::ReadBitmap(PageGroup group, const CallContext& context) {
   const Page& bitmap = latch.GetPage();
   const std::scoped_lock lock(mutex_);
   Segment& segment = segments_[group.segment];
-  if (segment.read_group_count != group.number) return;
-  ++segment.read_group_count;
-  segment.has_unused_group = bitmap.lsn == Lsn();
+  const bool is_unused = bitmap.lsn == Lsn();
+  if (segment.HasSkippedGroup() && segment.first_skipped_group == group.number) {
+    ++segment.first_skipped_group;
+  } else if (segment.read_group_count == group.number) {
+    ++segment.read_group_count;
+    segment.has_unused_group = is_unused;
+  } else {
+    return;
+  }
 
   const PageIndex first_index = group.GetFirstAllocatableIndex();
   const PageIndex end_index = group.GetEndIndex(geometry_.pages_per_segment);
-  PageIndex unused_index = segment.has_unused_group ? first_index : end_index;
+  PageIndex unused_index = is_unused ? first_index : end_index;
   while (unused_index > first_index && !IsAllocated(bitmap, unused_index - 1)) --unused_index;
   for (PageIndex index = first_index; index < unused_index; ++index) {
     if (!IsAllocated(bitmap, index)) AddFreedPage({group.segment, index});
@@ -143,8 +176,7 @@ void PageAllocator::TakePages(std::deque<PageRun>& runs, std::vector<PageId>& pa
 }
 
 bool PageAllocator::IsExhausted(const Segment& segment) const {
-  return segment.unused_runs.empty() &&
-         segment.read_group_count == PageGroup::CountPerSegment(geometry_.pages_per_segment);
+  return segment.unused_runs.empty() && segment.read_group_count == GetGroupCount();
 }
 
 // Counts the groups that have not been read as unused.

@@ -22,8 +22,9 @@ class PageAllocator {
   PageAllocator(volume::Volume& volume, const EngineOptions& options, BufferPool& pool)
       : volume_(volume), options_(options), pool_(pool) {}
 
-  // Considers only the newest segments, so that opening takes the same time for any volume. Call once, first.
-  void Open();
+  // Considers only the newest segments, and starts loading the last bitmap of each, so that the first allocation takes
+  // two rounds of reads for any volume. Call once, first.
+  void Open(LoopIndex loop);
   // Reads one bitmap of the segments that existed at Open, to find their free pages. Returns false if none is left.
   bool DiscoverFreePages(const CallContext& context);
 
@@ -43,14 +44,26 @@ class PageAllocator {
     uint32_t count;
   };
   struct Segment {
-    // The free pages of the groups before this one are known.
+    [[nodiscard]] bool HasSkippedGroup() const { return first_skipped_group < end_skipped_group; }
+    [[nodiscard]] bool IsGroupRead(uint32_t number) const {
+      return number < read_group_count && (number < first_skipped_group || number >= end_skipped_group);
+    }
+
+    // The free pages of the groups before this one are known, except for the skipped ones.
     uint32_t read_group_count = 0;
+    // Groups before the last one that has been used. Only DiscoverFreePages reads them.
+    uint32_t first_skipped_group = 0;
+    uint32_t end_skipped_group = 0;
+    // It existed at Open, and its last used group is not known yet.
+    bool needs_search = false;
     // The last group that was read had never been used, so neither have the later ones.
     bool has_unused_group = false;
     std::deque<PageRun> unused_runs;
   };
 
+  void SkipToLastUsedGroup(SegmentId segment_id, const CallContext& context);
   void ReadBitmap(PageGroup group, const CallContext& context);
+  [[nodiscard]] uint32_t GetGroupCount() const { return PageGroup::CountPerSegment(geometry_.pages_per_segment); }
 
   // The methods below need `mutex_`.
   void AddNewSegments();

@@ -10,6 +10,7 @@ hexad_add_test(engine_test
     bulk/bulk_load_test.cc
     cache/cell_read_test.cc
     cache/load_throttle_test.cc
+    cache/page_allocator_test.cc
     cache/replica_test.cc
     locks/lock_test.cc
     maintenance/space_test.cc
