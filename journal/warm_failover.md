@@ -40,3 +40,25 @@ The mutation `skip_missed_redo` fails 14 of the first 40 seeds.
 
 A frame that failed the replica's check had already added parts to the backlog. That was harmless while every failure emptied
 the backlog, and would now have been forwarded. The parts are added after the check.
+
+## Warming the successor
+
+A replica caches only what its own clients read, so an idle one still became a cold writer.
+
+| Who warms its cache | Verdict |
+|---|---|
+| Every replica | Five times the reads, and each then applies the redo to pages that it never serves |
+| The one that the writer names in its lease | Chosen. The others must then let it go first, which costs 0.3 s if it fails with the writer. So it is in another site |
+
+Two changes must be 0.1 s apart, or every leaf of a growing table would be read just as it stops changing. The first filter
+let each change replace its table entry. Two pages with the same hash then evicted each other indefinitely: 10 of 100 pages
+stayed cold in the unit test. An entry now stays until its page is loaded, or for 5 s.
+
+## Costs that grew with the volume
+
+- **Dropping a cache** ran on the lease's loop. It now runs on the follower's, and yields. A generation number would make it
+  constant, but cursors hold frames directly, and a frame's cache line has no spare byte for the check.
+- **The first allocation** read every bitmap of the full segments in turn. The allocator now requests the last bitmap of each
+  recent segment at once, and the others only of the segment that it uses. With 200 full segments that is two rounds of reads.
+- **A crash loop** used two epochs for each failover, and failovers had become 20 times faster. A debt that decays with uptime
+  would have slowed failovers for days after the loop had ended, so one term of ten minutes resets the count.

@@ -29,6 +29,7 @@ hexad_add_library(engine
     locks/lock_wait.cc
     locks/row_locks.cc
     locks/tree_locks.cc
+    maintenance/cache_warmer.cc
     maintenance/maintenance_worker.cc
     maintenance/node_merger.cc
     maintenance/verifier.cc

@@ -8,6 +8,7 @@
 #include "absl/strings/strip.h"
 #include "engine/cache/frame_observer.h"
 #include "engine/error.h"
+#include "engine/maintenance/cache_warmer.h"
 #include "engine/maintenance/maintenance_worker.h"
 #include "engine/maintenance/verifier.h"
 #include "engine/transaction/session_transaction.h"
@@ -79,6 +80,7 @@ class BTreeEngine final : public Engine {
     }
     if (position.GetCounter() == 0) ObserveRetainedFrames();
     PublishPosition(position, false);
+    warmer_.ObserveRedo(records, engine_.loops.GetCurrentIndex());
   }
 
   void HandlePromotion(Lsn position, bool is_contiguous) override {
@@ -93,6 +95,8 @@ class BTreeEngine final : public Engine {
   void HandleDeposition() override { engine_.role = Role::kDeposed; }
 
   Lsn GetOldestSnapshot() override { return engine_.snapshots.GetOldestLsn(); }
+
+  void HandleSuccessorChange(bool is_likely_successor) override { warmer_.SetEnabled(is_likely_successor); }
 
   absl::StatusOr<std::string> CheckContents() override {
     if (GetRole() != Role::kWriter) return absl::UnavailableError("this server is not open as the writer");
@@ -199,6 +203,8 @@ class BTreeEngine final : public Engine {
     engine_.writer.CollectMetrics(sink);
     sink.AddCounter("hexad_engine_cache_drops_total", "Times that the cache was emptied because redo was missed.",
                     static_cast<double>(dropped_cache_count_));
+    sink.AddCounter("hexad_engine_warming_loads_total", "Pages that the likely successor has loaded ahead of need.",
+                    static_cast<double>(warmer_.GetLoadCount()));
     sink.AddCounter("hexad_engine_lock_waits_total", "Lock requests that had to suspend.",
                     static_cast<double>(engine_.wait_graph.GetWaitCount()));
     sink.AddCounter("hexad_engine_deadlocks_total", "Statements cancelled to end a deadlock.",
@@ -207,6 +213,7 @@ class BTreeEngine final : public Engine {
 
   EventLoop& background_loop_;
   Components engine_;
+  CacheWarmer warmer_{engine_, background_loop_};
   // Used only by the listener's calls, which do not overlap.
   bool has_position_ = false;
   std::atomic<uint64_t> dropped_cache_count_ = 0;

@@ -1,5 +1,7 @@
 #include "volume/cluster_volume.h"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <optional>
 
@@ -44,6 +46,7 @@ class ClusterVolume final : public Volume {
   }
 
   void Start(VolumeListener& listener) override {
+    listener_ = &listener;
     follower_.emplace(state_, listener, backlog_);
     state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) {
       ExportMetrics(GetStatus(), sink);
@@ -53,7 +56,7 @@ class ClusterVolume final : public Volume {
     EventLoop& control_loop = state_.environment.CreateEventLoop("volume-control");
     Spawn(control_loop, [this] { state_.metadata.Run(); });
     EventLoop& peer_loop = state_.environment.CreateEventLoop("volume-peers");
-    Spawn(control_loop, [this, &listener, &peer_loop] { RunRoles(listener, peer_loop); });
+    Spawn(control_loop, [this, &peer_loop] { RunRoles(peer_loop); });
     Spawn(control_loop, [this] { RefreshConnections(); });
     Spawn(state_.environment.CreateEventLoop("read-batches"), [this] { batch_reader_.Run(); });
     Spawn(peer_loop, [this] { backlog_.RunTrimming(); });
@@ -130,6 +133,11 @@ class ClusterVolume final : public Volume {
 
   void HandleView(const metadata::VolumeView& view) {
     if (view.volume.has_value()) CheckRecordedEngine(state_, *view.volume);
+    const bool is_likely_successor = view.lease.likely_successor() == state_.options.name;
+    if (std::exchange(is_likely_successor_, is_likely_successor) != is_likely_successor) {
+      spdlog::info("this server is {} the likely successor", is_likely_successor ? "now" : "no longer");
+      listener_->HandleSuccessorChange(is_likely_successor);
+    }
     if (term_.has_value()) {
       term_->HandleView(view);
     } else {
@@ -137,11 +145,11 @@ class ClusterVolume final : public Volume {
     }
   }
 
-  [[noreturn]] void RunRoles(VolumeListener& listener, EventLoop& peer_loop) {
+  [[noreturn]] void RunRoles(EventLoop& peer_loop) {
     CheckUnrecordedEngine(state_);
     // Nothing suspends between the view that shows the claim and the start of the term, so the term sees every later
     // view, and the topology never holds a membership from after a deposition.
-    published_term_ = &term_.emplace(state_, listener, backlog_, peer_loop, WinElection(state_, *follower_));
+    published_term_ = &term_.emplace(state_, *listener_, backlog_, peer_loop, WinElection(state_, *follower_));
     follower_->Stop();
     term_->Run(*follower_);
   }
@@ -216,6 +224,8 @@ class ClusterVolume final : public Volume {
 
   VolumeState state_;
   PeerService* const peer_service_;
+  VolumeListener* listener_ = nullptr;
+  bool is_likely_successor_ = false;
   ReadCounters read_counters_;
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};

@@ -15,7 +15,7 @@
 namespace hexad::volume {
 
 // What a database engine implements to follow a volume. Calls come from fibers, may suspend, and never overlap
-// (except GetOldestSnapshot and CheckContents, which may overlap with anything).
+// (except the last three, which may overlap with anything).
 //
 // A server starts detached, follows the current writer as a replica, and may be promoted once. It is never demoted
 // in place: after HandleDeposition its process restarts.
@@ -40,6 +40,10 @@ class VolumeListener {
 
   // The oldest snapshot that is in use, or that may still be taken. Polled several times a second.
   virtual Lsn GetOldestSnapshot() = 0;
+
+  // This replica has become, or is no longer, the first to replace a failed writer. It may load the pages that it would
+  // need then. Must not suspend.
+  virtual void HandleSuccessorChange(bool /*is_likely_successor*/) {}
 
   // For `hexad verify`, on the writer: checks the engine's own structures and returns a one-line summary.
   virtual absl::StatusOr<std::string> CheckContents() = 0;

@@ -7,6 +7,7 @@
 #include "metadata/history.h"
 #include "runtime/backoff.h"
 #include "runtime/probe.h"
+#include "volume/failover/claim_throttle.h"
 #include "volume/failover/node_survey.h"
 #include "volume/writer/durability_tracker.h"
 
@@ -19,8 +20,8 @@ constexpr int kFirstWriterWaitCount = 10;
 constexpr size_t kLargeMessageBytes = 10'000;
 // A successor reads this many missed records in tens of milliseconds.
 constexpr uint64_t kMaxSuccessorLagRecordCount = uint64_t{1} << 17;
-// The last choice waits this many polls of etcd, since the servers see the lease lapse up to two polls apart.
-constexpr int kLastChoicePollCount = 3;
+// Each rank waits this many polls of etcd, since the servers see the lease lapse up to two polls apart.
+constexpr int kPollsPerRank = 3;
 
 bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, const RedoFollower& follower) {
   if (!view.old_etcd_reporters.empty()) return false;
@@ -44,6 +45,17 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, cons
          view.read_time - last_commit_time >= options.lease_wait / 2 &&
          (view.read_time - view.connected_time >= 2 * options.lease_renewal_period ||
           lease_age >= 5 * options.lease_wait);
+}
+
+// A switchover is never delayed. Logs each delay once, and `logged_revision` is the lease of the last.
+bool IsClaimDelayed(const VolumeOptions& options, const ObservedView& view, metadata::Revision& logged_revision) {
+  const Duration delay = ComputeClaimDelay(options, view.lease.short_term_count());
+  if (view.lease.successor() == options.name || view.read_time - view.lease_seen_time >= delay) return false;
+  if (std::exchange(logged_revision, view.lease_revision) != view.lease_revision) {
+    spdlog::error("{} consecutive writers each lasted less than {} s: waiting {} s before claiming the volume",
+                  view.lease.short_term_count(), GetMinLongTermDuration(options) / 1s, delay / 1s);
+  }
+  return true;
 }
 
 // A writer of an old etcd would fence the nodes with epochs that the current etcd lacks. The nodes report such an etcd
@@ -81,12 +93,17 @@ absl::StatusOr<Lsn> CheckReadQuorums(VolumeState& state) {
   return Lsn::FromValue(highest_scl);
 }
 
-// Such a server would start with a cold cache, or delay the recovery and perhaps cost every replica its cache.
-bool IsLastChoice(const VolumeState& state, const ObservedView& view, const RedoFollower& follower, Lsn highest_scl) {
+// The likely successor has rank 0. The last choice would start with a cold cache, or delay the recovery and perhaps
+// cost every replica its cache.
+int ComputeRank(const VolumeState& state, const ObservedView& view, const RedoFollower& follower, Lsn highest_scl) {
+  const std::string& name = state.options.name;
   const Lsn position = state.durable_lsn.GetLsn();
-  // MayClaimVolume ranks the servers that have never attached.
-  if (position == Lsn() || view.lease.successor() == state.options.name) return false;
-  return follower.HasColdCache() || position + kMaxSuccessorLagRecordCount < highest_scl;
+  if (view.lease.successor() == name) return 0;
+  if (follower.HasColdCache() || (position != Lsn() && position + kMaxSuccessorLagRecordCount < highest_scl)) {
+    RecordProbe("election.last_choice");
+    return 2;
+  }
+  return view.lease.likely_successor().empty() || view.lease.likely_successor() == name ? 0 : 1;
 }
 
 absl::Status CheckWriteQuorums(VolumeState& state, size_t padding_bytes = 0) {
@@ -165,6 +182,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
   Backoff survey_backoff(state.environment, {options.metadata_poll_period, options.silence_timeout / 2});
   absl::Status last_failure;
   std::optional<metadata::Revision> deferred_lease_revision;
+  metadata::Revision delayed_lease_revision = 0;
   while (true) {
     const std::shared_ptr<const ObservedView> view = state.metadata.WaitForView(kNoDeadline);
     if (!view->volume.has_value()) continue;
@@ -174,6 +192,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
       OfferToReplaceBlockedWriter(state, *view, reachable_since);
       continue;
     }
+    if (IsClaimDelayed(options, *view, delayed_lease_revision)) continue;
     const absl::StatusOr<Lsn> highest_scl = CheckReadQuorums(state);
     if (const absl::Status& status = highest_scl.status(); !status.ok()) {
       RecordProbe("election.no_read_quorum");
@@ -184,10 +203,9 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
       continue;
     }
     survey_backoff.Reset();
-    if (deferred_lease_revision != view->lease_revision && IsLastChoice(state, *view, follower, *highest_scl)) {
-      RecordProbe("election.last_choice");
-      deferred_lease_revision = view->lease_revision;
-      Sleep(kLastChoicePollCount * options.metadata_poll_period);
+    if (const int rank = ComputeRank(state, *view, follower, *highest_scl);
+        rank > 0 && std::exchange(deferred_lease_revision, view->lease_revision) != view->lease_revision) {
+      Sleep(rank * kPollsPerRank * options.metadata_poll_period);
       state.metadata.RequestRefresh();
       continue;
     }
@@ -200,8 +218,10 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     claim.set_writer_address(options.peer_address);
     claim.set_writer_token(writer_token);
     claim.set_writer_confirms_reads(!options.uses_lease_reads);
+    pb::Lease lease;
+    lease.set_short_term_count(view->lease.short_term_count() + 1);
     const absl::StatusOr<metadata::Revision> revision = state.store.UpdateVolume(
-        claim, pb::Lease(), view->volume_revision, view->lease_revision, GetTime() + options.lease_wait);
+        claim, lease, view->volume_revision, view->lease_revision, GetTime() + options.lease_wait);
     if (revision.ok() &&
         state.metadata.WaitForRevision(*revision, kNoDeadline)->volume->writer_token() == writer_token) {
       return claim;

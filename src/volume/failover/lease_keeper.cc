@@ -1,11 +1,16 @@
 #include "volume/failover/lease_keeper.h"
 
 #include "runtime/fiber.h"
+#include "volume/failover/claim_throttle.h"
 
 namespace hexad::volume {
 
 LeaseKeeper::LeaseKeeper(VolumeState& state, uint64_t writer_token)
-    : state_(state), clock_(state.environment.GetClock()), writer_token_(writer_token) {
+    : state_(state),
+      clock_(state.environment.GetClock()),
+      writer_token_(writer_token),
+      start_time_(GetTime()),
+      short_term_count_(state.metadata.GetView()->lease.short_term_count()) {
   Spawn([this] { RunRenewals(); });
 }
 
@@ -34,6 +39,7 @@ void LeaseKeeper::RunRenewals() {
       if (is_revoked_) return;
       pb::Lease lease;
       lease.set_is_write_blocked(is_write_blocked_);
+      lease.set_likely_successor(likely_successor_);
       lease.set_requested_segment_count(requested_segment_count_);
       if (WriteLease(lease).ok()) expiry_time_ = start_time + state_.options.lease_duration;
     }
@@ -41,7 +47,8 @@ void LeaseKeeper::RunRenewals() {
   }
 }
 
-absl::Status LeaseKeeper::WriteLease(const pb::Lease& lease) {
+absl::Status LeaseKeeper::WriteLease(pb::Lease lease) {
+  if (GetTime() - start_time_ < GetMinLongTermDuration(state_.options)) lease.set_short_term_count(short_term_count_);
   const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
   if (view->volume->writer_token() != writer_token_) return absl::AbortedError("another server is the writer");
   return state_.store.UpdateLease(lease, view->volume_revision, GetTime() + state_.options.lease_duration);

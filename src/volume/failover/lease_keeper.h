@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <string>
+#include <utility>
 
 #include "volume/volume_state.h"
 
@@ -10,7 +12,7 @@ namespace hexad::volume {
 // what the writer asks of others. Thread-safe; the renewals run on the control loop.
 class LeaseKeeper {
  public:
-  // Renews, on the current loop, for as long as the volume record carries `writer_token`.
+  // Renews, on the current loop, for as long as the volume record carries `writer_token`, as the latest view does.
   LeaseKeeper(VolumeState& state, uint64_t writer_token);
 
   // True if the lease has at least `margin` left.
@@ -19,6 +21,8 @@ class LeaseKeeper {
   }
 
   void SetWriteBlocked(bool is_write_blocked) { is_write_blocked_ = is_write_blocked; }
+  // Only on the control loop.
+  void SetLikelySuccessor(std::string name) { likely_successor_ = std::move(name); }
   void RequestSegments(uint32_t segment_count);
   // Renews without waiting for the period to end.
   void RequestRenewal() { renewal_requested_.Notify(); }
@@ -30,15 +34,18 @@ class LeaseKeeper {
 
  private:
   void RunRenewals();
-  absl::Status WriteLease(const pb::Lease& lease);
+  absl::Status WriteLease(pb::Lease lease);
 
   VolumeState& state_;
   const Clock& clock_;
   const uint64_t writer_token_;
+  const TimePoint start_time_;
+  const uint32_t short_term_count_;
   std::atomic<TimePoint> expiry_time_ = TimePoint::min();
   std::atomic<bool> is_revoked_ = false;
   std::atomic<bool> is_write_blocked_ = false;
   std::atomic<uint32_t> requested_segment_count_ = 0;
+  std::string likely_successor_;
   Event renewal_requested_;
   // Orders a release after the renewal in flight, which would otherwise overwrite it.
   FiberMutex write_mutex_;

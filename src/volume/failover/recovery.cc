@@ -271,7 +271,9 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
     const TimePoint deadline = GetTime() + state.options.lease_wait;
     absl::StatusOr<metadata::Revision> revision = absl::AbortedError("deposed");
     if (view->volume->writer_token() == record.writer_token()) {
-      revision = state.store.UpdateVolume(record, pb::Lease(), view->volume_revision, std::nullopt, deadline);
+      pb::Lease lease;
+      lease.set_short_term_count(view->lease.short_term_count());
+      revision = state.store.UpdateVolume(record, lease, view->volume_revision, std::nullopt, deadline);
     }
     view = revision.ok() ? state.metadata.WaitForRevision(*revision, kNoDeadline)
                          : state.metadata.WaitForView(kNoDeadline);

@@ -118,6 +118,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
       spdlog::warn("{}", is_blocked ? availability.DescribeRefusal() : "writes are accepted again");
     }
     lease_.SetWriteBlocked(is_blocked);
+    lease_.SetLikelySuccessor(publisher_->SelectLikelySuccessor());
     // Tells the replicas that this writer is alive, although its lease is not being renewed.
     if (!lease_.IsValid(options.lease_duration / 2) && is_promoted_ &&
         log_writer_->GetLastLsn() == state_.durable_lsn.GetLsn()) {

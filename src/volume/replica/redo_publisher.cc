@@ -49,6 +49,7 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
   // Holds the minimum read point where it is until the replica reports. This precedes reading the durable LSN, so the
   // minimum read point cannot have passed that.
   Replica& replica = replicas_[request.replica()];
+  replica.site = request.site();
   replica.oldest_snapshot = Lsn();
   replica.report_time = GetTime();
   const Lsn durable_lsn = state_.durable_lsn.GetLsn();
@@ -126,6 +127,16 @@ Lsn RedoPublisher::GetOldestSnapshot() const {
     if (IsRecent(replica, now)) oldest_snapshot = std::min(oldest_snapshot, replica.oldest_snapshot);
   }
   return oldest_snapshot;
+}
+
+std::string RedoPublisher::SelectLikelySuccessor() {
+  const TimePoint now = GetTime();
+  const std::scoped_lock lock(mutex_);
+  const auto best = std::ranges::max_element(replicas_, {}, [&](const auto& entry) {
+    const auto& [name, replica] = entry;
+    return std::tuple(IsRecent(replica, now), replica.site != state_.options.site, name == likely_successor_);
+  });
+  return likely_successor_ = best != replicas_.end() && IsRecent(best->second, now) ? best->first : "";
 }
 
 void RedoPublisher::FillStatus(pb::ServerStatus& status) {

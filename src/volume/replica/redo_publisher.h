@@ -25,10 +25,14 @@ class RedoPublisher {
 
   // The oldest snapshot of any replica heard from recently, or Lsn::GetMax().
   [[nodiscard]] Lsn GetOldestSnapshot() const;
+  // A recent replica, if possible one that survives the loss of this site, and the same one for as long as it
+  // qualifies. Empty if there is none.
+  std::string SelectLikelySuccessor();
   void FillStatus(pb::ServerStatus& status);
 
  private:
   struct Replica {
+    std::string site;
     Lsn position;
     Lsn oldest_snapshot;
     TimePoint report_time;
@@ -47,6 +51,7 @@ class RedoPublisher {
   RedoBacklog& backlog_;
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;
+  std::string likely_successor_;
   ForwardingTree tree_;
 };
 

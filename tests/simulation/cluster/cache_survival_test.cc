@@ -126,11 +126,11 @@ TEST(CacheSurvivalTest, SuccessorThatMissedAWholeEpochReadsItFromTheNodes) {
 }
 
 TEST(CacheSurvivalTest, ReplicaBeyondTheBacklogDropsItsCacheAndIsTheLastChoice) {
+  // The only replica outside the writer's site is the likely successor.
   ClusterConfiguration configuration = CreateConfiguration(4);
   configuration.volume.replica_backlog_bytes = size_t{256} << 10;
   ExpectDroppedCaches(configuration, 1, [](Scenario& scenario, Machine& writer) {
-    // In the writer's site, so it learns first of the exit.
-    Machine& replica = scenario.GetMachine("server-3");
+    Machine& replica = scenario.GetMachine("server-1");
     replica.Pause();
     Sleep(3 * scenario.GetConfiguration().volume.silence_timeout);
     const auto count_redo_bytes = [&] {
@@ -138,9 +138,27 @@ TEST(CacheSurvivalTest, ReplicaBeyondTheBacklogDropsItsCacheAndIsTheLastChoice) 
     };
     const uint64_t end_bytes = count_redo_bytes() + 3 * scenario.GetConfiguration().volume.replica_backlog_bytes;
     while (count_redo_bytes() < end_bytes) scenario.RunLoad(100ms);
+    scenario.GetMachine("server-2").Kill();
     replica.Resume();
     WaitForReplicas(scenario, writer);
+    ASSERT_TRUE(WaitUntil([&] { return scenario.ReadVolume().lease.likely_successor() == replica.name; }, 5s));
     EXPECT_NE(&ReplaceWriter(scenario, writer), &replica);
+  });
+}
+
+TEST(CacheSurvivalTest, LikelySuccessorIsOutsideTheWritersSiteAndTakesOver) {
+  ExpectDroppedCaches(CreateConfiguration(6), 0, [](Scenario& scenario, Machine& first_writer) {
+    Machine* writer = &first_writer;
+    for (void (Machine::* const fault)() : {&Machine::Kill, &Machine::CutPower}) {
+      Sleep(1s);
+      Machine& successor = scenario.GetMachine(scenario.ReadVolume().lease.likely_successor());
+      EXPECT_NE(successor.site, writer->site);
+      writer = &ReplaceWriter(scenario, *writer, fault);
+      EXPECT_EQ(writer, &successor);
+    }
+    Sleep(1s);
+    scenario.GetMachine(scenario.ReadVolume().lease.likely_successor()).CutPower();
+    ReplaceWriter(scenario, *writer);
   });
 }
 
@@ -254,6 +272,25 @@ TEST_F(BacklogLimitTest, PromotionThatOccupiesItsLoopForManyLeasesKeepsTheWriter
     engines_.front().GetMachine().Kill();
     ASSERT_NE(WaitForSuccessor(), nullptr);
     EXPECT_EQ(cluster_->ReadVolume().volume->volume_epoch().epoch(), epoch + 2);
+  });
+}
+
+TEST_F(BacklogLimitTest, CrashLoopIsSlowedUntilATermLasts) {
+  RunTest([&] {
+    const Duration lease_wait = configuration_.volume.lease_wait;
+    const auto measure_failover = [&] {
+      const TimePoint start_time = GetTime();
+      WaitForSuccessor()->GetMachine().Restart();
+      Sleep(1ms);
+      EXPECT_NE(WaitForSuccessor(), nullptr);
+      return GetTime() - start_time;
+    };
+    for (int term_count = 1; term_count <= 256; ++term_count) ASSERT_LT(measure_failover(), 4 * lease_wait);
+    for (int excess_count = 1; excess_count <= 12; ++excess_count) {
+      EXPECT_GT(measure_failover(), excess_count * lease_wait / 2 - configuration_.volume.lease_renewal_period);
+    }
+    Sleep(301 * lease_wait);
+    EXPECT_LT(measure_failover(), lease_wait);
   });
 }
 
