@@ -112,12 +112,66 @@ transaction spent 10 ms outside the log. There were three separate causes.
 What remains on one disk: while the WALs grow to their steady size, zero-filling them doubles the bytes written (up to
 785 MB/s, at 86% utilization), for about the first minute at this rate.
 
+## Cutting the cost of a row change: mostly failures
+
+The goal was 10 µs for writer, replicas and storage together. It was **missed**. Figures are from an otherwise idle 32-core
+virtual machine, at 750,000/s on 512 connections with replica reads, in runs of 5 to 7 s.
+
+| µs for each row change | Writer: sessions; log; replica streams | Five replicas: reads; redo | Storage: main loop; materializer |
+|---|---|---|---|
+| Three runs | 9.4; 1.35; 0.16 | 3.8; 2.1 | 2.6; 0.1 to 1.5 |
+
+The session threads' profile is flat: about a third in the kernel and TLS, 17% in descents, and no other function above 2%.
+
+| Tried | Result |
+|---|---|
+| One replica stream instead of three | 0.35 to 0.16 µs. Kept |
+| Prefetch a fiber's stack when it resumes, wake each loop's waiters with one task, and prefetch locks for writing (only together) | 11.30 (11.11 to 11.94) to 11.05 (10.88 to 11.70) in six pairs at 600,000/s on 3,000 connections. Relative to the generator's CPU, 1.4 to 2.5% less in every pair. Kept |
+| Link-time optimization and `-fno-plt` | 11.03 (11.03 to 11.18) to 10.88 (10.66 to 10.90). Not kept: every test would link slowly |
+| mimalloc on huge pages, or never decommitting | No change beyond 1%. A decommit delay of 1 s removed 90% of the servers' page faults, which are the backlog's, and no measurable CPU |
+| Compare all seven pivots' 16-byte prefixes without branches | Descents took 1.36 times the rest of the engine, against 1.16. The guess was mispredictions; the cost is cache lines, and this reads seven instead of three |
+| Four ways; upper levels in one step, with prefetches in passes of their own | 1.12 and 1.09 against 1.16, within the noise. Not kept |
+
+A rise from 10.2 to 11.0 µs since 0.1.0, seen on separate machines, did not appear here: 10.5 (9.8 to 10.8) against 10.6
+(10.1 to 10.7), in six runs each. Its cause is unknown.
+
+### The p99 was the load generator's
+
+The clients' p99 was 31 to 55 ms while the log's was 10 to 27. The generator took 5.7 cores, most of them on six threads.
+With nine threads the p99 was 11.3 to 12.3 ms, but on a quieter host, so the gain is not isolated. A second run on one
+cluster was then no worse than the first: 16.1, 9.0 and 10.6 ms against 15.2, 10.2 and 19.3.
+
+A p99 of 0.5 s or more appeared in first and second runs alike, and only during or after a period in which the host withheld six or
+more cores. The capacity was then below the offered rate, and an open loop counts its queue until that has drained.
+
+### Thousands of active segments
+
+With 4,000 active segments, each record causes up to six statuses, under the log's mutex. A program that fed the tracker
+600 nodes' replies for 3,000 chunks a batch measured 129, 271 and 310 ns for each, on a loaded machine. At 3.75 million a
+second that is half of the mutex or all of it. A status read six separate allocations. With one contiguous record for each
+segment, prefetched, it takes 95, 127 and 93 ns, and dividing a batch among the nodes has its own mutex. Sharding the
+mutex was not needed for that rate, and twice the rate would need it.
+
+On a local cluster with 4,000 segments of 8 MiB, before this change, the log took 3.1 µs for each row change and 90 bytes for each copy.
+The six nodes took 24 µs, with 4,000 copies each. A node visits all its copies for each reply, so it should have far fewer.
+
+### Messages
+
+Under load the writer sends each node one packet for each batch and gets one back; TCP's own acknowledgements were under a
+tenth. So the batch interval sets the rate: 6,000 packets/s for twelve nodes at 2 ms. On separate machines the round trip
+rose to 5 to 10 ms under load, with as many batches in flight. With three in flight, the interval is now a third of a
+lasting latency, up to 10 ms. In the simulator, with a round trip of 15 ms and 64 clients, that sends 2,230 messages/s
+instead of 5,740, and a commit takes 18.6 ms instead of 16.5. Two clients, and commits under 6 ms, are unaffected.
+
+A lone commit meets no timer and no further hop: with a round trip of 2 ms and a disk of 0.5 ms, it takes 2.52 ms in the
+simulator. What remains against PostgreSQL is probably that it needs a quorum of every segment that it touches, and so
+eight or more of twelve nodes.
+
 ## Open
 
 - **One account in every transaction** took 10,000 to 19,000 updates/s, until [locks were deferred](row_locks.md).
 - With more runnable threads than cores, a preempted holder stops a hot lock for milliseconds, and Zipf throughput falls
   to 200,000–400,000/s. Session threads need cores of their own.
-- The cost of applying redo on a replica was not measured.
 
 ## A bug that the tests found
 

@@ -31,12 +31,32 @@ nodes, three alternating runs of a few seconds. Reads are prepared point reads f
 | From SIGKILL of the writer to the next open epoch, ms | 2017, 2021, 1954 | 89, 80, 109 | 98, 45, 85 |
 
 Writes need no round of their own; a batch adds one counter and one watermark, which these runs cannot resolve. Reads on
-the writer pay: a round trip when idle, and **as long as a commit under write load**. Replicas are unaffected. Probing at
-once under load would give reads a round trip instead, for six more messages a round. It has not been measured.
+the writer pay: a round trip when idle, and **as long as a commit under write load**. Replicas are unaffected. [Shorter
+rounds](#shorter-rounds) came later.
 
 Connections of their own, on the rounds' loop, save two thread hops and perhaps a fifth of the CPU per read. But a new
 writer then needs six TLS handshakes before its first read, beyond the limit on connection attempts, which two tests of
 failover caught. That variant differed only in an `RpcClient` for each `Witness`.
+
+## Shorter rounds
+
+A lone read crossed threads four times inside the writer, a probe went to six nodes, and a read that arrived during a probe
+waited for that one and then its own. Now the session starts the probe, the reply wakes the session, and a probe goes to the
+four voters that last answered first. Probes overlap, and under write load one starts every 2 ms or round trip. The changes
+were measured only together: on an idle 32-core virtual machine (three runs), and in the simulator with fixed delays.
+
+| | Before | After |
+|---|---|---|
+| Lone read, mean, µs | 570, 577, 529 | 485, 510, 527 |
+| The writer's CPU for it, µs | 717, 719, 701 | 433, 480, 457 |
+| Reads/s on 64 connections, thousands | 73, 69, 71 | **66, 64, 68** |
+| Median of 5,000 reads/s beside 250,000 row changes/s, ms | 3.5, 3.6, 3.5 | 2.4, 2.4, 2.5 |
+| Simulated round trip of 2 ms: mean read of 1 client; of 64, ms | 2.02; 3.03 | 2.01; 2.36 |
+| Probe messages/s for those 64 | 3,000 (calculated) | 5,970 |
+
+The guess that the hops inside the writer were most of a lone read was wrong: on one machine the rest is waking the nodes'
+idle cores. Throughput there fell by 7%, perhaps because a probe now waits for the slowest of four and not the fourth of six;
+the two builds also differed in other commits. On a real network the round trip decides, and the gain is the overlap.
 
 ## Detecting a dead writer
 

@@ -74,3 +74,7 @@ Its plan has no cycle, so the check above is gone. A forwarder sends a frame bef
 In the simulator, with five replicas, the writer sends replicas one copy's bytes, and no other replica lags by 350 ms or attaches again when
 the root is killed, paused, powered off or slow, or when all three forwarders stall together. The cost is a third hop for two
 replicas, and 25 reports a second from an idle replica instead of 5.
+
+On an idle machine at 750,000 row changes/s, the writer sent 7.00 copies. With the machine overloaded, the first version sent
+up to 8.9, as every replica stalled now and then. A source that delivers anything now gets three times the lag, and the
+doubling persists for 1.5 s. With 7 to 20 of 32 cores withheld, six runs each then gave 7.00 to 7.39 instead of 7.00 to 7.75.

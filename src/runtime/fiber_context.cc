@@ -26,6 +26,9 @@ constexpr size_t kFiberBytes = (sizeof(Fiber) + 63) / 64 * 64;
 // Covers the frames that a session returns through after a read.
 constexpr size_t kPrefetchedFrameBytes = 1024;
 
+constexpr size_t kPrefetchedCalleeBytes = 1536;
+constexpr size_t kPrefetchedCallerBytes = 768;
+
 thread_local Fiber* current_fiber = nullptr;
 // The last one that this thread has scheduled on its own loop.
 thread_local Fiber* last_scheduled_fiber = nullptr;
@@ -110,6 +113,9 @@ void Fiber::PrefetchNextScheduled() {
 }
 
 void Fiber::Resume() {
+  // With thousands of sessions, a stack has left the processor's cache by the time that its fiber runs again.
+  PrefetchBytes<PrefetchLineToWrite>({static_cast<const char*>(other_context_) - kPrefetchedCalleeBytes,
+                                      kPrefetchedCalleeBytes + kPrefetchedCallerBytes});
   PrefetchNextScheduled();
   Fiber* const caller = std::exchange(current_fiber, this);
   SwapExceptionState();

@@ -2,11 +2,18 @@
 
 #include <algorithm>
 #include <limits>
+#include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
+#include "runtime/processor.h"
 
 namespace hexad::volume {
+namespace {
+
+constexpr size_t kMinGroupedWaiterCount = 16;
+
+}  // namespace
 
 void Watermark::Raise(uint64_t value) {
   std::unique_lock lock(mutex_);
@@ -22,12 +29,28 @@ void Watermark::Abort() {
 }
 
 void Watermark::WakeWaiters(std::unique_lock<std::mutex> lock, uint64_t last_value) {
-  absl::InlinedVector<Event*, 128> events;
+  absl::InlinedVector<Waiter, 128> waiters;
   const auto end = waiters_.upper_bound(last_value);
-  for (auto waiter = waiters_.begin(); waiter != end; ++waiter) events.push_back(waiter->second);
+  for (auto waiter = waiters_.begin(); waiter != end; ++waiter) waiters.push_back(waiter->second);
   waiters_.erase(waiters_.begin(), end);
   lock.unlock();
-  for (Event* event : events) event->Notify();
+  if (waiters.size() < kMinGroupedWaiterCount) {
+    for (const Waiter& waiter : waiters) waiter.event->Notify();
+    return;
+  }
+  // Each event is on a stack that no processor has cached. Its own loop takes those misses, overlapped, and only once.
+  absl::InlinedVector<std::pair<EventLoop*, std::vector<Event*>>, 16> groups;
+  for (const Waiter& waiter : waiters) {
+    auto* group = std::ranges::find(groups, waiter.loop, [](const auto& entry) { return entry.first; });
+    if (group == groups.end()) group = &groups.emplace_back(waiter.loop, std::vector<Event*>());
+    group->second.push_back(waiter.event);
+  }
+  for (auto& [loop, events] : groups) {
+    loop->Post([events = std::move(events)] {
+      for (const Event* event : events) PrefetchLineToWrite(event);
+      for (Event* event : events) event->Notify();
+    });
+  }
 }
 
 absl::Status Watermark::WaitFor(uint64_t value, TimePoint deadline) {
@@ -35,12 +58,12 @@ absl::Status Watermark::WaitFor(uint64_t value, TimePoint deadline) {
   std::unique_lock lock(mutex_);
   if (!is_aborted_ && GetValue() < value) {
     Event event;
-    waiters_.emplace(value, &event);
+    waiters_.emplace(value, Waiter{EventLoop::GetCurrent(), &event});
     lock.unlock();
     if (!event.Wait(deadline)) {
       lock.lock();
       const auto [begin, end] = waiters_.equal_range(value);
-      const auto waiter = std::find_if(begin, end, [&](const auto& entry) { return entry.second == &event; });
+      const auto waiter = std::find_if(begin, end, [&](const auto& entry) { return entry.second.event == &event; });
       if (waiter != end) {
         waiters_.erase(waiter);
         return absl::DeadlineExceededError("");

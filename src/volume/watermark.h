@@ -7,6 +7,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/status/status.h"
 #include "protocol/lsn.h"
+#include "runtime/event_loop.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::volume {
@@ -25,11 +26,16 @@ class Watermark {
   absl::Status WaitFor(uint64_t value, TimePoint deadline);
 
  private:
+  struct Waiter {
+    EventLoop* loop;
+    Event* event;
+  };
+
   void WakeWaiters(std::unique_lock<std::mutex> lock, uint64_t last_value);
 
   alignas(64) std::atomic<uint64_t> value_ = 0;
   alignas(64) std::mutex mutex_;
-  absl::btree_multimap<uint64_t, Event*> waiters_;
+  absl::btree_multimap<uint64_t, Waiter> waiters_;
   bool is_aborted_ = false;
 };
 

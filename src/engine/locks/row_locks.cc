@@ -131,7 +131,7 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
   return now;
 }
 
-void RowLocks::PrefetchLock(uint64_t hash) const { PrefetchLine(&GetShard(hash)); }
+void RowLocks::PrefetchLock(uint64_t hash) const { PrefetchLineToWrite(&GetShard(hash)); }
 
 void RowLocks::PrefetchHolders(const HashBatch& hashes) const {
   for (const uint64_t hash : hashes) PrefetchLine(&GetShard(hash));
