@@ -123,6 +123,7 @@ class NodeBenchmark {
   void LoadPages() {
     for (size_t number = 0; number < pages_.size(); ++number) {
       std::vector<std::string> rows;
+      rows.reserve(kRowsPerPage);
       for (size_t index = 0; index < kRowsPerPage; ++index) rows.push_back(CreateRow(index));
       std::string operations;
       AppendInitialize(operations);

@@ -41,6 +41,8 @@ because frames that are loading hold no page.
 
 ## Built pages (fe2b378)
 
+The nodes' [own page cache](node_reads.md) has since replaced both these and the kernel's.
+
 A node materializes a segment about once a minute, and until then every read replayed the page's whole history from the
 stored image. That was 25% to 60% of a node's read time, and it grows: without built pages, the rate fell from 196,000
 to 96,000/s within the 40 s, while with them it stayed level. A read that applies eight records or more now keeps its

@@ -48,7 +48,7 @@ them in turn: about 30 commits/s. Counting undurable partial frames against one 
 | Materialization takes the nodes' disks (290 MB/s read, 175 written) | `max_redo_age = "30m"` | 101,000. Wrong |
 | The nodes' main loop, at 45 µs for each read | Reader loops | No gain. Wrong |
 | The replicas' streams fill the link | No replicas | 124,000. Wrong |
-| The nodes' page cache costs more than it saves, as every materialization empties it | `use_page_cache = false` | 146,000 with a p99 of 63 ms, and minutes later 112,000 on 1,024 connections. Undecided; the default stays, as one machine needs it |
+| The nodes' page cache costs more than it saves, as every materialization empties it | `use_page_cache = false` | 146,000 with a p99 of 63 ms, and minutes later 112,000 on 1,024 connections. Undecided then. The nodes now have [their own cache](node_reads.md) |
 | A second round of reads | Counted | 0.2% of transactions once the inner nodes are cached |
 
 ## Finishing a read on the loop that started it

@@ -90,14 +90,14 @@ void ReadInParallel(std::span<const FileRead> reads, absl::FunctionRef<void(size
     results.emplace_back(index, status.ok());
     result_event.Notify();
   };
-  const auto handle_first_attempt = [&](size_t index, absl::Status status) {
+  const auto handle_first_attempt = [&](size_t index, const absl::Status& status) {
     if (status.ok()) return finish_read(index, status);
     Spawn(
         [&, index, status] { finish_read(index, RetryRead(status, *reads[index].file, {&reads[index].request, 1})); });
   };
   for (size_t index = 0; index < reads.size(); ++index) {
-    reads[index].file->StartRead(reads[index].request, [&handle_first_attempt, index](absl::Status status) {
-      handle_first_attempt(index, std::move(status));
+    reads[index].file->StartRead(reads[index].request, [&handle_first_attempt, index](const absl::Status& status) {
+      handle_first_attempt(index, status);
     });
   }
   for (size_t rank = 0; rank < reads.size(); ++rank) {

@@ -39,7 +39,7 @@ void AssembleImage(PageId id, const Page& page, std::string_view body, std::stri
 
 void EncodePageImage(PageId id, const Page& page, std::string& image) {
   CompressedPage body;
-  const int size = LZ4_compress_default(GetPageBytes(page).data(), body.data(), kPageBytes, body.size());
+  const int size = LZ4_compress_default(reinterpret_cast<const char*>(&page), body.data(), kPageBytes, body.size());
   AssembleImage(id, page, size > 0 ? std::string_view(body.data(), size) : GetPageBytes(page), image);
 }
 
