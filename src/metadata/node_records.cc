@@ -117,8 +117,13 @@ absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::strin
 absl::StatusOr<Revision> ClusterStore::UpdateNode(
     const std::string& node, TimePoint deadline,
     absl::FunctionRef<absl::Status(NodeRegistration&, KeyValueTransaction&)> edit) {
+  // The record of an attempt that etcd may have applied, as when the client has sent it to two members.
+  std::optional<std::string> ambiguous_record;
   while (true) {
     HEXAD_ASSIGN_OR_RETURN(StoredNode stored, ReadNode(node, deadline));
+    if (stored.registration.node && ambiguous_record == stored.registration.node->SerializeAsString()) {
+      return stored.revision;
+    }
     KeyValueTransaction transaction{.comparisons = {{kNodePrefix + node, stored.revision}}};
     HEXAD_RETURN_IF_ERROR(edit(stored.registration, transaction));
     transaction.writes.push_back({kNodePrefix + node, stored.registration.node->SerializeAsString()});
@@ -127,7 +132,9 @@ absl::StatusOr<Revision> ClusterStore::UpdateNode(
     if (result.ok()) {
       return result->revision;
     }
-    if (!absl::IsAborted(result.status())) {
+    if (absl::IsUnknown(result.status())) {
+      ambiguous_record = stored.registration.node->SerializeAsString();
+    } else if (!absl::IsAborted(result.status())) {
       return result.status();
     }
     RecordProbe("metadata.node_update_conflict");

@@ -27,9 +27,15 @@ class ObservedStore : public KeyValueStore {
     for (const KeyValueTransaction::Read& read : transaction.reads) {
       loaded_key_count += GetValue(store_.Execute({.reads = {{read.key, read.is_prefix}}}, deadline)).reads[0].size();
     }
+    if (!transaction.writes.empty() && is_ambiguous_write_applied) {
+      if (*std::exchange(is_ambiguous_write_applied, std::nullopt)) GetValue(store_.Execute(transaction, deadline));
+      return absl::UnknownError("a comparison failed, possibly because of a duplicate");
+    }
     return store_.Execute(transaction, deadline);
   }
 
+  // If set, the next write ends with an unknown outcome.
+  std::optional<bool> is_ambiguous_write_applied;
   std::function<void()> before_transaction;
   size_t transaction_count = 0;
   size_t loaded_key_count = 0;
@@ -303,6 +309,24 @@ TEST_F(ClusterStoreTest, RejectsInvalidRegistration) {
   Register(node);
   node.set_site("b");
   EXPECT_THAT(writer_.RegisterNode(node, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "site b"));
+}
+
+TEST_F(ClusterStoreTest, NodeUpdateResolvesAnUnknownOutcome) {
+  simulator_.RunFiber([&](Environment&) {
+    for (const bool is_applied : {false, true}) {
+      const std::string name = fmt::format("n{}", is_applied);
+      Register(MakeNode(name));
+      const auto read_record = [&] { return *GetValue(reader_.ReadNodeRegistration(name, kNoDeadline)).node; };
+      EXPECT_FALSE(read_record().is_declared_lost());
+      observed_.is_ambiguous_write_applied = is_applied;
+      EXPECT_THAT(reader_.DeclareNodeLost(name, kNoDeadline), IsOk());
+      EXPECT_TRUE(read_record().is_declared_lost());
+      // A repetition of this one would be NotFound.
+      observed_.is_ambiguous_write_applied = is_applied;
+      EXPECT_THAT(reader_.RemoveNode(name, kNoDeadline), IsOk());
+      EXPECT_TRUE(read_record().is_removed());
+    }
+  });
 }
 
 }  // namespace
