@@ -36,9 +36,10 @@ and each of those stalled the device for 5 ms.
   from 256 MiB on.
 - The throttle can lengthen a catch-up under load; by how much was not recorded. The throttle is off while VDL stands still,
   because commits may then be waiting for that very node.
-- A throttled request fetches at most 16 chunks, and a learner replays a segment's whole log if a peer still has it. In
+- A throttled request fetches at most 16 chunks, and a learner used to replay a segment's whole log if a peer still had it. In
   one promise check on an overloaded machine, learners of 5 MB segments took 15 to 30 s instead of 0.5 s, with no page
-  transfer. The throttle is the likely cause; that was not confirmed.
+  transfer. With commits at 12 ms, copies of 20 MB took 22 to 36 s each, longer as the log grew. A learner now fetches the
+  stored pages first, and replays only the log after them, at most `max_redo_age` of it.
 - Kernels before Linux 6.12 ignore the time slice.
 
 ## What did not help

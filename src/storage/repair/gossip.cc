@@ -72,6 +72,20 @@ bool HasSource(const SegmentCopy& copy, std::span<const PeerCopy> peers) {
          });
 }
 
+// The peers whose pages would extend the copy's chain.
+std::vector<PeerCopy> SelectPageSources(const SegmentCopy& copy, const QuorumRule& rule,
+                                        std::span<const PeerCopy> peers) {
+  std::vector<PeerCopy> sources;
+  std::ranges::copy_if(peers, std::back_inserter(sources), [&](const PeerCopy& peer) {
+    return peer.GetBase() > copy.chain.GetTail() && !rule.GetMembers()[peer.member_index].log_only();
+  });
+  if (sources.empty() || !copy.HasPages()) return {};
+  // A source that is itself behind the others' logs would make a second transfer certain.
+  const Lsn highest_base = std::ranges::max(sources, {}, &PeerCopy::GetBase).GetBase();
+  std::erase_if(sources, [&](const PeerCopy& source) { return source.GetScl() < highest_base; });
+  return sources;
+}
+
 const pb::Copy* FindCopyOnNode(const QuorumRule& rule, const pb::Copy& other_copy) {
   const auto member = std::ranges::find_if(rule.GetMembers(), [&](const pb::Copy& candidate) {
     return candidate.node() == other_copy.node() && candidate.incarnation() == other_copy.incarnation();
@@ -374,19 +388,16 @@ void Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const 
       peer = has_timed_out ? responsive_peers.erase(peer) : std::next(peer);
     }
   };
+  const auto transfer_pages = [&] {
+    const std::vector<PeerCopy> sources = SelectPageSources(copy, rule, responsive_peers);
+    return !sources.empty() && transfer_.TransferPages(copy, sources);
+  };
+  // A new copy needs every page. The log may hold them too, but in far more reads: one for each batch ever committed.
+  if (copy.state.IsFilling() && copy.chain.GetBase() == Lsn()) transfer_pages();
   fetch_chunks();
 
-  const Lsn tail = copy.chain.GetTail();
-  std::vector<PeerCopy> sources;
-  for (const PeerCopy& peer : responsive_peers) {
-    if (peer.HasChunkAfter(tail)) return;
-    if (peer.GetBase() > tail && !rule.GetMembers()[peer.member_index].log_only()) sources.push_back(peer);
-  }
-  if (sources.empty() || !copy.HasPages()) return;
-  // A source that is itself behind the others' logs would make a second transfer certain.
-  const Lsn highest_base = std::ranges::max(sources, {}, &PeerCopy::GetBase).GetBase();
-  std::erase_if(sources, [&](const PeerCopy& source) { return source.GetScl() < highest_base; });
-  if (transfer_.TransferPages(copy, sources)) fetch_chunks();
+  const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
+  if (std::ranges::none_of(responsive_peers, has_next_chunk) && transfer_pages()) fetch_chunks();
 }
 
 absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {

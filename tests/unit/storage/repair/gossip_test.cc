@@ -71,6 +71,21 @@ TEST_F(GossipTest, GossipsAChunkAboveVdlOnRequest) {
   });
 }
 
+TEST_F(GossipTest, LearnerFetchesPagesInsteadOfAWholeRetainedLog) {
+  GetOptions().retained_wal_bytes = size_t{16} << 20;
+  RunTest([&] {
+    CommitChunks(kVoters, 200);
+    for (const size_t node : kVoters) WaitUntilMaterialized(node);
+    CommitChunks(kVoters, 3);
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    EXPECT_TRUE(WaitUntil([&] { return GetCopyStatus(kSpareNode).state() != pb::COPY_FILLING; }, 1s));
+    EXPECT_TRUE(HasPages(kSpareNode));
+    EXPECT_EQ(GetSimulator().GetProbeCount("storage.full_transfer"), 1);
+    EXPECT_EQ(GetSimulator().GetProbeCount("storage.chunks_gossiped"), 1);
+  });
+}
+
 // A recovery waits for this.
 class SilentPeerTest : public GossipTest {
  protected:
@@ -225,6 +240,20 @@ TEST_F(GossipTest, LearnerTransfersPagesIfTheOnlyPeerWithTheLogCannotReadIt) {
     AddLearner(kSpareNode, /*is_log_only=*/false);
     ASSERT_TRUE(WaitUntilLevel(kSpareNode, 20s));
     EXPECT_TRUE(HasPages(kSpareNode));
+  });
+}
+
+TEST_F(GossipTest, VoterTransfersPagesIfTheOnlyPeerWithTheLogCannotReadIt) {
+  GetOptions().disk_stall_timeout = 2h;
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    GetMachine(5).Kill();
+    CommitChunks({0, 1, 2, 3, 4}, 3);
+    GetMachine(0).GetDisk().Stall(1h);
+    CommitBeyondRetainedLog({1, 2, 3, 4});
+    GetMachine(5).Restart();
+    ASSERT_TRUE(WaitUntilLevel(5, 20s));
+    EXPECT_TRUE(HasPages(5));
   });
 }
 
