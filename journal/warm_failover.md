@@ -32,6 +32,9 @@ from exactly that LSN. The same check refuses a position that a cut has voided, 
 | Do not count the largest transaction | The next large one evicts it, perhaps before it has been sent |
 | Allow twice the largest, for up to 60 s | Chosen. A replica may lag by two such transactions |
 
+A writer with no replica at first kept a backlog too, and exceeded the memory limit of `test_data_ten_times_larger_than_cache`
+by 40 KB. If its backlog does not continue an earlier one, it now keeps none until a replica attaches.
+
 ## Checks
 
 The simulator compared only the writer's loads with its shadow log, so a stale page that a successor or a replica had kept

@@ -43,7 +43,7 @@ void WriterTerm::Run(RedoFollower& follower) {
   RunOnLoop(peer_loop_, [&] {
     ApplyMissedRedo(log, *missed_redo, follower);
     missed_redo.reset();
-    backlog_.ContinueAt(GetOpenedLsn(log.volume_epoch));
+    backlog_.SetIsNeeded(backlog_.ContinueAt(GetOpenedLsn(log.volume_epoch)));
   });
   // Depose restarts the process, and has not stopped a log that opens after it.
   while (is_deposed_) Sleep(state_.options.lease_wait);

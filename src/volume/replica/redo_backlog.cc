@@ -31,10 +31,10 @@ void RedoBacklog::RunTrimming() {
   }
 }
 
-void RedoBacklog::ContinueAt(Lsn position) {
+bool RedoBacklog::ContinueAt(Lsn position) {
   constexpr size_t kEntriesPerYield = 1024;
   std::unique_lock lock(mutex_);
-  if (GetEndBefore(entries_.end()) == position) return;
+  if (GetEndBefore(entries_.end()) == position) return true;
   std::deque<Entry> removed_entries = std::exchange(entries_, {});
   largest_transactions_.clear();
   retained_bytes_ = incomplete_bytes_ = 0;
@@ -43,6 +43,7 @@ void RedoBacklog::ContinueAt(Lsn position) {
   for (; !removed_entries.empty(); removed_entries.pop_back()) {
     if (removed_entries.size() % kEntriesPerYield == 0) Yield();
   }
+  return false;
 }
 
 void RedoBacklog::AddBatch(const BatchPointer& batch) {
@@ -71,7 +72,7 @@ bool RedoBacklog::TrimEntries(TimePoint now) {
   for (size_t removed_bytes = 0; !entries_.empty(); entries_.pop_front()) {
     const Entry& entry = entries_.front();
     const size_t largest_bytes = largest_transactions_.empty() ? 0 : largest_transactions_.front().bytes;
-    const bool is_expired = entry.end <= durable_lsn && now - entry.arrival_time > kMaxBacklogAge;
+    const bool is_expired = entry.end <= durable_lsn && (!is_needed_ || now - entry.arrival_time > kMaxBacklogAge);
     if (!is_expired && retained_bytes_ <= max_bytes_ + 2 * largest_bytes) break;
     if (removed_bytes >= kMaxBytesPerTrim) return false;
     const size_t bytes = CountBytes(entry.batch);

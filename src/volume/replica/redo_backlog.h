@@ -31,8 +31,11 @@ class RedoBacklog {
   // Releases the redo that has expired, and what AddBatch leaves of a large transaction.
   [[noreturn]] void RunTrimming();
 
-  // The next batch will be the one that follows `position`. Empties the backlog, unless it ends there. Suspends.
-  void ContinueAt(Lsn position);
+  // The next batch will be the one that follows `position`. Empties the backlog, and returns false, unless it ends
+  // there. Suspends.
+  bool ContinueAt(Lsn position);
+  // While no replica can have a position in the backlog, it retains only the redo that is not yet durable.
+  void SetIsNeeded(bool is_needed) { is_needed_ = is_needed; }
   // Batches come in order. They are sent once the durable LSN covers them.
   void AddBatch(const BatchPointer& batch);
   // The backlog ends at a cut, and the log continues at `opened_lsn`.
@@ -83,6 +86,7 @@ class RedoBacklog {
   std::deque<TransactionSize> largest_transactions_;
   // Of the transaction whose last batch has not been added.
   size_t incomplete_bytes_ = 0;
+  std::atomic<bool> is_needed_ = true;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };
 

@@ -52,6 +52,7 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
   replica.site = request.site();
   replica.oldest_snapshot = Lsn();
   replica.report_time = GetTime();
+  backlog_.SetIsNeeded(true);
   const Lsn durable_lsn = state_.durable_lsn.GetLsn();
   const Lsn position = Lsn::FromValue(request.position());
   pb::ReplicaAttachment attachment;

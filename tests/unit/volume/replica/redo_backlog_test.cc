@@ -66,6 +66,17 @@ TEST_F(RedoBacklogTest, ReleasesExpiredRedoWhileIdle) {
   });
 }
 
+TEST_F(RedoBacklogTest, RetainsOnlyUndurableRedoUntilAReplicaNeedsIt) {
+  RunTest([&] {
+    backlog_.SetIsNeeded(false);
+    AddTransactions(3, 2);
+    EXPECT_EQ(CountRetainedBatches(), 2);
+    backlog_.SetIsNeeded(true);
+    AddTransactions(3, 2);
+    EXPECT_EQ(CountRetainedBatches(), 8);
+  });
+}
+
 TEST_F(RedoBacklogTest, ContinuesAcrossACutButNotFromAVoidPosition) {
   RunTest([&] {
     AddTransactions(3);
