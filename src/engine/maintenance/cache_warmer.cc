@@ -102,6 +102,7 @@ void CacheWarmer::LoadSubtree(PageId page_id, size_t max_level, const CallContex
   SharedLatch latch = pool.LatchShared(page_id, context);
   const size_t level = GetLevel(latch.GetPage());
   if (level < 2 || level > max_level) return;
+  children.reserve(GetCellCount(latch.GetPage()));
   for (size_t index = 0; index < GetCellCount(latch.GetPage()); ++index) {
     children.push_back(GetChild(latch.GetPage(), index));
   }
