@@ -57,11 +57,20 @@ Two changes must be 0.1 s apart, or every leaf of a growing table would be read 
 let each change replace its table entry. Two pages with the same hash then evicted each other indefinitely: 10 of 100 pages
 stayed cold in the unit test. An entry now stays until its page is loaded, or for 5 s.
 
+With 1,000,000 uniform accounts at 20,000 row changes/s, and SIGKILL after 14 s, on one machine at a load average of 240:
+
+| Alternating runs | Before | After | Before | After |
+|---|---|---|---|---|
+| Pages that the new writer loaded in 4 s | 12,138 | 459 | 11,470 | 314 |
+| Longest pause, ms | 692 | 1,357 | 680 | 605 |
+
+The pauses show only that machine's load. Nothing here has been measured on separate machines.
+
 ## Costs that grew with the volume
 
 - **Dropping a cache** ran on the lease's loop. It now runs on the follower's, and yields. A generation number would make it
   constant, but cursors hold frames directly, and a frame's cache line has no spare byte for the check.
 - **The first allocation** read every bitmap of the full segments in turn. The allocator now requests the last bitmap of each
   recent segment at once, and the others only of the segment that it uses. With 200 full segments that is two rounds of reads.
-- **A crash loop** used two epochs for each failover, and failovers had become 20 times faster. A debt that decays with uptime
+- **A crash loop** used two epochs for each failover, and failovers no longer wait for a lease. A debt that decays with uptime
   would have slowed failovers for days after the loop had ended, so one term of ten minutes resets the count.

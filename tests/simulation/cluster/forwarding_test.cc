@@ -77,10 +77,13 @@ TEST(ForwarderTest, WriterSendsTheLogToOneReplicaAndEachOtherSiteReceivesItOnce)
         EXPECT_EQ(inter_site_count, 2);
 
         const pb::ServerStatus before = scenario.GetOperator().FetchServerStatus(writer).value();
+        // Otherwise the clients may all sleep, and one commit that straddles the start decides the ratio.
+        scenario.GetWorkload().SkipReadDelays(100ms);
         scenario.RunLoad(100ms);
         const pb::ServerStatus after = scenario.GetOperator().FetchServerStatus(writer).value();
         const auto replica_bytes = static_cast<double>(after.replica_bytes_sent() - before.replica_bytes_sent());
         const auto storage_bytes = static_cast<double>(after.redo_bytes_sent() - before.redo_bytes_sent());
+        ASSERT_GT(after.transaction_count() - before.transaction_count(), 10);
         EXPECT_NEAR(replica_bytes / (storage_bytes / 6), 1, 0.2);
       },
       2);
