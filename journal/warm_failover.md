@@ -68,9 +68,12 @@ The pauses show only that machine's load. Nothing here has been measured on sepa
 
 ## Costs that grew with the volume
 
-- **Dropping a cache** ran on the lease's loop. It now runs on the follower's, and yields. A generation number would make it
-  constant, but cursors hold frames directly, and a frame's cache line has no spare byte for the check.
+- **Dropping a cache** ran on the lease's loop. It now runs on the follower's, and yields. Prefetching the table's buckets
+  cut the CPU time for each of 900,000 frames from 404, 342 and 312 ns to 86, 54 and 38, in alternating runs. That is 2 to 5 s
+  for 500 GB, by extrapolation. A generation number would make it constant, but cursors hold frames directly, and a frame's
+  cache line has no spare byte for the check.
 - **The first allocation** read every bitmap of the full segments in turn. The allocator now requests the last bitmap of each
-  recent segment at once, and the others only of the segment that it uses. With 200 full segments that is two rounds of reads.
+  recent segment at once, and the others only of the segment that it uses. With 200 full segments that took the first
+  unused pages from 4,098 rounds of reads to 2.
 - **A crash loop** used two epochs for each failover, and failovers no longer wait for a lease. A debt that decays with uptime
   would have slowed failovers for days after the loop had ended, so one term of ten minutes resets the count.
