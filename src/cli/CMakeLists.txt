@@ -11,6 +11,7 @@ hexad_add_library(cli
     member_commands.cc
     node_commands.cc
     user_commands.cc
+    verify_command.cc
   LIBRARIES hexad_bench hexad_local CLI11::CLI11)
 
 add_executable(hexad main.cc)

@@ -65,29 +65,6 @@ void AddStatusCommand(CLI::App& app) {
   AcceptPositionalLocation(command);
 }
 
-void VerifyCluster(const ClusterDirectory&, ClusterClient& client) {
-  const ProcessConfig& writer = client.GetConfig().GetProcess(ProcessKind::kServer, client.FetchWriterStatus().name());
-  absl::StatusOr<pb::VerifyReply> result;
-  Event completion;
-  Spawn([&] {
-    // The duration grows with the volume. The connection fails by itself if the writer does.
-    result = client.GetRpcClient(writer).Call<pb::VerifyReply>(pb::VerifyRequest(), GetTime() + std::chrono::days(7));
-    completion.Notify();
-  });
-  for (ProgressReporter progress; !completion.Wait(GetTime() + 1s);) {
-    progress.Report(writer.name + " is comparing the copies and checking the B-trees");
-  }
-  if (absl::IsDataLoss(result.status())) throw CommandError("verification FAILED: {}", GetMessage(result.status()));
-  const pb::VerifyReply reply = GetValueOrThrow(std::move(result), "complete the verification");
-  std::string position = fmt::format("at LSN {}", Lsn::FromValue(reply.snapshot_lsn()));
-  if (reply.last_snapshot_lsn() > reply.snapshot_lsn()) {
-    position = fmt::format("at one LSN for each range of pages, from {} to {}", Lsn::FromValue(reply.snapshot_lsn()),
-                           Lsn::FromValue(reply.last_snapshot_lsn()));
-  }
-  fmt::print("OK: {} pages in {} segments are identical on all {} copies {}\n{}\n", reply.page_count(),
-             reply.segment_count(), reply.copy_count(), position, reply.engine_summary());
-}
-
 void SwitchOver(ClusterClient& client, const std::string& requested_name) {
   const pb::ServerStatus writer = client.FetchWriterStatus();
   std::optional<std::string> name = requested_name;
@@ -202,8 +179,7 @@ void AddClusterCommands(CLI::App& app) {
       InitializeCluster));
   AddDsnCommand(app);
   AddStatusCommand(app);
-  AcceptPositionalLocation(
-      AddClientCommand(app, "verify", "Compare every copy of every page, and check the B-trees", VerifyCluster));
+  AcceptPositionalLocation(AddVerifyCommand(app));
   AddSwitchoverCommand(app);
   AddCertificateCommands(app);
 }

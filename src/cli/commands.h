@@ -39,6 +39,8 @@ CLI::App& AddClientCommand(CLI::App& parent, const std::string& name, const std:
 // Adds a subcommand that only groups others.
 CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description);
 
+CLI::App& AddVerifyCommand(CLI::App& app);
+
 // Tells the operator how to start `process` on its host.
 void PrintStartInstruction(const ClusterDirectory& cluster, const ProcessConfig& process);
 

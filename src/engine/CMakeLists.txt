@@ -32,6 +32,7 @@ hexad_add_library(engine
     maintenance/cache_warmer.cc
     maintenance/maintenance_worker.cc
     maintenance/node_merger.cc
+    maintenance/page_read_queue.cc
     maintenance/verifier.cc
     transaction/deferred_locks.cc
     transaction/key_prefetcher.cc

@@ -98,9 +98,9 @@ class BTreeEngine final : public Engine {
 
   void HandleSuccessorChange(bool is_likely_successor) override { warmer_.SetEnabled(is_likely_successor); }
 
-  absl::StatusOr<std::string> CheckContents() override {
-    if (GetRole() != Role::kWriter) return absl::UnavailableError("this server is not open as the writer");
-    return VerifyContents(engine_);
+  absl::StatusOr<std::string> CheckContents() override { return VerifyContents(engine_, nullptr); }
+  absl::StatusOr<std::string> CheckMonitoredContents(volume::CheckMonitor& monitor) override {
+    return VerifyContents(engine_, &monitor);
   }
 
  private:

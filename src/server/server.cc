@@ -21,6 +21,9 @@ class GracePeriodListener final : public volume::VolumeListener {
   Lsn GetOldestSnapshot() override { return engine_.GetOldestSnapshot(); }
   void HandleSuccessorChange(bool is_likely_successor) override { engine_.HandleSuccessorChange(is_likely_successor); }
   absl::StatusOr<std::string> CheckContents() override { return engine_.CheckContents(); }
+  absl::StatusOr<std::string> CheckMonitoredContents(volume::CheckMonitor& monitor) override {
+    return engine_.CheckMonitoredContents(monitor);
+  }
 
   void HandleDeposition() override {
     engine_.HandleDeposition();

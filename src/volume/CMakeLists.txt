@@ -20,6 +20,7 @@ hexad_add_library(volume
     reader/copy_selector.cc
     reader/copy_verifier.cc
     reader/page_reader.cc
+    reader/verification_service.cc
     reader/pending_reads.cc
     reader/read_relays.cc
     replica/forwarding_tree.cc

@@ -178,8 +178,8 @@ class ClusterVolume final : public Volume {
           return absl::OkStatus();
         });
     rpc_server_.HandleCalls<pb::VerifyRequest, pb::VerifyReply>(
-        [this](const pb::VerifyRequest&, pb::VerifyReply& reply) {
-          return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->Verify(reply);
+        [this](const pb::VerifyRequest& request, pb::VerifyReply& reply) {
+          return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->Verify(request, reply);
         });
     rpc_server_.HandleStreams<pb::OpenRedoStream>([this](const pb::OpenRedoStream& request, Channel& channel) {
       return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->ServeReplica(request, channel);

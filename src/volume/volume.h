@@ -14,8 +14,20 @@
 
 namespace hexad::volume {
 
+// Connects an engine's check of its structures with the operator who waits for it. For the fiber that runs the check.
+class CheckMonitor {
+ public:
+  virtual ~CheckMonitor() = default;
+
+  // Returns false if the operator has interrupted the check, which should then release its snapshot and call
+  // WaitForResumption. Never suspends.
+  virtual bool ReportProgress(uint64_t checked_page_count) = 0;
+  // Suspends. Returns false if the check should end.
+  virtual bool WaitForResumption() = 0;
+};
+
 // What a database engine implements to follow a volume. Calls come from fibers, may suspend, and never overlap
-// (except the last three, which may overlap with anything).
+// (except the last four, which may overlap with anything).
 //
 // A server starts detached, follows the current writer as a replica, and may be promoted once. It is never demoted
 // in place: after HandleDeposition its process restarts.
@@ -47,6 +59,8 @@ class VolumeListener {
 
   // For `hexad verify`, on the writer: checks the engine's own structures and returns a one-line summary.
   virtual absl::StatusOr<std::string> CheckContents() = 0;
+  // The same. Override it if the check is long enough to need progress reports and interruptions.
+  virtual absl::StatusOr<std::string> CheckMonitoredContents(CheckMonitor& /*monitor*/) { return CheckContents(); }
 };
 
 // Fixed when the volume is created.

@@ -183,6 +183,31 @@ def test_metrics_and_alert_rules(cluster):
     assert set(re.findall(r"hexad_\w+", ALERT_RULES.read_text())) <= exported_names
 
 
+@pytest.mark.parametrize("changes_writer", [False, True])
+def test_interrupted_verify_resumes(create_cluster, changes_writer):
+    cluster = create_cluster(segments=6)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE notes (id bigint PRIMARY KEY, note text)")
+        with connection.cursor().copy("COPY notes FROM STDIN") as copy:
+            for row_id in range(20_000):
+                copy.write_row((row_id, "n" * 1000))
+    expected_counts = cluster.verify_copies().split(" at ")[0]
+    assert "no interrupted verification" in cluster.run_command("verify", "--resume", check=False).stderr
+
+    # Only the segments without a copy on this node can be compared.
+    cluster.pause_processes("storage-a1")
+    command = [cluster.binary, "verify", "--dir", cluster.directory]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        assert any(re.search(r"comparing the copies: \d+ pages, and [1-9]", line) for line in process.stderr)
+        process.terminate()
+    cluster.resume_processes("storage-a1")
+    if changes_writer:
+        cluster.change_processes("switchover")
+    cluster.wait_until_healthy()
+    assert cluster.run_command("verify", "--resume").stdout.split(" at ")[0] == expected_counts
+    assert "no interrupted verification" in cluster.run_command("verify", "--resume", check=False).stderr
+
+
 def test_verify_finishes_under_load(create_cluster, start_load):
     settings = {"server.max_snapshot_age": "1s", "server.cache_size": "8MiB", "storage.redo_memory": "16MiB"}
     cluster = create_cluster(settings=settings)

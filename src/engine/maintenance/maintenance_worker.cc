@@ -5,6 +5,7 @@
 #include "engine/btree/overflow.h"
 #include "engine/error.h"
 #include "engine/maintenance/node_merger.h"
+#include "engine/maintenance/page_read_queue.h"
 #include "protocol/redo_operations.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -13,7 +14,21 @@ namespace hexad::engine {
 namespace {
 
 // A step frees about this many pages.
-constexpr size_t kPagesPerStep = 64;
+constexpr size_t kPagesPerStep = 256;
+constexpr size_t kLeavesPerYield = 32;
+// About this many leaves are read at once, in rounds that overlap. Merges wait meanwhile.
+constexpr size_t kLeavesPerScan = 8 * PageReadQueue::kMaxReadCount;
+
+bool HasOverflowEntries(const Page& leaf) {
+  for (size_t index = 0; index < GetCellCount(leaf); ++index) {
+    if (ParseLeafCell(GetCell(leaf, index)).is_overflow) return true;
+  }
+  return false;
+}
+
+void AppendChildrenInReverse(const Page& node, size_t end_index, std::vector<PageId>& children) {
+  while (end_index > 0) children.push_back(GetChild(node, --end_index));
+}
 
 // Frees a dropped tree from its last leaf backward. Nothing else reads or writes the tree's current pages.
 class TreeReclaimer {
@@ -25,6 +40,7 @@ class TreeReclaimer {
   bool FreeSomePages(TreeId tree) {
     const std::optional<PageId> root = engine_.directory.FindDroppedRoot(reader_, tree);
     reader_.DiscardOldVersions();
+    if (std::exchange(tree_, tree) != tree) scanned_leaves_.clear();
     if (!root) return true;
     pages_.clear();
     reader_.CopyPage(*root, kCurrentVersion, Access::kNormal, node_);
@@ -35,11 +51,13 @@ class TreeReclaimer {
       return true;
     }
     PageId node_id = *root;
+    parent_.reset();
     while (GetLevel(node_) > 1) {
       const PageId child_id = GetChild(node_, GetCellCount(node_) - 1);
       reader_.CopyPage(child_id, kCurrentVersion, Access::kNormal, child_);
       if (GetCellCount(child_) == 0) break;
       node_id = child_id;
+      parent_ = node_;
       node_ = child_;
     }
     FreeLastChildren(node_id);
@@ -50,17 +68,8 @@ class TreeReclaimer {
   // The children of `node_` are leaves, or else its last child is an emptied inner node.
   void FreeLastChildren(PageId node_id) {
     const size_t cell_count = GetCellCount(node_);
-    std::vector<PageId> children;
-    while (children.size() < std::min(cell_count, GetLevel(node_) == 1 ? kPagesPerStep : 1)) {
-      children.push_back(GetChild(node_, cell_count - 1 - children.size()));
-    }
-    ReadAhead read_ahead(engine_.pool, context_.loop, Access::kScan);
-    size_t freed_count = 0;
-    for (; freed_count < children.size() && pages_.size() < kPagesPerStep; ++freed_count) {
-      read_ahead.PrefetchAfter(children, freed_count);
-      reader_.CopyPage(children[freed_count], kCurrentVersion, Access::kScan, child_);
-      AddNode(children[freed_count], child_);
-    }
+    const size_t freed_count = GetLevel(node_) == 1 ? AddLastLeaves() : 1;
+    if (GetLevel(node_) > 1) pages_.push_back(GetChild(node_, cell_count - 1));
 
     std::string operations;
     AppendRemoveCells(operations, cell_count - freed_count, freed_count);
@@ -70,6 +79,48 @@ class TreeReclaimer {
       for (const PageId page_id : pages_) write.FreePage(page_id);
     };
     engine_.committer.Commit(context_.loop, {load_pages, describe_changes});
+    for (const PageId page_id : pages_) scanned_leaves_.erase(page_id);
+  }
+
+  // Adds the last children of `node_` to `pages_`, and returns their number.
+  size_t AddLastLeaves() {
+    std::vector<PageId> leaves;
+    AppendChildrenInReverse(node_, GetCellCount(node_), leaves);
+    if (!scanned_leaves_.contains(leaves.back())) ScanLeaves(leaves);
+    // Their page lists can be thousands of times their size, so they are read again when their turn comes.
+    std::vector<PageId> overflowing_leaves;
+    std::ranges::copy_if(leaves, std::back_inserter(overflowing_leaves),
+                         [&](PageId leaf) { return scanned_leaves_.at(leaf); });
+    ReadAhead read_ahead(engine_.pool, context_.loop, Access::kScan);
+    size_t leaf_count = 0;
+    for (size_t read_count = 0; leaf_count < leaves.size() && pages_.size() < kPagesPerStep; ++leaf_count) {
+      if (!scanned_leaves_.at(leaves[leaf_count])) {
+        pages_.push_back(leaves[leaf_count]);
+        continue;
+      }
+      read_ahead.PrefetchAfter(overflowing_leaves, read_count++);
+      reader_.CopyPage(leaves[leaf_count], kCurrentVersion, Access::kScan, child_);
+      AddNode(leaves[leaf_count], child_);
+    }
+    return leaf_count;
+  }
+
+  // Reads the children of `node_`, which are `leaves`, and those of the siblings that are freed next.
+  void ScanLeaves(std::vector<PageId> leaves) {
+    PageReadQueue reads(engine_.volume, reader_);
+    if (parent_) {
+      std::vector<PageId> siblings;
+      AppendChildrenInReverse(*parent_, GetCellCount(*parent_) - 1, siblings);
+      siblings.resize(
+          std::min(siblings.size(), kLeavesPerScan / std::max(leaves.size(), PageReadQueue::kMaxReadCount)));
+      reads.VisitPages(siblings, kCurrentVersion,
+                       [&](size_t, const Page& node) { AppendChildrenInReverse(node, GetCellCount(node), leaves); });
+    }
+    std::erase_if(leaves, [&](PageId leaf) { return scanned_leaves_.contains(leaf); });
+    reads.VisitPages(leaves, kCurrentVersion, [&](size_t index, const Page& leaf) {
+      scanned_leaves_[leaves[index]] = HasOverflowEntries(leaf);
+      if (index % kLeavesPerYield == 0) Yield();
+    });
   }
 
   // Adds a leaf with its overflow pages, or an inner node that has no cells, to `pages_`.
@@ -88,6 +139,11 @@ class TreeReclaimer {
   const CallContext& context_;
   SnapshotReader reader_;
   std::vector<PageId> pages_;
+  TreeId tree_ = kDirectoryTree;
+  // Whether a leaf of `tree_` that has been read, and not yet freed, has overflow pages.
+  absl::flat_hash_map<PageId, bool> scanned_leaves_;
+  // Of `node_`, unless that is the root.
+  std::optional<Page> parent_;
   Page node_{};
   Page child_{};
 };

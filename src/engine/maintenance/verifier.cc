@@ -1,10 +1,12 @@
 #include "engine/maintenance/verifier.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <memory>
 
 #include "engine/error.h"
+#include "engine/maintenance/page_read_queue.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -29,11 +31,15 @@ bool SetBit(std::string& bits, PageIndex index) {
   return was_clear;
 }
 
-// Visits the trees by id and key, and then the bitmaps, so that it can resume at another snapshot.
+struct Interruption : std::exception {};
+
+// Visits the trees by id and key, and then the bitmaps, so that it can resume at another snapshot. The visit of the
+// inner nodes runs ahead of the leaves, whose reads are in progress meanwhile.
 class Verifier {
  public:
-  explicit Verifier(Components& engine)
+  Verifier(Components& engine, volume::CheckMonitor* monitor)
       : engine_(engine),
+        monitor_(monitor),
         context_{.loop = engine.loops.GetCurrentIndex()},
         reader_(engine.pool, context_),
         snapshot_(engine.snapshots),
@@ -43,7 +49,12 @@ class Verifier {
   }
 
   std::string VerifyAll() {
-    while (!TryVerifyRemainder()) RenewSnapshot();
+    while (!TryVerifyRemainder()) {
+      if (!snapshot_.IsHeld() && !monitor_->WaitForResumption()) {
+        throw Error(sql_state::kQueryCanceled, "the verification was interrupted, and not resumed");
+      }
+      RenewSnapshot();
+    }
     const std::string counts = fmt::format("{} trees, {} entries, {} pages, {} dropped trees", live_tree_count_,
                                            entry_count_, page_count_, dropped_tree_count_);
     if (snapshot_.GetLsn() == first_snapshot_lsn_) return fmt::format("{}, at LSN {}", counts, first_snapshot_lsn_);
@@ -58,6 +69,11 @@ class Verifier {
     std::string_view lower;
     std::optional<std::string_view> upper;
   };
+  struct QueuedLeaf {
+    PageId page_id;
+    std::string lower_bound;
+    std::optional<std::string> upper_bound;
+  };
   struct GroupAtSnapshot {
     Page bitmap;
     std::string reached_bits;
@@ -66,10 +82,22 @@ class Verifier {
   void RenewSnapshot() {
     snapshot_.Acquire(context_.loop);
     segment_count_ = engine_.volume.GetSegmentCount();
-    groups_.clear();
+    DiscardSnapshotState();
   }
 
-  // Returns false if the snapshot has expired.
+  void DiscardSnapshotState() {
+    groups_.clear();
+    queued_leaves_.clear();
+    leaf_reads_.Clear();
+  }
+
+  void CountVisit() {
+    if (++visit_count_ % kNodesPerYield != 0) return;
+    Yield();
+    if (monitor_ != nullptr && !monitor_->ReportProgress(page_count_)) throw Interruption();
+  }
+
+  // Returns false if the snapshot has expired or was released.
   bool TryVerifyRemainder() {
     try {
       if (!are_trees_verified_) VerifyRemainingTrees();
@@ -80,6 +108,10 @@ class Verifier {
         expired_snapshot_count_ = 0;
       }
       return true;
+    } catch (const Interruption&) {
+      snapshot_.Release();
+      DiscardSnapshotState();
+      return false;
     } catch (const Error& error) {
       if (std::string_view(error.sql_state) != sql_state::kSnapshotTooOld) throw;
       if (++expired_snapshot_count_ == kMaxExpiredSnapshotCount) {
@@ -114,7 +146,10 @@ class Verifier {
     if (std::exchange(current_tree_, location.tree) != location.tree) next_key_.clear();
     is_tree_dropped_ = state == TreeState::kDropped;
     if (location.tree > kCatalogTree) MarkReached(location.root);
-    VerifyNode(location.root, {}, {});
+    const auto root = std::make_unique_for_overwrite<Page>();
+    reader_.CopyPage(location.root, snapshot_.GetLsn(), Access::kScan, *root);
+    VerifyNode(location.root, *root, {}, {});
+    while (!queued_leaves_.empty()) VerifyQueuedLeaf();
     ++current_tree_;
     next_key_.clear();
   }
@@ -136,28 +171,32 @@ class Verifier {
     if (SetBit(ever_reached_bits_[group.GetBitmapPage()], page_id.index)) ++page_count_;
   }
 
-  void VerifyNode(PageId page_id, std::optional<size_t> expected_level, Bounds bounds) {
-    if (++node_count_ % kNodesPerYield == 0) Yield();
-    const auto node = std::make_unique_for_overwrite<Page>();
-    reader_.CopyPage(page_id, snapshot_.GetLsn(), Access::kScan, *node);
-    Require(IsWellFormedSlottedPage(*node), page_id, "has a malformed slot array");
-    Require(!expected_level || GetLevel(*node) == *expected_level, page_id, "is not one level below its parent");
-    const size_t payload_bytes = GetLevel(*node) == 0 ? sizeof(Stamp) : kPageIdBytes;
-    for (size_t index = 0; index < GetCellCount(*node); ++index) {
-      const std::string_view cell = GetCell(*node, index);
+  void VerifyQueuedLeaf() {
+    const QueuedLeaf leaf = std::move(queued_leaves_.front());
+    queued_leaves_.pop_front();
+    VerifyNode(leaf.page_id, *leaf_reads_.PopPage(), 0, {leaf.lower_bound, leaf.upper_bound});
+  }
+
+  void VerifyNode(PageId page_id, const Page& node, std::optional<size_t> expected_level, Bounds bounds) {
+    CountVisit();
+    Require(IsWellFormedSlottedPage(node), page_id, "has a malformed slot array");
+    Require(!expected_level || GetLevel(node) == *expected_level, page_id, "is not one level below its parent");
+    const size_t payload_bytes = GetLevel(node) == 0 ? sizeof(Stamp) : kPageIdBytes;
+    for (size_t index = 0; index < GetCellCount(node); ++index) {
+      const std::string_view cell = GetCell(node, index);
       Require(cell.size() > payload_bytes && GetCellKey(cell).end() + payload_bytes <= cell.end(), page_id,
               "has a truncated cell");
       const std::string_view key = GetCellKey(cell);
-      Require(index == 0 || GetKey(*node, index - 1) < key, page_id, "has keys out of order");
+      Require(index == 0 || GetKey(node, index - 1) < key, page_id, "has keys out of order");
       Require(key >= bounds.lower && (!bounds.upper || key < *bounds.upper), page_id,
               "has a key outside its parent's separators");
     }
-    if (GetLevel(*node) == 0) {
-      VerifyEntries(page_id, *node);
+    if (GetLevel(node) == 0) {
+      VerifyEntries(page_id, node);
       if (bounds.upper) next_key_ = *bounds.upper;
       expired_snapshot_count_ = 0;
     } else {
-      VerifyChildren(page_id, *node, bounds);
+      VerifyChildren(page_id, node, bounds);
     }
   }
 
@@ -182,14 +221,27 @@ class Verifier {
     // Freeing a dropped tree empties its inner nodes.
     Require(cell_count == 0 ? is_tree_dropped_ : GetKey(node, 0) == bounds.lower, page_id,
             "does not start at its parent's separator");
+    for (size_t index = 0; index < cell_count; ++index) MarkReached(GetChild(node, index));
+    size_t first_index = 0;
+    while (first_index + 1 < cell_count && GetKey(node, first_index + 1) <= next_key_) ++first_index;
     std::vector<PageId> children;
-    for (size_t index = 0; index < cell_count; ++index) MarkReached(children.emplace_back(GetChild(node, index)));
-    ReadAhead read_ahead(engine_.pool, context_.loop, Access::kScan);
-    for (size_t index = 0; index < cell_count; ++index) {
-      if (index + 1 < cell_count && GetKey(node, index + 1) <= next_key_) continue;
-      if (GetLevel(node) == 1) read_ahead.PrefetchAfter(children, index);
-      VerifyNode(children[index], GetLevel(node) - 1,
-                 {GetKey(node, index), index + 1 < cell_count ? GetKey(node, index + 1) : bounds.upper});
+    for (size_t index = first_index; index < cell_count; ++index) children.push_back(GetChild(node, index));
+    const auto get_bounds = [&](size_t child_index) {
+      const size_t index = first_index + child_index;
+      return Bounds{GetKey(node, index), index + 1 < cell_count ? GetKey(node, index + 1) : bounds.upper};
+    };
+    if (GetLevel(node) > 1) {
+      PageReadQueue(engine_.volume, reader_)
+          .VisitPages(children, snapshot_.GetLsn(), [&](size_t index, const Page& child) {
+            VerifyNode(children[index], child, GetLevel(node) - 1, get_bounds(index));
+          });
+      return;
+    }
+    for (size_t index = 0; index < children.size(); ++index) {
+      if (leaf_reads_.IsFull()) VerifyQueuedLeaf();
+      const auto [lower, upper] = get_bounds(index);
+      queued_leaves_.push_back({children[index], std::string(lower), std::optional<std::string>(upper)});
+      leaf_reads_.PushPage(children[index], snapshot_.GetLsn());
     }
   }
 
@@ -199,18 +251,26 @@ class Verifier {
     const Page& bitmap = LoadGroup(group).bitmap;
     std::string& bits = ever_reached_bits_[group.GetBitmapPage()];
     bits.resize(kRawDataBytes);
+    CountVisit();
     if (bits == GetRawData(bitmap)) return;
+    constexpr std::string_view kFault = "is marked allocated, but unreachable";
+    std::vector<PageId> unreached_pages;
     for (PageIndex index = group.number * kPagesPerGroup; index < (group.number + 1) * kPagesPerGroup; ++index) {
       if (!IsAllocated(bitmap, index) || (bits[GetBitmapByteIndex(index)] & GetBitmapMask(index)) != 0) continue;
-      const PageId page_id{group.segment, index};
-      Require(snapshot_.GetLsn() > first_snapshot_lsn_ && index < pages_per_segment_ &&
-                  engine_.pool.LatchShared(page_id, context_, Access::kScan).GetPage().lsn > first_snapshot_lsn_,
-              page_id, "is marked allocated, but unreachable");
+      const PageId page_id = unreached_pages.emplace_back(group.segment, index);
+      Require(snapshot_.GetLsn() > first_snapshot_lsn_ && index < pages_per_segment_, page_id, kFault);
     }
+    leaf_reads_.VisitPages(unreached_pages, snapshot_.GetLsn(), [&](size_t index, const Page& page) {
+      Require(page.lsn > first_snapshot_lsn_, unreached_pages[index], kFault);
+      SetBit(bits, unreached_pages[index].index);
+      expired_snapshot_count_ = 0;
+      CountVisit();
+    });
     Yield();
   }
 
   Components& engine_;
+  volume::CheckMonitor* const monitor_;
   const CallContext context_;
   SnapshotReader reader_;
   Snapshot snapshot_;
@@ -222,6 +282,9 @@ class Verifier {
   uint32_t segment_count_ = 0;
   std::map<PageId, GroupAtSnapshot> groups_;
   bool is_tree_dropped_ = false;
+  // The same leaves, in key order.
+  std::deque<QueuedLeaf> queued_leaves_;
+  PageReadQueue leaf_reads_{engine_.volume, reader_};
 
   // Where to resume.
   TreeId current_tree_ = kDirectoryTree;
@@ -232,16 +295,17 @@ class Verifier {
   std::map<PageId, std::string> ever_reached_bits_;
   size_t live_tree_count_ = 0;
   size_t dropped_tree_count_ = 0;
-  uint64_t node_count_ = 0;
+  uint64_t visit_count_ = 0;
   uint64_t page_count_ = 0;
   uint64_t entry_count_ = 0;
 };
 
 }  // namespace
 
-absl::StatusOr<std::string> VerifyContents(Components& engine) {
+absl::StatusOr<std::string> VerifyContents(Components& engine, volume::CheckMonitor* monitor) {
+  if (engine.role != Role::kWriter) return absl::UnavailableError("this server is not open as the writer");
   try {
-    return Verifier(engine).VerifyAll();
+    return Verifier(engine, monitor).VerifyAll();
   } catch (const Error& error) {
     const bool is_corrupt = std::string_view(error.sql_state) == sql_state::kDataCorrupted;
     return absl::Status(is_corrupt ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable, error.what());

@@ -12,6 +12,14 @@
 #include "storage/copy/manifest.h"
 
 namespace hexad::storage {
+namespace {
+
+// At a start. The indexes of a copy are all in memory until it is installed: about 30 MB for a full segment.
+constexpr size_t kConcurrentCopyLoadCount = 4;
+// For each of those copies.
+constexpr size_t kConcurrentIndexReadCount = 8;
+
+}  // namespace
 
 ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, FileRemover& file_remover,
                              EpochState& epochs, RecordIndexer& indexer, ChunkLog& chunk_log)
@@ -25,7 +33,8 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
       manifest_(std::move(manifest)) {}
 
 void ManifestStore::LoadCopies() {
-  for (const pb::CopyRecord& record : manifest_.copies()) LoadCopy(record);
+  RunConcurrently(manifest_.copies_size(), kConcurrentCopyLoadCount,
+                  [&](size_t index) { LoadCopy(manifest_.copies(static_cast<int>(index))); });
   for (const pb::CopyRecord& record : manifest_.removed_copies()) {
     copies_.AddRemovedCopy(record, manifest_.first_wal_file());
   }
@@ -57,16 +66,16 @@ absl::Status ManifestStore::RemoveUnusedPageFiles() {
 void ManifestStore::LoadCopy(const pb::CopyRecord& record) {
   SegmentCopy& copy = *copies_.InsertCopy(record);
   // Nothing is installed before every index has been read, as installing makes older files obsolete.
-  std::vector<PageFile> files;
-  for (const pb::PageFileRecord& file_record : record.page_files()) {
-    if (!copy.IsUsable()) break;
-    absl::StatusOr<PageFile> file = LoadPageFile(copies_.GetOpenFiles(), copy.id, file_record);
+  std::vector<PageFile> files(record.page_files_size());
+  RunConcurrently(files.size(), kConcurrentIndexReadCount, [&](size_t index) {
+    if (!copy.IsUsable()) return;
+    auto file = LoadPageFile(copies_.GetOpenFiles(), copy.id, record.page_files(static_cast<int>(index)));
     if (file.ok()) {
-      files.push_back(*std::move(file));
-    } else {
+      files[index] = *std::move(file);
+    } else if (copy.IsUsable()) {
       copies_.FailUnreadableCopy(copy, GetMessage(file.status()));
     }
-  }
+  });
   if (!copy.IsUsable()) return copies_.RetainFiles(record, manifest_.first_wal_file());
   for (const PageFile& file : files) copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
 }

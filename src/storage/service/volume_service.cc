@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 
+#include "absl/cleanup/cleanup.h"
 #include "protocol/checksum.h"
 #include "protocol/cuts.h"
 #include "protocol/read_batch.h"
@@ -13,6 +14,11 @@
 
 namespace hexad::storage {
 namespace {
+
+// Enough to keep a disk busy. The main loop may decode this many batches in a row.
+constexpr size_t kConcurrentDigestBatchCount = 4;
+// A request that took longer was delayed by something other than its own work.
+constexpr Duration kMaxDigestPause = 1s;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
@@ -176,24 +182,49 @@ absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request,
 absl::Status VolumeService::HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply) {
   HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(request.version()));
   const PageIndex page_limit = GetWrittenPageLimit(*copy);
-  std::vector<PageIndex> indexes;
-  for (PageIndex begin = request.first_page_index();
-       begin < page_limit && static_cast<size_t>(reply.digests_size()) < options_.digest_page_count;
-       begin += indexes.size()) {
-    indexes.resize(std::min<size_t>(options_.batch_page_count, page_limit - begin));
-    std::iota(indexes.begin(), indexes.end(), begin);
-    // The copy may have failed or been removed during the previous read.
-    HEXAD_RETURN_IF_ERROR(FindVersion(request.version()).status());
-    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages,
-                           ReadPages(store_, *copy, indexes, Lsn::FromValue(request.version().snapshot_lsn())));
-    for (size_t index = 0; index < pages.size(); ++index) {
-      HEXAD_RETURN_IF_ERROR(CheckPage(request.version(), indexes[index], pages[index]));
-      if (pages[index].lsn == Lsn()) continue;
-      reply.add_page_indexes(indexes[index]);
-      // Page::checksum and Page::reserved are always zero here.
-      reply.add_digests(ComputeChecksum(GetPageBytes(pages[index])));
+  if (request.first_page_index() >= page_limit) return absl::OkStatus();
+  const std::scoped_lock lock(digest_mutex_);
+  // Idle for as long as the previous request took, so that commits keep half of the disk and of this loop.
+  SleepUntil(next_digest_time_);
+  const TimePoint start_time = GetTime();
+  const absl::Cleanup schedule_next_request = [&] {
+    next_digest_time_ = GetTime() + std::min(GetTime() - start_time, kMaxDigestPause);
+  };
+  const size_t batch_page_count = options_.batch_page_count;
+  for (size_t begin = request.first_page_index(); begin < page_limit && reply.digests().empty();) {
+    const size_t end = std::min<size_t>(page_limit, begin + options_.digest_page_count);
+    std::vector<std::optional<uint32_t>> digests(end - begin);
+    absl::Status status;
+    RunConcurrently((digests.size() - 1) / batch_page_count + 1, kConcurrentDigestBatchCount, [&](size_t batch_index) {
+      const size_t offset = batch_index * batch_page_count;
+      const auto batch = std::span(digests).subspan(offset, std::min(batch_page_count, digests.size() - offset));
+      if (status.ok()) status.Update(DigestBatch(request.version(), begin + offset, batch));
+    });
+    HEXAD_RETURN_IF_ERROR(status);
+    for (const std::optional<uint32_t>& digest : digests) {
+      if (digest) {
+        reply.add_page_indexes(begin);
+        reply.add_digests(*digest);
+      }
+      ++begin;
     }
-    Yield();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
+                                        std::span<std::optional<uint32_t>> digests) {
+  Yield();
+  // The copy may have failed or been removed during the previous read.
+  HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(version));
+  std::vector<PageIndex> indexes(digests.size());
+  std::iota(indexes.begin(), indexes.end(), first_index);
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages,
+                         ReadPages(store_, *copy, indexes, Lsn::FromValue(version.snapshot_lsn())));
+  for (size_t index = 0; index < pages.size(); ++index) {
+    HEXAD_RETURN_IF_ERROR(CheckPage(version, indexes[index], pages[index]));
+    // Page::checksum and Page::reserved are always zero here.
+    if (pages[index].lsn != Lsn()) digests[index] = ComputeChecksum(GetPageBytes(pages[index]));
   }
   return absl::OkStatus();
 }

@@ -28,6 +28,10 @@ class VolumeService {
   absl::Status HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply);
   absl::Status HandleNodeStatus(const pb::NodeStatusRequest& request, pb::NodeStatus& reply);
 
+  // Sets the digest of each written page from `first_index` on. Suspends.
+  absl::Status DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
+                           std::span<std::optional<uint32_t>> digests);
+
   [[nodiscard]] absl::Status CheckEpoch(Epoch epoch) const;
   absl::StatusOr<CopyPointer> FindUsableCopy(SegmentId segment, uint64_t copy_id);
   // The copy, if it can serve exactly this version (I7).
@@ -44,6 +48,8 @@ class VolumeService {
   MembershipFollower& memberships_;
   BatchReadExecutor batch_executor_;
   uint64_t page_read_count_ = 0;
+  FiberMutex digest_mutex_;
+  TimePoint next_digest_time_;
 };
 
 }  // namespace hexad::storage

@@ -7,7 +7,6 @@
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "volume/failover/missed_redo.h"
-#include "volume/reader/copy_verifier.h"
 #include "volume/writer/read_point.h"
 
 namespace hexad::volume {
@@ -136,11 +135,8 @@ void WriterTerm::AdvanceReadPoint() {
   ReadPoint read_point(options.max_snapshot_age);
   while (true) {
     const Lsn durable_lsn = state_.durable_lsn.GetLsn();
-    Lsn oldest_snapshot = std::min(listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot());
-    {
-      const std::scoped_lock lock(mutex_);
-      if (!held_snapshots_.empty()) oldest_snapshot = std::min(oldest_snapshot, *held_snapshots_.begin());
-    }
+    const Lsn oldest_snapshot =
+        std::min({listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot(), verifications_.GetOldestSnapshot()});
     log_writer_->SetMinReadPoint(
         read_point.Advance(GetTime(), durable_lsn, oldest_snapshot, log_writer_->GetHeldPercent()));
     Sleep(options.heartbeat_period / 2);
@@ -213,23 +209,9 @@ absl::Status WriterTerm::ServeReplica(const pb::OpenRedoStream& request, Channel
   return publisher_->ServeReplica(request, channel);
 }
 
-absl::Status WriterTerm::Verify(pb::VerifyReply& reply) {
+absl::Status WriterTerm::Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply) {
   if (!is_promoted_) return absl::UnavailableError("this server is still recovering the volume");
-  std::optional<std::multiset<Lsn>::iterator> held_snapshot;
-  const auto acquire_snapshot = [&] {
-    const std::scoped_lock lock(mutex_);
-    if (held_snapshot) held_snapshots_.erase(*held_snapshot);
-    held_snapshot = held_snapshots_.insert(state_.durable_lsn.GetLsn());
-    return **held_snapshot;
-  };
-  const absl::Status status = CompareCopies(state_, acquire_snapshot, reply);
-  if (held_snapshot) {
-    const std::scoped_lock lock(mutex_);
-    held_snapshots_.erase(*held_snapshot);
-  }
-  HEXAD_RETURN_IF_ERROR(status);
-  HEXAD_ASSIGN_OR_RETURN(*reply.mutable_engine_summary(), listener_.CheckContents());
-  return absl::OkStatus();
+  return verifications_.HandleRequest(request, reply);
 }
 
 void WriterTerm::FillStatus(pb::ServerStatus& status) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "volume/failover/lease_keeper.h"
+#include "volume/reader/verification_service.h"
 #include "volume/replica/redo_follower.h"
 #include "volume/replica/redo_publisher.h"
 #include "volume/volume.h"
@@ -37,7 +38,7 @@ class WriterTerm {
   // Only once GetLogWriter is not null.
   absl::Status ConfirmLeadership(TimePoint deadline);
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
-  absl::Status Verify(pb::VerifyReply& reply);
+  absl::Status Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply);
   void FillStatus(pb::ServerStatus& status);
 
  private:
@@ -69,10 +70,7 @@ class WriterTerm {
   bool is_switching_over_ = false;
   std::atomic<bool> is_promoted_ = false;
   std::atomic<bool> is_deposed_ = false;
-
-  std::mutex mutex_;
-  // The snapshots of running verifications.
-  std::multiset<Lsn> held_snapshots_;
+  VerificationService verifications_{state_, listener_, peer_loop_};
 };
 
 }  // namespace hexad::volume

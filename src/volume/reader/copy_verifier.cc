@@ -2,59 +2,53 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
+#include "absl/cleanup/cleanup.h"
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/synchronization.h"
 
 namespace hexad::volume {
 namespace {
 
-constexpr size_t kConcurrentSegmentCount = 8;
+// One segment for each node is compared at a time, which averages six requests for each node.
+constexpr size_t kMinConcurrentSegmentCount = 8;
+// A node serves them in turn, so more would only wait there, and time out on a slow disk.
+constexpr size_t kMaxRequestsPerNode = 4;
 // For one request, including the wait for a copy that is catching up.
 constexpr Duration kCopyTimeout = 30s;
 constexpr Duration kRetryDelay = 100ms;
 // For one range of pages.
 constexpr size_t kMaxExpiredSnapshotCount = 8;
-constexpr PageIndex kEndOfSegment = UINT32_MAX;
 
 // Page indexes with their digests, ascending.
 using Digests = std::vector<std::pair<PageIndex, uint32_t>>;
 
-// Returns the digests of the next pages, as many as the node chooses, and none after the last page.
-absl::StatusOr<Digests> ReadDigests(const Node& node, const pb::DigestPagesRequest& request) {
-  for (const TimePoint deadline = GetTime() + kCopyTimeout;; Sleep(kRetryDelay)) {
-    const auto reply = node.GetClient()->Call<pb::DigestPagesReply>(request, deadline);
-    if (reply.ok()) {
-      Digests digests(std::min(reply->page_indexes_size(), reply->digests_size()));
-      for (int index = 0; index < std::ssize(digests); ++index) {
-        digests[index] = {reply->page_indexes(index), reply->digests(index)};
-      }
-      return digests;
-    }
-    if (absl::IsOutOfRange(reply.status()) || absl::IsDataLoss(reply.status()) || GetTime() + kRetryDelay >= deadline) {
-      return MakeError(reply.status().code(), "cannot read segment {} on {}: {}", request.version().segment(),
-                       node.name, GetMessage(reply.status()));
-    }
-  }
-}
-
 // Its fibers share one event loop.
 class CopyVerifier {
  public:
-  CopyVerifier(VolumeState& state, const std::function<Lsn()>& acquire_snapshot, pb::VerifyReply& reply)
-      : state_(state), acquire_snapshot_(acquire_snapshot), reply_(reply) {}
+  CopyVerifier(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
+               const std::function<bool()>& is_interrupted, pb::VerifyReply& reply)
+      : state_(state), acquire_snapshot_(acquire_snapshot), is_interrupted_(is_interrupted), reply_(reply) {}
 
   absl::Status CompareAllSegments() {
     RenewSnapshot();
-    reply_.set_snapshot_lsn(snapshot_.GetValue());
-    reply_.set_segment_count(static_cast<uint32_t>(required_scls_.size()));
-    absl::Status status;
-    RunConcurrently(reply_.segment_count(), kConcurrentSegmentCount, [&](size_t segment) {
-      if (status.ok()) status.Update(CompareSegment(static_cast<SegmentId>(segment)));
+    const int segment_count = static_cast<int>(required_scls_.size());
+    if (reply_.next_page_indexes().empty()) {
+      reply_.set_snapshot_lsn(snapshot_.GetValue());
+      reply_.set_segment_count(segment_count);
+      reply_.mutable_next_page_indexes()->Resize(segment_count, 0);
+    } else if (reply_.next_page_indexes_size() > segment_count) {
+      return MakeError(absl::StatusCode::kInvalidArgument, "the checkpoint has {} segments, but the volume has {}",
+                       reply_.next_page_indexes_size(), segment_count);
+    }
+    const size_t concurrency = std::max(kMinConcurrentSegmentCount, state_.topology.GetNodeCount());
+    RunConcurrently(reply_.next_page_indexes_size(), concurrency, [&](size_t segment) {
+      if (status_.ok()) status_.Update(CompareSegment(static_cast<SegmentId>(segment)));
     });
-    reply_.set_last_snapshot_lsn(snapshot_.GetValue());
-    return status;
+    return status_;
   }
 
  private:
@@ -64,14 +58,39 @@ class CopyVerifier {
     required_scls_.resize(state_.topology.ListRoutes().size());
   }
 
-  absl::Status CompareSegment(SegmentId segment) {
-    const RoutePointer route = state_.topology.FindRoute(segment);
-    std::vector<size_t> members;
-    for (MemberSet rest = route->rule.GetVoters() & route->rule.GetFullCopies(); rest != 0; rest &= rest - 1) {
-      members.push_back(static_cast<size_t>(std::countr_zero(rest)));
+  // Returns the digests of the next pages, as many as the node chooses, and none after the last page.
+  absl::StatusOr<Digests> ReadDigests(const Node& node, const pb::DigestPagesRequest& request) {
+    Semaphore& permits = node_permits_.try_emplace(node.name, kMaxRequestsPerNode).first->second;
+    permits.Acquire();
+    const absl::Cleanup release_permit = [&] { permits.Release(); };
+    for (const TimePoint deadline = GetTime() + kCopyTimeout;; Sleep(kRetryDelay)) {
+      if (is_interrupted_()) status_.Update(absl::CancelledError("the verification was interrupted"));
+      HEXAD_RETURN_IF_ERROR(status_);
+      const auto reply = node.GetClient()->Call<pb::DigestPagesReply>(request, deadline);
+      if (reply.ok()) {
+        Digests digests(std::min(reply->page_indexes_size(), reply->digests_size()));
+        for (int index = 0; index < std::ssize(digests); ++index) {
+          digests[index] = {reply->page_indexes(index), reply->digests(index)};
+        }
+        return digests;
+      }
+      if (absl::IsOutOfRange(reply.status()) || absl::IsDataLoss(reply.status()) ||
+          GetTime() + kRetryDelay >= deadline) {
+        return MakeError(reply.status().code(), "cannot read segment {} on {}: {}", request.version().segment(),
+                         node.name, GetMessage(reply.status()));
+      }
     }
+  }
+
+  absl::Status CompareSegment(SegmentId segment) {
     size_t expired_snapshot_count = 0;
-    for (PageIndex begin = 0; begin != kEndOfSegment;) {
+    for (PageIndex begin = reply_.next_page_indexes(static_cast<int>(segment)); begin != kEndOfSegment;) {
+      // Copies may move while a segment is compared.
+      const RoutePointer route = state_.topology.FindRoute(segment);
+      std::vector<size_t> members;
+      for (MemberSet rest = route->rule.GetVoters() & route->rule.GetFullCopies(); rest != 0; rest &= rest - 1) {
+        members.push_back(static_cast<size_t>(std::countr_zero(rest)));
+      }
       const Lsn snapshot = snapshot_;
       const absl::StatusOr<PageIndex> end = CompareRange(*route, members, begin);
       if (end.ok()) {
@@ -89,7 +108,6 @@ class CopyVerifier {
       RecordProbe("volume.verify_snapshot_renewed");
       if (snapshot == snapshot_) RenewSnapshot();
     }
-    reply_.set_copy_count(reply_.copy_count() + static_cast<uint32_t>(members.size()));
     return absl::OkStatus();
   }
 
@@ -125,12 +143,19 @@ class CopyVerifier {
                        snapshot);
     }
     reply_.set_page_count(reply_.page_count() + copies[0]->size());
+    reply_.set_next_page_indexes(static_cast<int>(route.segment), end);
+    reply_.set_last_snapshot_lsn(std::max(reply_.last_snapshot_lsn(), snapshot.GetValue()));
+    if (end == kEndOfSegment) reply_.set_copy_count(reply_.copy_count() + static_cast<uint32_t>(members.size()));
     return end;
   }
 
   VolumeState& state_;
   const std::function<Lsn()>& acquire_snapshot_;
+  const std::function<bool()>& is_interrupted_;
   pb::VerifyReply& reply_;
+  // The first error, which ends every fiber.
+  absl::Status status_;
+  std::map<std::string, Semaphore> node_permits_;
   Lsn snapshot_;
   // By segment, for `snapshot_`.
   std::vector<Lsn> required_scls_;
@@ -138,8 +163,9 @@ class CopyVerifier {
 
 }  // namespace
 
-absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot, pb::VerifyReply& reply) {
-  return CopyVerifier(state, acquire_snapshot, reply).CompareAllSegments();
+absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
+                           const std::function<bool()>& is_interrupted, pb::VerifyReply& progress) {
+  return CopyVerifier(state, acquire_snapshot, is_interrupted, progress).CompareAllSegments();
 }
 
 }  // namespace hexad::volume

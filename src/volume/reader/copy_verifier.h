@@ -7,11 +7,18 @@
 
 namespace hexad::volume {
 
-// Compares every page of every full voter, and waits a while for copies that are behind. Fills the LSNs and counts in
-// `reply`, or returns DataLoss naming the first difference. Suspends.
+// In pb::VerifyReply::next_page_indexes, a segment that has been compared.
+inline constexpr PageIndex kEndOfSegment = UINT32_MAX;
+
+// Compares every page of every full voter, on all nodes at once, and waits a while for copies that are behind. Returns
+// DataLoss naming the first difference, or Cancelled once `is_interrupted` returns true. Suspends.
+//
+// `progress` is empty, or else was left by an earlier call, on any server, whose pages are then skipped. It describes
+// the pages compared so far at every suspension.
 //
 // `acquire_snapshot` returns the durable LSN, and holds it in place of its previous result. It is called once, and
 // again whenever the snapshot expires. All copies of one page are always compared at the same snapshot.
-absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot, pb::VerifyReply& reply);
+absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
+                           const std::function<bool()>& is_interrupted, pb::VerifyReply& progress);
 
 }  // namespace hexad::volume

@@ -77,6 +77,43 @@ TEST_F(StorageNodeTest, DigestsAreEqualWhetherOrNotPagesAreMaterialized) {
   });
 }
 
+TEST_F(StorageNodeTest, ConcurrentDigestsLeaveTheDiskIdleHalfOfTheTime) {
+  constexpr size_t kRequestCount = 10;
+  RunTest([&] {
+    CommitChunks(kVoters, 100);
+    WaitUntilMaterialized(0);
+    GetMachine(0).GetDisk().GetOptions().access_latency = {20ms, 20ms};
+    const auto measure_requests = [&](size_t request_count) {
+      Sleep(1s);
+      const TimePoint start_time = GetTime();
+      RunConcurrently(request_count, request_count, [&](size_t) {
+        pb::DigestPagesRequest request;
+        *request.mutable_version() = GetVersion(0, GetModel().GetTail());
+        EXPECT_FALSE(Call<pb::DigestPagesReply>(0, request).value().digests().empty());
+      });
+      return std::chrono::duration<double>(GetTime() - start_time);
+    };
+    const auto single_duration = measure_requests(1);
+    EXPECT_NEAR(measure_requests(kRequestCount) / single_duration, 2 * kRequestCount - 1, 3);
+  });
+}
+
+TEST_F(StorageNodeTest, RestartReadsTheIndexesOfPageFilesConcurrently) {
+  GetOptions().max_page_file_bytes = size_t{1} << 10;
+  RunTest([&] {
+    CommitChunks({0}, 3000);
+    WaitUntilMaterialized(0);
+    const size_t file_count = ListFiles(0, "pages-").size();
+    ASSERT_GE(file_count, 32);
+    ShutDownNode(0);
+    GetMachine(0).GetDisk().GetOptions().access_latency = {10ms, 10ms};
+    const TimePoint start_time = GetTime();
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_LT(GetTime() - start_time, file_count * 10ms);
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
 TEST_F(StorageNodeTest, DiskUseFollowsLiveData) {
   RunTest([&] {
     CommitChunks({0}, 3000);

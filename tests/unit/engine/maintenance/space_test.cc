@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "engine/btree/node.h"
 #include "engine/cache/layout.h"
 #include "protocol/redo_operations.h"
 #include "unit/engine/test_database.h"
@@ -13,6 +14,23 @@ namespace {
 using testing::HasSubstr;
 
 const std::string kRow(100, 'r');
+
+// Interrupts a check once, after `interruption_page_count` pages.
+class InterruptingMonitor final : public volume::CheckMonitor {
+ public:
+  InterruptingMonitor(uint64_t interruption_page_count, std::function<bool()> wait_for_resumption)
+      : interruption_page_count_(interruption_page_count), wait_for_resumption_(std::move(wait_for_resumption)) {}
+
+  bool ReportProgress(uint64_t checked_page_count) override { return checked_page_count < interruption_page_count_; }
+  bool WaitForResumption() override {
+    interruption_page_count_ = UINT64_MAX;
+    return wait_for_resumption_();
+  }
+
+ private:
+  uint64_t interruption_page_count_;
+  std::function<bool()> wait_for_resumption_;
+};
 
 class SpaceTest : public SimulatedEngineTest {
  protected:
@@ -41,14 +59,15 @@ class SpaceTest : public SimulatedEngineTest {
   // Verifies with a cold cache while commits split, merge, free and reuse leaves, and old versions are collected.
   absl::StatusOr<std::string> VerifyWhileSnapshotsExpire(uint64_t row_count) {
     writer = &database->RestartWriter();
-    storage->SetReadHook([](PageId) {
-      Sleep(1ms);
+    // Each round of the verification's reads has a slow one, so the commits evict the before-images meanwhile.
+    storage->SetReadHook([](PageId page_id) {
+      Sleep(page_id.index == 100 ? 100ms : 1ms);
       return absl::OkStatus();
     });
     absl::StatusOr<std::string> summary;
     BackgroundCall verification([&] { summary = writer->engine->CheckContents(); });
     for (uint64_t round = 0; !verification.IsFinished(); ++round) {
-      const uint64_t begin = round * 7919 % (row_count - 500);
+      const uint64_t begin = round * 79193 % (row_count - 500);
       writer->Run([&](Transaction& transaction) { EraseRange(transaction, tree, begin, begin + 500); });
       Sleep(2ms);
       writer->Run([&](Transaction& transaction) { PutRange(transaction, tree, begin, begin + 500, kRow + kRow); });
@@ -57,6 +76,22 @@ class SpaceTest : public SimulatedEngineTest {
     storage->SetReadHook(nullptr);
     return summary;
   }
+
+  void SetReadLatency(Duration latency) {
+    storage->SetReadHook([latency](PageId) {
+      Sleep(latency);
+      return absl::OkStatus();
+    });
+  }
+
+  Page ReadStoredPage(PageId page_id) {
+    Page page;
+    EXPECT_TRUE(writer->volume.ReadPage(page_id, writer->volume.GetDurableLsn(), page, kNoDeadline).ok());
+    return page;
+  }
+
+  // Of `tree`, while that is the only one.
+  PageId FindRoot() { return DecodePageId(ParseLeafCell(GetCell(ReadStoredPage(kDirectoryRootPage), 1)).value); }
 
   size_t CountPageReads(const std::function<void()>& body) {
     const size_t start_count = storage->GetStatistics().page_read_count;
@@ -138,7 +173,7 @@ TEST_F(SpaceTest, MergeIsAbandonedIfItsRightNodeSplitsMeanwhile) {
 TEST_F(SpaceTest, FreeingADroppedTreeResumesAfterACrash) {
   RunTest([&] {
     const TreeId dropped_tree = writer->CreateTree();
-    LoadRows(dropped_tree, 60000);
+    LoadRows(dropped_tree, 400000);
     writer->Run([&](Transaction& transaction) { transaction.Put(dropped_tree, "large", std::string(100000, 'v')); });
     const auto uncommitted = writer->Begin();
     uncommitted->CreateTree();
@@ -147,7 +182,9 @@ TEST_F(SpaceTest, FreeingADroppedTreeResumesAfterACrash) {
       return absl::OkStatus();
     });
     writer->Run([&](Transaction& transaction) { transaction.DropTree(dropped_tree); });
-    Sleep(50ms);
+    // Until part of the tree has been freed.
+    const size_t record_count = storage->GetStatistics().record_count;
+    while (storage->GetStatistics().record_count < record_count + 300) Sleep(1ms);
     EXPECT_EQ(simulator.GetProbeCount("engine.dropped_tree_freed"), 0);
     writer = &database->RestartWriter();
     Sleep(10s);
@@ -294,12 +331,13 @@ TEST_F(SpaceTest, CommitOfMorePagesThanTheCacheHoldsIsRefused) {
 }
 
 TEST_F(SpaceTest, VerificationOutlastsItsSnapshotAndStillFindsALeakedPage) {
-  constexpr uint64_t kRowCount = 60'000;
+  constexpr uint64_t kRowCount = 480'000;
   RunTest([&] {
     LoadRows(tree, kRowCount);
     const absl::StatusOr<std::string> summary = VerifyWhileSnapshotsExpire(kRowCount);
     ASSERT_TRUE(summary.ok()) << summary.status();
     EXPECT_THAT(*summary, HasSubstr("at several snapshots"));
+    EXPECT_GE(simulator.GetProbeCount("engine.verify_snapshot_renewed"), 3);
 
     const PageGroup unused_group{.segment = writer->volume.GetSegmentCount() - 1};
     std::string operations;
@@ -308,6 +346,130 @@ TEST_F(SpaceTest, VerificationOutlastsItsSnapshotAndStillFindsALeakedPage) {
     EXPECT_THAT(
         VerifyWhileSnapshotsExpire(kRowCount).status().ToString(),
         HasSubstr(fmt::format("page 248 of segment {} is marked allocated, but unreachable", unused_group.segment)));
+  });
+}
+
+TEST_F(SpaceTest, VerificationReadsLeavesThatChangedAfterItsSnapshotConcurrently) {
+  constexpr uint64_t kRowCount = 200'000;
+  RunTest([&] {
+    LoadRows(tree, kRowCount);
+    const PageId first_inner_node = GetChild(ReadStoredPage(FindRoot()), 0);
+    writer = &database->RestartWriter();
+    // Stops the verification at its first read below the root.
+    bool is_stopped = false;
+    bool is_updated = false;
+    storage->SetReadHook([&](PageId page_id) {
+      if (page_id != first_inner_node || std::exchange(is_stopped, true)) return absl::OkStatus();
+      while (!is_updated) Sleep(1ms);
+      return absl::OkStatus();
+    });
+    std::string summary;
+    BackgroundCall verification([&] { summary = writer->VerifyContents(); });
+    while (!is_stopped) Sleep(1ms);
+    for (uint64_t begin = 0; begin < kRowCount; begin += 5000) {
+      writer->Run([&](Transaction& transaction) {
+        for (uint64_t number = begin; number < begin + 5000; number += 25) transaction.Put(tree, MakeKey(number), "");
+      });
+    }
+    SetReadLatency(10ms);
+    is_updated = true;
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(verification.WaitForSqlState(), "00000");
+    // Reading the 3,000 leaves one by one takes 30 s.
+    EXPECT_LT(GetTime() - start_time, 500ms);
+    EXPECT_THAT(summary, HasSubstr("200000 entries"));
+    EXPECT_THAT(summary, HasSubstr("trees, at LSN"));
+  });
+}
+
+TEST_F(SpaceTest, InterruptedVerificationHoldsNoSnapshotAndResumesWhereItStopped) {
+  RunTest([&] {
+    LoadRows(tree, 200'000);
+    writer = &database->RestartWriter();
+    const size_t page_count = storage->GetStatistics().page_count;
+    size_t resumption_read_count = 0;
+    InterruptingMonitor monitor(page_count * 3 / 4, [&] {
+      const Lsn commit_lsn = writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(0), "new"); });
+      Sleep(1s);
+      EXPECT_GE(writer->engine->GetOldestSnapshot(), commit_lsn);
+      resumption_read_count = storage->GetStatistics().page_read_count;
+      return true;
+    });
+    EXPECT_THAT(writer->engine->CheckMonitoredContents(monitor).value_or(""), HasSubstr("200000 entries"));
+    EXPECT_LT(storage->GetStatistics().page_read_count - resumption_read_count, page_count * 2 / 3);
+
+    InterruptingMonitor abandoning_monitor(1, [] { return false; });
+    EXPECT_THAT(writer->engine->CheckMonitoredContents(abandoning_monitor).status().ToString(),
+                HasSubstr("not resumed"));
+
+    const PageGroup group{.segment = writer->volume.GetSegmentCount() - 1};
+    std::string operations;
+    AppendWriteBytes(operations, kRawDataOffset + GetBitmapByteIndex(248), "\x01");
+    CorruptPage(group.GetBitmapPage(), operations);
+    InterruptingMonitor writing_monitor(page_count / 2, [&] {
+      LoadRows(tree, 1000);
+      writer->Run([&](Transaction& transaction) { transaction.Put(tree, "!", std::string(100'000, 'v')); });
+      Sleep(1s);
+      return true;
+    });
+    EXPECT_THAT(writer->engine->CheckMonitoredContents(writing_monitor).status().ToString(),
+                HasSubstr(fmt::format("page 248 of segment {} is marked allocated, but unreachable", group.segment)));
+  });
+}
+
+TEST_F(SpaceTest, VerificationFindsDamageBelowTheRoot) {
+  RunTest([&] {
+    LoadRows(tree, 100'000);
+    const Page root = ReadStoredPage(FindRoot());
+    ASSERT_EQ(GetLevel(root), 2);
+    const PageId node_id = GetChild(root, GetCellCount(root) - 1);
+    const Page node = ReadStoredPage(node_id);
+    const PageId last_leaf = GetChild(node, GetCellCount(node) - 1);
+    // Plants damage, and repairs it.
+    const auto verify_with_bytes = [&](PageId page_id, size_t offset, std::string_view bytes) {
+      const Page page = ReadStoredPage(page_id);
+      std::string damage;
+      std::string repair;
+      AppendWriteBytes(damage, offset, bytes);
+      AppendWriteBytes(repair, offset, {page.payload.data() + offset, bytes.size()});
+      CorruptPage(page_id, damage);
+      const absl::Status status = writer->engine->CheckContents().status();
+      EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+      CorruptPage(page_id, repair);
+      return status.ToString();
+    };
+    const auto get_offset = [](const Page& page, const char* position) { return position - page.payload.data(); };
+
+    EXPECT_THAT(verify_with_bytes(last_leaf, kLevelOffset, "\x01"), HasSubstr("is not one level below its parent"));
+    const Page leaf = ReadStoredPage(last_leaf);
+    EXPECT_THAT(verify_with_bytes(last_leaf, get_offset(leaf, GetKey(leaf, 0).data()), MakeKey(0)),
+                HasSubstr("has a key outside its parent's separators"));
+    EXPECT_THAT(
+        verify_with_bytes(node_id, get_offset(node, GetCell(node, 0).end()) - kPageIdBytes, EncodePageId(last_leaf)),
+        HasSubstr("is reachable twice"));
+    EXPECT_THAT(verify_with_bytes(PageGroup::FindContaining(last_leaf).GetBitmapPage(),
+                                  kRawDataOffset + GetBitmapByteIndex(last_leaf.index), std::string(1, '\0')),
+                HasSubstr("is reachable, but marked free"));
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("100000 entries"));
+  });
+}
+
+TEST_F(SpaceTest, DroppedTreeWithScatteredOverflowPagesIsReadConcurrently) {
+  RunTest([&] {
+    LoadRows(tree, 200'000);
+    for (uint64_t number = 0; number < 200'000; number += 9973) {
+      writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(number), std::string(500'000, 'v')); });
+    }
+    writer = &database->RestartWriter();
+    Sleep(1s);
+    SetReadLatency(10ms);
+    const TimePoint start_time = GetTime();
+    writer->Run([&](Transaction& transaction) { transaction.DropTree(tree); });
+    while (simulator.GetProbeCount("engine.dropped_tree_freed") == 0) Sleep(1ms);
+    // 3,000 leaves in rounds of 32 take a second.
+    EXPECT_LT(GetTime() - start_time, 600ms);
+    Sleep(1s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("0 trees, 0 entries, 0 pages, 0 dropped trees"));
   });
 }
 
