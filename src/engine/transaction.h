@@ -171,7 +171,10 @@ class Transaction {
 
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
   virtual TreeId CreateTree() = 0;
-  virtual void DropTree(TreeId tree) = 0;
+  void DropTree(TreeId tree) { DropBoundedTree(tree, SIZE_MAX); }
+  // No entry's key and value together exceed `max_entry_bytes`. If that is under about 4,000, the tree is freed without
+  // reading its leaves. A wrong bound leaks the pages of the larger values.
+  virtual void DropBoundedTree(TreeId tree, size_t max_entry_bytes) = 0;
   // Fills a tree that this statement has created and not written, with the entries of `source`, in any order. Only
   // their keys and values count towards the size limit, and only during the call. If two entries have the same key,
   // returns the value of one, and the caller must roll the statement back.

@@ -54,8 +54,11 @@ inline size_t GetStoredLeafBytes(std::string_view key, std::string_view value) {
   return kSlotBytes + kMaxCellHeaderBytes + key.size() + sizeof(Stamp) + value.size();
 }
 
+// Of a key and a value together that need no overflow pages.
+inline constexpr size_t kMaxInlineEntryBytes = kMaxLeafCellBytes - kMaxCellHeaderBytes - sizeof(Stamp);
+
 inline bool FitsInLeaf(std::string_view key, std::string_view value) {
-  return GetStoredLeafBytes(key, value) <= kMaxLeafCellBytes + kSlotBytes;
+  return key.size() + value.size() <= kMaxInlineEntryBytes;
 }
 
 std::string_view BuildLeafCell(Arena& arena, const LeafEntry& entry, Stamp stamp);

@@ -7,6 +7,7 @@ namespace hexad::engine {
 namespace {
 
 constexpr std::string_view kIdCounterKey = "i";
+constexpr std::string_view kNoOverflowSuffix = "n";
 constexpr uint64_t kIdsPerReservation = uint64_t{1} << 16;
 
 // Big-endian, so that keys sort by tree id.
@@ -21,22 +22,27 @@ uint64_t DecodeNumber(std::string_view bytes) {
   return __builtin_bswap64(number);
 }
 
-std::optional<PageId> ReadRoot(SnapshotReader& reader, TreeState state, TreeId tree, Lsn snapshot) {
+std::optional<std::string> ReadTreeEntry(SnapshotReader& reader, TreeState state, TreeId tree, Lsn snapshot) {
   std::string value;
   if (!reader.ReadEntry(kDirectoryRootPage, EncodeDirectoryKey(state, tree), snapshot, value)) return std::nullopt;
-  return DecodePageId(value);
+  return value;
 }
 
 }  // namespace
 
 std::string EncodeDirectoryKey(TreeState state, TreeId tree) { return static_cast<char>(state) + EncodeNumber(tree); }
 
+std::string EncodeDroppedTree(const DroppedTree& tree) {
+  return std::string(EncodePageId(tree.root)).append(tree.may_have_overflow_pages ? "" : kNoOverflowSuffix);
+}
+
 std::optional<PageId> TreeDirectory::FindRoot(SnapshotReader& reader, TreeId tree, Lsn snapshot) {
   RootCache& cache = caches_[reader.GetLoop()];
   if (tree <= kCatalogTree || snapshot >= cache.schema_lsn) {
     if (const std::optional<PageId> root = FindCachedRoot(reader.GetLoop(), tree)) return root;
   }
-  const std::optional<PageId> root = ReadRoot(reader, TreeState::kLive, tree, snapshot);
+  const std::optional<std::string> value = ReadTreeEntry(reader, TreeState::kLive, tree, snapshot);
+  const std::optional<PageId> root = value ? std::optional(DecodePageId(*value)) : std::nullopt;
   if (const Lsn schema_lsn = snapshots_.GetSchemaLsn(); root && snapshot >= schema_lsn) {
     if (std::exchange(cache.schema_lsn, schema_lsn) != schema_lsn) cache.roots.clear();
     cache.roots.emplace(tree, *root);
@@ -68,10 +74,12 @@ std::optional<PageId> TreeDirectory::FindLatestRoot(SnapshotReader& reader, Tree
   return FindRoot(reader, tree, snapshot.GetLsn());
 }
 
-std::optional<PageId> TreeDirectory::FindDroppedRoot(SnapshotReader& reader, TreeId tree) {
+std::optional<DroppedTree> TreeDirectory::FindDroppedTree(SnapshotReader& reader, TreeId tree) {
   Snapshot snapshot(snapshots_);
   snapshot.Acquire(reader.GetLoop(), snapshots_.GetLastCommitLsn());
-  return ReadRoot(reader, TreeState::kDropped, tree, snapshot.GetLsn());
+  const std::optional<std::string> value = ReadTreeEntry(reader, TreeState::kDropped, tree, snapshot.GetLsn());
+  if (!value) return std::nullopt;
+  return DroppedTree{DecodePageId(*value), value->substr(kPageIdBytes) != kNoOverflowSuffix};
 }
 
 // A reservation precedes, in the log, every commit that uses its ids. If a crash loses it, those are lost too.

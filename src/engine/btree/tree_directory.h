@@ -1,7 +1,7 @@
 // The engine's own tree, kDirectoryTree, which lists the others:
 //
 //   't' + tree id  ->  root page id, for a tree that exists
-//   'd' + tree id  ->  root page id, for a tree whose pages are to be freed
+//   'd' + tree id  ->  root page id, for a tree whose pages are to be freed, and 'n' if it has no overflow pages
 //   'i'            ->  the end of the unique ids that have been reserved
 //
 // A new tree starts with a 'd' entry, and the commit of its transaction turns that into a 't' entry. So a rollback or
@@ -28,6 +28,14 @@ struct TreeLocation {
   PageId root;
 };
 
+struct DroppedTree {
+  PageId root;
+  bool may_have_overflow_pages = true;
+};
+
+// The value of a 'd' entry.
+std::string EncodeDroppedTree(const DroppedTree& tree);
+
 // Thread-safe. Methods may suspend and throw Error, except FindCachedRoot.
 class TreeDirectory {
  public:
@@ -49,7 +57,7 @@ class TreeDirectory {
   // Call once, first, with a snapshot at the end of the log.
   void OpenForWriting(SnapshotReader& reader, Lsn snapshot);
   std::optional<PageId> FindLatestRoot(SnapshotReader& reader, TreeId tree);
-  std::optional<PageId> FindDroppedRoot(SnapshotReader& reader, TreeId tree);
+  std::optional<DroppedTree> FindDroppedTree(SnapshotReader& reader, TreeId tree);
   uint64_t GenerateUniqueId(LoopIndex loop);
   // Commits an empty tree in the state kDropped.
   TreeLocation CreateTree(LoopIndex loop);

@@ -38,19 +38,21 @@ class TreeReclaimer {
 
   // Returns true once the tree is gone.
   bool FreeSomePages(TreeId tree) {
-    const std::optional<PageId> root = engine_.directory.FindDroppedRoot(reader_, tree);
+    const std::optional<DroppedTree> dropped_tree = engine_.directory.FindDroppedTree(reader_, tree);
     reader_.DiscardOldVersions();
     if (std::exchange(tree_, tree) != tree) scanned_leaves_.clear();
-    if (!root) return true;
+    if (!dropped_tree) return true;
+    const PageId root = dropped_tree->root;
+    may_have_overflow_pages_ = dropped_tree->may_have_overflow_pages;
     pages_.clear();
-    reader_.CopyPage(*root, kCurrentVersion, Access::kNormal, node_);
+    reader_.CopyPage(root, kCurrentVersion, Access::kNormal, node_);
     if (GetLevel(node_) == 0 || GetCellCount(node_) == 0) {
-      AddNode(*root, node_);
+      AddNode(root, node_);
       engine_.directory.RemoveDroppedTree(context_.loop, tree, pages_);
       RecordProbe("engine.dropped_tree_freed");
       return true;
     }
-    PageId node_id = *root;
+    PageId node_id = root;
     parent_.reset();
     while (GetLevel(node_) > 1) {
       const PageId child_id = GetChild(node_, GetCellCount(node_) - 1);
@@ -86,6 +88,11 @@ class TreeReclaimer {
   size_t AddLastLeaves() {
     std::vector<PageId> leaves;
     AppendChildrenInReverse(node_, GetCellCount(node_), leaves);
+    if (!may_have_overflow_pages_) {
+      pages_ = std::move(leaves);
+      PrefetchSiblings();
+      return pages_.size();
+    }
     if (!scanned_leaves_.contains(leaves.back())) ScanLeaves(leaves);
     // Their page lists can be thousands of times their size, so they are read again when their turn comes.
     std::vector<PageId> overflowing_leaves;
@@ -103,6 +110,14 @@ class TreeReclaimer {
       AddNode(leaves[leaf_count], child_);
     }
     return leaf_count;
+  }
+
+  // Those that are freed next.
+  void PrefetchSiblings() {
+    if (!parent_) return;
+    std::vector<PageId> nodes;
+    AppendChildrenInReverse(*parent_, GetCellCount(*parent_), nodes);
+    ReadAhead(engine_.pool, context_.loop, Access::kScan).PrefetchAfter(nodes, 0);
   }
 
   // Reads the children of `node_`, which are `leaves`, and those of the siblings that are freed next.
@@ -140,6 +155,7 @@ class TreeReclaimer {
   SnapshotReader reader_;
   std::vector<PageId> pages_;
   TreeId tree_ = kDirectoryTree;
+  bool may_have_overflow_pages_ = true;
   // Whether a leaf of `tree_` that has been read, and not yet freed, has overflow pages.
   absl::flat_hash_map<PageId, bool> scanned_leaves_;
   // Of `node_`, unless that is the root.

@@ -100,13 +100,14 @@ TreeId SessionTransaction::CreateTree() {
   return location.tree;
 }
 
-void SessionTransaction::DropTree(TreeId tree) {
+void SessionTransaction::DropBoundedTree(TreeId tree, size_t max_entry_bytes) {
   CheckWritable();
   HEXAD_CHECK(tree > kCatalogTree, "tree {} cannot be dropped", tree);
   if (FindCreatedTree(tree) == nullptr) LockTree(tree, TreeLockMode::kExclusive);
   const PageId root = GetLatestRoot(tree);
   Erase(kDirectoryTree, EncodeDirectoryKey(TreeState::kLive, tree));
-  Put(kDirectoryTree, EncodeDirectoryKey(TreeState::kDropped, tree), EncodePageId(root));
+  Put(kDirectoryTree, EncodeDirectoryKey(TreeState::kDropped, tree),
+      EncodeDroppedTree({root, max_entry_bytes > kMaxInlineEntryBytes}));
   dropped_trees_.push_back(tree);
 }
 

@@ -59,7 +59,7 @@ class SessionTransaction final : public Transaction {
 
   void LockTree(TreeId tree, TreeLockMode mode) override;
   TreeId CreateTree() override;
-  void DropTree(TreeId tree) override;
+  void DropBoundedTree(TreeId tree, size_t max_entry_bytes) override;
   std::optional<std::string> LoadTree(TreeId tree, Cursor& source) override;
   uint64_t GetCatalogVersion() override;
   std::unique_ptr<Cursor> ScanCatalog() override;

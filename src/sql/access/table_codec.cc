@@ -4,6 +4,7 @@
 
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
+#include "sql/types/numeric.h"
 
 namespace hexad::sql {
 namespace {
@@ -14,7 +15,59 @@ void CheckKeySize(const Index& index, std::string_view description, size_t size,
               description, size, limit, index.name);
 }
 
+// Covers any column of a fixed size, a generated key, and the framing of any other column.
+constexpr size_t kMaxFixedColumnBytes = 24;
+constexpr size_t kMaxCharacterBytes = 4;
+// Small enough to be summed.
+constexpr size_t kUnboundedBytes = UINT32_MAX;
+
+// In a key or a row.
+size_t GetMaxColumnBytes(const Type& type) {
+  switch (type.id) {
+    case TypeId::kBytea:
+    case TypeId::kText:
+    case TypeId::kUnknown:
+      return kUnboundedBytes;
+    case TypeId::kChar:
+    case TypeId::kVarchar:
+      if (type.modifier < 0) return kUnboundedBytes;
+      return kMaxFixedColumnBytes + kMaxCharacterBytes * static_cast<size_t>(type.modifier - kModifierOffset);
+    case TypeId::kNumeric: {
+      if (type.modifier < 0) return kUnboundedBytes;
+      const NumericModifier modifier = NumericModifier::Decode(type.modifier);
+      return kMaxFixedColumnBytes + static_cast<size_t>(modifier.precision + std::abs(modifier.scale));
+    }
+    case TypeId::kBoolean:
+    case TypeId::kInt2:
+    case TypeId::kInt4:
+    case TypeId::kInt8:
+    case TypeId::kFloat4:
+    case TypeId::kFloat8:
+    case TypeId::kDate:
+    case TypeId::kTimestamp:
+    case TypeId::kTimestampTz:
+    case TypeId::kUuid:
+      return kMaxFixedColumnBytes;
+  }
+  return kUnboundedBytes;
+}
+
+size_t GetMaxKeyBytes(const Table& table, const Index& index) {
+  size_t key_bytes = index.columns.empty() ? kMaxFixedColumnBytes : 0;
+  for (const size_t column : index.columns) key_bytes += GetMaxColumnBytes(table.columns[column].type);
+  return std::min(key_bytes, engine::kMaxKeyBytes);
+}
+
 }  // namespace
+
+size_t GetMaxEntryBytes(const Table& table, const Index& index) {
+  size_t entry_bytes = GetMaxKeyBytes(table, table.primary_key);
+  if (index.tree != table.primary_key.tree) {
+    return index.is_unique ? entry_bytes + GetMaxKeyBytes(table, index) : engine::kMaxKeyBytes;
+  }
+  for (const Column& column : table.columns) entry_bytes += GetMaxColumnBytes(column.type);
+  return entry_bytes;
+}
 
 bool EncodeIndexColumns(const Table& table, const Index& index, std::span<const Value> row, std::string& key) {
   key.clear();

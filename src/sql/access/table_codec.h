@@ -19,6 +19,10 @@ namespace hexad::sql {
 bool EncodeIndexColumns(const Table& table, const Index& index, std::span<const Value> row, std::string& key);
 void EncodeGeneratedKey(uint64_t unique_id, std::string& key);
 
+// A bound on the key and value together of any entry in the tree of `index`, which may be the table's primary_key. It
+// holds for stored entries only because a column's type never changes.
+size_t GetMaxEntryBytes(const Table& table, const Index& index);
+
 struct IndexEntry {
   std::string key;
   std::string value;

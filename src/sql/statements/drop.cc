@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/access/table_codec.h"
 #include "sql/statements/schema_change.h"
 
 namespace hexad::sql {
@@ -58,7 +59,7 @@ void ExecuteDropIndex(ExecutionContext& context, const ast::Drop& statement) {
                   "cannot drop index {0} because constraint {0} on table {1} requires it", name, table->name);
     }
     context.transaction.LockTree(index->tree, engine::TreeLockMode::kExclusive);
-    context.transaction.DropTree(index->tree);
+    context.transaction.DropBoundedTree(index->tree, GetMaxEntryBytes(*table, *index));
     table->indexes.erase(index);
     context.catalog.ReleaseName(name);
     context.catalog.StoreTable(*table);

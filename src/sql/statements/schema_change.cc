@@ -247,10 +247,10 @@ void CheckSnapshotIsCurrent(ExecutionContext& context, const Table& table) {
 }
 
 void DropTrees(engine::Transaction& transaction, const Table& table) {
-  transaction.DropTree(table.primary_key.tree);
+  transaction.DropBoundedTree(table.primary_key.tree, GetMaxEntryBytes(table, table.primary_key));
   for (const Index& index : table.indexes) {
     transaction.LockTree(index.tree, engine::TreeLockMode::kExclusive);
-    transaction.DropTree(index.tree);
+    transaction.DropBoundedTree(index.tree, GetMaxEntryBytes(table, index));
   }
 }
 

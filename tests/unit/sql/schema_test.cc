@@ -8,6 +8,44 @@
 namespace hexad::sql {
 namespace {
 
+TEST(SchemaTest, DroppingATableOfItsLargestRowsLeaksNoPage) {
+  const auto quote_repetitions = [](std::string_view text, size_t count) {
+    std::string literal = "'";
+    while (count-- > 0) literal += text;
+    return literal + "'";
+  };
+  const std::string wide_character = "\U0001F600";
+  const std::string digits = quote_repetitions("9", 1000);
+  // The columns after `id`, and their values. The lengths lie on both sides of what fits in a leaf.
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"a varchar(990)", quote_repetitions(wide_character, 990)},
+      {"a varchar(1018)", quote_repetitions(wide_character, 1018)},
+      {"a char(1018)", quote_repetitions(wide_character, 1018)},
+      {"a varchar", quote_repetitions("x", 5000)},
+      {"a text", quote_repetitions("x", 5000)},
+      {"a bytea", quote_repetitions("x", 5000)},
+      {"a numeric(1000), b numeric(1000), c numeric(1000), d numeric(1000), e numeric(1000)",
+       fmt::format("{0}, {0}, {0}, {0}, {0}", digits)},
+      {"a char(510), b varchar(510), PRIMARY KEY (id, a), UNIQUE (b, id)",
+       fmt::format("{0}, {0}", quote_repetitions(wide_character, 510))},
+      {"a text, b text, PRIMARY KEY (id, a), UNIQUE (b, id)", fmt::format("{0}, {0}", quote_repetitions("x", 2048))}};
+  RunWithServer([&](TestServer& server) {
+    TestClient client(server);
+    for (const auto& [columns, values] : cases) {
+      ASSERT_EQ(client.Query(fmt::format("CREATE TABLE t (id int, {})", columns)), "CREATE TABLE");
+      // Enough for several leaves, also if they hold only overflow references.
+      for (int id = 0; id < 600; ++id) {
+        ASSERT_EQ(client.Query(fmt::format("INSERT INTO t VALUES ({}, {})", id, values)), "INSERT 0 1") << columns;
+      }
+      ASSERT_EQ(client.Query("DROP TABLE t"), "DROP TABLE");
+      Sleep(1s);
+      const absl::StatusOr<std::string> summary = server.engine->CheckContents();
+      ASSERT_TRUE(summary.ok()) << columns << ": " << summary.status();
+      EXPECT_TRUE(summary->starts_with("0 trees, 0 entries, 0 pages, 0 dropped trees")) << *summary;
+    }
+  });
+}
+
 TEST(SchemaTest, ChangesAreTransactional) {
   RunWithServer([](TestServer& server) {
     TestClient owner(server);

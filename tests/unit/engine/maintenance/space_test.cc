@@ -473,6 +473,33 @@ TEST_F(SpaceTest, DroppedTreeWithScatteredOverflowPagesIsReadConcurrently) {
   });
 }
 
+TEST_F(SpaceTest, TreeOfSmallEntriesIsFreedWithoutReadingItsLeavesAlsoAfterACrash) {
+  RunTest([&] {
+    LoadRows(tree, 200'000);
+    writer->Run(
+        [&](Transaction& transaction) { transaction.Put(tree, "k", std::string(kMaxInlineEntryBytes - 1, 'v')); });
+    const size_t page_count = storage->GetStatistics().page_count;
+    writer = &database->RestartWriter();
+    SetReadLatency(10ms);
+    const size_t read_count = CountPageReads([&] {
+      writer->Run([&](Transaction& transaction) { transaction.DropBoundedTree(tree, kMaxInlineEntryBytes); });
+      Sleep(15ms);
+      EXPECT_EQ(simulator.GetProbeCount("engine.dropped_tree_freed"), 0);
+      writer = &database->RestartWriter();
+      Sleep(10s);
+    });
+    EXPECT_LT(read_count, page_count / 20);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("0 trees, 0 entries, 0 pages, 0 dropped trees"));
+
+    tree = writer->CreateTree();
+    LoadRows(tree, 1000);
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, "k", std::string(kMaxInlineEntryBytes, 'v')); });
+    writer->Run([&](Transaction& transaction) { transaction.DropBoundedTree(tree, kMaxInlineEntryBytes + 1); });
+    Sleep(10s);
+    EXPECT_THAT(writer->VerifyContents(), HasSubstr("0 trees, 0 entries, 0 pages, 0 dropped trees"));
+  });
+}
+
 TEST_F(SpaceTest, VerificationThatCannotProgressNamesTheRemedy) {
   RunTest([&] {
     LoadRows(tree, 1000);
