@@ -82,7 +82,7 @@ TEST_F(StorageNodeTest, ConcurrentDigestsLeaveTheDiskIdleHalfOfTheTime) {
   RunTest([&] {
     CommitChunks(kVoters, 100);
     WaitUntilMaterialized(0);
-    GetMachine(0).GetDisk().GetOptions().access_latency = {20ms, 20ms};
+    GetMachine(0).GetDisk().GetOptions().access_latency = {40ms, 40ms};
     const auto measure_requests = [&](size_t request_count) {
       Sleep(1s);
       const TimePoint start_time = GetTime();
@@ -93,8 +93,14 @@ TEST_F(StorageNodeTest, ConcurrentDigestsLeaveTheDiskIdleHalfOfTheTime) {
       });
       return std::chrono::duration<double>(GetTime() - start_time);
     };
-    const auto single_duration = measure_requests(1);
-    EXPECT_NEAR(measure_requests(kRequestCount) / single_duration, 2 * kRequestCount - 1, 3);
+    // The duration of a request varies, so totals are compared.
+    std::chrono::duration<double> separate_duration{};
+    std::chrono::duration<double> concurrent_duration{};
+    for (size_t round = 0; round < 10; ++round) {
+      for (size_t count = 0; count < kRequestCount; ++count) separate_duration += measure_requests(1);
+      concurrent_duration += measure_requests(kRequestCount);
+    }
+    EXPECT_NEAR(concurrent_duration / separate_duration, 1.9, 0.3);
   });
 }
 
@@ -109,7 +115,7 @@ TEST_F(StorageNodeTest, RestartReadsTheIndexesOfPageFilesConcurrently) {
     GetMachine(0).GetDisk().GetOptions().access_latency = {10ms, 10ms};
     const TimePoint start_time = GetTime();
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_LT(GetTime() - start_time, file_count * 10ms);
+    EXPECT_LT(GetTime() - start_time, file_count * 10ms) << file_count << " files";
     EXPECT_TRUE(HasPages(0));
   });
 }
