@@ -80,7 +80,7 @@ void RunSeed(uint64_t seed, std::map<std::string, uint64_t>& counts) {
 TEST(ProxyUnderRandomFaults, KeepsThePromises) {
   const uint64_t first_seed = ReadSetting("HEXAD_PROXY_SEED", 1);
   std::map<std::string, uint64_t> counts;
-  for (uint64_t index = 0; index < ReadSetting("HEXAD_PROXY_SEEDS", 20) && !HasFailure(); ++index) {
+  for (uint64_t index = 0; index < ReadSetting("HEXAD_PROXY_SEEDS", 30) && !HasFailure(); ++index) {
     SCOPED_TRACE(fmt::format("seed {}", first_seed + index));
     RunSeed(first_seed + index, counts);
   }

@@ -334,14 +334,14 @@ TEST(ReadRoundsTest, PipelinedReadsOnReplicaShareOneRound) {
 // The pipeline has twice as many leaves as the cache has frames.
 TEST(ReadRoundsTest, LongPipelineReadsEachLeafOnce) {
   for (const Role role : {Role::kWriter, Role::kReplica}) {
-    RunWithDatabase(role, [](Database& database) {
+    RunWithDatabase(role, [role](Database& database) {
       const Database::Result result =
           MeasurePipeline(database, "SELECT id FROM filler WHERE id = $1", kFillerLeafCount, 0, 2);
       EXPECT_EQ(CountOccurrences(result.reply, "SELECT 1"), kFillerLeafCount);
       EXPECT_LE(result.read_count, kFillerLeafCount + 20);
       EXPECT_GE(result.read_count, kFillerLeafCount / 2);
       // A round is for a quarter of the cache at most, and the leaves' parents take rounds too.
-      EXPECT_LE(result.round_count, 40);
+      EXPECT_LE(result.round_count, role == Role::kWriter ? 28 : 25);
     });
   }
 }

@@ -99,6 +99,8 @@ std::string EncodeStatement(std::string_view text) {
   return EncodeParse("", text) + EncodeBind("", "") + EncodeExecute();
 }
 
+TestClient::TestClient(Environment& environment) : TestClient(environment, kTestAddress) { login_timeout_ = 10s; }
+
 TestClient::TestClient(Environment& environment, const std::string& address)
     : TestClient(environment.GetNetwork().Connect(address, kNoDeadline).value()) {}
 
@@ -107,8 +109,8 @@ std::string TestClient::LogIn(std::string_view password, std::string_view user, 
   Send(EncodeStartupPacket(
       3 << 16, EncodeString("user") + EncodeString(user) + EncodeString("database") + EncodeString(database) + '\0'));
   while (true) {
-    const absl::StatusOr<Message> received = ReadMessage(1min);
-    if (!received.ok()) return "EOF";
+    const absl::StatusOr<Message> received = ReadMessage(login_timeout_);
+    if (!received.ok()) return absl::IsDeadlineExceeded(received.status()) ? "TIMEOUT" : "EOF";
     const Message& message = *received;
     if (static_cast<char>(message.type) != 'R') return RenderMessage(message);
     const auto code = FieldReader(message.payload).ReadInteger<uint32_t>();

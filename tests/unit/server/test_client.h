@@ -33,10 +33,14 @@ inline std::string EncodeSync() { return EncodeMessage('S'); }
 // Every method suspends.
 class TestClient {
  public:
-  explicit TestClient(Environment& environment, const std::string& address = kTestAddress);
+  // Connects to kTestAddress, where a login must not wait for over 10 s.
+  explicit TestClient(Environment& environment);
+  // These two permit a minute, since a proxy holds a login while it has no server.
+  TestClient(Environment& environment, const std::string& address);
   explicit TestClient(std::unique_ptr<Stream> stream) : stream_(std::move(stream)), reader_(*stream_, input_quota_) {}
 
-  // Returns the transcript after the authentication requests: "K Z:I" on success, and "EOF" if there is none.
+  // Returns the transcript after the authentication requests: "K Z:I" on success. If there is none, returns "EOF"
+  // or "TIMEOUT".
   std::string LogIn(std::string_view password = kTestPassword, std::string_view user = kTestUser,
                     std::string_view database = "hexad");
   [[nodiscard]] CancelKey GetCancelKey() const { return cancel_key_; }
@@ -58,6 +62,7 @@ class TestClient {
   const std::unique_ptr<Stream> stream_;
   engine::MemoryQuota input_quota_{SIZE_MAX, "the client's input memory"};
   MessageReader reader_;
+  Duration login_timeout_ = 1min;
   CancelKey cancel_key_;
 };
 

@@ -96,8 +96,8 @@ class BatchReaderTest : public testing::Test {
     return nodes;
   }
 
-  // Starts 20 reads every 100 us, and expects each to succeed.
-  void RunLoad(Duration duration) {
+  // Starts 20 reads every 100 us, and expects each to have succeeded `completion_timeout` after the last.
+  void RunLoad(Duration duration, Duration completion_timeout = 200ms) {
     std::vector<std::pair<const Read*, PageIndex>> reads;
     for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time; Sleep(100us)) {
       for (int count = 0; count < 20; ++count) {
@@ -105,7 +105,7 @@ class BatchReaderTest : public testing::Test {
         reads.emplace_back(&StartRead({0, index}), index);
       }
     }
-    Sleep(options.silence_timeout);
+    Sleep(completion_timeout);
     for (const auto& [read, page_index] : reads) ExpectCell(*read, page_index);
     reads_.clear();
   }
@@ -304,7 +304,8 @@ TEST_F(BatchReaderTest, ReadsSurviveTheStallOfEachRelay) {
     for (simulation::Machine* const node : nodes) {
       RunLoad(20ms);
       node->Pause();
-      RunLoad(20ms);
+      // Hedges exceed their budget and wait 16 times as long, so a read may wait for the relay's timeout of 500 ms.
+      RunLoad(20ms, 700ms);
       Sleep(2s);
       const uint64_t relayed_count = CountRelayedRequests();
       RunLoad(20ms);
