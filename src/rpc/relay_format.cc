@@ -1,7 +1,7 @@
 #include "rpc/relay_format.h"
 
 #include "protocol/checksum.h"
-#include "protocol/encoding.h"
+#include "rpc/tagged_frame.h"
 #include "runtime/check.h"
 
 namespace hexad {
@@ -11,22 +11,13 @@ size_t GetRelayGroup(std::string_view node_name, size_t group_count) {
 }
 
 void QueueRelayFrame(const RelayFrame& frame, Channel& channel) {
-  std::string& output = channel.BeginFrame();
-  AppendVarint(frame.stream_id, output);
-  AppendVarint(static_cast<uint64_t>(frame.kind), output);
-  output.append(frame.payload);
-  channel.EndFrame();
+  QueueTaggedFrame(frame.stream_id, frame.kind, frame.payload, channel);
 }
 
 absl::StatusOr<RelayFrame> ReceiveRelayFrame(Channel& channel, TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(std::string_view payload, channel.ReceiveFrame(deadline));
-  uint64_t stream_id = 0;
-  uint64_t kind = 0;
-  if (!ConsumeVarint(payload, stream_id) || !ConsumeVarint(payload, kind) ||
-      kind > static_cast<uint64_t>(RelayFrame::Kind::kHeartbeat)) {
-    return absl::InvalidArgumentError("a relay frame's header is malformed");
-  }
-  return RelayFrame{stream_id, static_cast<RelayFrame::Kind>(kind), payload};
+  HEXAD_ASSIGN_OR_RETURN(const std::string_view bytes, channel.ReceiveFrame(deadline));
+  if (const auto frame = ParseTaggedFrame<RelayFrame>(bytes, RelayFrame::Kind::kHeartbeat)) return *frame;
+  return absl::InvalidArgumentError("a relay frame's header is malformed");
 }
 
 }  // namespace hexad

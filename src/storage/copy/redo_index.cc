@@ -25,7 +25,6 @@ constexpr size_t kUnitBytes = 8;
 constexpr size_t kHeaderBytes = 24;
 constexpr size_t kBlockBytes = RedoBlockPool::kBlockBytes;
 constexpr RedoAddress kBlockUnits = kBlockBytes / kUnitBytes;
-constexpr size_t kCacheLineBytes = 64;
 // About half a millisecond of sorting.
 constexpr size_t kBlocksPerPause = 8;
 constexpr size_t kScanAheadBytes = 2048;

@@ -17,7 +17,6 @@ namespace {
 constexpr size_t kMaxAdvanceRecordCount = 128;
 // The header and the slots of a typical leaf.
 constexpr size_t kPrefetchedBytes = 512;
-constexpr size_t kLineBytes = 64;
 // A full cache admits one miss in this many.
 constexpr uint64_t kAdmissionPeriod = 8;
 // The machine's memory is checked once in this many insertions, which take 8 MiB.
@@ -48,7 +47,7 @@ void PageCache::PrefetchPage(const SegmentCopy& copy, PageIndex page) const {
   const auto position = indexes_.find(PageId{copy.segment, page});
   if (position == indexes_.end()) return;
   const auto* const bytes = reinterpret_cast<const char*>(entries_[position->second].cached.page.get());
-  for (size_t offset = 0; offset < kPrefetchedBytes; offset += kLineBytes) PrefetchLine(bytes + offset);
+  for (size_t offset = 0; offset < kPrefetchedBytes; offset += kCacheLineBytes) PrefetchLine(bytes + offset);
   PrefetchLine(bytes + kPageBytes / 2);
 }
 
