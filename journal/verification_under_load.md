@@ -31,3 +31,33 @@ With 7,000,000 accounts (about 72,000 pages), `max_snapshot_age` 1s, `redo_memor
 20,000 row changes/s, four runs of four passed, in 10.8 to 15.2 s. All four renewed the snapshot of the tree check, and
 three that of the comparison. The shared machine was overloaded, and the load fell below 2,000 row changes/s
 in some seconds; how much of that was due to verification was not measured.
+
+## Speed, progress and resumption
+
+The promise check (seed 1190370235) failed because `hexad verify` exceeded 120 s three times, on a machine with a load
+average of 100 to 230. Its other runs took 38 to 88 s for 2,850 to 6,960 pages. Their LSNs show that the tree check took
+most of that. Its read-ahead loaded each leaf's *newest* version. Under load many leaves are newer than the snapshot and have no
+before-image, so each was read again at the snapshot, one round trip at a time. The leak check then read each page that had been
+allocated during the run in the same way.
+
+| Change | Why this one |
+|---|---|
+| `PageReadQueue`: 256 reads in progress, outside the cache, across parents. A page that is too new is read again at once | A scan's read-ahead is limited to a 32nd of the cache, which was about 30 pages here, and evicts the working set |
+| One segment for each node is compared at a time, instead of 8 in all | 8 segments reach 48 of 600 nodes |
+| A node serves one digest request at a time, with four reads of 64 pages in progress, and then idles for as long | It needs no knowledge of the disk, and also bounds the main loop's share. Pacing by the writer would count the round trip as work. A disk whose throughput limit allows bursts can be used beyond half |
+| The command polls a run on the writer, and stores the comparison's position in each segment | The tree check's state is a bit for each page, 670 MB at 40 TB, so it stays in the writer's memory and a failover restarts that phase. Resuming by key alone would lose the leak check |
+
+All on one machine of 32 cores with a load average of 130 to 270, nine nodes and one disk, old and new alternately:
+
+| Case | Old | New |
+|---|---|---|
+| 5,000 to 6,700 pages, `cache_size` 8MiB, while `hexad bench` writes | 28.1, 7.9, 6.0 s | 1.5, 1.1, 1.2 s |
+| 358,000 pages (2.9 GB of compressible rows, 1.25 GB stored in all), idle, cold cache | 51.5, 73.6, 74.6 s | 21.8, 43.1, 44.8 s |
+
+The changes were not measured separately. The second row is limited by the shared cores, so it says nothing about a disk's
+limit; the half duty is checked only in the simulator. The tree check still passes through one loop of the writer, at 2 MiB for
+each round trip: by calculation 28 hours for 40 TB at 5 ms. Beyond that, the nodes would have to check the leaves.
+
+A starting node also read its page files' indexes one by one, and now reads 32 at once. With real processes and 260 small
+files the difference was within the noise (0.35 to 0.84 s, against 0.36 to 0.64 s). In the simulator, with 62 files in one
+copy and 10 ms for each disk operation, the start fell from 1.70 to 0.49 s.
