@@ -9,6 +9,12 @@
 #include "storage/copy/divergence.h"
 
 namespace hexad::storage {
+namespace {
+
+// Catching up has no limit while commits stand still. With a shorter gap, it would itself keep them standing still.
+constexpr int kCommitGapPeriodCount = 5;
+
+}  // namespace
 
 EpochState::EpochState(CopySet& copies, Wal& wal, const pb::VolumeProgress& progress)
     : copies_(copies),
@@ -18,7 +24,7 @@ EpochState::EpochState(CopySet& copies, Wal& wal, const pb::VolumeProgress& prog
       min_read_point_(Lsn::FromValue(progress.min_read_point())) {}
 
 bool EpochState::IsVolumeCommitting() const {
-  return durable_lsn_time_ > GetTime() - copies_.GetOptions().maintenance_period;
+  return durable_lsn_time_ > GetTime() - kCommitGapPeriodCount * copies_.GetOptions().maintenance_period;
 }
 
 pb::VolumeProgress EpochState::GetProgress() const {

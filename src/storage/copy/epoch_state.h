@@ -13,9 +13,7 @@ class EpochState {
   [[nodiscard]] Epoch GetEpoch() const { return volume_epoch_.epoch(); }
   [[nodiscard]] const pb::VolumeEpoch& GetVolumeEpoch() const { return volume_epoch_; }
   [[nodiscard]] Lsn GetDurableLsn() const { return durable_lsn_; }
-  // When VDL last advanced.
-  [[nodiscard]] TimePoint GetDurableLsnTime() const { return durable_lsn_time_; }
-  // True if VDL has advanced within the last maintenance period.
+  // True if VDL has advanced within the last five maintenance periods.
   [[nodiscard]] bool IsVolumeCommitting() const;
   [[nodiscard]] pb::VolumeProgress GetProgress() const;
   // The copy's stored pages may advance to this chunk end (I5).

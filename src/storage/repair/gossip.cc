@@ -204,8 +204,8 @@ bool Gossip::AwaitsController(const SegmentCopy& copy) const {
   // A learner is of no use without a controller, so it waits for its first base however long that takes.
   if (copy.state.IsFilling() && copy.chain.GetTail() == Lsn()) return true;
   // A base is at most VDL, so while that stands still, only the peers can supply more.
-  const TimePoint progress_time = std::max(store_.GetEpochs().GetDurableLsnTime(), copy.gossip.base_offer_time);
-  if (progress_time < GetTime() - options_.gossip_period / 2) return false;
+  if (!store_.GetEpochs().IsVolumeCommitting() && copy.gossip.base_offer_time < GetTime() - options_.gossip_period / 2)
+    return false;
   const std::optional<size_t> index = copy.rule.FindMember(copy.id);
   return !index || (copy.rule.GetVoters() & GetMemberBit(*index)) == 0 || GetTime() < copy.gossip.deferral_end;
 }

@@ -92,6 +92,20 @@ absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, p
   const size_t max_bytes = request.yields_to_commits() ? options_.background_write_bytes : options_.max_fetch_bytes;
   const size_t max_count =
       request.yields_to_commits() ? options_.loaded_fetch_chunk_count : options_.max_fetch_chunk_count;
+  // The last piece of a hole is not held back, so neither is a short hole.
+  const bool is_throttled =
+      request.yields_to_commits() &&
+      std::ranges::any_of(request.ranges(), [&](const pb::ReadTailRequest::Range& range) {
+        const CopyPointer copy = store_.FindCopy(range.segment(), range.copy_id());
+        return copy != nullptr && copy->chain
+                                          .ListChunks(Lsn::FromValue(range.after_lsn()),
+                                                      Lsn::FromValue(range.last_lsn()), SIZE_MAX, max_count + 1)
+                                          .size() > max_count;
+      });
+  if (is_throttled && !log_read_throttle_.WaitForTurn(options_.fetch_timeout / 3)) {
+    return MakeError(absl::StatusCode::kUnavailable, "node {} is supplying chunks to other peers", options_.name);
+  }
+  const TimePoint start_time = GetTime();
   std::string& output = *reply.mutable_chunks();
   for (const pb::ReadTailRequest::Range& range : request.ranges()) {
     HEXAD_RETURN_IF_ERROR(CheckEpoch(request.epoch()));
@@ -109,6 +123,7 @@ absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, p
     for (const std::string& chunk : contents) output += chunk;
     if (output.size() >= max_bytes || chunks.size() == max_count) break;
   }
+  if (is_throttled) log_read_throttle_.RecordRead(GetTime() - start_time);
   return CheckEpoch(request.epoch());
 }
 

@@ -5,6 +5,7 @@
 #include "storage/copy/membership_follower.h"
 #include "storage/pages/materializer.h"
 #include "storage/repair/gossip.h"
+#include "storage/repair/log_read_throttle.h"
 #include "storage/service/batch_read.h"
 
 namespace hexad::storage {
@@ -46,6 +47,7 @@ class VolumeService {
   const Materializer& materializer_;
   Gossip& gossip_;
   MembershipFollower& memberships_;
+  LogReadThrottle log_read_throttle_;
   BatchReadExecutor batch_executor_;
   uint64_t page_read_count_ = 0;
   FiberMutex digest_mutex_;

@@ -40,7 +40,7 @@ TEST_F(GossipTest, ThrottlesALongHoleOnlyWhileVdlAdvances) {
       CommitChunks(kOtherVoters, 100);
       // Node 0 learns the VDL from this frame, and the hole from the next.
       SendChunks({0}, "");
-      if (!is_committing) Sleep(2 * GetOptions().maintenance_period);
+      if (!is_committing) Sleep(6 * GetOptions().maintenance_period);
       SendChunks(kVoters, GetModel().CreateChunk(5, kPageCount));
       ASSERT_TRUE(WaitUntilLevel(0));
       EXPECT_EQ(GetProbeCount("storage.catch_up_throttled") > 0, is_committing);
