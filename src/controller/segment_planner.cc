@@ -43,7 +43,10 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
   if (CountMembers(health_.GetAllMembers()) > kCopiesPerSegment || segment_.learners != 0) {
     caught_up_ = SelectCaughtUp(segment_, health_, options_, context_.now);
   }
-  if (context_.may_start_extra_voter_change || segment_.IsChanging()) extra_voter_policy_ = ChooseExtraVoterPolicy();
+  // With no verified copy there is no writer yet, as after a power loss, and the joins would only delay its recovery.
+  if ((context_.may_start_extra_voter_change && health_.GetReadyMembers() != 0) || segment_.IsChanging()) {
+    extra_voter_policy_ = ChooseExtraVoterPolicy();
+  }
   for (const std::string& site : context_.state.GetVolumeSites()) {
     if (context_.state.GetSites().at(site).is_up) {
       PlanLogOnlyCopies(site, PlanFullCopies(site));

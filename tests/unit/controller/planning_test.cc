@@ -129,6 +129,16 @@ TEST_F(PlanningTest, LearnerBecomesJointOnlyOnceCaughtUp) {
   EXPECT_THAT(joint.learners(), IsEmpty());
 }
 
+TEST_F(PlanningTest, LogOnlyVotersJoinOnlyOnceAWriterHasVerifiedACopy) {
+  SetMembership(kOldSet, {});
+  const Names nodes = {"a1", "a2", "a3", "a4", "b1", "b2", "b3", "b4"};
+  now_ += options_.repair.site_outage_delay;
+  Report(nodes, {.scl = 100, .state = pb::COPY_UNVERIFIED});
+  EXPECT_FALSE(Plan());
+  Report(nodes, {.scl = 100});
+  EXPECT_EQ(Plan().value().learners_size(), 4);
+}
+
 TEST_F(PlanningTest, ReadQuorumCountsOnlyReadyCopiesThatInstalledJointEpoch) {
   SetMembership(kOldSet, kNewSet);
   Report({"a1", "a2", "b3"}, {.scl = 100});
