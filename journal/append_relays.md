@@ -26,7 +26,7 @@ commit on this network, and pipelining sessions moved 32,000 times in a minute. 
 
 ## Result
 
-[docs/scale.md](../docs/scale.md) has the figures on 6b0815d: a peak of 575,000 row changes/s, and a p99 of 73 to 97 ms
+These are the figures on 6b0815d: a peak of 575,000 row changes/s, and a p99 of 73 to 97 ms
 at 100,000/s. They are not the relays' gain alone. The earlier figures came from 600 machines and these from 60, and the
 load generator and the server changed too. No alternating comparison with `min_relayed_node_count` has been recorded.
 

@@ -1,7 +1,7 @@
 # Overload that feeds itself, and what clients can hold
 
-Measurements are from one machine with 32 cores, shared with other work at a load average of 60 to 95. Nothing here has
-run at 600 nodes yet.
+Measurements are from one machine with 32 cores, shared with other work at a load average of 60 to 95. [storms.md](storms.md) has
+the runs at 600 nodes.
 
 ## Handshakes
 
@@ -23,7 +23,8 @@ would have covered only accepted ones, and the writer's network loops also conne
 
 The failures are the 10 s limit on a login. All logins advanced at the same slow pace and missed it together. The first
 throttle repeated the mistake that it was meant to fix: its fixed timeout admitted 256 logins a second, about what the
-starved clients could finish. The machine's load changed between rows, and the last is one run.
+starved clients could finish. The machine's load changed between rows, and the last is one run. A later run of the last design, at a load
+average of 72, had a longest commit of 116 ms, against 134 ms before the logins, and no failure.
 
 ## Reconnecting
 

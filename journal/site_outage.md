@@ -53,7 +53,7 @@ That is **0.026%** of the 19,200 s. One event cannot
 give a precise rate, but it agrees with the model's 0.025%. The first 60 s were blocked for 0 to 9.6% (mean 4.2%). An
 earlier, interrupted run of 127 seeds had a mean of 4.9% for that minute, and a worst case of 28%.
 
-With real processes, [docs/scale.md](../docs/scale.md#a-site-down-while-nodes-stall) has 0.06% over 612 s. That is three
+With real processes, commit 6b0815d had 0.06% over 612 s. That is three
 gaps of about 120 ms, all within 100 s of the cut. Its stalls never overlap, so it does not test the rare case above.
 
 ## Choice

@@ -62,6 +62,25 @@ Two transfers at a time already bounded the disk: a node that replaces all its p
 keeps the finished copies over a restart (`SlowLinkTest`). A changed random sequence exposed a real defect nearby. A page file's index
 and padding were not counted against the free space, so a node could fill its disk and then fail to save the manifest that frees it.
 
+## On separate machines
+
+[docs/scale.md](../docs/scale.md) has the figures. The loss of a site passed at the first attempt. Three other things did not.
+
+| Found | Cause | Change | After |
+|---|---|---|---|
+| A site returned after ten minutes, and commits fell to a third for 17 s, in gaps of up to 520 ms | It fetched 7 million records a second, nearly each a disk read at its source. Only receivers had a throttle, and a gap of 100 ms between commits lifted it, so the overload sustained itself | `LogReadThrottle` at the source, and a gap of 500 ms; not measured apart | After an outage of 164 s: the full rate, and no pause over 112 ms. Catching up ran at 30 MB/s instead of 350 |
+| After a power loss with a site declared lost, recovery took 13.8 s, and commits resumed after 33 s | Log-only voters began to join 2 s before the recovery. With VDL standing still they asked their peers (inferred from the logs) | No join starts in a segment without a verified copy | 21 s, in one run on a younger volume |
+| With a node always stalled, 23 s of the first minute were blocked | See below | None | |
+
+Joins cannot close that last gap. They start 7 s after the cut and take about 10 s. And a segment whose fourth full copy is stalled
+cannot gain a log-only voter at all, because step 4 of the change counts full copies. A stall that is in progress at the cut has
+5 s left on average (calculated), against an allowance of 1.2 s. Only voters that exist before the outage would meet it, and they
+double the write traffic. That was not built.
+
+Open: after a long wait for a read quorum, the preferred server's head start has expired, and any server may become the writer. A
+2-core one did, and committed 15,000 row changes/s. On one machine of 20, catching up took four times as long as on the others, presumably
+because the receivers' throttle followed a slower disk.
+
 ## Timeouts, retries and fan-outs
 
 The rules: a timeout counts from the last progress, a retry backs off with jitter, one peer has one attempt at a time, and mass
@@ -81,10 +100,10 @@ actions are paced by completions.
 | The controller's polls | 2 s, for a small reply | Its polling period; a quarter of the time waited | Two requests for each node |
 | The controller's updates | 3 s for 256 memberships | After reading etcd again | One transaction; 1,024 changes of extra voters; two moves for each node |
 | A joint membership | 30 s in all; reverting keeps the learners and their pages | Planned again | |
-| Gossip | 1 s for a comparison; 3 s from the last bytes | Backoff (was: no jitter) | 3 attempts for each site; 2 fetches for each peer |
+| Gossip | 1 s for a comparison; 3 s from the last bytes | Backoff (was: no jitter) | 3 attempts for each site; 2 fetches for each peer; an eighth of a source's time |
 | Page transfers | 3 s from the last bytes; pages are kept | With the next round | 2 copies, fewest sources first; 4 requests for each source |
 | Name lookups | None: late answers are kept | In the background | One for each name |
 | Logins | 10 s in all | The client's | 256 at a time |
 
 Exceptions that remain: an append stream measures progress by whole frames; repairs are not paced in the controller, only by
-each receiver's two transfers; and a page read retries with a delay that has no jitter.
+each receiver's two transfers; a page read retries with a delay that has no jitter; and a starting node's timeout does not double.

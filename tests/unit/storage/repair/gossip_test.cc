@@ -49,6 +49,31 @@ TEST_F(GossipTest, ThrottlesALongHoleOnlyWhileVdlAdvances) {
   });
 }
 
+TEST_F(GossipTest, SourceSpacesOutThePiecesOfLongHolesOnly) {
+  GetOptions().retained_wal_bytes = 16 << 20;
+  RunTest([&] {
+    CommitChunks(kVoters, 100);
+    const Lsn recent_lsn = GetModel().GetTail();
+    CommitChunks(kVoters, 2);
+    const uint64_t copy_id = GetCopyStatus(0).copy_id();
+    const auto measure_reads = [&](Lsn after_lsn, bool yields_to_commits) {
+      pb::ReadTailRequest request;
+      request.set_epoch(GetVolumeEpoch().epoch());
+      request.set_yields_to_commits(yields_to_commits);
+      pb::ReadTailRequest::Range& range = *request.add_ranges();
+      range.set_copy_id(copy_id);
+      range.set_after_lsn(after_lsn.GetValue());
+      range.set_last_lsn(GetModel().GetTail().GetValue());
+      const TimePoint start_time = GetTime();
+      RunConcurrently(40, 40, [&](size_t) { EXPECT_TRUE(Call<pb::ReadTailReply>(0, request).ok()); });
+      return (GetTime() - start_time) / 1ms;
+    };
+    EXPECT_GT(measure_reads(Lsn(), true), 200);
+    EXPECT_LT(measure_reads(recent_lsn, true), 50);
+    EXPECT_LT(measure_reads(Lsn(), false), 50);
+  });
+}
+
 TEST_F(GossipTest, FindsAMissingTailWithNoWriter) {
   RunTest([&] {
     CommitChunks({1, 2, 3, 4}, 5);
