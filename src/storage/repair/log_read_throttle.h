@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::storage {
 
@@ -16,6 +17,7 @@ class LogReadThrottle {
     const TimePoint start_time = std::max(free_time_, GetTime());
     if (start_time > GetTime() + max_wait) return false;
     free_time_ = start_time + std::min(kTimeShareDivisor * read_time_, max_wait / 2);
+    if (start_time > GetTime()) RecordProbe("storage.catch_up_throttled");
     SleepUntil(start_time);
     return true;
   }
