@@ -120,10 +120,10 @@ def test_servers_keep_their_caches(create_cluster, start_load, event):
     writer = cluster.wait_for_writer()
     replicas = [name for name in cluster.list_names("server") if name != writer]
 
-    def count_scan_loads(name):
-        def fetch_load_count():
-            return float(re.search(r"^hexad_engine_page_loads_total\S* (\S+)", cluster.fetch_metrics(name), re.M)[1])
+    def fetch_load_count(name, kind="page"):
+        return float(re.search(rf"^hexad_engine_{kind}_loads_total\S* (\S+)", cluster.fetch_metrics(name), re.M)[1])
 
+    def count_scan_loads(name):
         with cluster.open_connection() as connection:
             table = f"marker_{time.monotonic_ns()}"
             connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
@@ -133,11 +133,12 @@ def test_servers_keep_their_caches(create_cluster, start_load, event):
                     return connection.execute(f"SELECT count(*) FROM {table}").fetchone()
 
             wait_until(has_marker, f"{name} has caught up")
-            old_count = fetch_load_count()
+            old_count = fetch_load_count(name)
             assert connection.execute("SELECT count(padding) FROM unchanged").fetchone() == (4000,)
-        return fetch_load_count() - old_count
+        return fetch_load_count(name) - old_count
 
-    assert min(map(count_scan_loads, replicas)) > 700
+    # The likely successor may have loaded some of the table's pages while the COPY changed them.
+    assert min(count_scan_loads(name) + fetch_load_count(name, "warming") for name in replicas) > 700
     if event == "failover":
         cluster.kill_processes(writer)
         cluster.wait_for_writer(writer)

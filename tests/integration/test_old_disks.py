@@ -1,11 +1,15 @@
 """Storage nodes that restart on old, damaged and empty disks, or whose disks are destroyed."""
 
 import collections
+import contextlib
 import shutil
 import struct
 import time
 
+import psycopg
 import pytest
+
+from harness import wait_until
 
 ROW_COUNT = 500
 BLOCK_BYTES = 4096
@@ -20,6 +24,16 @@ def create_accounts(cluster):
         for row_id in range(ROW_COUNT):
             copy.write_row([row_id, 0, "x" * 3000])
     return connection
+
+
+def update_accounts(connection, commit_count):
+    """With two nodes down, a snapshot that pauses two more for the silence timeout makes the writer refuse writes."""
+    def try_update():
+        with contextlib.suppress(psycopg.errors.CannotConnectNow):
+            return connection.execute("UPDATE accounts SET version = version + 1")
+
+    for _ in range(commit_count):
+        wait_until(try_update, "the writer accepts an update")
 
 
 def expect_version(cluster, expected_version):
@@ -85,8 +99,7 @@ def test_recovery_waits_for_the_holders_of_commits(create_cluster, damage, damag
     # Without a controller, etcd has no WAL position that reveals the damage.
     cluster.kill_processes("controller", *stale_nodes)
     take_snapshots(cluster, damaged_nodes)
-    for _ in range(3):
-        connection.execute("UPDATE accounts SET version = version + 1")
+    update_accounts(connection, 3)
     cluster.cut_power("server", *holders, *damaged_nodes)
     for node in damaged_nodes:
         damage(cluster, node)
@@ -115,8 +128,7 @@ def test_site_restored_from_a_snapshot_loses_no_commit(create_cluster, restores_
         cluster.kill_processes("controller")
     cluster.kill_processes(*cluster.list_names("storage", "b"))
     take_snapshots(cluster, restored_names)
-    for _ in range(3):
-        connection.execute("UPDATE accounts SET version = version + 1")
+    update_accounts(connection, 3)
     cluster.cut_power("server", "site-c", *cluster.list_names("storage", "a"))
     for name in restored_names:
         restore_snapshot(cluster, name)
