@@ -84,6 +84,15 @@ void ForwardingTree::RecordFaults(Member& starved, TimePoint now) {
   for (const Member* other = starved.source; other != nullptr && compute_lag_(other->position) > lag / 2;) {
     lagging = std::exchange(other, other->source);
   }
+  // A lagging forwarder that is starved itself is not the cause. Blaming it would only exchange the two, again and
+  // again.
+  for (Member& member : members_) {
+    if (&member == lagging && member.starved_since != kNoDeadline &&
+        now - member.report_time <= options_.max_forwarding_lag) {
+      member.starved_since = kNoDeadline;
+      return RecordFaults(member, now);
+    }
+  }
   const Member* faulty = lagging != nullptr ? lagging : starved.source;
   for (Member& member : members_) {
     if (&member == faulty) ++member.fault_count;

@@ -122,6 +122,22 @@ TEST_F(ForwardingTreeTest, SlowLinkOfTheWriterKeepsOneStreamAndChangesTheTreeWit
   EXPECT_LT(change_count_, 100);
 }
 
+// As when both are behind the root's backlog. The leaf's starvation is always noticed first.
+TEST_F(ForwardingTreeTest, StarvedForwarderAndLeafDoNotOnlyExchangeRoles) {
+  bool has_direct_stream = false;
+  RunFor(5s, [&](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+    if (member.request.site() != "b") return;
+    has_direct_stream |= member.source == nullptr;
+    if (has_direct_stream) return;
+    report.set_position(member.position.GetValue());
+    const bool is_forwarder = member.source->request.site() != "b";
+    const bool is_first_lag =
+        durable_value_ - static_cast<int64_t>(member.position.GetValue()) <= options_.max_forwarding_lag / 1ms + 20;
+    report.set_is_busy(is_forwarder && (is_first_lag || GetNow() - member.source_change_time <= 20ms));
+  });
+  EXPECT_TRUE(has_direct_stream);
+}
+
 TEST_F(ForwardingTreeTest, ForwardedStreamThatHasLastedResetsTheRetryDelay) {
   const auto stall_link = [](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
     if (member.request.replica() == "b2" && member.source != nullptr) report.set_position(member.position.GetValue());
