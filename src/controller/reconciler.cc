@@ -148,12 +148,17 @@ std::vector<pb::Membership> Reconciler::PlanMemberships() {
     std::iota(segments.begin(), segments.end(), 0);
     is_awaiting_lost_disks_ = state_.IsAwaitingLostDisks();
   }
+  AwaitedNodes awaited;
+  PlanningContext context{state_, options_, *placement_, awaited, now};
+  if (plans_everything) {
+    if (std::vector<pb::Membership> replacements = PlanInitialVoterReplacements(context); !replacements.empty()) {
+      return replacements;
+    }
+  }
   // The disks that took their nodes' names, as under a missing mount, will be lost in turn, so they must get no copy.
   if (is_awaiting_lost_disks_) {
     return {};
   }
-  AwaitedNodes awaited;
-  PlanningContext context{state_, options_, *placement_, awaited, now};
 
   std::multimap<int, pb::Membership> by_live_copy_count;
   if (state_.GetVolume()) {

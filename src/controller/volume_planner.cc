@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "metadata/lost_copies.h"
+
 namespace hexad::controller {
 namespace {
 
@@ -49,7 +51,48 @@ std::optional<pb::Membership> PlaceSegment(const PlanningContext& context, const
   return std::ranges::count_if(occupied, is_proven) >= kWriteQuorumSize ? std::optional(membership) : std::nullopt;
 }
 
+// Returns nullopt unless `membership` has lost voters, and serving nodes can take all of their replacements.
+std::optional<pb::Membership> ReplaceLostVoters(const PlanningContext& context, pb::Membership membership) {
+  const std::map<std::string, Node>& nodes = context.state.GetNodes();
+  std::vector<const Node*> occupied;
+  std::vector<pb::Copy*> lost_voters;
+  for (pb::Copy& voter : *membership.mutable_voters()) {
+    const Node& node = nodes.at(voter.node());
+    if (metadata::IsCopyLost(voter, node.record)) {
+      lost_voters.push_back(&voter);
+    } else {
+      occupied.push_back(&node);
+    }
+  }
+  for (pb::Copy* voter : lost_voters) {
+    std::optional<pb::Copy> copy =
+        context.placement.PlaceCopy(voter->site(), Placement::Purpose::kNewSegment, occupied);
+    if (!copy || !nodes.at(copy->node()).IsServing()) {
+      return std::nullopt;
+    }
+    occupied.push_back(&nodes.at(copy->node()));
+    *voter = *std::move(copy);
+  }
+  membership.set_epoch(membership.epoch() + 1);
+  return lost_voters.empty() ? std::nullopt : std::optional(std::move(membership));
+}
+
 }  // namespace
+
+std::vector<pb::Membership> PlanInitialVoterReplacements(const PlanningContext& context) {
+  std::vector<pb::Membership> memberships;
+  // A node in a volume epoch has seen a writer, so etcd has lost the volume record, and the copies hold data.
+  const auto has_seen_writer = [](const auto& entry) { return entry.second.status.epoch() != 0; };
+  if (context.state.GetVolume() || std::ranges::any_of(context.state.GetNodes(), has_seen_writer)) {
+    return memberships;
+  }
+  for (const Segment& segment : context.state.GetSegments()) {
+    if (std::optional<pb::Membership> membership = ReplaceLostVoters(context, segment.membership)) {
+      memberships.push_back(*std::move(membership));
+    }
+  }
+  return memberships;
+}
 
 std::vector<pb::Membership> PlanNewSegments(const PlanningContext& context) {
   const ClusterState& state = context.state;

@@ -60,6 +60,27 @@ TEST(ControllerTest, CreatesVolumeWithoutMissingNodeAfterTimeout) {
   EXPECT_EQ(cluster.RequestStatus('a').nodes().rbegin()->state(), "unregistered");
 }
 
+TEST(ControllerTest, FinishesInterruptedCreationAfterDisksAreLost) {
+  constexpr uint32_t kSegmentCount = 100;
+  for (const std::vector<std::string>& wiped_nodes : std::vector<std::vector<std::string>>{
+           {"a1", "c1", "c2"}, {"a1", "a2", "b1", "c1"}, {"a1", "a2", "b1", "b2", "c1", "c2"}}) {
+    SCOPED_TRACE(wiped_nodes.size());
+    FakeCluster cluster(2, kSegmentCount);
+    cluster.options.max_batch_size = 1;
+    cluster.StartProcesses();
+    ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.GetMemberships().empty(); }, 60s));
+    for (const char site : {'a', 'b', 'c'}) cluster.GetController(site).Kill();
+    for (const std::string& name : wiped_nodes) cluster.WipeNode(name);
+    cluster.RunFor(1s);
+    ASSERT_LT(cluster.GetMemberships().size(), kSegmentCount);
+
+    for (const char site : {'a', 'b', 'c'}) cluster.GetController(site).Restart();
+    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.ReadVolume().volume.has_value(); }, 30s));
+    EXPECT_EQ(cluster.GetMemberships().size(), kSegmentCount);
+    EXPECT_TRUE(cluster.IsSettled());
+  }
+}
+
 TEST(ControllerTest, GrowsVolumeWithSiteDown) {
   FakeCluster cluster(2, 4);
   cluster.Start();

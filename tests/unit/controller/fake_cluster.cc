@@ -43,6 +43,7 @@ FakeCluster::FakeCluster(int nodes_per_site, uint32_t segment_count, uint64_t se
   }
   simulator.GetKeyValueStore().SetWriteObserver([this](const metadata::KeyValueTransaction& transaction) {
     for (const metadata::KeyValueTransaction::Write& write : transaction.writes) {
+      has_volume_ |= write.key == metadata::kVolumeKey;
       if (pb::Membership membership;
           write.key.starts_with(metadata::kSegmentPrefix) && membership.ParseFromString(write.value)) {
         CheckTransition(membership);
@@ -54,6 +55,12 @@ FakeCluster::FakeCluster(int nodes_per_site, uint32_t segment_count, uint64_t se
 }
 
 void FakeCluster::Start() {
+  StartProcesses();
+  HEXAD_CHECK(RunUntil([&] { return ReadVolume().volume.has_value(); }, 60s));
+  RunFor(1s);
+}
+
+void FakeCluster::StartProcesses() {
   for (const std::string& name : options.storage_nodes) {
     StartNode(name);
   }
@@ -61,8 +68,6 @@ void FakeCluster::Start() {
     controllers_[site] = &simulator.AddMachine(GetControllerName(site), std::string(1, site));
     controllers_[site]->Start([this, site](Environment& environment) { RunController(site, environment); });
   }
-  HEXAD_CHECK(RunUntil([&] { return ReadVolume().volume.has_value(); }, 60s));
-  RunFor(1s);
 }
 
 void FakeCluster::StartNode(const std::string& name) {
@@ -225,6 +230,12 @@ void FakeCluster::CheckTransition(const pb::Membership& next) {
   const pb::Membership& previous = memberships_.at(next.segment());
   EXPECT_EQ(next.epoch(), previous.epoch() + 1);
   const std::set<uint64_t> voters = ListIds(next.voters());
+  if (!has_volume_) {
+    for (const pb::Copy& copy : previous.voters()) {
+      EXPECT_TRUE(voters.contains(copy.id()) || copy.incarnation() != GetNode(copy.node()).incarnation);
+    }
+    return;
+  }
   EXPECT_TRUE(voters == ListIds(previous.voters()) || voters == ListIds(previous.next_voters())) << next.DebugString();
   for (const pb::Copy& copy : next.next_voters()) {
     EXPECT_TRUE(voters.contains(copy.id()) ||

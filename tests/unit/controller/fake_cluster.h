@@ -29,6 +29,7 @@ class FakeCluster {
 
   // Starts every process, and waits for the volume.
   void Start();
+  void StartProcesses();
   void StartNode(const std::string& name);
   // Restarts the node on an empty disk.
   void WipeNode(const std::string& name);
@@ -78,6 +79,7 @@ class FakeCluster {
   std::map<char, simulation::Machine*> controllers_;
   std::map<SegmentId, pb::Membership> memberships_;
   uint64_t update_count_ = 0;
+  bool has_volume_ = false;
 };
 
 }  // namespace hexad::controller
