@@ -33,6 +33,9 @@ WRITER_COUNTERS = ("redo_sent_bytes", "page_reads", "read_received_bytes", "engi
 FLOOR_INTERVALS_US = (250, 500, 1000, 2000)
 SUMMED_FIGURES = {"row_changes_per_s", "transactions_per_s", "acknowledged", "refused", "unknown", "unsent",
                   "lost_connections", "generator_cpu_cores"}
+# For each replica. A connection has one read in flight, so 16 would be the limit at a round trip of 2 ms.
+REPLICA_READ_RATE = 10_000
+REPLICA_READ_CONNECTION_COUNT = 128
 SUMMARY_COLUMNS = ("row_changes_per_s", "p50_ms", "p99_ms", "p999_ms", "longest_pause_ms", "writer_cpu_us",
                    "replica_cpu_us", "storage_cpu_us", "proxy_cpu_us", "generator_cpu_cores", *WRITER_COUNTERS)
 
@@ -134,6 +137,8 @@ class LedgerRunner:
             self.run_arguments += [
                 "--read-dsn=" + run_program(program, "dsn", directory, "--server", process.name).strip()
                 for process in processes if process.host.role == "replica"]
+            self.run_arguments += [f"--read-rate={self.group.get_share(REPLICA_READ_RATE)}",
+                                   f"--read-connections={self.group.get_share(REPLICA_READ_CONNECTION_COUNT)}"]
 
     def load_tables(self) -> None:
         """Passes the progress lines through to stderr."""
