@@ -134,3 +134,5 @@ more bytes before their end, so consecutive integers still fill 15/16.
 
 The cost is space: such leaves start 69% full, also where no key will ever fall between them, as in an index on a
 timestamp. The first version also gave an inner node one child if its keys had over 2 KiB; a piece now has at least two cells.
+A commit of a few dozen leaves also reaches the page limit of a tiny cache sooner: simulator seed 4081349 on e7fd0ef changed
+36 pages instead of 32, against a limit of 34.

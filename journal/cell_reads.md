@@ -24,7 +24,8 @@ node, and complete by callback.
 19 separate virtual machines, 2 ms apart when idle and 5 to 8 ms under load: an 8-core writer, 12 storage nodes of 4
 cores, five replicas. 80,000,000 accounts and 25,000,000 indexed entries (9.2 GB) against a 128 MiB cache, so 69 times the
 cache. Direct connections with one transaction each, closed loop. These are single runs of 6 to 14 s, taken while the
-code changed, on machines whose speed drifted by 20%. [docs/performance.md](../docs/performance.md#the-large-ledger) has the alternating runs.
+code changed, on machines whose speed drifted by 20%. Three alternating runs
+of the last step gave 128,000 (121,000 to 136,000), against 16,400 for 117c616 and 261,000 for the direct floor.
 
 | Step | Connections | Row changes/s | p99 | Writer CPU |
 |---|---|---|---|---|

@@ -78,3 +78,9 @@ replicas, and 25 reports a second from an idle replica instead of 5.
 On an idle machine at 750,000 row changes/s, the writer sent 7.00 copies. With the machine overloaded, the first version sent
 up to 8.9, as every replica stalled now and then. A source that delivers anything now gets three times the lag, and the
 doubling persists for 1.5 s. With 7 to 20 of 32 cores withheld, six runs each then gave 7.00 to 7.39 instead of 7.00 to 7.75.
+
+## Two replicas that blamed each other
+
+One seed in 100,100 left two replicas of a site behind their source's backlog for good. The leaf's starvation was noticed first, so
+its forwarder was blamed, and the exchange of their roles reset both timers. A forwarder that is starved itself now counts as
+a failure of its own link, which sends it to the writer.
