@@ -136,3 +136,5 @@ The cost is space: such leaves start 69% full, also where no key will ever fall 
 timestamp. The first version also gave an inner node one child if its keys had over 2 KiB; a piece now has at least two cells.
 A commit of a few dozen leaves also reaches the page limit of a tiny cache sooner: simulator seed 4081349 on e7fd0ef changed
 36 pages instead of 32, against a limit of 34.
+The refusal was correct, and the workload's bound omits inner nodes, bitmaps and the format page. Seed 5020064 on f5a186c fails
+with the same error, and was not traced. Neither the fill nor the bound has been changed for them.
