@@ -71,6 +71,7 @@ inline constexpr const char* kProgramLimitExceeded = "54000";
 inline constexpr const char* kStatementTooComplex = "54001";
 inline constexpr const char* kTooManyColumns = "54011";
 inline constexpr const char* kObjectNotInPrerequisiteState = "55000";
+inline constexpr const char* kObjectInUse = "55006";
 inline constexpr const char* kCantChangeRuntimeParameter = "55P02";
 inline constexpr const char* kLockNotAvailable = "55P03";
 inline constexpr const char* kQueryCanceled = "57014";

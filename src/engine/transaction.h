@@ -56,6 +56,13 @@ class Cursor {
   virtual bool ReadNext(std::string_view& key, std::string_view& value) = 0;
 };
 
+// A statement's snapshot, and the transaction's writes that it sees. It must be destroyed before the transaction ends
+// or rolls back to an earlier savepoint. Its session's fiber owns it.
+class ReadView {
+ public:
+  virtual ~ReadView() = default;
+};
+
 class SpeculativeReader;
 
 // What must hold before a session's output so far may reach its client.
@@ -84,6 +91,14 @@ class Transaction {
   virtual void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) = 0;
   // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
   virtual void ResumeStatement(TimePoint deadline) = 0;
+
+  // Until the next BeginStatement, Get and Scan ignore the writes that follow this call, and LockAndGetSameEntry
+  // returns false for their keys.
+  virtual void HideLaterWrites() = 0;
+  // Takes the statement's snapshot if it has none yet, so that the statement can continue after other statements.
+  virtual std::unique_ptr<ReadView> SaveReadView() = 0;
+  // Follows BeginStatement at the same isolation level. The statement reads at `view`, with all later writes hidden.
+  virtual void RestoreReadView(const ReadView& view) = 0;
 
   // A position that covers every commit that any session has had acknowledged, and all of this session's. Throws 55000
   // on a replica, and 25001 if the transaction has uncommitted writes, which no position covers yet.
@@ -168,6 +183,8 @@ class Transaction {
   // next kReadCommitted snapshot includes every commit so far, durable or not. A writer locks each tree that may be
   // dropped.
   virtual void LockTree(TreeId tree, TreeLockMode mode) = 0;
+  // LockTree for kRead or kShared, which returns false, and locks nothing, if it might have to wait.
+  virtual bool TryLockTree(TreeId tree, TreeLockMode mode) = 0;
 
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
   virtual TreeId CreateTree() = 0;

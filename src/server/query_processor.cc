@@ -234,9 +234,28 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   if (bound.result_formats.size() > 1 && statement->ReturnsRows()) {
     CheckFormatCount(bound.result_formats, statement->GetResultColumns().size(), "result columns");
   }
+  if (!IsExecuteNext(portal_name)) [[unlikely]] {
+    FinishDeferredStatements();
+    session_.OpenPortal(*bound.portal);
+  }
   bound.statement = statement;
   AppendMessage(BackendMessage::kBindComplete, channel_.GetStatementOutput(*statement));
   prefetcher_.HandleBind(*statement, bound.portal->GetParameters());
+}
+
+bool QueryProcessor::IsExecuteNext(std::string_view portal_name) const {
+  std::string_view input = channel_.GetBufferedInput();
+  try {
+    std::optional<Message> message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+    if (message && message->type == FrontendMessage::kDescribe) {
+      message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+    }
+    return message && message->type == FrontendMessage::kExecute &&
+           FieldReader(message->payload).ReadString() == portal_name;
+  } catch (const engine::Error&) {
+    // A malformed message is reported when it is received.
+    return false;
+  }
 }
 
 void QueryProcessor::HandleDescribe(FieldReader& fields) {

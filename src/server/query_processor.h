@@ -58,6 +58,8 @@ class QueryProcessor {
   void HandleClose(FieldReader& fields);
   void FinishQueryCycle();
 
+  // Whether the portal's Execute message has arrived, and at most a Describe message precedes it.
+  [[nodiscard]] bool IsExecuteNext(std::string_view portal_name) const;
   // Whether the next message can be received and handled with no effect that UndoDeferredStatements leaves.
   [[nodiscard]] bool IsNextMessageRewindable() const;
   // Takes the locks of the deferred statements, if any. No earlier message can be rewound afterwards.

@@ -77,7 +77,7 @@ class Portal {
   virtual ~Portal() = default;
   // One value for each parameter type, for the caller to fill after Bind.
   virtual std::span<Value> GetParameters() = 0;
-  // False once the transaction that it was bound in has ended.
+  // False once the transaction that it was bound in has ended, or has rolled back to an earlier savepoint.
   [[nodiscard]] virtual bool IsOpen() const = 0;
 };
 
@@ -108,7 +108,8 @@ class Session {
   // Parses zero or more statements. Throws 0A000 already if an unsupported command follows a COMMIT.
   virtual std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) = 0;
   // A null `statement` is the empty query. Missing and kUnknown parameter types are inferred. The session keeps the
-  // result under `name`, unless that is empty, until CloseStatement, DEALLOCATE or DISCARD.
+  // result under `name`, unless that is empty, until CloseStatement, DEALLOCATE or DISCARD. The statement's table is
+  // locked first, until the transaction ends.
   virtual std::shared_ptr<PreparedStatement> Prepare(std::string_view name,
                                                      std::shared_ptr<const ParsedStatement> statement,
                                                      std::span<const TypeId> parameter_types) = 0;
@@ -118,6 +119,9 @@ class Session {
 
   virtual std::unique_ptr<Portal> CreatePortal() = 0;
   virtual void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) = 0;
+  // Follows Bind, unless Execute follows at once. Locks the statement's table and, for a SELECT, fixes what the portal
+  // sees: the snapshot and the transaction's writes so far. Reads and locks no row.
+  virtual void OpenPortal(Portal& portal) = 0;
   // Starts an implicit transaction if none is open. A `row_limit` of 0 means none.
   virtual ExecutionResult Execute(Portal& portal, uint64_t row_limit) = 0;
 

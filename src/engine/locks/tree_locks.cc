@@ -36,13 +36,18 @@ void TreeLocks::RemoveOwner(LockOwner& owner) {
   owners_.erase(owners_.iterator_to(owner));
 }
 
-void TreeLocks::AcquireShared(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits) {
+bool TreeLocks::TryAcquireShared(LockOwner& owner, TreeLock lock) {
   // An exclusive request raises the count and then takes each owner's lock, so one of the two sees the other.
   AddSharedTree(owner, lock);
   if (GetExclusiveCount(lock.tree) == 0) [[likely]] {
-    return;
+    return true;
   }
   ReleaseLastShared(owner);
+  return false;
+}
+
+void TreeLocks::AcquireShared(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits) {
+  if (TryAcquireShared(owner, lock)) return;
   std::unique_lock queue_lock(mutex_);
   const auto request = AddRequest(owner, lock);
   WaitForTurn(queue_lock, request, limits);

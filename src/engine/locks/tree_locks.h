@@ -26,6 +26,8 @@ class TreeLocks {
   // The first is for kRead and kShared, and the second for the other modes.
   void AcquireShared(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits);
   void AcquireExclusive(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits);
+  // Never suspends. Returns false if an exclusive request is queued in the tree's partition.
+  bool TryAcquireShared(LockOwner& owner, TreeLock lock);
 
   // Releases the last of `owner.shared_trees`.
   void ReleaseLastShared(LockOwner& owner);

@@ -60,6 +60,7 @@ void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline,
   isolation_ = isolation;
   lock_timeout_ = lock_timeout;
   statement_snapshot_.Release();
+  visible_write_count_ = view_row_count_ = SIZE_MAX;
   if (isolation == Isolation::kRepeatableRead) GetStatementSnapshot();
   ResumeStatement(deadline);
   pacer_.CountStatement();

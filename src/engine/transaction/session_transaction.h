@@ -25,6 +25,9 @@ class SessionTransaction final : public Transaction {
   void Begin() override;
   void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) override;
   void ResumeStatement(TimePoint deadline) override;
+  void HideLaterWrites() override { visible_write_count_ = write_set_.GetWriteCount(); }
+  std::unique_ptr<ReadView> SaveReadView() override;
+  void RestoreReadView(const ReadView& view) override;
   Lsn ObserveLastCommit() override;
   void AdvanceSnapshot(Lsn lsn) override;
   void CheckWriteAvailability() override;
@@ -58,6 +61,7 @@ class SessionTransaction final : public Transaction {
   void UndoDeferredStatements() override;
 
   void LockTree(TreeId tree, TreeLockMode mode) override;
+  bool TryLockTree(TreeId tree, TreeLockMode mode) override;
   TreeId CreateTree() override;
   void DropBoundedTree(TreeId tree, size_t max_entry_bytes) override;
   std::optional<std::string> LoadTree(TreeId tree, Cursor& source) override;
@@ -104,7 +108,8 @@ class SessionTransaction final : public Transaction {
     return isolation_ == Isolation::kRepeatableRead ? transaction_snapshot_ : statement_snapshot_;
   }
   const Snapshot& GetStatementSnapshot();
-  std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range, bool is_reverse);
+  std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, size_t visible_write_count, TreeId tree, KeyRange range,
+                                     bool is_reverse);
 
   [[nodiscard]] const TreeLocation* FindCreatedTree(TreeId tree) const;
   // Absent if the tree does not exist at `snapshot`. A tree that this transaction created is read as it is now.
@@ -112,6 +117,7 @@ class SessionTransaction final : public Transaction {
   // Throws 42P01 if the tree does not exist.
   PageId GetLatestRoot(TreeId tree);
 
+  [[nodiscard]] bool NeedsTreeLock(TreeLock lock) const;
   void CheckWritable() const;
   void CheckKeyIsWritable(std::string_view key) const;
   WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
@@ -186,6 +192,10 @@ class SessionTransaction final : public Transaction {
   Isolation isolation_ = Isolation::kReadCommitted;
   Duration lock_timeout_{};
   Snapshot statement_snapshot_;
+  // The statement sees this prefix of the writes.
+  size_t visible_write_count_ = SIZE_MAX;
+  // At a restored view, the rows of `write_set_` after this prefix were locked after the snapshot.
+  size_t view_row_count_ = SIZE_MAX;
   YieldPacer pacer_;
 
   SessionSpeculativeReader speculative_reader_{

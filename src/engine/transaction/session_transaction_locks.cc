@@ -33,7 +33,10 @@ bool SessionTransaction::LockAndGetIfPresent(TreeId tree, std::string_view key, 
 bool SessionTransaction::LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) {
   const Savepoint position = GetPosition();
   WriteSet::Row& row = AddRowToLock(tree, key);
-  const bool was_owned = row.is_locked || write_set_.FindWrite(row) != nullptr;
+  const WriteSet::Write* const write = write_set_.FindWrite(row);
+  if (write != write_set_.FindWrite(row, visible_write_count_)) return false;
+  const auto row_index = static_cast<size_t>(&row - write_set_.GetRows().data());
+  const bool was_owned = write != nullptr || (row.is_locked && row_index < view_row_count_);
   const bool is_present = LockAndGetRow(row, isolation_, value);
   if (was_owned || isolation_ == Isolation::kRepeatableRead || !WasDeletedSinceSnapshot(row)) return is_present;
   RollbackToPosition(position);
@@ -145,13 +148,22 @@ void SessionTransaction::UndoDeferredStatements() {
 
 void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
   const TreeLock lock{tree, mode};
-  if (!is_writer_ || Covers(owner_.shared_trees, lock) || Covers(exclusive_trees_, lock)) return;
+  if (!NeedsTreeLock(lock)) return;
   const LockWaitLimits limits{context_.deadline, lock_timeout_};
   if (mode <= TreeLockMode::kShared) return engine_.tree_locks.AcquireShared(owner_, lock, limits);
   engine_.tree_locks.AcquireExclusive(owner_, lock, limits);
   exclusive_trees_.push_back(lock);
   RecordObservation(engine_.snapshots.GetLastCommitLsn());
   statement_snapshot_.Release();
+}
+
+bool SessionTransaction::TryLockTree(TreeId tree, TreeLockMode mode) {
+  const TreeLock lock{tree, mode};
+  return !NeedsTreeLock(lock) || engine_.tree_locks.TryAcquireShared(owner_, lock);
+}
+
+bool SessionTransaction::NeedsTreeLock(TreeLock lock) const {
+  return is_writer_ && !Covers(owner_.shared_trees, lock) && !Covers(exclusive_trees_, lock);
 }
 
 WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view key) {

@@ -6,6 +6,32 @@
 #include "runtime/fiber.h"
 
 namespace hexad::engine {
+namespace {
+
+struct SessionReadView final : ReadView {
+  explicit SessionReadView(SnapshotManager& snapshots) : snapshot(snapshots) {}
+
+  Snapshot snapshot;
+  WriteSet::Position writes;
+};
+
+}  // namespace
+
+std::unique_ptr<ReadView> SessionTransaction::SaveReadView() {
+  auto view = std::make_unique<SessionReadView>(engine_.snapshots);
+  view->snapshot.AcquireSame(GetStatementSnapshot());
+  view->writes = write_set_.GetPosition();
+  has_read_snapshot_ = true;
+  return view;
+}
+
+void SessionTransaction::RestoreReadView(const ReadView& view) {
+  const auto& saved_view = static_cast<const SessionReadView&>(view);
+  if (isolation_ == Isolation::kReadCommitted) statement_snapshot_.AcquireSame(saved_view.snapshot);
+  visible_write_count_ = saved_view.writes.write_count;
+  view_row_count_ = saved_view.writes.row_count;
+  has_read_snapshot_ = true;
+}
 
 bool SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use) {
   UpdateLoop();
@@ -41,7 +67,9 @@ bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& val
   const uint64_t hash = HashKey(tree, key);
   if (write_set_.GetWriteCount() > 0) {
     if (const WriteSet::Row* const row = write_set_.FindRow(tree, key, hash)) {
-      if (const WriteSet::Write* const write = write_set_.FindWrite(*row)) return write->ReadValue(value);
+      if (const WriteSet::Write* const write = write_set_.FindWrite(*row, visible_write_count_)) {
+        return write->ReadValue(value);
+      }
     }
   }
   const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot);
@@ -49,7 +77,7 @@ bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& val
 }
 
 std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bool is_reverse) {
-  return OpenCursor(GetStatementSnapshot(), tree, std::move(range), is_reverse);
+  return OpenCursor(GetStatementSnapshot(), visible_write_count_, tree, std::move(range), is_reverse);
 }
 
 // A version is a log position, and stands for the catalog as of that position.
@@ -67,7 +95,7 @@ std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {
   if (!is_writer_) return Scan(kCatalogTree, {}, false);
   Snapshot snapshot(engine_.snapshots);
   AcquireSnapshot(snapshot);
-  return OpenCursor(snapshot, kCatalogTree, {}, false);
+  return OpenCursor(snapshot, SIZE_MAX, kCatalogTree, {}, false);
 }
 
 // A lease that is valid now was valid at every earlier read, so one check covers them all.
@@ -125,12 +153,12 @@ void SessionTransaction::AdvanceSnapshot(Lsn lsn) {
   AcquireSnapshot(snapshot);
 }
 
-std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot, TreeId tree, KeyRange range,
-                                                       bool is_reverse) {
+std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot, size_t visible_write_count,
+                                                       TreeId tree, KeyRange range, bool is_reverse) {
   const TransactionCursor::Source source{*this, write_set_, reader_, engine_.snapshots,
                                          is_writer_ ? &engine_.maintenance : nullptr};
-  return std::make_unique<TransactionCursor>(source, snapshot, tree, FindTreeVersion(tree, snapshot), std::move(range),
-                                             is_reverse);
+  return std::make_unique<TransactionCursor>(source, snapshot, visible_write_count, tree,
+                                             FindTreeVersion(tree, snapshot), std::move(range), is_reverse);
 }
 
 const TreeLocation* SessionTransaction::FindCreatedTree(TreeId tree) const {

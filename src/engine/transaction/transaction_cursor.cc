@@ -1,15 +1,17 @@
 #include "engine/transaction/transaction_cursor.h"
 
+#include <algorithm>
+
 namespace hexad::engine {
 
-TransactionCursor::TransactionCursor(const Source& source, const Snapshot& snapshot, TreeId tree,
-                                     std::optional<TreeVersion> version, KeyRange range, bool is_reverse)
+TransactionCursor::TransactionCursor(const Source& source, const Snapshot& snapshot, size_t visible_write_count,
+                                     TreeId tree, std::optional<TreeVersion> version, KeyRange range, bool is_reverse)
     : transaction_(source.transaction),
       write_set_(source.write_set),
       snapshot_(source.snapshots),
       tree_(tree),
       is_reverse_(is_reverse),
-      visible_write_count_(source.write_set.GetWriteCount()) {
+      visible_write_count_(std::min(visible_write_count, source.write_set.GetWriteCount())) {
   snapshot_.AcquireSame(snapshot);
   if (visible_write_count_ > 0) {
     range_ = range;

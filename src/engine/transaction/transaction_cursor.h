@@ -27,9 +27,10 @@ class TransactionCursor final : public Cursor {
     MaintenanceQueue* maintenance;
   };
 
-  // The cursor holds `snapshot` itself. Without a `version`, the tree has no committed entries.
-  TransactionCursor(const Source& source, const Snapshot& snapshot, TreeId tree, std::optional<TreeVersion> version,
-                    KeyRange range, bool is_reverse);
+  // The cursor holds `snapshot` itself, and sees at most the first `visible_write_count` writes. Without a `version`,
+  // the tree has no committed entries.
+  TransactionCursor(const Source& source, const Snapshot& snapshot, size_t visible_write_count, TreeId tree,
+                    std::optional<TreeVersion> version, KeyRange range, bool is_reverse);
 
   void ExpectFullRead() override {
     if (committed_) committed_->ExpectFullRead();

@@ -293,9 +293,10 @@ bool TableScanner::ReadRowOfAnySource() {
 bool TableScanner::ReadLockedRow() {
   engine::Transaction& transaction = context_.transaction;
   // The main job of a ledger: one descent, and no snapshot. A statement with one key takes effect when it has the lock.
-  // With more keys it would act on a different state for each. REPEATABLE READ must see the row at its snapshot.
+  // With more keys it would act on a different state for each. REPEATABLE READ, and a portal that has a snapshot, must
+  // see the row at that snapshot.
   if (prefix_count_ == 1 && IsByPrimaryKey() && plan_.path.IsPointLookup() &&
-      context_.isolation == engine::Isolation::kReadCommitted) {
+      context_.isolation == engine::Isolation::kReadCommitted && !context_.has_restored_view) {
     if (next_prefix_ == prefix_count_) return false;
     LoadPrefixPagesIfDue();
     const size_t savepoint = transaction.CreateSavepoint();

@@ -11,6 +11,10 @@
 namespace hexad::sql {
 namespace {
 
+const Catalog& GetListedCatalog(const ExecutionContext& context) {
+  return context.portal_catalog != nullptr ? *context.portal_catalog : *context.catalog.GetCurrent();
+}
+
 using enum TypeId;
 
 template <typename Type>
@@ -20,7 +24,7 @@ Value MakeOptionalValue(bool is_present, Type value) {
 
 std::vector<Row> ListStandardTables(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : context.catalog.GetCurrent()->tables) {
+  for (const auto& [name, table] : GetListedCatalog(context).tables) {
     rows.push_back({context.session_options.database, std::string(kUserSchema), name, "BASE TABLE"});
   }
   return rows;
@@ -28,7 +32,7 @@ std::vector<Row> ListStandardTables(ExecutionContext& context) {
 
 std::vector<Row> ListPostgresTables(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : context.catalog.GetCurrent()->tables) {
+  for (const auto& [name, table] : GetListedCatalog(context).tables) {
     rows.push_back({std::string(kUserSchema), name, static_cast<int64_t>(!table.ListIndexes().empty())});
   }
   return rows;
@@ -36,7 +40,7 @@ std::vector<Row> ListPostgresTables(ExecutionContext& context) {
 
 std::vector<Row> ListColumns(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : context.catalog.GetCurrent()->tables) {
+  for (const auto& [name, table] : GetListedCatalog(context).tables) {
     int64_t position = 0;
     for (const Column& column : table.columns) {
       const TypeDimensions dimensions = GetDimensions(column.type);
@@ -51,7 +55,7 @@ std::vector<Row> ListColumns(ExecutionContext& context) {
 
 std::vector<Row> ListIndexes(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : context.catalog.GetCurrent()->tables) {
+  for (const auto& [name, table] : GetListedCatalog(context).tables) {
     for (const Index* index : table.ListIndexes()) {
       rows.push_back({std::string(kUserSchema), name, index->name,
                       fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",

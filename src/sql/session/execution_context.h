@@ -11,6 +11,8 @@
 
 namespace hexad::sql {
 
+struct Catalog;
+class PortalSet;
 class SessionCatalog;
 class SessionRegistry;
 
@@ -29,6 +31,7 @@ struct ExecutionContext {
   engine::SpeculativeReader& speculative_reader;
   Settings& settings;
   SessionCatalog& catalog;
+  const PortalSet& portals;
   Lsn last_commit_lsn;
 
   // Of the current transaction.
@@ -42,6 +45,10 @@ struct ExecutionContext {
   size_t expression_bytes = 0;
   // The pipeline has loaded the pages of Plan::RequestReads.
   bool has_loaded_first_pages = false;
+  // Set at the first execution of a SELECT whose snapshot Session::OpenPortal has fixed: the catalog as of then.
+  const Catalog* portal_catalog = nullptr;
+  // The statement continues at a snapshot that it took earlier.
+  bool has_restored_view = false;
   // While planning: how many of the table's indexes, from the first, the statement may read.
   size_t max_usable_index_count = SIZE_MAX;
 

@@ -3,59 +3,71 @@
 #include <algorithm>
 
 #include "absl/cleanup/cleanup.h"
-#include "runtime/probe.h"
-#include "sql/statements/row_buffer.h"
 
 namespace hexad::sql {
 
-void PortalSet::CloseAll() {
-  CloseSuspendedSince(0);
-  ++generation_;
+void PortalSet::CloseSince(uint64_t mark) {
+  while (!portals_.empty() && portals_.back().mark_ >= mark)
+    portals_.back().EndExecution(SessionPortal::State::kClosed);
 }
 
-bool PortalSet::IsSnapshotInUse() const {
-  return std::ranges::any_of(
-      suspended_portals_, [](const SessionPortal* portal) { return !portal->rows_->IsIsolatedFromLaterStatements(); });
-}
-
-void PortalSet::CloseSuspendedSince(uint64_t mark) {
-  while (!suspended_portals_.empty() && suspended_portals_.back()->mark_ >= mark) {
-    suspended_portals_.back()->SetState(SessionPortal::State::kClosed);
+void PortalSet::FailSince(uint64_t mark) {
+  for (SessionPortal& portal : portals_) {
+    if (portal.mark_ >= mark) portal.EndExecution(SessionPortal::State::kFailed);
   }
 }
 
-void PortalSet::BufferSuspendedPortals(StatementClass statement_class) {
-  for (SessionPortal* portal : suspended_portals_) {
-    if (portal->is_buffered_) continue;
-    // A schema change may drop the tree under a cursor.
-    if (statement_class == StatementClass::kSchema || !portal->rows_->IsIsolatedFromLaterStatements()) {
-      portal->BufferRows();
-    }
-  }
+bool PortalSet::HasLockingPortal(std::string_view table_name) const {
+  return std::any_of(portals_.begin(), portals_.end(), [table_name](const SessionPortal& portal) {
+    const Plan* const plan = portal.plan_.get();
+    return plan != nullptr && plan->statement_class == StatementClass::kLockingRead && plan->table->name == table_name;
+  });
 }
 
 void SessionPortal::BindStatement(const std::shared_ptr<PreparedStatement>& statement) {
-  SetState(State::kBound);
-  generation_ = portals_.generation_;
+  EndExecution(State::kClosed);
+  state_ = State::kBound;
+  mark_ = portals_.mark_;
+  portals_.portals_.push_back(*this);
   statement_ = statement;
   parameter_count_ = statement->GetParameterTypes().size();
   if (parameters_.size() < parameter_count_) parameters_.resize(parameter_count_);
 }
 
-void SessionPortal::SetState(State state) {
-  if (std::exchange(state_, state) != State::kSuspended) return;
-  std::erase(portals_.suspended_portals_, this);
+void SessionPortal::EndExecution(State state) {
+  if (state_ == State::kClosed) return;
+  state_ = state;
+  if (state == State::kClosed) unlink();
+  if (plan_ == nullptr) return;
   rows_.reset();
+  catalog_.reset();
+  view_.reset();
   plan_.reset();
 }
 
-void SessionPortal::SetRows(std::shared_ptr<const Plan> plan, std::unique_ptr<RowStream> rows) {
+void SessionPortal::Open(std::shared_ptr<Plan> plan, bool has_source) {
+  plan_ = std::move(plan);
+  if (plan_->table != nullptr) {
+    view_ = context_.transaction.SaveReadView();
+  } else if (has_source) {
+    catalog_ = context_.catalog.GetCurrent();
+  }
+  state_ = State::kOpened;
+}
+
+void SessionPortal::StartExecution() {
+  context_.has_loaded_first_pages = false;
+  context_.portal_catalog = catalog_.get();
+  const absl::Cleanup use_current_catalog = [this] { context_.portal_catalog = nullptr; };
+  rows_ = plan_->Execute().rows;
+  catalog_.reset();
   state_ = State::kSuspended;
-  mark_ = portals_.mark_;
+}
+
+void SessionPortal::SetRows(std::shared_ptr<Plan> plan, std::unique_ptr<RowStream> rows) {
+  state_ = State::kSuspended;
   plan_ = std::move(plan);
   rows_ = std::move(rows);
-  is_buffered_ = false;
-  portals_.suspended_portals_.push_back(this);
 }
 
 uint64_t SessionPortal::SendRows(uint64_t row_limit) {
@@ -63,25 +75,15 @@ uint64_t SessionPortal::SendRows(uint64_t row_limit) {
   for (; row_limit == 0 || row_count < row_limit; ++row_count) {
     const Row* row = rows_->ReadRow();
     if (row == nullptr) {
-      SetState(State::kFinished);
-      break;
+      EndExecution(State::kFinished);
+      return row_count;
     }
     context_.client.SendRow(*row);
   }
+  if (view_ == nullptr && plan_->table != nullptr && !rows_->IsIsolatedFromLaterStatements()) {
+    view_ = context_.transaction.SaveReadView();
+  }
   return row_count;
-}
-
-void SessionPortal::BufferRows() {
-  RecordProbe("sql.portal_buffered");
-  auto buffer = std::make_unique<RowBuffer>(plan_->result_columns, context_,
-                                            "the rest of a portal that is interleaved with other statements");
-  context_.parameters = GetParameters();
-  context_.transaction.ResumeStatement(context_.deadline);
-  absl::Cleanup close_on_error = [this] { SetState(State::kClosed); };
-  while (const Row* row = rows_->ReadRow()) buffer->AddRow(*row);
-  std::move(close_on_error).Cancel();
-  rows_ = std::move(buffer);
-  is_buffered_ = true;
 }
 
 }  // namespace hexad::sql

@@ -1,90 +1,100 @@
 // A bound statement, and the rows that it has yet to send.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
-#include <vector>
+#include <string_view>
 
 #include "sql/session.h"
 #include "sql/statements/plan.h"
 
 namespace hexad::sql {
 
-class SessionPortal;
-
-// What the portals of one session have to know about its transactions. Its session's fiber owns it.
-class PortalSet {
- public:
-  // Suspended portals hold cursors, so the first of these precedes each statement, and the second a transaction's end.
-
-  // Another statement is about to begin. Each suspended portal that it could affect reads its remaining rows into
-  // memory now. An error there closes that portal, and fails the new statement.
-  void OnStatementBegin(StatementClass statement_class) {
-    if (!suspended_portals_.empty()) BufferSuspendedPortals(statement_class);
-  }
-  void CloseAll();
-
-  // Whether a suspended portal may still read at the current statement's snapshot.
-  [[nodiscard]] bool IsSnapshotInUse() const;
-
-  // Returns a mark for CloseSuspendedSince.
-  uint64_t CreateMark() { return ++mark_; }
-  void CloseSuspendedSince(uint64_t mark);
-
- private:
-  friend SessionPortal;
-
-  void BufferSuspendedPortals(StatementClass statement_class);
-
-  uint64_t generation_ = 0;
-  uint64_t mark_ = 0;
-  std::vector<SessionPortal*> suspended_portals_;
-};
+class PortalSet;
 
 // Its session's fiber owns it.
-class SessionPortal final : public Portal {
+class SessionPortal final
+    : public Portal,
+      public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  enum class State { kClosed, kBound, kSuspended, kFinished };
+  enum class State {
+    kClosed,
+    kBound,
+    // A SELECT that has its plan and its view, and has not been executed.
+    kOpened,
+    kSuspended,
+    kFinished,
+    // It exists, but cannot be executed.
+    kFailed,
+  };
 
   SessionPortal(PortalSet& portals, ExecutionContext& context) : portals_(portals), context_(context) {}
   SessionPortal(const SessionPortal&) = delete;
   SessionPortal& operator=(const SessionPortal&) = delete;
-  ~SessionPortal() override { SetState(State::kClosed); }
 
   std::span<Value> GetParameters() override { return std::span(parameters_).first(parameter_count_); }
-  [[nodiscard]] bool IsOpen() const override { return state_ != State::kClosed && generation_ == portals_.generation_; }
+  [[nodiscard]] bool IsOpen() const override { return state_ != State::kClosed; }
 
   void BindStatement(const std::shared_ptr<PreparedStatement>& statement);
   [[nodiscard]] PreparedStatement& GetStatement() const { return *statement_; }
 
   [[nodiscard]] State GetState() const { return state_; }
-  // For any state but kSuspended. Discards the unsent rows.
-  void SetState(State state);
+  // For kClosed, kFinished and kFailed. Discards the unsent rows and the view. A closed portal stays closed.
+  void EndExecution(State state);
 
+  // Saves the view of the current statement, which is an execution of `plan`, and becomes opened. `has_source` says
+  // that it reads a table or a system view.
+  void Open(std::shared_ptr<Plan> plan, bool has_source);
+  // Null if the remaining rows depend on no view.
+  [[nodiscard]] const engine::ReadView* GetView() const { return view_.get(); }
+  // Starts the execution of an opened portal, whose view has been restored.
+  void StartExecution();
   // Takes over the rows of an execution of `plan`, and becomes suspended.
-  void SetRows(std::shared_ptr<const Plan> plan, std::unique_ptr<RowStream> rows);
+  void SetRows(std::shared_ptr<Plan> plan, std::unique_ptr<RowStream> rows);
   // Sends at most `row_limit` rows, or all if that is 0, and returns their number. Finishes if there were fewer.
   uint64_t SendRows(uint64_t row_limit);
 
  private:
   friend PortalSet;
 
-  void BufferRows();
-
   PortalSet& portals_;
   ExecutionContext& context_;
   State state_ = State::kClosed;
-  uint64_t generation_ = 0;
+  // The set's mark at Bind.
+  uint64_t mark_ = 0;
   std::shared_ptr<PreparedStatement> statement_;
   // Never shrinks, so that its strings keep their capacity.
   Row parameters_;
   size_t parameter_count_ = 0;
 
-  // While suspended. The statement may be planned again meanwhile, but `rows_` refers to `plan_`.
-  uint64_t mark_ = 0;
-  std::shared_ptr<const Plan> plan_;
+  // While opened or suspended. The statement may be planned again meanwhile, but `rows_` refers to `plan_`.
+  std::shared_ptr<Plan> plan_;
+  std::unique_ptr<engine::ReadView> view_;
+  // While opened, for a plan that reads a system view.
+  std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<RowStream> rows_;
-  bool is_buffered_ = false;
+};
+
+// The portals of one session that are not closed. They hold cursors and snapshots, so they are closed or failed before
+// the end of their transaction or savepoint. Its session's fiber owns it.
+class PortalSet {
+ public:
+  // Returns a mark that covers the portals that are bound from now on. The mark 0 covers all.
+  uint64_t CreateMark() { return ++mark_; }
+  void CloseSince(uint64_t mark);
+  void FailSince(uint64_t mark);
+  void CloseAll() { CloseSince(0); }
+
+  // Whether a portal has yet to lock rows of the table.
+  [[nodiscard]] bool HasLockingPortal(std::string_view table_name) const;
+
+ private:
+  friend SessionPortal;
+
+  uint64_t mark_ = 0;
+  // In the order of their Bind, and so of their marks.
+  boost::intrusive::list<SessionPortal, boost::intrusive::constant_time_size<false>> portals_;
 };
 
 }  // namespace hexad::sql

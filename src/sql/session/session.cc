@@ -43,21 +43,8 @@ struct SessionStatement final : PreparedStatement {
   Lsn catalog_lsn;
 };
 
-// True for the statements that write or lock rows of a table that their planning looks up.
-bool IsRowWrite(const ParsedStatement& statement) {
-  const auto& root = statement.GetRoot();
-  switch (root.node_case) {
-    case HEXAD_AST_KIND(INSERT_STMT):
-    case HEXAD_AST_KIND(UPDATE_STMT):
-    case HEXAD_AST_KIND(DELETE_STMT):
-      return true;
-    case HEXAD_AST_KIND(COPY_STMT):
-      return root.copy_stmt->is_from != 0;
-    case HEXAD_AST_KIND(SELECT_STMT):
-      return root.select_stmt->n_locking_clause > 0;
-    default:
-      return false;
-  }
+engine::TreeLockMode GetTableLockMode(const Plan& plan) {
+  return plan.statement_class == StatementClass::kRead ? engine::TreeLockMode::kRead : engine::TreeLockMode::kShared;
 }
 
 bool IsCommit(const ParsedStatement& statement) {
@@ -99,7 +86,8 @@ class SqlSession final : public Session {
                  .transaction = *transaction_,
                  .speculative_reader = transaction_->GetSpeculativeReader(),
                  .settings = settings_,
-                 .catalog = catalog_},
+                 .catalog = catalog_,
+                 .portals = portals_},
         parser_(shared.options.parse_cache_bytes),
         registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {}
 
@@ -159,21 +147,39 @@ class SqlSession final : public Session {
     static_cast<SessionPortal&>(portal).BindStatement(statement);
   }
 
+  void OpenPortal(Portal& base_portal) override {
+    auto& portal = static_cast<SessionPortal&>(base_portal);
+    auto& statement = static_cast<SessionStatement&>(portal.GetStatement());
+    if (statement.plan == nullptr || !IsDataStatement(*statement.syntax)) return;
+    // As in PostgreSQL, a write or a COPY takes its snapshot when it is executed.
+    const ast::Node& root = statement.syntax->GetRoot();
+    if (root.node_case != HEXAD_AST_KIND(SELECT_STMT)) {
+      BeginPlanning(*statement.syntax);
+      return;
+    }
+    block_.EnsureStarted();
+    ResetStatementLimits();
+    BeginDataStatement(statement);
+    portal.Open(statement.plan, /*has_source=*/root.select_stmt->n_from_clause > 0);
+  }
+
   ExecutionResult Execute(Portal& base_portal, uint64_t row_limit) override {
     auto& portal = static_cast<SessionPortal&>(base_portal);
     if (!portal.IsOpen()) throw Error(sql_state::kInvalidCursorName, "portal does not exist");
     auto& statement = static_cast<SessionStatement&>(portal.GetStatement());
     if (statement.plan == nullptr) return {};
     CheckBlockAccepts(statement.plan.get());
+    if (portal.GetState() == SessionPortal::State::kFailed) RejectFailedPortal();
 
     block_.EnsureStarted();
     ResetStatementLimits();
+    const absl::Cleanup end_timeout = [this] { table_wait_duration_ = {}; };
     PublishActivity(statement.syntax.get());
-    absl::Cleanup close_on_error = [&portal] { portal.SetState(SessionPortal::State::kClosed); };
+    absl::Cleanup fail_on_error = [&portal] { portal.EndExecution(SessionPortal::State::kFailed); };
     const ExecutionResult result = portal.GetState() == SessionPortal::State::kBound
                                        ? StartPortal(portal, statement, row_limit)
                                        : ResumePortal(portal, *statement.plan, row_limit);
-    std::move(close_on_error).Cancel();
+    std::move(fail_on_error).Cancel();
     return result;
   }
 
@@ -223,11 +229,13 @@ class SqlSession final : public Session {
   void UndoDeferredStatements() override { transaction_->UndoDeferredStatements(); }
 
   void CommitImplicitTransaction() override {
+    table_wait_duration_ = {};
     block_.CommitImplicit();
     PublishActivity(nullptr);
   }
 
   void AbortStatement() override {
+    table_wait_duration_ = {};
     block_.AbortStatement();
     PublishActivity(nullptr);
   }
@@ -295,6 +303,11 @@ class SqlSession final : public Session {
                 "current transaction is aborted, commands ignored until end of transaction block");
   }
 
+  [[noreturn]] void RejectFailedPortal() const {
+    if (block_.GetStatus() == TransactionStatus::kFailed) RejectInFailedBlock();
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run, because it has failed");
+  }
+
   void CheckBlockAccepts(const Plan* plan) const {
     if (block_.GetStatus() != TransactionStatus::kFailed) return;
     if (plan != nullptr && plan->statement_class != StatementClass::kTransactionExit) RejectInFailedBlock();
@@ -305,32 +318,60 @@ class SqlSession final : public Session {
         statement.syntax->GetRoot().node_case != HEXAD_AST_KIND(TRANSACTION_STMT)) {
       RejectInFailedBlock();
     }
+    std::shared_ptr<const Catalog> catalog;
     if (IsDataStatement(*statement.syntax)) {
-      block_.EnsureStarted();
-      ResetStatementLimits();
-      // Planning reads only the catalog, so it need not take a suspended portal's snapshot away.
-      if (portals_.IsSnapshotInUse()) {
-        transaction_->ResumeStatement(context_.deadline);
-      } else {
-        block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-      }
+      catalog = BeginPlanning(*statement.syntax);
       // What planning finds in an undurable catalog is held (I11), and a refusal must not wait behind it.
       if (IsRowWrite(*statement.syntax) && !IsCatalogDurable()) transaction_->CheckWriteAvailability();
     }
-    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types);
+    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
     CheckBlockAccepts(statement.plan.get());
     statement.returns_rows = statement.plan->returns_rows;
     statement.result_columns = statement.plan->result_columns;
     statement.catalog_lsn = transaction_->GetObservedCatalogLsn();
   }
 
+  // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
+  std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax) {
+    block_.EnsureStarted();
+    ResetStatementLimits();
+    block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
+    const std::string_view table_name = FindTableName(syntax);
+    // Its execution fails with 25006, which must not wait for a lock.
+    if (table_name.empty() || (IsRowWrite(syntax) && settings_.GetTransactionModes().is_read_only)) return nullptr;
+    return LockNamedTable(syntax, table_name);
+  }
+
+  // Returns a catalog in which the table is locked or absent. During a wait it may be dropped or replaced.
+  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, std::string_view table_name) {
+    // NOWAIT waits for a schema change, as in PostgreSQL, but not for an index build, which blocks only row locks.
+    const bool is_write = IsRowWrite(syntax) && !IsLockWaitForbidden(syntax);
+    const engine::TreeLockMode mode = is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead;
+    for (std::optional<engine::TreeId> locked_tree;;) {
+      const std::shared_ptr<const Catalog>& catalog = catalog_.GetCurrent();
+      const Table* const table = catalog->FindTable(table_name);
+      if (table == nullptr || table->primary_key.tree == locked_tree) return catalog;
+      locked_tree = table->primary_key.tree;
+      if (!transaction_->TryLockTree(*locked_tree, mode)) WaitForTableLock(syntax, *locked_tree, mode);
+    }
+  }
+
+  void WaitForTableLock(const ParsedStatement& syntax, engine::TreeId tree, engine::TreeLockMode mode) {
+    if (IsRowWrite(syntax)) transaction_->CheckWriteAvailability();
+    PublishActivity(&syntax);
+    const TimePoint start_time = context_.environment.GetClock().GetTime();
+    transaction_->LockTree(tree, mode);
+    table_wait_duration_ += context_.environment.GetClock().GetTime() - start_time;
+  }
+
   bool IsCatalogDurable() {
     return context_.engine.IsSatisfied({.lsn = Lsn::FromValue(transaction_->GetCatalogVersion())});
   }
 
-  void PlanStatementAgain(SessionStatement& statement) {
+  void PlanStatementAgain(SessionStatement& statement, std::shared_ptr<const Catalog> catalog) {
     RecordProbe("sql.replan");
-    std::unique_ptr<Plan> plan = PlanStatement(state_, *statement.syntax, statement.parameter_types);
+    std::unique_ptr<Plan> plan =
+        PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
     const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
       return left.name == right.name && left.type == right.type;
     };
@@ -345,24 +386,46 @@ class SqlSession final : public Session {
   void ResetStatementLimits() {
     context_.expression_bytes = 0;
     const Duration timeout = settings_.GetValues().statement_timeout;
-    context_.deadline = timeout == Duration::zero() ? kNoDeadline : context_.environment.GetClock().GetTime() + timeout;
+    context_.deadline = timeout == Duration::zero()
+                            ? kNoDeadline
+                            : context_.environment.GetClock().GetTime() + timeout - table_wait_duration_;
   }
 
-  // Locks the statement's table. The catalog is checked after that, because until then the table can change.
+  void BeginEngineStatement(const Plan& plan) {
+    const Duration lock_timeout = plan.is_lock_wait_forbidden ? kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
+    block_.BeginEngineStatement(plan.statement_class, plan.tag, lock_timeout);
+  }
+
+  // Returns false if the lock may need a wait, or if the plan is outdated. The catalog is checked after the lock is
+  // taken, because until then the table can change.
+  bool TryLockPlannedTable(const Plan& plan) {
+    return transaction_->TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
+           plan.catalog == catalog_.GetCurrent() && !plan.is_temporary;
+  }
+
+  // Locks the statement's table, and brings its plan up to date.
   void BeginDataStatement(SessionStatement& statement) {
-    const Plan& first_plan = *statement.plan;
-    const Duration lock_timeout =
-        first_plan.is_lock_wait_forbidden ? kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
-    block_.BeginEngineStatement(first_plan.statement_class, first_plan.tag, lock_timeout);
-    if (first_plan.table == nullptr) return;
-    const bool is_read = first_plan.statement_class == StatementClass::kRead;
-    while (true) {
-      transaction_->LockTree(statement.plan->table->primary_key.tree,
-                             is_read ? engine::TreeLockMode::kRead : engine::TreeLockMode::kShared);
-      if (statement.plan->catalog == catalog_.GetCurrent() && !statement.plan->is_temporary) break;
-      PlanStatementAgain(statement);
+    BeginEngineStatement(*statement.plan);
+    context_.has_restored_view = false;
+    if (statement.plan->table == nullptr) return;
+    if (!TryLockPlannedTable(*statement.plan)) [[unlikely]] {
+      LockTableAndUpdatePlan(statement);
     }
     if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+    transaction_->HideLaterWrites();
+  }
+
+  void LockTableAndUpdatePlan(SessionStatement& statement) {
+    block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
+    LockNamedTable(*statement.syntax, FindTableName(*statement.syntax));
+    BeginEngineStatement(*statement.plan);
+    // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
+    while (true) {
+      const std::shared_ptr<const Catalog> catalog = catalog_.GetCurrent();
+      if (statement.plan->catalog != catalog || statement.plan->is_temporary) PlanStatementAgain(statement, catalog);
+      transaction_->LockTree(statement.plan->table->primary_key.tree, GetTableLockMode(*statement.plan));
+      if (catalog == catalog_.GetCurrent()) return;
+    }
   }
 
   // A write still maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
@@ -372,14 +435,13 @@ class SqlSession final : public Session {
     if (index_count == table.indexes.size()) return;
     context_.max_usable_index_count = index_count;
     const absl::Cleanup allow_all_indexes = [this] { context_.max_usable_index_count = SIZE_MAX; };
-    PlanStatementAgain(statement);
+    PlanStatementAgain(statement, statement.plan->catalog);
     statement.plan->is_temporary = true;
   }
 
   ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {
     const StatementClass statement_class = statement.plan->statement_class;
     if (statement_class != StatementClass::kSession && statement_class != StatementClass::kTransactionExit) {
-      portals_.OnStatementBegin(statement_class);
       BeginDataStatement(statement);
       context_.has_loaded_first_pages = pipeline_ != nullptr && statement.plan->table != nullptr &&
                                         context_.speculative_reader.ExpectsCacheMisses() &&
@@ -392,7 +454,7 @@ class SqlSession final : public Session {
       portal.SetRows(statement.plan, std::move(outcome.rows));
       return SendRows(portal, plan, row_limit);
     }
-    portal.SetState(SessionPortal::State::kFinished);
+    portal.EndExecution(SessionPortal::State::kFinished);
     // A count of zero is an empty result, which can reveal another transaction's write.
     const bool is_bare_write = statement_class == StatementClass::kWrite && outcome.row_count > 0 &&
                                block_.GetStatus() == TransactionStatus::kInBlock;
@@ -406,8 +468,17 @@ class SqlSession final : public Session {
   ExecutionResult ResumePortal(SessionPortal& portal, const Plan& plan, uint64_t row_limit) {
     if (!plan.returns_rows) throw Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run again");
     if (portal.GetState() == SessionPortal::State::kFinished) return {.command_tag = FormatTag(plan, 0)};
-    if (plan.statement_class != StatementClass::kSession) transaction_->ResumeStatement(context_.deadline);
+    context_.has_restored_view = portal.GetView() != nullptr;
+    if (context_.has_restored_view) {
+      BeginEngineStatement(plan);
+      transaction_->RestoreReadView(*portal.GetView());
+    } else if (portal.GetState() == SessionPortal::State::kOpened) {
+      BeginEngineStatement(plan);
+    } else if (plan.statement_class != StatementClass::kSession) {
+      transaction_->ResumeStatement(context_.deadline);
+    }
     context_.parameters = portal.GetParameters();
+    if (portal.GetState() == SessionPortal::State::kOpened) portal.StartExecution();
     return SendRows(portal, plan, row_limit);
   }
 
@@ -440,13 +511,15 @@ class SqlSession final : public Session {
   const std::unique_ptr<engine::Transaction> transaction_;
   Settings settings_;
   SessionCatalog catalog_;
+  PortalSet portals_;
   ExecutionContext context_;
   Parser parser_;
-  PortalSet portals_;
   TransactionBlock block_{context_, portals_};
   StatementMap named_statements_;
   const SessionState state_{context_, block_, portals_, named_statements_};
   Pipeline* pipeline_ = nullptr;
+  // How long Parse and Bind have waited for table locks since the last Execute or Sync. It counts towards the timeout.
+  Duration table_wait_duration_{};
   std::string prefetch_key_;
   // Fits "INSERT 0" and any count.
   std::array<char, 32> tag_buffer_{};

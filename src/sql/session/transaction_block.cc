@@ -46,8 +46,12 @@ void TransactionBlock::BeginEngineStatement(StatementClass statement_class, std:
 }
 
 void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {
-  const TransactionModes modes = context_.settings.GetTransactionModes();
   portals_.CloseAll();
+  EndEngineTransaction(should_commit, is_chained);
+}
+
+void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained) {
+  const TransactionModes modes = context_.settings.GetTransactionModes();
   context_.catalog.OnTransactionEnd();
   savepoints_.clear();
   state_ = State::kIdle;
@@ -77,14 +81,15 @@ void TransactionBlock::CommitImplicit() {
 
 void TransactionBlock::AbortStatement() {
   if (state_ == State::kFailed) return;
-  const bool is_in_block = state_ == State::kInBlock;
-  // Locks are released now, not when the client sends ROLLBACK.
+  if (state_ != State::kInBlock) return EndTransaction(/*should_commit=*/false, /*is_chained=*/false);
+  // Locks are released now, not when the client sends ROLLBACK. The portals keep their names until then.
+  portals_.FailSince(savepoints_.empty() ? 0 : savepoints_.back().portal_mark);
   if (savepoints_.empty()) {
-    EndTransaction(/*should_commit=*/false, /*is_chained=*/false);
+    EndEngineTransaction(/*should_commit=*/false, /*is_chained=*/false);
   } else {
     RestoreSavepoint(savepoints_.back());
   }
-  if (is_in_block) state_ = State::kFailed;
+  state_ = State::kFailed;
 }
 
 void TransactionBlock::Begin() {
@@ -138,12 +143,12 @@ void TransactionBlock::ReleaseSavepoint(std::string_view name) {
 void TransactionBlock::RollbackToSavepoint(std::string_view name) {
   const auto savepoint = FindSavepoint("ROLLBACK TO SAVEPOINT", name);
   savepoints_.erase(savepoint + 1, savepoints_.end());
+  portals_.CloseSince(savepoints_.back().portal_mark);
   RestoreSavepoint(savepoints_.back());
   state_ = State::kInBlock;
 }
 
 void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
-  portals_.CloseSuspendedSince(savepoint.portal_mark);
   if (savepoint.engine_savepoint) context_.transaction.RollbackToSavepoint(*savepoint.engine_savepoint);
   context_.catalog.OnSavepointRollback();
   context_.settings.RestoreState(savepoint.settings);

@@ -57,6 +57,8 @@ class TransactionBlock {
   void StartTransaction();
   // Ends the transaction and the block.
   void EndTransaction(bool should_commit, bool is_chained);
+  // For both, the portals that are newer than the restored state have been closed or have failed.
+  void EndEngineTransaction(bool should_commit, bool is_chained);
   void RestoreSavepoint(const Savepoint& savepoint);
   std::vector<Savepoint>::iterator FindSavepoint(std::string_view command, std::string_view name);
   void CheckInBlock(std::string_view command) const;

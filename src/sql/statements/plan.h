@@ -18,7 +18,7 @@ class RowStream {
   virtual ~RowStream() = default;
   // Returns null after the last row. The row is valid until the next call.
   virtual const Row* ReadRow() = 0;
-  // False if the remaining rows would be wrong once another statement has begun.
+  // False if the remaining rows depend on the statement's engine::ReadView.
   [[nodiscard]] virtual bool IsIsolatedFromLaterStatements() const = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "sql/statements/planner.h"
 
+#include "sql/catalog/system_views.h"
 #include "sql/statements/schema_change.h"
 
 namespace hexad::sql {
@@ -96,7 +97,63 @@ std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& bin
   }
 }
 
+// The statement itself, or the query of a COPY.
+const ast::Node& GetQueryNode(const ParsedStatement& statement) {
+  const ast::Node& root = statement.GetRoot();
+  return root.node_case == HEXAD_AST_KIND(COPY_STMT) && root.copy_stmt->query != nullptr ? *root.copy_stmt->query
+                                                                                         : root;
+}
+
+const ast::Relation* FindRelation(const ast::Node& node) {
+  switch (node.node_case) {
+    case HEXAD_AST_KIND(SELECT_STMT): {
+      const ast::List sources = HEXAD_AST_LIST(*node.select_stmt, from_clause);
+      return sources.size() == 1 && sources[0]->node_case == HEXAD_AST_KIND(RANGE_VAR) ? sources[0]->range_var
+                                                                                       : nullptr;
+    }
+    case HEXAD_AST_KIND(INSERT_STMT):
+      return node.insert_stmt->relation;
+    case HEXAD_AST_KIND(UPDATE_STMT):
+      return node.update_stmt->relation;
+    case HEXAD_AST_KIND(DELETE_STMT):
+      return node.delete_stmt->relation;
+    case HEXAD_AST_KIND(COPY_STMT):
+      return node.copy_stmt->relation;
+    default:
+      return nullptr;
+  }
+}
+
 }  // namespace
+
+bool IsRowWrite(const ParsedStatement& statement) {
+  const ast::Node& node = GetQueryNode(statement);
+  switch (node.node_case) {
+    case HEXAD_AST_KIND(INSERT_STMT):
+    case HEXAD_AST_KIND(UPDATE_STMT):
+    case HEXAD_AST_KIND(DELETE_STMT):
+      return true;
+    case HEXAD_AST_KIND(COPY_STMT):
+      return node.copy_stmt->is_from != 0;
+    case HEXAD_AST_KIND(SELECT_STMT):
+      return node.select_stmt->n_locking_clause > 0;
+    default:
+      return false;
+  }
+}
+
+bool IsLockWaitForbidden(const ParsedStatement& statement) {
+  const ast::Node& node = GetQueryNode(statement);
+  return node.node_case == HEXAD_AST_KIND(SELECT_STMT) && node.select_stmt->n_locking_clause > 0 &&
+         node.select_stmt->locking_clause[0]->locking_clause->wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError;
+}
+
+std::string_view FindTableName(const ParsedStatement& statement) {
+  const ast::Relation* const relation = FindRelation(GetQueryNode(statement));
+  if (relation == nullptr || IsPresent(relation->catalogname)) return {};
+  if (IsPresent(relation->schemaname) && relation->schemaname != kUserSchema) return {};
+  return FindSystemView(relation->schemaname, relation->relname) == nullptr ? relation->relname : std::string_view();
+}
 
 bool IsDataStatement(const ParsedStatement& statement) {
   switch (statement.GetRoot().node_case) {
@@ -112,8 +169,9 @@ bool IsDataStatement(const ParsedStatement& statement) {
 }
 
 std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
-                                    std::vector<TypeId>& parameter_types) {
+                                    std::vector<TypeId>& parameter_types, std::shared_ptr<const Catalog> catalog) {
   Binder binder(statement, session.context, &parameter_types);
+  binder.SetCatalog(std::move(catalog));
   std::unique_ptr<Plan> plan = DispatchStatement(session, binder);
   plan->catalog = binder.GetCatalog();
   for (size_t index = 0; index < parameter_types.size(); ++index) {

@@ -23,10 +23,18 @@ struct SessionState {
 
 // Whether planning reads the catalog, and so needs a statement to have begun in the engine.
 bool IsDataStatement(const ParsedStatement& statement);
+// True for the data statements that write or lock rows.
+bool IsRowWrite(const ParsedStatement& statement);
+// True for FOR UPDATE NOWAIT.
+bool IsLockWaitForbidden(const ParsedStatement& statement);
+// The name of the table of a data statement. Empty if it has none, or if planning would refuse its name or its FROM.
+std::string_view FindTableName(const ParsedStatement& statement);
 
 // The plan refers to `statement`. The kUnknown entries of `parameter_types` are inferred, and missing ones appended.
+// Names are resolved in `catalog`, or if that is null in the session's current one.
 std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
-                                    std::vector<TypeId>& parameter_types);
+                                    std::vector<TypeId>& parameter_types,
+                                    std::shared_ptr<const Catalog> catalog = nullptr);
 
 // In session_commands.cc.
 std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const ast::TransactionControl& statement);

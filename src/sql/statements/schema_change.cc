@@ -6,6 +6,7 @@
 #include "sql/access/table_codec.h"
 #include "sql/access/table_writer.h"
 #include "sql/limits.h"
+#include "sql/session/portal.h"
 
 namespace hexad::sql {
 namespace {
@@ -23,6 +24,10 @@ std::optional<Table> LockTableByName(ExecutionContext& context, std::string_view
       throw Error(sql_state::kWrongObjectType, R"("{}" is not {})", name, relation_kind);
     }
     if (table->primary_key.tree == locked_tree) return *table;
+    if (context.portals.HasLockingPortal(table->name)) {
+      throw Error(sql_state::kObjectInUse,
+                  R"(cannot change table "{}" while a FOR UPDATE portal of this session uses it)", table->name);
+    }
     locked_tree = table->primary_key.tree;
     context.transaction.LockTree(*locked_tree, mode);
     BeginLatestSnapshot(context);
