@@ -1,0 +1,65 @@
+#!/usr/bin/python3
+"""`hexad verify` requests a copy that has moved for 30 s, and then fails, although every node is up.
+
+Usage: verify_fails_when_a_copy_moves.py BINARY [control]
+The control moves no copy.
+"""
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import SHORT_LOG_SETTINGS, Cluster, SetupError, print_log, run_case
+
+SEGMENT_COUNT = 4
+TEST_SECONDS = 30
+MIN_MOVE_COUNT = 5
+
+
+def move_copies(cluster, stop_event):
+    """Moves one copy after another until `stop_event` is set. Returns the number of moves."""
+    move_count = 0
+    for site, segment in itertools.cycle(itertools.product("abc", range(SEGMENT_COUNT))):
+        if stop_event.is_set():
+            return move_count
+        for node in cluster.list_copy_nodes(segment, site=site, role="voter")[:1]:
+            # The command fails if the rebalancer has just moved that copy.
+            move_count += cluster.run_command("copy", "replace", str(segment), node, check=False).returncode == 0
+
+
+def repeat_verification(cluster):
+    """Runs `hexad verify` for TEST_SECONDS. Returns a fault for the first run that fails."""
+    deadline, run_count = time.monotonic() + TEST_SECONDS, 0
+    while (start_time := time.monotonic()) < deadline:
+        result = cluster.run_command("verify", check=False)
+        run_count += 1
+        if result.returncode != 0:
+            return (
+                f"expected hexad verify to exit 0, got {result.returncode} after {time.monotonic() - start_time:.0f} s "
+                f"in run {run_count}: {result.stderr.strip().splitlines()[-1]}"
+            )
+    print_log(f"run_count={run_count}")
+    return None
+
+
+def find_fault(is_control):
+    with Cluster(nodes_per_site=3, segment_count=SEGMENT_COUNT, settings=SHORT_LOG_SETTINGS) as cluster:
+        cluster.load_rows(60)
+        cluster.run_command("status", "--wait", "60")
+        stop_event = threading.Event()
+        if is_control:
+            stop_event.set()
+        with ThreadPoolExecutor(1) as executor:
+            moves = executor.submit(move_copies, cluster, stop_event)
+            try:
+                fault = repeat_verification(cluster)
+            finally:
+                stop_event.set()
+        print_log(f"move_count={moves.result()}")
+        if not fault and not is_control and moves.result() < MIN_MOVE_COUNT:
+            raise SetupError(f"expected at least {MIN_MOVE_COUNT} moves, got {moves.result()}")
+        print_log("without moves:", cluster.run_command("verify").stdout.partition("\n")[0])
+        return fault
+
+
+run_case(find_fault)

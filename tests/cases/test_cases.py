@@ -1,0 +1,52 @@
+"""Runs each script in the subdirectories. A script reproduces one bug on real processes.
+
+`SCRIPT BINARY` exits with 0 if the bug is absent, 1 if it exists, and 2 if the set-up failed. The scripts that the
+README's known issues name are expected to exit with 1, and all others with 0.
+"""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+CASE_DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = CASE_DIRECTORY.parents[1]
+BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
+SUPPORT_MODULES = {"harness", "reused_pages"}
+CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob("*/*.py")
+               if path.stem not in SUPPORT_MODULES)
+KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
+# Whether one of these shows its bug depends on a race, so it may also pass while it is open.
+RACE_CASES = set()
+TIMEOUT_S = 780
+
+
+class BugExists(Exception):
+    pass
+
+
+def create_parameter(name):
+    mark = pytest.mark.xfail(raises=BugExists, strict=name not in RACE_CASES, reason="a known issue")
+    return pytest.param(name, marks=[mark] if name in OPEN_CASES else [])
+
+
+def test_known_issues_name_existing_cases():
+    assert RACE_CASES <= OPEN_CASES <= set(CASES)
+
+
+@pytest.mark.parametrize("name", list(map(create_parameter, CASES)))
+def test_case(name):
+    # SIGINT lets a script stop its cluster.
+    command = ["timeout", "--signal=INT", "--kill-after=60", str(TIMEOUT_S), sys.executable,
+               CASE_DIRECTORY / f"{name}.py", BINARY]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    if result.returncode == 2 and subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
+        pytest.skip(f"the set-up failed, and namespaces are not permitted: {result.stdout[-200:]}")
+    # Python also exits with 1 after an uncaught exception.
+    if result.returncode == 1 and "Traceback (most recent call last)" not in result.stdout:
+        raise BugExists(result.stdout)
+    assert result.returncode == 0, result.stdout
