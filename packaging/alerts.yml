@@ -39,7 +39,8 @@ groups:
         annotations: {summary: "{{ $labels.instance }} delays commits because its redo backlog is near its limit."}
 
       - alert: HexadReplicaLag
-        expr: hexad_replica_lag_seconds > 1
+        # The writer and the replica export it in turn, if the replica repeatedly attaches and detaches.
+        expr: max by (replica) (hexad_replica_lag_seconds) > 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The replica {{ $labels.replica }} lags by {{ $value | humanizeDuration }}."}

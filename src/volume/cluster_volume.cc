@@ -51,6 +51,10 @@ class ClusterVolume final : public Volume {
     state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) {
       ExportMetrics(GetStatus(), sink);
       ExportMetrics(read_counters_, sink);
+      // No writer reports the lag of such a replica, which still serves reads.
+      if (const std::optional<Duration> duration = follower_->GetDetachedDuration()) {
+        ExportReplicaLag(state_.options.name, std::chrono::duration<double>(*duration).count(), sink);
+      }
     });
     // Lease renewal has a loop to itself, where no load can delay it.
     EventLoop& control_loop = state_.environment.CreateEventLoop("volume-control");

@@ -28,9 +28,14 @@ void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink) {
   sink.AddGauge("hexad_commit_p99_seconds", "99th percentile from append to durability, over the last second.",
                 status.commit_p99_ms() / 1000);
   for (const pb::ServerStatus::Replica& replica : status.replicas()) {
-    sink.AddGauge("hexad_replica_lag_seconds", "99th percentile of a replica's lag, over the last second.",
-                  replica.lag_p99_ms() / 1000, {{"replica", replica.name()}});
+    ExportReplicaLag(replica.name(), replica.lag_p99_ms() / 1000, sink);
   }
+}
+
+void ExportReplicaLag(const std::string& replica_name, double lag_seconds, MetricSink& sink) {
+  sink.AddGauge("hexad_replica_lag_seconds",
+                "From the writer, a replica's lag (p99 of the last second). From a replica, its time without a writer.",
+                lag_seconds, {{"replica", replica_name}});
 }
 
 void ExportMetrics(const ReadCounters& counters, MetricSink& sink) {

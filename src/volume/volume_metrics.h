@@ -7,6 +7,7 @@
 namespace hexad::volume {
 
 void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink);
+void ExportReplicaLag(const std::string& replica_name, double lag_seconds, MetricSink& sink);
 void ExportMetrics(const ReadCounters& counters, MetricSink& sink);
 
 }  // namespace hexad::volume

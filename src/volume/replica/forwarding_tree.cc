@@ -48,6 +48,7 @@ void ForwardingTree::HandleReport(Member& member, const pb::ReplicaReport& repor
       std::exchange(member.position, Lsn::FromValue(report.position())).GetValue() < report.position();
   member.report_time = now;
   member.is_receiving_transaction = report.is_receiving_transaction();
+  if (IsAncestorReceivingNextTransaction(member, now)) member.upstream_receipt_time = now;
   const Duration lag = compute_lag_(member.position);
   if (lag <= options_.max_forwarding_lag) {
     const bool is_stable = now - member.source_change_time > options_.silence_timeout;
@@ -71,11 +72,17 @@ void ForwardingTree::HandleReport(Member& member, const pb::ReplicaReport& repor
 
 bool ForwardingTree::IsWaitingForForwarder(const Member& member, const pb::ReplicaReport& report, TimePoint now) const {
   if (member.source == nullptr || report.is_busy()) return false;
-  // A replica forwards a transaction only once it has all of it.
-  for (const Member* other = &member; other != nullptr; other = other->source) {
-    if (other->is_receiving_transaction && now - other->report_time <= options_.max_forwarding_lag) return false;
+  return !member.is_receiving_transaction && now - options_.max_forwarding_lag > member.upstream_receipt_time;
+}
+
+// A replica forwards a transaction only once it has all of it. An ancestor that is ahead of `member` already has the
+// one that `member` lacks, so what it receives is no reason to wait.
+bool ForwardingTree::IsAncestorReceivingNextTransaction(const Member& member, TimePoint now) const {
+  for (const Member* other = member.source; other != nullptr; other = other->source) {
+    if (other->position > member.position) return false;
+    if (other->is_receiving_transaction && now - other->report_time <= options_.max_forwarding_lag) return true;
   }
-  return true;
+  return false;
 }
 
 void ForwardingTree::RecordFaults(Member& starved, TimePoint now) {

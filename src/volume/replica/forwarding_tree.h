@@ -32,6 +32,8 @@ class ForwardingTree {
     Lsn position;
     TimePoint report_time;
     bool is_receiving_transaction = false;
+    // When an ancestor was last receiving the transaction that follows `position`.
+    TimePoint upstream_receipt_time = TimePoint::min();
 
     // Its attachment counts as a fault.
     TimePoint fault_time;
@@ -61,6 +63,7 @@ class ForwardingTree {
 
  private:
   [[nodiscard]] bool IsWaitingForForwarder(const Member& member, const pb::ReplicaReport& report, TimePoint now) const;
+  [[nodiscard]] bool IsAncestorReceivingNextTransaction(const Member& member, TimePoint now) const;
   void RecordFaults(Member& starved, TimePoint now);
   // The best forwarder in `site`, or in any site if that is null. May be null.
   [[nodiscard]] const Member* SelectForwarder(const std::string* site) const;

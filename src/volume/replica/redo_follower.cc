@@ -15,6 +15,8 @@ namespace hexad::volume {
 namespace {
 
 constexpr Duration kMinReportInterval = 10ms;
+// How often within `silence_timeout` a replica checks whether part of a frame has arrived.
+constexpr int kArrivalCheckCount = 4;
 // Buffers are released after a delivery of more records than this.
 constexpr size_t kMaxRetainedRecordCount = size_t{1} << 16;
 
@@ -23,6 +25,18 @@ BatchPointer CreateBatch(std::string_view chunks, Lsn end, bool ends_transaction
                                        .ends_transaction = ends_transaction,
                                        .record_bytes = chunks.size(),
                                        .encoded_chunks = std::string(chunks)});
+}
+
+// Fails with DeadlineExceeded only if no byte arrives for `silence_timeout`, however long the whole frame takes.
+absl::StatusOr<std::string_view> ReceiveRedoFrame(Channel& channel, const VolumeOptions& options) {
+  for (TimePoint deadline = GetTime() + options.silence_timeout;;) {
+    const uint64_t received_bytes = channel.GetLargeFrameBytes();
+    absl::StatusOr<std::string_view> payload =
+        channel.ReceiveFrame(std::min(deadline, GetTime() + options.silence_timeout / kArrivalCheckCount));
+    if (!absl::IsDeadlineExceeded(payload.status())) return payload;
+    if (channel.GetLargeFrameBytes() != received_bytes) deadline = GetTime() + options.silence_timeout;
+    if (GetTime() >= deadline) return payload;
+  }
 }
 
 }  // namespace
@@ -40,6 +54,7 @@ void RedoFollower::Run() {
                          GetOpenedLsn(view->volume->volume_epoch()).GetEpoch() == view->volume->volume_epoch().epoch();
     if (is_open && view->volume->writer() != state_.options.name) {
       const absl::Status status = FollowWriter(*view->volume);
+      if (is_attached_) detachment_time_ = GetTime();
       is_attached_ = false;
       backlog_.NotifyDurability();
       if (!is_stopped_ && std::exchange(last_failure, status) != status) {
@@ -75,6 +90,11 @@ absl::Status RedoFollower::ApplyTail(std::string_view chunks, const pb::Cut& cut
     RecordProbe("recovery.applied_tail");
   }
   return CrossCut(last_lsn, Lsn(cut.opened_epoch(), 0));
+}
+
+std::optional<Duration> RedoFollower::GetDetachedDuration() const {
+  if (is_attached_ || is_stopped_) return std::nullopt;
+  return GetTime() - detachment_time_.load();
 }
 
 bool RedoFollower::HasColdCache() const { return GetTime() < cold_cache_deadline_.load(); }
@@ -139,8 +159,7 @@ absl::Status RedoFollower::SendReports(Attachment& attachment, Epoch epoch) {
 
 absl::Status RedoFollower::ReceiveFromWriter(const std::shared_ptr<Attachment>& attachment) {
   while (true) {
-    HEXAD_ASSIGN_OR_RETURN(std::string_view payload,
-                           attachment->writer->ReceiveFrame(GetTime() + state_.options.silence_timeout));
+    HEXAD_ASSIGN_OR_RETURN(std::string_view payload, ReceiveRedoFrame(*attachment->writer, state_.options));
     if (!ConsumeControlHeader(payload)) {
       HEXAD_RETURN_IF_ERROR(HandleFrame(*attachment, attachment->source_number, payload));
       continue;
@@ -183,7 +202,7 @@ void RedoFollower::ReceiveFromForwarder(Attachment& attachment, uint64_t source_
   // The stream repeats the part of a transaction that the previous one delivered.
   std::string().swap(incomplete_chunks_);
   while (attachment.source_number == source_number) {
-    const absl::StatusOr<std::string_view> payload = channel.ReceiveFrame(GetTime() + state_.options.silence_timeout);
+    const absl::StatusOr<std::string_view> payload = ReceiveRedoFrame(channel, state_.options);
     if (!payload.ok()) break;
     if (const absl::Status status = HandleFrame(attachment, source_number, *payload); !status.ok())
       attachment.Fail(status);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,10 @@ bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std
 class RedoFollower {
  public:
   RedoFollower(VolumeState& state, VolumeListener& listener, RedoBacklog& backlog)
-      : state_(state), listener_(listener), backlog_(backlog) {}
+      : state_(state),
+        listener_(listener),
+        backlog_(backlog),
+        detachment_time_(state.environment.GetClock().GetTime()) {}
 
   // Returns soon after Stop.
   void Run();
@@ -42,6 +46,9 @@ class RedoFollower {
   [[nodiscard]] Epoch GetExitedWriterEpoch() const { return exited_writer_epoch_; }
   // Thread-safe. True if this server has recently dropped its cache, because it was beyond the backlog.
   [[nodiscard]] bool HasColdCache() const;
+  // Thread-safe. The time since this replica last had a writer, or since its start. Absent while it has one, and after
+  // Stop.
+  [[nodiscard]] std::optional<Duration> GetDetachedDuration() const;
   // True while a stream of redo is open.
   [[nodiscard]] bool IsAttached() const { return is_attached_ && !is_stopped_; }
 
@@ -92,7 +99,8 @@ class RedoFollower {
   FiberMutex delivery_mutex_;
   RedoBacklog& backlog_;
   size_t forwarded_stream_count_ = 0;
-  bool is_attached_ = false;
+  std::atomic<bool> is_attached_ = false;
+  std::atomic<TimePoint> detachment_time_;
 
   // The chunks of a transaction whose end has not arrived.
   std::string incomplete_chunks_;

@@ -55,9 +55,9 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
   backlog_.SetIsNeeded(true);
   const Lsn durable_lsn = state_.durable_lsn.GetLsn();
   const Lsn position = Lsn::FromValue(request.position());
+  replica.position = backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn;
   pb::ReplicaAttachment attachment;
-  attachment.set_position(
-      (backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn).GetValue());
+  attachment.set_position(replica.position.GetValue());
   for (const Lsn lsn : state_.segment_positions.ListPositions()) attachment.add_segment_lsns(lsn.GetValue());
   return attachment;
 }
@@ -150,7 +150,10 @@ void RedoPublisher::FillStatus(pb::ServerStatus& status) {
     entry.set_name(name);
     entry.set_position(replica.position.GetValue());
     entry.set_forwarder(replica.forwarder);
-    entry.set_lag_p99_ms(replica.lags.GetQuantileMilliseconds(now, 0.99));
+    // A replica that does not advance records no sample. Its reported position may be one report period old.
+    const std::chrono::duration<double, std::milli> current_lag =
+        ComputeLag(replica.position) - state_.options.max_forwarding_lag / 2;
+    entry.set_lag_p99_ms(std::max(replica.lags.GetQuantileMilliseconds(now, 0.99), current_lag.count()));
   }
 }
 

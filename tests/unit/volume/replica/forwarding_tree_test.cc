@@ -112,6 +112,15 @@ TEST_F(ForwardingTreeTest, LargeTransactionChangesNothingWhileTheRootReceivesIt)
   EXPECT_EQ(change_count_, 0);
 }
 
+TEST_F(ForwardingTreeTest, LaterLargeTransactionsOfTheSourceDoNotHideAFailedLink) {
+  RunFor(300ms, [](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
+    const bool is_starved = member.request.replica() == "b2" && member.source != nullptr;
+    if (is_starved) report.set_position(member.position.GetValue());
+    report.set_is_receiving_transaction(!is_starved);
+  });
+  EXPECT_EQ(members_["b2"]->source, nullptr);
+}
+
 TEST_F(ForwardingTreeTest, SlowLinkOfTheWriterKeepsOneStreamAndChangesTheTreeWithBackoff) {
   change_count_ = 0;
   RunFor(60s, [&](const ForwardingTree::Member& member, pb::ReplicaReport& report) {
