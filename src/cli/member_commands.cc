@@ -37,8 +37,7 @@ void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const
   RemoveFileDurably(cluster.GetProcessDirectory(member).GetBootstrapFile());
   // A request is lost if it coincides with an election, which the removal of the leader itself causes.
   WaitForPrecondition([&] {
-    absl::Status status = RemoveUnlistedEtcdMembers(client.GetEtcd(), cluster.GetConfig(), member);
-    if (status.ok()) status = RemoveEtcdIdentity(client.GetEtcd(), cluster.GetConfig(), member);
+    const absl::Status status = AssignEtcdName(client.GetEtcd(), cluster.GetConfig(), member);
     return status.ok() ? "" : fmt::format("cannot remove the etcd member {}: {}", member.name, GetMessage(status));
   });
   if (cluster.GetConfig().is_local) {

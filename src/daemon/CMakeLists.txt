@@ -12,6 +12,7 @@ hexad_add_library(daemon
     etcd/etcd_process.cc
     etcd/join_lock.cc
     etcd/member_identity.cc
+    etcd/member_records.cc
     etcd/member_survey.cc
     etcd/raft_log.cc
     etcd/start_rule.cc

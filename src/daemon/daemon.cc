@@ -9,6 +9,7 @@
 #include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/switchover.h"
+#include "daemon/etcd/member_records.h"
 #include "daemon/etcd/supervisor.h"
 #include "proxy/proxy.h"
 #include "runtime/fiber.h"
@@ -23,8 +24,9 @@ namespace hexad {
 namespace {
 
 constexpr Duration kShutdownTimeout = 10s;
-// With 600 nodes, 120 small reads a second.
+// With 600 nodes, each is 120 small reads a second.
 constexpr Duration kRevocationPeriod = 5s;
+constexpr Duration kMemberRecordPeriod = 5s;
 
 // What every kind of Hexad process has.
 class Daemon {
@@ -36,6 +38,7 @@ class Daemon {
     environment_.RunFiber([&] {
       client_ = std::make_unique<ClusterClient>(environment_, config, process.site);
       StartAccessControl(environment_, config, client_->GetEtcd(), kRevocationPeriod);
+      Spawn([this] { FollowMemberRecords(client_->GetEtcd(), client_->GetConfig(), kMemberRecordPeriod); });
     });
   }
 

@@ -141,12 +141,25 @@ absl::StatusOr<EtcdGateway::Reply> PostTransaction(EtcdGateway& gateway, const K
 }  // namespace
 
 EtcdClient::EtcdClient(Environment& environment, EtcdClientOptions options)
-    : gateway_(std::make_shared<EtcdGateway>(environment, std::move(options))) {}
+    : environment_(environment),
+      options_(std::move(options)),
+      gateways_{std::make_shared<EtcdGateway>(environment, options_)} {}
 
 EtcdClient::~EtcdClient() = default;
 
+void EtcdClient::SetEndpoints(std::vector<EtcdEndpoint> endpoints) {
+  const std::scoped_lock lock(mutex_);
+  options_.endpoints = std::move(endpoints);
+  gateways_.push_back(std::make_shared<EtcdGateway>(environment_, options_));
+}
+
+EtcdGateway& EtcdClient::GetGateway() {
+  const std::scoped_lock lock(mutex_);
+  return *gateways_.back();
+}
+
 absl::StatusOr<KeyValueResult> EtcdClient::Execute(const KeyValueTransaction& transaction, TimePoint deadline) {
-  const absl::StatusOr<EtcdGateway::Reply> reply = PostTransaction(*gateway_, transaction, deadline);
+  const absl::StatusOr<EtcdGateway::Reply> reply = PostTransaction(GetGateway(), transaction, deadline);
   HEXAD_ASSIGN_OR_RETURN(KeyValueResult result, DecodeReply(reply, DecodeResult));
   if (result.reads.size() != transaction.reads.size()) {
     return MakeError(absl::StatusCode::kInternal, "etcd answered {} of {} reads", result.reads.size(),
@@ -160,18 +173,24 @@ absl::StatusOr<KeyValueResult> EtcdClient::Execute(const KeyValueTransaction& tr
 }
 
 absl::StatusOr<std::vector<EtcdMember>> EtcdClient::ListMembers(TimePoint deadline) {
-  return DecodeReply(gateway_->PostWithFailover("/v3/cluster/member/list", "{}", deadline), DecodeMembers);
+  return DecodeReply(GetGateway().PostWithFailover("/v3/cluster/member/list", "{}", deadline), DecodeMembers);
 }
 
 absl::StatusOr<std::vector<EtcdMember>> EtcdClient::AddMember(const std::string& peer_url, TimePoint deadline) {
   const Json request = {{"peerURLs", Json::array({peer_url})}};
   const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-  return DecodeReply(gateway_->PostOnce("/v3/cluster/member/add", body, deadline), DecodeMembers);
+  return DecodeReply(GetGateway().PostOnce("/v3/cluster/member/add", body, deadline), DecodeMembers);
 }
 
 absl::Status EtcdClient::RemoveMember(uint64_t member_id, TimePoint deadline) {
   const Json request = {{"ID", std::to_string(member_id)}};
-  return gateway_->PostOnce("/v3/cluster/member/remove", request.dump(), deadline).status();
+  return GetGateway().PostOnce("/v3/cluster/member/remove", request.dump(), deadline).status();
+}
+
+absl::Status EtcdClient::UpdateMember(uint64_t member_id, const std::string& peer_url, TimePoint deadline) {
+  const Json request = {{"ID", std::to_string(member_id)}, {"peerURLs", Json::array({peer_url})}};
+  const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return GetGateway().PostOnce("/v3/cluster/member/update", body, deadline).status();
 }
 
 }  // namespace hexad::metadata

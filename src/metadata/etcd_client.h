@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -60,9 +61,19 @@ class EtcdClient final : public KeyValueStore {
   // Returns all members, the new one included. Start it with --initial-cluster-state=existing.
   absl::StatusOr<std::vector<EtcdMember>> AddMember(const std::string& peer_url, TimePoint deadline);
   absl::Status RemoveMember(uint64_t member_id, TimePoint deadline);
+  absl::Status UpdateMember(uint64_t member_id, const std::string& peer_url, TimePoint deadline);
+
+  // For later requests. Does not suspend.
+  void SetEndpoints(std::vector<EtcdEndpoint> endpoints);
 
  private:
-  std::shared_ptr<EtcdGateway> gateway_;
+  EtcdGateway& GetGateway();
+
+  Environment& environment_;
+  std::mutex mutex_;
+  EtcdClientOptions options_;
+  // The last is current. The others stay, because requests on any loop may still use their connections.
+  std::vector<std::shared_ptr<EtcdGateway>> gateways_;
 };
 
 }  // namespace hexad::metadata

@@ -14,6 +14,7 @@
 //   /hexad/former_disks/NODE/INCARNATION   WalPosition, of a disk that another has displaced
 //   /hexad/users/USER                      User
 //   /hexad/revocations/NAME                the Unix time up to which NAME's certificates are revoked, in decimal
+//   /hexad/etcd_members/NAME               EtcdMemberRecord; see daemon/etcd/member_records.h
 //   /hexad/changes/segments/GROUP/         empty; a change marker
 //   /hexad/changes/nodes/                  empty; a change marker
 //

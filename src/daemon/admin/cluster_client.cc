@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "daemon/etcd/member_records.h"
 #include "daemon/etcd/member_survey.h"
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
@@ -17,14 +18,6 @@ namespace {
 
 // A paused or unreachable process delays a status query by this much.
 constexpr Duration kStatusTimeout = 2s;
-
-metadata::EtcdClientOptions CreateEtcdOptions(const ClusterConfig& config, const std::string& site) {
-  metadata::EtcdClientOptions options{.site = site};
-  for (const ProcessConfig* member : config.ListProcesses(ProcessKind::kEtcd)) {
-    if (member->name != config.own_name) options.endpoints.push_back({member->GetAddress(), member->site});
-  }
-  return options;
-}
 
 bool IsAuthoritative(const pb::ClusterStatus& status) {
   return status.etcd_error().empty() && status.controller() == status.active_controller();
@@ -48,7 +41,7 @@ bool IsEtcdMemberHealthy(Network& network, const ProcessConfig& member) {
 ClusterClient::ClusterClient(SystemEnvironment& environment, ClusterConfig config, const std::string& site)
     : environment_(environment),
       config_(std::move(config)),
-      etcd_(environment, CreateEtcdOptions(config_, site)),
+      etcd_(environment, {.endpoints = ListEtcdEndpoints(config_, {}), .site = site}),
       store_(etcd_) {}
 
 RpcClient& ClusterClient::GetRpcClient(const ProcessConfig& process) {

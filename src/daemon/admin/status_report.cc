@@ -8,6 +8,7 @@
 
 #include "controller/cluster_state.h"
 #include "daemon/admin/storage_survey.h"
+#include "daemon/etcd/member_identity.h"
 #include "protocol/server_role.h"
 #include "runtime/fiber.h"
 #include "runtime/host/progress.h"
@@ -79,6 +80,28 @@ void DropRemovedNodes(const ClusterConfig& config, pb::ClusterStatus& cluster) {
   nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removed), nodes.end());
 }
 
+// A controller does not know of a node that was added after its start, until that node registers.
+void AddUnregisteredNodes(const ClusterConfig& config, pb::ClusterStatus& cluster) {
+  for (const ProcessConfig* process : config.ListProcesses(ProcessKind::kStorage)) {
+    if (std::ranges::count(cluster.nodes(), process->name, &pb::ClusterStatus::Node::name) > 0) continue;
+    pb::ClusterStatus::Node& node = *cluster.add_nodes();
+    node.set_name(process->name);
+    node.set_site(process->site);
+    node.set_state("unregistered");
+    for (pb::ClusterStatus::Site& site : *cluster.mutable_sites()) {
+      if (site.name() == process->site) site.set_node_count(site.node_count() + 1);
+    }
+  }
+}
+
+void FetchUnlistedEtcdVoters(ClusterClient& client, StatusReport& report) {
+  const auto peers = client.GetEtcd().ListMembers(GetTime() + kMemberRequestTimeout);
+  if (!peers.ok()) return;
+  for (const metadata::EtcdMember& peer : ListUnlistedVoters(client.GetConfig(), *peers)) {
+    report.unlisted_etcd_voters.push_back(peer.name.empty() ? peer.peer_urls.at(0) : peer.name);
+  }
+}
+
 }  // namespace
 
 std::vector<ProxyStatus> ListProxyStatuses(const ClusterConfig& config, const std::vector<pb::ServerStatus>& servers) {
@@ -116,6 +139,11 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
   if (std::string wait = DescribeWait(*this); !wait.empty()) return wait;
   if (std::string refusal = GetWriteRefusal(); !refusal.empty()) return refusal;
   if (!unhealthy_etcd_members.empty()) return fmt::format("{} is not healthy", unhealthy_etcd_members.front());
+  if (!unlisted_etcd_voters.empty()) {
+    return fmt::format(
+        "etcd has voters that the cluster file lacks: {}. `hexad member replace` of any member removes them",
+        FormatShortList(unlisted_etcd_voters));
+  }
   const pb::ServerStatus& writer = *FindWriter(servers);
   for (const pb::ServerStatus& server : servers) {
     if (&server == &writer) continue;
@@ -162,6 +190,8 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
   RunConcurrently(queries.size(), queries.size(), [&](size_t index) { queries[index](); });
   report.proxies = ListProxyStatuses(client.GetConfig(), report.servers);
   if (report.cluster) DropRemovedNodes(client.GetConfig(), *report.cluster);
+  if (report.IsStorageKnown()) AddUnregisteredNodes(client.GetConfig(), *report.cluster);
+  if (report.unhealthy_etcd_members.empty()) FetchUnlistedEtcdVoters(client, report);
   if (!report.IsStorageKnown() && report.HasEtcdLeader()) report.surveyed_storage = SurveyStorageNodes(client);
   return report;
 }
@@ -204,6 +234,7 @@ nlohmann::json ConvertStatusToJson(const StatusReport& report) {
   json["is_writable"] = report.GetWriteRefusal().empty();
   json["etcd_wait"] = report.etcd_wait;
   json["unhealthy_etcd_members"] = report.unhealthy_etcd_members;
+  json["unlisted_etcd_voters"] = report.unlisted_etcd_voters;
   return json;
 }
 

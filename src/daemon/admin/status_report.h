@@ -49,6 +49,8 @@ struct StatusReport {
   std::optional<pb::ClusterStatus> cluster;
   size_t etcd_member_count = 0;
   std::vector<std::string> unhealthy_etcd_members;
+  // The names, or else the peer URLs, of the voters that the cluster file lacks.
+  std::vector<std::string> unlisted_etcd_voters;
   // What etcd's members wait for, with the command that ends the wait and its risk. Empty unless they hold back.
   std::string etcd_wait;
   // The command's own survey of the nodes, if no controller knows their state.

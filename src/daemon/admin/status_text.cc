@@ -113,8 +113,10 @@ std::string DescribeController(const StatusReport& report) {
 
 std::string DescribeEtcd(const StatusReport& report) {
   const std::vector<std::string>& unhealthy = report.unhealthy_etcd_members;
-  return fmt::format("{}/{} members healthy{}", report.etcd_member_count - unhealthy.size(), report.etcd_member_count,
-                     unhealthy.empty() ? "" : "; not " + FormatShortList(unhealthy));
+  const std::vector<std::string>& unlisted = report.unlisted_etcd_voters;
+  return fmt::format("{}/{} members healthy{}{}", report.etcd_member_count - unhealthy.size(), report.etcd_member_count,
+                     unhealthy.empty() ? "" : "; not " + FormatShortList(unhealthy),
+                     unlisted.empty() ? "" : "; VOTERS NOT IN THE CLUSTER FILE: " + FormatShortList(unlisted));
 }
 
 std::string DescribeProxies(const std::vector<ProxyStatus>& proxies) {

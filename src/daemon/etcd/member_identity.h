@@ -14,21 +14,27 @@ namespace hexad {
 // Short, because a member that is itself joining accepts connections before it answers them.
 inline constexpr Duration kMemberRequestTimeout = 3s;
 
-// The functions suspend, and need a majority of the other members.
+// The functions that take `etcd` suspend, and need a majority of the other members.
 
-// Removes every etcd member that has the name or the peer address of `member`. First fills the gap that an interrupted
-// replacement has left, because a second gap would lower the majority.
-absl::Status RemoveEtcdIdentity(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member);
+// For the operator: records that the name of `member` belongs to its present address, and removes its former identity.
+// Also removes voters that `config` does not list, such as its identity under a former name, until there is just room
+// for `member`. `config` must be the current cluster file.
+absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member);
 
-// Removes voters that `config` does not list, such as a member's identity under its former name, until there is just
-// room for `member`. They would raise the majority. `config` must be the current cluster file.
-absl::Status RemoveUnlistedEtcdMembers(metadata::EtcdClient& etcd, const ClusterConfig& config,
-                                       const ProcessConfig& member);
+// For a member that runs as `member_id`: brings its record and etcd's own list up to date with its addresses.
+absl::Status RegisterEtcdAddresses(metadata::EtcdClient& etcd, const ProcessConfig& member, uint64_t member_id);
 
 // Removes the identity, adds a new one, and returns the entries of --initial-cluster. Calls `retire_log` first, once a
 // majority without `member` has committed a write, which proves that they hold all that its log is needed for.
+// `member_id` is the identity in that log, or 0. Throws CommandError, and changes nothing, if `member` has been
+// replaced.
 absl::StatusOr<std::vector<std::string>> ReplaceEtcdIdentity(Environment& environment, metadata::EtcdClient& etcd,
                                                              const ClusterConfig& config, const ProcessConfig& member,
+                                                             uint64_t member_id,
                                                              const std::function<void()>& retire_log);
+
+// Those of `peers` that are no member of `config`. They raise the majority.
+std::vector<metadata::EtcdMember> ListUnlistedVoters(const ClusterConfig& config,
+                                                     std::vector<metadata::EtcdMember> peers);
 
 }  // namespace hexad

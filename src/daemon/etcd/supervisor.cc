@@ -17,6 +17,8 @@
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
+#include "runtime/system/boot_directory.h"
+#include "runtime/system/file_descriptor.h"
 
 namespace hexad {
 namespace {
@@ -93,6 +95,7 @@ class Supervisor {
     StartAccessControl(environment_, config_, own_etcd_, kRevocationPeriod);
     ThrowIfError(client_port_.Listen(member_.GetAddress()), "serve etcd's clients");
     SpawnOrExit(environment_, member_, [this] { PollEtcdStatus(); });
+    SpawnOrExit(environment_, member_, [this] { RegisterAddresses(); });
     for (Backoff backoff(environment_, {.initial_delay = 200ms, .max_delay = 3s});; backoff.SleepBeforeRetry()) {
       HandleExit(RunEtcd(WaitForLaunch()));
       state_.set_phase(State::LOST);
@@ -246,11 +249,6 @@ class Supervisor {
       spdlog::info("{} resumes, now that the members with the newest logs have a leader", member_.name);
       return KeepIdentity(State::VERIFIED, decision.term);
     }
-    const auto successor = std::ranges::find(*peers, member_.name, &metadata::EtcdMember::name);
-    if (log_.HasState() && !has_identity && successor != peers->end() &&
-        std::ranges::count(successor->peer_urls, GetEtcdPeerUrl(member_)) == 0) {
-      throw CommandError("{} has been replaced by a member at {}", member_.name, fmt::join(successor->peer_urls, ","));
-    }
     return TryRejoining();
   }
 
@@ -279,7 +277,8 @@ class Supervisor {
 
   std::optional<EtcdLaunch> TryRejoining() {
     LogWait("it rejoins etcd with a new identity");
-    auto entries = ReplaceEtcdIdentity(environment_, client_.GetEtcd(), config_, member_, [this] { RetireLog(); });
+    auto entries = ReplaceEtcdIdentity(environment_, client_.GetEtcd(), config_, member_, log_.GetMemberId(),
+                                       [this] { RetireLog(); });
     if (!entries.ok()) return LogWait("cannot rejoin etcd yet: " + std::string(GetMessage(entries.status())));
     state_.set_phase(State::VERIFIED);
     ++join_attempt_count_;
@@ -308,6 +307,7 @@ class Supervisor {
   // Returns etcd's wait status.
   int RunEtcd(const EtcdLaunch& launch) {
     if (state_.phase() == State::VERIFIED) state_.clear_declared_lost();
+    RestoreBootDirectory();
     fs::remove(GetSocketDirectory() / kEtcdSocketName);
     // The environment is minimal because etcd refuses to start if an ETCD_ variable repeats a flag.
     etcd_pid_ = SpawnChild(CreateEtcdCommandLine(directory_, member_, minor_version_, launch),
@@ -330,8 +330,36 @@ class Supervisor {
     ReadLog().IgnoreError();
     if (!boot_directory_ || state_.phase() != State::VERIFIED || !log_.HasState()) return;
     if (std::string marker = log_.FormatMarker(); marker != saved_marker_) {
-      WriteFile(GetMarkerFile(), marker);
+      SaveMarker(marker);
       saved_marker_ = std::move(marker);
+    }
+  }
+
+  // The directory can vanish at any time: systemd-logind, for one, empties a user's part of /dev/shm at logout.
+  void RestoreBootDirectory() const {
+    if (boot_directory_ && !fs::exists(*boot_directory_)) {
+      CreateBootDirectory(directory_.path, directory_.ReadClusterId()).IgnoreError();
+    }
+  }
+
+  void SaveMarker(const std::string& marker) {
+    RestoreBootDirectory();
+    const absl::Status status = ReplaceFileDurably(GetMarkerFile(), marker, kPublicFileMode);
+    if (status.ok()) {
+      has_marker_error_ = false;
+      return;
+    }
+    // A marker that no longer advances would verify a log that has been rolled back. If this throws, etcd stops.
+    fs::remove(GetMarkerFile());
+    if (!std::exchange(has_marker_error_, true))
+      spdlog::warn("a restart will count as a reboot: {}", GetMessage(status));
+  }
+
+  // A member's addresses change only with its process.toml, so one success is enough.
+  void RegisterAddresses() {
+    while (state_.phase() != State::VERIFIED || !state_.has_leader() ||
+           !RegisterEtcdAddresses(own_etcd_, member_, log_.GetMemberId()).ok()) {
+      Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
     }
   }
 
@@ -375,6 +403,7 @@ class Supervisor {
   TimePoint first_founding_time_ = kNoDeadline;
   std::string logged_reason_;
   std::string saved_marker_;
+  bool has_marker_error_ = false;
   // Launches with a new identity since etcd last answered.
   int join_attempt_count_ = 0;
   // 0 unless etcd is running.

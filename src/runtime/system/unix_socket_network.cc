@@ -38,15 +38,23 @@ absl::StatusOr<std::unique_ptr<Listener>> UnixSocketNetwork::Listen(const std::s
   return MakeError(absl::StatusCode::kFailedPrecondition, "cannot listen on {} through a Unix socket", address);
 }
 
+std::shared_ptr<const FileDescriptor> UnixSocketNetwork::OpenSocketFile() {
+  const std::scoped_lock lock(mutex_);
+  if (FileDescriptor file(open(socket_file_.c_str(), O_PATH | O_CLOEXEC)); file.IsOpen()) {
+    last_file_ = std::make_shared<const FileDescriptor>(std::move(file));
+  }
+  return last_file_;
+}
+
 absl::StatusOr<std::unique_ptr<Stream>> UnixSocketNetwork::Connect(const std::string& /*address*/, TimePoint deadline) {
-  const FileDescriptor file(open(socket_file_.c_str(), O_PATH | O_CLOEXEC));
-  FileDescriptor descriptor(file.IsOpen() ? socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0) : -1);
+  const std::shared_ptr<const FileDescriptor> file = OpenSocketFile();
+  FileDescriptor descriptor(file != nullptr ? socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0) : -1);
   if (!descriptor.IsOpen()) {
     return MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: {}", socket_file_.string(),
                      std::strerror(errno));
   }
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path, "/proc/self/fd/{}", file.GetNumber());
+  fmt::format_to(address.sun_path, "/proc/self/fd/{}", file->GetNumber());
   auto stream = std::make_unique<UnixStream>(std::move(descriptor), socket_file_.string());
   HEXAD_RETURN_IF_ERROR(stream->GetSocket().Connect(reinterpret_cast<sockaddr*>(&address), sizeof(address), deadline));
   return stream;

@@ -1,0 +1,39 @@
+// Records in etcd where each of its members belongs. A process.toml may be outdated, and etcd's own list has no entry
+// for a member between two identities, or for one that has been removed.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "config/cluster_config.h"
+#include "daemon/etcd/member_state.pb.h"
+#include "metadata/etcd_client.h"
+
+namespace hexad {
+
+// A member of release 0.2.0 has no record until it has run a later one.
+struct MemberRecord {
+  pb::EtcdMemberRecord contents;
+  metadata::Revision revision = 0;
+};
+
+// By the member's name.
+using MemberRecords = std::map<std::string, MemberRecord>;
+
+// Those of the functions that take `etcd` suspend.
+
+absl::StatusOr<MemberRecords> LoadMemberRecords(metadata::EtcdClient& etcd, TimePoint deadline);
+
+pb::EtcdMemberRecord CreateMemberRecord(const ProcessConfig& member);
+
+// Sets the records in `changes`, by name. Fails with Aborted if one has changed since `records` were loaded.
+absl::Status SaveMemberRecords(metadata::EtcdClient& etcd, const MemberRecords& records,
+                               const std::map<std::string, pb::EtcdMemberRecord>& changes, TimePoint deadline);
+
+// The members of `config` other than its own process. A record overrides the entry of the same name.
+std::vector<metadata::EtcdEndpoint> ListEtcdEndpoints(const ClusterConfig& config, const MemberRecords& records);
+
+// Points `etcd` at the recorded addresses, every `period`.
+[[noreturn]] void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config, Duration period);
+
+}  // namespace hexad
