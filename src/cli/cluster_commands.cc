@@ -28,7 +28,7 @@ void AcceptPositionalLocation(CLI::App& command) {
 }
 
 void InitializeCluster(const ClusterDirectory& cluster) {
-  cluster.Initialize();
+  cluster.EditAndInitialize();
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
     fmt::print(stderr, "warning: {}\n", warning);
   }

@@ -33,7 +33,7 @@ std::string DescribeReplacementProblem(ClusterClient& client, const ProcessConfi
 
 void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& member) {
   WaitForPrecondition([&] { return DescribeReplacementProblem(client, member); });
-  cluster.Initialize();
+  cluster.EditAndInitialize();
   RemoveFileDurably(cluster.GetProcessDirectory(member).GetBootstrapFile());
   // A request is lost if it coincides with an election, which the removal of the leader itself causes.
   WaitForPrecondition([&] {

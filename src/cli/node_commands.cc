@@ -54,9 +54,8 @@ void ReadmitNode(ClusterClient& client, const std::string& name) {
              GetMessage(status), name);
 }
 
-ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
-                         const std::string& site, const NodeOptions& options) {
-  const ClusterConfig& config = cluster.GetConfig();
+toml::table CreateNodeTable(const ClusterConfig& config, const std::string& name, const std::string& site,
+                            const NodeOptions& options) {
   toml::table table = config.is_local ? CreateLocalNodeTable(config, site) : toml::table();
   if (!config.is_local && options.host.empty()) throw CommandError("--host is required");
   table.insert_or_assign("name", name);
@@ -65,14 +64,19 @@ ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client,
   if (options.port) table.insert_or_assign("port", *options.port);
   if (options.metrics_port) table.insert_or_assign("metrics_port", *options.metrics_port);
   if (!options.directory.empty()) table.insert_or_assign("directory", options.directory);
+  return table;
+}
 
-  ClusterDirectory extended_cluster = cluster.AddProcess(ProcessKind::kStorage, table);
-  extended_cluster.Initialize();
+ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
+                         const std::string& site, const NodeOptions& options) {
+  ClusterDirectory extended_cluster = cluster.EditAndInitialize([&](const ClusterDirectory& current) {
+    return current.AddProcess(ProcessKind::kStorage, CreateNodeTable(current.GetConfig(), name, site, options));
+  });
   ReadmitNode(client, name);
   const ProcessConfig& node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, name);
   // A removed node of that name has left a revoked certificate.
   extended_cluster.IssueCredentials(&node);
-  if (config.is_local) {
+  if (cluster.GetConfig().is_local) {
     LocalCluster(extended_cluster).StartProcesses({&node});
     fmt::print("Started {}\n", name);
   } else {
@@ -110,7 +114,10 @@ void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const Pr
   if (!absl::IsNotFound(status)) ThrowIfError(status, "remove " + node.name);
   RevokeCertificates(client, node.name);
   if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&node});
-  cluster.RemoveProcess(node).Initialize();
+  cluster.EditAndInitialize([&node](const ClusterDirectory& current) {
+    const ProcessConfig* listed_node = current.GetConfig().FindProcess(node.name);
+    return listed_node == nullptr ? current : current.RemoveProcess(*listed_node);
+  });
   fmt::print("Removed {}{}\n", node.name,
              cluster.GetConfig().is_local ? "" : ". Stop its process and disable its unit.");
 }

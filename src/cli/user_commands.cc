@@ -43,7 +43,18 @@ void CreateUser(ClusterClient& client, const UserOptions& options) {
   user.set_name(options.name);
   user.set_scram_verifier(server::CreateScramVerifier(password));
   user.set_is_read_only(options.is_read_only);
-  ThrowIfError(client.GetStore().CreateUser(user, GetTime() + kRequestTimeout), "create the user " + options.name);
+  WaitForPrecondition([&]() -> std::string {
+    const absl::Status status = client.GetStore().CreateUser(user, GetTime() + kRequestTimeout);
+    if (status.ok()) return "";
+    const std::string problem = fmt::format("cannot create the user {}: {}", options.name, GetMessage(status));
+    if (absl::IsUnknown(status) || absl::IsUnavailable(status)) return problem;
+    // An attempt with an unknown outcome may have created it. The random salt identifies that attempt's verifier.
+    if (absl::IsAlreadyExists(status) &&
+        std::ranges::count(ListUsers(client), user.scram_verifier(), &pb::User::scram_verifier) > 0) {
+      return "";
+    }
+    throw CommandError("{}", problem);
+  });
   if (!options.read_password_from_stdin) fmt::print("{}\n", password);
 }
 

@@ -137,6 +137,15 @@ void ClusterDirectory::Initialize() const {
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
 }
 
+ClusterDirectory ClusterDirectory::EditAndInitialize(
+    const std::function<ClusterDirectory(const ClusterDirectory&)>& edit) const {
+  const DirectoryLock lock(file_.parent_path());
+  ClusterDirectory cluster = Load(file_);
+  if (edit) cluster = edit(cluster);
+  cluster.Initialize();
+  return cluster;
+}
+
 void ClusterDirectory::InitializeProcess(const ProcessConfig& process) const {
   const ProcessDirectory directory = GetProcessDirectory(process);
   fs::create_directories(directory.path);

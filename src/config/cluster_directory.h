@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -53,7 +54,11 @@ class ClusterDirectory {
                         std::chrono::seconds validity = kDefaultCertificateValidity) const;
   void RenewCertificates(std::chrono::seconds validity) const;
 
-  // Each returns the edited cluster, after saving its file. Comments and formatting are kept.
+  // Applies `edit` to the file as it is now, initializes the result and returns it. Excludes other commands' edits.
+  ClusterDirectory EditAndInitialize(
+      const std::function<ClusterDirectory(const ClusterDirectory&)>& edit = nullptr) const;
+
+  // For EditAndInitialize. Each returns the edited cluster, after saving its file. Comments and formatting are kept.
   [[nodiscard]] ClusterDirectory AddProcess(ProcessKind kind, const toml::table& table) const;
   [[nodiscard]] ClusterDirectory RemoveProcess(const ProcessConfig& process) const;
 
