@@ -16,6 +16,7 @@ hexad_add_library(runtime
     huge_pages.cc
     metrics.cc
     poll_delay.cc
+    stack_switch.cc
     synchronization.cc
     system_environment.cc
     host/files.cc

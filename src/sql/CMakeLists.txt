@@ -23,6 +23,7 @@ hexad_add_library(sql
     parser/syntax.cc
     row_codec.cc
     session/portal.cc
+    session/postgres_settings.cc
     session/session.cc
     session/session_registry.cc
     session/settings.cc
@@ -39,6 +40,7 @@ hexad_add_library(sql
     statements/row_buffer.cc
     statements/schema_change.cc
     statements/select.cc
+    statements/select_sort_inputs.cc
     statements/select_stream.cc
     statements/session_commands.cc
     statements/update.cc

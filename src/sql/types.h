@@ -26,16 +26,19 @@ class TimeZone {
  public:
   // UTC.
   TimeZone() = default;
-  // Accepts an IANA name, a number of hours east of UTC, or a fixed POSIX zone such as "GMT-05:00", which counts
-  // west. Throws 22023 for anything else.
-  static TimeZone Load(std::string_view name);
+  // Accepts an IANA name in any case, a number of hours east of UTC, or a fixed POSIX zone such as "GMT-05:00", which
+  // counts west. Throws 22023 for anything else. `shown_name` receives the name that SHOW returns.
+  static TimeZone Load(std::string_view name, std::string* shown_name = nullptr);
 
-  [[nodiscard]] const absl::TimeZone& GetRules() const { return rules_; }
+  // Both count seconds east of UTC. For a skipped local time that is the offset before the transition, and for a
+  // repeated one the offset after it.
+  [[nodiscard]] int64_t FindOffset(absl::Time instant) const;
+  [[nodiscard]] int64_t FindLocalOffset(absl::CivilSecond local_time) const;
 
  private:
-  explicit TimeZone(absl::TimeZone rules) : rules_(rules) {}
-
+  // UTC for a fixed zone: Abseil never frees a zone, so it loads only those of the IANA database.
   absl::TimeZone rules_;
+  int64_t fixed_offset_seconds_ = 0;
 };
 
 enum class Format : int16_t { kText = 0, kBinary = 1 };

@@ -138,6 +138,14 @@ SELECT id FROM edge FOR UPDATE OF edge NOWAIT
 SELECT id FROM edge FOR UPDATE OF other
 SELECT count(*) FROM edge FOR UPDATE
 SELECT now() = CURRENT_TIMESTAMP, CURRENT_DATE = now()::date, pg_is_in_recovery(), current_schema() = 'public'
+SELECT CURRENT_TIMESTAMP(0) = now()::timestamptz(0), LOCALTIMESTAMP(6) = now()::timestamp(6)
+SELECT CURRENT_TIMESTAMP(6) = now()::timestamptz(6), LOCALTIMESTAMP(0) = now()::timestamp(0)
+SELECT CURRENT_TIMESTAMP(1.5) = now()::timestamptz(6), LOCALTIMESTAMP(0) = now()::timestamp(0)
+SELECT LOCALTIMESTAMP(2) = now()::timestamp(2), 5
+SELECT LOCALTIMESTAMP(4) = now()::timestamp(4), 6
+SELECT '2024-01-01'::timestamp(3), 'abc'::varchar(2)
+SELECT '2024-01-01'::timestamp(3000000000), 'abc'::varchar(2)
+SELECT '2024-01-01'::timestamp(3), 'abc'::varchar(2.0)
 SELECT $1
 SELEC 1
 SELECT 'unterminated
@@ -175,6 +183,16 @@ SET missing = 1
 SHOW missing
 SET server_version = '1'
 SET TimeZone = 'Nowhere'
+SET TIME ZONE 5.5; SHOW TimeZone
+SET TIME ZONE -7; SELECT current_setting('TimeZone'), '2024-01-01 00:00Z'::timestamptz
+RESET TimeZone
+SET search_path = 'a,b', "$user", 'x"y', PUBLIC; SHOW search_path
+RESET search_path
+SET application_name = a, b
+SET DateStyle = ISO, MDY
+SET lock_timeout = 010; SHOW lock_timeout
+SET lock_timeout = 0.5e1; SHOW lock_timeout
+RESET lock_timeout
 SET extra_float_digits = 3; SET application_name = 'edge'; SET DateStyle = ISO; SET client_encoding = 'utf8'; SHOW datestyle
 SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY
 SHOW TRANSACTION ISOLATION LEVEL

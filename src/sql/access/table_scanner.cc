@@ -35,6 +35,7 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
     : table(table), filter(std::move(request.filter)), locks_rows(request.locks_rows) {
   FoldConstants(filter, context);
+  has_volatile_filter = filter && CallsVolatileFunction(*filter);
   const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
   path = ChooseAccessPath(table, indexes, filter, request.order, request.is_limited);
   if (path.residual_filter) CollectColumns(*path.residual_filter, request.columns);
@@ -320,12 +321,18 @@ bool TableScanner::ReadLockedRow() {
 
 bool TableScanner::LockRow(std::string_view key) {
   key_ = key;
-  return context_.transaction.LockAndGetSameEntry(plan_.table.primary_key.tree, key, locked_row_buffer_) &&
-         RecheckLockedRow();
+  if (!context_.transaction.LockAndGetSameEntry(plan_.table.primary_key.tree, key, locked_row_buffer_)) return false;
+  stored_value_ = locked_row_buffer_;
+  plan_.codec.DecodeRow(key_, stored_value_, row_);
+  return true;
 }
 
 bool TableScanner::RecheckLockedRow() {
   plan_.codec.DecodeRow(key_, locked_row_buffer_, row_);
+  return RecheckFilter();
+}
+
+bool TableScanner::RecheckFilter() {
   return IsSatisfied(IsByPrimaryKey() ? plan_.path.residual_filter : plan_.filter, row_, context_);
 }
 

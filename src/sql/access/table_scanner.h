@@ -49,6 +49,7 @@ struct ScanPlan {
   // The index entries hold every needed column.
   bool is_index_only = false;
   bool locks_rows = false;
+  bool has_volatile_filter = false;
   // Each execution may read the whole table instead, if the index's ranges turn out to be wide.
   bool can_bypass_index = false;
 };
@@ -84,12 +85,17 @@ class TableScanner {
   }
   // Moves to the next such row whose latest version, once locked, still satisfies the filter.
   bool ReadLockedRow();
-  // Locks the row that this execution has read with `key`, and moves to its latest version. Returns false if it is gone
-  // or fails the filter.
+  // Locks the row that this execution has read with `key`, and moves to its latest version. Returns false if it is
+  // gone.
   bool LockRow(std::string_view key);
+  // Applies the filter to the version that has been locked.
+  bool RecheckFilter();
+  [[nodiscard]] bool HasVolatileFilter() const { return plan_.has_volatile_filter; }
 
   // Valid until the scanner moves.
   [[nodiscard]] std::string_view GetKey() const { return key_; }
+  // For a plan that locks rows, after ReadRow or LockRow.
+  [[nodiscard]] std::string_view GetStoredValue() const { return stored_value_; }
   [[nodiscard]] Row& GetRow() { return row_; }
 
   // Whether the remaining rows come from one open cursor, so that later statements do not affect them.

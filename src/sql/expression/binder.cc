@@ -4,6 +4,7 @@
 #include <charconv>
 #include <limits>
 
+#include "absl/cleanup/cleanup.h"
 #include "sql/catalog/system_views.h"
 #include "sql/expression/coercion.h"
 #include "sql/limits.h"
@@ -136,6 +137,10 @@ Expression Binder::CopyExpression(const Expression& expression) {
 
 Expression Binder::BindExpression(const ast::Node& node) {
   CountNodes(1);
+  // This also bounds every later pass over the expression, since a node of the syntax adds at most four levels to it.
+  if (expression_depth_ > kMaxQueryDepth) ThrowNestingTooDeep();
+  ++expression_depth_;
+  const absl::Cleanup leave_level = [this] { --expression_depth_; };
   switch (node.node_case) {
     case HEXAD_AST_KIND(A_CONST):
       return BindConstant(*node.a_const);
@@ -171,7 +176,9 @@ Expression Binder::BindExpression(const ast::Node& node) {
 
 std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::string_view clause) {
   if (node == nullptr) return std::nullopt;
-  return CoerceArgument(BindExpression(*node), TypeId::kBoolean, clause);
+  Expression condition = CoerceArgument(BindExpression(*node), TypeId::kBoolean, clause);
+  if (clause == "WHERE") PostponeVolatileConditions(condition);
+  return condition;
 }
 
 Expression Binder::BindColumnValue(const ast::Node& node, const Column& column) {
@@ -237,7 +244,9 @@ Type Binder::BindType(const ast::TypeName& name) {
   for (const ast::Node* node : HEXAD_AST_LIST(name, typmods)) {
     const bool is_constant = node->node_case == HEXAD_AST_KIND(A_CONST);
     const auto argument = is_constant ? ParseInteger(statement_.GetLiteral(*node->a_const).text) : std::nullopt;
-    if (!argument) throw Error(sql_state::kSyntaxError, "modifiers of type {} must be integer constants", type_name);
+    if (!argument || !std::in_range<int32_t>(*argument)) {
+      throw Error(sql_state::kSyntaxError, "modifiers of type {} must be integer constants", type_name);
+    }
     arguments.push_back(*argument);
   }
   return MakeType(*id, arguments);
@@ -383,6 +392,11 @@ Expression Binder::BindCase(const ast::Case& expression) {
       operands.push_back(*BindCondition(node->case_when->expr, "CASE/WHEN"));
     } else {
       Expression subject = ResolveUnknown(BindExpression(*expression.arg));
+      if (CallsVolatileFunction(subject)) {
+        result.detail = kHasSharedOperand;
+        const Type type = subject.type;
+        subject = MakeExpression(kCoalesce, type, kIsSharedOperand, std::move(subject));
+      }
       operands.push_back(MakeBinaryOperation("=", std::move(subject), BindExpression(*node->case_when->expr)));
     }
     operands.push_back(BindExpression(*node->case_when->result));

@@ -62,12 +62,15 @@ class Binder {
 
   // Aggregate calls are appended to `aggregates`, or are errors while it is null.
   void SetAggregateList(std::vector<Aggregate>* aggregates) { aggregates_ = aggregates; }
+  // Equal aggregate calls are computed once. If their argument is volatile, that holds only for calls after this.
+  void ShareVolatileAggregates() { shares_volatile_aggregates_ = true; }
 
   // The result may have type kUnknown, until it is coerced.
   Expression BindExpression(const ast::Node& node);
   // Counts the copy against the statement's limit of expression nodes.
   Expression CopyExpression(const Expression& expression);
-  // Returns std::nullopt for a null `node`. `clause` names the condition in errors.
+  // Returns std::nullopt for a null `node`. `clause` names the condition in errors. A "WHERE" clause gets
+  // PostponeVolatileConditions.
   std::optional<Expression> BindCondition(const ast::Node* node, std::string_view clause);
   // Converts to the column's type. `node` may be DEFAULT.
   Expression BindColumnValue(const ast::Node& node, const Column& column);
@@ -121,7 +124,9 @@ class Binder {
   std::shared_ptr<const Catalog> catalog_;
   std::vector<ScopeEntry> scope_;
   std::vector<Aggregate>* aggregates_ = nullptr;
+  bool shares_volatile_aggregates_ = false;
   size_t node_count_ = 0;
+  size_t expression_depth_ = 0;
 };
 
 // The column's DEFAULT, or NULL.

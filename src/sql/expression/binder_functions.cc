@@ -119,8 +119,9 @@ Expression Binder::BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& 
   if (aggregates == nullptr) throw Error(sql_state::kGroupingError, "aggregate function {} is not allowed here", name);
   aggregate.result_type = *type;
 
-  const auto duplicate = std::ranges::find_if(*aggregates, [&aggregate](const Aggregate& other) {
-    return other.kind == aggregate.kind && other.is_distinct == aggregate.is_distinct &&
+  const bool can_share = shares_volatile_aggregates_ || !CallsVolatileFunction(aggregate.argument);
+  const auto duplicate = std::ranges::find_if(*aggregates, [&](const Aggregate& other) {
+    return can_share && other.kind == aggregate.kind && other.is_distinct == aggregate.is_distinct &&
            AreExpressionsEqual(other.argument, aggregate.argument);
   });
   const size_t index = duplicate - aggregates->begin();

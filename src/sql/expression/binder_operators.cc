@@ -76,6 +76,7 @@ Expression Binder::BindIn(const ast::Operation& operation) {
         MakeExpression(kIn, {TypeId::kBoolean}, 0, Coerce(std::move(subject), operand_type)));
     for (Expression& item : items) {
       if (ContainsKind(item, kColumn)) continue;
+      if (CallsVolatileFunction(item)) alternatives.operands[0].detail = kEvaluatesAllItems;
       alternatives.operands[0].operands.push_back(Coerce(Coerce(std::move(item), item_type), operand_type));
       item = {};
     }

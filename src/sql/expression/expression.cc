@@ -1,6 +1,7 @@
 #include "sql/expression/expression.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "runtime/check.h"
 #include "sql/expression/functions.h"
@@ -119,17 +120,20 @@ const Value& EvaluateFunction(const Expression& expression, std::span<const Valu
 
 const Value& EvaluateIn(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
   const Value& left = EvaluateExpression(expression.operands[0], row, context);
-  if (IsNull(left)) return kNull;
+  const bool stops_early = expression.detail != kEvaluatesAllItems;
+  if (IsNull(left) && stops_early) return kNull;
   bool has_null = false;
+  bool has_match = false;
   for (const Expression& operand : std::span(expression.operands).subspan(1)) {
     const Value& right = EvaluateExpression(operand, row, context);
-    if (IsNull(right)) {
+    if (IsNull(left) || IsNull(right)) {
       has_null = true;
     } else if (AreNonNullEqual(operand.type.id, left, right)) {
-      return StoreBoolean(expression, true);
+      has_match = true;
+      if (stops_early) break;
     }
   }
-  return has_null ? kNull : StoreBoolean(expression, false);
+  return has_null && !has_match ? kNull : StoreBoolean(expression, has_match);
 }
 
 // Whether `operand` decides the result of an AND, OR or COALESCE, so that later operands are not evaluated.
@@ -147,9 +151,30 @@ const Value& EvaluateShortCircuit(const Expression& expression, std::span<const 
   return has_null ? kNull : StoreBoolean(expression, expression.kind == kAnd);
 }
 
+bool IsConstant(const Expression& expression) { return expression.kind == kConstant; }
+
+// False once the operand has been folded into a constant.
+bool IsSharedOperand(const Expression& expression) {
+  return expression.kind == kCoalesce && expression.detail == kIsSharedOperand && !IsConstant(expression.operands[0]);
+}
+
+// Stores `shared_value` in the copy of the CASE operand that `condition` compares. Evaluates it first if it is null.
+void ProvideSharedOperand(const Expression& condition, std::span<const Value> row, ExecutionContext& context,
+                          const Value*& shared_value) {
+  const Expression* copy = &condition;
+  while (copy->kind == kComparison || copy->kind == kCast) copy = copy->operands.data();
+  if (!IsSharedOperand(*copy)) return;
+  if (shared_value == nullptr) shared_value = &EvaluateExpression(copy->operands[0], row, context);
+  const size_t old_capacity = GetStringCapacity(copy->value);
+  copy->value = *shared_value;
+  AccountForResult(*copy, old_capacity, context);
+}
+
 const Value& EvaluateCase(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
   const std::vector<Expression>& operands = expression.operands;
+  const Value* shared_value = nullptr;
   for (size_t index = 0; index + 1 < operands.size(); index += 2) {
+    if (expression.detail == kHasSharedOperand) ProvideSharedOperand(operands[index], row, context, shared_value);
     if (IsTrue(EvaluateExpression(operands[index], row, context))) {
       return EvaluateExpression(operands[index + 1], row, context);
     }
@@ -157,7 +182,6 @@ const Value& EvaluateCase(const Expression& expression, std::span<const Value> r
   return EvaluateExpression(operands.back(), row, context);
 }
 
-bool IsConstant(const Expression& expression) { return expression.kind == kConstant; }
 bool IsNullConstant(const Expression& expression) { return IsConstant(expression) && IsNull(expression.value); }
 
 void ReplaceByConstant(Expression& expression, Value value) {
@@ -194,6 +218,12 @@ void FoldShortCircuit(Expression& expression, ExecutionContext& context) {
   }
 }
 
+void MoveConjuncts(Expression& conjunction, std::vector<Expression>& conditions) {
+  for (Expression& operand : conjunction.operands) {
+    operand.kind == kAnd ? MoveConjuncts(operand, conditions) : conditions.push_back(std::move(operand));
+  }
+}
+
 bool DependsOnSession(const Expression& expression) {
   return expression.kind == kFunction ||
          (expression.kind == kCast &&
@@ -216,7 +246,7 @@ const Value& EvaluateOperator(const Expression& expression, std::span<const Valu
     case kAnd:
     case kOr:
     case kCoalesce:
-      return EvaluateShortCircuit(expression, row, context);
+      return IsSharedOperand(expression) ? expression.value : EvaluateShortCircuit(expression, row, context);
     case kIn:
       return EvaluateIn(expression, row, context);
     case kCase:
@@ -273,6 +303,14 @@ void FoldConstants(Expression& expression, ExecutionContext& context) {
 
 void FoldConstants(std::optional<Expression>& expression, ExecutionContext& context) {
   if (expression) FoldConstants(*expression, context);
+}
+
+void PostponeVolatileConditions(Expression& filter) {
+  if (filter.kind != kAnd || !CallsVolatileFunction(filter)) return;
+  std::vector<Expression> conditions;
+  MoveConjuncts(filter, conditions);
+  std::ranges::stable_partition(conditions, std::not_fn(CallsVolatileFunction));
+  filter.operands = std::move(conditions);
 }
 
 bool ContainsKind(const Expression& expression, ExpressionKind kind) {

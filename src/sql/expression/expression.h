@@ -34,16 +34,25 @@ enum class ExpressionKind {
   kConcatenation,
   // `detail` is a Comparison.
   kComparison,
-  // Compares the first operand with each other one.
+  // Compares the first operand with each other one. `detail` is 0 or kEvaluatesAllItems.
   kIn,
   kIsNull,
   kNot,
   kAnd,
   kOr,
-  // Pairs of a condition and a result, then the ELSE result.
+  // Pairs of a condition and a result, then the ELSE result. `detail` is 0 or kHasSharedOperand.
   kCase,
+  // `detail` is 0 or kIsSharedOperand.
   kCoalesce,
 };
+
+// These make volatile functions run as often as in PostgreSQL. They are flags rather than kinds, so that a release that
+// does not know them can still evaluate a stored expression.
+inline constexpr int32_t kEvaluatesAllItems = 1;
+// In CASE x WHEN ..., each condition compares its own copy of x, which is the only operand of a kCoalesce with
+// kIsSharedOperand. The kCase evaluates the first copy, and gives its value to the others.
+inline constexpr int32_t kHasSharedOperand = 1;
+inline constexpr int32_t kIsSharedOperand = 1;
 
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
@@ -109,6 +118,9 @@ inline std::strong_ordering CompareNonNull(TypeId type, const Value& left, const
 // it reads no row.
 void FoldConstants(Expression& expression, ExecutionContext& context);
 void FoldConstants(std::optional<Expression>& expression, ExecutionContext& context);
+
+// Orders the conditions that `filter` joins with AND so that volatile functions run only for rows that pass the others.
+void PostponeVolatileConditions(Expression& filter);
 
 bool ContainsKind(const Expression& expression, ExpressionKind kind);
 bool CallsVolatileFunction(const Expression& expression);

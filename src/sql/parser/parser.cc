@@ -7,6 +7,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "runtime/check.h"
+#include "runtime/stack_switch.h"
 
 namespace hexad::sql {
 
@@ -23,6 +24,10 @@ namespace {
 
 // A bulk INSERT repeats its shape, so a tree somewhat larger than the cache is kept as its only entry.
 constexpr size_t kMaxTreeToCacheRatio = 16;
+
+// libpg_query and protobuf-c recurse without a check, and use about 1 KiB for each nested message. One level that
+// ComputeQueryShape counts is up to 14 messages, so kMaxQueryDepth levels take about a tenth of this stack.
+constexpr size_t kParserStackBytes = size_t{64} << 20;
 
 std::shared_ptr<ParseTree> ParseText(const std::string& text) {
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
@@ -56,7 +61,7 @@ std::shared_ptr<ParseTree> ParseText(const std::string& text) {
   return tree;
 }
 
-// In these statements, the grammar turns every literal into a constant node that has its location.
+// The planners of these statements read their constants through ParsedStatement::GetLiteral.
 bool IsShareable(const ast::Node* statement) {
   switch (statement->node_case) {
     case HEXAD_AST_KIND(SELECT_STMT):
@@ -74,6 +79,64 @@ bool IsShareable(const ast::Node* statement) {
 size_t FindLiteral(const ParseTree& tree, int location) {
   return std::ranges::lower_bound(tree.literals, static_cast<uint32_t>(location), {}, &LiteralRange::offset) -
          tree.literals.begin();
+}
+
+void AppendChildMessages(const ProtobufCMessage& message, std::vector<const ProtobufCMessage*>& children) {
+  const ProtobufCMessageDescriptor& descriptor = *message.descriptor;
+  std::span fields(descriptor.fields, descriptor.n_fields);
+  if (&descriptor == &pg_query__node__descriptor) {
+    const ProtobufCFieldDescriptor* field =
+        protobuf_c_message_descriptor_get_field(&descriptor, reinterpret_cast<const ast::Node&>(message).node_case);
+    fields = {field, field == nullptr ? 0U : 1U};
+  }
+  const auto* bytes = reinterpret_cast<const char*>(&message);
+  for (const ProtobufCFieldDescriptor& field : fields) {
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE) continue;
+    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+      const auto* items = *reinterpret_cast<const ProtobufCMessage* const* const*>(bytes + field.offset);
+      const size_t item_count = *reinterpret_cast<const size_t*>(bytes + field.quantifier_offset);
+      children.insert(children.end(), items, items + item_count);
+    } else if (const auto* child = *reinterpret_cast<const ProtobufCMessage* const*>(bytes + field.offset)) {
+      children.push_back(child);
+    }
+  }
+}
+
+// Whether the grammar has turned each literal into exactly one constant node. It consumes some itself, such as the
+// precision in CURRENT_TIMESTAMP(3), and the tree is then right for that value alone.
+bool HasConstantForEachLiteral(const ParseTree& tree) {
+  std::vector<const ProtobufCMessage*> pending_messages;
+  pending_messages.reserve(tree.statements.size());
+  for (const ast::Node* statement : tree.statements) pending_messages.push_back(&statement->base);
+  std::vector<uint32_t> constant_counts(tree.literals.size());
+  while (!pending_messages.empty()) {
+    const ProtobufCMessage& message = *pending_messages.back();
+    pending_messages.pop_back();
+    // BEGIN has no literals, and its modes are constants with the location of a keyword.
+    if (message.descriptor == &pg_query__transaction_stmt__descriptor) continue;
+    if (message.descriptor != &pg_query__a__const__descriptor) {
+      AppendChildMessages(message, pending_messages);
+      continue;
+    }
+    const auto& constant = reinterpret_cast<const ast::Constant&>(message);
+    if (constant.isnull != 0 || constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) continue;
+    if (const size_t index = FindLiteral(tree, constant.location); index < tree.literals.size()) {
+      ++constant_counts[index];
+    }
+  }
+  return std::ranges::all_of(constant_counts, [](uint32_t count) { return count == 1; });
+}
+
+// Returns false, and leaves `tree` unchanged, if it is not valid for other queries with the shape of `query`.
+bool TryShareTree(ParseTree& tree, const ParsedQuery& query) {
+  if (!std::ranges::all_of(tree.statements, IsShareable)) return false;
+  tree.literals = query.literals;
+  if (!HasConstantForEachLiteral(tree)) {
+    tree.literals = {};
+    return false;
+  }
+  tree.text = query.text;
+  return true;
 }
 
 std::string RemoveQuotes(std::string_view token) {
@@ -139,12 +202,10 @@ std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::stri
   if (const auto cached = trees_by_shape_.find(shape.key); cached != trees_by_shape_.end()) {
     query->tree = cached->second;
   } else {
-    std::shared_ptr<ParseTree> tree = ParseText(query->text);
+    std::shared_ptr<ParseTree> tree;
+    RunOnSeparateStack(kParserStackBytes, [&] { tree = ParseText(query->text); });
     const size_t entry_bytes = tree->size_bytes + text.size() + shape.key.size();
-    if (!shape.key.empty() && entry_bytes <= max_cache_bytes_ * kMaxTreeToCacheRatio &&
-        std::ranges::all_of(tree->statements, IsShareable)) {
-      tree->text = text;
-      tree->literals = query->literals;
+    if (!shape.key.empty() && entry_bytes <= max_cache_bytes_ * kMaxTreeToCacheRatio && TryShareTree(*tree, *query)) {
       if (cache_bytes_ > max_cache_bytes_) {
         trees_by_shape_.clear();
         cache_bytes_ = 0;

@@ -18,8 +18,10 @@ bool IsWordStart(char character) {
 }
 bool IsWordPart(char character) { return IsWordStart(character) || absl::ascii_isdigit(character); }
 
-// Computes an upper bound of the parse tree's depth. Any word or operator may add a level, up to the next separator of
-// a flat list (a comma, AND, OR, WHEN), and a bracketed group adds its own depth to the item that contains it.
+// Bounds the parse tree's depth, up to a constant factor. Any word or operator may add a level, up to the next
+// separator of a flat list (a comma, AND, OR, WHEN), and a bracketed group adds its own depth to the item that contains
+// it. The nodes of the lists themselves are not counted: between two groups there is at most one statement, clause, OR
+// and AND.
 class DepthEstimator {
  public:
   void AddOperator() {
@@ -42,8 +44,11 @@ class DepthEstimator {
       PopGroup();
     } else {
       group.open_between_count += is_keyword("between") ? 1 : 0;
-      // These chains nest across separators.
-      if (is_keyword("union") || is_keyword("intersect") || is_keyword("except") || is_keyword("join")) ++chain_depth_;
+      // These chains nest across separators. BEGIN ATOMIC starts a list of statements.
+      if (is_keyword("union") || is_keyword("intersect") || is_keyword("except") || is_keyword("join") ||
+          is_keyword("atomic")) {
+        ++chain_depth_;
+      }
       AddOperator();
     }
   }
@@ -54,14 +59,24 @@ class DepthEstimator {
     group.item_depth = group.nested_depth = 0;
   }
 
-  void OpenGroup(bool is_case) {
-    AddOperator();
-    groups_.push_back({.outer_depth = groups_.back().outer_depth + groups_.back().item_depth, .is_case = is_case});
+  void AddComma() {
+    EndItem();
+    groups_.back().has_comma = true;
   }
 
-  void CloseBracket() {
+  void OpenGroup(bool is_case, bool starts_item = false) {
+    AddOperator();
+    groups_.push_back({.outer_depth = groups_.back().outer_depth + groups_.back().item_depth,
+                       .is_case = is_case,
+                       .starts_item = starts_item});
+  }
+
+  // Returns true if the group starts an item of a list and is itself a list, as in SET a = 1, (b, c) = (2, 3).
+  bool CloseBracket() {
     while (groups_.back().is_case) PopGroup();
+    const bool is_row = groups_.back().starts_item && groups_.back().has_comma;
     if (groups_.size() > 1) PopGroup();
+    return is_row;
   }
 
   [[nodiscard]] size_t GetMaxDepth() const { return max_depth_ + chain_depth_; }
@@ -76,6 +91,8 @@ class DepthEstimator {
     size_t max_depth = 0;
     size_t open_between_count = 0;
     bool is_case = false;
+    bool starts_item = false;
+    bool has_comma = false;
   };
 
   void PopGroup() {
@@ -88,9 +105,7 @@ class DepthEstimator {
   void UpdateDepth() {
     const Group& group = groups_.back();
     max_depth_ = std::max(max_depth_, group.outer_depth + group.item_depth + group.nested_depth);
-    if (GetMaxDepth() > kMaxQueryDepth) {
-      throw Error(sql_state::kStatementTooComplex, "statement nesting exceeds the limit of {} levels", kMaxQueryDepth);
-    }
+    if (GetMaxDepth() > kMaxQueryDepth) ThrowNestingTooDeep();
   }
 
   absl::InlinedVector<Group, 8> groups_{1};
@@ -123,7 +138,7 @@ class ShapeScanner {
   }
 
  private:
-  enum class Token { kOther, kDot, kMinusOrBracket, kString, kEscapeString };
+  enum class Token { kOther, kDot, kMinusOrBracket, kCommaOrSet, kEndOfRow, kString, kEscapeString };
 
   [[nodiscard]] char Peek(size_t distance = 0) const {
     return offset_ + distance < text_.size() ? text_[offset_ + distance] : '\0';
@@ -175,12 +190,18 @@ class ShapeScanner {
 
   Token ScanPunctuation() {
     const char character = text_[offset_++];
-    if (character == ',' || character == ';') {
+    // The grammar repeats the right side of SET (a, b) = ... for each column, so nesting that doubles the tree's size.
+    RejectFeatureIf(character == '=' && previous_ == Token::kEndOfRow, "a row constructor");
+    if (character == ',') {
+      depth_.AddComma();
+      return Token::kCommaOrSet;
+    }
+    if (character == ';') {
       depth_.EndItem();
     } else if (character == '(' || character == '[') {
-      depth_.OpenGroup(/*is_case=*/false);
+      depth_.OpenGroup(/*is_case=*/false, /*starts_item=*/character == '(' && previous_ == Token::kCommaOrSet);
     } else if (character == ')' || character == ']') {
-      depth_.CloseBracket();
+      if (depth_.CloseBracket()) return Token::kEndOfRow;
     } else {
       depth_.AddOperator();
     }
@@ -198,7 +219,7 @@ class ShapeScanner {
       if (word == "e" || word == "E") return ScanString(/*has_backslash_escapes=*/true);
     }
     if (previous_ != Token::kDot) depth_.AddWord(word);
-    return Token::kOther;
+    return absl::EqualsIgnoreCase(word, "set") ? Token::kCommaOrSet : Token::kOther;
   }
 
   // A string that follows another continues it, with the same escapes.
@@ -271,6 +292,10 @@ class ShapeScanner {
 };
 
 }  // namespace
+
+void ThrowNestingTooDeep() {
+  throw Error(sql_state::kStatementTooComplex, "statement nesting exceeds the limit of {} levels", kMaxQueryDepth);
+}
 
 QueryShape ComputeQueryShape(std::string_view text) {
   if (text.size() > kMaxQueryBytes) {

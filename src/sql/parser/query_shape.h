@@ -29,7 +29,10 @@ struct QueryShape {
   std::vector<LiteralRange> literals;
 };
 
-// Throws 54000 or 54001 beyond the limits above. Leaves syntax errors to the parser.
+// Throws 54000 or 54001 beyond the limits above, and 0A000 for an assignment to a list of columns. Leaves syntax errors
+// to the parser.
 QueryShape ComputeQueryShape(std::string_view text);
+// Throws 54001, naming kMaxQueryDepth.
+[[noreturn]] void ThrowNestingTooDeep();
 
 }  // namespace hexad::sql

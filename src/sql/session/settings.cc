@@ -1,16 +1,22 @@
 #include "sql/session/settings.h"
 
 #include <algorithm>
-#include <charconv>
+#include <cerrno>
 #include <cmath>
+#include <cstdlib>
 #include <limits>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "sql/catalog/catalog.h"
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
+#include "sql/session/postgres_settings.h"
+#include "sql/types/conversion.h"
+#include "sql/types/integer.h"
 
 namespace hexad::sql {
 namespace {
@@ -55,16 +61,39 @@ bool IsOneOf(std::string_view text, std::initializer_list<std::string_view> choi
   return std::ranges::find(choices, text) != choices.end();
 }
 
+// Consumes a number and the spaces after it. As in PostgreSQL, an integer may be octal (010) or hexadecimal (0x10).
+double ConsumeNumber(std::string_view name, std::string_view& text) {
+  const std::string terminated_text(text);
+  const char* const start = terminated_text.c_str();
+  char* end = nullptr;
+  errno = 0;
+  auto number = static_cast<double>(std::strtoll(start, &end, 0));
+  if (*end == '.' || *end == 'e' || *end == 'E' || errno == ERANGE) {
+    errno = 0;
+    number = std::strtod(start, &end);
+  }
+  if (end == start || errno == ERANGE) RejectInvalidValue(name, text);
+  text = TrimSpaces(text.substr(end - start));
+  return number;
+}
+
+double ConvertToMilliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
 template <Duration SettingValues::* Field>
 std::string ParseTimeout(std::string_view name, std::string_view text, SettingValues& values) {
-  std::string compact_text(text);
-  std::erase(compact_text, ' ');
-  double amount = 0;
-  const auto [number_end, error] =
-      std::from_chars(compact_text.data(), compact_text.data() + compact_text.size(), amount);
-  const auto* unit = std::ranges::find(kTimeUnits, IsPresent(number_end) ? number_end : "ms", &TimeUnit::name);
-  if (error != std::errc() || unit == kTimeUnits.end()) RejectInvalidValue(name, text);
-  const double milliseconds = std::rint(amount * unit->duration / 1ms);
+  std::string_view unit_name = text;
+  double milliseconds = ConsumeNumber(name, unit_name);
+  const auto* unit = std::ranges::find(kTimeUnits, unit_name, &TimeUnit::name);
+  if (!unit_name.empty()) {
+    if (unit == kTimeUnits.end()) RejectInvalidValue(name, text);
+    milliseconds *= ConvertToMilliseconds(unit->duration);
+    // A fraction is rounded to the next smaller unit.
+    if (++unit != kTimeUnits.end()) {
+      const double step = ConvertToMilliseconds(unit->duration);
+      milliseconds = std::rint(milliseconds / step) * step;
+    }
+  }
+  milliseconds = std::rint(milliseconds);
   if (!(milliseconds >= 0 && milliseconds <= std::numeric_limits<int32_t>::max())) RejectInvalidValue(name, text);
 
   const Duration timeout = values.*Field = static_cast<int64_t>(milliseconds) * 1ms;
@@ -90,7 +119,9 @@ std::string ParseClientEncoding(std::string_view name, std::string_view text, Se
 
 std::string ParseMessageLevel(std::string_view name, std::string_view text, SettingValues& values) {
   std::string level = ConvertToLowerCase(text);
-  if (!level.starts_with("debug") && !IsOneOf(level, {"log", "info", "notice", "warning", "error"})) {
+  if (level == "debug") level = "debug2";
+  if (!IsOneOf(level,
+               {"debug1", "debug2", "debug3", "debug4", "debug5", "log", "info", "notice", "warning", "error"})) {
     RejectInvalidValue(name, text);
   }
   values.sends_warnings = level != "error";
@@ -116,27 +147,56 @@ std::string ParseDefaultReadOnly(std::string_view name, std::string_view text, S
 }
 
 std::string ParseFloatDigits(std::string_view name, std::string_view text, SettingValues&) {
-  int digit_count = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), digit_count);
-  if (error != std::errc() || end != text.end() || digit_count < -15 || digit_count > 3) RejectInvalidValue(name, text);
-  return std::to_string(digit_count);
+  std::string_view rest = text;
+  const double digit_count = std::rint(ConsumeNumber(name, rest));
+  if (!rest.empty() || digit_count < -15 || digit_count > 3) RejectInvalidValue(name, text);
+  return std::to_string(static_cast<int>(digit_count));
+}
+
+// Consumes one item of a list of identifiers. A doubled quote is kept as it is. Returns std::nullopt if it is
+// malformed.
+std::optional<std::string> ConsumeIdentifier(std::string_view& text) {
+  if (!text.starts_with('"')) {
+    const std::string_view word = ConsumeWhile(text, [](char byte) { return byte != ',' && !IsSpace(byte); });
+    return word.empty() ? std::nullopt : std::optional(ConvertToLowerCase(word));
+  }
+  const char* const start = text.begin() + 1;
+  while (ConsumeCharacter(text, '"')) {
+    ConsumeWhile(text, [](char byte) { return byte != '"'; });
+    if (!ConsumeCharacter(text, '"')) return std::nullopt;
+  }
+  return std::string(start, text.begin() - 1);
+}
+
+std::string QuoteIdentifier(const std::string& name) {
+  const auto is_plain = [](char byte) { return absl::ascii_islower(byte) || IsDigit(byte) || byte == '_'; };
+  if (!name.empty() && !IsDigit(name.front()) && std::ranges::all_of(name, is_plain)) return name;
+  return fmt::format(R"("{}")", absl::StrReplaceAll(name, {{R"(")", R"("")"}}));
 }
 
 std::string ParseSearchPath(std::string_view name, std::string_view text, SettingValues&) {
-  const std::vector<std::string> schemas = SplitLowerCaseList(text);
-  if (std::ranges::find(schemas, kUserSchema) == schemas.end()) RejectUnsupportedValue(name, text);
+  bool has_user_schema = false;
+  for (std::string_view rest = TrimSpaces(text); !rest.empty();) {
+    const std::optional<std::string> schema = ConsumeIdentifier(rest);
+    rest = TrimSpaces(rest);
+    if (!schema || (!rest.empty() && (!ConsumeCharacter(rest, ',') || rest.empty()))) RejectInvalidValue(name, text);
+    rest = TrimSpaces(rest);
+    has_user_schema |= schema == kUserSchema;
+  }
+  if (!has_user_schema) RejectUnsupportedValue(name, text);
   return std::string(text);
 }
 
 // Commits are durable at every level.
 std::string ParseSynchronousCommit(std::string_view name, std::string_view text, SettingValues&) {
-  if (!IsOneOf(ConvertToLowerCase(text), {"local", "remote_write"})) ParseBooleanSetting(name, text);
+  if (!IsOneOf(ConvertToLowerCase(text), {"local", "remote_write", "remote_apply"})) ParseBooleanSetting(name, text);
   return "on";
 }
 
 std::string ParseTimeZone(std::string_view, std::string_view text, SettingValues& values) {
-  values.time_zone = TimeZone::Load(text);
-  return ConvertToLowerCase(text) == "utc" ? "UTC" : std::string(text);
+  std::string shown_name;
+  values.time_zone = TimeZone::Load(text, &shown_name);
+  return shown_name;
 }
 
 std::string ParseBoolean(std::string_view name, std::string_view text, SettingValues&) {
@@ -207,6 +267,7 @@ SettingId FindSetting(std::string_view name) {
     return absl::EqualsIgnoreCase({candidate.name.data(), candidate.name.size()}, {name.data(), name.size()});
   });
   if (definition == kDefinitions.end()) {
+    if (IsPostgresSetting(name)) RejectFeature(fmt::format(R"(configuration parameter "{}")", name));
     throw Error(sql_state::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name);
   }
   return definition - kDefinitions.begin();
@@ -214,10 +275,17 @@ SettingId FindSetting(std::string_view name) {
 
 std::string_view GetSettingName(SettingId setting) { return kDefinitions[setting].name; }
 
+std::string JoinSettingArguments(std::string_view name, std::vector<std::string> arguments) {
+  if (EqualsIgnoringCase(name, "search_path")) {
+    std::ranges::transform(arguments, arguments.begin(), QuoteIdentifier);
+  } else if (arguments.size() > 1 && GetSettingName(FindSetting(name)) != "DateStyle") {
+    throw Error(sql_state::kInvalidParameterValue, "SET {} takes only one argument", name);
+  }
+  return absl::StrJoin(arguments, ", ");
+}
+
 bool ParseBooleanSetting(std::string_view name, std::string_view text) {
-  const std::string word = ConvertToLowerCase(text);
-  if (IsOneOf(word, {"on", "true", "t", "yes", "y", "1"})) return true;
-  if (IsOneOf(word, {"off", "false", "f", "no", "n", "0"})) return false;
+  if (const std::optional<bool> value = FindBooleanWord(text)) return *value;
   RejectInvalidValue(name, text);
 }
 

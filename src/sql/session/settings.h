@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "engine/engine.h"
 #include "sql/session.h"
@@ -40,9 +41,12 @@ struct TransactionModes {
 
 using SettingId = size_t;
 
-// Ignores case. Throws 42704.
+// Ignores case. Throws 0A000 for a setting that only PostgreSQL has, and 42704 for other names.
 SettingId FindSetting(std::string_view name);
 std::string_view GetSettingName(SettingId setting);
+
+// The value that SET `name` TO `arguments` gives the setting. Throws 22023 if there are several and it is no list.
+std::string JoinSettingArguments(std::string_view name, std::vector<std::string> arguments);
 
 // These throw 22023, or 0A000 for SERIALIZABLE.
 bool ParseBooleanSetting(std::string_view name, std::string_view text);

@@ -14,6 +14,8 @@ using enum ExpressionKind;
 std::vector<ScanPlan> PlanExtremeScans(const Table& table, const std::optional<Expression>& filter,
                                        std::span<const Aggregate> aggregates, ExecutionContext& context) {
   constexpr Type kBoolean{TypeId::kBoolean};
+  // Several scans could evaluate the filter twice for one row.
+  if (filter && CallsVolatileFunction(*filter)) return {};
   std::vector<ScanPlan> scans;
   for (const Aggregate& aggregate : aggregates) {
     const bool is_max = aggregate.kind == Aggregate::Kind::kMax;
@@ -33,9 +35,9 @@ std::vector<ScanPlan> PlanExtremeScans(const Table& table, const std::optional<E
 
 class SelectPlan final : public Plan {
  public:
-  // Completes `query`, which has no scans yet.
+  // Completes `query`, which has no scans yet. `key_outputs` is as for PlanSortInputs.
   SelectPlan(ExecutionContext& context, const Table& source, std::optional<Expression> filter, SelectQuery query,
-             std::vector<ResultColumn> columns)
+             std::vector<ResultColumn> columns, std::span<const std::optional<size_t>> key_outputs = {})
       : Plan(query.locks_rows ? StatementClass::kLockingRead : StatementClass::kRead, "SELECT", /*has_row_count=*/true),
         context_(context),
         query_(std::move(query)) {
@@ -54,14 +56,17 @@ class SelectPlan final : public Plan {
     std::ranges::for_each(query_.outputs, add_expression);
     std::ranges::for_each(query_.aggregates, add_expression, &Aggregate::argument);
     std::ranges::for_each(query_.sort_keys, add_expression, &SortKey::expression);
-    if (!query_.aggregates.empty()) query_.sort_keys.clear();
-    request.order = query_.sort_keys;
+    // DISTINCT evaluates a volatile output for every row, even if an index gives the order.
+    const bool can_use_scan_order = query_.aggregates.empty() &&
+                                    !(query_.is_distinct && std::ranges::any_of(query_.outputs, CallsVolatileFunction));
+    if (can_use_scan_order) request.order = query_.sort_keys;
 
     query_.scans = PlanExtremeScans(source, request.filter, query_.aggregates, context);
     query_.has_scan_per_aggregate = !query_.scans.empty();
-    if (query_.scans.empty() && query_.scans.emplace_back(source, std::move(request), context).path.is_ordered) {
-      query_.sort_keys.clear();
-    }
+    if (query_.scans.empty()) query_.scans.emplace_back(source, std::move(request), context);
+    if (can_use_scan_order && query_.scans.front().path.is_ordered) query_.sort_keys.clear();
+    PlanSortInputs(query_, key_outputs);
+    if (!query_.aggregates.empty()) query_.sort_keys.clear();
     independent_key_count = query_.scans.size() == 1 && query_.scans.front().ReadsOneKey() ? 1 : 0;
   }
 
@@ -138,12 +143,14 @@ const Expression* FindSortedOutput(Binder& binder, const ast::Node& node, const 
     if (match != nullptr && !AreExpressionsEqual(*match, outputs.expressions[index])) {
       throw Error(sql_state::kAmbiguousColumn, R"(ORDER BY "{}" is ambiguous)", name);
     }
-    match = &outputs.expressions[index];
+    if (match == nullptr) match = &outputs.expressions[index];
   }
   return match;
 }
 
-std::vector<SortKey> BindSortKeys(Binder& binder, const ast::Select& select, const OutputList& outputs) {
+// Appends to `key_outputs`, for each key, the index of the output that it names or equals.
+std::vector<SortKey> BindSortKeys(Binder& binder, const ast::Select& select, const OutputList& outputs,
+                                  std::vector<std::optional<size_t>>& key_outputs) {
   if (select.n_sort_clause > kMaxResultColumns) {
     throw Error(sql_state::kTooManyColumns, "ORDER BY can have at most {} entries", kMaxResultColumns);
   }
@@ -160,7 +167,12 @@ std::vector<SortKey> BindSortKeys(Binder& binder, const ast::Select& select, con
                               ? key.is_descending
                               : item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
     const auto is_key = [&key](const Expression& other) { return AreExpressionsEqual(key.expression, other); };
-    if (select.n_distinct_clause > 0 && std::ranges::none_of(outputs.expressions, is_key)) {
+    const size_t output_index = output != nullptr
+                                    ? output - outputs.expressions.data()
+                                    : std::ranges::find_if(outputs.expressions, is_key) - outputs.expressions.begin();
+    const bool is_output = output_index < outputs.expressions.size();
+    key_outputs.push_back(is_output ? std::optional(output_index) : std::nullopt);
+    if (select.n_distinct_clause > 0 && !is_output) {
       throw Error(sql_state::kInvalidColumnReference,
                   "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
@@ -206,7 +218,9 @@ std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Select& select) {
   binder.SetAggregateList(nullptr);
   std::optional<Expression> filter = binder.BindCondition(select.where_clause, "WHERE");
   binder.SetAggregateList(&query.aggregates);
-  query.sort_keys = BindSortKeys(binder, select, outputs);
+  binder.ShareVolatileAggregates();
+  std::vector<std::optional<size_t>> key_outputs;
+  query.sort_keys = BindSortKeys(binder, select, outputs, key_outputs);
   binder.SetAggregateList(nullptr);
   query.offset = BindRowCount(binder, select.limit_offset, "OFFSET");
   query.limit = BindRowCount(binder, select.limit_count, "LIMIT");
@@ -225,7 +239,7 @@ std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Select& select) {
   }
 
   auto plan = std::make_unique<SelectPlan>(binder.GetContext(), table, std::move(filter), std::move(query),
-                                           std::move(outputs.columns));
+                                           std::move(outputs.columns), key_outputs);
   plan->is_lock_wait_forbidden =
       locking != nullptr && locking->wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError;
   return plan;

@@ -22,6 +22,9 @@ struct SelectQuery {
   bool is_distinct = false;
   // Empty if the scan provides the order.
   std::vector<SortKey> sort_keys;
+  // Empty unless a query with ORDER BY or DISTINCT calls a volatile function. Then these are evaluated once for each
+  // row before the sort, and `sort_keys` and `outputs` take their values as the row.
+  std::vector<Expression> sort_inputs;
   bool locks_rows = false;
   std::optional<Expression> offset;
   std::optional<Expression> limit;
@@ -34,6 +37,10 @@ struct RowWindow {
   uint64_t offset = 0;
   std::optional<uint64_t> limit;
 };
+
+// Fills `sort_inputs` if the query needs them. `key_outputs` has, for each sort key, the index of the output that it
+// is.
+void PlanSortInputs(SelectQuery& query, std::span<const std::optional<size_t>> key_outputs);
 
 RowWindow EvaluateRowWindow(const SelectQuery& query, ExecutionContext& context);
 // How many rows each scan yields before the query stops, or nothing if it needs them all.

@@ -75,6 +75,11 @@ std::optional<uint64_t> EvaluateRowCount(const std::optional<Expression>& expres
   return std::get<int64_t>(value);
 }
 
+// DISTINCT with a volatile output has no keys, but must evaluate all rows before it returns one.
+bool NeedsSort(const SelectQuery& query) {
+  return query.aggregates.empty() && (!query.sort_keys.empty() || !query.sort_inputs.empty());
+}
+
 class SelectStream final : public RowStream {
  public:
   SelectStream(const SelectQuery& query, std::span<const ResultColumn> columns, const RowWindow& window,
@@ -86,11 +91,12 @@ class SelectStream final : public RowStream {
                                                       : std::make_unique<TableScanner>(query.scans.front(), context)),
         skip_count_(window.offset),
         remaining_count_(window.limit),
-        output_(columns.size()) {
+        output_(columns.size()),
+        sort_inputs_(query.sort_inputs.size()) {
     if (remaining_count_ == 0) return;
     if (query.is_distinct) distinct_rows_.emplace(context, "DISTINCT");
     if (!query.has_scan_per_aggregate) scanner_.Open(GetScannedRowLimit(query, window));
-    if (!query.sort_keys.empty()) SortRows();
+    if (NeedsSort(query)) SortRows();
   }
 
   ~SelectStream() override {
@@ -124,6 +130,26 @@ class SelectStream final : public RowStream {
 
   void ProjectOutput(std::span<const Value> row) { ProjectRow(query_.outputs, row, context_, output_); }
 
+  // Returns the row that the sort keys and the outputs refer to.
+  std::span<const Value> ProjectSortInputs(std::span<const Value> row) {
+    if (sort_inputs_.empty()) return row;
+    ProjectRow(query_.sort_inputs, row, context_, sort_inputs_);
+    return sort_inputs_;
+  }
+
+  void EncodeSortInputs() {
+    for (size_t index = 0; index < sort_inputs_.size(); ++index) {
+      AppendRowColumn(query_.sort_inputs[index].type.id, sort_inputs_[index], bytes_);
+    }
+  }
+
+  // Consumes them from the front of `payload`.
+  void DecodeSortInputs(std::string_view& payload) {
+    for (size_t index = 0; index < sort_inputs_.size(); ++index) {
+      ReadRowColumn(query_.sort_inputs[index].type.id, payload, sort_inputs_[index]);
+    }
+  }
+
   // Applies DISTINCT.
   bool IsNewOutput() {
     if (!distinct_rows_) return true;
@@ -152,15 +178,15 @@ class SelectStream final : public RowStream {
     }
     Row results;
     for (Accumulator& accumulator : accumulators) results.push_back(accumulator.TakeResult());
-    ProjectOutput(results);
+    ProjectOutput(ProjectSortInputs(results));
     return true;
   }
 
   // Encodings are prefix-free, so inverting their bytes reverses their order.
-  void EncodeSortKey(std::string& key) {
+  void EncodeSortKey(std::span<const Value> row, std::string& key) {
     key.clear();
     for (const SortKey& sort_key : query_.sort_keys) {
-      const Value& value = EvaluateExpression(sort_key.expression, scanner_.GetRow(), context_);
+      const Value& value = EvaluateExpression(sort_key.expression, row, context_);
       if (sort_key.are_nulls_first != sort_key.is_descending) {
         key += IsNull(value) == sort_key.are_nulls_first ? '\0' : '\1';
       }
@@ -176,32 +202,55 @@ class SelectStream final : public RowStream {
     const bool has_bound = remaining_count_ && !query_.locks_rows;
     sorter_.emplace(context_, has_bound ? std::optional(skip_count_ + *remaining_count_) : std::nullopt);
     for (std::string key; scanner_.ReadRow();) {
-      EncodeSortKey(key);
-      if (query_.locks_rows) {
-        sorter_->AddEntry(key, scanner_.GetKey());
-      } else if (sorter_->IsCandidate(key)) {
-        ProjectOutput(scanner_.GetRow());
-        if (!IsNewOutput()) continue;
-        bytes_.clear();
-        EncodeResultRow(columns_, output_, bytes_);
-        sorter_->AddEntry(key, bytes_);
-      }
+      const std::span<const Value> row = ProjectSortInputs(scanner_.GetRow());
+      EncodeSortKey(row, key);
+      if (sorter_->IsCandidate(key) && EncodePayload(row)) sorter_->AddEntry(key, bytes_);
     }
     sorter_->SortEntries();
   }
 
+  // Whether FOR UPDATE must recognize an unchanged row, so as not to call a volatile function for it again.
+  [[nodiscard]] bool KeepsScannedVersions() const { return !sort_inputs_.empty() || scanner_.HasVolatileFilter(); }
+
+  // Puts what the sort keeps of the current row into `bytes_`. Returns false if DISTINCT drops the row.
+  bool EncodePayload(std::span<const Value> row) {
+    const bool keeps_outputs = sort_inputs_.empty() && !query_.locks_rows;
+    if (keeps_outputs || query_.is_distinct) ProjectOutput(row);
+    if (!IsNewOutput()) return false;
+    bytes_.clear();
+    keeps_outputs ? EncodeResultRow(columns_, output_, bytes_) : EncodeSortInputs();
+    if (!query_.locks_rows) return true;
+    if (KeepsScannedVersions()) AppendRowColumn(TypeId::kBytea, std::string(scanner_.GetStoredValue()), bytes_);
+    bytes_ += scanner_.GetKey();
+    return true;
+  }
+
   bool ReadSortedRow() {
     while (std::optional<std::string_view> payload = sorter_->ReadPayload()) {
-      if (!query_.locks_rows) {
+      DecodeSortInputs(*payload);
+      if (query_.locks_rows) {
+        if (!LockSortedRow(*payload)) continue;
+        ProjectOutput(sort_inputs_.empty() ? scanner_.GetRow() : sort_inputs_);
+      } else if (sort_inputs_.empty()) {
         DecodeResultRow(columns_, *payload, output_);
-        return true;
+      } else {
+        ProjectOutput(sort_inputs_);
       }
-      if (scanner_.LockRow(*payload)) {
-        ProjectOutput(scanner_.GetRow());
-        return true;
-      }
+      return true;
     }
     return false;
+  }
+
+  // As in PostgreSQL, the filter and the sort inputs are evaluated again if the row has changed since the scan.
+  bool LockSortedRow(std::string_view payload) {
+    if (!KeepsScannedVersions()) return scanner_.LockRow(payload) && scanner_.RecheckFilter();
+    Value scanned_version;
+    ReadRowColumn(TypeId::kBytea, payload, scanned_version);
+    if (!scanner_.LockRow(payload)) return false;
+    if (scanner_.GetStoredValue() == std::get<std::string>(scanned_version)) return true;
+    if (!scanner_.RecheckFilter()) return false;
+    ProjectSortInputs(scanner_.GetRow());
+    return true;
   }
 
   const SelectQuery& query_;
@@ -215,6 +264,7 @@ class SelectStream final : public RowStream {
   std::optional<Sorter> sorter_;
   bool has_aggregated_ = false;
   Row output_;
+  Row sort_inputs_;
   std::string bytes_;
 };
 
@@ -227,7 +277,7 @@ RowWindow EvaluateRowWindow(const SelectQuery& query, ExecutionContext& context)
 
 std::optional<uint64_t> GetScannedRowLimit(const SelectQuery& query, const RowWindow& window) {
   if (query.has_scan_per_aggregate) return 1;
-  if (!window.limit || !query.aggregates.empty() || !query.sort_keys.empty()) return std::nullopt;
+  if (!window.limit || !query.aggregates.empty() || NeedsSort(query)) return std::nullopt;
   return window.offset + *window.limit;
 }
 

@@ -74,14 +74,13 @@ void SetTransactionModes(const SessionState& session, ast::List modes, std::stri
   }
 }
 
-std::string JoinArguments(const ParsedStatement& statement, ast::List arguments) {
-  std::string text;
+std::string JoinArguments(const ParsedStatement& statement, std::string_view name, ast::List arguments) {
+  std::vector<std::string> texts;
   for (const ast::Node* argument : arguments) {
     RejectFeatureIf(argument->node_case != HEXAD_AST_KIND(A_CONST), "SET with a value that is not a constant");
-    if (argument != arguments.front()) text += ", ";
-    text += statement.GetLiteral(*argument->a_const).text;
+    texts.push_back(statement.GetLiteral(*argument->a_const).text);
   }
-  return text;
+  return JoinSettingArguments(name, std::move(texts));
 }
 
 void WarnIfOutsideBlock(const SessionState& session, std::string_view command) {
@@ -129,7 +128,7 @@ std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement
   const ast::List arguments = HEXAD_AST_LIST(set, args);
   switch (set.kind) {
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
-      return MakeCommand("SET", [=, text = JoinArguments(statement, arguments)] {
+      return MakeCommand("SET", [=, text = JoinArguments(statement, name, arguments)] {
         if (is_local) WarnIfOutsideBlock(session, "SET LOCAL");
         SetSetting(session, name, text, is_local);
       });

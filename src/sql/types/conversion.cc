@@ -1,6 +1,7 @@
 #include "sql/types/conversion.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "absl/strings/ascii.h"
 #include "engine/error.h"
@@ -24,6 +25,12 @@ std::string_view TrimSpaces(std::string_view text) {
 
 bool EqualsIgnoringCase(std::string_view left, std::string_view right) {
   return std::ranges::equal(left, right, {}, absl::ascii_tolower, absl::ascii_tolower);
+}
+
+int64_t ConvertDigits(std::string_view digits) {
+  int32_t value = INT32_MAX;
+  std::from_chars(digits.begin(), digits.end(), value);
+  return value;
 }
 
 std::string QuoteInput(std::string_view text) {

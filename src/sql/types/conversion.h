@@ -1,6 +1,7 @@
 // Functions that the codecs of all types share.
 #pragma once
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 #include <string>
@@ -51,6 +52,16 @@ inline bool ConsumeCharacter(std::string_view& text, char character) {
   text.remove_prefix(1);
   return true;
 }
+
+// Removes and returns the longest prefix whose characters satisfy `predicate`.
+template <typename Predicate>
+std::string_view ConsumeWhile(std::string_view& text, Predicate predicate) {
+  const std::string_view prefix(text.begin(), std::ranges::find_if_not(text, predicate));
+  text.remove_prefix(prefix.size());
+  return prefix;
+}
+// Returns INT32_MAX for no digits or a larger number, which then fails its range check.
+int64_t ConvertDigits(std::string_view digits);
 
 // Returns `text` in double quotes, shortened for an error message. Throws 22021 if it is not UTF-8.
 std::string QuoteInput(std::string_view text);

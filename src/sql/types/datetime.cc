@@ -28,15 +28,7 @@ bool IsInfinite(TypeId type, int64_t value) { return value == GetInfinity(type, 
 // The seconds east of UTC at an instant.
 int64_t FindOffset(const TimeZone& time_zone, int64_t timestamp) {
   const int64_t seconds = DivideRoundingDown(timestamp, kMicrosecondsPerSecond);
-  return time_zone.GetRules().At(absl::FromUnixSeconds(seconds + kEpochUnixSeconds)).offset;
-}
-
-void AppendOffset(int64_t offset_seconds, std::string& output) {
-  const int64_t magnitude = std::abs(offset_seconds);
-  const auto inserter = std::back_inserter(output);
-  fmt::format_to(inserter, "{}{:02}", offset_seconds < 0 ? '-' : '+', magnitude / 3600);
-  if (magnitude % 3600 != 0) fmt::format_to(inserter, ":{:02}", magnitude / 60 % 60);
-  if (magnitude % 60 != 0) fmt::format_to(inserter, ":{:02}", magnitude % 60);
+  return time_zone.FindOffset(absl::FromUnixSeconds(seconds + kEpochUnixSeconds));
 }
 
 void AppendTimeOfDay(int64_t microseconds, std::string& output) {
@@ -48,6 +40,14 @@ void AppendTimeOfDay(int64_t microseconds, std::string& output) {
 }
 
 }  // namespace
+
+void AppendOffset(int64_t offset_seconds, std::string& output) {
+  const int64_t magnitude = std::abs(offset_seconds);
+  const auto inserter = std::back_inserter(output);
+  fmt::format_to(inserter, "{}{:02}", offset_seconds < 0 ? '-' : '+', magnitude / 3600);
+  if (magnitude % 3600 != 0) fmt::format_to(inserter, ":{:02}", magnitude / 60 % 60);
+  if (magnitude % 60 != 0) fmt::format_to(inserter, ":{:02}", magnitude % 60);
+}
 
 int64_t ConvertToTimestamp(WallTime time) {
   return time.time_since_epoch().count() - kEpochUnixSeconds * kMicrosecondsPerSecond;
@@ -98,7 +98,7 @@ int64_t CastDatetime(TypeId source, TypeId target, int64_t value, const TimeZone
   if (target == TypeId::kDate) return CheckFiniteDatetime(target, DivideRoundingDown(local, kMicrosecondsPerDay));
   if (target == TypeId::kTimestamp) return CheckFiniteDatetime(target, local);
   const absl::CivilSecond local_time = kEpochSecond + DivideRoundingDown(local, kMicrosecondsPerSecond);
-  return CheckFiniteDatetime(target, local - FindLocalOffset(time_zone, local_time) * kMicrosecondsPerSecond);
+  return CheckFiniteDatetime(target, local - time_zone.FindLocalOffset(local_time) * kMicrosecondsPerSecond);
 }
 
 int64_t RoundTimestamp(int64_t value, int32_t precision) {
@@ -106,11 +106,6 @@ int64_t RoundTimestamp(int64_t value, int32_t precision) {
   int64_t unit = 1;
   for (int32_t digit = precision; digit < 6; ++digit) unit *= 10;
   return CheckFiniteDatetime(TypeId::kTimestamp, (value + (value < 0 ? -unit : unit) / 2) / unit * unit);
-}
-
-int64_t FindLocalOffset(const TimeZone& time_zone, absl::CivilSecond local_time) {
-  const absl::TimeZone::TimeInfo info = time_zone.GetRules().At(local_time);
-  return (local_time - absl::CivilSecond(1970)) - absl::ToUnixSeconds(std::max(info.pre, info.post));
 }
 
 }  // namespace hexad::sql

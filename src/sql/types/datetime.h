@@ -28,8 +28,7 @@ int64_t CastDatetime(TypeId source, TypeId target, int64_t value, const TimeZone
 // Rounds to `precision` fractional digits.
 int64_t RoundTimestamp(int64_t value, int32_t precision);
 
-// The seconds east of UTC that apply to a local time. For a skipped time that is the offset before the transition,
-// and for a repeated one the offset after it.
-int64_t FindLocalOffset(const TimeZone& time_zone, absl::CivilSecond local_time);
+// Appends +HH[:MM[:SS]].
+void AppendOffset(int64_t offset_seconds, std::string& output);
 
 }  // namespace hexad::sql

@@ -1,4 +1,5 @@
-// The text input of dates, timestamps and time zones.
+// The text input of dates and timestamps. It accepts a subset of PostgreSQL's forms, so it must end each field where
+// PostgreSQL does, and refuse what that would read as another field.
 
 #include <algorithm>
 #include <array>
@@ -20,24 +21,6 @@ constexpr int64_t kMaxOffsetHours = 15;
 constexpr std::array<std::string_view, 12> kMonthNames = {"january",   "february", "march",    "april",
                                                           "may",       "june",     "july",     "august",
                                                           "september", "october",  "november", "december"};
-
-template <typename Predicate>
-std::string_view ConsumeWhile(std::string_view& text, Predicate predicate) {
-  const std::string_view prefix(text.begin(), std::ranges::find_if_not(text, predicate));
-  text.remove_prefix(prefix.size());
-  return prefix;
-}
-
-// Saturates, so that a huge field fails its range check.
-int64_t ConvertDigits(std::string_view digits) {
-  int32_t value = INT32_MAX;
-  std::from_chars(digits.begin(), digits.end(), value);
-  return value;
-}
-
-bool IsZoneNameCharacter(char character) {
-  return absl::ascii_isalnum(character) || std::string_view("/_+-").find(character) != std::string_view::npos;
-}
 
 struct Offset {
   [[nodiscard]] bool IsValid() const { return hours <= kMaxOffsetHours && minutes < 60 && seconds < 60; }
@@ -66,35 +49,14 @@ std::optional<Offset> ConsumeOffset(std::string_view& text) {
   return offset;
 }
 
-std::optional<absl::TimeZone> FindZoneRules(std::string_view name) {
-  constexpr size_t kMaxNameBytes = 64;
-  if (name.empty() || name.size() > kMaxNameBytes) return std::nullopt;
-  for (const std::string_view alias : {"utc", "gmt", "z", "zulu"}) {
-    if (EqualsIgnoringCase(name, alias)) return absl::UTCTimeZone();
-  }
-
-  std::string_view rest = name;
-  ConsumeCharacter(rest, '+');
-  double hours = 0;
-  if (const auto [end, error] = std::from_chars(rest.begin(), rest.end(), hours);
-      error == std::errc() && end == rest.end()) {
-    if (!(std::abs(hours) <= kMaxOffsetHours)) return std::nullopt;
-    return absl::FixedTimeZone(static_cast<int>(hours * 3600));
-  }
-
-  rest = name;
-  ConsumeWhile(rest, absl::ascii_isalpha);
-  if (const std::optional<Offset> offset = ConsumeOffset(rest); offset && rest.empty() && offset->IsValid()) {
-    return absl::FixedTimeZone(static_cast<int>(-offset->GetSeconds()));
-  }
-
-  // Abseil would also open absolute paths and "localtime"; the names in the IANA database start with a capital.
-  absl::TimeZone rules;
-  if (absl::ascii_isupper(name.front()) && std::ranges::all_of(name, IsZoneNameCharacter) &&
-      absl::LoadTimeZone(std::string(name), &rules)) {
-    return rules;
-  }
-  return std::nullopt;
+// Z, zulu, UTC or GMT. The last two may have an offset of zero, as in GMT+0000.
+bool IsUtcName(std::string_view word) {
+  if (EqualsIgnoringCase(word, "z") || EqualsIgnoringCase(word, "zulu")) return true;
+  const std::string_view name = ConsumeWhile(word, absl::ascii_isalpha);
+  if (!EqualsIgnoringCase(name, "utc") && !EqualsIgnoringCase(name, "gmt")) return false;
+  if (word.empty()) return true;
+  const std::optional<Offset> offset = ConsumeOffset(word);
+  return offset && word.empty() && offset->GetSeconds() == 0;
 }
 
 class DatetimeParser {
@@ -143,30 +105,70 @@ class DatetimeParser {
     return digits;
   }
 
-  void SkipDateSeparators() {
-    ConsumeWhile(rest_, [](char character) { return IsSpace(character) || character == '-' || character == ','; });
+  // PostgreSQL reads these characters, if they follow a number directly, as part of the same field.
+  void CheckEndOfField(std::string_view continuing_characters) const {
+    if (!rest_.empty() && continuing_characters.find(rest_.front()) != std::string_view::npos) ThrowSyntaxError();
   }
 
-  // Parses the rest of "8 Jan 1999", "08-Jan-1999", "January 8, 1999" or "1999-Jan-08", from the month on.
-  void ParseDateWithMonthName(std::string_view first) {
+  void SkipFieldSeparators() {
+    ConsumeWhile(rest_, [](char character) { return IsSpace(character) || character == ','; });
+  }
+
+  void ParseMonthName() {
     const std::string_view word = ConsumeWhile(rest_, absl::ascii_isalpha);
     const auto* month = std::ranges::find_if(kMonthNames, [word](std::string_view name) {
       return EqualsIgnoringCase(word, name) || EqualsIgnoringCase(word, name.substr(0, 3));
     });
     if (month == kMonthNames.end()) ThrowSyntaxError();
     month_ = month - kMonthNames.begin() + 1;
-    SkipDateSeparators();
+  }
+
+  // Parses the rest of "08-Jan-1999", "Jan-08-1999" or "1999-Jan-08", from the month on.
+  void ParseJoinedDateWithMonthName(std::string_view first, char separator) {
+    const auto consume_number = [&] {
+      if (!ConsumeCharacter(rest_, separator)) ThrowSyntaxError();
+      return ConsumeDigits();
+    };
+    ParseMonthName();
+    const bool starts_with_month = first.empty();
+    if (starts_with_month) first = consume_number();
+    SetDayAndYear(first, consume_number());
+    if (!rest_.empty() && absl::ascii_isalpha(rest_.front())) ThrowSyntaxError();
+    CheckEndOfField(starts_with_month ? "+-/" : std::string_view(&separator, 1));
+  }
+
+  // Parses the rest of "8 Jan 1999", "January 8, 1999" or "1999 Jan 8", from the month on.
+  void ParseSeparatedDateWithMonthName(std::string_view first) {
+    ParseMonthName();
+    SkipFieldSeparators();
     if (first.empty()) first = ConsumeDigits();
-    SkipDateSeparators();
-    SetDayAndYear(first, ConsumeDigits());
+    SkipFieldSeparators();
+    const std::string_view second = ConsumeDigits();
+    // A longer number is a whole date or time, such as YYMMDD.
+    if (std::max(first.size(), second.size()) >= 6) ThrowSyntaxError();
+    SetDayAndYear(first, second);
+    CheckEndOfField("-");
   }
 
   // The year is the field with more than two digits. Without one, the order of the fields would be a guess.
   void SetDayAndYear(std::string_view first, std::string_view second) {
     if (first.size() <= 2) std::swap(first, second);
-    if (first.size() <= 2) ThrowSyntaxError();
+    if (first.size() <= 2 || second.size() > 2) ThrowSyntaxError();
     year_ = ConvertDigits(first);
     day_ = ConvertDigits(second);
+  }
+
+  // Parses the rest of Y-M-D or M/D/Y, after the first separator.
+  void ParseNumericDate(std::string_view first, char separator) {
+    const std::string_view second = ConsumeDigits();
+    if (!ConsumeCharacter(rest_, separator)) ThrowSyntaxError();
+    const std::string_view third = ConsumeDigits();
+    // After a year, three digits are a day of the year.
+    if (second.size() > 2) ThrowSyntaxError();
+    const bool is_year_first = first.size() > 2;
+    month_ = ConvertDigits(is_year_first ? second : first);
+    SetDayAndYear(is_year_first ? first : second, third);
+    CheckEndOfField({&separator, 1});
   }
 
   void ParseDate() {
@@ -175,19 +177,18 @@ class DatetimeParser {
       year_ = ConvertDigits(first.substr(0, 4));
       month_ = ConvertDigits(first.substr(4, 2));
       day_ = ConvertDigits(first.substr(6));
-      return;
+      return CheckEndOfField("-");
     }
-    const char separator = rest_.starts_with('/') ? '/' : '-';
-    const bool has_separator = !first.empty() && ConsumeCharacter(rest_, separator);
-    ConsumeWhile(rest_, IsSpace);
-    if (!rest_.empty() && absl::ascii_isalpha(rest_.front())) return ParseDateWithMonthName(first);
-    if (!has_separator) ThrowSyntaxError();
-    const std::string_view second = ConsumeDigits();
-    if (!ConsumeCharacter(rest_, separator)) ThrowSyntaxError();
-    const std::string_view third = ConsumeDigits();
-    const bool is_year_first = first.size() > 2;
-    month_ = ConvertDigits(is_year_first ? second : first);
-    SetDayAndYear(is_year_first ? first : second, third);
+    std::string_view after_first = rest_;
+    if (first.empty()) ConsumeWhile(after_first, absl::ascii_isalpha);
+    if (!after_first.starts_with('-') && !after_first.starts_with('/')) {
+      ConsumeWhile(rest_, IsSpace);
+      return ParseSeparatedDateWithMonthName(first);
+    }
+    const char separator = after_first.front();
+    if (!first.empty()) rest_.remove_prefix(1);
+    if (!first.empty() && !rest_.empty() && IsDigit(rest_.front())) return ParseNumericDate(first, separator);
+    ParseJoinedDateWithMonthName(first, separator);
   }
 
   void ParseTime() {
@@ -219,16 +220,17 @@ class DatetimeParser {
     if (!absl::ascii_isalpha(rest_.front())) ThrowSyntaxError();
     const std::string_view word = ConsumeWhile(rest_, [](char character) { return !IsSpace(character); });
     if (EqualsIgnoringCase(word, "bc") || EqualsIgnoringCase(word, "ad")) {
+      if (std::exchange(has_era_, true)) ThrowSyntaxError();
       is_before_christ_ = EqualsIgnoringCase(word, "bc");
     } else if (EqualsIgnoringCase(word, "am") || EqualsIgnoringCase(word, "pm")) {
+      if (std::exchange(has_meridiem_, true)) ThrowSyntaxError();
       if (hour_ > 12) ThrowFieldOverflow();
       hour_ = hour_ % 12 + (EqualsIgnoringCase(word, "pm") ? 12 : 0);
     } else {
       // In PostgreSQL an abbreviation such as CET is a fixed offset, unlike the IANA zone of that name.
       const bool is_name = word.find('/') != std::string_view::npos;
-      const bool is_accepted = is_name || FindZoneRules(word) == absl::UTCTimeZone();
-      if (!is_accepted || std::exchange(has_zone_, true)) ThrowSyntaxError();
-      time_zone_ = TimeZone::Load(word);
+      if ((!is_name && !IsUtcName(word)) || std::exchange(has_zone_, true)) ThrowSyntaxError();
+      time_zone_ = is_name ? TimeZone::Load(word) : TimeZone();
     }
   }
 
@@ -243,9 +245,9 @@ class DatetimeParser {
     if (type_ == TypeId::kDate) return CheckFiniteDatetime(type_, day - kEpochDay);
     __int128 value = __int128{day - kEpochDay} * kMicrosecondsPerDay + GetTimeOfDay();
     if (type_ == TypeId::kTimestampTz) {
-      value -= (offset_seconds_ ? *offset_seconds_
-                                : FindLocalOffset(time_zone_, absl::CivilSecond(day) + GetSecondOfDay())) *
-               kMicrosecondsPerSecond;
+      value -=
+          (offset_seconds_ ? *offset_seconds_ : time_zone_.FindLocalOffset(absl::CivilSecond(day) + GetSecondOfDay())) *
+          kMicrosecondsPerSecond;
     }
     return CheckFiniteDatetime(type_, value);
   }
@@ -255,6 +257,8 @@ class DatetimeParser {
   std::string_view rest_;
   TimeZone time_zone_;
   bool has_zone_ = false;
+  bool has_era_ = false;
+  bool has_meridiem_ = false;
   std::optional<int64_t> offset_seconds_;
   bool is_before_christ_ = false;
   int64_t year_ = 0;
@@ -267,12 +271,6 @@ class DatetimeParser {
 };
 
 }  // namespace
-
-TimeZone TimeZone::Load(std::string_view name) {
-  const std::optional<absl::TimeZone> rules = FindZoneRules(name);
-  if (!rules) throw engine::Error(sql_state::kInvalidParameterValue, "time zone {} not recognized", QuoteInput(name));
-  return TimeZone(*rules);
-}
 
 int64_t ParseDatetime(TypeId type, std::string_view text, const TimeZone& time_zone) {
   return DatetimeParser(type, text, time_zone).Parse();

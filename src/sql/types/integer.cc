@@ -63,13 +63,17 @@ int64_t ComputeInteger(ArithmeticOperator arithmetic_operator, TypeId type, int6
   return result;
 }
 
-bool ParseBoolean(std::string_view text) {
-  const std::string_view word = TrimSpaces(text);
+std::optional<bool> FindBooleanWord(std::string_view word) {
   const auto is_prefix_of = [word](std::string_view keyword, size_t min_size = 1) {
     return word.size() >= min_size && EqualsIgnoringCase(word, keyword.substr(0, word.size()));
   };
   if (is_prefix_of("true") || is_prefix_of("yes") || is_prefix_of("on", 2) || word == "1") return true;
   if (is_prefix_of("false") || is_prefix_of("no") || is_prefix_of("off", 2) || word == "0") return false;
+  return std::nullopt;
+}
+
+bool ParseBoolean(std::string_view text) {
+  if (const std::optional<bool> value = FindBooleanWord(TrimSpaces(text))) return *value;
   ThrowInvalidSyntax(TypeId::kBoolean, text);
 }
 

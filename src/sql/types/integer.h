@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,8 @@ int64_t ParseInteger(TypeId type, std::string_view text);
 void AppendIntegerText(int64_t value, std::string& output);
 int64_t ComputeInteger(ArithmeticOperator arithmetic_operator, TypeId type, int64_t left, int64_t right);
 
+// The value of true, yes, on, false, no or off, of a unique prefix of these, or of 1 or 0. Ignores case.
+std::optional<bool> FindBooleanWord(std::string_view word);
 bool ParseBoolean(std::string_view text);
 
 }  // namespace hexad::sql

@@ -52,7 +52,7 @@ bool ConsumeHexByte(std::string_view& text, std::string& bytes) {
 
 void ParseHexBytea(std::string_view digits, std::string& bytes) {
   while (!digits.empty()) {
-    if (IsSpace(digits.front())) {
+    if (std::string_view(" \t\n\r").find(digits.front()) != std::string_view::npos) {
       digits.remove_prefix(1);
     } else if (!ConsumeHexByte(digits, bytes)) {
       throw engine::Error(sql_state::kInvalidParameterValue, "invalid hexadecimal data: {} is not a pair of digits",

@@ -1,6 +1,9 @@
+#include "sql/parser/parser.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "absl/strings/str_replace.h"
 #include "sql/parser/query_shape.h"
 #include "unit/sql/sql_fixture.h"
 
@@ -58,6 +61,106 @@ TEST(ParserTest, EveryKindOfNestingIsRefusedBeforeTheStackOverflows) {
         const size_t depth = (accepted + refused) / 2;
         (client.Query(pattern.BuildQuery(depth)) == "54001" ? refused : accepted) = depth;
       }
+    }
+  });
+}
+
+// The recursive productions of PostgreSQL's grammar. Each @ in an opening precedes the nested expression.
+constexpr auto kRecursiveProductions = std::to_array<NestingPattern>({
+    {"SELECT ", "(@", "true", ")"},
+    {"SELECT ", "CASE WHEN @", "true", " THEN true END"},
+    {"SELECT ", "CASE WHEN true THEN true WHEN true THEN @", "true", " END"},
+    {"SELECT ", "CASE @", "true", " WHEN true THEN true END"},
+    {"SELECT ", "coalesce(NULL, @", "true", ")"},
+    {"SELECT ", "true NOT IN (false, false, @", "true", ")"},
+    {"SELECT ", "true NOT BETWEEN false AND (@", "true", ")"},
+    {"SELECT ", "CAST(@", "true", " AS boolean)"},
+    {"SELECT ", "(1, @", "true", ")"},
+    {"SELECT ", "ARRAY[1, @", "true", "]"},
+    {"SELECT ", "a[@", "true", "]"},
+    {"SELECT ", "1::other(1, @", "true", ")"},
+    {"SELECT ", "f(a => @", "true", ")"},
+    {"SELECT ", "f(1 ORDER BY 1, @", "true", ")"},
+    {"SELECT ", "f() FILTER (WHERE @", "true", ")"},
+    {"SELECT ", "f() OVER (ORDER BY 1, @", "true", ")"},
+    {"SELECT ", "xmlelement(NAME a, xmlattributes(1, @", "true", "))"},
+    {"SELECT ", "(SELECT @", "true", ")"},
+    {"SELECT ", "(SELECT 1, @", "true", ")"},
+    {"SELECT ", "(SELECT 1 ORDER BY 1, @", "true", ")"},
+    {"SELECT ", "(SELECT 1 GROUP BY ROLLUP (1, @", "true", "))"},
+    {"SELECT ", "(SELECT 1 WINDOW a AS (), b AS (ORDER BY 1, @", "true", "))"},
+    {"SELECT ", "(VALUES (1), (1, @", "true", "))"},
+    {"SELECT ", "(SELECT FROM t, f(1, @", "true", "))"},
+    {"SELECT ", "(SELECT FROM t, t TABLESAMPLE f(1, @", "true", "))"},
+    {"SELECT ", "(SELECT FROM t JOIN t ON @", "true", ")"},
+    {"SELECT ", "(WITH a AS (SELECT), b AS (UPDATE t SET a = 1, b = @", "true", ") SELECT)"},
+    {"SELECT ", "(WITH a AS (INSERT INTO t VALUES (1) ON CONFLICT (a, (@", "true", ")) DO NOTHING) SELECT)"},
+    {"SELECT ", "(WITH a AS (MERGE INTO t USING t ON true WHEN MATCHED AND @", "true", " THEN DELETE) SELECT)"},
+    {"SELECT FROM ", "t, (SELECT FROM ", "t", ") a"},
+    {"SELECT 1 GROUP BY ", "GROUPING SETS (1, ", "1", ")"},
+    {"SELECT ARRAY", "[[1], ", "[1]", "]"},
+    {"", "CREATE FUNCTION f() BEGIN ATOMIC SELECT 1; ", "SELECT 1", "; END"},
+    {"CREATE TABLE u (a boolean CHECK (", "(@", "a", ")"},
+});
+
+TEST(ParserTest, DeepestAcceptedQueryOfEachProductionFitsTheStack) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    for (NestingPattern pattern : kRecursiveProductions) {
+      const std::string_view marked_opening = pattern.opening;
+      const std::string_view tail =
+          pattern.head.starts_with("CREATE") ? ")); INSERT INTO u VALUES (true); ROLLBACK" : "";
+      for (const char* operators : {"", "now() IS NULL OR true AND ", "now() IS NULL OR true AND NOT "}) {
+        const std::string opening = absl::StrReplaceAll(std::string(marked_opening), {{"@", operators}});
+        pattern.opening = opening;
+        SCOPED_TRACE(pattern.BuildQuery(2));
+        const auto run_query = [&](size_t depth) { return client.Query(pattern.BuildQuery(depth).append(tail)); };
+        EXPECT_THAT(run_query(1), testing::Not(testing::AnyOf("54001", "42601")));
+        EXPECT_EQ(run_query(kMaxQueryDepth + 1), "54001");
+        for (size_t accepted = 1, refused = kMaxQueryDepth + 1; accepted + 1 < refused;) {
+          const size_t depth = (accepted + refused) / 2;
+          (run_query(depth) == "54001" ? refused : accepted) = depth;
+        }
+      }
+    }
+  });
+}
+
+TEST(ParserTest, SupportedExpressionsNestUpToTheLimit) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    const NestingPattern pattern{"SELECT ", "(false OR true AND ", "true", ")"};
+    EXPECT_EQ(client.Query(pattern.BuildQuery(kMaxQueryDepth / 2)), "t");
+    EXPECT_EQ(client.Query(pattern.BuildQuery(kMaxQueryDepth / 2 + 1)), "54001");
+    EXPECT_EQ(client.Query("SELECT " + RepeatText("1+", kMaxQueryDepth - 1) + "1"), std::to_string(kMaxQueryDepth));
+  });
+}
+
+TEST(ParserTest, AssignmentToColumnListIsRefusedBeforeItsValueIsRepeated) {
+  for (const char* assignments : {"(a, b)", "c = 1, /**/ (a, b.case, c[1]) "}) {
+    EXPECT_THROW(ComputeQueryShape(fmt::format("UPDATE t SET {}= (SELECT 1, 2)", assignments)), Error) << assignments;
+  }
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    const NestingPattern pattern{"", "UPDATE t SET (a, b) = (WITH w AS (", "SELECT", ") SELECT)"};
+    EXPECT_EQ(client.Query(pattern.BuildQuery(12)), "0A000");
+    EXPECT_EQ(client.Query("SELECT 1, (coalesce(1, 2)) = 1, 1 IN (1, 2) = true, 1::numeric(2, 1) = 1"), "1,t,t,t");
+  });
+}
+
+TEST(ParserTest, OnlyTreesWithAConstantForEachLiteralAreShared) {
+  RunWithServer([](TestServer&) {
+    Parser parser(size_t{1} << 20);
+    const auto is_shared = [&parser](std::string_view query) {
+      const auto first_statements = parser.ParseQuery(query);
+      return &first_statements[0]->GetRoot() == &parser.ParseQuery(query)[0]->GetRoot();
+    };
+    EXPECT_TRUE(is_shared("SELECT -(1), 'a'::char, 2::numeric(3, 1), date '2024-01-01', true, NULL, 4 LIMIT ALL"));
+    EXPECT_TRUE(is_shared("BEGIN READ WRITE; INSERT INTO t VALUES (1, 'a'), (2, 'b'); COMMIT"));
+    for (const char* query :
+         {"SELECT CURRENT_TIMESTAMP(1), 2", "UPDATE t SET a = LOCALTIMESTAMP(1)", "SELECT 1::float(2)",
+          "SELECT 1::int[2]", "SELECT extract(year FROM '2024-01-01')", "COMMIT PREPARED 'a'"}) {
+      EXPECT_FALSE(is_shared(query)) << query;
     }
   });
 }
