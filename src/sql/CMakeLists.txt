@@ -35,6 +35,7 @@ hexad_add_library(sql
     statements/create_table.cc
     statements/delete.cc
     statements/drop.cc
+    statements/feature_check.cc
     statements/insert.cc
     statements/planner.cc
     statements/row_buffer.cc

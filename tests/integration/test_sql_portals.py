@@ -281,3 +281,10 @@ def test_delete_by_a_prefix_of_a_unique_key_skips_no_row(compare_steps):
         (0, "DROP INDEX items_kind; UPDATE items SET kind = id; CREATE UNIQUE INDEX ON items (kind, value)"),
         (0, "BEGIN; UPDATE items SET kind = 7 WHERE id = 2; UPDATE items SET kind = 2 WHERE id = 1"),
         (1, "DELETE FROM items WHERE kind IN (1, 2, 7)", WAITS), (0, "COMMIT"), (1, RECEIVE)])
+
+
+@pytest.mark.parametrize("command", ["VACUUM", "DISCARD ALL"])
+def test_standalone_command_is_refused_among_other_statements(compare_steps, command):
+    texts = [["SELECT 1", command], [command, "SELECT 1"], [command, command], ["BEGIN", "COMMIT", command], [command]]
+    compare_steps([(0, request) for statements in texts
+                   for request in ("; ".join(statements), b"".join(map(execute_unnamed, statements)) + SYNC)])

@@ -9,6 +9,7 @@
 #include "sql/access/speculation.h"
 #include "sql/row_codec.h"
 #include "sql/session/session_registry.h"
+#include "sql/statements/feature_check.h"
 #include "sql/statements/planner.h"
 
 namespace hexad::sql {
@@ -115,7 +116,10 @@ class SqlSession final : public Session {
 
   std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) override {
     std::vector<std::shared_ptr<const ParsedStatement>> statements = parser_.ParseQuery(text);
-    if (statements.size() > 1) RejectUnsupportedCommandsAfterCommit(statements);
+    if (statements.size() > 1) {
+      block_.BeginImplicitBlock();
+      RejectUnsupportedCommandsAfterCommit(statements);
+    }
     return statements;
   }
 
@@ -180,6 +184,7 @@ class SqlSession final : public Session {
                                        ? StartPortal(portal, statement, row_limit)
                                        : ResumePortal(portal, *statement.plan, row_limit);
     std::move(fail_on_error).Cancel();
+    block_.RecordExecution();
     return result;
   }
 
@@ -274,15 +279,29 @@ class SqlSession final : public Session {
   }
 
   // PostgreSQL would run the whole query, so a feature that is missing here must not leave half of it committed.
-  // Planning a data statement needs the effects of the earlier ones, so those are checked only when they run.
-  void RejectUnsupportedCommandsAfterCommit(std::span<const std::shared_ptr<const ParsedStatement>> statements) const {
+  void RejectUnsupportedCommandsAfterCommit(std::span<const std::shared_ptr<const ParsedStatement>> statements) {
+    const auto is_commit = [](const auto& statement) { return IsCommit(*statement); };
+    if (std::ranges::none_of(statements.first(statements.size() - 1), is_commit)) return;
+    // A transaction of its own leaves the modes of the client's transaction open.
+    const bool is_in_transaction = block_.HasEngineTransaction();
+    if (!is_in_transaction) transaction_->Begin();
+    const absl::Cleanup end_transaction = [this, is_in_transaction] {
+      if (!is_in_transaction) transaction_->Rollback();
+    };
+    const engine::Isolation isolation = is_in_transaction ? context_.isolation : engine::Isolation::kReadCommitted;
+
+    FeatureChecker checker(state_);
     bool is_after_commit = false;
     for (const std::shared_ptr<const ParsedStatement>& statement : statements) {
+      ResetStatementLimits();
+      transaction_->BeginStatement(isolation, context_.deadline, {});
       try {
-        std::vector<TypeId> parameter_types;
-        if (is_after_commit && !IsDataStatement(*statement)) PlanStatement(state_, *statement, parameter_types);
+        transaction_->CheckForInterrupt();
+        is_after_commit ? checker.CheckStatement(*statement) : checker.RecordSchemaChanges(*statement);
       } catch (const Error& error) {
-        if (std::string_view(error.sql_state) == sql_state::kFeatureNotSupported) throw;
+        // Other errors are left to the execution, which reports them after the earlier statements' results.
+        const std::string_view code = error.sql_state;
+        if (code == sql_state::kQueryCanceled || (is_after_commit && code == sql_state::kFeatureNotSupported)) throw;
       }
       is_after_commit |= IsCommit(*statement);
     }

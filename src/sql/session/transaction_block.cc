@@ -19,6 +19,7 @@ TransactionStatus TransactionBlock::GetStatus() const {
 void TransactionBlock::StartTransaction() {
   Settings& settings = context_.settings;
   state_ = State::kImplicit;
+  has_executed_statement_ = false;
   settings.GetTransactionModes() = {
       .isolation = settings.GetValues().default_isolation,
       .is_read_only = settings.GetValues().is_default_read_only || settings.IsWritingForbidden(),
@@ -72,6 +73,7 @@ void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained)
 }
 
 void TransactionBlock::CommitImplicit() {
+  is_in_implicit_block_ = false;
   if (state_ == State::kImplicit) {
     EndTransaction(/*should_commit=*/true, /*is_chained=*/false);
   } else if (state_ == State::kIdle) {
@@ -80,6 +82,7 @@ void TransactionBlock::CommitImplicit() {
 }
 
 void TransactionBlock::AbortStatement() {
+  is_in_implicit_block_ = false;
   if (state_ == State::kFailed) return;
   if (state_ != State::kInBlock) return EndTransaction(/*should_commit=*/false, /*is_chained=*/false);
   // Locks are released now, not when the client sends ROLLBACK. The portals keep their names until then.
@@ -190,8 +193,11 @@ void TransactionBlock::SetReadOnly(bool is_read_only) {
 }
 
 void TransactionBlock::CheckOutsideBlock(std::string_view command) const {
-  if (state_ == State::kInBlock) {
+  if (state_ == State::kInBlock || is_in_implicit_block_) {
     throw Error(sql_state::kActiveSqlTransaction, "{} cannot run inside a transaction block", command);
+  }
+  if (has_executed_statement_) {
+    throw Error(sql_state::kActiveSqlTransaction, "{} cannot be executed within a pipeline", command);
   }
 }
 

@@ -39,7 +39,12 @@ class TransactionBlock {
   void SetIsolation(engine::Isolation isolation);
   void SetReadOnly(bool is_read_only);
 
-  // Throws 25001 inside a block.
+  // Precedes a query string of several statements. It lasts until CommitImplicit or AbortStatement.
+  void BeginImplicitBlock() { is_in_implicit_block_ = true; }
+  // Follows each statement.
+  void RecordExecution() { has_executed_statement_ = true; }
+  // Throws 25001 inside a block, in a query string of several statements, and after another statement of a pipeline's
+  // transaction.
   void CheckOutsideBlock(std::string_view command) const;
 
  private:
@@ -68,6 +73,8 @@ class TransactionBlock {
   State state_ = State::kIdle;
   // The engine's transaction begins with the first statement that needs it.
   bool has_engine_transaction_ = false;
+  bool is_in_implicit_block_ = false;
+  bool has_executed_statement_ = false;
   std::vector<Savepoint> savepoints_;
 };
 

@@ -47,9 +47,7 @@ void AddValidatedCheck(Binder& binder, Table& table, const ast::Constraint& cons
   });
 }
 
-}  // namespace
-
-void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
+std::vector<const ast::Constraint*> ListAddedConstraints(const ast::AlterTable& statement) {
   if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
     RejectFeature("ALTER " + FormatEnumerator(pg_query__object_type__descriptor, statement.objtype, "OBJECT_"));
   }
@@ -61,7 +59,22 @@ void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
     }
     CheckConstraintSupported(*constraints.emplace_back(command.def->constraint));
   }
+  return constraints;
+}
 
+}  // namespace
+
+void CheckAlterTableSupported(const Binder& binder, const ast::AlterTable& statement, const Table* table) {
+  const std::vector<const ast::Constraint*> constraints = ListAddedConstraints(statement);
+  GetUserRelationName(*statement.relation, sql_state::kInvalidSchemaName);
+  if (table == nullptr) return;
+  for (const ast::Constraint* constraint : constraints) {
+    if (constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) BindCheckCondition(binder, *table, *constraint);
+  }
+}
+
+void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
+  const std::vector<const ast::Constraint*> constraints = ListAddedConstraints(statement);
   ExecutionContext& context = binder.GetContext();
   const std::string_view name = GetUserRelationName(*statement.relation, sql_state::kInvalidSchemaName);
   if (statement.missing_ok != 0 && !LockTable(context, name)) {

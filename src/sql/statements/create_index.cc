@@ -2,7 +2,7 @@
 
 namespace hexad::sql {
 
-void ExecuteCreateIndex(Binder& binder, const ast::CreateIndex& statement) {
+void CheckCreateIndexSupported(const ast::CreateIndex& statement) {
   RejectFeatureIf(statement.concurrent != 0, "CREATE INDEX CONCURRENTLY");
   RejectFeatureIf(statement.access_method != std::string_view("btree"), "an index method other than btree");
   RejectFeatureIf(statement.where_clause != nullptr, "a partial index");
@@ -11,17 +11,23 @@ void ExecuteCreateIndex(Binder& binder, const ast::CreateIndex& statement) {
   RejectFeatureIf(IsPresent(statement.table_space), "TABLESPACE");
   CheckStorageOptions(HEXAD_AST_LIST(statement, options));
   CheckIndexColumnCount(statement.n_index_params);
-
-  ExecutionContext& context = binder.GetContext();
-  Table table = LockExistingTable(context, *statement.relation, engine::TreeLockMode::kWriteExclusive);
-  Index index{.name = statement.idxname, .is_unique = statement.unique != 0};
-  // ASC, DESC and NULLS FIRST change no result: every index is stored ascending and read in either direction.
+  GetUserRelationName(*statement.relation, sql_state::kInvalidSchemaName);
   for (const ast::Node* node : HEXAD_AST_LIST(statement, index_params)) {
     const ast::IndexElement& element = *node->index_elem;
     RejectFeatureIf(element.expr != nullptr, "an index on an expression");
     RejectFeatureIf(element.n_collation > 0, "COLLATE");
     RejectFeatureIf(element.n_opclass > 0, "an operator class");
-    index.columns.push_back(table.GetColumnIndex(element.name));
+  }
+}
+
+void ExecuteCreateIndex(Binder& binder, const ast::CreateIndex& statement) {
+  CheckCreateIndexSupported(statement);
+  ExecutionContext& context = binder.GetContext();
+  Table table = LockExistingTable(context, *statement.relation, engine::TreeLockMode::kWriteExclusive);
+  Index index{.name = statement.idxname, .is_unique = statement.unique != 0};
+  // ASC, DESC and NULLS FIRST change no result: every index is stored ascending and read in either direction.
+  for (const ast::Node* node : HEXAD_AST_LIST(statement, index_params)) {
+    index.columns.push_back(table.GetColumnIndex(node->index_elem->name));
   }
   if (index.name.empty()) {
     index.name = ReserveIndexName(context, table, index, "", "idx");

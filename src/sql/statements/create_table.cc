@@ -94,11 +94,11 @@ void AddConstraints(Binder& binder, std::span<const DeclaredConstraint> constrai
 
 }  // namespace
 
-void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement) {
+std::optional<Table> DescribeNewTable(Binder& binder, const ast::CreateTable& statement,
+                                      absl::FunctionRef<bool(std::string_view)> reserve_name) {
   RejectUnsupportedClauses(statement);
-  ExecutionContext& context = binder.GetContext();
   Table table{.name = std::string(GetUserRelationName(*statement.relation, sql_state::kInvalidSchemaName))};
-  if (!ReserveRelationName(context, table.name, statement.if_not_exists != 0)) return;
+  if (!reserve_name(table.name)) return std::nullopt;
 
   std::vector<DeclaredConstraint> constraints;
   for (const ast::Node* element : HEXAD_AST_LIST(statement, table_elts)) {
@@ -111,7 +111,17 @@ void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement) {
     }
   }
   AddConstraints(binder, constraints, table);
+  return table;
+}
 
+void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement) {
+  ExecutionContext& context = binder.GetContext();
+  std::optional<Table> new_table = DescribeNewTable(binder, statement, [&](std::string_view name) {
+    return ReserveRelationName(context, name, statement.if_not_exists != 0);
+  });
+  if (!new_table) return;
+
+  Table& table = *new_table;
   Index& primary_key = table.primary_key;
   primary_key.tree = context.transaction.CreateTree();
   if (table.HasPrimaryKey()) primary_key.name = ReserveIndexName(context, table, primary_key, primary_key.name, "pkey");

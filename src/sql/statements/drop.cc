@@ -1,6 +1,5 @@
 // DROP TABLE, DROP INDEX and TRUNCATE. CASCADE changes nothing, because no object can depend on another table.
 #include <algorithm>
-#include <set>
 
 #include "sql/access/table_codec.h"
 #include "sql/statements/schema_change.h"
@@ -8,8 +7,16 @@
 namespace hexad::sql {
 namespace {
 
-// A set, because naming an object twice is not an error, and so that concurrent statements lock in the same order.
+void ReportMissingObject(ExecutionContext& context, const ast::Drop& statement, const char* sql_state,
+                         std::string_view kind, std::string_view name) {
+  if (statement.missing_ok == 0) throw Error(sql_state, R"({} "{}" does not exist)", kind, name);
+  context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format(R"({} "{}" does not exist, skipping)", kind, name));
+}
+
+}  // namespace
+
 std::set<std::string_view> GetDroppedNames(const ast::Drop& statement) {
+  RejectFeatureIf(statement.concurrent != 0, "DROP INDEX CONCURRENTLY");
   std::set<std::string_view> names;
   for (const ast::Node* object : HEXAD_AST_LIST(statement, objects)) {
     const std::vector<std::string_view> parts = GetNames(HEXAD_AST_LIST(*object->list, items));
@@ -23,14 +30,6 @@ std::set<std::string_view> GetDroppedNames(const ast::Drop& statement) {
   }
   return names;
 }
-
-void ReportMissingObject(ExecutionContext& context, const ast::Drop& statement, const char* sql_state,
-                         std::string_view kind, std::string_view name) {
-  if (statement.missing_ok == 0) throw Error(sql_state, R"({} "{}" does not exist)", kind, name);
-  context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format(R"({} "{}" does not exist, skipping)", kind, name));
-}
-
-}  // namespace
 
 void ExecuteDropTable(ExecutionContext& context, const ast::Drop& statement) {
   for (const std::string_view name : GetDroppedNames(statement)) {
@@ -46,7 +45,6 @@ void ExecuteDropTable(ExecutionContext& context, const ast::Drop& statement) {
 }
 
 void ExecuteDropIndex(ExecutionContext& context, const ast::Drop& statement) {
-  RejectFeatureIf(statement.concurrent != 0, "DROP INDEX CONCURRENTLY");
   for (const std::string_view name : GetDroppedNames(statement)) {
     std::optional<Table> table = LockTableOfIndex(context, name);
     if (!table) {

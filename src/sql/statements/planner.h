@@ -37,6 +37,8 @@ std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedSta
                                     std::shared_ptr<const Catalog> catalog = nullptr);
 
 // In session_commands.cc.
+// Throws what BEGIN, SET or RESET would for the names and values of its settings, and changes nothing.
+void CheckSettingsSupported(const SessionState& session, const ParsedStatement& statement);
 std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const ast::TransactionControl& statement);
 std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement& statement, const ast::Set& set);
 std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view name);

@@ -198,10 +198,14 @@ void SetPrimaryKey(Table& table, Index index) {
   table.primary_key = std::move(index);
 }
 
-const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, const ast::Constraint& constraint) {
+Expression BindCheckCondition(const Binder& statement_binder, const Table& table, const ast::Constraint& constraint) {
   Binder binder(statement_binder.GetStatement(), statement_binder.GetContext(), nullptr);
   binder.AddToScope(table, table.name);
-  Check check{constraint.conname, *binder.BindCondition(constraint.raw_expr, "CHECK")};
+  return *binder.BindCondition(constraint.raw_expr, "CHECK");
+}
+
+const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, const ast::Constraint& constraint) {
+  Check check{constraint.conname, BindCheckCondition(statement_binder, table, constraint)};
   if (check.name.empty()) {
     ColumnSet columns(table.columns.size());
     CollectColumns(check.condition, columns);
@@ -209,7 +213,7 @@ const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, co
     if (std::ranges::count(columns, true) == 1) {
       column_name = table.columns[std::ranges::find(columns, true) - columns.begin()].name;
     }
-    check.name = GenerateName(binder.GetContext(), table.name, column_name, "check",
+    check.name = GenerateName(statement_binder.GetContext(), table.name, column_name, "check",
                               [&table](std::string_view candidate) { return !HasConstraint(table, candidate); });
   } else if (HasConstraint(table, check.name)) {
     throw MakeDuplicateConstraintError(table, check.name);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,16 @@ void ExecuteCreateIndex(Binder& binder, const ast::CreateIndex& statement);
 void ExecuteDropTable(ExecutionContext& context, const ast::Drop& statement);
 void ExecuteDropIndex(ExecutionContext& context, const ast::Drop& statement);
 void ExecuteTruncate(ExecutionContext& context, const ast::Truncate& statement);
+
+// The steps of those that take no lock and change nothing. They throw 0A000 for what is not supported.
+// The table without its trees and generated index names, or nothing if `reserve_name` returns false for its name.
+std::optional<Table> DescribeNewTable(Binder& binder, const ast::CreateTable& statement,
+                                      absl::FunctionRef<bool(std::string_view)> reserve_name);
+// `table` is null if it does not exist.
+void CheckAlterTableSupported(const Binder& binder, const ast::AlterTable& statement, const Table* table);
+void CheckCreateIndexSupported(const ast::CreateIndex& statement);
+// A set, because naming an object twice is not an error, and so that concurrent statements lock in the same order.
+std::set<std::string_view> GetDroppedNames(const ast::Drop& statement);
 
 // Starts a new snapshot, which includes every commit to the tables that the transaction has locked exclusively.
 void BeginLatestSnapshot(ExecutionContext& context);
@@ -48,6 +59,7 @@ void CheckConstraintSupported(const ast::Constraint& constraint);
 Index DescribeKeyConstraint(const Table& table, const ast::Constraint& constraint, std::optional<size_t> column);
 // Makes `index` the primary key of a keyless table, and its columns NOT NULL.
 void SetPrimaryKey(Table& table, Index index);
+Expression BindCheckCondition(const Binder& statement_binder, const Table& table, const ast::Constraint& constraint);
 const Check& AddCheckConstraint(const Binder& statement_binder, Table& table, const ast::Constraint& constraint);
 
 // Creates the index's tree and fills it from the table, which is locked exclusively. Throws 23505 for a duplicate.

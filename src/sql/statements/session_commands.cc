@@ -1,5 +1,6 @@
 // The statements that act on the session: transaction control, SET, RESET, SHOW, DISCARD, DEALLOCATE, CLOSE and
 // UNLISTEN.
+#include "absl/cleanup/cleanup.h"
 #include "sql/statements/planner.h"
 #include "sql/statements/row_buffer.h"
 
@@ -64,13 +65,22 @@ void SetSetting(const SessionState& session, std::string_view name, std::optiona
   }
 }
 
+std::string GetModeText(const ast::Option& mode) {
+  const ast::Constant& value = *mode.arg->a_const;
+  return value.val_case == PG_QUERY__A__CONST__VAL_SVAL ? value.sval->sval : std::to_string(value.ival->ival);
+}
+
 // Applies a list such as ISOLATION LEVEL REPEATABLE READ, READ ONLY, to the settings whose names have `prefix`.
 void SetTransactionModes(const SessionState& session, ast::List modes, std::string_view prefix, bool is_local) {
   for (const ast::Node* node : modes) {
-    const ast::Constant& value = *node->def_elem->arg->a_const;
-    const bool is_string = value.val_case == PG_QUERY__A__CONST__VAL_SVAL;
-    SetSetting(session, std::string(prefix) + node->def_elem->defname,
-               is_string ? value.sval->sval : std::to_string(value.ival->ival), is_local);
+    SetSetting(session, std::string(prefix) + node->def_elem->defname, GetModeText(*node->def_elem), is_local);
+  }
+}
+
+void CheckTransactionModesSupported(ast::List modes) {
+  for (const ast::Node* node : modes) {
+    const std::string_view name = node->def_elem->defname;
+    if (name == "transaction_isolation") ParseIsolation(name, GetModeText(*node->def_elem));
   }
 }
 
@@ -90,6 +100,28 @@ void WarnIfOutsideBlock(const SessionState& session, std::string_view command) {
 }
 
 }  // namespace
+
+void CheckSettingsSupported(const SessionState& session, const ParsedStatement& statement) {
+  const ast::Node& root = statement.GetRoot();
+  if (root.node_case == HEXAD_AST_KIND(TRANSACTION_STMT)) {
+    return CheckTransactionModesSupported(HEXAD_AST_LIST(*root.transaction_stmt, options));
+  }
+  if (root.node_case != HEXAD_AST_KIND(VARIABLE_SET_STMT)) return;
+  const ast::Set& set = *root.variable_set_stmt;
+  const ast::List arguments = HEXAD_AST_LIST(set, args);
+  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) return CheckTransactionModesSupported(arguments);
+  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) return;
+
+  Settings& settings = session.context.settings;
+  const absl::Cleanup restore_settings = [&settings, state = settings.GetState(),
+                                          modes = settings.GetTransactionModes()] {
+    settings.RestoreState(state);
+    settings.GetTransactionModes() = modes;
+  };
+  std::optional<std::string> text;
+  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) text = JoinArguments(statement, set.name, arguments);
+  SetSetting(session, set.name, text, /*is_local=*/true);
+}
 
 std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const ast::TransactionControl& statement) {
   TransactionBlock& block = session.block;
@@ -163,7 +195,8 @@ std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardM
     session.block.CheckOutsideBlock("DISCARD ALL");
     session.context.settings.ResetAll();
     session.named_statements.clear();
-    session.portals.CloseAll();
+    // As in PostgreSQL, it does not wait for Sync. This closes the portals.
+    session.block.CommitImplicit();
   });
 }
 

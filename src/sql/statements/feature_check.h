@@ -1,0 +1,48 @@
+// Finds the unsupported statements of a query string before any of it runs.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/statements/planner.h"
+
+namespace hexad::sql {
+
+// Analyzes consecutive statements without executing them or taking a lock. Each sees the tables that the earlier ones
+// would leave. Its session's fiber owns it.
+class FeatureChecker {
+ public:
+  explicit FeatureChecker(const SessionState& session) : session_(session) {}
+
+  // Throws 0A000 if `statement` is not supported, and may throw other errors that its execution would. A statement has
+  // begun in the engine.
+  void CheckStatement(const ParsedStatement& statement);
+  // For a statement that need not be checked: only records the tables that it creates and drops. Throws likewise.
+  void RecordSchemaChanges(const ParsedStatement& statement);
+
+ private:
+  struct Savepoint {
+    std::string_view name;
+    size_t change_count;
+  };
+
+  void CheckDrop(const ast::Drop& statement);
+  void CheckCreateTable(Binder& binder, const ast::CreateTable& statement);
+  void RecordTransactionControl(const ast::TransactionControl& statement);
+  // The catalog in which `table_name` has its current meaning.
+  std::shared_ptr<const Catalog> FindCatalog(std::string_view table_name);
+  void AddChange(std::string_view table_name, std::shared_ptr<const Catalog> catalog);
+  void UndoChanges(size_t retained_count);
+
+  const SessionState& session_;
+  // For each created or dropped table, a catalog for each change, which holds that table alone or nothing.
+  std::map<std::string_view, std::vector<std::shared_ptr<const Catalog>>> versions_;
+  // The tables of the changes since the last COMMIT, in order.
+  std::vector<std::string_view> uncommitted_changes_;
+  std::vector<Savepoint> savepoints_;
+};
+
+}  // namespace hexad::sql

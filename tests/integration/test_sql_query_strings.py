@@ -1,0 +1,87 @@
+"""A query string that PostgreSQL runs whole is either run whole or refused before its first COMMIT."""
+
+import pytest
+
+from sql_client import SqlClient, create_reference_database
+
+SETUP = """
+DROP TABLE IF EXISTS accounts, entries;
+CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+CREATE INDEX accounts_balance ON accounts (balance);
+INSERT INTO accounts VALUES (1, 100)
+"""
+PAYMENT = "BEGIN; UPDATE accounts SET balance = balance - 10; COMMIT"
+READ_BALANCE = "SELECT balance FROM accounts"
+CREATE_ENTRIES = "CREATE TABLE entries (id int PRIMARY KEY, note text)"
+UNSUPPORTED = [
+    "ALTER TABLE accounts ADD COLUMN note text",
+    "ALTER TABLE accounts ADD CHECK (abs(balance) < 1000)",
+    "ALTER TABLE accounts ADD UNIQUE (balance) DEFERRABLE",
+    "CREATE TABLE entries (body jsonb)",
+    "CREATE TABLE entries (id serial)",
+    "CREATE TABLE entries (id int DEFAULT abs(1))",
+    "CREATE TABLE entries (account int REFERENCES accounts)",
+    "CREATE TEMPORARY TABLE scratch (id int)",
+    "CREATE INDEX ON accounts (balance) WHERE balance > 0",
+    "CREATE INDEX ON accounts ((balance + 1))",
+    "ANALYZE pg_class",
+    "SELECT * FROM accounts a JOIN accounts b USING (id)",
+    "SELECT balance FROM accounts GROUP BY balance",
+    "SELECT abs(balance) FROM accounts",
+    "SELECT * FROM accounts FOR UPDATE SKIP LOCKED",
+    "SELECT '{}'::jsonb",
+    "UPDATE accounts SET balance = (SELECT 1)",
+    "DELETE FROM accounts WHERE id::text LIKE '2%'",
+    "INSERT INTO accounts SELECT 2, 0",
+    "COPY accounts TO STDOUT (FORMAT csv, FORCE_QUOTE *)",
+    "BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT",
+    "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+    "SET client_encoding = 'LATIN1'",
+    "SET ROLE pg_monitor",
+    f"{CREATE_ENTRIES}; SELECT upper(note) FROM entries",
+    f"{CREATE_ENTRIES}; COMMIT; ALTER TABLE entries ADD CHECK (note = upper(note))",
+    f"{CREATE_ENTRIES}; DROP TABLE entries; CREATE TABLE entries (body jsonb)",
+    "BEGIN; DROP TABLE accounts; ROLLBACK; SELECT abs(balance) FROM accounts",
+    "BEGIN; SAVEPOINT s; DROP TABLE accounts; ROLLBACK TO s; COMMIT; SELECT abs(balance) FROM accounts",
+]
+SUPPORTED = [
+    f"{CREATE_ENTRIES}; INSERT INTO entries VALUES (1, 'a') ON CONFLICT (id) DO NOTHING; SELECT * FROM entries",
+    f"{CREATE_ENTRIES}; CREATE INDEX ON entries (note); ALTER TABLE entries ADD CHECK (id > 0); TRUNCATE entries",
+    "CREATE TABLE IF NOT EXISTS accounts (body jsonb)",
+    f"{CREATE_ENTRIES}; DROP TABLE entries; CREATE TABLE entries (entries int); SELECT entries FROM entries",
+    "BEGIN ISOLATION LEVEL REPEATABLE READ; SHOW transaction_isolation; COMMIT",
+    "SELECT current_setting('TimeZone'); SET TimeZone = 'Asia/Tokyo'",
+    "SELECT nothing FROM accounts",
+    "SELECT * FROM nothing",
+    "SELECT 1 / 0",
+    "SET lock_timeout = 'x'",
+]
+
+
+@pytest.fixture
+def clients(cluster, postgres):
+    with SqlClient(cluster.dsn) as hexad, SqlClient(create_reference_database(postgres.dsn)) as reference:
+        for client in (hexad, reference):
+            client.execute_checked(SETUP)
+        yield hexad, reference
+
+
+@pytest.mark.parametrize("text", UNSUPPORTED)
+def test_unsupported_statement_after_commit_refuses_the_whole_string(clients, text):
+    hexad, reference = clients
+    reference.execute_checked(f"{PAYMENT}; {text}")
+    assert hexad.execute_query(f"{PAYMENT}; {text}").sql_state == "0A000"
+    assert hexad.execute_checked(READ_BALANCE) == [("100",)]
+
+
+def test_table_that_precedes_the_commit_is_known(clients):
+    hexad, _ = clients
+    assert hexad.execute_query(f"{CREATE_ENTRIES}; {PAYMENT}; SELECT upper(note) FROM entries").sql_state == "0A000"
+    assert hexad.execute_query("SELECT * FROM entries").sql_state == "42P01"
+
+
+@pytest.mark.parametrize("text", SUPPORTED)
+def test_other_strings_match_postgres(clients, text):
+    hexad, reference = clients
+    for query in (f"{PAYMENT}; {text}", READ_BALANCE, "SHOW TimeZone"):
+        assert hexad.execute_query(query) == reference.execute_query(query)
