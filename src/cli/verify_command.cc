@@ -72,7 +72,7 @@ void VerifyCluster(const ClusterDirectory& cluster, ClusterClient& client, bool 
   bool is_resumable = TrySaveCheckpoint(checkpoint_file, request);
   for (ProgressReporter progress;;) {
     auto reply = client.GetRpcClient(writer).Call<pb::VerifyReply>(request, GetTime() + kReplyTimeout);
-    if (!reply.ok() && !absl::IsDataLoss(reply.status())) {
+    if (!reply.ok() && !absl::IsDataLoss(reply.status()) && reply.status().code() != volume::kDamagedFilesCode) {
       throw CommandError("cannot complete the verification: {}{}", GetMessage(reply.status()),
                          is_resumable ? ". To continue it, run hexad verify --resume" : "");
     }
@@ -92,10 +92,11 @@ void VerifyCluster(const ClusterDirectory& cluster, ClusterClient& client, bool 
 
 CLI::App& AddVerifyCommand(CLI::App& app) {
   const auto should_resume = std::make_shared<bool>(false);
-  CLI::App& command = AddClientCommand(app, "verify", "Compare every copy of every page, and check the B-trees",
-                                       [should_resume](const ClusterDirectory& cluster, ClusterClient& client) {
-                                         VerifyCluster(cluster, client, *should_resume);
-                                       });
+  CLI::App& command =
+      AddClientCommand(app, "verify", "Compare every copy of every page, and check the nodes' files and the B-trees",
+                       [should_resume](const ClusterDirectory& cluster, ClusterClient& client) {
+                         VerifyCluster(cluster, client, *should_resume);
+                       });
   command.add_flag("--resume", *should_resume, "Continue the last verification, which was interrupted");
   return command;
 }

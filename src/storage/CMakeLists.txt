@@ -34,6 +34,7 @@ hexad_add_library(storage
     pages/page_image.cc
     pages/page_store.cc
     repair/catch_up_throttle.cc
+    repair/file_check.cc
     repair/gossip.cc
     repair/page_transfer.cc
     repair/peer_directory.cc

@@ -14,18 +14,19 @@ void ChunkChain::AddChunk(Lsn previous, const ChunkLocation& chunk) {
     AttachChunks();
   } else {
     detached_.emplace_hint(detached_.end(), previous, chunk);
-    oldest_detached_file_ = std::min(oldest_detached_file_, GetWalFile(chunk.position));
+    oldest_detached_position_ = std::min(oldest_detached_position_, chunk.position);
   }
 }
 
 void ChunkChain::AppendLink(const ChunkLocation& chunk) {
-  const WalFileNumber file = GetWalFile(chunk.position);
-  for (auto link = links_.rbegin(); link != links_.rend() && link->oldest_file > file; ++link) link->oldest_file = file;
+  for (auto link = links_.rbegin(); link != links_.rend() && link->oldest_position > chunk.position; ++link) {
+    link->oldest_position = chunk.position;
+  }
   const uint64_t total_redo_bytes = (links_.empty() ? 0 : links_.back().total_redo_bytes) + chunk.redo_bytes;
   const uint64_t total_record_count = chunk.record_count == 0
                                           ? ChainPoint::FromUncountedLsn(chunk.end).record_count
                                           : GetPointOfFirst(links_.size()).record_count + chunk.record_count;
-  links_.push_back({chunk, total_redo_bytes, total_record_count, file});
+  links_.push_back({chunk, total_redo_bytes, total_record_count, chunk.position});
 }
 
 void ChunkChain::AttachChunks() {
@@ -35,7 +36,7 @@ void ChunkChain::AttachChunks() {
     if (previous == GetTail()) AppendLink(chunk);
     detached_.erase(detached_.begin());
   }
-  if (detached_.empty()) oldest_detached_file_ = UINT32_MAX;
+  if (detached_.empty()) oldest_detached_position_ = UINT64_MAX;
 }
 
 void ChunkChain::AdvanceScl(WalPosition durable_position) {
@@ -65,7 +66,7 @@ void ChunkChain::RemoveVoidChunks(absl::FunctionRef<bool(Lsn)> is_void) {
 }
 
 void ChunkChain::TrimStart(WalFileNumber first_file) {
-  while (start_.lsn < base_ && links_.front().oldest_file < first_file) {
+  while (start_.lsn < base_ && GetWalFile(links_.front().oldest_position) < first_file) {
     start_ = GetPointOfFirst(1);
     links_.pop_front();
     --durable_count_;
@@ -73,15 +74,15 @@ void ChunkChain::TrimStart(WalFileNumber first_file) {
 }
 
 void ChunkChain::TrimDetached(WalFileNumber first_file) {
-  if (oldest_detached_file_ >= first_file) return;
+  if (GetOldestDetachedFile() >= first_file) return;
   RemoveDetached([&](const ChunkLocation& chunk) { return GetWalFile(chunk.position) < first_file; });
 }
 
 void ChunkChain::RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> should_remove) {
   std::erase_if(detached_, [&](const auto& entry) { return should_remove(entry.second); });
-  oldest_detached_file_ = UINT32_MAX;
+  oldest_detached_position_ = UINT64_MAX;
   for (const auto& [previous, chunk] : detached_) {
-    oldest_detached_file_ = std::min(oldest_detached_file_, GetWalFile(chunk.position));
+    oldest_detached_position_ = std::min(oldest_detached_position_, chunk.position);
   }
 }
 
@@ -115,9 +116,9 @@ std::vector<ChunkLocation> ChunkChain::ListChunks(Lsn after, Lsn last, size_t ma
   return chunks;
 }
 
-WalFileNumber ChunkChain::GetOldestFile(Lsn after) const {
+WalPosition ChunkChain::GetOldestPosition(Lsn after) const {
   const size_t index = CountChunksUpTo(after);
-  return index < links_.size() ? links_[index].oldest_file : UINT32_MAX;
+  return index < links_.size() ? links_[index].oldest_position : UINT64_MAX;
 }
 
 }  // namespace hexad::storage

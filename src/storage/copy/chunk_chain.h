@@ -75,9 +75,12 @@ class ChunkChain {
   void VisitChunks(Lsn after, absl::FunctionRef<bool(const ChunkLocation&)> visit) const;
   // The first of the chain's chunks with after < end <= last, within the limits but at least one if there is any.
   [[nodiscard]] std::vector<ChunkLocation> ListChunks(Lsn after, Lsn last, size_t max_bytes, size_t max_count) const;
-  // The oldest WAL file that holds one of the chain's chunks above `after`, or a detached chunk. UINT32_MAX if none.
-  [[nodiscard]] WalFileNumber GetOldestFile(Lsn after) const;
-  [[nodiscard]] WalFileNumber GetOldestDetachedFile() const { return oldest_detached_file_; }
+  // The lowest WAL position of the chain's chunks above `after`, and its file. All bits are set if there is none.
+  [[nodiscard]] WalPosition GetOldestPosition(Lsn after) const;
+  [[nodiscard]] WalFileNumber GetOldestFile(Lsn after) const { return GetWalFile(GetOldestPosition(after)); }
+  // The same for the detached chunks.
+  [[nodiscard]] WalPosition GetOldestDetachedPosition() const { return oldest_detached_position_; }
+  [[nodiscard]] WalFileNumber GetOldestDetachedFile() const { return GetWalFile(oldest_detached_position_); }
 
  private:
   struct Link {
@@ -86,8 +89,8 @@ class ChunkChain {
     uint64_t total_redo_bytes;
     // The segment's record count at the chunk's end.
     uint64_t total_record_count;
-    // The oldest WAL file of this chunk and all later ones. Gossip logs chunks out of order.
-    WalFileNumber oldest_file;
+    // The lowest WAL position of this chunk and all later ones. Gossip logs chunks out of order.
+    WalPosition oldest_position;
   };
 
   [[nodiscard]] ChainPoint GetPointOfFirst(size_t count) const {
@@ -106,7 +109,7 @@ class ChunkChain {
   // By the end of the previous chunk.
   std::map<Lsn, ChunkLocation> detached_;
   // A lower bound, which RemoveDetached makes exact.
-  WalFileNumber oldest_detached_file_ = UINT32_MAX;
+  WalPosition oldest_detached_position_ = UINT64_MAX;
   bool is_contradicted_ = false;
 };
 

@@ -19,8 +19,9 @@ CopyStore::CopyStore(Environment& environment, const StorageOptions& options, pb
 absl::Status CopyStore::Recover(WalPosition known_position) {
   const pb::Manifest& manifest = manifests_.GetManifest();
   manifests_.LoadCopies();
-  HEXAD_RETURN_IF_ERROR(wal_.Recover(manifest.first_wal_file(), std::max(known_position, manifest.wal_position()),
-                                     [this](const WalEntry& entry) { return ReplayEntry(entry); }));
+  HEXAD_RETURN_IF_ERROR(wal_.Recover(
+      manifest.first_wal_file(), std::max(known_position, manifest.wal_position()),
+      [this](const WalEntry& entry) { return ReplayEntry(entry); }, manifest.first_needed_wal_position()));
   // Only now is it known that the manifest is not an old one.
   HEXAD_RETURN_IF_ERROR(manifests_.RemoveUnusedPageFiles());
   AdvanceScls(wal_.GetDurablePosition());
@@ -55,7 +56,8 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
     case WalEntryType::kRunId: {
       uint64_t run_id = 0;
       if (!ConsumeFixed(payload, run_id)) break;
-      manifests_.SetRunId(run_id);
+      // Below this position the manifest has the latest one, whose group may have been skipped.
+      if (entry.position >= manifests_.GetManifest().first_needed_wal_position()) manifests_.SetRunId(run_id);
       return absl::OkStatus();
     }
     case WalEntryType::kMetadataPosition: {
@@ -76,6 +78,7 @@ void CopyStore::Start() {
     run_marker_.AdvancePosition(wal_.GetDurablePosition());
     AdvanceScls(wal_.GetDurablePosition());
   });
+  manifests_.ProtectReplayedChunks();
 }
 
 void CopyStore::SaveRunId(uint64_t run_id) {

@@ -17,7 +17,7 @@ class CopyStore : public CopySet {
   // `known_position`, and FailedPrecondition if it has an unknown format. After either it has changed no file.
   // Suspends.
   absl::Status Recover(WalPosition known_position);
-  // Starts the WAL. Until then, only const methods may be called.
+  // Starts the WAL. Until then, only const methods may be called. Suspends.
   void Start();
   // Suspends until `run_id` is durable in the WAL.
   void SaveRunId(uint64_t run_id);

@@ -15,15 +15,7 @@ namespace {
 
 constexpr std::string_view kTemporaryFileName = "manifest.new";
 
-absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk, uint32_t& format_version) {
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListFiles());
-  if (std::ranges::find(names, kManifestFileName) == names.end()) return absl::NotFoundError("there is no manifest");
-  HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(kManifestFileName), FileMode::kBuffered));
-  HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-  std::string contents(size, '\0');
-  HEXAD_RETURN_IF_ERROR(ReadWithRetries(*file, {{ReadRequest{0, contents}}}));
-
-  std::string_view bytes = contents;
+absl::StatusOr<pb::Manifest> ParseManifest(std::string_view bytes, uint32_t& format_version) {
   uint32_t checksum = 0;
   if (!ConsumeFixed(bytes, checksum) || checksum != ComputeChecksum(bytes) || !ConsumeFixed(bytes, format_version)) {
     return absl::DataLossError("the manifest has a wrong checksum");
@@ -38,11 +30,32 @@ absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk, uint32_t& format_version) 
   return manifest;
 }
 
+absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk, uint32_t& format_version) {
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListFiles());
+  if (std::ranges::find(names, kManifestFileName) == names.end()) return absl::NotFoundError("there is no manifest");
+  HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(kManifestFileName), FileMode::kBuffered));
+  HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  std::string contents(size, '\0');
+  HEXAD_RETURN_IF_ERROR(ReadWithRetries(*file, {{ReadRequest{0, contents}}}));
+  return ParseManifest(contents, format_version);
+}
+
 }  // namespace
 
 absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk) {
   uint32_t format_version = 0;
   return ReadManifest(disk, format_version);
+}
+
+absl::Status CheckManifest(Disk& disk, std::string_view expected_contents) {
+  HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(kManifestFileName), FileMode::kDirectExisting));
+  HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer contents, ReadBlocks(*file, 0, size));
+  uint32_t format_version = 0;
+  HEXAD_ASSIGN_OR_RETURN(const pb::Manifest manifest,
+                         ParseManifest({contents.data(), contents.size()}, format_version));
+  if (manifest.SerializeAsString() == expected_contents) return absl::OkStatus();
+  return absl::DataLossError("the manifest is not the one that was last written");
 }
 
 absl::Status RaiseFormatVersion(Disk& disk) {

@@ -15,6 +15,10 @@ inline constexpr std::string_view kManifestFileName = "manifest";
 // format version.
 absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk);
 
+// Reads the disk itself, and not the kernel's cache. Fails like ReadManifest, and with DataLoss unless the manifest
+// serializes to `expected_contents`. Suspends.
+absl::Status CheckManifest(Disk& disk, std::string_view expected_contents);
+
 // Suspends. The manifest's version covers the whole data directory, so call this before writing to any of its files.
 absl::Status RaiseFormatVersion(Disk& disk);
 

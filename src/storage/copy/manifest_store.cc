@@ -30,7 +30,8 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
       epochs_(epochs),
       indexer_(indexer),
       chunk_log_(chunk_log),
-      manifest_(std::move(manifest)) {}
+      manifest_(std::move(manifest)),
+      saved_contents_(manifest_.SerializeAsString()) {}
 
 void ManifestStore::LoadCopies() {
   RunConcurrently(manifest_.copies_size(), kConcurrentCopyLoadCount,
@@ -135,12 +136,37 @@ WalFileNumber ManifestStore::GetFirstNeededFile() const {
   return first_file;
 }
 
+WalPosition ManifestStore::GetFirstNeededPosition() const {
+  WalPosition position = wal_.GetDurablePosition();
+  // A copy without a chain needs nothing that the previous manifest did not.
+  const auto retain_file = [&](WalFileNumber file) {
+    position = std::min(position, std::max(MakeWalPosition(file, 0), manifest_.first_needed_wal_position()));
+  };
+  for (const auto& [segment, copy] : copies_.GetCopies()) {
+    if (!copy->IsUsable()) retain_file(copies_.GetFirstNeededFile(*copy));
+    position = std::min(
+        {position, copy->chain.GetOldestPosition(copy->manifest_base.lsn), copy->chain.GetOldestDetachedPosition()});
+  }
+  for (const CopySet::RemovedCopy& copy : copies_.GetRemovedCopies()) retain_file(copy.first_wal_file);
+  return RoundDownToBlock(position);
+}
+
+void ManifestStore::ProtectReplayedChunks() {
+  if (GetFirstNeededPosition() < manifest_.first_needed_wal_position()) SaveManifest();
+}
+
+absl::Status ManifestStore::CheckSavedManifest() {
+  const std::scoped_lock lock(manifest_mutex_);
+  return CheckManifest(environment_.GetDisk(), saved_contents_);
+}
+
 void ManifestStore::ReleaseFiles() {
   // The rebuild that a removed copy waits for would never finish. The controller has seen that the other copies hold
   // every commit.
   if (copies_.GetDiskSpace().GetLevel() != pb::SPACE_SUFFICIENT) copies_.DeleteRemovedCopies({});
   // Detached chunks were never acknowledged, so a hole that stays open need not hold the WAL.
-  const WalFileNumber first_file = wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes);
+  const WalFileNumber first_file =
+      std::max(wal_.GetFirstIntactFile(), wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes));
   for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimDetached(first_file);
   // The chunk that revealed a divergence may never arrive again.
   const bool has_unsaved_divergence = std::ranges::count_if(copies_.GetCopies(), [](const auto& entry) {
@@ -160,6 +186,7 @@ void ManifestStore::SaveManifest() {
   saved_request_count_ = save_request_count_;
   *manifest_.mutable_progress() = epochs_.GetProgress();
   manifest_.set_first_wal_file(GetFirstNeededFile());
+  manifest_.set_first_needed_wal_position(GetFirstNeededPosition());
   manifest_.set_wal_position(wal_.GetAppendPosition());
   manifest_.clear_copies();
   for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = copies_.DescribeCopy(*copy);
@@ -168,12 +195,16 @@ void ManifestStore::SaveManifest() {
   std::vector<ObsoleteFile> obsolete_files = std::exchange(copies_.GetObsoleteFiles(), {});
 
   wal_.WaitUntilDurable(manifest_.wal_position());
-  absl::Status status = WriteManifest(environment_.GetDisk(), manifest_);
+  const auto write_manifest = [this] {
+    saved_contents_ = manifest_.SerializeAsString();
+    return WriteManifest(environment_.GetDisk(), manifest_);
+  };
+  absl::Status status = write_manifest();
   if (IsResourceShortage(status)) spdlog::error("the manifest cannot be saved yet: {}", GetMessage(status));
   while (IsResourceShortage(status)) {
     RecordProbe("storage.manifest_write_refused");
     Sleep(copies_.GetOptions().maintenance_period);
-    status = WriteManifest(environment_.GetDisk(), manifest_);
+    status = write_manifest();
   }
   ExitOnDiskError(environment_, status, kManifestFileName);
 

@@ -31,6 +31,11 @@ class ManifestStore {
   }
   // Suspends, also while the disk is full.
   void SaveManifest();
+  // Fails if a start would not read the last manifest that was saved. Suspends.
+  absl::Status CheckSavedManifest();
+  // Saves the manifest if the replay has linked a chunk that it calls unneeded, such as one that was logged for an
+  // earlier copy of the segment. Call it before any chunk is acknowledged. Suspends.
+  void ProtectReplayedChunks();
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
 
@@ -48,6 +53,7 @@ class ManifestStore {
  private:
   void LoadCopy(const pb::CopyRecord& record);
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
+  [[nodiscard]] WalPosition GetFirstNeededPosition() const;
   void ReleaseWalFiles();
 
   Environment& environment_;
@@ -58,6 +64,8 @@ class ManifestStore {
   RecordIndexer& indexer_;
   ChunkLog& chunk_log_;
   pb::Manifest manifest_;
+  // The serialized manifest that the disk should have while `manifest_mutex_` is free.
+  std::string saved_contents_;
   // As in the last manifest that this process has made durable.
   WalFileNumber durable_first_wal_file_ = 0;
   FiberMutex manifest_mutex_;

@@ -224,7 +224,8 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
   const bool needs_memory =
       GetPressure() > threshold_ratio * (is_memory_full ? kFullMemoryStartPressure : kStartPressure);
   const WalFileNumber first_replay_file =
-      store_.GetWal().FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes));
+      std::max(store_.GetWal().GetFirstIntactFile(),
+               store_.GetWal().FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes)));
   CopyPointer selected;
   uint64_t selected_bytes = 0;
   for (const auto& [segment, copy] : store_.GetCopies()) {

@@ -13,8 +13,20 @@
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
+namespace {
 
 static_assert(sizeof(PageFileEntry) == 16);
+
+absl::StatusOr<AlignedBuffer> ReadIndex(File& file, std::string_view name, const pb::PageFileRecord& record) {
+  HEXAD_ASSIGN_OR_RETURN(AlignedBuffer index,
+                         ReadBlocks(file, record.index_offset(), record.image_count() * sizeof(PageFileEntry)));
+  if (ComputeChecksum({index.data(), index.size()}) != record.index_checksum()) {
+    return MakeError(absl::StatusCode::kDataLoss, "the index of {} has a wrong checksum", name);
+  }
+  return index;
+}
+
+}  // namespace
 
 std::string GetPageFileName(uint64_t copy_id, uint64_t number) {
   return fmt::format("{}{:016x}-{:010}", kPageFilePrefix, copy_id, number);
@@ -23,13 +35,15 @@ std::string GetPageFileName(uint64_t copy_id, uint64_t number) {
 absl::StatusOr<PageFile> LoadPageFile(OpenFileCache& open_files, uint64_t copy_id, const pb::PageFileRecord& record) {
   const std::string name = GetPageFileName(copy_id, record.number());
   PageFile file{record, open_files.CreateHandle(name), std::vector<PageFileEntry>(record.image_count())};
-  HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer index,
-                         ReadBlocks(*file.file, record.index_offset(), file.entries.size() * sizeof(PageFileEntry)));
-  if (ComputeChecksum({index.data(), index.size()}) != record.index_checksum()) {
-    return MakeError(absl::StatusCode::kDataLoss, "the index of {} has a wrong checksum", name);
-  }
+  HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer index, ReadIndex(*file.file, name, record));
   std::memcpy(file.entries.data(), index.data(), index.size());
   return file;
+}
+
+absl::Status CheckPageFileIndex(Disk& disk, uint64_t copy_id, const pb::PageFileRecord& record) {
+  const std::string name = GetPageFileName(copy_id, record.number());
+  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, disk.OpenFile(name, FileMode::kDirectExisting));
+  return ReadIndex(*file, name, record).status();
 }
 
 struct PageFileWriter::Output {

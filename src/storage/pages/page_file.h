@@ -42,6 +42,10 @@ std::string GetPageFileName(uint64_t copy_id, uint64_t number);
 // Reads a file's index. Returns DataLoss if that is damaged, and NotFound if the file is missing. Suspends.
 absl::StatusOr<PageFile> LoadPageFile(OpenFileCache& open_files, uint64_t copy_id, const pb::PageFileRecord& record);
 
+// Returns the error that LoadPageFile would return in a new process. It opens the file anew, because an open
+// descriptor outlives the file's removal or replacement. Suspends.
+absl::Status CheckPageFileIndex(Disk& disk, uint64_t copy_id, const pb::PageFileRecord& record);
+
 // What a PageFileWriter draws on.
 struct PageWriteResources {
   OpenFileCache& open_files;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/checksum.h"
 #include "runtime/check.h"
 #include "storage/pages/page_image.h"
 
@@ -16,42 +17,75 @@ bool IsSmallFile(uint64_t image_bytes, const StorageOptions& options) {
   return image_bytes < options.max_page_file_bytes / kSmallFileDivisor;
 }
 
+// An LSN is never reused (I1), so it identifies the contents of a page that is not invalid.
+uint32_t ComputeVersionHash(Lsn lsn, bool is_invalid) {
+  return ComputeChecksum({reinterpret_cast<const char*>(&lsn), sizeof lsn}) ^ (is_invalid ? 1 : 0);
+}
+
 }  // namespace
 
 PageStore::PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id)
     : environment_(environment), options_(options), segment_(segment), copy_id_(copy_id) {}
 
 bool ImageLocation::IsExpectedImage(std::string_view image) const {
-  return extent.file == nullptr || (IsValidPageImage(segment, image) && GetPageImageHeader(image).page_index == page);
+  if (extent.file == nullptr) return true;
+  if (!IsValidPageImage(segment, image)) return false;
+  const PageImageHeader header = GetPageImageHeader(image);
+  return header.page_index == page && ComputeVersionHash(header.lsn, header.is_invalid) == version_hash;
 }
 
 ImageLocation PageStore::LocateImage(PageIndex page) const {
   if (page >= locations_.size() || locations_[page].size == 0) return {segment_, page};
   const Location location = locations_[page];
-  return {segment_, page, {slots_[location.slot].file, location.slot, location.offset, location.size}};
+  return {segment_,
+          page,
+          {slots_[location.slot].file, location.slot, location.offset, location.size},
+          version_hashes_[page]};
 }
 
 StoredImages PageStore::ReadImages(std::span<const PageIndex> pages) const {
+  // The table may change during the read.
+  std::vector<ImageLocation> locations(pages.size());
+  std::ranges::transform(pages, locations.begin(), [this](PageIndex page) { return LocateImage(page); });
   std::vector<Extent> extents(pages.size());
-  for (size_t index = 0; index < pages.size(); ++index) extents[index] = LocateImage(pages[index]).extent;
+  std::ranges::transform(locations, extents.begin(), &ImageLocation::extent);
   StoredImages stored{ReadExtents(extents)};
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (ImageLocation{segment_, pages[index], extents[index]}.IsExpectedImage(stored.images[index])) continue;
+    if (locations[index].IsExpectedImage(stored.images[index])) continue;
     stored.images[index].clear();
     stored.damaged_pages.push_back(pages[index]);
   }
   return stored;
 }
 
-absl::Status PageStore::CheckFiles(std::span<const PageIndex> pages) const {
+size_t PageStore::FindSlot(uint64_t file_number) const {
+  const auto has_file = [&](const Slot& slot) { return slot.file != nullptr && slot.record.number() == file_number; };
+  return std::ranges::find_if(slots_, has_file) - slots_.begin();
+}
+
+std::set<size_t> PageStore::FindSlotsOfPages(std::span<const PageIndex> pages) const {
   std::set<size_t> slot_indexes;
   for (const PageIndex page : pages) {
     if (page < locations_.size() && locations_[page].size > 0) slot_indexes.insert(locations_[page].slot);
   }
+  return slot_indexes;
+}
+
+bool PageStore::MarkFileDamaged(uint64_t file_number) {
+  const size_t slot_index = FindSlot(file_number);
+  return slot_index < slots_.size() && damaged_slot_indexes_.insert(slot_index).second;
+}
+
+std::vector<pb::PageFileRecord> PageStore::ListFilesOfPages(std::span<const PageIndex> pages) const {
+  std::vector<pb::PageFileRecord> records;
+  for (const size_t index : FindSlotsOfPages(pages)) records.push_back(slots_[index].record);
+  return records;
+}
+
+absl::Status PageStore::CheckFiles(std::span<const PageIndex> pages) const {
   // Copied, because the slots may change during a read.
   std::vector<Slot> slots;
-  slots.reserve(slot_indexes.size());
-  for (const size_t index : slot_indexes) slots.push_back(slots_[index]);
+  for (const size_t index : FindSlotsOfPages(pages)) slots.push_back(slots_[index]);
   for (const Slot& slot : slots) {
     HEXAD_RETURN_IF_ERROR(ReadBlocks(*slot.file, slot.record.index_offset(), kDiskBlockBytes).status());
   }
@@ -81,11 +115,13 @@ void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obs
   for (const PageFileEntry& entry : file.entries) {
     if (entry.page_index >= locations_.size()) {
       locations_.resize(entry.page_index + size_t{1});
+      version_hashes_.resize(locations_.size());
       group_lsns_.resize(entry.page_index / kGroupPageCount + size_t{1});
     }
     Location& location = locations_[entry.page_index];
     slots_[location.slot].live_bytes -= location.size;
     location = {slot_index, kPageFileFormatTag.size() + slot.image_bytes, entry.image_bytes};
+    version_hashes_[entry.page_index] = ComputeVersionHash(entry.lsn, entry.is_invalid != 0);
     slot.image_bytes += entry.image_bytes;
     slot.live_bytes += entry.image_bytes;
     if (entry.is_invalid != 0) {
@@ -103,6 +139,7 @@ void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obs
     if (other.file == nullptr) continue;
     if (other.live_bytes == 0) {
       obsolete_files.push_back({GetPageFileName(copy_id_, other.record.number()), other.file});
+      damaged_slot_indexes_.erase(&other - slots_.data());
       other = {};
       continue;
     }

@@ -23,8 +23,11 @@ struct ImageLocation {
   SegmentId segment = 0;
   PageIndex page = 0;
   Extent extent;
+  // Of the image's LSN and invalid flag, as the file's index has them.
+  uint32_t version_hash = 0;
 
-  // True if `image`, which was read from `extent`, is intact, or the page was never written.
+  // True if `image`, which was read from `extent`, is the one that was written there, or the page was never written.
+  // A checksum alone would also pass an older image, which a lost or misdirected write leaves in a reused block.
   [[nodiscard]] bool IsExpectedImage(std::string_view image) const;
 };
 
@@ -35,7 +38,7 @@ struct FileUsage {
   uint64_t live_bytes = 0;
 };
 
-// One copy's stored pages, log-structured: a write adds files, and a table of 8.5 bytes for each page locates its
+// One copy's stored pages, log-structured: a write adds files, and a table of 12.5 bytes for each page locates its
 // newest image. No stored byte is overwritten, so a crash tears no page. See journal/page_store.md.
 //
 // Only the node's main loop changes it. Another loop may call const methods while nothing does.
@@ -49,6 +52,14 @@ class PageStore {
   // Reads another block of each file that holds one of `pages`. An error means that more than those pages is
   // unreadable. Suspends.
   [[nodiscard]] absl::Status CheckFiles(std::span<const PageIndex> pages) const;
+  // Notes that a start could not load the file. Returns false if that is known already, or the file is no longer in
+  // use.
+  bool MarkFileDamaged(uint64_t file_number);
+  // The slot indexes of those files. Each stays until all of its pages have been written again.
+  [[nodiscard]] const std::set<size_t>& GetDamagedFiles() const { return damaged_slot_indexes_; }
+  [[nodiscard]] bool HasFile(uint64_t file_number) const { return FindSlot(file_number) < slots_.size(); }
+  // The files that hold the newest images of `pages`.
+  [[nodiscard]] std::vector<pb::PageFileRecord> ListFilesOfPages(std::span<const PageIndex> pages) const;
   // The stored pages for which IsPageInvalid holds.
   [[nodiscard]] const std::set<PageIndex>& GetInvalidPages() const { return invalid_pages_; }
   // The stored pages in [begin, end), except some whose LSN is at most `changed_after`.
@@ -97,6 +108,10 @@ class PageStore {
     uint64_t live_bytes = 0;
   };
 
+  // slots_.size() if the file is not in use.
+  [[nodiscard]] size_t FindSlot(uint64_t file_number) const;
+  [[nodiscard]] std::set<size_t> FindSlotsOfPages(std::span<const PageIndex> pages) const;
+
   Environment& environment_;
   const StorageOptions& options_;
   const SegmentId segment_;
@@ -104,11 +119,14 @@ class PageStore {
 
   // By page index.
   std::vector<Location> locations_;
+  // By page index. See ImageLocation.
+  std::vector<uint32_t> version_hashes_;
   // The highest page LSN in each group of consecutive pages.
   std::vector<Lsn> group_lsns_;
   Lsn highest_lsn_;
   std::set<PageIndex> invalid_pages_;
   std::vector<Slot> slots_;
+  std::set<size_t> damaged_slot_indexes_;
   uint64_t next_file_number_ = 1;
   uint64_t stored_bytes_ = 0;
   uint64_t live_bytes_ = 0;

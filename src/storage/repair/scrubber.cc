@@ -2,17 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/pages/page_image.h"
+#include "storage/repair/file_check.h"
 
 namespace hexad::storage {
 namespace {
 
-// The WAL is read once in this many periods.
+// The WAL is read once in this many periods, and a pass over the files starts this long after the previous one.
 constexpr int kWalCheckPeriodCount = 10;
 // A node without writes saves its manifest for no other reason.
 constexpr int kSavePeriodCount = 600;
+// By default this verifies 4 MiB of the WAL a second, or 16 indexes.
+constexpr int kFileReadsPerPeriod = 8;
+// One repair copies at most this many damaged page files, which it frees only at its end.
+constexpr size_t kMaxCopiedFileCount = 4;
 
 }  // namespace
 
@@ -25,11 +32,20 @@ void Scrubber::Start() {
   Spawn([this] {
     while (true) {
       Sleep(options_.scrub_period);
+      // An idle node would write no further group.
+      if (store_.GetWal().CanLeaveDamagedFile()) store_.GetEpochs().LogReadPoints();
       VerifyNextPages();
       store_.GetManifests().SetScrubPosition(next_page_);
       for (const CopyPointer& copy : store_.ListCopies()) {
-        if (!copy->damaged_pages.empty() && !copy->IsWritingPages()) RepairPages(*copy);
+        const bool is_damaged = !copy->damaged_pages.empty() || !copy->pages.GetDamagedFiles().empty();
+        if (is_damaged && copy->IsUsable() && !copy->IsWritingPages()) RepairCopy(*copy);
       }
+    }
+  });
+  Spawn([this] {
+    while (true) {
+      Sleep(kWalCheckPeriodCount * options_.scrub_period);
+      VerifyFiles();
     }
   });
   Spawn([this] {
@@ -90,17 +106,53 @@ void Scrubber::VerifyNextPages() {
   store_.ReportDamagedPages(*copy, stored.damaged_pages);
 }
 
-void Scrubber::RepairPages(SegmentCopy& copy) {
+void Scrubber::VerifyFiles() {
+  for (std::optional position = pb::FileCheckPosition(); position;) {
+    position = CheckNextFile(store_, *position).next_position;
+    Sleep(options_.scrub_period / kFileReadsPerPeriod);
+  }
+}
+
+bool Scrubber::CheckFilesAreReadable(SegmentCopy& copy, std::span<const PageIndex> pages) {
+  const absl::Status status = copy.pages.CheckFiles(pages);
+  if (!status.ok() && !IsResourceShortage(status)) store_.FailUnreadableCopy(copy, GetMessage(status));
+  return status.ok();
+}
+
+void Scrubber::CopyDamagedFiles(SegmentCopy& copy, PageFileWriter& writer, std::set<PageIndex>& pages_to_fetch) {
+  std::vector<size_t> slot_indexes(copy.pages.GetDamagedFiles().begin(), copy.pages.GetDamagedFiles().end());
+  if (slot_indexes.empty()) return;
+  slot_indexes.resize(std::min(slot_indexes.size(), store_.GetDiskSpace().IsReclaiming() ? 1 : kMaxCopiedFileCount));
+  std::vector<PageIndex> pages = copy.pages.ListPagesInFiles(slot_indexes);
+  std::erase_if(pages, [&](PageIndex page) { return pages_to_fetch.contains(page); });
+  // Copying only a part of a file would take space and free none.
+  if (!store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, copy.pages.GetImageBytes(pages))) return;
+  for (size_t index = 0; index < pages.size() && copy.IsUsable(); index += options_.batch_page_count) {
+    const StoredImages stored = copy.pages.ReadImages(
+        std::span(pages).subspan(index, std::min(options_.batch_page_count, pages.size() - index)));
+    store_.ReportDamagedPages(copy, stored.damaged_pages);
+    if (!CheckFilesAreReadable(copy, stored.damaged_pages)) return;
+    pages_to_fetch.insert(stored.damaged_pages.begin(), stored.damaged_pages.end());
+    for (const std::string& image : stored.images) {
+      if (!image.empty() && !writer.AddImage(image)) return;
+    }
+  }
+}
+
+void Scrubber::RepairCopy(SegmentCopy& copy) {
   const PageWriteLock lock(copy);
   const std::vector<PageIndex> damaged_pages(copy.damaged_pages.begin(), copy.damaged_pages.end());
-  if (const absl::Status status = copy.pages.CheckFiles(damaged_pages); !status.ok()) {
-    if (!IsResourceShortage(status)) store_.FailUnreadableCopy(copy, GetMessage(status));
-    return;
+  if (!CheckFilesAreReadable(copy, damaged_pages)) return;
+  // The fault that has damaged a page may extend to its file's index.
+  for (const pb::PageFileRecord& record : copy.pages.ListFilesOfPages(damaged_pages)) {
+    CheckIndex(store_, copy, record).IgnoreError();
   }
-  std::vector<PageIndex> repaired_pages;
   PageFileWriter writer = store_.CreatePageWriter(copy, SpaceUse::kPageWrite);
+  std::set<PageIndex> pages_to_fetch(damaged_pages.begin(), damaged_pages.end());
+  CopyDamagedFiles(copy, writer, pages_to_fetch);
+  std::vector<PageIndex> repaired_pages;
   size_t member_index = 0;
-  for (const PageIndex page : damaged_pages) {
+  for (const PageIndex page : pages_to_fetch) {
     const std::optional<std::string> image = FetchPage(copy, page, member_index);
     // A stored image that can be read again is preferable to an invalid one, or to none.
     if (!image || GetPageImageHeader(*image).is_invalid) {
@@ -113,8 +165,9 @@ void Scrubber::RepairPages(SegmentCopy& copy) {
     if (image && writer.AddImage(*image)) repaired_pages.push_back(page);
   }
   const absl::StatusOr<std::vector<PageFile>> files = writer.Finish();
-  if (repaired_pages.empty() || !files.ok()) return;
+  if (!files.ok() || files->empty()) return;
   store_.GetManifests().CommitPages(copy, *files, copy.manifest_base);
+  if (repaired_pages.empty()) return;
   for (const PageIndex page : repaired_pages) copy.damaged_pages.erase(page);
   RecordProbe("storage.page_repaired");
   repaired_page_count_ += repaired_pages.size();
@@ -127,21 +180,35 @@ std::optional<std::string> Scrubber::FetchPage(const SegmentCopy& copy, PageInde
   request.set_page_index(page);
   request.set_min_lsn(store_.GetEpochs().GetMaterializableLsn(copy).GetValue());
   const QuorumRule rule = copy.rule;
+  const int full_voter_count = std::popcount(rule.GetVoters() & rule.GetFullCopies());
+  // A record applies only to the version that it was made for. So if the writer has built on a wrong version from one
+  // copy, only that copy's page is valid, and it must not replace the others.
+  bool needs_majority = copy.pages.GetInvalidPages().contains(page);
+  int valid_count = 0;
+  int invalid_count = needs_majority ? 1 : 0;
+  std::optional<std::string> valid_image;
   std::optional<std::string> invalid_image;
   for (size_t attempt = 0; attempt < rule.GetMembers().size() && copy.IsUsable(); ++attempt, ++member_index) {
     const pb::Copy& member = rule.GetMembers()[member_index % rule.GetMembers().size()];
+    const bool is_voter = (rule.GetVoters() & GetMemberBit(member_index % rule.GetMembers().size())) != 0;
     const std::shared_ptr<Peer> peer = peers_.FindPeer(member.node());
-    if (peer == nullptr || member.log_only()) continue;
+    if (peer == nullptr || member.log_only() || member.id() == copy.id) continue;
     *request.mutable_copy() = CreateCopyReference(copy.segment, member.id());
     const auto reply = peer->gossip_client.Call<pb::FetchPagesReply>(request, GetTime() + options_.fetch_timeout);
     if (!reply.ok() || reply->images_size() != 1) continue;
     const std::string& image = reply->images(0);
     if (!IsValidPageImage(copy.segment, image) || GetPageImageHeader(image).page_index != page) continue;
     store_.GetEpochs().AdoptProgress(reply->progress());
-    if (!GetPageImageHeader(image).is_invalid) return image;
-    invalid_image = image;
+    const bool is_invalid = GetPageImageHeader(image).is_invalid;
+    if (!is_invalid && !needs_majority) return image;
+    needs_majority = true;
+    if (!is_voter) continue;
+    ++(is_invalid ? invalid_count : valid_count);
+    (is_invalid ? invalid_image : valid_image) = image;
+    if (2 * valid_count > full_voter_count) break;
   }
-  return invalid_image;
+  if (valid_count == invalid_count) return std::nullopt;
+  return valid_count > invalid_count ? valid_image : invalid_image;
 }
 
 }  // namespace hexad::storage

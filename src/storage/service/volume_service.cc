@@ -4,13 +4,13 @@
 #include <functional>
 #include <numeric>
 
-#include "absl/cleanup/cleanup.h"
 #include "protocol/checksum.h"
 #include "protocol/cuts.h"
 #include "protocol/read_batch.h"
 #include "runtime/fiber.h"
 #include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
+#include "storage/repair/file_check.h"
 
 namespace hexad::storage {
 namespace {
@@ -19,6 +19,8 @@ namespace {
 constexpr size_t kConcurrentDigestBatchCount = 4;
 // A request that took longer was delayed by something other than its own work.
 constexpr Duration kMaxDigestPause = 1s;
+// A request checks files for about this long.
+constexpr Duration kFileCheckDuration = 50ms;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
@@ -195,16 +197,46 @@ absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request,
 }
 
 absl::Status VolumeService::HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply) {
+  if (request.has_file_check_position()) {
+    return RunVerificationStep([&] { return CheckFiles(request.file_check_position(), reply); });
+  }
   HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(request.version()));
   const PageIndex page_limit = GetWrittenPageLimit(*copy);
   if (request.first_page_index() >= page_limit) return absl::OkStatus();
+  absl::Status status = RunVerificationStep([&] { return DigestPages(request, page_limit, reply); });
+  if (!absl::IsUnavailable(status) || !request.accepts_damage_report() || copy->damaged_pages.empty()) return status;
+  reply.set_damage_report(fmt::format("page {} of segment {} is damaged", *copy->damaged_pages.begin(), copy->segment));
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::RunVerificationStep(absl::FunctionRef<absl::Status()> work) {
   const std::scoped_lock lock(digest_mutex_);
   // Idle for as long as the previous request took, so that commits keep half of the disk and of this loop.
   SleepUntil(next_digest_time_);
   const TimePoint start_time = GetTime();
-  const absl::Cleanup schedule_next_request = [&] {
-    next_digest_time_ = GetTime() + std::min(GetTime() - start_time, kMaxDigestPause);
-  };
+  absl::Status status = work();
+  next_digest_time_ = GetTime() + std::min(GetTime() - start_time, kMaxDigestPause);
+  return status;
+}
+
+absl::Status VolumeService::CheckFiles(pb::FileCheckPosition position, pb::DigestPagesReply& reply) {
+  for (const TimePoint end_time = GetTime() + kFileCheckDuration; GetTime() < end_time;) {
+    const FileCheckResult result = CheckNextFile(store_, position);
+    if (!result.status.ok() && !absl::IsDataLoss(result.status)) {
+      // The request is repeated, which must not lose a report: the file may have been replaced by then.
+      if (reply.damage_report().empty()) return result.status;
+      break;
+    }
+    if (!result.status.ok()) reply.set_damage_report(std::string(result.status.message()));
+    if (!result.next_position) return absl::OkStatus();
+    position = *result.next_position;
+  }
+  *reply.mutable_next_file_check_position() = std::move(position);
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::DigestPages(const pb::DigestPagesRequest& request, PageIndex page_limit,
+                                        pb::DigestPagesReply& reply) {
   const size_t batch_page_count = options_.batch_page_count;
   for (size_t begin = request.first_page_index(); begin < page_limit && reply.digests().empty();) {
     const size_t end = std::min<size_t>(page_limit, begin + options_.digest_page_count);

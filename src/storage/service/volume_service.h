@@ -29,6 +29,10 @@ class VolumeService {
   absl::Status HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply);
   absl::Status HandleNodeStatus(const pb::NodeStatusRequest& request, pb::NodeStatus& reply);
 
+  // Runs `work` after the verification's earlier requests, and a pause. Suspends.
+  absl::Status RunVerificationStep(absl::FunctionRef<absl::Status()> work);
+  absl::Status CheckFiles(pb::FileCheckPosition position, pb::DigestPagesReply& reply);
+  absl::Status DigestPages(const pb::DigestPagesRequest& request, PageIndex page_limit, pb::DigestPagesReply& reply);
   // Sets the digest of each written page from `first_index` on. Suspends.
   absl::Status DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
                            std::span<std::optional<uint32_t>> digests);

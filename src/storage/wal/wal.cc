@@ -67,7 +67,8 @@ absl::StatusOr<Wal::WalFile> Wal::CreateFile(Environment& environment, const Sto
 }
 
 absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
-                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry) {
+                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
+                          WalPosition first_needed_position) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
   for (const std::string& name : names) {
     const std::optional<WalFileNumber> number = ParseWalFileName(name);
@@ -87,7 +88,16 @@ absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
 
   durable_position_ = MakeWalPosition(first_file, 0);
   AlignedBuffer last_group;
-  for (const auto& [number, file] : files_) HEXAD_RETURN_IF_ERROR(ReplayFile(file, replay_entry, last_group));
+  for (auto& [number, file] : files_) {
+    HEXAD_RETURN_IF_ERROR(ReplayFile(file, first_needed_position, replay_entry, last_group));
+  }
+  if (const auto file = files_.find(GetWalFile(first_needed_position));
+      file != files_.end() && durable_position_ < first_needed_position) {
+    RecordProbe("storage.unneeded_wal_skipped");
+    durable_position_ = first_needed_position;
+    file->second.end_offset = GetWalOffset(durable_position_);
+    last_group.clear();
+  }
 
   if (durable_position_ < known_position) {
     RecordProbe("storage.disk_rolled_back");
@@ -112,8 +122,8 @@ absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
 }
 
 // Examines every block, because an intact group after a damaged one proves that the damage is not a torn write.
-absl::Status Wal::ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
-                             AlignedBuffer& last_group) {
+absl::Status Wal::ReplayFile(WalFile& file, WalPosition first_needed_position,
+                             absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, AlignedBuffer& last_group) {
   HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer contents, ReadBlocks(*file.file, 0, file.size));
   std::string_view last_group_bytes;
   for (size_t offset = 0; offset < contents.size();) {
@@ -130,9 +140,12 @@ absl::Status Wal::ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status
                        position);
     }
     if (position != durable_position_ && group->previous_end != durable_position_) {
-      RecordProbe("storage.wal_corrupt");
-      return MakeError(absl::StatusCode::kDataLoss, "the WAL is damaged between positions {:#x} and {:#x}",
-                       durable_position_, position);
+      if (group->previous_end < durable_position_ || group->previous_end > first_needed_position) {
+        RecordProbe("storage.wal_corrupt");
+        return MakeError(absl::StatusCode::kDataLoss, "the WAL is damaged between positions {:#x} and {:#x}",
+                         durable_position_, position);
+      }
+      RecordProbe("storage.unneeded_wal_skipped");
     }
     while (!group->entries.empty()) {
       HEXAD_ASSIGN_OR_RETURN(const WalEntry entry, ConsumeWalEntry(*group));
@@ -141,6 +154,7 @@ absl::Status Wal::ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status
     last_group_bytes = bytes.substr(0, group->padded_bytes);
     offset += group->padded_bytes;
     durable_position_ = position + group->padded_bytes;
+    file.end_offset = offset;
   }
   if (!last_group_bytes.empty()) last_group.assign(last_group_bytes.data(), last_group_bytes.size());
   return absl::OkStatus();
@@ -171,7 +185,7 @@ void Wal::OpenGroup() {
   WalPosition position = previous_end;
   const uint64_t offset = GetWalOffset(position);
   const uint64_t file_size = files_.rbegin()->second.size;
-  if (next_file_ && offset > 0 && offset + 2 * last_group_bytes_ >= file_size) {
+  if (next_file_ && offset > 0 && (offset + 2 * last_group_bytes_ >= file_size || CanLeaveDamagedFile())) {
     position = MakeWalPosition(next_file_->number, 0);
     files_.emplace(next_file_->number, *std::exchange(next_file_, std::nullopt));
     is_file_nearly_full_ = false;
@@ -230,7 +244,8 @@ void Wal::WriteGroups() {
 
     ++sync_count_;
     durable_position_ = group.GetPaddedEnd();
-    file.size = std::max(file.size, GetWalOffset(durable_position_));
+    file.end_offset = GetWalOffset(durable_position_);
+    file.size = std::max(file.size, file.end_offset);
     last_group_bytes_ = group.GetBytes().size();
     spare_buffer_ = group.ReleaseBuffer();
     groups_.pop_front();
@@ -253,7 +268,8 @@ absl::Status Wal::WriteGroup(File& file, const WalGroupBuilder& group) {
 void Wal::PrepareFiles() {
   while (true) {
     if (!next_file_) next_file_ = PrepareNextFile();
-    if (released_files_.size() > (spare_space_limit_ ? 0 : options_.max_recycled_wal_files)) {
+    if (released_files_.size() > (spare_space_limit_ ? 0 : options_.max_recycled_wal_files) ||
+        (!released_files_.empty() && released_files_.front().number < first_intact_file_)) {
       WalFile file = std::move(released_files_.front());
       released_files_.pop_front();
       file_remover_.RemoveFile({GetWalFileName(file.number), std::move(file.file)});
@@ -269,8 +285,9 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
   const uint64_t size = std::clamp<uint64_t>(std::min(GetFileBytes() / kFileSizeDivisor, max_size),
                                              options_.min_wal_file_bytes, options_.max_wal_file_bytes);
   WalFile file;
-  const auto recyclable = std::ranges::find_if(
-      released_files_, [&](const WalFile& released) { return 2 * released.size >= size && released.size <= max_size; });
+  const auto recyclable = std::ranges::find_if(released_files_, [&](const WalFile& released) {
+    return released.number >= first_intact_file_ && 2 * released.size >= size && released.size <= max_size;
+  });
   if (recyclable == released_files_.end()) {
     absl::StatusOr<WalFile> new_file =
         CreateFile(environment_, options_, number, size, [this](uint64_t bytes) { return WaitForFillBudget(bytes); });
@@ -280,6 +297,7 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
     RecordProbe("storage.wal_file_recycled");
     file = std::move(*recyclable);
     released_files_.erase(recyclable);
+    file.end_offset = 0;
     const std::string old_name = GetWalFileName(std::exchange(file.number, number));
     const auto rename_file = [&] { return environment_.GetDisk().RenameFile(old_name, GetWalFileName(number)); };
     ExitOnDiskError(environment_, RetryWhileDiskIsFull(rename_file), old_name);
@@ -323,6 +341,52 @@ absl::Status Wal::CheckReadable() {
   return ReadBlocks(*first_file, 0, kDiskBlockBytes).status();
 }
 
+absl::Status Wal::CheckGroups(WalPosition& position, size_t max_bytes) {
+  const auto file = std::ranges::find_if(files_, [&](const auto& entry) {
+    return MakeWalPosition(entry.first, entry.second.end_offset) > position && entry.second.end_offset > 0;
+  });
+  if (file == files_.end()) {
+    position = std::max(position, durable_position_);
+    return absl::OkStatus();
+  }
+  const WalFileNumber number = file->first;
+  position = std::max(position, MakeWalPosition(number, 0));
+  const absl::StatusOr<uint64_t> intact_bytes = VerifyGroups(position, file->second.end_offset, max_bytes);
+  position = intact_bytes.ok() ? position + *intact_bytes : MakeWalPosition(number + 1, 0);
+  // A file that has been released meanwhile may have been renamed or truncated.
+  if (intact_bytes.ok() || !files_.contains(number)) return absl::OkStatus();
+  if (!IsResourceShortage(intact_bytes.status()) && number >= first_intact_file_) {
+    RecordProbe("storage.wal_file_damaged");
+    spdlog::warn("{} will be deleted once no copy needs its chunks: {}", GetWalFileName(number),
+                 GetMessage(intact_bytes.status()));
+    first_intact_file_ = number + 1;
+    is_file_nearly_full_ |= number == files_.rbegin()->first;
+    file_work_event_.Notify();
+  }
+  return intact_bytes.status();
+}
+
+absl::StatusOr<uint64_t> Wal::VerifyGroups(WalPosition position, uint64_t end_offset, size_t max_bytes) {
+  // An open descriptor would outlive the file's removal or replacement.
+  const std::string name = GetWalFileName(GetWalFile(position));
+  HEXAD_ASSIGN_OR_RETURN(const auto file, environment_.GetDisk().OpenFile(name, FileMode::kDirectExisting));
+  const uint64_t offset = GetWalOffset(position);
+  HEXAD_ASSIGN_OR_RETURN(AlignedBuffer contents,
+                         ReadBlocks(*file, offset, std::min(RoundUpToBlock(max_bytes), end_offset - offset)));
+  const uint64_t first_group_bytes = PeekWalGroupBytes({contents.data(), contents.size()}, position);
+  if (first_group_bytes > contents.size() && first_group_bytes <= end_offset - offset) {
+    HEXAD_ASSIGN_OR_RETURN(contents, ReadBlocks(*file, offset, first_group_bytes));
+  }
+  // A later group that does not parse may only be incomplete in `contents`. The next call starts with it.
+  uint64_t intact_bytes = 0;
+  while (const std::optional<WalGroup> group = ParseWalGroup(
+             {contents.data() + intact_bytes, contents.size() - intact_bytes}, position + intact_bytes, incarnation_)) {
+    intact_bytes += group->padded_bytes;
+  }
+  if (intact_bytes > 0) return intact_bytes;
+  return MakeError(absl::StatusCode::kDataLoss, "the group at offset {} of {} is damaged", offset, name);
+}
+
 void Wal::SetSpareSpaceLimit(std::optional<uint64_t> max_bytes) {
   if (max_bytes && !spare_space_limit_) file_work_event_.Notify();
   spare_space_limit_ = max_bytes;
@@ -330,7 +394,8 @@ void Wal::SetSpareSpaceLimit(std::optional<uint64_t> max_bytes) {
 
 void Wal::ReleaseFiles(WalFileNumber first_needed_file) {
   const uint64_t retained_bytes = std::min(options_.retained_wal_bytes, spare_space_limit_.value_or(UINT64_MAX));
-  const WalFileNumber first_kept_file = std::min(first_needed_file, FindFileWithin(retained_bytes));
+  const WalFileNumber first_kept_file =
+      std::min(first_needed_file, std::max(first_intact_file_, FindFileWithin(retained_bytes)));
   while (GetFirstFile() < first_kept_file) {
     released_files_.push_back(std::move(files_.extract(files_.begin()).mapped()));
     file_work_event_.Notify();

@@ -37,9 +37,11 @@ class Wal {
 
   // Replays every entry from `first_file` on, and makes them durable. Returns DataLoss if a file is missing, a group
   // other than the last is damaged or the WAL ends below `known_position`, and FailedPrecondition for an intact group
-  // of an unknown version. An I/O error is neither. After any of these it has changed no file. Suspends.
+  // of an unknown version. An I/O error is neither. After any of these it has changed no file. Groups that end
+  // at or below `first_needed_position` may be damaged, and are then skipped. Suspends.
   absl::Status Recover(WalFileNumber first_file, WalPosition known_position,
-                       absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry);
+                       absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
+                       WalPosition first_needed_position = 0);
   // Starts writing, after Recover. `on_durable` runs whenever the durable position advances.
   void Start(std::function<void()> on_durable);
   // Suspends until the write in flight has finished, or found the disk full. The durable position never advances again.
@@ -63,6 +65,15 @@ class Wal {
 
   // Fails only if the disk can read neither the first block of the WAL nor the last. Suspends.
   absl::Status CheckReadable();
+  // Verifies about `max_bytes` of the durable groups from `position` on, as a new process would read them, and advances
+  // `position`, which is the start of a file or a result of this. After an error it skips the rest of the file, and
+  // unless IsResourceShortage holds, that file is damaged. Suspends.
+  absl::Status CheckGroups(WalPosition& position, size_t max_bytes);
+  // Above every file that is known to be damaged. The WAL leaves such a file with its next group, and deletes it as
+  // soon as it is not needed.
+  [[nodiscard]] WalFileNumber GetFirstIntactFile() const { return first_intact_file_; }
+  // True if the current file is damaged, and the next group would start a new one.
+  [[nodiscard]] bool CanLeaveDamagedFile() const { return next_file_ && files_.rbegin()->first < first_intact_file_; }
 
   // While `max_bytes` is set, at most that much is kept for peers, files are no larger, and none is kept for recycling.
   void SetSpareSpaceLimit(std::optional<uint64_t> max_bytes);
@@ -81,6 +92,8 @@ class Wal {
     WalFileNumber number;
     std::shared_ptr<File> file;
     uint64_t size;
+    // The end of its last durable group.
+    uint64_t end_offset = 0;
   };
 
   // Calls `wait_for_fill_budget` with the size of each write of zeros, and stops writing them once it returns false.
@@ -88,8 +101,10 @@ class Wal {
   static absl::StatusOr<WalFile> CreateFile(Environment& environment, const StorageOptions& options,
                                             WalFileNumber number, uint64_t size,
                                             absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget);
-  absl::Status ReplayFile(const WalFile& file, absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
-                          AlignedBuffer& last_group);
+  absl::Status ReplayFile(WalFile& file, WalPosition first_needed_position,
+                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, AlignedBuffer& last_group);
+  // Returns the size of the intact groups that it has read from `position` on, which is at least one group.
+  absl::StatusOr<uint64_t> VerifyGroups(WalPosition position, uint64_t end_offset, size_t max_bytes);
   void OpenGroup();
   void WriteGroups();
   void PrepareFiles();
@@ -107,6 +122,7 @@ class Wal {
   std::map<WalFileNumber, WalFile> files_;
   std::optional<WalFile> next_file_;
   bool is_file_nearly_full_ = false;
+  WalFileNumber first_intact_file_ = 0;
   std::deque<WalFile> released_files_;
   std::optional<uint64_t> spare_space_limit_;
   Event file_work_event_;

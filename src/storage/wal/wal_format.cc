@@ -73,6 +73,12 @@ std::optional<WalGroup> ParseWalGroup(std::string_view bytes, WalPosition positi
                   position + kWalGroupHeaderBytes};
 }
 
+uint64_t PeekWalGroupBytes(std::string_view bytes, WalPosition position) {
+  GroupHeader header;
+  if (!ConsumeFixed(bytes, header) || header.position != position || header.entry_bytes > UINT32_MAX) return 0;
+  return RoundUpToBlock(kWalGroupHeaderBytes + header.entry_bytes);
+}
+
 absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group) {
   const size_t original_bytes = group.entries.size();
   WalEntry entry{};

@@ -84,6 +84,9 @@ struct WalGroup {
 // Returns the group at the front of `bytes`, if an intact one was written at `position`.
 std::optional<WalGroup> ParseWalGroup(std::string_view bytes, WalPosition position, uint64_t incarnation);
 
+// The padded size that the header at the front of `bytes` claims for a group at `position`, or 0. It may be damaged.
+uint64_t PeekWalGroupBytes(std::string_view bytes, WalPosition position);
+
 // Removes the first entry of `group`. Returns DataLoss if it is malformed.
 absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group);
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/functional/function_ref.h"
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -26,12 +27,26 @@ constexpr size_t kMaxExpiredSnapshotCount = 8;
 // Page indexes with their digests, ascending.
 using Digests = std::vector<std::pair<PageIndex, uint32_t>>;
 
+MemberSet GetFullVoters(const Route& route) { return route.rule.GetVoters() & route.rule.GetFullCopies(); }
+
+std::vector<size_t> ListFullVoters(const Route& route) {
+  std::vector<size_t> members;
+  for (MemberSet rest = GetFullVoters(route); rest != 0; rest &= rest - 1) {
+    members.push_back(static_cast<size_t>(std::countr_zero(rest)));
+  }
+  return members;
+}
+
 // Its fibers share one event loop.
 class CopyVerifier {
  public:
   CopyVerifier(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
-               const std::function<bool()>& is_interrupted, pb::VerifyReply& reply)
-      : state_(state), acquire_snapshot_(acquire_snapshot), is_interrupted_(is_interrupted), reply_(reply) {}
+               const std::function<bool()>& is_interrupted, pb::VerifyReply& reply, DamageReports& damage_reports)
+      : state_(state),
+        acquire_snapshot_(acquire_snapshot),
+        is_interrupted_(is_interrupted),
+        reply_(reply),
+        damage_reports_(damage_reports) {}
 
   absl::Status CompareAllSegments() {
     RenewSnapshot();
@@ -48,6 +63,10 @@ class CopyVerifier {
     RunConcurrently(reply_.next_page_indexes_size(), concurrency, [&](size_t segment) {
       if (status_.ok()) status_.Update(CompareSegment(static_cast<SegmentId>(segment)));
     });
+    const std::vector<Node*> nodes = state_.topology.ListNodes();
+    RunConcurrently(nodes.size(), concurrency, [&](size_t index) {
+      if (status_.ok()) status_.Update(CheckFiles(*nodes[index]));
+    });
     return status_;
   }
 
@@ -58,28 +77,81 @@ class CopyVerifier {
     required_scls_.resize(state_.topology.ListRoutes().size());
   }
 
-  // Returns the digests of the next pages, as many as the node chooses, and none after the last page.
-  absl::StatusOr<Digests> ReadDigests(const Node& node, const pb::DigestPagesRequest& request) {
+  [[nodiscard]] bool IsFullVoter(SegmentId segment, uint64_t copy_id) const {
+    const RoutePointer route = state_.topology.FindRoute(segment);
+    const std::optional<size_t> index = route->rule.FindMember(copy_id);
+    return index && (GetFullVoters(*route) & GetMemberBit(*index)) != 0;
+  }
+
+  // Repeats the request until it succeeds, cannot succeed, or `is_needed` returns false. Returns the last error.
+  absl::StatusOr<pb::DigestPagesReply> CallNode(const Node& node, const pb::DigestPagesRequest& request,
+                                                absl::FunctionRef<bool()> is_needed) {
     Semaphore& permits = node_permits_.try_emplace(node.name, kMaxRequestsPerNode).first->second;
     permits.Acquire();
     const absl::Cleanup release_permit = [&] { permits.Release(); };
     for (const TimePoint deadline = GetTime() + kCopyTimeout;; Sleep(kRetryDelay)) {
       if (is_interrupted_()) status_.Update(absl::CancelledError("the verification was interrupted"));
       HEXAD_RETURN_IF_ERROR(status_);
-      const auto reply = node.GetClient()->Call<pb::DigestPagesReply>(request, deadline);
-      if (reply.ok()) {
-        Digests digests(std::min(reply->page_indexes_size(), reply->digests_size()));
-        for (int index = 0; index < std::ssize(digests); ++index) {
-          digests[index] = {reply->page_indexes(index), reply->digests(index)};
-        }
-        return digests;
+      auto reply = node.GetClient()->Call<pb::DigestPagesReply>(request, deadline);
+      if (reply.ok() && !reply->damage_report().empty()) {
+        damage_reports_.try_emplace(node.name, reply->damage_report());
+        // The pages can be compared once the node has repaired them.
+        if (!request.has_file_check_position()) reply = absl::Status(kDamagedFilesCode, reply->damage_report());
       }
-      if (absl::IsOutOfRange(reply.status()) || absl::IsDataLoss(reply.status()) ||
-          GetTime() + kRetryDelay >= deadline) {
-        return MakeError(reply.status().code(), "cannot read segment {} on {}: {}", request.version().segment(),
-                         node.name, GetMessage(reply.status()));
+      if (reply.ok() || absl::IsOutOfRange(reply.status()) || absl::IsDataLoss(reply.status()) ||
+          GetTime() + kRetryDelay >= deadline || !is_needed()) {
+        return reply;
       }
     }
+  }
+
+  // Returns the digests of the next pages, as many as the node chooses, and none after the last page.
+  absl::StatusOr<Digests> ReadDigests(const Node& node, const pb::DigestPagesRequest& request) {
+    const pb::SegmentVersion& version = request.version();
+    const auto reply = CallNode(node, request, [&] { return IsFullVoter(version.segment(), version.copy_id()); });
+    if (!reply.ok()) {
+      return MakeError(reply.status().code(), "cannot read segment {} on {}: {}", version.segment(), node.name,
+                       GetMessage(reply.status()));
+    }
+    Digests digests(std::min(reply->page_indexes_size(), reply->digests_size()));
+    for (int index = 0; index < std::ssize(digests); ++index) {
+      digests[index] = {reply->page_indexes(index), reply->digests(index)};
+    }
+    return digests;
+  }
+
+  absl::Status CheckFiles(const Node& node) {
+    // A node of release 0.2.0 checks no files. It takes this for a request beyond the last page of one of its copies.
+    pb::DigestPagesRequest request;
+    request.set_first_page_index(kEndOfSegment);
+    request.mutable_file_check_position();
+    while (SelectAnyFullVoter(node, *request.mutable_version())) {
+      const auto is_needed = [&] { return IsFullVoter(request.version().segment(), request.version().copy_id()); };
+      const auto reply = CallNode(node, request, is_needed);
+      HEXAD_RETURN_IF_ERROR(status_);
+      if (reply.ok()) {
+        if (!reply->has_next_file_check_position()) break;
+        *request.mutable_file_check_position() = reply->next_file_check_position();
+      } else if (is_needed()) {
+        return MakeError(reply.status().code(), "cannot check the files of {}: {}", node.name,
+                         GetMessage(reply.status()));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // Names a full voter on `node` in `version`, preferably the same as before. Returns false if the node has none.
+  bool SelectAnyFullVoter(const Node& node, pb::SegmentVersion& version) const {
+    if (IsFullVoter(version.segment(), version.copy_id())) return true;
+    for (const RoutePointer& route : state_.topology.ListRoutes()) {
+      for (const size_t member : ListFullVoters(*route)) {
+        if (route->nodes[member] != &node) continue;
+        version.set_segment(route->segment);
+        version.set_copy_id(route->rule.GetMembers()[member].id());
+        return true;
+      }
+    }
+    return false;
   }
 
   absl::Status CompareSegment(SegmentId segment) {
@@ -87,15 +159,17 @@ class CopyVerifier {
     for (PageIndex begin = reply_.next_page_indexes(static_cast<int>(segment)); begin != kEndOfSegment;) {
       // Copies may move while a segment is compared.
       const RoutePointer route = state_.topology.FindRoute(segment);
-      std::vector<size_t> members;
-      for (MemberSet rest = route->rule.GetVoters() & route->rule.GetFullCopies(); rest != 0; rest &= rest - 1) {
-        members.push_back(static_cast<size_t>(std::countr_zero(rest)));
-      }
+      const std::vector<size_t> members = ListFullVoters(*route);
       const Lsn snapshot = snapshot_;
       const absl::StatusOr<PageIndex> end = CompareRange(*route, members, begin);
       if (end.ok()) {
         begin = *end;
         expired_snapshot_count = 0;
+        continue;
+      }
+      const auto has_left = [&](size_t member) { return !IsFullVoter(segment, route->rule.GetMembers()[member].id()); };
+      if (status_.ok() && !absl::IsDataLoss(end.status()) && std::ranges::any_of(members, has_left)) {
+        RecordProbe("volume.verify_route_changed");
         continue;
       }
       if (!absl::IsOutOfRange(end.status())) return end.status();
@@ -119,6 +193,7 @@ class CopyVerifier {
     RunConcurrently(members.size(), members.size(), [&](size_t index) {
       pb::DigestPagesRequest request;
       request.set_first_page_index(begin);
+      request.set_accepts_damage_report(true);
       pb::SegmentVersion& version = *request.mutable_version();
       version.set_segment(route.segment);
       version.set_copy_id(route.rule.GetMembers()[members[index]].id());
@@ -153,6 +228,7 @@ class CopyVerifier {
   const std::function<Lsn()>& acquire_snapshot_;
   const std::function<bool()>& is_interrupted_;
   pb::VerifyReply& reply_;
+  DamageReports& damage_reports_;
   // The first error, which ends every fiber.
   absl::Status status_;
   std::map<std::string, Semaphore> node_permits_;
@@ -164,8 +240,19 @@ class CopyVerifier {
 }  // namespace
 
 absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
-                           const std::function<bool()>& is_interrupted, pb::VerifyReply& progress) {
-  return CopyVerifier(state, acquire_snapshot, is_interrupted, progress).CompareAllSegments();
+                           const std::function<bool()>& is_interrupted, pb::VerifyReply& progress,
+                           DamageReports& damage_reports) {
+  return CopyVerifier(state, acquire_snapshot, is_interrupted, progress, damage_reports).CompareAllSegments();
+}
+
+absl::Status SummarizeDamage(const DamageReports& damage_reports) {
+  if (damage_reports.empty()) return absl::OkStatus();
+  std::string details;
+  for (const auto& [node, report] : damage_reports) details += fmt::format("\n  {}: {}", node, report);
+  return MakeError(kDamagedFilesCode,
+                   "the copies are identical, but these nodes had damaged files. They repair them by themselves. Check "
+                   "their disks, and verify again{}",
+                   details);
 }
 
 }  // namespace hexad::volume

@@ -36,6 +36,7 @@ class VerificationService::Run final : public CheckMonitor {
   }
 
   pb::VerifyReply progress;
+  DamageReports damage_reports;
   std::optional<absl::Status> result;
   TimePoint interruption_time = kNoDeadline;
   bool is_abandoned = false;
@@ -91,7 +92,7 @@ absl::Status VerificationService::ExecuteRun(Run& run) {
   HEXAD_RETURN_IF_ERROR(status);
   HEXAD_ASSIGN_OR_RETURN(std::string summary, listener_.CheckMonitoredContents(run));
   run.progress.set_engine_summary(std::move(summary));
-  return absl::OkStatus();
+  return SummarizeDamage(run.damage_reports);
 }
 
 absl::Status VerificationService::CompareRemainingCopies(Run& run) {
@@ -107,7 +108,8 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
     hold_snapshot(state_.durable_lsn.GetLsn());
     return *held_snapshot;
   };
-  absl::Status status = CompareCopies(state_, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress);
+  absl::Status status =
+      CompareCopies(state_, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress, run.damage_reports);
   hold_snapshot(std::nullopt);
   return status;
 }

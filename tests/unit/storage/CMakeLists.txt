@@ -1,5 +1,6 @@
 hexad_add_test(storage_test
   SOURCES
+    damaged_files_test.cc
     disk_errors_test.cc
     disk_space_test.cc
     file_remover_test.cc
