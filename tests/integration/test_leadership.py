@@ -69,6 +69,17 @@ def test_writer_with_stopped_clocks_reveals_nothing(create_cluster, monkeypatch,
     assert set(sql_states) <= {"08006", "08007", "57P03"}, sql_states
 
 
+class StaleRead(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=StaleRead, strict=False, reason="a known issue; a slow resumption outlasts the lease")
+def test_writer_with_lease_reads_and_stopped_clocks_reveals_nothing(create_cluster, monkeypatch, tmp_path):
+    sql_states = query_resumed_writer(create_cluster, monkeypatch, tmp_path, lease_reads=True)
+    if not set(sql_states) <= {"08006", "08007", "57P03"}:
+        raise StaleRead(sql_states)
+
+
 def test_killed_writer_is_replaced_without_timeout(create_cluster, start_load):
     cluster = create_cluster()
     load = start_load(cluster.dsn)

@@ -23,9 +23,13 @@ add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 
 hexad_add_test(simulated_cluster_test
-  SOURCES replica_progress_test.cc
+  SOURCES library_misuse_test.cc replica_progress_test.cc
           availability_test.cc disk_identity_test.cc durability_hazards_test.cc faults/fault_budget_test.cc history_test.cc read_hazards_test.cc relay_test.cc
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
   LIBRARIES hexad_simulated_cluster)
+# Expected to fail, in just this way.
+add_test(NAME KnownIssue.PageBeyondItsSegmentIsAccepted
+  COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*PageBeyondItsSegmentIsRefused)
+set_tests_properties(KnownIssue.PageBeyondItsSegmentIsAccepted PROPERTIES PASS_REGULAR_EXPRESSION "Append returned OK")
