@@ -50,6 +50,10 @@ class BTreeEngine final : public Engine {
     }
   }
 
+  void MarkOutcomeUnknown(Lsn commit_lsn) override {
+    if (commit_lsn > GetVisibleLsn()) engine_.snapshots.RaiseUnknownOutcomeLsn(commit_lsn);
+  }
+
   [[nodiscard]] Lsn GetVisibleLsn() const override { return engine_.snapshots.GetVisibleLsn(); }
 
   bool WaitUntilVisible(Lsn lsn, TimePoint deadline) override {

@@ -57,6 +57,9 @@ class Engine : public volume::VolumeListener {
   [[nodiscard]] virtual bool IsSatisfied(const OutputBarrier& barrier) const = 0;
   // Suspends. Throws 08007 on timeout or deposition; the output that the barrier covers must then be discarded.
   virtual void WaitForBarrier(const OutputBarrier& barrier, TimePoint deadline) = 0;
+  // Call before the client of the commit that ends at `commit_lsn` can learn that it gets no reply. Later snapshots
+  // include the commit, so no read shows it as absent while it may still become durable.
+  virtual void MarkOutcomeUnknown(Lsn commit_lsn) = 0;
 
   // The position that a new snapshot would have.
   [[nodiscard]] virtual Lsn GetVisibleLsn() const = 0;

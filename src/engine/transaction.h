@@ -74,15 +74,16 @@ class Transaction {
  public:
   virtual ~Transaction() = default;
 
+  // On a deposed writer it succeeds: writes are refused, and the barrier of a read can no longer be satisfied.
   virtual void Begin() = 0;
 
   // Starts a statement. It reads at a new snapshot, except that kRepeatableRead keeps the transaction's first.
   // Every snapshot includes, durable or not, the newest catalog commit and all that the session has committed or
   // observed. A kReadCommitted snapshot is taken by the statement's first Get or Scan, so it follows LockTree, and a
   // statement that only locks rows takes none. Statements of both levels may be mixed in one transaction.
-  // A zero `lock_timeout` means none.
+  // A zero `lock_timeout` means none. Throws 57014 if an interruption is pending.
   virtual void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) = 0;
-  // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
+  // Continues the statement at the same snapshot, with a new deadline.
   virtual void ResumeStatement(TimePoint deadline) = 0;
 
   // A position that covers every commit that any session has had acknowledged, and all of this session's. Throws 55000
@@ -91,7 +92,7 @@ class Transaction {
   // Moves the statement's snapshot to at least `lsn`, which is visible. Throws 25001 if it is older and has been read.
   virtual void AdvanceSnapshot(Lsn lsn) = 0;
 
-  // On the writer, throws 57P03 while the volume refuses writes. Observes nothing and never suspends.
+  // On the writer, throws 57P03 while the volume refuses writes, and once deposed. Observes nothing and never suspends.
   virtual void CheckWriteAvailability() = 0;
 
   // Announces that `key` will soon be read or locked. The next such call looks up all announced keys at once, which
@@ -196,7 +197,8 @@ class Transaction {
   virtual void ReleaseSavepoint(size_t savepoint) = 0;
 
   // Applies the writes, appends their redo and releases the locks, without waiting for durability. Returns the
-  // commit's last LSN, or Lsn() if nothing was written. If it throws, the transaction has been rolled back.
+  // commit's last LSN, or Lsn() if nothing was written. If it throws, the transaction has been rolled back. An
+  // interruption that precedes the LSN makes it throw 57014.
   virtual Lsn Commit() = 0;
   virtual void Rollback() = 0;
 
@@ -214,8 +216,10 @@ class Transaction {
   // Throws 57014 if the statement is interrupted or past its deadline, and yields now and then. Cursors call it;
   // so should any other long computation.
   virtual void CheckForInterrupt() = 0;
-  // Thread-safe. Makes the running statement throw 57014 soon. BeginStatement clears it.
+  // Thread-safe. Makes the running statement throw 57014 soon, and every later statement and commit of writes, until
+  // ClearInterrupt.
   virtual void Interrupt() = 0;
+  virtual void ClearInterrupt() = 0;
 };
 
 }  // namespace hexad::engine

@@ -12,8 +12,9 @@ namespace {
 
 // On a fiber's stack, where only the part that has been used is resident.
 constexpr size_t kBufferBytes = size_t{32} << 10;
-// Each check costs a system call for every idle session.
-constexpr Duration kCheckPeriod = 2s;
+constexpr Duration kCheckPeriod = 500ms;
+// In checks. Each costs a system call for every idle session.
+constexpr uint64_t kReachabilityCheckInterval = 4;
 
 }  // namespace
 
@@ -60,11 +61,11 @@ void SessionLoop::ForwardReplies(Session& session) {
 }
 
 void SessionLoop::CheckSessionsForever() {
-  while (true) {
+  for (uint64_t check_count = 1;; ++check_count) {
     Sleep(kCheckPeriod);
     const TimePoint now = GetTime();
     for (Session& session : sessions_) {
-      if (!IsAbandoned(session, now)) continue;
+      if (!IsAbandoned(session, now, check_count % kReachabilityCheckInterval == 0)) continue;
       RecordProbe("proxy.session_abandoned");
       session.CloseStreams();
     }
@@ -72,13 +73,16 @@ void SessionLoop::CheckSessionsForever() {
 }
 
 // The cases that neither fiber of the session can see.
-bool SessionLoop::IsAbandoned(Session& session, TimePoint now) const {
+bool SessionLoop::IsAbandoned(Session& session, TimePoint now, bool checks_reachability) const {
   if (session.server.IsClosedByPeer()) {
     session.close_deadline = std::min(session.close_deadline, now + options_.close_timeout);
     return now >= session.close_deadline;
   }
-  if (std::exchange(session.has_progressed, false)) return false;
-  return (session.is_writing_to_server && session.client.IsClosedByPeer()) || session.client.IsPeerUnreachable();
+  // While the server is behind, progress proves nothing: the input may have arrived long ago.
+  if (session.is_writing_to_server && session.client.IsClosedByPeer()) return true;
+  if (!checks_reachability) return false;
+  const bool has_progressed = std::exchange(session.has_progressed, false);
+  return (session.is_writing_to_server || !has_progressed) && session.client.IsPeerUnreachable();
 }
 
 }  // namespace hexad::proxy

@@ -34,7 +34,7 @@ class SessionLoop {
 
     Stream& client;
     Stream& server;
-    // Whether the client's input has advanced since the previous check.
+    // Whether the client's input has advanced since the previous check of its reachability.
     bool has_progressed = true;
     bool is_writing_to_server = false;
     // Set by the first check that finds the server's end closed.
@@ -44,7 +44,7 @@ class SessionLoop {
   static void ForwardRequests(Session& session, std::string_view startup_packet);
   static void ForwardReplies(Session& session);
   [[noreturn]] void CheckSessionsForever();
-  [[nodiscard]] bool IsAbandoned(Session& session, TimePoint now) const;
+  [[nodiscard]] bool IsAbandoned(Session& session, TimePoint now, bool checks_reachability) const;
 
   EventLoop& loop_;
   const ProxyOptions& options_;

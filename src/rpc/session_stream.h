@@ -28,6 +28,7 @@ class SessionStream final : public Stream {
   void Close() override;
   absl::StatusOr<std::string> AcceptTls(TimePoint deadline) override;
   [[nodiscard]] bool IsClosedByPeer() const override { return link_ == nullptr; }
+  [[nodiscard]] size_t CountUnreadBytes() const override { return is_closed_ ? 0 : input_.size() - input_offset_; }
   // The client's.
   [[nodiscard]] std::string GetPeerAddress() const override { return client_address_; }
 

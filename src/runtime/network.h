@@ -36,6 +36,8 @@ class Stream {
   // True if the peer's host has long acknowledged neither data nor probes. A peer that merely does not read is
   // reachable. Only a stream accepted with Security::kNone needs this, as the others fail by themselves. A system call.
   [[nodiscard]] virtual bool IsPeerUnreachable() const { return false; }
+  // A lower bound on the bytes that have arrived and have not been read. A system call.
+  [[nodiscard]] virtual size_t CountUnreadBytes() const { return 0; }
   [[nodiscard]] virtual std::string GetPeerAddress() const = 0;
   // Absent unless a mutual TLS handshake has completed.
   [[nodiscard]] virtual std::optional<CertificateHolder> GetPeerHolder() const { return std::nullopt; }

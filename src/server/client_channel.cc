@@ -6,12 +6,24 @@
 #include "engine/sql_state.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::server {
+namespace {
+
+// Short requests commit without a system call.
+constexpr Duration kMinDisconnectionCheckInterval = 10ms;
+
+}  // namespace
 
 Message ClientChannel::ReceiveMessage() {
   ApplyBackpressure();
-  return ReadMessage(/*is_between_statements=*/true);
+  const Message message = ReadMessage(/*is_between_statements=*/true);
+  if (std::exchange(is_between_requests_, false)) {
+    session_->ClearCancellation();
+    next_disconnection_check_time_ = GetTime() + kMinDisconnectionCheckInterval;
+  }
+  return message;
 }
 
 void ClientChannel::WaitForInput() {
@@ -141,6 +153,19 @@ void ClientChannel::Close(std::optional<engine::Error> error) {
   output_.Close(std::move(error));
 }
 
+void ClientChannel::CloseIfDisconnected() {
+  if (IsClosed() || !stream_.IsClosedByPeer()) return;
+  RecordProbe("server.disconnected_during_statement");
+  output_.Close(std::nullopt);
+}
+
+void ClientChannel::PrepareToCommit() {
+  const TimePoint now = GetTime();
+  if (now < next_disconnection_check_time_) return;
+  next_disconnection_check_time_ = now + kMinDisconnectionCheckInterval;
+  CloseIfDisconnected();
+}
+
 bool ClientChannel::IsFlushDue() const {
   return output_.GetUnsealedBytes() >= options_.max_buffered_output_bytes / 16 ||
          output_.GetUnsentBytes() > options_.max_buffered_output_bytes;
@@ -178,6 +203,7 @@ void ClientChannel::SendRow(std::span<const sql::Value> row) {
 
 void ClientChannel::SendNotice(std::string_view severity, const char* sql_state, std::string_view message) {
   AppendDiagnostic(BackendMessage::kNoticeResponse, severity, engine::Error(sql_state, "{}", message), GetHeldOutput());
+  ApplyBackpressure();
 }
 
 void ClientChannel::SendParameterStatus(std::string_view name, std::string_view value) {

@@ -31,8 +31,8 @@ class ClientChannel final : public sql::Client {
     Lsn pending_catalog_lsn;
   };
 
-  ClientChannel(MessageReader& reader, OutputQueue& output, const FrontendOptions& options)
-      : reader_(reader), output_(output), options_(options) {}
+  ClientChannel(const Stream& stream, MessageReader& reader, OutputQueue& output, const FrontendOptions& options)
+      : stream_(stream), reader_(reader), output_(output), options_(options) {}
 
   // Precedes all other calls.
   void SetSession(sql::Session& session) { session_ = &session; }
@@ -45,6 +45,9 @@ class ClientChannel final : public sql::Client {
   void ReceiveAvailableInput() { reader_.FillWithoutWaiting(); }
   // What has arrived after that message.
   [[nodiscard]] std::string_view GetBufferedInput() const { return reader_.GetBufferedBytes(); }
+  // Call after a message at which the client may stop and wait, and before its reply is sent. Unless more input has
+  // already arrived, the next message begins a new request, to which no earlier cancellation applies.
+  void MarkEndOfRequest() { is_between_requests_ = GetBufferedInput().empty(); }
   // True while ReceiveMessage waits for the client between statements.
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
@@ -92,6 +95,8 @@ class ClientChannel final : public sql::Client {
   // Flushes, then sends `error` as FATAL, or nothing, and closes the connection.
   void Close(std::optional<engine::Error> error);
   [[nodiscard]] bool IsClosed() const { return output_.IsClosed(); }
+  // Closes the output, without flushing, if the client has disconnected. A system call. Never suspends.
+  void CloseIfDisconnected();
 
   // Flushes and waits, as needed to bound the output of a long statement or pipeline.
   void ApplyBackpressure();
@@ -110,6 +115,7 @@ class ClientChannel final : public sql::Client {
   void BeginCopyOut(size_t column_count) override;
   void SendCopyData(std::string_view row) override;
   void EndCopyOut() override;
+  void PrepareToCommit() override;
 
  private:
   void HoldFor(const engine::OutputBarrier& barrier);
@@ -122,11 +128,15 @@ class ClientChannel final : public sql::Client {
   void AppendCopyResponse(BackendMessage type, size_t column_count);
   void ThrowIfClosed() const;
 
+  const Stream& stream_;
   MessageReader& reader_;
   OutputQueue& output_;
   const FrontendOptions& options_;
   sql::Session* session_ = nullptr;
   bool is_idle_ = false;
+  bool is_between_requests_ = true;
+  // A commit before this time assumes that the client is still connected.
+  TimePoint next_disconnection_check_time_;
   uint64_t received_message_count_ = 0;
 
   // The LSN covers all held output so far, and `needs_leadership` that since the last Flush.

@@ -4,13 +4,16 @@
 
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
-#include "runtime/probe.h"
 
 namespace hexad::server {
 namespace {
 
 // In disconnection checks. Each costs a system call for every idle session.
 constexpr uint64_t kReachabilityCheckInterval = 4;
+// Far below any receive window. With this much input unread, the end of the stream may be unable to arrive.
+constexpr size_t kMinBlockingInputBytes = size_t{4} << 10;
+// A client is probed once this many consecutive checks have found such input.
+constexpr uint64_t kBlockedChecksBeforeProbe = 3;
 
 }  // namespace
 
@@ -48,8 +51,8 @@ Connection::Connection(ConnectionContext& context, std::unique_ptr<Stream> strea
     : context_(context),
       stream_(std::move(stream)),
       reader_(*stream_, context.input_quota),
-      output_(*stream_, context.engine, context.options.commit_timeout),
-      channel_(reader_, output_, context.options) {}
+      output_(*stream_, context.engine, context.options.commit_timeout, [this] { AbandonSession(); }),
+      channel_(*stream_, reader_, output_, context.options) {}
 
 bool Connection::Authenticate(const std::optional<ProxiedOrigin>& origin) {
   try {
@@ -92,17 +95,19 @@ bool Connection::ServeSession(absl::FunctionRef<bool()> should_move) {
 void Connection::CloseIfDisconnected() {
   const uint64_t message_count = channel_.GetReceivedMessageCount();
   const bool has_progressed = std::exchange(checked_message_count_, message_count) != message_count;
-  unchanged_check_count_ = has_progressed ? 0 : unchanged_check_count_ + 1;
-  if (has_progressed) return;
-  if (unchanged_check_count_ % kReachabilityCheckInterval == 0 && stream_->IsPeerUnreachable()) {
+  // A busy session's progress proves nothing: its messages may have arrived long ago.
+  if (has_progressed && channel_.IsIdle()) {
+    unchanged_check_count_ = 0;
+  } else if (++unchanged_check_count_ % kReachabilityCheckInterval == 0 && stream_->IsPeerUnreachable()) {
     spdlog::info("closing the connection of client {}: its host does not answer", stream_->GetPeerAddress());
     stream_->Close();
-  } else if (channel_.IsIdle() || !stream_->IsClosedByPeer()) {
-    return;
+    output_.Close(std::nullopt);
+  } else if (!channel_.IsIdle()) {
+    channel_.CloseIfDisconnected();
   }
-  RecordProbe("server.disconnected_during_statement");
-  output_.Close(std::nullopt);
-  CancelStatement();
+  const bool is_input_blocked = !channel_.IsIdle() && stream_->CountUnreadBytes() >= kMinBlockingInputBytes;
+  blocked_check_count_ = is_input_blocked ? blocked_check_count_ + 1 : 0;
+  if (blocked_check_count_ >= kBlockedChecksBeforeProbe && !output_.IsClosed()) output_.RequestProbe();
 }
 
 void Connection::OpenSession() {
@@ -138,11 +143,8 @@ void Connection::StartSender() {
   Spawn([this, self = shared_from_this()] {
     sender_result_ = output_.RunSender();
     if (sender_result_ == SenderResult::kOutcomeUnknown) ++context_.unknown_outcome_count;
-    if (sender_result_ != SenderResult::kPaused) {
-      // Wakes the session's fiber, whether it is reading or executing.
-      stream_->Close();
-      CancelStatement();
-    }
+    // Wakes the session's fiber if it is reading.
+    if (sender_result_ != SenderResult::kPaused) stream_->Close();
     sender_finished_.NotifyAll();
   });
 }
@@ -164,12 +166,17 @@ void Connection::RunOnOwningLoop(void (Connection::*action)()) {
 }
 
 void Connection::CancelStatement() {
-  if (session_ != nullptr && !channel_.IsIdle()) session_->Cancel();
+  if (session_ != nullptr) session_->Cancel();
+}
+
+void Connection::AbandonSession() {
+  if (session_ == nullptr) return;
+  session_->Cancel();
+  context_.engine.MarkOutcomeUnknown(session_->GetLastCommitLsn());
 }
 
 void Connection::Terminate() {
   output_.Close(engine::Error(sql_state::kAdminShutdown, "terminating connection due to administrator command"));
-  CancelStatement();
   CloseStreamAfterSending();
 }
 

@@ -79,8 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   // From now on, only `loop` may use this connection.
   void SetLoop(EventLoop& loop) { loop_ = &loop; }
   // A session does not read while it runs a statement, so it would keep its locks until the statement ends. This ends
-  // it if it has been handling one message since the previous call, and its client has disconnected. It also ends a
-  // session in any state whose client's host has vanished.
+  // a busy session whose client has disconnected, and a session in any state whose client's host has vanished.
   void CloseIfDisconnected();
 
  private:
@@ -94,6 +93,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   // Thread-safe. Runs `action` in a fiber on this connection's loop, and suspends until it returns.
   void RunOnOwningLoop(void (Connection::*action)());
   void CancelStatement();
+  // The client gets no further reply, so nothing more may commit, and reads must not overtake what has.
+  void AbandonSession();
   void Terminate();
   void CloseStreamAfterSending();
 
@@ -111,8 +112,10 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   // Empty while the sender runs.
   std::optional<SenderResult> sender_result_ = SenderResult::kPaused;
   uint64_t checked_message_count_ = 0;
-  // The calls to CloseIfDisconnected since the last message.
+  // The calls to CloseIfDisconnected since the session was last idle after a new message.
   uint64_t unchanged_check_count_ = 0;
+  // The latest consecutive calls at which the session was busy and its input was backed up.
+  uint64_t blocked_check_count_ = 0;
   ConditionVariable sender_finished_;
 };
 

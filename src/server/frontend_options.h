@@ -32,7 +32,7 @@ struct FrontendOptions {
   Duration authentication_timeout = 10s;
   // How long a closing connection waits for its client to read the last messages.
   Duration close_timeout = 2s;
-  // A statement that has run this long, or twice that, is cancelled if its client has disconnected.
+  // A busy session notices within this time that its client has disconnected, or twice that if its input is backed up.
   Duration disconnection_check_period = 500ms;
   // A failed accept, as when no file descriptor is free, is retried after this.
   Duration accept_retry_period = 100ms;

@@ -26,6 +26,7 @@ void ReleaseIfLarge(Container& container) {
 
 void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
   if (is_closed_) return;
+  is_probe_requested_ = false;
   ranges_.push_back({buffer_.size(), barrier});
   if (is_linked()) return;
   if (proxied_stream_ != nullptr && ranges_.size() == 1 && bytes_in_flight_.empty()) {
@@ -64,6 +65,12 @@ void OutputQueue::RemoveRanges(size_t range_count) {
   for (SealedRange& range : ranges_) range.end -= removed_bytes;
 }
 
+void OutputQueue::RequestProbe() {
+  if (!ranges_.empty() || !bytes_in_flight_.empty()) return;
+  is_probe_requested_ = true;
+  sender_event_.Notify();
+}
+
 void OutputQueue::WaitForSpace(size_t max_bytes) {
   while (GetUnsentBytes() > max_bytes && !is_closed_) {
     RecordProbe("server.output_backpressure");
@@ -74,6 +81,7 @@ void OutputQueue::WaitForSpace(size_t max_bytes) {
 void OutputQueue::Close(std::optional<engine::Error> error) {
   if (std::exchange(is_closed_, true)) return;
   fatal_error_ = std::move(error);
+  handle_close_();
   sender_event_.Notify();
   space_available_.NotifyAll();
 }
@@ -91,15 +99,18 @@ SenderResult OutputQueue::RunSender() {
   SenderResult result = SenderResult::kClosed;
   try {
     while (!ranges_.empty() || !is_closed_) {
-      if (ranges_.empty()) {
+      if (ranges_.empty() && !is_probe_requested_) {
         if (std::exchange(is_pause_requested_, false)) return SenderResult::kPaused;
         sender_event_.Wait();
         continue;
       }
-      // Takes the wait over from the CommitReleaser.
-      unlink();
-      WaitForFirstBarrier();
-      if (!SendReleasedRanges()) {
+      const bool is_probe = std::exchange(is_probe_requested_, false);
+      if (!is_probe) {
+        // Takes the wait over from the CommitReleaser.
+        unlink();
+        WaitForFirstBarrier();
+      }
+      if (!(is_probe ? SendProbe() : SendReleasedRanges())) {
         Close(std::nullopt);
         return SenderResult::kClosed;
       }
@@ -146,7 +157,17 @@ bool OutputQueue::SendReleasedRanges() {
     buffer_.erase(0, released_bytes);
   }
   RemoveRanges(range_count);
+  return SendBytesInFlight();
+}
 
+// Repeats a parameter that never changes. The protocol permits this message at any time.
+bool OutputQueue::SendProbe() {
+  RecordProbe("server.client_probed");
+  MessageWriter(BackendMessage::kParameterStatus, bytes_in_flight_).AddString("integer_datetimes").AddString("on");
+  return SendBytesInFlight();
+}
+
+bool OutputQueue::SendBytesInFlight() {
   const bool is_written = bytes_in_flight_.empty() || stream_.Write(bytes_in_flight_, kNoDeadline).ok();
   bytes_in_flight_.clear();
   HandleSentOutput();

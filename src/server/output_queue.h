@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,8 +40,9 @@ enum class SenderResult {
 class OutputQueue
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout)
-      : stream_(stream), engine_(engine), commit_timeout_(commit_timeout) {}
+  // `handle_close` runs once, as the queue closes and before the client can notice that. It must not suspend.
+  OutputQueue(Stream& stream, engine::Engine& engine, Duration commit_timeout, std::function<void()> handle_close)
+      : stream_(stream), engine_(engine), commit_timeout_(commit_timeout), handle_close_(std::move(handle_close)) {}
 
   // For a proxied session. `stream` is the constructor's.
   void UseLink(SessionStream& stream, CommitReleaser& releaser) {
@@ -60,6 +62,10 @@ class OutputQueue
 
   // Lets all bytes appended so far be sent once `barrier` and every earlier barrier are satisfied.
   void Seal(const engine::OutputBarrier& barrier);
+
+  // Unless sealed output is pending, sends a message that means nothing to the client. A closed socket answers it with
+  // a reset.
+  void RequestProbe();
 
   // Suspends until at most `max_bytes` are unsent, or the queue is closed. Everything must be sealed.
   void WaitForSpace(size_t max_bytes);
@@ -93,6 +99,8 @@ class OutputQueue
   void RemoveRanges(size_t range_count);
   void WaitForFirstBarrier();
   bool SendReleasedRanges();
+  bool SendProbe();
+  bool SendBytesInFlight();
   void HandleSentOutput();
 
   Stream& stream_;
@@ -101,6 +109,7 @@ class OutputQueue
   CommitReleaser* releaser_ = nullptr;
   engine::Engine& engine_;
   const Duration commit_timeout_;
+  const std::function<void()> handle_close_;
 
   std::string buffer_;
   std::vector<SealedRange> ranges_;
@@ -108,6 +117,7 @@ class OutputQueue
   bool is_waiting_for_barrier_ = false;
   TimePoint last_release_time_;
   bool is_pause_requested_ = false;
+  bool is_probe_requested_ = false;
   bool is_closed_ = false;
   std::optional<engine::Error> fatal_error_;
 

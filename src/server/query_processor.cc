@@ -42,6 +42,12 @@ bool EndsQueryCycle(FrontendMessage type) {
   return type == FrontendMessage::kSync || type == FrontendMessage::kQuery || type == FrontendMessage::kFunctionCall;
 }
 
+// True for the messages after which a client may stay silent: it awaits a reply, or has ended a COPY that had failed.
+bool MayEndRequest(FrontendMessage type) {
+  return EndsQueryCycle(type) || type == FrontendMessage::kFlush || type == FrontendMessage::kCopyData ||
+         type == FrontendMessage::kCopyDone || type == FrontendMessage::kCopyFail;
+}
+
 // True for exhausted resources, cancellations, timeouts and system errors, which any statement may meet.
 bool IsIndependentOfData(const engine::Error& error) {
   const std::string_view code = error.sql_state;
@@ -97,6 +103,7 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
       spdlog::error("session {} failed: {}", session_.GetId(), exception.what());
       channel_.Close(engine::Error(sql_state::kInternalError, "internal error: {}", exception.what()));
     }
+    if (MayEndRequest(type)) channel_.MarkEndOfRequest();
     if (EndsQueryCycle(type) && !channel_.IsClosed()) FinishQueryCycle();
     is_between_transactions = IsBetweenTransactions(type);
     YieldIfDue(type);

@@ -41,6 +41,8 @@ class Client {
   virtual void BeginCopyOut(size_t column_count) = 0;
   virtual void SendCopyData(std::string_view row) = 0;
   virtual void EndCopyOut() = 0;
+  // Precedes each commit, which it prevents by calling Session::Cancel. Never suspends or throws.
+  virtual void PrepareToCommit() {}
 };
 
 // One parsed statement, not yet analyzed.
@@ -154,8 +156,10 @@ class Session {
   [[nodiscard]] virtual engine::OutputBarrier GetObservations() const = 0;
   virtual void DiscardObservations(const engine::OutputBarrier& retained) = 0;
 
-  // Thread-safe. Cancels the running statement, if any.
+  // Thread-safe. Cancels the running statement, or else the next one that reads or writes, or a commit of writes.
   virtual void Cancel() = 0;
+  // Discards a cancellation that has not taken effect, as AbortStatement does.
+  virtual void ClearCancellation() = 0;
 };
 
 struct SessionOptions {

@@ -85,9 +85,12 @@ def test_commit_timeout_and_retry_report_an_unknown_outcome(create_cluster, uses
     retrier.pgconn.send_query(WRITES.encode())
     assert (read_outcome(writer), read_outcome(retrier)) == ("08007", "08007")
     with cluster.open_connection() as reader:
-        assert read_rows(reader) == INITIAL_ROWS
+        # The commit may still become durable, so the read must show neither its presence nor its absence.
+        reader.pgconn.send_query(b"SELECT * FROM t WHERE k = 2")
+        assert not select.select([reader], [], [], SILENCE_S)[0]
 
         cluster.resume_processes(*PAUSED_NODES)
+        assert read_outcome(reader) == "SELECT 1"
         with pytest.raises(psycopg.errors.UniqueViolation):
             reader.execute(WRITES)
         assert read_rows(reader) == [(1, 0), (2, 7)]

@@ -5,17 +5,17 @@
 namespace hexad::engine {
 
 PageView SnapshotReader::ReadPage(PageId page_id, Lsn snapshot) {
-  if (const Page* const page = FindOldVersion(page_id, snapshot)) return {{}, *page};
+  if (const Page* const page = FindOldVersion(page_id, snapshot)) return CreateView({}, *page);
   return GetVersion(pool_.LatchShared(page_id, context_), snapshot);
 }
 
 PageView SnapshotReader::ReadCell(PageId page_id, std::string_view key, Lsn snapshot) {
-  if (const Page* const page = FindOldVersion(page_id, snapshot)) return {{}, *page};
+  if (const Page* const page = FindOldVersion(page_id, snapshot)) return CreateView({}, *page);
   if (old_version_reader_.IsSnapshotOld(snapshot) && old_version_reader_.StartRead(page_id, snapshot, key)) {
-    if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) return {{}, *page};
+    if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) return CreateView({}, *page);
   }
   uncached_cell_ = pool_.TryReadUncachedCell(page_id, key, snapshot, context_);
-  if (uncached_cell_) return {{}, *uncached_cell_};
+  if (uncached_cell_) return CreateView({}, *uncached_cell_);
   return GetVersion(pool_.LatchLeafShared(page_id, key, context_), snapshot);
 }
 
@@ -31,7 +31,7 @@ const Page* SnapshotReader::FindOldVersion(PageId page_id, Lsn snapshot) {
 }
 
 PageView SnapshotReader::GetVersion(SharedLatch latch, Lsn snapshot) {
-  if (const Page& page = latch.GetPage(); page.lsn <= snapshot) return {std::move(latch), page};
+  if (const Page& page = latch.GetPage(); page.lsn <= snapshot) return CreateView(std::move(latch), page);
 
   const PageId page_id = latch.GetFrame().GetPageId();
   OldVersion& version = *std::ranges::min_element(old_versions_, {}, &OldVersion::last_use);
@@ -42,21 +42,19 @@ PageView SnapshotReader::GetVersion(SharedLatch latch, Lsn snapshot) {
   old_version_reader_.ReadVersion(latch, snapshot, *version.page);
   if (!IsPartialPage(*version.page)) version.page_id = page_id;
   version.snapshot = snapshot;
-  return {{}, *version.page};
+  return CreateView({}, *version.page);
 }
 
 void SnapshotReader::CopyPage(PageId page_id, Lsn snapshot, Access access, Page& result) {
   if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) {
     result = *page;
     if (access == Access::kScan) old_version_reader_.DiscardVersion(page_id, snapshot);
-    return;
-  }
-  SharedLatch latch = pool_.LatchShared(page_id, context_, access);
-  if (latch.GetPage().lsn <= snapshot) {
+  } else if (SharedLatch latch = pool_.LatchShared(page_id, context_, access); latch.GetPage().lsn <= snapshot) {
     result = latch.GetPage();
   } else {
     old_version_reader_.ReadVersion(latch, snapshot, result);
   }
+  RecordRead(result);
 }
 
 PageView SnapshotReader::ReadLeaf(PageId root, std::string_view key, Lsn snapshot) {
@@ -74,7 +72,8 @@ PageView SnapshotReader::ReadHintedLeaf(PageId root, std::string_view key, Lsn s
   if (hint.IsValid()) {
     // A leaf gets a record whenever it takes over keys, so one without a later record covered `key` at the snapshot.
     SharedLatch latch = pool_.TryLatchShared(*hint.frame, hint.frame->GetPageId(), context_.loop);
-    if (latch && hint.IsValid() && latch.GetPage().lsn <= snapshot) return {std::move(latch), *hint.frame->page};
+    if (latch && hint.IsValid() && latch.GetPage().lsn <= snapshot)
+      return CreateView(std::move(latch), *hint.frame->page);
   }
   return ReadLeaf(root, key, snapshot);
 }

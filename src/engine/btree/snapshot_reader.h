@@ -4,6 +4,7 @@
 // descent needs no validation and holds one latch at a time.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <optional>
@@ -55,6 +56,10 @@ class SnapshotReader {
   // Frees the copies of old page versions.
   void DiscardOldVersions();
 
+  // The highest LSN of the page versions that have been read since the last reset.
+  [[nodiscard]] Lsn GetNewestPageLsn() const { return newest_page_lsn_; }
+  void ResetNewestPageLsn() { newest_page_lsn_ = {}; }
+
  private:
   struct OldVersion {
     PageId page_id;
@@ -63,6 +68,12 @@ class SnapshotReader {
     std::unique_ptr<Page> page;
   };
 
+  void RecordRead(const Page& page) { newest_page_lsn_ = std::max(newest_page_lsn_, page.lsn); }
+  // Every view is created by this.
+  PageView CreateView(SharedLatch latch, const Page& page) {
+    RecordRead(page);
+    return {std::move(latch), page};
+  }
   PageView ReadCell(PageId page_id, std::string_view key, Lsn snapshot);
   const Page* FindOldVersion(PageId page_id, Lsn snapshot);
   // The page in `latch` as of `snapshot`.
@@ -79,6 +90,7 @@ class SnapshotReader {
   std::shared_ptr<const Page> uncached_cell_;
   // Zero while `old_versions_` is empty.
   uint64_t use_count_ = 0;
+  Lsn newest_page_lsn_;
 };
 
 }  // namespace hexad::engine

@@ -35,8 +35,8 @@ size_t CountFrames(size_t cache_bytes) {
   if (absl::IsOutOfRange(status)) {
     throw Error(sql_state::kSnapshotTooOld, "snapshot too old: {}", GetMessage(status));
   }
-  throw Error(absl::IsAborted(status) ? sql_state::kCannotConnectNow : sql_state::kIoError,
-              "cannot read page {} of segment {}: {}", page_id.index, page_id.segment, GetMessage(status));
+  throw Error(sql_state::kIoError, "cannot read page {} of segment {}: {}", page_id.index, page_id.segment,
+              GetMessage(status));
 }
 
 // A cached page that disagrees with the log cannot be served, and a restart reloads it from the volume.

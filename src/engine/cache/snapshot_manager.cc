@@ -47,6 +47,12 @@ Lsn SnapshotManager::GetOldestLsn() {
   return oldest;
 }
 
+void SnapshotManager::RaiseUnknownOutcomeLsn(Lsn lsn) {
+  Lsn current_lsn = unknown_outcome_lsn_.load();
+  while (current_lsn < lsn && !unknown_outcome_lsn_.compare_exchange_weak(current_lsn, lsn)) {
+  }
+}
+
 Lsn SnapshotManager::GetLastCommitLsn() {
   Lsn last_commit;
   for (LoopIndex loop = 0; loop < loops_.GetCount(); ++loop) {

@@ -49,6 +49,9 @@ class SnapshotManager {
   [[nodiscard]] Lsn GetSchemaLsn() const { return schema_lsn_.load(); }
   // The newest commit that has released its latches, durable or not.
   Lsn GetLastCommitLsn();
+  // The newest commit whose client will get no reply. The sessions' snapshots include it, durable or not.
+  [[nodiscard]] Lsn GetUnknownOutcomeLsn() const { return unknown_outcome_lsn_.load(); }
+  void RaiseUnknownOutcomeLsn(Lsn lsn);
 
   void SetLoadLsn(Lsn lsn) { load_lsn_ = lsn; }
   void SetReplicaLsn(Lsn lsn) { replica_lsn_ = lsn; }
@@ -73,6 +76,7 @@ class SnapshotManager {
   std::atomic<Lsn> replica_lsn_;
   std::atomic<Lsn> load_lsn_;
   std::atomic<Lsn> schema_lsn_;
+  std::atomic<Lsn> unknown_outcome_lsn_;
   PerLoop<LoopState> states_;
 };
 

@@ -40,10 +40,7 @@ SessionTransaction::~SessionTransaction() {
 
 void SessionTransaction::Begin() {
   const Role role = engine_.role;
-  if (role != Role::kWriter && role != Role::kReplica) {
-    throw Error(sql_state::kCannotConnectNow, "{}",
-                role == Role::kStarting ? "the database system is starting up" : "this server is no longer the writer");
-  }
+  if (role == Role::kStarting) throw Error(sql_state::kCannotConnectNow, "the database system is starting up");
   is_writer_ = role == Role::kWriter;
   UpdateLoop();
   engine_.miss_history.CountTransaction(context_.loop);
@@ -63,15 +60,16 @@ void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline,
   if (isolation == Isolation::kRepeatableRead) GetStatementSnapshot();
   ResumeStatement(deadline);
   pacer_.CountStatement();
+  ThrowIfInterrupted();
 }
 
 void SessionTransaction::ResumeStatement(TimePoint deadline) {
   context_.deadline = deadline;
-  owner_.is_interrupted.store(false, std::memory_order_relaxed);
   pacer_.ResumeStatement();
 }
 
 void SessionTransaction::CheckWriteAvailability() {
+  if (engine_.role == Role::kDeposed) ThrowIfRefused(absl::UnavailableError("this server is no longer the writer"));
   if (is_writer_) ThrowIfRefused(engine_.volume.CheckWriteAvailability());
 }
 
@@ -146,8 +144,12 @@ uint64_t SessionTransaction::GenerateUniqueId() {
   return engine_.directory.GenerateUniqueId(context_.loop);
 }
 
-void SessionTransaction::CheckForInterrupt() {
+void SessionTransaction::ThrowIfInterrupted() const {
   if (owner_.is_interrupted.load(std::memory_order_relaxed)) ThrowInterruption();
+}
+
+void SessionTransaction::CheckForInterrupt() {
+  ThrowIfInterrupted();
   pacer_.CountStep(context_.deadline);
 }
 

@@ -72,11 +72,12 @@ class SessionTransaction final : public Transaction {
   void Rollback() override;
 
   OutputBarrier TakeOutputBarrier() override;
-  [[nodiscard]] OutputBarrier GetObservations() const override { return {observed_lsn_, needs_leadership_}; }
+  [[nodiscard]] OutputBarrier GetObservations() const override;
   [[nodiscard]] Lsn GetObservedCatalogLsn() const override;
   void DiscardObservations(const OutputBarrier& retained) override;
   void CheckForInterrupt() override;
   void Interrupt() override;
+  void ClearInterrupt() override { owner_.is_interrupted.store(false, std::memory_order_relaxed); }
 
  private:
   struct Savepoint {
@@ -95,6 +96,7 @@ class SessionTransaction final : public Transaction {
     if (event_loop_ != EventLoop::GetCurrent()) RecordLoop();
   }
   void RecordLoop();
+  void ThrowIfInterrupted() const;
 
   // Raises the output barrier, and the session's later snapshots, to `lsn`.
   void RecordObservation(Lsn lsn);
@@ -160,6 +162,9 @@ class SessionTransaction final : public Transaction {
 
   // For the whole session.
   Lsn observed_lsn_;
+  // The newest snapshot that was raised to an unknown outcome. It counts as observed only once a page that is newer
+  // than `observed_lsn_` has been read: the other pages are the same at both positions.
+  Lsn raised_snapshot_lsn_;
   Lsn last_commit_lsn_;
   // The session has read as the writer since it last took an output barrier or committed.
   bool needs_leadership_ = false;

@@ -91,6 +91,8 @@ Lsn SessionTransaction::CommitWrites() {
   for (;; ListTreeWrites()) {
     try {
       return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
+        // Nothing suspends between this check and the LSN.
+        ThrowIfInterrupted();
         if (is_schema_change) write.MarkSchemaChange();
       });
     } catch (const GraftConflict& conflict) {

@@ -72,7 +72,12 @@ std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {
 
 // A lease that is valid now was valid at every earlier read, so one check covers them all.
 OutputBarrier SessionTransaction::TakeOutputBarrier() {
-  return {observed_lsn_, std::exchange(needs_leadership_, false) && !engine_.volume.HasLease()};
+  return {GetObservations().lsn, std::exchange(needs_leadership_, false) && !engine_.volume.HasLease()};
+}
+
+OutputBarrier SessionTransaction::GetObservations() const {
+  const bool has_read_newer_page = reader_.GetNewestPageLsn() > observed_lsn_;
+  return {has_read_newer_page ? std::max(observed_lsn_, raised_snapshot_lsn_) : observed_lsn_, needs_leadership_};
 }
 
 Lsn SessionTransaction::GetObservedCatalogLsn() const {
@@ -82,16 +87,24 @@ Lsn SessionTransaction::GetObservedCatalogLsn() const {
 void SessionTransaction::DiscardObservations(const OutputBarrier& retained) {
   observed_lsn_ = std::max(retained.lsn, last_commit_lsn_);
   needs_leadership_ &= retained.needs_leadership;
+  reader_.ResetNewestPageLsn();
 }
 
 void SessionTransaction::RecordObservation(Lsn lsn) {
   observed_lsn_ = std::max(observed_lsn_, lsn);
-  needs_leadership_ |= is_writer_;
+  // A transaction that began on a replica may outlast its promotion, and the deposition after that.
+  needs_leadership_ |= is_writer_ || engine_.role >= Role::kWriter;
 }
 
 void SessionTransaction::AcquireSnapshot(Snapshot& snapshot) {
   snapshot.Acquire(context_.loop, is_writer_ ? std::max(observed_lsn_, engine_.snapshots.GetSchemaLsn()) : Lsn());
   RecordObservation(snapshot.GetLsn());
+  const Lsn unknown_outcome_lsn = engine_.snapshots.GetUnknownOutcomeLsn();
+  if (unknown_outcome_lsn <= snapshot.GetLsn()) return;
+  snapshot.Acquire(context_.loop, unknown_outcome_lsn);
+  raised_snapshot_lsn_ = snapshot.GetLsn();
+  // Such a transaction derives its catalog version from the snapshot, without reading a page.
+  if (!is_writer_) RecordObservation(snapshot.GetLsn());
 }
 
 const Snapshot& SessionTransaction::GetStatementSnapshot() {
@@ -112,6 +125,7 @@ Lsn SessionTransaction::ObserveLastCommit() {
   }
   Snapshot snapshot(engine_.snapshots);
   AcquireSnapshot(snapshot);
+  RecordObservation(snapshot.GetLsn());
   return snapshot.GetLsn();
 }
 

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -105,6 +106,11 @@ class TcpStream final : public Stream {
     // A sixth of the timeout is left for the caller's polling.
     return (info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2) &&
            info.tcpi_last_ack_recv * 1ms >= options_.tcp_user_timeout * 5 / 6;
+  }
+
+  [[nodiscard]] size_t CountUnreadBytes() const override {
+    int byte_count = 0;
+    return ioctl(socket_.GetDescriptor(), FIONREAD, &byte_count) == 0 ? byte_count : 0;
   }
 
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }

@@ -229,6 +229,7 @@ class SqlSession final : public Session {
 
   void AbortStatement() override {
     block_.AbortStatement();
+    ClearCancellation();
     PublishActivity(nullptr);
   }
 
@@ -244,6 +245,7 @@ class SqlSession final : public Session {
     if (!block_.HasEngineTransaction()) transaction_->DiscardObservations(retained);
   }
   void Cancel() override { transaction_->Interrupt(); }
+  void ClearCancellation() override { transaction_->ClearInterrupt(); }
 
  private:
   static bool CanDeferLocks(const SessionPortal& portal) {
@@ -325,6 +327,8 @@ class SqlSession final : public Session {
   }
 
   bool IsCatalogDurable() {
+    // A deposed writer cannot confirm what it has read.
+    if (context_.engine.GetRole() == engine::Role::kDeposed) return false;
     return context_.engine.IsSatisfied({.lsn = Lsn::FromValue(transaction_->GetCatalogVersion())});
   }
 

@@ -54,6 +54,7 @@ void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {
   if (std::exchange(has_engine_transaction_, false)) {
     absl::Cleanup discard_settings = [this] { context_.settings.EndTransaction(/*is_committed=*/false); };
     if (should_commit) {
+      context_.client.PrepareToCommit();
       context_.last_commit_lsn = std::max(context_.last_commit_lsn, context_.transaction.Commit());
     } else {
       context_.transaction.Rollback();

@@ -102,7 +102,31 @@ TEST_F(TransactionTest, ReadsWithoutLeaseNeedLeadership) {
     BackgroundCall wait([&] { writer->engine->WaitForBarrier(barrier, kNoDeadline); });
     storage->CrashWriter();
     EXPECT_EQ(wait.WaitForSqlState(), "08007");
-    EXPECT_EQ(GetSqlState([&] { writer->Begin(); }), "57P03");
+    const auto late_session = writer->Begin();
+    EXPECT_EQ(GetSqlState([&] { late_session->CheckWriteAvailability(); }), "57P03");
+    GetValue(*late_session, tree, "key");
+    EXPECT_EQ(GetSqlState([&] { writer->engine->WaitForBarrier(late_session->TakeOutputBarrier(), kNoDeadline); }),
+              "08007");
+  });
+}
+
+TEST_F(TransactionTest, ATransactionThatSpansAPromotionNeedsLeadershipFromThenOn) {
+  RunTest([&] {
+    TestServer& replica = database->StartServer();
+    storage->SetLease(false);
+    const auto session = replica.Begin();
+    const auto read_needs_leadership = [&] {
+      session->BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
+      GetValue(*session, tree, "key");
+      return session->TakeOutputBarrier().needs_leadership;
+    };
+    EXPECT_FALSE(read_needs_leadership());
+    replica.volume.Promote();
+    replica.WaitForRole(Role::kWriter);
+    EXPECT_TRUE(read_needs_leadership());
+    EXPECT_EQ(GetSqlState([&] { session->Put(tree, "key", ""); }), "25006");
+    storage->CrashWriter();
+    EXPECT_TRUE(read_needs_leadership());
   });
 }
 
@@ -349,6 +373,8 @@ TEST_F(TransactionTest, InterruptionAndDeadlineStopAScan) {
     const auto session = writer->Begin();
     session->Interrupt();
     EXPECT_EQ(GetSqlState([&] { CountEntries(*session, tree); }), "57014");
+    EXPECT_EQ(GetSqlState([&] { session->BeginStatement(Isolation::kReadCommitted, kNoDeadline, {}); }), "57014");
+    session->ClearInterrupt();
     session->ResumeStatement(GetTime());
     EXPECT_EQ(GetSqlState([&] { CountEntries(*session, tree); }), "57014");
     session->ResumeStatement(kNoDeadline);
