@@ -56,6 +56,13 @@ class Cursor {
   virtual bool ReadNext(std::string_view& key, std::string_view& value) = 0;
 };
 
+// A statement's snapshot, and the transaction's writes that it sees. It must be destroyed before the transaction ends
+// or rolls back to an earlier savepoint. Its session's fiber owns it.
+class ReadView {
+ public:
+  virtual ~ReadView() = default;
+};
+
 class SpeculativeReader;
 
 // What must hold before a session's output so far may reach its client.
@@ -74,16 +81,25 @@ class Transaction {
  public:
   virtual ~Transaction() = default;
 
+  // On a deposed writer it succeeds: writes are refused, and the barrier of a read can no longer be satisfied.
   virtual void Begin() = 0;
 
   // Starts a statement. It reads at a new snapshot, except that kRepeatableRead keeps the transaction's first.
   // Every snapshot includes, durable or not, the newest catalog commit and all that the session has committed or
   // observed. A kReadCommitted snapshot is taken by the statement's first Get or Scan, so it follows LockTree, and a
   // statement that only locks rows takes none. Statements of both levels may be mixed in one transaction.
-  // A zero `lock_timeout` means none.
+  // A zero `lock_timeout` means none. Throws 57014 if an interruption is pending.
   virtual void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) = 0;
-  // Continues the statement at the same snapshot, with a new deadline and no pending interruption.
+  // Continues the statement at the same snapshot, with a new deadline.
   virtual void ResumeStatement(TimePoint deadline) = 0;
+
+  // Until the next BeginStatement, Get and Scan ignore the writes that follow this call, and LockAndGetSameEntry
+  // returns false for their keys.
+  virtual void HideLaterWrites() = 0;
+  // Takes the statement's snapshot if it has none yet, so that the statement can continue after other statements.
+  virtual std::unique_ptr<ReadView> SaveReadView() = 0;
+  // Follows BeginStatement at the same isolation level. The statement reads at `view`, with all later writes hidden.
+  virtual void RestoreReadView(const ReadView& view) = 0;
 
   // A position that covers every commit that any session has had acknowledged, and all of this session's. Throws 55000
   // on a replica, and 25001 if the transaction has uncommitted writes, which no position covers yet.
@@ -91,7 +107,7 @@ class Transaction {
   // Moves the statement's snapshot to at least `lsn`, which is visible. Throws 25001 if it is older and has been read.
   virtual void AdvanceSnapshot(Lsn lsn) = 0;
 
-  // On the writer, throws 57P03 while the volume refuses writes. Observes nothing and never suspends.
+  // On the writer, throws 57P03 while the volume refuses writes, and once deposed. Observes nothing and never suspends.
   virtual void CheckWriteAvailability() = 0;
 
   // Announces that `key` will soon be read or locked. The next such call looks up all announced keys at once, which
@@ -168,6 +184,8 @@ class Transaction {
   // next kReadCommitted snapshot includes every commit so far, durable or not. A writer locks each tree that may be
   // dropped.
   virtual void LockTree(TreeId tree, TreeLockMode mode) = 0;
+  // LockTree for kRead or kShared, which returns false, and locks nothing, if it might have to wait.
+  virtual bool TryLockTree(TreeId tree, TreeLockMode mode) = 0;
 
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
   virtual TreeId CreateTree() = 0;
@@ -196,7 +214,8 @@ class Transaction {
   virtual void ReleaseSavepoint(size_t savepoint) = 0;
 
   // Applies the writes, appends their redo and releases the locks, without waiting for durability. Returns the
-  // commit's last LSN, or Lsn() if nothing was written. If it throws, the transaction has been rolled back.
+  // commit's last LSN, or Lsn() if nothing was written. If it throws, the transaction has been rolled back. An
+  // interruption that precedes the LSN makes it throw 57014.
   virtual Lsn Commit() = 0;
   virtual void Rollback() = 0;
 
@@ -214,8 +233,10 @@ class Transaction {
   // Throws 57014 if the statement is interrupted or past its deadline, and yields now and then. Cursors call it;
   // so should any other long computation.
   virtual void CheckForInterrupt() = 0;
-  // Thread-safe. Makes the running statement throw 57014 soon. BeginStatement clears it.
+  // Thread-safe. Makes the running statement throw 57014 soon, and every later statement and commit of writes, until
+  // ClearInterrupt.
   virtual void Interrupt() = 0;
+  virtual void ClearInterrupt() = 0;
 };
 
 }  // namespace hexad::engine

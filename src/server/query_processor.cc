@@ -42,6 +42,12 @@ bool EndsQueryCycle(FrontendMessage type) {
   return type == FrontendMessage::kSync || type == FrontendMessage::kQuery || type == FrontendMessage::kFunctionCall;
 }
 
+// True for the messages after which a client may stay silent: it awaits a reply, or has ended a COPY that had failed.
+bool MayEndRequest(FrontendMessage type) {
+  return EndsQueryCycle(type) || type == FrontendMessage::kFlush || type == FrontendMessage::kCopyData ||
+         type == FrontendMessage::kCopyDone || type == FrontendMessage::kCopyFail;
+}
+
 // True for exhausted resources, cancellations, timeouts and system errors, which any statement may meet.
 bool IsIndependentOfData(const engine::Error& error) {
   const std::string_view code = error.sql_state;
@@ -97,6 +103,7 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
       spdlog::error("session {} failed: {}", session_.GetId(), exception.what());
       channel_.Close(engine::Error(sql_state::kInternalError, "internal error: {}", exception.what()));
     }
+    if (MayEndRequest(type)) channel_.MarkEndOfRequest();
     if (EndsQueryCycle(type) && !channel_.IsClosed()) FinishQueryCycle();
     is_between_transactions = IsBetweenTransactions(type);
     YieldIfDue(type);
@@ -234,9 +241,28 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   if (bound.result_formats.size() > 1 && statement->ReturnsRows()) {
     CheckFormatCount(bound.result_formats, statement->GetResultColumns().size(), "result columns");
   }
+  if (!IsExecuteNext(portal_name)) [[unlikely]] {
+    FinishDeferredStatements();
+    session_.OpenPortal(*bound.portal);
+  }
   bound.statement = statement;
   AppendMessage(BackendMessage::kBindComplete, channel_.GetStatementOutput(*statement));
   prefetcher_.HandleBind(*statement, bound.portal->GetParameters());
+}
+
+bool QueryProcessor::IsExecuteNext(std::string_view portal_name) const {
+  std::string_view input = channel_.GetBufferedInput();
+  try {
+    std::optional<Message> message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+    if (message && message->type == FrontendMessage::kDescribe) {
+      message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+    }
+    return message && message->type == FrontendMessage::kExecute &&
+           FieldReader(message->payload).ReadString() == portal_name;
+  } catch (const engine::Error&) {
+    // A malformed message is reported when it is received.
+    return false;
+  }
 }
 
 void QueryProcessor::HandleDescribe(FieldReader& fields) {
