@@ -4,8 +4,10 @@
 
 #include "runtime/probe.h"
 #include "sql/access/speculation.h"
+#include "sql/limits.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
+#include "sql/types/conversion.h"
 
 namespace hexad::sql {
 namespace {
@@ -20,6 +22,12 @@ constexpr size_t kMinPrefetchedRowCount = 4;
 constexpr size_t kMaxPrefetchedRowCount = 64;
 constexpr size_t kMaxRetainedBytes = 2048;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+
+bool CanEqualKeyColumn(TypeId type, const Value& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr) return !IsNull(value);
+  return (type == TypeId::kChar ? TrimPadding(*text) : std::string_view(*text)).size() <= engine::kMaxKeyBytes;
+}
 
 bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
   for (const Index* source : {&index, &table.primary_key}) {
@@ -160,14 +168,18 @@ void TableScanner::ComputePrefixes() {
   for (size_t combination = 0; combination < combination_count; ++combination) {
     std::string& prefix = prefixes_[prefix_count_];
     prefix.clear();
-    bool has_null = false;
+    bool can_match = true;
     for (const std::vector<Expression>& values : path.equalities) {
       const Expression& expression = values[values.size() == 1 ? 0 : combination];
       const Value& value = EvaluateExpression(expression, {}, context_);
-      has_null |= IsNull(value);
-      AppendKeyColumn(expression.type.id, value, prefix);
+      can_match = can_match && CanEqualKeyColumn(expression.type.id, value);
+      if (can_match) AppendKeyColumn(expression.type.id, value, prefix);
     }
-    if (!has_null && prefix.size() <= engine::kMaxKeyBytes) ++prefix_count_;
+    if (!can_match || prefix.size() > engine::kMaxKeyBytes) continue;
+    ++prefix_count_;
+    // Each item of a list repeats the other columns' values, and may itself be a long parameter.
+    if (combination_count > 1 && prefix.size() > kLiteralBytesPerNode)
+      ChargeIntermediateBytes(prefix.capacity(), context_);
   }
   if (prefix_count_ <= 1) return;
   const std::span prefixes(prefixes_.data(), prefix_count_);

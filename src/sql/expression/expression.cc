@@ -25,20 +25,19 @@ const Value& StoreBoolean(const Expression& expression, bool result) {
   return expression.value = static_cast<int64_t>(result);
 }
 
-size_t GetStringCapacity(const Value& value) {
-  const auto* bytes = std::get_if<std::string>(&value);
-  return bytes == nullptr ? 0 : bytes->capacity();
+// A small result is covered by the limit on the number of nodes.
+size_t GetChargedBytes(const Value& value) {
+  const auto* wide_numeric = std::get_if<WideNumeric>(&value);
+  const std::string* bytes = wide_numeric != nullptr ? &wide_numeric->digits : std::get_if<std::string>(&value);
+  return bytes != nullptr && bytes->capacity() > kLiteralBytesPerNode ? bytes->capacity() : 0;
 }
 
 // Every node keeps its last result, so a statement with many nodes could otherwise hold many copies of a large value.
-void AccountForResult(const Expression& expression, size_t old_capacity, ExecutionContext& context) {
-  const size_t capacity = GetStringCapacity(expression.value);
-  if (capacity <= std::max(old_capacity, kLiteralBytesPerNode)) return;
-  context.expression_bytes += capacity - old_capacity;
-  if (context.expression_bytes > context.database_options.work_memory_bytes) {
-    throw Error(sql_state::kOutOfMemory, "intermediate results exceed the work memory limit of {} bytes",
-                context.database_options.work_memory_bytes);
-  }
+// `old_bytes` is GetChargedBytes of the previous result, which an earlier execution may have left.
+void AccountForResult(const Expression& expression, size_t old_bytes, ExecutionContext& context) {
+  const size_t new_bytes = GetChargedBytes(expression.value);
+  if (new_bytes > old_bytes) return ChargeIntermediateBytes(new_bytes - old_bytes, context);
+  context.expression_bytes -= std::min(old_bytes - new_bytes, context.expression_bytes);
 }
 
 [[gnu::always_inline]] inline bool AreNonNullEqual(TypeId type, const Value& left, const Value& right) {
@@ -80,7 +79,7 @@ const Value& EvaluateBinaryOperator(const Expression& expression, std::span<cons
   const Value& right = EvaluateExpression(expression.operands[1], row, context);
   if (IsNull(left) || IsNull(right)) return kNull;
   if (expression.kind == kComparison) return StoreBoolean(expression, MatchesComparison(expression, left, right));
-  const size_t old_capacity = GetStringCapacity(expression.value);
+  const size_t old_bytes = GetChargedBytes(expression.value);
   Value& result = expression.value = left;
   if (expression.kind == kArithmetic) {
     ApplyArithmetic(static_cast<ArithmeticOperator>(expression.detail), expression.type.id, result, right);
@@ -92,8 +91,8 @@ const Value& EvaluateBinaryOperator(const Expression& expression, std::span<cons
       throw Error(sql_state::kProgramLimitExceeded, "result of || has {} bytes, which exceeds the limit of {} bytes",
                   size, kMaxValueBytes);
     }
-    AccountForResult(expression, old_capacity, context);
   }
+  if (!std::holds_alternative<int64_t>(result)) AccountForResult(expression, old_bytes, context);
   return result;
 }
 
@@ -103,11 +102,11 @@ const Value& EvaluateUnaryOperator(const Expression& expression, std::span<const
   if (expression.kind == kIsNull) return StoreBoolean(expression, IsNull(operand));
   if (IsNull(operand)) return kNull;
   if (expression.kind == kNot) return StoreBoolean(expression, IsFalse(operand));
-  const size_t old_capacity = GetStringCapacity(expression.value);
+  const size_t old_bytes = GetChargedBytes(expression.value);
   expression.value = operand;
   CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
             context.GetTimeZone(), expression.value);
-  AccountForResult(expression, old_capacity, context);
+  AccountForResult(expression, old_bytes, context);
   return expression.value;
 }
 
@@ -115,7 +114,10 @@ const Value& EvaluateFunction(const Expression& expression, std::span<const Valu
   const bool has_argument = !expression.operands.empty();
   const Value& argument = has_argument ? EvaluateExpression(expression.operands[0], row, context) : kNull;
   if (has_argument && IsNull(argument)) return kNull;
-  return expression.value = GetFunction(expression.detail).call(context, argument);
+  const size_t old_bytes = GetChargedBytes(expression.value);
+  expression.value = GetFunction(expression.detail).call(context, argument);
+  AccountForResult(expression, old_bytes, context);
+  return expression.value;
 }
 
 const Value& EvaluateIn(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
@@ -165,9 +167,9 @@ void ProvideSharedOperand(const Expression& condition, std::span<const Value> ro
   while (copy->kind == kComparison || copy->kind == kCast) copy = copy->operands.data();
   if (!IsSharedOperand(*copy)) return;
   if (shared_value == nullptr) shared_value = &EvaluateExpression(copy->operands[0], row, context);
-  const size_t old_capacity = GetStringCapacity(copy->value);
+  const size_t old_bytes = GetChargedBytes(copy->value);
   copy->value = *shared_value;
-  AccountForResult(*copy, old_capacity, context);
+  AccountForResult(*copy, old_bytes, context);
 }
 
 const Value& EvaluateCase(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
@@ -231,6 +233,14 @@ bool DependsOnSession(const Expression& expression) {
 }
 
 }  // namespace
+
+void ChargeIntermediateBytes(size_t byte_count, ExecutionContext& context) {
+  context.expression_bytes += byte_count;
+  if (context.expression_bytes > context.database_options.work_memory_bytes) {
+    throw Error(sql_state::kOutOfMemory, "intermediate results exceed the work memory limit of {} bytes",
+                context.database_options.work_memory_bytes);
+  }
+}
 
 const Value& EvaluateOperator(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
   switch (expression.kind) {

@@ -74,6 +74,9 @@ Expression MakeExpression(ExpressionKind kind, Type type, Detail detail = {}, Op
   return expression;
 }
 
+// Counts memory that the current statement holds until it ends. Throws 53200 beyond the work memory limit.
+void ChargeIntermediateBytes(size_t byte_count, ExecutionContext& context);
+
 const Value& EvaluateOperator(const Expression& expression, std::span<const Value> row, ExecutionContext& context);
 
 // The result is valid until `expression` is evaluated again or `row` changes.

@@ -2,12 +2,99 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <array>
+
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_replace.h"
 
 namespace hexad::sql {
 namespace {
 
-// Splits snake_case or CamelCase into upper-case words.
+using Spelling = std::pair<absl::string_view, absl::string_view>;
+
+// Where the parser's names differ from SQL's: whole names, and words in any name.
+constexpr auto kNameSpellings = std::to_array<Spelling>({
+    {"ADD INHERIT", "INHERIT"},
+    {"ADD OF", "OF"},
+    {"ALTER ENUM", "ALTER TYPE"},
+    {"ALTER EXTENSION CONTENTS", "ALTER EXTENSION"},
+    {"ALTER OBJECT DEPENDS", "DEPENDS ON EXTENSION"},
+    {"ALTER OBJECT SCHEMA", "SET SCHEMA"},
+    {"ALTER OWNER", "OWNER TO"},
+    {"ALTER TABLE MOVE ALL", "ALTER TABLE ALL IN TABLESPACE"},
+    {"CHANGE OWNER", "OWNER TO"},
+    {"CHECK POINT", "CHECKPOINT"},
+    {"COLLATE CLAUSE", "COLLATE"},
+    {"COLUMN DEFAULT", "SET DEFAULT or DROP DEFAULT"},
+    {"COMPOSITE TYPE", "CREATE TYPE"},
+    {"CONSTRAINTS SET", "SET CONSTRAINTS"},
+    {"CREATE ENUM", "CREATE TYPE"},
+    {"CREATE RANGE", "CREATE TYPE"},
+    {"CREATEDB", "CREATE DATABASE"},
+    {"CURRENT OF EXPR", "CURRENT OF"},
+    {"CURRENT ROLE", "CURRENT_ROLE"},
+    {"CURRENT TIME", "CURRENT_TIME"},
+    {"CURRENT TIME N", "CURRENT_TIME"},
+    {"DEFINE", "CREATE AGGREGATE, COLLATION, OPERATOR, TEXT SEARCH or TYPE"},
+    {"DISTINCT", "IS DISTINCT FROM"},
+    {"DROP CLUSTER", "SET WITHOUT CLUSTER"},
+    {"DROP INHERIT", "NO INHERIT"},
+    {"DROP OF", "NOT OF"},
+    {"DROP OIDS", "SET WITHOUT OIDS"},
+    {"DROPDB", "DROP DATABASE"},
+    {"GROUPING FUNC", "GROUPING"},
+    {"LOCALTIME N", "LOCALTIME"},
+    {"NAMED ARG EXPR", "a named argument"},
+    {"NOT DISTINCT", "IS NOT DISTINCT FROM"},
+    {"OP ALL", "ALL"},
+    {"OP ANY", "ANY"},
+    {"RANGE TABLE FUNC", "XMLTABLE"},
+    {"RANGE TABLE SAMPLE", "TABLESAMPLE"},
+    {"RULE", "CREATE RULE"},
+    {"SIMILAR", "SIMILAR TO"},
+    {"TABLE LIKE CLAUSE", "CREATE TABLE with LIKE"},
+    {"XML EXPR", "an XML function"},
+    {"XML SERIALIZE", "XMLSERIALIZE"},
+});
+constexpr auto kWordSpellings = std::to_array<Spelling>({
+    {"AM", "ACCESS METHOD"},
+    {"COLL", "COLLATION"},
+    {"FDW", "FOREIGN DATA WRAPPER"},
+    {"GENERIC OPTIONS", "OPTIONS"},
+    {"MAT", "MATERIALIZED"},
+    {"MATVIEW", "MATERIALIZED VIEW"},
+    {"OP", "OPERATOR"},
+    {"OPCLASS", "OPERATOR CLASS"},
+    {"OPFAMILY", "OPERATOR FAMILY"},
+    {"PLANG", "LANGUAGE"},
+    {"REL OPTIONS", "(storage parameters)"},
+    {"SEC", "SECURITY"},
+    {"SEQ", "SEQUENCE"},
+    {"STATISTIC EXT", "STATISTICS"},
+    {"STATS", "STATISTICS"},
+    {"SYM", "SYMMETRIC"},
+    {"TABLE SPACE", "TABLESPACE"},
+    {"TRIG", "TRIGGER"},
+    {"TSCONFIGURATION", "TEXT SEARCH CONFIGURATION"},
+    {"TSDICTIONARY", "TEXT SEARCH DICTIONARY"},
+    {"TSPARSER", "TEXT SEARCH PARSER"},
+    {"TSTEMPLATE", "TEXT SEARCH TEMPLATE"},
+    {"UN LOGGED", "UNLOGGED"},
+});
+
+std::string SpellAsSql(const std::string& name) {
+  const auto* spelling = std::ranges::find(kNameSpellings, absl::string_view(name), &Spelling::first);
+  if (spelling != kNameSpellings.end()) return std::string(spelling->second);
+  std::string padded_name = absl::StrCat(" ", name, " ");
+  for (const auto& [words, sql_words] : kWordSpellings) {
+    absl::StrReplaceAll({{absl::StrCat(" ", words, " "), absl::StrCat(" ", sql_words, " ")}}, &padded_name);
+  }
+  return padded_name.substr(1, padded_name.size() - 2);
+}
+
+// Turns a name of the parser, in snake_case or CamelCase, into SQL's keywords.
 std::string FormatKeywords(std::string_view identifier) {
   std::string keywords;
   char previous = '\0';
@@ -16,7 +103,7 @@ std::string FormatKeywords(std::string_view identifier) {
     keywords += character == '_' ? ' ' : absl::ascii_toupper(character);
     previous = character;
   }
-  return keywords;
+  return SpellAsSql(keywords);
 }
 
 }  // namespace
@@ -65,10 +152,6 @@ void RejectNode(const ast::Node& node) {
       RejectFeature("IS TRUE, IS FALSE or IS UNKNOWN");
     case HEXAD_AST_KIND(VIEW_STMT):
       RejectFeature("CREATE VIEW");
-    case HEXAD_AST_KIND(CREATE_SEQ_STMT):
-      RejectFeature("CREATE SEQUENCE");
-    case HEXAD_AST_KIND(CREATE_TRIG_STMT):
-      RejectFeature("CREATE TRIGGER");
     default:
       break;
   }

@@ -5,6 +5,7 @@ target_link_libraries(hexad_sql_fixture PUBLIC hexad_sql hexad_memory_volume hex
 
 hexad_add_test(sql_test
   SOURCES access_path_test.cc copy_test.cc isolation_test.cc parser_test.cc schema_test.cc session_test.cc
+          intermediate_memory_test.cc
   LIBRARIES hexad_sql_fixture)
 
 find_package(benchmark REQUIRED)

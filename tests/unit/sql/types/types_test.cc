@@ -3,6 +3,7 @@
 #include "sql/types.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "absl/strings/escaping.h"
 #include "engine/error.h"
@@ -185,6 +186,16 @@ TEST(Datetime, AppliesTimeZones) {
   EXPECT_EQ(Cast(kTimestampTz, "2024-07-01 23:00Z", {kDate}), "2024-07-02");
   EXPECT_EQ(Cast(kDate, "2024-01-01", {kTimestampTz}), "2024-01-01 00:00:00+01");
   EXPECT_EQ(Cast(kTimestamp, "2024-01-01 00:00:00.555", {kTimestamp, 2}), "2024-01-01 00:00:00.56");
+}
+
+TEST(Datetime, RetainsNoMemoryForUnknownOrFixedZones) {
+  TimeZone::Load("Europe/Berlin");
+  const size_t allocated_bytes = mallinfo2().uordblks;
+  for (int index = 1; index <= 10'000; ++index) {
+    EXPECT_EQ(Normalize(kTimestampTz, "epoch", fmt::format("Unknown/{:x<50}", index)), "!22023");
+    TimeZone::Load(fmt::format("{}", index * 1e-3));
+  }
+  EXPECT_LT(mallinfo2().uordblks, allocated_bytes + 100'000);
 }
 
 TEST(Cast, FollowsPostgresContexts) {
