@@ -7,6 +7,7 @@
 #include "server/message_writer.h"
 #include "server/startup_packet.h"
 #include "sql/session.h"
+#include "sql/types/integer.h"
 
 namespace hexad::server {
 namespace {
@@ -127,7 +128,9 @@ Login Handshake::ParseStartupPacket(uint32_t version, FieldReader& fields) {
     } else if (name == "database") {
       login.database = value;
     } else if (name == "replication") {
-      throw engine::Error(sql_state::kFeatureNotSupported, "replication connections are not supported");
+      if (sql::FindBooleanWord(value).value_or(true)) {
+        throw engine::Error(sql_state::kFeatureNotSupported, "replication connections are not supported");
+      }
     } else if (name.starts_with("_pq_.")) {
       unknown_extensions.push_back(name);
     } else {

@@ -146,6 +146,7 @@ SELECT LOCALTIMESTAMP(4) = now()::timestamp(4), 6
 SELECT '2024-01-01'::timestamp(3), 'abc'::varchar(2)
 SELECT '2024-01-01'::timestamp(3000000000), 'abc'::varchar(2)
 SELECT '2024-01-01'::timestamp(3), 'abc'::varchar(2.0)
+SELECT pg_cancel_backend(900000000.5)
 SELECT $1
 SELEC 1
 SELECT 'unterminated

@@ -7,6 +7,7 @@ import os
 import random
 import zoneinfo
 
+import psycopg
 import pytest
 
 from sql_client import SqlClient, create_reference_database
@@ -160,3 +161,11 @@ def test_settings_of_postgres_are_known_or_unsupported(clients):
 @pytest.mark.parametrize("path", ["'a,public'", "'a public'", "'PUBLIC'", "'\"public\"'"])
 def test_search_path_with_another_schema_is_refused(clients, path):
     assert clients[0].execute_query(f"SET search_path = {path}").sql_state == "0A000"
+
+
+def test_replication_parameter_is_accepted_only_if_false(cluster, route):
+    with SqlClient(f"{cluster.dsn} replication=false") as client:
+        assert client.execute_checked("SELECT 1") == [("1",)]
+    for value in ["true", "database"]:
+        with pytest.raises(psycopg.OperationalError, match="replication connections are not supported"):
+            SqlClient(f"{cluster.dsn} replication={value}")

@@ -75,12 +75,15 @@ class RecordingClient(SqlClient):
         self.execute_checked("CREATE TABLE calls (id int PRIMARY KEY, rank int, label text)")
         self.execute_checked(f"INSERT INTO calls VALUES {rows}")
 
-    def record_calls(self, query):
+    def record_calls(self, query, is_prepared):
         self.warnings.clear()
         self.execute_checked("BEGIN")
-        rows = self.execute_checked(query.replace("call(", f"pg_cancel_backend({UNUSED_PID} + "))
+        for text in query.replace("call(", f"pg_cancel_backend({UNUSED_PID} + ").split(";"):
+            is_copy = text.startswith("COPY")
+            response = self.execute_prepared(text, []) if is_prepared and not is_copy else self.execute_query(text)
+            assert response.sql_state is None, response.message
         self.execute_checked("ROLLBACK")
-        return rows, sorted(int(re.search(r"\d+", warning)[0]) - UNUSED_PID for warning in self.warnings)
+        return response.rows, sorted(int(re.search(r"\d+", warning)[0]) - UNUSED_PID for warning in self.warnings)
 
 
 @pytest.fixture(scope="module")
@@ -91,8 +94,9 @@ def clients(cluster, postgres):
 
 @pytest.mark.parametrize("query", QUERIES, ids=range(len(QUERIES)))
 def test_calls_match_postgres(clients, query):
-    actual, expected = (client.record_calls(query) for client in clients)
-    assert actual == expected
+    for is_prepared in [False, True, True]:
+        actual, expected = (client.record_calls(query, is_prepared) for client in clients)
+        assert actual == expected, f"{is_prepared=}: {query}"
 
 
 def test_locked_sort_returns_the_version_that_it_has_locked(cluster, clients):

@@ -89,8 +89,14 @@ Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
                 call.n_args);
   }
   if (!function.argument_type) return MakeExpression(kFunction, {function.result_type}, *index);
+  Expression argument = BindExpression(*call.args[0]);
+  // The assignment cast would round a fraction to the process id of another session.
+  if (function.argument_type == TypeId::kInt4 && argument.type.id != TypeId::kUnknown && !IsInteger(argument.type.id)) {
+    throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name,
+                FormatTypeName({argument.type.id}));
+  }
   return MakeExpression(kFunction, {function.result_type}, *index,
-                        CoerceArgument(BindExpression(*call.args[0]), *function.argument_type, name));
+                        CoerceArgument(std::move(argument), *function.argument_type, name));
 }
 
 Expression Binder::BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& call) {
