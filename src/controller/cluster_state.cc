@@ -224,6 +224,10 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   if (request_time < node.status_request_time || node.record.is_removed()) {
     return;
   }
+  if (!status.node_name().empty() && status.node_name() != name) {
+    RecordProbe("controller.other_node_answered");
+    return SetLiveness(node, Liveness::kRefusing, now);
+  }
   node.status_request_time = request_time;
   node.status = std::move(status);
   std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),

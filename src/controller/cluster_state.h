@@ -107,7 +107,8 @@ class ClusterState {
   // Applies this controller's own update, which etcd committed at `revision`.
   void ApplyUpdate(const metadata::ControllerUpdate& update, metadata::Revision revision, TimePoint now);
 
-  // Ignores `status` if the reply to a later request has arrived already.
+  // Ignores `status` if the reply to a later request has arrived already. A reply from another node counts as a
+  // refused connection.
   void RecordReply(const std::string& node, pb::NodeStatus status, TimePoint request_time, TimePoint now);
   void RecordFailure(const std::string& node, Liveness liveness, TimePoint now);
 

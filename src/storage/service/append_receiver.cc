@@ -128,7 +128,10 @@ absl::Status AppendReceiver::SendReplies() {
   for (bool is_first = true; is_receiving_;) {
     store_.GetEpochs().WaitUntilEpochIsDurable();
     reply.Clear();
-    if (is_first) reply.set_incarnation(store_.GetIncarnation());
+    if (is_first) {
+      reply.set_node_name(options_.name);
+      reply.set_incarnation(store_.GetIncarnation());
+    }
     if (!BuildReply(reply) && !is_first) {
       if (is_receiving_) store_.WaitForChange();
       continue;

@@ -257,6 +257,7 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   reply.set_invalid_page_count(store_.GetInvalidPageCount());
 
   store_.GetEpochs().WaitUntilEpochIsDurable();
+  reply.set_node_name(options_.name);
   reply.set_incarnation(store_.GetIncarnation());
   reply.set_run_id(store_.GetManifests().GetManifest().run_id());
   reply.set_wal_position(store_.GetWal().GetDurablePosition());

@@ -198,6 +198,10 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     if (reply_.epoch() > epoch) owner_.HandleFence(node_);
     return MakeError(absl::StatusCode::kFailedPrecondition, "it is in epoch {}", reply_.epoch());
   }
+  if (!reply_.node_name().empty() && reply_.node_name() != node_.name) {
+    RecordProbe("volume.other_node_answered");
+    return MakeError(absl::StatusCode::kUnavailable, "node {} answers at its address", reply_.node_name());
+  }
   if (reply_.frame_count() - answered_frame_count_ > send_times_.size()) {
     return MakeError(absl::StatusCode::kInvalidArgument, "it reported frame_count {}, which was not sent",
                      reply_.frame_count());

@@ -42,10 +42,11 @@ absl::StatusOr<Reply> ClusterOperator::Call(const Machine& machine, const google
     return MakeError(kNotYet, "{} is not running", machine.name);
   }
   std::unique_ptr<RpcClient>& client = clients_[machine.name];
-  if (client == nullptr) {
+  const std::string address = cluster_.GetCurrentAddress(machine);
+  if (client == nullptr || client->GetAddress() != address) {
     Machine& test_machine = cluster_.GetSimulator().GetTestMachine();
-    client = std::make_unique<RpcClient>(test_machine.GetEnvironment().GetNetwork(), test_machine.GetMainLoop(),
-                                         SimulatedCluster::GetAddress(machine));
+    client =
+        std::make_unique<RpcClient>(test_machine.GetEnvironment().GetNetwork(), test_machine.GetMainLoop(), address);
   }
   return client->Call<Reply>(request, GetTime() + timeout);
 }

@@ -19,6 +19,15 @@ pb::Copy Scenario::GetFirstVoter(const std::string& site) {
   return *std::ranges::find(membership.voters(), site, &pb::Copy::site);
 }
 
+Machines Scenario::ListVoterNodes(const std::string& site, bool is_log_only) {
+  Machines nodes;
+  const pb::Membership membership = ReadVolume().memberships.at(0);
+  for (const pb::Copy& voter : membership.voters()) {
+    if (voter.site() == site && voter.log_only() == is_log_only) nodes.push_back(&GetMachine(voter.node()));
+  }
+  return nodes;
+}
+
 Machine& Scenario::WaitForWriter(const Machine* previous) {
   Machine* writer = nullptr;
   operator_.RequireCondition([&] {
@@ -62,6 +71,15 @@ void Scenario::WaitForLogOnlyVoters() {
                ? absl::OkStatus()
                : absl::UnavailableError("a segment lacks log-only voters");
   });
+}
+
+void Scenario::StartLaggingSite() {
+  const Machines nodes = ListNodesInSite("c");
+  std::ranges::for_each(nodes, &Machine::Kill);
+  RunLoad(100ms);
+  SetLinksBlocked(nodes, GetNodes(), true);
+  StartStoppedMachines(nodes);
+  Sleep(3s);
 }
 
 void Scenario::SetWriterCutOff(Machine& writer, bool is_cut_off) {

@@ -20,6 +20,9 @@ class Scenario : public SimulatedCluster {
   // The first voter of segment 0 in `site`.
   pb::Copy GetFirstVoter(const std::string& site);
 
+  // The nodes of segment 0's full or log-only voters in `site`.
+  Machines ListVoterNodes(const std::string& site, bool is_log_only = false);
+
   // Waits for a writer other than `previous`, and for a commit.
   Machine& WaitForWriter(const Machine* previous = nullptr);
   // Returns in the middle of a burst of commits.
@@ -32,6 +35,10 @@ class Scenario : public SimulatedCluster {
   void ExpectUninterruptedCommits(Duration duration, Duration max_latency = 100ms);
   // With a site down: until every segment has two in each other site.
   void WaitForLogOnlyVoters();
+
+  // Site c's nodes miss commits, and start again. They answer the servers and controllers, but cannot catch up until
+  // their links to the other nodes are unblocked.
+  void StartLaggingSite();
 
   // The writer loses etcd and the other servers, so it is replaced without being told.
   void SetWriterCutOff(Machine& writer, bool is_cut_off);

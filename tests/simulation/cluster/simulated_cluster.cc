@@ -57,11 +57,16 @@ void SimulatedCluster::HandleExit(const Machine& machine, std::string_view reaso
   }
 }
 
+std::string SimulatedCluster::GetCurrentAddress(const Machine& machine) const {
+  const auto entry = node_addresses_.find(machine.name);
+  return entry == node_addresses_.end() ? GetAddress(machine) : entry->second;
+}
+
 void SimulatedCluster::RunNode(Environment& environment, const Machine& machine) {
   storage::StorageOptions options = configuration_.storage;
   options.name = machine.name;
   options.site = machine.site;
-  options.address = GetAddress(machine);
+  options.address = GetCurrentAddress(machine);
   metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
   storage::StorageNode node(environment, store, options);
   storage_nodes_[machine.name] = &node;

@@ -49,6 +49,10 @@ class SimulatedCluster {
   // Cuts `side` off from the other machines, the operator and etcd, or undoes one such call.
   void SetIsolated(const Machines& side, bool is_isolated);
 
+  // The node's later processes listen on `address`, which may have been another node's.
+  void SetNodeAddress(const Machine& node, const std::string& address) { node_addresses_[node.name] = address; }
+  [[nodiscard]] std::string GetCurrentAddress(const Machine& machine) const;
+
   // SIGTERM: the node saves its position and then stops. Suspends.
   void ShutDownNode(Machine& node);
   // From now on the node's process may exit. `restart` is then called after a delay, as by a service manager.
@@ -78,6 +82,7 @@ class SimulatedCluster {
   std::map<const Environment*, engine::Engine*> engines_;
   std::map<std::string, storage::StorageNode*> storage_nodes_;
   std::map<std::string, std::function<void()>> restarts_;
+  std::map<std::string, std::string> node_addresses_;
 };
 
 }  // namespace hexad::simulation
