@@ -13,6 +13,7 @@ hexad_add_library(volume
     failover/node_survey.cc
     failover/recovery.cc
     failover/recovery_monitor.cc
+    failover/site_silence.cc
     failover/tail_analysis.cc
     failover/writer_exit.cc
     failover/writer_term.cc

@@ -9,6 +9,8 @@
 #include "runtime/probe.h"
 #include "volume/failover/claim_throttle.h"
 #include "volume/failover/node_survey.h"
+#include "volume/failover/site_silence.h"
+#include "volume/writer/availability.h"
 #include "volume/writer/durability_tracker.h"
 
 namespace hexad::volume {
@@ -106,21 +108,56 @@ int ComputeRank(const VolumeState& state, const ObservedView& view, const RedoFo
   return view.lease.likely_successor().empty() || view.lease.likely_successor() == name ? 0 : 1;
 }
 
-absl::Status CheckWriteQuorums(VolumeState& state, size_t padding_bytes = 0) {
+// Returns, for each of `routes`, the end of the last chunk that a trusted read quorum shows to be at or below VDL.
+absl::StatusOr<std::vector<Lsn>> FetchDurableScls(VolumeState& state, std::span<const RoutePointer> routes,
+                                                  size_t padding_bytes) {
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout / 2);
   pb::NodeStatusRequest request;
   request.mutable_padding()->resize(padding_bytes);
-  const std::vector<RoutePointer> routes = state.topology.ListRoutes();
   for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, request);
-  const auto accept_reply = [](const pb::NodeStatus&) { return true; };
-  // Without a read quorum this server could not recover either, and the two would hand over back and forth.
-  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(routes, accept_reply));
-  const auto is_usable = [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); };
+  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(routes, [](const pb::NodeStatus&) { return true; }));
+  std::vector<Lsn> durable_scls;
   for (const RoutePointer& route : routes) {
-    while (!route->rule.IsWriteQuorum(survey.SelectMembers(*route, is_usable) & route->rule.GetFullCopies())) {
-      if (!survey.CollectReplies(accept_reply)) {
-        return MakeError(absl::StatusCode::kUnavailable, "segment {} has no write quorum", route->segment);
-      }
+    Lsn& durable_scl = durable_scls.emplace_back();
+    for (const pb::Copy& member : route->rule.GetMembers()) {
+      const pb::CopyStatus* status = survey.FindStatus(member);
+      if (status == nullptr || !HasKnownScl(status->state())) continue;
+      durable_scl = std::max(durable_scl, Lsn::FromValue(status->durable_scl()));
+    }
+  }
+  return durable_scls;
+}
+
+// OK if this server, as the writer, would accept writes (I12) and could commit them without waiting for a catch-up.
+absl::Status CheckWriteQuorums(VolumeState& state, const ObservedView& view, size_t padding_bytes = 0) {
+  const std::vector<RoutePointer> routes = state.topology.ListRoutes();
+  // Without a read quorum this server could not recover either, and the two would hand over back and forth.
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<Lsn> durable_scls, FetchDurableScls(state, routes, padding_bytes));
+  // Replies are not simultaneous, so a copy is compared with the earlier survey. One that the writer cannot reach has
+  // no hole to notice, and starts to catch up only on request.
+  NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout / 2);
+  RequestGossip(state.topology, routes, durable_scls, survey, padding_bytes);
+  const SiteSilence site_silence(view.lease, view.lease_seen_time);
+  const auto check_route = [&](const Route& route) {
+    const MemberSet answering =
+        survey.SelectMembers(route, [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); });
+    const MemberSet stalled = route.rule.SelectMembers([&](size_t index) {
+      const Node& node = *route.nodes[index];
+      return survey.IsSilent(node) &&
+             site_silence.GetSilenceStart(node.site) > GetTime() - state.options.extended_silence_timeout;
+    });
+    if (!CanAcceptWrites(route.rule, answering, stalled)) {
+      return MakeError(absl::StatusCode::kUnavailable, "segment {} has no write quorum", route.segment);
+    }
+    const MemberSet caught_up = survey.SelectMembers(
+        route, [&](const pb::CopyStatus& status) { return status.scl() >= durable_scls[route.segment].GetValue(); });
+    if (IsCommitQuorum(route.rule, answering & caught_up)) return absl::OkStatus();
+    return MakeError(absl::StatusCode::kUnavailable, "segment {} has no write quorum of copies that have caught up",
+                     route.segment);
+  };
+  for (const RoutePointer& route : routes) {
+    for (absl::Status status; !(status = check_route(*route)).ok();) {
+      if (!survey.CollectReplies([](const pb::NodeStatus&) { return true; })) return status;
     }
   }
   return absl::OkStatus();
@@ -129,7 +166,7 @@ absl::Status CheckWriteQuorums(VolumeState& state, size_t padding_bytes = 0) {
 // Asks only if the writer is still blocked a lease wait after this server first reached every quorum, so that a
 // writer which is about to notice a finished repair is left alone.
 void OfferToReplaceBlockedWriter(VolumeState& state, const ObservedView& view, TimePoint& reachable_since) {
-  if (!view.lease.is_write_blocked() || !CheckWriteQuorums(state).ok()) {
+  if (!view.lease.is_write_blocked() || !CheckWriteQuorums(state, view).ok()) {
     reachable_since = kNoDeadline;
     return;
   }
@@ -137,7 +174,7 @@ void OfferToReplaceBlockedWriter(VolumeState& state, const ObservedView& view, T
   if (view.lease_seen_time - reachable_since < state.options.lease_wait) return;
   reachable_since = kNoDeadline;
   // This server may share the writer's fault, on a path that drops only large packets.
-  if (!CheckWriteQuorums(state, kLargeMessageBytes).ok()) return;
+  if (!CheckWriteQuorums(state, view, kLargeMessageBytes).ok()) return;
   RecordProbe("election.blocked_writer");
   spdlog::warn("writer {} cannot reach a write quorum and this server can: requesting a switchover",
                view.volume->writer());
@@ -157,8 +194,8 @@ void AnswerSwitchoverRequest(VolumeState& state, const ObservedView& view, TimeP
     failing_since = kNoDeadline;
     return;
   }
-  const absl::Status status =
-      view.lease.is_write_blocked() ? CheckReadQuorums(state).status() : CheckWriteQuorums(state, kLargeMessageBytes);
+  const absl::Status status = view.lease.is_write_blocked() ? CheckReadQuorums(state).status()
+                                                            : CheckWriteQuorums(state, view, kLargeMessageBytes);
   if (status.ok()) {
     answer.set_is_accepted(true);
   } else {
@@ -220,6 +257,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     claim.set_writer_confirms_reads(!options.uses_lease_reads);
     pb::Lease lease;
     lease.set_short_term_count(view->lease.short_term_count() + 1);
+    SiteSilence(view->lease, view->lease_seen_time).AddToLease(GetTime(), lease);
     const absl::StatusOr<metadata::Revision> revision = state.store.UpdateVolume(
         claim, lease, view->volume_revision, view->lease_revision, GetTime() + options.lease_wait);
     if (revision.ok() &&

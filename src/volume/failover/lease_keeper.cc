@@ -11,6 +11,8 @@ LeaseKeeper::LeaseKeeper(VolumeState& state, uint64_t writer_token)
       writer_token_(writer_token),
       start_time_(GetTime()),
       short_term_count_(state.metadata.GetView()->lease.short_term_count()) {
+  const std::shared_ptr<const ObservedView> view = state.metadata.GetView();
+  site_silence_ = SiteSilence(view->lease, view->lease_seen_time);
   Spawn([this] { RunRenewals(); });
 }
 
@@ -49,6 +51,7 @@ void LeaseKeeper::RunRenewals() {
 
 absl::Status LeaseKeeper::WriteLease(pb::Lease lease) {
   if (GetTime() - start_time_ < GetMinLongTermDuration(state_.options)) lease.set_short_term_count(short_term_count_);
+  site_silence_.AddToLease(GetTime(), lease);
   const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
   if (view->volume->writer_token() != writer_token_) return absl::AbortedError("another server is the writer");
   return state_.store.UpdateLease(lease, view->volume_revision, GetTime() + state_.options.lease_duration);

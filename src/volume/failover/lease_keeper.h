@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "volume/failover/site_silence.h"
 #include "volume/volume_state.h"
 
 namespace hexad::volume {
@@ -21,7 +22,9 @@ class LeaseKeeper {
   }
 
   void SetWriteBlocked(bool is_write_blocked) { is_write_blocked_ = is_write_blocked; }
-  // Only on the control loop.
+  // These three only on the control loop. The silence is the previous writer's until it is set.
+  [[nodiscard]] const SiteSilence& GetSiteSilence() const { return site_silence_; }
+  void SetSiteSilence(SiteSilence silence) { site_silence_ = std::move(silence); }
   void SetLikelySuccessor(std::string name) { likely_successor_ = std::move(name); }
   void RequestSegments(uint32_t segment_count);
   // Renews without waiting for the period to end.
@@ -46,6 +49,7 @@ class LeaseKeeper {
   std::atomic<bool> is_write_blocked_ = false;
   std::atomic<uint32_t> requested_segment_count_ = 0;
   std::string likely_successor_;
+  SiteSilence site_silence_;
   Event renewal_requested_;
   // Orders a release after the renewal in flight, which would otherwise overwrite it.
   FiberMutex write_mutex_;

@@ -19,4 +19,23 @@ absl::Status MakeReadQuorumError(const Route& route, const ReadReplies& replies)
                    count_voters(replies.lost), names.empty() ? "" : "; waiting for ", fmt::join(names, ", "));
 }
 
+void RequestGossip(const Topology& topology, std::span<const RoutePointer> routes, std::span<const Lsn> segment_lsns,
+                   NodeSurvey<pb::NodeStatus>& survey, size_t padding_bytes) {
+  const std::vector<Node*> nodes = topology.ListNodes();
+  std::vector<pb::NodeStatusRequest> requests(nodes.size());
+  for (const RoutePointer& route : routes) {
+    for (const Node* node : route->nodes) {
+      pb::NodeStatusRequest::CatchUpTarget& target = *requests[node->index].add_catch_up_targets();
+      target.set_segment(route->segment);
+      target.set_lsn(segment_lsns[route->segment].GetValue());
+    }
+  }
+  for (const Node* node : nodes) {
+    pb::NodeStatusRequest& request = requests[node->index];
+    if (request.catch_up_targets().empty()) continue;
+    request.mutable_padding()->resize(padding_bytes);
+    survey.StartCall(*node, request);
+  }
+}
+
 }  // namespace hexad::volume

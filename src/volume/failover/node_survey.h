@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
@@ -27,13 +28,15 @@ class NodeSurvey {
 
   void StartCall(const Node& node, const google::protobuf::MessageLite& request) {
     ++pending_count_;
-    node.GetClient()->StartCall(request, deadline_, [inbox = inbox_](const absl::StatusOr<std::string_view>& body) {
-      Reply reply;
-      const bool is_valid = body.ok() && ParseMessage(*body, reply).ok();
-      const std::scoped_lock lock(inbox->mutex);
-      inbox->replies.push_back(is_valid ? std::optional(std::move(reply)) : std::nullopt);
-      inbox->reply_added.Notify();
-    });
+    node.GetClient()->StartCall(request, deadline_,
+                                [inbox = inbox_, index = node.index](const absl::StatusOr<std::string_view>& body) {
+                                  Reply reply;
+                                  const bool is_valid = body.ok() && ParseMessage(*body, reply).ok();
+                                  const std::scoped_lock lock(inbox->mutex);
+                                  if (absl::IsDeadlineExceeded(body.status())) inbox->silent_node_indexes.insert(index);
+                                  inbox->replies.push_back(is_valid ? std::optional(std::move(reply)) : std::nullopt);
+                                  inbox->reply_added.Notify();
+                                });
   }
 
   // Suspends until more calls have ended, and keeps the replies that `accept` returns true for. Returns false at
@@ -81,6 +84,12 @@ class NodeSurvey {
     });
   }
 
+  // True if the call to `node` has timed out, as opposed to having been refused.
+  [[nodiscard]] bool IsSilent(const Node& node) const {
+    const std::scoped_lock lock(inbox_->mutex);
+    return inbox_->silent_node_indexes.contains(node.index);
+  }
+
   [[nodiscard]] const pb::CopyStatus* FindStatus(const pb::Copy& copy) const {
     const auto entry = statuses_.find(copy.id());
     return entry == statuses_.end() ? nullptr : &entry->second;
@@ -90,6 +99,7 @@ class NodeSurvey {
   struct Inbox {
     std::mutex mutex;
     std::vector<std::optional<Reply>> replies;
+    absl::flat_hash_set<size_t> silent_node_indexes;
     Event reply_added;
   };
 
@@ -98,5 +108,10 @@ class NodeSurvey {
   size_t pending_count_ = 0;
   absl::flat_hash_map<uint64_t, pb::CopyStatus> statuses_;
 };
+
+// Asks every node of `routes` for its status, and has its copies fetch from their peers up to `segment_lsns`, which is
+// indexed by segment. Each request carries `padding_bytes`.
+void RequestGossip(const Topology& topology, std::span<const RoutePointer> routes, std::span<const Lsn> segment_lsns,
+                   NodeSurvey<pb::NodeStatus>& survey, size_t padding_bytes = 0);
 
 }  // namespace hexad::volume

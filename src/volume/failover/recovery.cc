@@ -9,6 +9,7 @@
 #include "runtime/probe.h"
 #include "volume/failover/missed_redo.h"
 #include "volume/failover/node_survey.h"
+#include "volume/failover/site_silence.h"
 #include "volume/failover/tail_analysis.h"
 #include "volume/writer/durability_tracker.h"
 
@@ -204,10 +205,16 @@ class RecoveryAttempt {
         return MakeError(absl::StatusCode::kUnavailable, "the tail of segment {} has no write quorum",
                          pending.front()->segment);
       }
+      // Copies that have installed a newer membership never count in this attempt, however long others advance.
+      for (const RoutePointer& route : pending) {
+        if (state_.topology.FindRoute(route->segment)->membership_epoch == route->membership_epoch) continue;
+        RecordProbe("recovery.membership_replaced");
+        return MakeError(absl::StatusCode::kUnavailable, "the membership of segment {} has changed", route->segment);
+      }
       RecordProbe("recovery.replicate_tail");
       const TimePoint round_end = GetTime() + round_time;
       NodeSurvey<pb::NodeStatus> survey(round_end);
-      RequestGossip(pending, segment_lsns, survey);
+      RequestGossip(state_.topology, pending, segment_lsns, survey);
       while (!pending.empty() && survey.CollectReplies(accept_reply)) drop_replicated(survey);
       for (const RoutePointer& route : pending) {
         if (!IsTailSpreading(*route, segment_lsns[route->segment], survey)) continue;
@@ -234,22 +241,6 @@ class RecoveryAttempt {
     return has_holder && has_progress;
   }
 
-  void RequestGossip(const std::vector<RoutePointer>& routes, const std::vector<Lsn>& segment_lsns,
-                     NodeSurvey<pb::NodeStatus>& survey) const {
-    const std::vector<Node*> nodes = state_.topology.ListNodes();
-    std::vector<pb::NodeStatusRequest> requests(nodes.size());
-    for (const RoutePointer& route : routes) {
-      for (const Node* node : route->nodes) {
-        pb::NodeStatusRequest::CatchUpTarget& target = *requests[node->index].add_catch_up_targets();
-        target.set_segment(route->segment);
-        target.set_lsn(segment_lsns[route->segment].GetValue());
-      }
-    }
-    for (const Node* node : nodes) {
-      if (!requests[node->index].catch_up_targets().empty()) survey.StartCall(*node, requests[node->index]);
-    }
-  }
-
   VolumeState& state_;
   const pb::VolumeEpoch& volume_epoch_;
   TailAnalysis& tail_;
@@ -273,6 +264,7 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
     if (view->volume->writer_token() == record.writer_token()) {
       pb::Lease lease;
       lease.set_short_term_count(view->lease.short_term_count());
+      SiteSilence(view->lease, view->lease_seen_time).AddToLease(GetTime(), lease);
       revision = state.store.UpdateVolume(record, lease, view->volume_revision, std::nullopt, deadline);
     }
     view = revision.ok() ? state.metadata.WaitForRevision(*revision, kNoDeadline)

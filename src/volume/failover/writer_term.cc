@@ -77,7 +77,7 @@ void WriterTerm::OpenLog(RecoveredLog log) {
       LeadershipRounds::Callbacks{.has_unsealed_records = [this] { return log_writer_->HasUnsealedRecords(); },
                                   .handle_fence = handle_fence});
   log_writer_ = std::make_unique<LogWriter>(
-      state_, std::move(log), *rounds_,
+      state_, std::move(log), lease_.GetSiteSilence(), *rounds_,
       LogWriter::Callbacks{.handle_complete_batch = [this](const BatchPointer& batch) { backlog_.AddBatch(batch); },
                            .handle_durability = [this] { backlog_.NotifyDurability(); },
                            .handle_fence = handle_fence});
@@ -117,6 +117,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
       spdlog::warn("{}", is_blocked ? availability.DescribeRefusal() : "writes are accepted again");
     }
     lease_.SetWriteBlocked(is_blocked);
+    lease_.SetSiteSilence(availability.site_silence);
     lease_.SetLikelySuccessor(publisher_->SelectLikelySuccessor());
     // Tells the replicas that this writer is alive, although its lease is not being renewed.
     if (!lease_.IsValid(options.lease_duration / 2) && is_promoted_ &&

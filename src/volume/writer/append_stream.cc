@@ -30,7 +30,7 @@ std::string_view GetFramePrefix(std::string_view chunks) {
 }  // namespace
 
 AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch,
-                           const VolumeOptions& options, bool is_presumed_reachable, Semaphore& connection_attempts,
+                           const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                            RelayGroup& relay_group, Owner& owner)
     : network_(network),
       node_(node),
@@ -38,7 +38,7 @@ AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeE
       connection_attempts_(connection_attempts),
       relay_group_(relay_group),
       owner_(owner),
-      silent_since_(is_presumed_reachable ? kNoDeadline : TimePoint::min()) {
+      silent_since_(silent_since) {
   *request_.mutable_volume_epoch() = volume_epoch;
   Spawn(node.loop, [this] { Run(); });
   Spawn(node.loop, [this] { ReplaceDirectConnections(); });

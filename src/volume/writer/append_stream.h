@@ -50,10 +50,10 @@ class AppendStream {
     virtual void HandleFence(const Node& node) = 0;
   };
 
-  // Starts on the node's loop. `is_presumed_reachable` holds until the first connection attempt ends.
+  // Starts on the node's loop. `silent_since` is the node's NodeHealth::silent_since before the first attempt.
   // Each direct attempt holds one unit of `connection_attempts`.
   AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch, const VolumeOptions& options,
-               bool is_presumed_reachable, Semaphore& connection_attempts, RelayGroup& relay_group, Owner& owner);
+               TimePoint silent_since, Semaphore& connection_attempts, RelayGroup& relay_group, Owner& owner);
 
   // These two only on the node's loop.
   void QueueChunk(std::string_view chunk);

@@ -71,6 +71,11 @@ std::string Availability::DescribeSpaceShortage() const {
                      FormatNodeList(full_nodes));
 }
 
+bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled) {
+  if (stalled != 0) stalled &= SelectCoveredMembers(rule, answering);
+  return IsCommitQuorum(rule, answering) && rule.IsWriteQuorum((answering | stalled) & rule.GetFullCopies());
+}
+
 Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
                                   std::span<const NodeHealth> health, TimePoint extended_silence_start) {
   Availability availability;
@@ -98,8 +103,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
         if (exists && node_health.silent_since > extended_silence_start) stalled |= member;
       }
     }
-    if (stalled != 0) stalled &= SelectCoveredMembers(rule, answering);
-    if (!IsCommitQuorum(rule, answering) || !rule.IsWriteQuorum((answering | stalled) & rule.GetFullCopies())) {
+    if (!CanAcceptWrites(rule, answering, stalled)) {
       availability.blocked_segments.push_back(route->segment);
       availability.is_isolated |= !rule.IsReadQuorum(answering);
     } else if (const pb::SpaceLevel level = EvaluateSpace(rule, answering, low, exhausted);
@@ -110,6 +114,9 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
         full_nodes[node->index] = node;
       }
     }
+  }
+  for (const Node* node : unreachable_nodes) {
+    if (node != nullptr) availability.site_silence.RecordSilence(node->site, health[node->index].silent_since);
   }
   availability.unreachable_nodes = ListNames(unreachable_nodes);
   availability.full_nodes = ListNames(full_nodes);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "volume/failover/site_silence.h"
 #include "volume/topology.h"
 #include "volume/writer/append_stream.h"
 
@@ -14,6 +15,7 @@ struct Availability {
   // The segments that lack a reachable write quorum. Any one refuses all writes.
   std::vector<SegmentId> blocked_segments;
   std::vector<std::string> unreachable_nodes;
+  SiteSilence site_silence;
   // Some segment lacks even a reachable read quorum, as when this server's site is cut off.
   bool is_isolated = false;
   // Redo is pending and none has become complete for long, whatever the nodes answer.
@@ -30,6 +32,9 @@ struct Availability {
   // Requires a `space_level` other than SPACE_SUFFICIENT.
   [[nodiscard]] std::string DescribeSpaceShortage() const;
 };
+
+// The rule of I12 for one segment. The `stalled` members have been silent for less than `extended_silence_timeout`.
+bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled);
 
 // `health` is indexed by Node::index, and `unusable_members` by segment. A full copy in a site where a log-only
 // voter answers still counts as reachable if it has been silent only since `extended_silence_start`.

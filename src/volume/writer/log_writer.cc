@@ -29,9 +29,11 @@ bool IsBacklogTooOld(const DurabilityTracker& tracker, const VolumeOptions& opti
 
 }  // namespace
 
-LogWriter::LogWriter(VolumeState& state, RecoveredLog log, LeadershipRounds& rounds, Callbacks callbacks)
+LogWriter::LogWriter(VolumeState& state, RecoveredLog log, SiteSilence inherited_silence, LeadershipRounds& rounds,
+                     Callbacks callbacks)
     : state_(state),
       volume_epoch_(std::move(log.volume_epoch)),
+      inherited_silence_(std::move(inherited_silence)),
       rounds_(rounds),
       callbacks_(std::move(callbacks)),
       buffer_(state.environment.GetClock(), GetOpenedLsn(volume_epoch_), log.segment_lsns,
@@ -60,9 +62,10 @@ void LogWriter::AdoptRoutes(const std::vector<RoutePointer>& routes) {
   for (const Node* node : new_nodes) {
     Semaphore& attempts =
         connection_attempts_by_site_.try_emplace(node->site, options.max_connection_attempts_per_site).first->second;
-    streams_.push_back(std::make_unique<AppendStream>(
-        state_.environment.GetNetwork(), *node, volume_epoch_, options, is_presumed_reachable, attempts,
-        relay_groups_[node->relay_group_index], static_cast<AppendStream::Owner&>(*this)));
+    const TimePoint silent_since = is_presumed_reachable ? kNoDeadline : inherited_silence_.GetSilenceStart(node->site);
+    streams_.push_back(std::make_unique<AppendStream>(state_.environment.GetNetwork(), *node, volume_epoch_, options,
+                                                      silent_since, attempts, relay_groups_[node->relay_group_index],
+                                                      static_cast<AppendStream::Owner&>(*this)));
     destinations_.push_back({node, streams_.back().get()});
   }
   relayed_lsns_.resize(relay_groups_.size());
@@ -293,6 +296,12 @@ Availability LogWriter::MonitorNodes(Duration period) {
 
   Availability availability =
       EvaluateAvailability(routes, unusable_members, health, now - state_.options.extended_silence_timeout);
+  // A node that counts as answering may have been silent for almost `silence_timeout`.
+  if (!routes.empty()) {
+    for (const Node* node : routes.front()->nodes) {
+      availability.site_silence.RecordSilence(node->site, now - state_.options.silence_timeout);
+    }
+  }
 
   lock.lock();
   // Full disks explain a stall, and another writer would not end it.

@@ -32,8 +32,9 @@ class LogWriter final : private AppendStream::Owner {
     std::function<void(const Node&)> handle_fence;
   };
 
-  // Each batch is one of the `rounds`.
-  LogWriter(VolumeState& state, RecoveredLog log, LeadershipRounds& rounds, Callbacks callbacks);
+  // Each batch is one of the `rounds`. A node's silence continues from `inherited_silence` until the node answers.
+  LogWriter(VolumeState& state, RecoveredLog log, SiteSilence inherited_silence, LeadershipRounds& rounds,
+            Callbacks callbacks);
 
   // Adopts the topology's new nodes and the given routes. Calls never overlap, and the first passes every route.
   void AdoptRoutes(const std::vector<RoutePointer>& routes);
@@ -93,6 +94,7 @@ class LogWriter final : private AppendStream::Owner {
 
   VolumeState& state_;
   const pb::VolumeEpoch volume_epoch_;
+  const SiteSilence inherited_silence_;
   LeadershipRounds& rounds_;
   const Callbacks callbacks_;
   RedoBuffer buffer_;

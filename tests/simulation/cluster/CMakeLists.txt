@@ -28,4 +28,5 @@ hexad_add_test(simulated_cluster_test
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
           node_address_test.cc
+          failover_progress_test.cc
   LIBRARIES hexad_simulated_cluster)
