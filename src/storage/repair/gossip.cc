@@ -86,6 +86,19 @@ std::vector<PeerCopy> SelectPageSources(const SegmentCopy& copy, const QuorumRul
   return sources;
 }
 
+// A log-only voter's base was derived as any other, and stays valid after the full copies that showed it have gone.
+// Peers in the same volume epoch have reported a VDL at or above their bases, which `durable_lsn` includes.
+std::optional<ChainPoint> FindHighestVoterBase(const QuorumRule& rule, std::span<const PeerCopy> peers,
+                                               Lsn durable_lsn) {
+  const MemberSet voters = SelectCompletePeers(peers) & rule.GetVoters() & ~rule.GetFullCopies();
+  std::optional<ChainPoint> base;
+  for (const PeerCopy& peer : peers) {
+    if ((voters & GetMemberBit(peer.member_index)) == 0 || peer.GetBase() > durable_lsn) continue;
+    if (!base || peer.GetBase() > base->lsn) base = peer.GetBasePoint();
+  }
+  return base;
+}
+
 const pb::Copy* FindCopyOnNode(const QuorumRule& rule, const pb::Copy& other_copy) {
   const auto member = std::ranges::find_if(rule.GetMembers(), [&](const pb::Copy& candidate) {
     return candidate.node() == other_copy.node() && candidate.incarnation() == other_copy.incarnation();
@@ -364,7 +377,15 @@ void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint3
                                 std::span<const PeerCopy> peers) {
   std::vector<const pb::CopyStatus*> statuses(rule.GetMembers().size());
   for (const PeerCopy& peer : peers) statuses[peer.member_index] = &peer.description.status();
-  if (const auto base = FindLogOnlyBase(rule, membership_epoch, statuses)) RaiseLogOnlyBase(copy, *base);
+  std::optional<ChainPoint> base = FindLogOnlyBase(rule, membership_epoch, statuses);
+  // Without four full copies that have caught up, nothing else advances a copy that is behind every peer's log.
+  const Lsn tail = std::max(copy.chain.GetTail(), base.value_or(ChainPoint()).lsn);
+  const std::optional<ChainPoint> voter_base = FindHighestVoterBase(rule, peers, store_.GetEpochs().GetDurableLsn());
+  if (voter_base && voter_base->lsn > tail) {
+    RecordProbe("storage.log_only_base_from_voter");
+    base = voter_base;
+  }
+  if (base) RaiseLogOnlyBase(copy, *base);
 }
 
 void Gossip::RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base) {

@@ -29,4 +29,5 @@ hexad_add_test(simulated_cluster_test
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
           node_address_test.cc
           failover_progress_test.cc
+          log_only_base_test.cc
   LIBRARIES hexad_simulated_cluster)
