@@ -7,6 +7,7 @@
 
 #include "controller/volume_planner.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::controller {
 namespace {
@@ -62,6 +63,7 @@ void Reconciler::Run() {
     {
       const std::scoped_lock lock(round_mutex_);
       status = RunRound();
+      if (!status.ok()) RetryAnnouncement();
     }
     if (!status.ok() || !leadership_.IsActive()) {
       // Leadership has logged any error, and the next round starts from etcd's state.
@@ -109,8 +111,7 @@ absl::Status Reconciler::RunRound() {
     HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate({.volume_revision = 0, .new_volume = std::move(volume)}));
     spdlog::info("created the volume with {} segments", state_.GetSegments().size());
   }
-  AnnounceMemberships();
-  return absl::OkStatus();
+  return AnnounceMemberships();
 }
 
 absl::Status Reconciler::RenewLeadership() {
@@ -206,19 +207,36 @@ absl::Status Reconciler::CommitMemberships(std::vector<pb::Membership> membershi
     }
     // Otherwise the nodes would get chunks for copies that they do not know of, and all read etcd.
     if (GetTime() >= announcement_time) {
-      AnnounceMemberships();
+      HEXAD_RETURN_IF_ERROR(AnnounceMemberships());
       announcement_time = GetTime() + options_.node_poll_period;
     }
   }
   return absl::OkStatus();
 }
 
-void Reconciler::AnnounceMemberships() {
+absl::Status Reconciler::AnnounceMemberships() {
   const metadata::Revision revision = state_.GetMembershipRevision();
-  if (std::exchange(announced_revision_, revision) != revision) {
-    // The writer cannot count an acknowledgement under a membership that it has not read (I10), so it goes first.
-    server_monitor_.RefreshWriter(revision);
+  // The writer cannot count an acknowledgement under a membership that it has not read (I10), so it goes first. Repair
+  // does not wait for one that fails to, provided that etcd works: it can then still read them, or be replaced.
+  if (announced_revision_ != revision && !server_monitor_.RefreshWriter(revision)) {
+    if (absl::Status status = leadership_.CommitUpdate({}); !status.ok()) {
+      RecordProbe("controller.announcement_withheld");
+      is_announcement_withheld_ = true;
+      return status;
+    }
   }
+  AnnounceToNodes();
+  return absl::OkStatus();
+}
+
+void Reconciler::RetryAnnouncement() {
+  // The writer may be appending to a new segment whose nodes do not know of it.
+  if (is_announcement_withheld_ && server_monitor_.RefreshWriter(state_.GetMembershipRevision())) AnnounceToNodes();
+}
+
+void Reconciler::AnnounceToNodes() {
+  announced_revision_ = state_.GetMembershipRevision();
+  is_announcement_withheld_ = false;
   node_monitor_.AnnounceMemberships();
 }
 

@@ -40,7 +40,11 @@ class Reconciler {
   // The most urgent come first.
   std::vector<pb::Membership> PlanMemberships();
   absl::Status CommitMemberships(std::vector<pb::Membership> memberships);
-  void AnnounceMemberships();
+  // Fails, and tells no node, if the writer has not read the memberships and etcd does not answer.
+  absl::Status AnnounceMemberships();
+  // Announces memberships that were withheld, if the writer has read them after all. Needs no etcd.
+  void RetryAnnouncement();
+  void AnnounceToNodes();
 
   Environment& environment_;
   const ControllerOptions& options_;
@@ -61,6 +65,7 @@ class Reconciler {
   std::optional<Placement> placement_;
   std::set<SegmentId> pending_segments_;
   metadata::Revision announced_revision_ = 0;
+  bool is_announcement_withheld_ = false;
   std::map<std::string, pb::WalPosition> saved_wal_positions_;
   uint64_t membership_update_count_ = 0;
 };

@@ -36,18 +36,20 @@ void ServerMonitor::PollServers() {
   });
 }
 
-void ServerMonitor::RefreshWriter(metadata::Revision revision) {
+bool ServerMonitor::RefreshWriter(metadata::Revision revision) {
   const std::optional<pb::VolumeRecord>& volume = state_.GetVolume();
-  if (!volume || volume->writer_address().empty() || std::ranges::any_of(servers_, [&](const Server& server) {
-        return server.endpoint.name == volume->writer() && !server.status;
-      })) {
-    return;
+  if (!volume || volume->writer_address().empty()) {
+    return true;
+  }
+  if (std::ranges::any_of(
+          servers_, [&](const Server& server) { return server.endpoint.name == volume->writer() && !server.status; })) {
+    return false;
   }
   pb::ServerStatusRequest request;
   request.set_min_revision(revision);
-  GetClient(volume->writer_address())
-      .Call<pb::ServerStatus>(request, GetTime() + options_.writer_refresh_timeout)
-      .IgnoreError();
+  const absl::StatusOr<pb::ServerStatus> status =
+      GetClient(volume->writer_address()).Call<pb::ServerStatus>(request, GetTime() + options_.writer_refresh_timeout);
+  return status.ok() && status->revision() >= revision;
 }
 
 const ServerMonitor::Server* ServerMonitor::FindWriter() const {

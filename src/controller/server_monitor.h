@@ -34,8 +34,9 @@ class ServerMonitor {
   ServerMonitor(Environment& environment, const ClusterState& state, const ControllerOptions& options);
 
   [[noreturn]] void Run();
-  // Suspends, for at most `writer_refresh_timeout`.
-  void RefreshWriter(metadata::Revision revision);
+  // Has the writer read etcd's `revision`. Returns false if there may be a writer that has not. Suspends, for at most
+  // `writer_refresh_timeout`.
+  [[nodiscard]] bool RefreshWriter(metadata::Revision revision);
 
   [[nodiscard]] const std::vector<Server>& GetServers() const { return servers_; }
   // The server that reports the writer role in the current volume epoch, or null.

@@ -30,4 +30,5 @@ hexad_add_test(simulated_cluster_test
           node_address_test.cc
           failover_progress_test.cc
           log_only_base_test.cc
+          membership_announcement_test.cc
   LIBRARIES hexad_simulated_cluster)
