@@ -216,7 +216,7 @@ void ClusterState::ApplyVolume(const pb::VolumeRecord& volume, metadata::Revisio
     segment.progress = {};
     segment.log_only_base.reset();
   }
-  lag_tracker_ = {};
+  lag_tracker_.DiscardVoidLsns(volume.volume_epoch());
 }
 
 void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, TimePoint request_time, TimePoint now) {
@@ -228,6 +228,8 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
     RecordProbe("controller.other_node_answered");
     return SetLiveness(node, Liveness::kRefusing, now);
   }
+  // It has restarted between two polls.
+  if (node.IsUp() && status.run_id() != node.status.run_id()) RecordNodeFailure(node, Liveness::kRefusing, now);
   node.status_request_time = request_time;
   node.status = std::move(status);
   std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),
@@ -257,6 +259,27 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
     sites_.at(node.record.site()).last_arrival_time = now;
   }
   SetLiveness(node, Liveness::kUp, now);
+  ClearFailuresIfStable(node, now);
+}
+
+void ClusterState::RecordNodeFailure(Node& node, Liveness liveness, TimePoint now) {
+  const bool was_crash_loop = node.failures.IsCrashLoop();
+  node.failures.RecordFailure(liveness == Liveness::kSilent, options_, now);
+  if (was_crash_loop || !node.failures.IsCrashLoop()) return;
+  RecordProbe("controller.crash_loop");
+  spdlog::warn("storage node {} keeps failing: its copies move to other nodes of its site", node.record.name());
+}
+
+void ClusterState::ClearFailuresIfStable(Node& node, TimePoint now) {
+  const auto is_lagging = [&](const pb::CopyStatus& copy) {
+    return (copy.state() == pb::COPY_READY || copy.state() == pb::COPY_UNVERIFIED) &&
+           lag_tracker_.IsLagging(copy, node.status_request_time);
+  };
+  if (!node.failures.IsEmpty() &&
+      now - std::max(node.liveness_since, node.failures.GetLastFailureTime()) >= options_.replacement_delay &&
+      std::ranges::none_of(node.status.copies(), is_lagging)) {
+    node.failures = {};
+  }
 }
 
 void ClusterState::RecordFailure(const std::string& node, Liveness liveness, TimePoint now) {
@@ -275,6 +298,7 @@ void ClusterState::SetLiveness(Node& node, Liveness liveness, TimePoint now) {
   node.liveness_since = now;
   if (!node.IsUp()) {
     sites_.at(node.record.site()).last_failure_time = now;
+    RecordNodeFailure(node, liveness, now);
   }
   UpdateSiteLiveness(node.record.site(), now);
 }
@@ -289,7 +313,9 @@ void ClusterState::UpdateSiteLiveness(const std::string& name, TimePoint now) {
   spdlog::info("site {} is {}", name, is_up ? "up" : "down");
   site.liveness_since = now;
   for (auto& [node_name, node] : nodes_) {
-    node.is_awaited_with_site |= !is_up && node.record.site() == name;
+    if (is_up || node.record.site() != name) continue;
+    node.is_awaited_with_site = true;
+    node.failures = {};
   }
 }
 

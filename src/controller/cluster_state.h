@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/failure_history.h"
 #include "controller/lag_tracker.h"
 #include "metadata/cluster_store.h"
 #include "metadata/lost_copies.h"
@@ -38,6 +39,9 @@ struct Node {
   [[nodiscard]] bool IsUp() const { return liveness == Liveness::kUp; }
   // Up, and on a disk that is not lost.
   [[nodiscard]] bool IsServing() const { return IsUp() && !metadata::IsDiskLost(status.incarnation(), record); }
+  [[nodiscard]] bool IsLowOnSpace() const { return IsServing() && status.space_level() != pb::SPACE_SUFFICIENT; }
+  // Its copies should move to other nodes, although it answers at times or always. It still counts in every quorum.
+  [[nodiscard]] bool IsImpaired() const { return IsLowOnSpace() || failures.IsCrashLoop(); }
   [[nodiscard]] const pb::CopyStatus* FindCopy(SegmentId segment, uint64_t copy_id) const;
 
   pb::NodeRecord record;
@@ -49,6 +53,8 @@ struct Node {
   Liveness liveness = Liveness::kUnknown;
   // When it last went up or down. A change between silent and refusing does not count.
   TimePoint liveness_since;
+  // Since it last stayed up for `replacement_delay` with no copy lagging, or its whole site was down.
+  FailureHistory failures;
   // It has not replied since its whole site was down, or since this controller started.
   bool is_awaited_with_site = true;
   // Its latest reply, with the copies in segment order.
@@ -102,6 +108,9 @@ struct Segment {
 // Used on the controller's loop only. References to nodes stay valid; those to segments, until a segment is added.
 class ClusterState {
  public:
+  ClusterState() = default;
+  explicit ClusterState(const RepairOptions& options) : options_(options) {}
+
   // `view` is the result of ReadVolume(GetRevision()).
   absl::Status ApplyView(const metadata::VolumeView& view, TimePoint now);
   // Applies this controller's own update, which etcd committed at `revision`.
@@ -145,8 +154,11 @@ class ClusterState {
   void RequireRevisionEverywhere(metadata::Revision revision);
   void ApplyVolume(const pb::VolumeRecord& volume, metadata::Revision revision);
   void SetLiveness(Node& node, Liveness liveness, TimePoint now);
+  void RecordNodeFailure(Node& node, Liveness liveness, TimePoint now);
+  void ClearFailuresIfStable(Node& node, TimePoint now);
   void UpdateSiteLiveness(const std::string& name, TimePoint now);
 
+  RepairOptions options_;
   metadata::Revision revision_ = 0;
   metadata::Revision membership_revision_ = 0;
   // At which etcd held exactly `history_`, `volume_` and the memberships of `segments_`; 0 after a view that was

@@ -89,7 +89,7 @@ class Controller::Components {
 
   Environment& environment_;
   const ControllerOptions options_;
-  ClusterState state_;
+  ClusterState state_{options_.repair};
   Leadership leadership_;
   NodeMonitor node_monitor_;
   ServerMonitor server_monitor_;

@@ -10,12 +10,14 @@
 
 namespace hexad::controller {
 
-// Tells a copy that is catching up from one that has merely replied before its peers. It holds for one volume epoch,
-// and belongs to the controller's loop.
+// Tells a copy that is catching up from one that has merely replied before its peers. It belongs to the
+// controller's loop.
 class LagTracker {
  public:
   // Ignores the copies of segments from `segment_count` on.
   void RecordReply(const pb::NodeStatus& status, size_t segment_count, TimePoint now);
+  // Call in each new volume epoch. A cut voids a durable LSN only beyond the fault model.
+  void DiscardVoidLsns(const pb::VolumeEpoch& volume_epoch);
   // True if `status`, which was requested at `request_time`, lacks a record that another copy had reported as durable
   // a second or more earlier.
   [[nodiscard]] bool IsLagging(const pb::CopyStatus& status, TimePoint request_time) const;

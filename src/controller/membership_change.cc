@@ -38,21 +38,36 @@ pb::Membership BuildMembership(const Segment& segment, MemberSet voters, MemberS
 // full copies change, or a log-only copy joins, a write quorum of full copies must hold everything.
 //
 // Removing log-only voters does neither, so the log-only voters that stay may count then. That is needed when three
-// full copies are left and log-only voters occupy every node on which the fourth could be built.
+// full copies are left, or the others lag, and log-only voters occupy every node on which another could be built.
 MemberSet SelectCountedCopies(const Segment& segment, const SegmentHealth& health) {
   const MemberSet full_copies = segment.rule.GetFullCopies();
   const bool only_removes_log_only_voters =
       (segment.next_voters & ~segment.voters) == 0 && (segment.voters & ~segment.next_voters & full_copies) == 0;
-  if (only_removes_log_only_voters && !segment.rule.IsNextWriteQuorum(health.GetLiveMembers() & full_copies)) {
+  if (only_removes_log_only_voters && !segment.rule.IsNextWriteQuorum(health.SelectAcknowledging() & full_copies)) {
     return segment.next_voters;
   }
   return segment.next_voters & full_copies;
 }
 
+// True if the old set accepts writes (I12) and commits now, and the new set would only once a copy has caught up or has
+// disk space again.
+bool WouldStopCommits(const Segment& segment, const SegmentHealth& health) {
+  const MemberSet acknowledging = health.SelectAcknowledging();
+  // Step 2 has judged the lag of the joining copies.
+  const MemberSet joining = health.SelectMembers(segment.next_voters & ~segment.voters, [](const Member& member) {
+    return member.node->status.space_level() != pb::SPACE_EXHAUSTED;
+  });
+  // A set holds a write quorum of the old voters exactly if its complement is no read quorum.
+  const auto is_old_write_quorum = [&](MemberSet members) { return !segment.rule.IsReadQuorum(~members); };
+  return is_old_write_quorum(health.GetLiveMembers() & segment.rule.GetFullCopies()) &&
+         is_old_write_quorum(acknowledging) && !segment.rule.IsNextWriteQuorum(acknowledging | joining);
+}
+
 bool CanReachNextQuorum(const Segment& segment, const SegmentHealth& health) {
   const MemberSet live = health.GetLiveMembers();
   const MemberSet joining = segment.next_voters & ~segment.voters;
-  return (joining & ~live) == 0 && segment.rule.IsNextWriteQuorum(live & SelectCountedCopies(segment, health));
+  return (joining & ~live) == 0 && segment.rule.IsNextWriteQuorum(live & SelectCountedCopies(segment, health)) &&
+         !WouldStopCommits(segment, health);
 }
 
 void AwaitReplies(const SegmentHealth& health, MemberSet members, AwaitedNodes& awaited) {

@@ -37,7 +37,8 @@ struct MembershipEdit {
 // Returns the next membership, which is joint if `edit` changes the voters.
 pb::Membership ApplyEdit(const Segment& segment, const MembershipEdit& edit);
 
-// True if the copies that are live now suffice for steps 3 and 4 of `joint`.
+// True if the copies that are live now suffice for steps 3 and 4 of `joint`, and it stops no commit that the old set
+// could complete.
 bool CanFinishJoint(const ClusterState& state, const pb::Membership& joint);
 
 // Step 2's condition. Returns the members that are at most `max_catch_up_lag` behind a write quorum.

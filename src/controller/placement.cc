@@ -29,6 +29,8 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
       tier = Tier::kDraining;
     } else if (!node.IsServing()) {
       tier = Tier::kDown;
+    } else if (node.failures.IsCrashLoop()) {
+      tier = Tier::kCrashLooping;
     } else if (node.status.available_bytes() < options.min_available_share * node.status.capacity_bytes() ||
                node.status.available_bytes() < kMinReserveCount * node.status.reserve_bytes()) {
       tier = Tier::kLowOnSpace;
@@ -118,19 +120,33 @@ void Placement::SummarizeSite(SiteCandidates& site) const {
   site.mean_load = capacity > 0 ? copy_count / capacity : 0;
 }
 
+bool Placement::Candidate::CanHoldCopy(uint64_t copy_bytes) const {
+  const pb::NodeStatus& status = node->status;
+  // Some file systems report no size.
+  return !node->IsImpaired() &&
+         (status.capacity_bytes() == 0 ||
+          status.available_bytes() >= status.reserve_bytes() + (incoming_count + 1) * copy_bytes);
+}
+
+uint64_t Placement::EstimateCopyBytes(const Node& node) const {
+  return node.status.stored_bytes() / std::max(node.status.copies_size() - candidates_.at(&node)->log_only_count, 1);
+}
+
 bool Placement::CanReceiveMove(const Candidate& candidate) const {
-  return candidate.tier == Tier::kUsable && std::cmp_less(candidate.incoming_count, options_.max_moves_per_node);
+  return candidate.tier == Tier::kUsable && !candidate.node->IsLowOnSpace() &&
+         std::cmp_less(candidate.incoming_count, options_.max_moves_per_node);
 }
 
 bool Placement::IsEligible(const Candidate& candidate, Purpose purpose) const {
   if (purpose == Purpose::kMove) {
     return CanReceiveMove(candidate);
   }
-  return purpose == Purpose::kNewSegment || candidate.tier <= Tier::kLowOnSpace;
+  return purpose == Purpose::kNewSegment ||
+         candidate.tier <= (purpose == Purpose::kRepair ? Tier::kCrashLooping : Tier::kLowOnSpace);
 }
 
 Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
-                                                 bool needs_stable_node) {
+                                                 bool needs_stable_node, uint64_t copy_bytes) {
   std::bitset<kRelayGroupsPerSite> occupied_groups;
   if (site.candidates.size() >= kMinRelayedSiteNodeCount) {
     for (const Node* node : occupied) {
@@ -141,7 +157,8 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
   }
   const auto get_rank = [&](const Candidate& candidate) {
     const bool is_repair = purpose == Purpose::kRepair;
-    return std::tuple(candidate.tier, occupied_groups.test(candidate.relay_group),
+    const bool is_unsuitable = (is_repair || purpose == Purpose::kMove) && !candidate.CanHoldCopy(copy_bytes);
+    return std::tuple(is_unsuitable, candidate.tier, occupied_groups.test(candidate.relay_group),
                       is_repair ? candidate.incoming_count : 0,
                       purpose == Purpose::kLogOnly ? candidate.log_only_count : candidate.GetLoad(1));
   };
@@ -178,19 +195,19 @@ pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose) {
   return copy;
 }
 
-std::optional<pb::Copy> Placement::PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied) {
-  Candidate* candidate = ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false);
+std::optional<pb::Copy> Placement::PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
+                                             uint64_t copy_bytes) {
+  Candidate* candidate = ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false, copy_bytes);
   return candidate == nullptr ? std::nullopt : std::optional(CreateCopy(*candidate, purpose));
 }
 
 std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, NodeList occupied) {
   const auto entry = candidates_.find(&source_node);
-  if (entry == candidates_.end() || !entry->second->is_stable) {
+  if (entry == candidates_.end() || !entry->second->is_stable || source_node.IsImpaired()) {
     return std::nullopt;
   }
   Candidate& source = *entry->second;
   SiteCandidates& site = sites_[source_node.record.site()];
-  if (source_node.status.space_level() != pb::SPACE_SUFFICIENT) return PlaceForSpace(source, site, occupied);
   const auto is_improvement = [&](double target_load, double load_after_move) {
     // The second condition keeps a copy from moving back and forth.
     return source.GetLoad() - target_load > options_.rebalance_tolerance * site.mean_load &&
@@ -199,8 +216,9 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
   if (source.GetLoad() < site.mean_load || !is_improvement(site.min_target_load, site.min_target_load + 1)) {
     return std::nullopt;
   }
-  Candidate* target = ChooseCandidate(site, Purpose::kMove, occupied, /*needs_stable_node=*/true);
-  if (target == nullptr || !is_improvement(target->GetLoad(), target->GetLoad(1))) {
+  const uint64_t copy_bytes = EstimateCopyBytes(source_node);
+  Candidate* target = ChooseCandidate(site, Purpose::kMove, occupied, /*needs_stable_node=*/true, copy_bytes);
+  if (target == nullptr || !target->CanHoldCopy(copy_bytes) || !is_improvement(target->GetLoad(), target->GetLoad(1))) {
     return std::nullopt;
   }
   --source.full_count;
@@ -209,22 +227,21 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
   return copy;
 }
 
-std::optional<pb::Copy> Placement::PlaceForSpace(Candidate& source, SiteCandidates& site, NodeList occupied) {
-  const pb::NodeStatus& status = source.node->status;
-  const uint64_t copy_bytes = status.stored_bytes() / std::max(status.copies_size(), 1);
-  std::vector<const Node*> excluded(occupied.begin(), occupied.end());
-  for (const Candidate& candidate : site.candidates) {
-    const pb::NodeStatus& target_status = candidate.node->status;
-    if (target_status.available_bytes() < target_status.reserve_bytes() + (candidate.incoming_count + 1) * copy_bytes) {
-      excluded.push_back(candidate.node);
-    }
-  }
-  Candidate* target = ChooseCandidate(site, Purpose::kMove, excluded, /*needs_stable_node=*/true);
-  if (target == nullptr) {
+std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, Purpose purpose, NodeList occupied,
+                                                      uint64_t copy_bytes) {
+  const auto source = candidates_.find(&source_node);
+  const bool is_move = purpose == Purpose::kMove;
+  // A node that has just started may be about to free space.
+  if (source == candidates_.end() || (is_move && !source->second->is_stable && !source_node.failures.IsCrashLoop())) {
     return std::nullopt;
   }
-  --source.full_count;
-  pb::Copy copy = CreateCopy(*target, Purpose::kMove);
+  SiteCandidates& site = sites_[source_node.record.site()];
+  Candidate* target = ChooseCandidate(site, purpose, occupied, /*needs_stable_node=*/is_move, copy_bytes);
+  if (target == nullptr || !target->CanHoldCopy(copy_bytes)) {
+    return std::nullopt;
+  }
+  --source->second->full_count;
+  pb::Copy copy = CreateCopy(*target, purpose);
   SummarizeSite(site);
   return copy;
 }

@@ -36,8 +36,16 @@ class Placement {
 
   Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now);
 
-  // Returns a copy with a new id, or nothing if no node of `site` is eligible.
-  std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied);
+  // Returns a copy with a new id, or nothing if no node of `site` is eligible. A repair or move prefers a node that
+  // has space for `copy_bytes`.
+  std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
+                                    uint64_t copy_bytes = 0);
+  // Returns a replacement for a full copy on `source`, which is impaired, if a node that is not has space for it. The
+  // copy counts do not matter. `purpose` is kMove for a voter, and kRepair for a learner.
+  std::optional<pb::Copy> PlaceForRelocation(const Node& source, Purpose purpose, NodeList occupied,
+                                             uint64_t copy_bytes);
+  // The mean size of the full copies on `node`, which must be serving.
+  [[nodiscard]] uint64_t EstimateCopyBytes(const Node& node) const;
   // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.
   std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied);
   // The nodes of `site` that could take a copy now.
@@ -46,12 +54,15 @@ class Placement {
   [[nodiscard]] bool HasProvenDisk(const Node& node) const { return candidates_.at(&node)->HasProvenDisk(); }
 
  private:
-  // From the most preferred to the least. Those up to kLowOnSpace are serving.
-  enum class Tier { kUsable, kUnproven, kLowOnSpace, kDown, kDraining, kDownAndUnproven };
+  // From the most preferred to the least. Those up to kCrashLooping are serving, and that one takes a copy only if
+  // the segment would otherwise lack one.
+  enum class Tier { kUsable, kUnproven, kLowOnSpace, kCrashLooping, kDown, kDraining, kDownAndUnproven };
 
   struct Candidate {
     [[nodiscard]] double GetLoad(int added_count = 0) const { return (full_count + added_count) / relative_capacity; }
     [[nodiscard]] bool HasProvenDisk() const { return has_voter || (node->IsServing() && !lost_incarnation); }
+    // It would not be impaired with one more copy of `copy_bytes`, besides those that it is receiving.
+    [[nodiscard]] bool CanHoldCopy(uint64_t copy_bytes) const;
 
     const Node* node;
     Tier tier;
@@ -83,9 +94,8 @@ class Placement {
   void SummarizeSite(SiteCandidates& site) const;
   [[nodiscard]] bool CanReceiveMove(const Candidate& candidate) const;
   [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose) const;
-  Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node);
-  // Moves a copy off a node that is low on space, whatever the copy counts, if another node has space for it.
-  std::optional<pb::Copy> PlaceForSpace(Candidate& source, SiteCandidates& site, NodeList occupied);
+  Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node,
+                             uint64_t copy_bytes);
   pb::Copy CreateCopy(Candidate& candidate, Purpose purpose);
 
   const RepairOptions& options_;

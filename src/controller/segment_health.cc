@@ -27,7 +27,8 @@ SegmentHealth::Member AssessCopy(SegmentId segment, const pb::Copy& copy, const 
 
 }  // namespace
 
-SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment) : segment_(segment) {
+SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment)
+    : lag_tracker_(state.GetLagTracker()), segment_(segment) {
   for (const pb::Copy& copy : segment.rule.GetMembers()) {
     members_.push_back(AssessCopy(segment.membership.segment(), copy, state.GetNodes().at(copy.node())));
   }
@@ -40,6 +41,13 @@ SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment) 
 
 MemberSet SegmentHealth::SelectReached(Lsn lsn) const {
   return SelectMembers(current_, [&](const Member& member) { return member.status->scl() >= lsn.GetValue(); });
+}
+
+MemberSet SegmentHealth::SelectAcknowledging() const {
+  return SelectMembers(live_, [this](const Member& member) {
+    return member.node->status.space_level() != pb::SPACE_EXHAUSTED &&
+           !lag_tracker_.IsLagging(*member.status, member.node->status_request_time);
+  });
 }
 
 int SegmentHealth::CountLiveCopies() const {

@@ -58,6 +58,9 @@ class SegmentHealth {
   [[nodiscard]] MemberSet GetCurrentMembers() const { return current_; }
   // The current members whose SCL is at least `lsn`.
   [[nodiscard]] MemberSet SelectReached(Lsn lsn) const;
+  // The live members that would acknowledge a new chunk without delay: they do not lag, and their disks are not
+  // exhausted. It guides planning only, and no quorum that safety needs.
+  [[nodiscard]] MemberSet SelectAcknowledging() const;
   // The live full voters; under a joint membership, of the old set.
   [[nodiscard]] int CountLiveCopies() const;
 
@@ -76,6 +79,7 @@ class SegmentHealth {
  private:
   [[nodiscard]] std::optional<Lsn> FindLowestLsn(MemberSet members, absl::FunctionRef<bool(MemberSet)> is_quorum) const;
 
+  const LagTracker& lag_tracker_;
   const Segment& segment_;
   absl::InlinedVector<Member, 12> members_;
   MemberSet live_ = 0;

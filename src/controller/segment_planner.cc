@@ -86,6 +86,10 @@ MemberSet SegmentPlanner::SelectMembersOnSameNodes(MemberSet members) const {
   });
 }
 
+MemberSet SegmentPlanner::SelectOnImpairedNodes(MemberSet members) const {
+  return health_.SelectMembers(members, [](const Member& member) { return member.node->IsImpaired(); });
+}
+
 bool SegmentPlanner::IsRetiring(const Member& member) const {
   const auto& ids = segment_.membership.retiring_copy_ids();
   return member.node->record.is_draining() || std::ranges::find(ids, member.copy->id()) != ids.end();
@@ -113,12 +117,13 @@ bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
 }
 
 MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const {
-  const bool has_spare_copy = CountLiveCopies() > kWriteQuorumSize;
+  const MemberSet acknowledging = health_.SelectAcknowledging();
+  const bool has_spare_copy = CountLiveCopies() > kWriteQuorumSize && segment_.rule.IsWriteQuorum(acknowledging);
   // Both missing copies are in this site, which may be failing as a whole, and writes continue without them.
   const bool may_be_site_outage =
       CountLiveCopies() == kWriteQuorumSize && (site_members & health_.GetLiveMembers()) == 0;
   // Extra voters give the site its two votes without the silent copy.
-  const bool is_covered = CountMembers(site_members & segment_.voters & health_.GetLiveMembers()) >= kMaxVotesPerSite;
+  const bool is_covered = CountMembers(site_members & segment_.voters & acknowledging) >= kMaxVotesPerSite;
   const auto select_expired = [&](MemberSet members, bool tolerates_stall) {
     return health_.SelectMembers(members & site_members & segment_.rule.GetFullCopies(), [&](const Member& member) {
       if (may_be_site_outage && member.health == CopyHealth::kUnreachable && IsFailureSpreading(*member.node)) {
@@ -136,7 +141,8 @@ MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const 
 MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
   const auto get_rank = [&](size_t index) {
     const Member& member = health_.GetMembers()[index];
-    return std::tuple(member.health > CopyHealth::kUnreachable, !IsRetiring(member), member.health);
+    return std::tuple(member.health > CopyHealth::kUnreachable, !IsRetiring(member), !member.node->IsImpaired(),
+                      member.health);
   };
   MemberSet selected = 0;
   for (; count > 0 && selected != members; --count) {
@@ -181,13 +187,14 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   const MemberSet voters = copies & segment_.voters;
   const MemberSet expired = SelectExpiredFullCopies(site_members);
   const MemberSet retiring = health_.SelectMembers(copies, [&](const Member& member) { return IsRetiring(member); });
-  const MemberSet down =
-      health_.SelectMembers(copies, [](const Member& member) { return member.health <= CopyHealth::kUnreachable; });
+  const MemberSet down = health_.SelectMembers(copies, [](const Member& member) {
+    return member.health <= CopyHealth::kUnreachable || member.node->failures.IsCrashLoop();
+  });
   const int staying_count = CountMembers(voters & ~expired & ~retiring);
   const int desired_count = kCopiesPerSite + GetExtraVoterCount(false, staying_count - kCopiesPerSite);
 
   // Creating a learner takes an expired voter, but keeping one takes only a voter that is still down. A learner whose
-  // voter has returned is dropped.
+  // voter has returned is dropped, unless that voter is in a crash loop.
   MemberSet learners = copies & segment_.learners & ~expired & ~retiring;
   const int useful_count = desired_count - CountMembers(voters & ~down & ~retiring);
   learners &= ~SelectWorst(learners, CountMembers(learners) - useful_count);
@@ -205,19 +212,75 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   const MemberSet others = voters & ~superseded;
   edit_.removed_voters |= superseded | SelectWorst(others, CountMembers(others | promoted) - desired_count);
   if (unplaced_count > 0 && CountFreeNodes(site) == 0) {
-    // Frees the node for the replacement. Removing the voter would not do: with a site down, the rest are no quorum.
-    // The copy can then never return, so the other copies must have shown that they hold every commit.
-    if (segment_.rule.IsTrustedReadQuorum(health_.GetReadReplies())) {
-      edit_.discarded_voters |=
-          health_.SelectMembers(voters, [](const Member& member) { return member.health == CopyHealth::kFailed; });
-    }
+    DiscardFailedVoters(voters);
     // A drain has taken the destination of a move, and no other can appear until a node is added.
     if ((voters & retiring) != 0 && CountUndrainedNodes(context_.state, site) <= kCopiesPerSite) {
       edit_.retained_voters |= health_.SelectMembers(
           voters & retiring, [](const Member& member) { return !member.node->record.is_draining(); });
     }
   }
+  if (const MemberSet impaired = SelectOnImpairedNodes(learners & ~promoted); impaired != 0) {
+    if (!RelocateCopy(site, impaired)) DiscardFailedVoters(voters);
+  } else if (unplaced_count == 0) {
+    // Learners beyond the missing copies belong to voters that are down, and have not expired.
+    const MemberSet with_learner = missing_count < 0 ? down : 0;
+    RelocateCopy(site, SelectOnImpairedNodes(voters & ~expired & ~retiring & ~with_learner & ~edit_.removed_voters));
+  }
   return unplaced_count;
+}
+
+bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies) {
+  if (copies == 0 || health_.GetMembers().size() + edit_.new_learners.size() >= kMaxMemberCount) {
+    return false;
+  }
+  const MemberSet log_only = SelectSite(site) & ~segment_.rule.GetFullCopies();
+  const auto select_log_only_on = [&](const Node* node) {
+    return health_.SelectMembers(log_only, [&](const Member& member) { return member.node == node; });
+  };
+  const uint64_t copy_bytes = EstimateCopyBytes();
+  for (; copies != 0; copies &= copies - 1) {
+    const size_t index = std::countr_zero(copies);
+    const Node& source = *health_.GetMembers()[index].node;
+    const bool is_voter = (segment_.voters & GetMemberBit(index)) != 0;
+    const Placement::Purpose purpose = is_voter ? Placement::Purpose::kMove : Placement::Purpose::kRepair;
+    if (std::optional<pb::Copy> copy = context_.placement.PlaceForRelocation(source, purpose, occupied_, copy_bytes)) {
+      RecordProbe(is_voter ? "controller.relocate_voter" : "controller.relocate_learner");
+      (is_voter ? edit_.retiring_voters : edit_.dropped_learners) |= GetMemberBit(index);
+      AddLearner(*std::move(copy));
+      return true;
+    }
+    if (log_only == 0) continue;
+    std::vector<const Node*> other_nodes(occupied_.begin(), occupied_.end());
+    std::erase_if(other_nodes, select_log_only_on);
+    // The copy is placed in a later step. This one reserves the node, so that it loses only as many log-only copies as
+    // it can take full ones.
+    if (const auto copy = context_.placement.PlaceForRelocation(source, purpose, other_nodes, copy_bytes)) {
+      RecordProbe("controller.evict_log_only");
+      evicted_ |= select_log_only_on(&context_.state.GetNodes().at(copy->node()));
+      return true;
+    }
+  }
+  return false;
+}
+
+// Removing the voter would not do: with a site down, the rest are no quorum. The copy can then never return, so the
+// other copies must have shown that they hold every commit.
+void SegmentPlanner::DiscardFailedVoters(MemberSet voters) {
+  if (segment_.rule.IsTrustedReadQuorum(health_.GetReadReplies())) {
+    edit_.discarded_voters |=
+        health_.SelectMembers(voters, [](const Member& member) { return member.health == CopyHealth::kFailed; });
+  }
+}
+
+// Nodes report only their totals, which include their WALs, so the lowest estimate is the closest.
+uint64_t SegmentPlanner::EstimateCopyBytes() const {
+  std::optional<uint64_t> copy_bytes;
+  for (MemberSet rest = health_.GetLiveMembers() & segment_.voters & segment_.rule.GetFullCopies(); rest != 0;
+       rest &= rest - 1) {
+    const uint64_t estimate = context_.placement.EstimateCopyBytes(*health_.GetMembers()[std::countr_zero(rest)].node);
+    copy_bytes = std::min(estimate, copy_bytes.value_or(estimate));
+  }
+  return copy_bytes.value_or(0);
 }
 
 void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_full_count) {
@@ -225,10 +288,11 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
   if (copies == 0 && GetExtraVoterCount(true, 0) == 0) {
     return;
   }
-  MemberSet voters = health_.SelectMembers(copies & segment_.voters, [&](const Member& member) {
-    return !IsRetiring(member) && !IsExpired(member, options_.stall_timeout, 0s);
+  MemberSet voters = health_.SelectMembers(copies & segment_.voters & ~evicted_, [&](const Member& member) {
+    return !IsRetiring(member) && !IsExpired(member, options_.stall_timeout, 0s) &&
+           !member.node->failures.IsCrashLoop();
   });
-  MemberSet learners = health_.SelectMembers(copies & segment_.learners, [&](const Member& member) {
+  MemberSet learners = health_.SelectMembers(copies & segment_.learners & ~evicted_, [&](const Member& member) {
     return !IsRetiring(member) && member.health > CopyHealth::kUnreachable;
   });
 
@@ -266,7 +330,7 @@ void SegmentPlanner::PlanRebalancing() {
 
 int SegmentPlanner::AddLearners(const std::string& site, Placement::Purpose purpose, int count) {
   for (; count > 0 && health_.GetMembers().size() + edit_.new_learners.size() < kMaxMemberCount; --count) {
-    std::optional<pb::Copy> copy = context_.placement.PlaceCopy(site, purpose, occupied_);
+    std::optional<pb::Copy> copy = context_.placement.PlaceCopy(site, purpose, occupied_, EstimateCopyBytes());
     if (!copy) {
       break;
     }
@@ -281,28 +345,32 @@ void SegmentPlanner::AddLearner(pb::Copy copy) {
 }
 
 // A joint membership that cannot finish would only delay commits and other changes.
+std::optional<pb::Membership> SegmentPlanner::BuildFeasibleJoint() const {
+  if (!edit_.ChangesVoters()) return std::nullopt;
+  pb::Membership joint = ApplyEdit(segment_, edit_);
+  return CanFinishJoint(context_.state, joint) ? std::optional(std::move(joint)) : std::nullopt;
+}
+
 std::optional<pb::Membership> SegmentPlanner::BuildFeasibleMembership() {
   if (edit_.ChangesVoters()) {
-    if (pb::Membership joint = ApplyEdit(segment_, edit_); CanFinishJoint(context_.state, joint)) {
-      return joint;
-    }
-    // With three full copies left, only the removal of a single log-only voter may be feasible.
-    // The one with the lowest SCL goes first: behind the retained log, it cannot catch up without four full copies.
+    if (std::optional<pb::Membership> joint = BuildFeasibleJoint()) return joint;
+    // Commits may need the log-only voters until the rest of the change has finished.
     const MemberSet removable = edit_.removed_voters & ~segment_.rule.GetFullCopies();
+    edit_.removed_voters &= ~(removable & health_.GetLiveMembers());
+    if (std::optional<pb::Membership> joint = BuildFeasibleJoint()) return joint;
+    // With three full copies left, only the removal of a single log-only voter may be feasible. Its node should be able
+    // to take a full copy. Among such voters, the one with the lowest SCL goes first.
     edit_.promoted_learners = 0;
     std::vector<size_t> indexes(health_.GetMembers().size());
     std::iota(indexes.begin(), indexes.end(), 0);
     std::ranges::sort(indexes, {}, [&](size_t index) {
-      const pb::CopyStatus* status = health_.GetMembers()[index].status;
-      return std::tuple(status == nullptr ? 0 : status->scl(), index);
+      const Member& member = health_.GetMembers()[index];
+      return std::tuple((evicted_ & GetMemberBit(index)) == 0, member.node->IsLowOnSpace(),
+                        member.status == nullptr ? 0 : member.status->scl(), index);
     });
     for (const size_t index : indexes) {
       edit_.removed_voters = removable & GetMemberBit(index);
-      if (edit_.ChangesVoters()) {
-        if (pb::Membership joint = ApplyEdit(segment_, edit_); CanFinishJoint(context_.state, joint)) {
-          return joint;
-        }
-      }
+      if (std::optional<pb::Membership> joint = BuildFeasibleJoint()) return joint;
     }
     edit_.removed_voters = 0;
   }

@@ -38,6 +38,7 @@ class SegmentPlanner {
   [[nodiscard]] MemberSet SelectSite(const std::string& site) const;
   [[nodiscard]] int CountFreeNodes(const std::string& site) const;
   [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
+  [[nodiscard]] MemberSet SelectOnImpairedNodes(MemberSet members) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
   [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
   // True while nodes of its site keep failing, for at most `replacement_delay`.
@@ -49,11 +50,18 @@ class SegmentPlanner {
 
   // Returns how many full copies the site needs and has no node for.
   int PlanFullCopies(const std::string& site);
+  // Starts to replace one of `copies`, which are full copies in `site`, if its node is impaired and a better node
+  // exists. A log-only copy on that node leaves first. Returns false if no copy can be replaced.
+  bool RelocateCopy(const std::string& site, MemberSet copies);
+  // Frees the nodes of the failed ones of `voters` for their replacements.
+  void DiscardFailedVoters(MemberSet voters);
+  [[nodiscard]] uint64_t EstimateCopyBytes() const;
   void PlanLogOnlyCopies(const std::string& site, int unplaced_full_count);
   void PlanRebalancing();
   // Returns how many of the `count` learners found no node.
   int AddLearners(const std::string& site, Placement::Purpose purpose, int count);
   void AddLearner(pb::Copy copy);
+  [[nodiscard]] std::optional<pb::Membership> BuildFeasibleJoint() const;
   std::optional<pb::Membership> BuildFeasibleMembership();
 
   const PlanningContext& context_;
@@ -63,6 +71,8 @@ class SegmentPlanner {
   // The nodes that hold a copy, or are about to.
   absl::InlinedVector<const Node*, 16> occupied_;
   MemberSet caught_up_ = 0;
+  // Log-only copies whose nodes a full copy needs.
+  MemberSet evicted_ = 0;
   ExtraVoterPolicy extra_voter_policy_ = ExtraVoterPolicy::kKeep;
   MembershipEdit edit_;
 };

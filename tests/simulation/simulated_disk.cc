@@ -400,7 +400,7 @@ absl::StatusOr<DiskSpace> SimulatedDisk::GetSpace() {
 }
 
 uint64_t SimulatedDisk::GetUsedBytes() const {
-  uint64_t bytes = 0;
+  uint64_t bytes = options_.foreign_bytes;
   for (const auto& [name, inode] : directory_) {
     bytes += inode->GetCachedImage().blocks.size() * kDiskBlockBytes;
   }

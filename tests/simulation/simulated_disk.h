@@ -19,6 +19,8 @@ struct DiskOptions {
   LatencyModel access_latency{20us, 200us};
   LatencyModel sync_latency{100us, 1ms};
   uint64_t capacity_bytes = uint64_t{1} << 40;
+  // What other programs occupy. It counts as used.
+  uint64_t foreign_bytes = 0;
   // As on a copy-on-write file system: a full disk also refuses overwrites, new files, renames and removals.
   bool is_copy_on_write = false;
   // Reported, and not enforced.

@@ -29,6 +29,7 @@ hexad_add_test(simulated_cluster_test
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
           node_address_test.cc
           failover_progress_test.cc
+          repair_progress_test.cc
           log_only_base_test.cc
           membership_announcement_test.cc
   LIBRARIES hexad_simulated_cluster)
