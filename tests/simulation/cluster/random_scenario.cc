@@ -41,6 +41,9 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
       cluster_operator.RequireRedundancy();
     }
   }
+  if (fault_model != FaultModel::kBeyond && random.DrawBoolean(0.15)) {
+    RequireRelocationWithSiteDown(context);
+  }
   if (random.DrawBoolean(0.1)) {
     RetireNode(context);
   }

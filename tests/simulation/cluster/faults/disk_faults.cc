@@ -26,6 +26,21 @@ void FillDisk(FaultContext& context) {
   }
 }
 
+// Another program takes a part of the node's reserve, so that the node is low on space or exhausted.
+void ShrinkFreeSpace(FaultContext& context) {
+  Machine& node = context.DrawNode();
+  DiskOptions& options = node.GetDisk().GetOptions();
+  if (options.foreign_bytes != 0) {
+    return;
+  }
+  LogFault("fault.disk_low", {&node});
+  const uint64_t reserve_bytes = context.cluster.GetConfiguration().storage.disk_reserve_bytes;
+  options.foreign_bytes = DiskOptions().capacity_bytes - reserve_bytes / 16 * context.random.DrawInteger(5, 15);
+  context.HoldFault();
+  context.HoldFault();
+  options.foreign_bytes = 0;
+}
+
 void FailSync(FaultContext& context) {
   Machine& node = context.DrawNode();
   LogFault("fault.failed_sync", {&node});

@@ -96,6 +96,46 @@ void RequireCommitWithSiteDown(FaultContext& context) {
   }
 }
 
+void RequireRelocationWithSiteDown(FaultContext& context) {
+  SimulatedCluster& cluster = context.cluster;
+  Machine& node = context.DrawNode();
+  const std::string site = context.DrawSite();
+  // Extra full copies could occupy every other node.
+  const controller::RepairOptions& options = cluster.GetConfiguration().controller.repair;
+  if (site == node.site || cluster.ListNodesInSite(node.site).size() <= 2 || !options.extra_voters_are_log_only) {
+    return;
+  }
+  context.cluster_operator.RequireRedundancy();
+  context.cluster_operator.RequireCommit();
+  context.budget.ReleaseRepairedNodes();
+  if (context.budget.HasDamage()) {
+    return;
+  }
+  const SiteOutage outage(context, site);
+  Sleep(context.random.DrawDuration({}, 2s));
+  const bool is_crash_loop = context.random.DrawBoolean();
+  LogFault(is_crash_loop ? "fault.crash_loop_in_outage" : "fault.disk_low_in_outage", {&node});
+  DiskOptions& disk = node.GetDisk().GetOptions();
+  if (!is_crash_loop)
+    disk.foreign_bytes = disk.capacity_bytes -
+                         cluster.GetConfiguration().storage.disk_reserve_bytes / 16 * context.random.DrawInteger(5, 15);
+  context.cluster_operator.RequireCondition([&] {
+    if (is_crash_loop) {
+      context.StopMachines({&node}, StopKind::kKill);
+      Sleep(context.random.DrawDuration({}, 400ms));
+      context.ReleaseMachines({&node});
+      Sleep(context.random.DrawDuration({}, 400ms));
+    }
+    const bool has_full_voter = std::ranges::any_of(cluster.ReadVolume().memberships, [&](const auto& membership) {
+      return std::ranges::any_of(membership.voters(),
+                                 [&](const pb::Copy& voter) { return voter.node() == node.name && !voter.log_only(); });
+    });
+    return has_full_voter ? absl::UnavailableError("the impaired node still has a full voter") : absl::OkStatus();
+  });
+  context.cluster_operator.RequireCommit();
+  disk.foreign_bytes = 0;
+}
+
 void StartMostNodesOnEmptyDirectories(FaultContext& context) {
   SimulatedCluster& cluster = context.cluster;
   // An empty directory uses up a fault for as long as it is there, so it would hide an old disk from the quorum rule.

@@ -39,7 +39,10 @@ constexpr auto kFaults = std::to_array<Fault>({CrashMachines,
                                                ReplaceCopy,
                                                VerifyVolume,
                                                FailReadsOnce,
-                                               FailDisks});
+                                               FailDisks,
+                                               CrashRepeatedly,
+                                               ShrinkFreeSpace,
+                                               BlockCatchUp});
 
 }  // namespace
 

@@ -11,6 +11,7 @@ namespace hexad::simulation {
 // process_faults.cc. These may hit any number of machines.
 void CrashMachines(FaultContext& context);
 void CrashAllMachines(FaultContext& context);
+void CrashRepeatedly(FaultContext& context);
 void CrashAtDiskOperation(FaultContext& context);
 void PauseMachines(FaultContext& context);
 void SuspendMachines(FaultContext& context);
@@ -36,12 +37,14 @@ void IsolateMachines(FaultContext& context);
 void BlockLinks(FaultContext& context);
 void CutOffWriter(FaultContext& context);
 void CutOffNode(FaultContext& context);
+void BlockCatchUp(FaultContext& context);
 void ResetConnections(FaultContext& context);
 void DisturbKeyValueStore(FaultContext& context);
 
 // disk_faults.cc. These destroy no synced data.
 void StallDisk(FaultContext& context);
 void FillDisk(FaultContext& context);
+void ShrinkFreeSpace(FaultContext& context);
 void FailSync(FaultContext& context);
 void FailReadsOnce(FaultContext& context);
 void SwapDirectories(FaultContext& context);

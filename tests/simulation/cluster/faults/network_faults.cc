@@ -66,6 +66,18 @@ void CutOffNode(FaultContext& context) {
   context.simulator.GetKeyValueStore().UnblockHost(node);
 }
 
+// Nodes miss commits, and then answer the servers and controllers but cannot fetch from their peers.
+void BlockCatchUp(FaultContext& context) {
+  const Machines nodes = context.DrawNodes();
+  LogFault("fault.catch_up_blocked", nodes);
+  context.cluster.SetLinksBlocked(nodes, context.cluster.GetNodes(), true);
+  context.StopMachines(nodes, StopKind::kKill);
+  context.HoldFault();
+  context.ReleaseMachines(nodes);
+  context.HoldFault(context.random.DrawChoice<Duration>({1s, 1min}));
+  context.cluster.SetLinksBlocked(nodes, context.cluster.GetNodes(), false);
+}
+
 void ResetConnections(FaultContext& context) {
   Machine& machine = context.DrawMachine();
   LogFault("fault.reset_connections", {&machine});

@@ -40,6 +40,18 @@ void CrashAllMachines(FaultContext& context) {
   context.ReleaseInAnyOrder(machines);
 }
 
+// A service manager restarts a node that exits soon after each start.
+void CrashRepeatedly(FaultContext& context) {
+  const Machines nodes{&context.DrawNode()};
+  LogFault("fault.crash_loop", nodes);
+  for (int64_t count = context.random.DrawInteger(3, 10); count > 0 && !context.IsEndingFaults(); --count) {
+    context.StopMachines(nodes, StopKind::kKill);
+    context.HoldFault(context.random.DrawDuration({}, 400ms));
+    context.ReleaseMachines(nodes);
+    context.HoldFault(context.random.DrawDuration({}, 400ms));
+  }
+}
+
 // Samples disk operations rather than time, which reaches the short steps of a manifest update. The later crashes
 // fall within the node's own recovery.
 void CrashAtDiskOperation(FaultContext& context) {
