@@ -28,6 +28,11 @@ hexad_add_test(simulated_cluster_test
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
+          node_address_test.cc
+          failover_progress_test.cc
+          repair_progress_test.cc
+          log_only_base_test.cc
+          membership_announcement_test.cc
   LIBRARIES hexad_simulated_cluster)
 # Expected to fail, in just this way.
 add_test(NAME KnownIssue.PageBeyondItsSegmentIsAccepted
