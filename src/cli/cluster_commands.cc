@@ -106,6 +106,9 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
       process != nullptr || name == kOperatorName) {
     cluster.IssueCredentials(process);
     fmt::print("Its new certificate is {}.\n", directory.GetCredentialsFile().string());
+  } else {
+    // `hexad init` would keep it, if the name were used again.
+    RemoveFileDurably(directory.GetCredentialsFile());
   }
 }
 

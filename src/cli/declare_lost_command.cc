@@ -53,9 +53,14 @@ void DeclareEtcdMembersLost(ClusterClient& client, const std::vector<std::string
 
 void DeclareStorageNodesLost(ClusterClient& client, const ProcessList& nodes) {
   for (const ProcessConfig* node : nodes) {
-    const absl::Status status = client.GetStore().DeclareNodeLost(node->name, GetTime() + kRequestTimeout);
-    // A node that has never registered holds no copy.
-    if (!absl::IsNotFound(status)) ThrowIfError(status, fmt::format("declare {} lost", node->name));
+    // etcd may have only just started. In an upgrade, a controller has then yet to raise its format version.
+    WaitForPrecondition([&] {
+      const absl::Status status = client.GetStore().DeclareNodeLost(node->name, GetTime() + kRequestTimeout);
+      // A node that has never registered holds no copy.
+      return status.ok() || absl::IsNotFound(status)
+                 ? ""
+                 : fmt::format("cannot declare {} lost: {}", node->name, GetMessage(status));
+    });
     fmt::print("Declared {} lost\n", node->name);
   }
 }

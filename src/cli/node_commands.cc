@@ -99,7 +99,10 @@ std::string DescribeDrainProblem(ClusterClient& client, const ProcessConfig& nod
 
 void DrainNode(ClusterClient& client, const ProcessConfig& node) {
   WaitForPrecondition([&] { return DescribeDrainProblem(client, node); });
-  ThrowIfError(client.GetStore().SetNodeDraining(node.name, true, GetTime() + kRequestTimeout), "drain " + node.name);
+  const absl::Status result = client.GetStore().SetNodeDraining(node.name, true, GetTime() + kRequestTimeout);
+  // It has never started, or an interrupted command has removed it from etcd already.
+  if (absl::IsNotFound(result)) return fmt::print("{} is not registered, and has no copies\n", node.name);
+  ThrowIfError(result, "drain " + node.name);
   WaitForController(client, /*include_segments=*/false, [&node](const pb::ClusterStatus& status) -> std::string {
     const Node* state = FindNode(status, node.name);
     if (state == nullptr || !state->is_draining()) return "waiting for the controller to begin the drain";
@@ -109,17 +112,36 @@ void DrainNode(ClusterClient& client, const ProcessConfig& node) {
   fmt::print("{} has no copies\n", node.name);
 }
 
+// A running node exits once it reads of its removal, which it cannot do with a revoked certificate.
+void WaitForNodeExit(ClusterClient& client, const ProcessConfig& node) {
+  const TimePoint deadline = GetTime() + 2 * node.storage.registration_check_period;
+  for (ProgressReporter progress; GetTime() < deadline && !client.ListRunningStorageNodes({&node}).empty();
+       Sleep(4 * kPollPeriod)) {
+    progress.Report(fmt::format("waiting for {} to exit", node.name));
+  }
+}
+
 void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
   const absl::Status status = client.GetStore().RemoveNode(node.name, GetTime() + kRequestTimeout);
   if (!absl::IsNotFound(status)) ThrowIfError(status, "remove " + node.name);
+  if (cluster.GetConfig().is_local) {
+    LocalCluster(cluster).KillProcesses({&node});
+  } else {
+    WaitForNodeExit(client, node);
+  }
   RevokeCertificates(client, node.name);
-  if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&node});
   cluster.EditAndInitialize([&node](const ClusterDirectory& current) {
     const ProcessConfig* listed_node = current.GetConfig().FindProcess(node.name);
     return listed_node == nullptr ? current : current.RemoveProcess(*listed_node);
   });
   fmt::print("Removed {}{}\n", node.name,
              cluster.GetConfig().is_local ? "" : ". Stop its process and disable its unit.");
+}
+
+bool MatchesOptions(const ProcessConfig& node, const NodeOptions& options) {
+  return (options.host.empty() || options.host == node.host) && options.port.value_or(node.port) == node.port &&
+         options.metrics_port.value_or(node.metrics_port) == node.metrics_port &&
+         (options.directory.empty() || options.directory == node.data_directory);
 }
 
 void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const NodeOptions& options) {
@@ -131,6 +153,12 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
   const ProcessConfig& new_node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.new_name);
   if (new_node.name == old_node.name || new_node.site != old_node.site) {
     throw CommandError("NEW_NAME: expected another node in site {}, got {}", old_node.site, new_node.name);
+  }
+  if (!MatchesOptions(new_node, options)) {
+    throw CommandError(
+        "{0} is in the cluster file with another host, port or directory. To change those, run `hexad node remove {0}` "
+        "first",
+        new_node.name);
   }
   WaitForController(client, /*include_segments=*/false, [&new_node](const pb::ClusterStatus& status) {
     const Node* state = FindNode(status, new_node.name);

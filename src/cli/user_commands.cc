@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "metadata/utf8.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "server/scram.h"
@@ -33,9 +34,9 @@ std::vector<pb::User> ListUsers(ClusterClient& client) {
 
 void CreateUser(ClusterClient& client, const UserOptions& options) {
   const auto is_control_character = [](unsigned char character) { return std::iscntrl(character) != 0; };
-  if (options.name.empty() || options.name.size() > kMaxUserNameBytes ||
+  if (options.name.empty() || options.name.size() > kMaxUserNameBytes || !metadata::IsValidUtf8(options.name) ||
       std::ranges::any_of(options.name, is_control_character)) {
-    throw CommandError("NAME: expected 1 to {} bytes without control characters, got {:?}", kMaxUserNameBytes,
+    throw CommandError("NAME: expected 1 to {} bytes of UTF-8 without control characters, got {:?}", kMaxUserNameBytes,
                        options.name);
   }
   const std::string password = ObtainPassword(options);

@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "metadata/keys.h"
+#include "metadata/utf8.h"
 #include "protocol/format_version.h"
 #include "runtime/probe.h"
 
@@ -233,6 +234,8 @@ absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kUserPrefix, true}}}, deadline));
   std::vector<pb::User> users;
   for (const KeyValue& entry : result.reads[0]) {
+    // Release 0.2.0 stored such a user, who has never been able to log in.
+    if (!IsValidUtf8(entry.key)) continue;
     HEXAD_RETURN_IF_ERROR(ParseRecord(entry, users.emplace_back()));
   }
   return users;

@@ -5,6 +5,7 @@
 #include "absl/strings/numbers.h"
 #include "metadata/cluster_store.h"
 #include "metadata/keys.h"
+#include "metadata/utf8.h"
 #include "runtime/probe.h"
 
 namespace hexad::metadata {
@@ -182,14 +183,16 @@ absl::StatusOr<uint64_t> ClusterStore::ReadKnownWalPosition(const std::string& n
 
 absl::Status ClusterStore::SaveRefusal(const std::string& node, std::string_view refusal, bool is_etcd_behind,
                                        TimePoint deadline) {
+  // It may quote a path.
+  const std::string text = RemoveInvalidUtf8(refusal);
   const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
     HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
     pb::NodeRecord& record = *registration.node;
     // A node that restarts in a loop must not make every server read all node records each time.
-    if (record.refusal() == refusal) {
+    if (record.refusal() == text) {
       return absl::AlreadyExistsError("the refusal is saved already");
     }
-    record.set_refusal(std::string(refusal));
+    record.set_refusal(text);
     record.set_is_etcd_behind(!refusal.empty() && (record.is_etcd_behind() || is_etcd_behind));
     return absl::OkStatus();
   };

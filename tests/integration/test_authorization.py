@@ -108,3 +108,19 @@ def test_certificates_without_a_kind_get_that_of_their_name(create_cluster, tmp_
     cluster.bring_up()
     with pytest.raises((ssl.SSLError, ConnectionError)):
         send_to_etcd(cluster, "storage-a1", "peer_port", "GET", "/members")
+
+
+def test_member_with_a_certificate_without_kind_waits_for_a_new_one(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, replicas=0)
+    cluster.cut_power("etcd-c3")
+    issue_certificate_without_kind(cluster, "etcd-c3")
+    log_file = cluster.directory / "etcd-c3/log"
+    command = [cluster.binary, "etcd", "--dir", log_file.parent]
+    with log_file.open("w") as log, subprocess.Popen(command, stderr=log) as member:
+        try:
+            wait_until(lambda: "members refuse its certificate" in log_file.read_text(), "the member names the cause")
+            assert not (cluster.directory / "etcd-c3/data/member.retired").exists()
+            cluster.run_command("init")
+            cluster.wait_for_status(lambda status: not status["unhealthy_etcd_members"], "the member has rejoined")
+        finally:
+            member.terminate()

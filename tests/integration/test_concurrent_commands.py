@@ -32,3 +32,12 @@ def test_users_are_created_with_an_etcd_member_of_each_site_down(create_cluster)
     passwords = {name: cluster.run_command("user", "create", name).stdout.strip() for name in "abcdefghij"}
     assert "already exists" in cluster.run_command("user", "create", "a", check=False).stderr
     assert all(passwords.values()) and len(cluster.run_command("user", "list").stdout.splitlines()) == 11
+
+
+def test_node_that_etcd_does_not_have_can_be_replaced(create_cluster):
+    """As after a replacement that was interrupted between the removal from etcd and that from the cluster file."""
+    cluster = create_cluster(nodes_per_site=2, replicas=0)
+    with (cluster.directory / "cluster.toml").open("a") as file:
+        file.write('\n[[storage]]\nname = "storage-a3"\nsite = "a"\nhost = "127.254.254.3"\n')
+    cluster.change_processes("node", "replace", "storage-a3", "storage-a4")
+    assert cluster.list_names("storage", "a") == ["storage-a1", "storage-a2", "storage-a4"]

@@ -1,6 +1,7 @@
 """The current build opens the cluster file, the storage nodes' disks and the etcd state of earlier builds."""
 
 import re
+import subprocess
 from pathlib import Path
 
 import psycopg
@@ -63,3 +64,15 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
     for node in cluster.list_names("storage"):
         # Repair would hide a node or a copy that cannot read its files.
         assert not UNREADABLE_DATA_PATTERN.search(cluster.read_log(node)), cluster.read_log(node)
+
+
+def test_declaring_a_node_lost_waits_for_the_format_upgrade(stopped_cluster):
+    cluster = stopped_cluster
+    extract_archive(ARCHIVES[0], cluster.directory)
+    cluster.start_processes("etcd")
+    cluster.wait_for_status(lambda status: not status["unhealthy_etcd_members"], "etcd has a leader")
+    command = [cluster.binary, "node", "declare-lost", "storage-c1", "--dir", cluster.directory]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        assert "format version 1" in process.stderr.readline()
+        cluster.start_processes("controller")
+        assert process.wait() == 0, process.stderr.read()

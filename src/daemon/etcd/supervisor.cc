@@ -100,6 +100,7 @@ class Supervisor {
       HandleExit(RunEtcd(WaitForLaunch()));
       state_.set_phase(State::LOST);
       state_.clear_waiting_run_ids();
+      state_.clear_checks_peer_kind();
       if (boot_directory_) fs::remove(GetMarkerFile());
     }
   }
@@ -200,6 +201,7 @@ class Supervisor {
           old->name());
       launch->checks_peer_kind = false;
     }
+    state_.set_checks_peer_kind(launch->checks_peer_kind);
     return *std::move(launch);
   }
 
@@ -242,6 +244,11 @@ class Supervisor {
     }
     if (decision.action == Action::kAdmit) return TryAdmission(states, decision.term);
 
+    if (state_.has_certificate_without_kind() && std::ranges::any_of(states, &State::checks_peer_kind)) {
+      return LogWait(
+          "the running members refuse its certificate, which is from release 0.1.0. Run `hexad init`, and copy its "
+          "credentials.pem");
+    }
     const auto peers = client_.GetEtcd().ListMembers(GetTime() + kMemberRequestTimeout);
     if (!peers.ok()) return LogWait(GetMessage(peers.status()));
     const bool has_identity = std::ranges::count(*peers, log_.GetMemberId(), &metadata::EtcdMember::id) > 0;

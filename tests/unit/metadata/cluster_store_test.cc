@@ -290,6 +290,16 @@ TEST_F(ClusterStoreTest, DeclaredNodeLosesItsCopiesUntilItRegistersAgain) {
   EXPECT_FALSE(is_lost());
 }
 
+TEST_F(ClusterStoreTest, StoredUserWhoseNameIsNotUtf8HidesNoOther) {
+  Commit({});
+  pb::User user;
+  for (const char* name : {"jos\xe9", "jos\xc3\xa9"}) {
+    user.set_name(name);
+    ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+  }
+  EXPECT_THAT(GetValue(reader_.ListUsers(kNoDeadline)), ElementsAre(testing::Property(&pb::User::name, user.name())));
+}
+
 TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
   Commit({});
   pb::User user;
