@@ -36,6 +36,7 @@ hexad_add_library(storage
     repair/catch_up_throttle.cc
     repair/file_check.cc
     repair/gossip.cc
+    repair/page_shrinker.cc
     repair/page_transfer.cc
     repair/peer_directory.cc
     repair/scrubber.cc

@@ -12,18 +12,38 @@ namespace {
 // The reserve is at most this fraction of the disk.
 constexpr uint64_t kCapacityDivisor = 4;
 constexpr int64_t kReservePartCount = 8;
+// A page file is at most this fraction of the reserve, which is a quarter of the space between kCleaning and
+// kPageWrite.
+constexpr uint64_t kPageFileDivisor = 32;
+// These bound the number of page files if the reserve is tiny.
+constexpr uint64_t kMinPageFileBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaxPageFileCount = 16384;
+// A low node keeps at most this fraction of its reserve in dead images, which is well below the margin of its level.
+constexpr int64_t kLowSpaceGarbageDivisor = 64;
+
+uint64_t ComputeReserveBytes(const StorageOptions& options, uint64_t capacity_bytes) {
+  return std::min(options.disk_reserve_bytes, capacity_bytes / kCapacityDivisor);
+}
 
 }  // namespace
+
+size_t ComputeMaxPageFileBytes(const StorageOptions& options, uint64_t capacity_bytes) {
+  if (capacity_bytes == 0) return options.max_page_file_bytes;
+  return std::min<uint64_t>(options.max_page_file_bytes,
+                            std::max({ComputeReserveBytes(options, capacity_bytes) / kPageFileDivisor,
+                                      capacity_bytes / kMaxPageFileCount, kMinPageFileBytes}));
+}
 
 void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
   const absl::StatusOr<DiskSpace> space = disk_.GetSpace();
   // Some file systems report no size. Writes that find the disk full fail without harm.
   if (!space.ok() || space->capacity_bytes == 0) return;
-  const int64_t reserve_bytes = std::min(options_.disk_reserve_bytes, space->capacity_bytes / kCapacityDivisor);
+  const int64_t reserve_bytes = ComputeReserveBytes(options_, space->capacity_bytes);
   reserve_bytes_ = reserve_bytes;
   available_bytes_ = std::min<uint64_t>(space->available_bytes, INT64_MAX);
   const int64_t spare_bytes = available_bytes_ - static_cast<int64_t>(backlog_bytes);
   is_reclaiming_ = spare_bytes < 2 * reserve_bytes;
+  affordable_garbage_bytes_ = std::max(spare_bytes - reserve_bytes, reserve_bytes / kLowSpaceGarbageDivisor);
 
   // The margin keeps the level from alternating.
   const int64_t margin_bytes = level_ == pb::SPACE_SUFFICIENT ? 0 : reserve_bytes / kReservePartCount;
@@ -38,8 +58,13 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
               pb::SpaceLevel_Name(level), space->available_bytes, backlog_bytes, reserve_bytes);
 }
 
+int64_t DiskSpaceMonitor::GetUsableBytes(SpaceUse use) const {
+  if (is_wal_full_ && (use == SpaceUse::kGossip || use == SpaceUse::kAppend)) return 0;
+  return available_bytes_ - reserve_bytes_ / kReservePartCount * static_cast<int>(use);
+}
+
 bool DiskSpaceMonitor::HasSpace(SpaceUse use, uint64_t bytes) const {
-  return available_bytes_ - static_cast<int64_t>(bytes) > reserve_bytes_ / kReservePartCount * static_cast<int>(use);
+  return GetUsableBytes(use) > static_cast<int64_t>(bytes);
 }
 
 bool DiskSpaceMonitor::TryConsume(SpaceUse use, uint64_t bytes) {

@@ -21,6 +21,10 @@ enum class SpaceUse {
   kNewCopy = 7,
 };
 
+// The size at which page files end on a disk of `capacity_bytes`: `max_page_file_bytes`, or less if the space that is
+// kept for cleaning could not take a few such files.
+size_t ComputeMaxPageFileBytes(const StorageOptions& options, uint64_t capacity_bytes);
+
 // Divides the last free space of the disk among its uses. It belongs to the main loop, but any loop may call HasSpace
 // and TryConsume.
 class DiskSpaceMonitor {
@@ -29,12 +33,19 @@ class DiskSpaceMonitor {
 
   // `backlog_bytes` is the redo that has yet to become pages. Suspends.
   void MeasureSpace(uint64_t backlog_bytes);
+  // While it is, there is no space for chunks, however much the disk has.
+  void SetWalFull(bool is_full) { is_wal_full_ = is_full; }
 
   [[nodiscard]] pb::SpaceLevel GetLevel() const { return level_; }
   [[nodiscard]] uint64_t GetReserveBytes() const { return reserve_bytes_; }
   // True within twice the reserve, where the node gives up speed to keep its WAL and its dead images small.
   [[nodiscard]] bool IsReclaiming() const { return is_reclaiming_; }
 
+  // The dead images that the node can keep without becoming low on space because of them.
+  [[nodiscard]] uint64_t GetAffordableGarbageBytes() const { return affordable_garbage_bytes_; }
+
+  // What `use` may still take. It is negative once other uses have taken more.
+  [[nodiscard]] int64_t GetUsableBytes(SpaceUse use) const;
   [[nodiscard]] bool HasSpace(SpaceUse use, uint64_t bytes = 0) const;
   // Counts `bytes` as used until the next measurement, if there is space for them.
   [[nodiscard]] bool TryConsume(SpaceUse use, uint64_t bytes);
@@ -44,6 +55,8 @@ class DiskSpaceMonitor {
   const StorageOptions& options_;
   std::atomic<int64_t> available_bytes_ = INT64_MAX;
   std::atomic<int64_t> reserve_bytes_ = 0;
+  std::atomic<bool> is_wal_full_ = false;
+  uint64_t affordable_garbage_bytes_ = UINT64_MAX;
   pb::SpaceLevel level_ = pb::SPACE_SUFFICIENT;
   bool is_reclaiming_ = false;
 };

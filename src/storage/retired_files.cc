@@ -56,21 +56,68 @@ absl::Status RetireFiles(Disk& disk) {
   return disk.SyncDirectory();
 }
 
-absl::Status RetiredFileCollector::ListFiles() {
-  HEXAD_ASSIGN_OR_RETURN(kept_names_, environment_.GetDisk().ListFiles());
+absl::Status RetiredFileCollector::Start() {
+  HEXAD_ASSIGN_OR_RETURN(kept_names_, store_.GetEnvironment().GetDisk().ListFiles());
   std::erase_if(kept_names_, [](const std::string& name) { return !name.starts_with(kRetiredFilePrefix); });
+  Spawn([this] {
+    while (!kept_names_.empty()) {
+      Sleep(store_.GetOptions().gossip_period);
+      ReleaseCopiesForSpace();
+    }
+  });
   return absl::OkStatus();
+}
+
+std::vector<uint64_t> RetiredFileCollector::ListNeededCopies(const QuorumRule& rule) const {
+  std::vector<uint64_t> copy_ids;
+  for (const pb::Copy& copy : rule.GetMembers()) {
+    if (copy.node() == store_.GetOptions().name && copy.incarnation() != store_.GetIncarnation() &&
+        !released_copy_ids_.contains(copy.id())) {
+      copy_ids.push_back(copy.id());
+    }
+  }
+  return copy_ids;
+}
+
+// A copy is a member until its successor is complete, for which its files may leave no space.
+void RetiredFileCollector::ReleaseCopiesForSpace() {
+  // Copied, because a new view may arrive during a request.
+  for (const pb::Membership& membership : std::vector(memberships_)) {
+    if (store_.GetDiskSpace().GetLevel() == pb::SPACE_SUFFICIENT) return;
+    const QuorumRule rule(membership);
+    const std::vector<uint64_t> copy_ids = ListNeededCopies(rule);
+    if (copy_ids.empty()) continue;
+    MemberSet verified = 0;
+    for (const PeerCopy& peer : peers_.DescribeFullVoters(store_, membership.segment(), rule)) {
+      const pb::CopyStatus& status = peer.description.status();
+      if (status.state() == pb::COPY_READY && status.membership_epoch() <= membership.epoch()) {
+        verified |= GetMemberBit(peer.member_index);
+      }
+    }
+    // A read quorum has every commit (I6), but some perhaps only once. That must do if the segment waits for this node.
+    const bool is_rebuilt_here = store_.GetCopies().contains(membership.segment());
+    if (!rule.IsTrustedReadQuorum({.verified = verified}) || !(is_rebuilt_here || rule.IsWriteQuorum(verified)))
+      continue;
+    RecordProbe("storage.retired_copy_released");
+    spdlog::warn(
+        "disk space is low, so the retired files of segment {} are deleted: its other copies have every commit",
+        membership.segment());
+    released_copy_ids_.insert(copy_ids.begin(), copy_ids.end());
+    SelectUnneededFiles();
+  }
 }
 
 void RetiredFileCollector::DeleteUnneededFiles(std::span<const pb::Membership> memberships) {
   if (kept_names_.empty()) return;
+  memberships_.assign(memberships.begin(), memberships.end());
+  SelectUnneededFiles();
+}
+
+void RetiredFileCollector::SelectUnneededFiles() {
   std::set<std::string> needed_copy_prefixes;
-  for (const pb::Membership& membership : memberships) {
-    const QuorumRule rule(membership);
-    for (const pb::Copy& copy : rule.GetMembers()) {
-      if (copy.node() == options_.name && copy.incarnation() != incarnation_) {
-        needed_copy_prefixes.insert(GetCopyPrefix(GetPageFileName(copy.id(), 0)));
-      }
+  for (const pb::Membership& membership : memberships_) {
+    for (const uint64_t copy_id : ListNeededCopies(QuorumRule(membership))) {
+      needed_copy_prefixes.insert(GetCopyPrefix(GetPageFileName(copy_id, 0)));
     }
   }
   const auto unneeded = std::ranges::partition(kept_names_, [&](std::string_view name) {
@@ -89,8 +136,8 @@ void RetiredFileCollector::DeleteFiles() {
     Sleep(kDeletionInterval);
     const std::string name = unneeded_names_.front();
     RecordProbe("storage.retired_file_deleted");
-    if (const absl::Status status = environment_.GetDisk().RemoveFile(name); !status.ok()) {
-      spdlog::warn("cannot delete {}, whose copies have been replaced: {}", name, GetMessage(status));
+    if (const absl::Status status = store_.GetEnvironment().GetDisk().RemoveFile(name); !status.ok()) {
+      spdlog::warn("cannot delete {}, whose copies are no longer needed: {}", name, GetMessage(status));
     }
     unneeded_names_.erase(unneeded_names_.begin());
   }

@@ -9,6 +9,7 @@
 #include "storage/copy/chunk_indexer.h"
 #include "storage/node_run.h"
 #include "storage/registration_monitor.h"
+#include "storage/repair/page_shrinker.h"
 #include "storage/repair/scrubber.h"
 #include "storage/service/append_receiver.h"
 #include "storage/service/leadership_service.h"
@@ -35,7 +36,8 @@ class StorageNode::Components {
         transfer_(*store_, options, background_loop_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, materializer_),
         scrubber_(*store_, options, peers_),
-        retired_files_(environment, options, store_->GetIncarnation()),
+        shrinker_(*store_, peers_),
+        retired_files_(*store_, peers_),
         memberships_(cluster_store, *store_, options, peers_, gossip_, retired_files_),
         registration_monitor_(environment, cluster_store, *store_, options),
         volume_service_(environment, *store_, page_cache_, options, materializer_, gossip_, memberships_),
@@ -43,7 +45,7 @@ class StorageNode::Components {
 
   absl::Status Start(const metadata::NodeView& view) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
-    HEXAD_RETURN_IF_ERROR(retired_files_.ListFiles());
+    HEXAD_RETURN_IF_ERROR(retired_files_.Start());
     store_->Start();
     memberships_.Start(view, run_.RegisterRun());
     run_.StartMarker();
@@ -51,6 +53,7 @@ class StorageNode::Components {
     materializer_.Start();
     gossip_.Start();
     scrubber_.Start();
+    shrinker_.Start();
     registration_monitor_.Start();
     environment_.GetMetrics().AddCollector([this, &main_loop = *EventLoop::GetCurrent()](MetricSink& sink) {
       RunOnLoop(main_loop, [&] { CollectMetrics(sink); });
@@ -131,6 +134,7 @@ class StorageNode::Components {
   PageTransfer transfer_;
   Gossip gossip_;
   Scrubber scrubber_;
+  PageShrinker shrinker_;
   RetiredFileCollector retired_files_;
   MembershipFollower memberships_;
   RegistrationMonitor registration_monitor_;
@@ -147,6 +151,9 @@ StorageNode::~StorageNode() = default;
 
 absl::Status StorageNode::Start() {
   HEXAD_RETURN_IF_ERROR(ValidateOptions(options_));
+  if (const absl::StatusOr<DiskSpace> space = environment_.GetDisk().GetSpace(); space.ok()) {
+    options_.max_page_file_bytes = ComputeMaxPageFileBytes(options_, space->capacity_bytes);
+  }
   HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered, RecoverAndRegister(environment_, cluster_store_, options_));
   components_ =
       std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store), is_memory_low_);

@@ -33,7 +33,8 @@ class StorageNode {
 
   Environment& environment_;
   metadata::ClusterStore& cluster_store_;
-  const StorageOptions options_;
+  // Start adapts them to the disk.
+  StorageOptions options_;
   std::function<bool()> is_memory_low_;
   // Null until the disk is recovered.
   std::unique_ptr<Components> components_;

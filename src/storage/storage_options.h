@@ -43,6 +43,7 @@ struct StorageOptions {
   // It must cover the redo that arrives before the writer knows, including one whole commit.
   uint64_t disk_reserve_bytes = uint64_t{2} << 30;
 
+  // A node with a small reserve lowers this when it starts (ComputeMaxPageFileBytes).
   size_t max_page_file_bytes = size_t{64} << 20;
   // The size of one background write. A WAL write may queue behind it in the device.
   size_t background_write_bytes = size_t{256} << 10;

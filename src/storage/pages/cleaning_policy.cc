@@ -42,16 +42,36 @@ std::vector<size_t> SelectSmallestFiles(const PageStore& pages) {
   return slot_indexes;
 }
 
+// One file, because space for a second is certain only once the first has been freed.
+std::optional<CleaningStep> SelectEmptiestFittingFile(std::span<const CopyPointer> copies,
+                                                      const DiskSpaceMonitor& space) {
+  std::optional<CleaningStep> step;
+  double min_live_ratio = 1;
+  for (const CopyPointer& copy : copies) {
+    for (const FileUsage& file : copy->pages.ListFileUsage()) {
+      const double live_ratio = GetLiveRatio(file.live_bytes, file.image_bytes);
+      if (live_ratio >= min_live_ratio || !space.HasSpace(SpaceUse::kCleaning, file.live_bytes)) continue;
+      min_live_ratio = live_ratio;
+      step = {copy, {file.slot_index}};
+    }
+  }
+  return step;
+}
+
 }  // namespace
 
-std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, bool is_reclaiming) {
+std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, const DiskSpaceMonitor& space,
+                                             const SegmentCopy* locked_copy) {
+  std::vector<CopyPointer> cleanable_copies;
   uint64_t live_bytes = 0;
   uint64_t garbage_bytes = 0;
   CopyPointer emptiest;
   CopyPointer fragmented;
   // A copy that cannot be cleaned is not counted, or the others would be rewritten endlessly to make up for it.
   for (const auto& [segment, copy] : copies.GetCopies()) {
-    if (!copy->CanWritePages()) continue;
+    if (copy.get() == locked_copy ? !copy->HasPages() || !copy->damaged_pages.empty() : !copy->CanWritePages())
+      continue;
+    cleanable_copies.push_back(copy);
     const PageStore& pages = copy->pages;
     live_bytes += pages.GetLiveBytes();
     garbage_bytes += pages.GetStoredBytes() - pages.GetLiveBytes();
@@ -61,13 +81,15 @@ std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, bool is_recl
 
   const StorageOptions& options = copies.GetOptions();
   const double max_garbage_bytes = std::max(static_cast<double>(options.min_garbage_bytes),
-                                            options.max_garbage_ratio * static_cast<double>(live_bytes)) /
-                                   (is_reclaiming ? kReclaimingGarbageDivisor : 1);
-  if (static_cast<double>(garbage_bytes) > max_garbage_bytes) {
-    // While reclaiming, space for a second file is certain only once the first has been freed.
+                                            options.max_garbage_ratio * static_cast<double>(live_bytes));
+  if (space.IsReclaiming()) {
+    if (static_cast<double>(garbage_bytes) > max_garbage_bytes / kReclaimingGarbageDivisor ||
+        garbage_bytes > space.GetAffordableGarbageBytes()) {
+      return SelectEmptiestFittingFile(cleanable_copies, space);
+    }
+  } else if (static_cast<double>(garbage_bytes) > max_garbage_bytes) {
     const uint64_t max_copied_bytes =
-        is_reclaiming ? 0
-                      : std::min<uint64_t>(options.max_page_file_bytes, emptiest->pages.GetLiveBytes() / kStepDivisor);
+        std::min<uint64_t>(options.max_page_file_bytes, emptiest->pages.GetLiveBytes() / kStepDivisor);
     return CleaningStep{emptiest, SelectEmptiestFiles(emptiest->pages, max_copied_bytes)};
   }
   if (fragmented != nullptr) return CleaningStep{fragmented, SelectSmallestFiles(fragmented->pages)};

@@ -39,6 +39,7 @@ constexpr size_t kMaxCleaningRatio = 3;
 constexpr double kJobDecay = 0.875;
 // A materialization commits after about this many files, which frees those that it has superseded by then.
 constexpr size_t kFilesPerCommit = 4;
+constexpr size_t kReclaimingFilesPerCommit = 2;
 // Sorting a copy's records is paced too. The nodes of one machine start together, and would take a core each.
 constexpr Duration kMaxSortPause = 2ms;
 
@@ -147,6 +148,7 @@ void Materializer::MeasureBacklog() {
 void Materializer::MeasureDiskSpace() {
   DiskSpaceMonitor& space = store_.GetDiskSpace();
   const pb::SpaceLevel old_level = space.GetLevel();
+  space.SetWalFull(store_.GetWal().IsFull());
   space.MeasureSpace(backlog_.total_bytes);
   if (space.GetLevel() != old_level) store_.NotifyChange();
   store_.GetManifests().LimitSpareSpace(space.IsReclaiming() ? std::optional(space.GetReserveBytes() / kSpareWalDivisor)
@@ -276,7 +278,16 @@ size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
     if (result.page_count == 0 || !result.has_space || done_count == grouped.pages.size() || !copy.IsUsable()) {
       return done_count;
     }
+    CleanDuringJob(copy);
+    if (!copy.IsUsable()) return done_count;
   }
+}
+
+void Materializer::CleanDuringJob(const SegmentCopy& copy) {
+  const DiskSpaceMonitor& space = store_.GetDiskSpace();
+  if (!space.IsReclaiming()) return;
+  // The next commit and the cleaning of one file then leave the space that appends need.
+  while (!space.HasSpace(SpaceUse::kNewCopy) && RunCleaningStep(&copy) > 0) MeasureDiskSpace();
 }
 
 size_t Materializer::CleanAfterJob(size_t materialized_page_count) {
@@ -289,14 +300,17 @@ size_t Materializer::CleanAfterJob(size_t materialized_page_count) {
   return total_count;
 }
 
-size_t Materializer::RunCleaningStep() {
+size_t Materializer::RunCleaningStep(const SegmentCopy* locked_copy) {
   const DiskSpaceMonitor& space = store_.GetDiskSpace();
+  // Freed files count only from the next measurement on, which on an idle node is seconds away.
+  if (space.IsReclaiming()) MeasureDiskSpace();
   if (!space.HasSpace(SpaceUse::kCleaning, kMaxPageImageBytes)) return 0;
-  const std::optional<CleaningStep> step = PlanCleaningStep(store_, space.IsReclaiming());
+  const std::optional<CleaningStep> step = PlanCleaningStep(store_, space, locked_copy);
   if (!step) return 0;
   RecordProbe("storage.pages_cleaned");
   SegmentCopy& copy = *step->copy;
-  const PageWriteLock lock(copy);
+  std::optional<PageWriteLock> lock;
+  if (&copy != locked_copy) lock.emplace(copy);
   std::vector<PageIndex> pages;
   uint64_t image_bytes = 0;
   RunOnLoop(background_loop_, [&] {
@@ -315,7 +329,8 @@ Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::s
                                                        SpaceUse space_use, const TransformImages& transform) {
   // The batches in progress should still fit in the last file.
   const uint64_t max_bytes =
-      kFilesPerCommit * options_.max_page_file_bytes -
+      (store_.GetDiskSpace().IsReclaiming() ? kReclaimingFilesPerCommit : kFilesPerCommit) *
+          options_.max_page_file_bytes -
       std::min(options_.max_page_file_bytes, kBatchConcurrency * options_.batch_page_count * kMaxPageImageBytes);
   uint64_t written_bytes = 0;
   size_t started_count = 0;

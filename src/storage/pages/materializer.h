@@ -66,9 +66,12 @@ class Materializer {
   [[nodiscard]] CopyPointer SelectCopyToMaterialize() const;
   // These three return the number of pages that they have handled, which is 0 if they have committed nothing.
   size_t MaterializeCopy(SegmentCopy& copy);
-  size_t RunCleaningStep();
+  // The caller holds the PageWriteLock of `locked_copy`, unless that is null.
+  size_t RunCleaningStep(const SegmentCopy* locked_copy = nullptr);
   // Cleans until the node has few enough dead images, or materialization cannot wait any longer.
   size_t CleanAfterJob(size_t materialized_page_count);
+  // Between two commits of a materialization of `copy`, frees its dead images before they exhaust the node.
+  void CleanDuringJob(const SegmentCopy& copy);
 
   struct RewriteResult {
     // The first pages, which need no further call. 0 if nothing was committed.

@@ -1,5 +1,7 @@
 #include "storage/repair/peer_directory.h"
 
+#include "runtime/fiber.h"
+
 namespace hexad::storage {
 
 pb::CopyReference CreateCopyReference(uint32_t segment, uint64_t copy_id) {
@@ -24,6 +26,27 @@ void PeerDirectory::SetPeers(std::span<const pb::NodeRecord> nodes) {
 std::shared_ptr<Peer> PeerDirectory::FindPeer(const std::string& name) const {
   const auto entry = peers_.find(name);
   return entry == peers_.end() ? nullptr : entry->second;
+}
+
+std::vector<PeerCopy> PeerDirectory::DescribeFullVoters(CopyStore& store, SegmentId segment,
+                                                        const QuorumRule& rule) const {
+  std::vector<PeerCopy> copies;
+  RunConcurrently(rule.GetMembers().size(), rule.GetMembers().size(), [&](size_t index) {
+    const pb::Copy& member = rule.GetMembers()[index];
+    const std::shared_ptr<Peer> peer = FindPeer(member.node());
+    if (peer == nullptr || (rule.GetVoters() & rule.GetFullCopies() & GetMemberBit(index)) == 0) return;
+    pb::CompareCopiesRequest request;
+    *request.mutable_progress() = store.GetEpochs().GetProgress();
+    *request.add_copies() = CreateCopyReference(segment, member.id());
+    const auto reply =
+        peer->gossip_client.Call<pb::CompareCopiesReply>(request, GetTime() + store.GetOptions().comparison_timeout);
+    if (!reply.ok()) return;
+    store.GetEpochs().AdoptProgress(reply->progress());
+    if (reply->copies_size() == 1 && reply->copies(0).status().state() != pb::COPY_FAILED) {
+      copies.push_back({peer, index, reply->copies(0)});
+    }
+  });
+  return copies;
 }
 
 }  // namespace hexad::storage

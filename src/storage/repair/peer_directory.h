@@ -8,6 +8,7 @@
 #include "metadata/records.pb.h"
 #include "protocol/record_count.h"
 #include "rpc/rpc_client.h"
+#include "storage/copy/copy_store.h"
 #include "storage/peer.pb.h"
 #include "storage/repair/priority_semaphore.h"
 
@@ -54,6 +55,9 @@ class PeerDirectory {
   void SetPeers(std::span<const pb::NodeRecord> nodes);
   // Null for this node, and for one whose address is unknown.
   [[nodiscard]] std::shared_ptr<Peer> FindPeer(const std::string& name) const;
+  // Asks the full voters of `rule` on other nodes, and returns those that have answered within `comparison_timeout`
+  // and have not failed. Suspends.
+  std::vector<PeerCopy> DescribeFullVoters(CopyStore& store, SegmentId segment, const QuorumRule& rule) const;
 
  private:
   Network& network_;

@@ -64,7 +64,11 @@ absl::Status PeerService::HandleFetchPages(const pb::FetchPagesRequest& request,
   const Lsn changed_after = Lsn::FromValue(request.changed_after());
   const PageIndex begin = request.first_page_index();
   // During the wait, these pages can only become newer, and any others change only above `min_base`.
-  const std::vector<PageIndex> pages = copy->pages.ListPages(begin, begin + request.page_count(), changed_after);
+  std::vector<PageIndex> pages = copy->pages.ListPages(begin, begin + request.page_count(), changed_after);
+  if (request.max_image_bytes() > 0) {
+    std::erase_if(pages,
+                  [&](PageIndex page) { return copy->pages.GetImageBytes({&page, 1}) > request.max_image_bytes(); });
+  }
   if (!pages.empty()) throttle_.WaitForBudget(copy->pages.GetImageBytes(pages));
   StoredImages stored = copy->pages.ReadImages(pages);
   if (!stored.damaged_pages.empty()) {

@@ -18,6 +18,12 @@ constexpr uint64_t kFileSizeDivisor = 4;
 constexpr uint64_t kFileReserveDivisor = 8;
 // A file that found no space is created again after this many maintenance periods.
 constexpr int kFileRetryPeriodCount = 10;
+// While the next file cannot be created, the current one takes chunks up to this many times `max_wal_file_bytes`.
+constexpr uint64_t kMaxGrowthFactor = 2;
+// The same while its creation is only slow.
+constexpr uint64_t kMaxChunkOffset = uint64_t{1} << 30;
+// Leaves room in a WalPosition for any group. Release 0.2.0 wrote files of just over 2 GiB, to which a start appends.
+constexpr uint64_t kMaxGroupOffset = uint64_t{3} << 30;
 constexpr int kLatencySampleCount = 8;
 // A longer write, such as one during which the process was paused, says nothing about the next.
 constexpr Duration kMaxLatencySample = 10ms;
@@ -190,7 +196,7 @@ void Wal::OpenGroup() {
     files_.emplace(next_file_->number, *std::exchange(next_file_, std::nullopt));
     is_file_nearly_full_ = false;
     file_work_event_.Notify();
-  } else if (offset > INT32_MAX) {
+  } else if (offset > kMaxGroupOffset) {
     environment_.ExitProcess("storage node stops: the disk did not complete the creation of the next WAL file");
   } else if (offset > file_size - file_size / kFileReserveDivisor && !std::exchange(is_file_nearly_full_, true)) {
     file_work_event_.Notify();
@@ -201,6 +207,11 @@ void Wal::OpenGroup() {
 
 WalPosition Wal::GetAppendPosition() const {
   return groups_.empty() ? durable_position_ : groups_.back().GetPosition() + groups_.back().GetBytes().size();
+}
+
+bool Wal::IsFull() const {
+  return !next_file_ && GetWalOffset(GetAppendPosition()) >
+                            (was_next_file_refused_ ? kMaxGrowthFactor * options_.max_wal_file_bytes : kMaxChunkOffset);
 }
 
 absl::Status Wal::CheckProgress() const {
@@ -265,13 +276,22 @@ absl::Status Wal::WriteGroup(File& file, const WalGroupBuilder& group) {
   }
 }
 
+bool Wal::IsRecyclable(const WalFile& file) const {
+  return file.number >= first_intact_file_ && file.size <= kMaxGrowthFactor * options_.max_wal_file_bytes;
+}
+
 void Wal::PrepareFiles() {
   while (true) {
-    if (!next_file_) next_file_ = PrepareNextFile();
-    if (released_files_.size() > (spare_space_limit_ ? 0 : options_.max_recycled_wal_files) ||
-        (!released_files_.empty() && released_files_.front().number < first_intact_file_)) {
-      WalFile file = std::move(released_files_.front());
-      released_files_.pop_front();
+    if (!next_file_) {
+      next_file_ = PrepareNextFile();
+      was_next_file_refused_ = !next_file_;
+    }
+    const auto unused = released_files_.size() > (spare_space_limit_ ? 0 : options_.max_recycled_wal_files)
+                            ? released_files_.begin()
+                            : std::ranges::find_if_not(released_files_, std::bind_front(&Wal::IsRecyclable, this));
+    if (unused != released_files_.end()) {
+      WalFile file = std::move(*unused);
+      released_files_.erase(unused);
       file_remover_.RemoveFile({GetWalFileName(file.number), std::move(file.file)});
     } else {
       file_work_event_.Wait(next_file_ ? kNoDeadline : GetTime() + kFileRetryPeriodCount * options_.maintenance_period);
@@ -286,7 +306,7 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
                                              options_.min_wal_file_bytes, options_.max_wal_file_bytes);
   WalFile file;
   const auto recyclable = std::ranges::find_if(released_files_, [&](const WalFile& released) {
-    return released.number >= first_intact_file_ && 2 * released.size >= size && released.size <= max_size;
+    return IsRecyclable(released) && 2 * released.size >= size && released.size <= max_size;
   });
   if (recyclable == released_files_.end()) {
     absl::StatusOr<WalFile> new_file =

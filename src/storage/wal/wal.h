@@ -52,6 +52,8 @@ class Wal {
   // The end of the last entry.
   [[nodiscard]] WalPosition GetAppendPosition() const;
   [[nodiscard]] WalPosition GetDurablePosition() const { return durable_position_; }
+  // True if the current file has grown so far for lack of a next one that no more chunks may be appended.
+  [[nodiscard]] bool IsFull() const;
   // DeadlineExceeded while a read or write has been in flight for over `disk_stall_timeout`. Requests that are answered
   // from memory check this, or a node that can neither acknowledge nor supply a chunk would pass for healthy.
   [[nodiscard]] absl::Status CheckProgress() const;
@@ -108,6 +110,7 @@ class Wal {
   void OpenGroup();
   void WriteGroups();
   void PrepareFiles();
+  [[nodiscard]] bool IsRecyclable(const WalFile& file) const;
   absl::Status WriteGroup(File& file, const WalGroupBuilder& group);
   // Returns nothing if the disk is full.
   std::optional<WalFile> PrepareNextFile();
@@ -122,6 +125,7 @@ class Wal {
   std::map<WalFileNumber, WalFile> files_;
   std::optional<WalFile> next_file_;
   bool is_file_nearly_full_ = false;
+  bool was_next_file_refused_ = false;
   WalFileNumber first_intact_file_ = 0;
   std::deque<WalFile> released_files_;
   std::optional<uint64_t> spare_space_limit_;

@@ -5,6 +5,7 @@ hexad_add_test(storage_test
     disk_space_test.cc
     file_remover_test.cc
     invalid_page_test.cc
+    low_space_test.cc
     node_run_test.cc
     open_file_cache_test.cc
     startup_test.cc

@@ -47,6 +47,15 @@ class LogModel {
     return chunk;
   }
 
+  // A chunk that frees the page, as an engine does.
+  std::string CreateInitialization(PageIndex index) {
+    std::string operations;
+    AppendInitialize(operations);
+    std::string chunk = CreateUncheckedChunk(index, 0, operations);
+    HEXAD_CHECK(ApplyRedo({tail_, {0, index}, 0, true, operations}, pages_[index]).ok());
+    return chunk;
+  }
+
   // Larger writes make the pages less compressible.
   void SetMaxWriteBytes(size_t bytes) { max_write_bytes_ = bytes; }
   void OpenEpoch(Epoch epoch) { last_lsn_ = Lsn(epoch, 0); }

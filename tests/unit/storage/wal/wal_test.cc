@@ -27,10 +27,13 @@ class WalTest : public testing::Test {
     simulator_.RunFiber(machine_, [&](Environment& environment) {
       Wal& wal =
           wals_.emplace_back(environment, options_, kIncarnation, file_removers_.emplace_back(environment, options_));
-      status = wal.Recover(first_file_, /*known_position=*/0, [&](const WalEntry& entry) {
-        payloads.emplace_back(entry.payload);
-        return absl::OkStatus();
-      });
+      status = wal.Recover(
+          first_file_, /*known_position=*/0,
+          [&](const WalEntry& entry) {
+            payloads.emplace_back(entry.payload);
+            return absl::OkStatus();
+          },
+          first_needed_position_);
       if (!status.ok()) return;
       wal.Start([] {});
       body(wal);
@@ -66,6 +69,7 @@ class WalTest : public testing::Test {
   simulation::Simulator simulator_;
   simulation::Machine& machine_ = simulator_.AddMachine("node");
   WalFileNumber first_file_ = kFirstWalFile;
+  WalPosition first_needed_position_ = 0;
   Payloads committed_;
 };
 
@@ -101,6 +105,37 @@ TEST_F(WalTest, RecyclesAReleasedFileThatWasTruncated) {
   CommitEntries(40);
   EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
   EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, IsFullOnceItHasOutgrownAFileWhoseSuccessorWasRefused) {
+  uint64_t& capacity_bytes = machine_.GetDisk().GetOptions().capacity_bytes;
+  capacity_bytes = machine_.GetDisk().GetUsedBytes();
+  const auto body = [&](Wal& wal) {
+    // Between two attempts to create the next file.
+    Sleep(100ms);
+    capacity_bytes = simulation::DiskOptions().capacity_bytes;
+    CommitEntry(wal, options_.max_wal_file_bytes);
+    EXPECT_FALSE(wal.IsFull());
+    CommitEntry(wal, options_.max_wal_file_bytes);
+    EXPECT_TRUE(wal.IsFull());
+    Sleep(2s);
+    EXPECT_FALSE(wal.IsFull());
+    EXPECT_EQ(GetWalFile(CommitEntry(wal)), kFirstWalFile + 1);
+  };
+  EXPECT_TRUE(RunProcess(body).ok());
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+// Release 0.2.0 left such a file when it could create no other. The skipped groups stand in for its contents.
+TEST_F(WalTest, AppendsToAFileOfOver2GibUntilTheNextIsReady) {
+  first_needed_position_ = MakeWalPosition(kFirstWalFile, (uint64_t{1} << 31) + kDiskBlockBytes);
+  const auto body = [&](Wal& wal) {
+    EXPECT_EQ(GetWalFile(CommitEntry(wal)), kFirstWalFile);
+    Sleep(1s);
+    EXPECT_EQ(GetWalFile(CommitEntry(wal)), kFirstWalFile + 1);
+  };
+  EXPECT_TRUE(RunProcess(body).ok());
+  EXPECT_EQ(committed_.size(), 2);
 }
 
 TEST_F(WalTest, CommitsConcurrentEntriesInOneWrite) {
