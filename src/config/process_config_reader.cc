@@ -134,7 +134,7 @@ void ReadControllerOptions(TableReader& table, ProcessConfig& process) {
 void ReadServerOptions(TableReader& table, const MachineResources& machine, ProcessConfig& process) {
   server::FrontendOptions& frontend = process.server.frontend;
   frontend.client_address = FormatAddress(process.host, process.service_port);
-  frontend.session_thread_count = std::max<size_t>(1, machine.core_count * 3 / 4);
+  frontend.session_thread_count = std::clamp<size_t>(machine.core_count * 3 / 4, 1, kMaxThreadCount);
   table.ReadInteger("session_thread_count", frontend.session_thread_count, 1, kMaxThreadCount);
   table.ReadInteger("max_connections", frontend.max_connections, 1, 100'000);
   table.ReadBoolean("require_tls", frontend.require_tls);

@@ -21,6 +21,7 @@ hexad_add_library(engine
     cache/buffer_pool.cc
     cache/buffer_pool_cells.cc
     cache/frame_pool.cc
+    cache/interruptible_wait.cc
     cache/load_throttle.cc
     cache/page_allocator.cc
     cache/snapshot_manager.cc

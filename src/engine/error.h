@@ -44,6 +44,10 @@ class Error : public std::runtime_error {
   throw Error(sql_state::kQueryCanceled, "canceling statement due to user request");
 }
 
+[[noreturn]] inline void ThrowReadTimeout() {
+  throw Error(sql_state::kIoError, "cannot read a page: no copy replied within the page read timeout");
+}
+
 [[noreturn]] inline void ThrowCacheExhausted() {
   throw Error(sql_state::kOutOfMemory, "out of cache memory: every cached page is in use or not yet durable");
 }

@@ -20,6 +20,19 @@ constexpr Duration kReservePollPeriod = 1ms;
 
 PageLoader::~PageLoader() {
   for (Frame* const frame : pinned_frames_) --frame->pin_count;
+  EndAttempt();
+  if (is_pinning_) pinning_mutex_.Unlock();
+}
+
+void PageLoader::LockMutex(InterruptibleMutex& mutex) const {
+  if (mutex.TryLock(context_, context_.frame_deadline)) return;
+  ThrowIfCancelled(context_);
+  throw Error(sql_state::kOutOfMemory, "out of cache memory: the commit timed out waiting for other large commits");
+}
+
+void PageLoader::StartPinning() {
+  LockMutex(pinning_mutex_);
+  is_pinning_ = true;
 }
 
 void PageLoader::LoadPage(PageId page_id) {
@@ -32,12 +45,13 @@ void PageLoader::LoadPage(PageId page_id) {
 
 void PageLoader::WaitForLargeCommits() {
   RecordProbe("engine.large_commit");
-  large_commit_lock_.lock();
+  LockMutex(large_commit_mutex_);
+  is_large_attempt_ = true;
 }
 
-void PageLoader::CheckPageLimit(size_t new_page_count) const {
+void PageLoader::CheckPageCount(size_t page_count) const {
   const size_t max_page_count = pool_.GetFrames().GetFrameCount() * 3 / 4;
-  if (pinned_frames_.size() + new_page_count > max_page_count) {
+  if (page_count > max_page_count) {
     throw Error(sql_state::kProgramLimitExceeded,
                 "transaction changes more than {} pages, the limit for this cache size", max_page_count);
   }
@@ -87,8 +101,8 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
   const size_t estimated_page_count =
       spare_page_count_ + std::min(plan.added_bytes / kEstimatedBytesPerNewPage, pool_.GetFrames().GetFrameCount() / 4);
 
-  std::unique_lock pinning_lock(pinning_mutex_, std::defer_lock);
-  PageLoader loader(pool_, loop, large_commit_mutex_);
+  const CallContext context{.loop = loop, .frame_deadline = deadline, .interrupt_flag = plan.interrupt_flag};
+  PageLoader loader(pool_, context, pinning_mutex_, large_commit_mutex_);
   size_t required_page_count = 0;
   size_t failure_count = 0;
   for (FiberBackoff backoff;;) {
@@ -98,13 +112,14 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
       const size_t page_count =
           loader.IsPinning() ? required_page_count : std::max(estimated_page_count, required_page_count);
       const ReserveClaim claim(*this, state, page_count);
-      FillReserve(reserve, page_count, loader.GetContext());
+      FillReserve(reserve, page_count, context);
       if (loader.IsPinning()) {
         loader.CheckPageLimit(required_page_count);
-        WaitForReserve(reserve, required_page_count, loader.GetContext(), deadline);
+        WaitForReserve(reserve, required_page_count, context);
       }
-      ThrowIfRefused(volume_.AdmitWrite(deadline));
+      WaitForAdmission(context);
       if (plan.may_grow_volume) ThrowIfRefused(volume_.CheckSpace());
+      if (context.IsInterrupted()) ThrowInterruption();
       Lsn commit_lsn;
       failure = RunAttempt(*state.write, plan, commit_lsn);
       if (!failure) return commit_lsn;
@@ -120,10 +135,10 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
     loader.CheckPageLimit(required_page_count);
     if (++failure_count == kMaxUnpinnedFailureCount) {
       RecordProbe("engine.commit_pins_pages");
-      pinning_lock.lock();
       loader.StartPinning();
     }
     for (const PageId page_id : failure->missing_pages) pool_.PrefetchPage(page_id, loop);
+    if (!failure->loading_pages.empty()) pool_.WaitForLoads(failure->loading_pages, context);
     for (const PageId page_id : failure->missing_pages) loader.LoadPage(page_id);
   }
 }
@@ -153,10 +168,10 @@ void Committer::FillReserve(PageReserve& reserve, size_t page_count, const CallC
   }
 }
 
-void Committer::WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context,
-                               TimePoint deadline) {
+void Committer::WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context) {
   while (std::min(reserve.page_ids.size(), reserve.frames.size()) < page_count) {
-    if (GetTime() >= deadline) {
+    ThrowIfCancelled(context);
+    if (GetTime() >= context.frame_deadline) {
       if (reserve.page_ids.size() >= page_count) ThrowCacheExhausted();
       throw Error(sql_state::kDiskFull,
                   "the volume is full: its {} segments have no free page, and no segment was added",
@@ -165,6 +180,16 @@ void Committer::WaitForReserve(PageReserve& reserve, size_t page_count, const Ca
     Sleep(kReservePollPeriod);
     FillReserve(reserve, page_count, context);
   }
+}
+
+void Committer::WaitForAdmission(const CallContext& context) {
+  // The first call does not wait, and saves reading the clock.
+  absl::Status status = volume_.AdmitWrite(TimePoint());
+  while (absl::IsDeadlineExceeded(status) && GetTime() < context.frame_deadline) {
+    ThrowIfCancelled(context);
+    status = volume_.AdmitWrite(GetPollDeadline(context, context.frame_deadline));
+  }
+  ThrowIfRefused(status);
 }
 
 void Committer::TrimReserve(LoopState& state) {

@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "engine/cache/atomic_write.h"
+#include "engine/cache/interruptible_wait.h"
 
 namespace hexad::engine {
 
@@ -13,31 +14,39 @@ namespace hexad::engine {
 // them evicted, the commit pins them as well. For one fiber.
 class PageLoader {
  public:
-  PageLoader(BufferPool& pool, LoopIndex loop, FiberMutex& large_commit_mutex)
-      : pool_(pool), context_{.loop = loop}, large_commit_lock_(large_commit_mutex, std::defer_lock) {}
+  PageLoader(BufferPool& pool, const CallContext& context, InterruptibleMutex& pinning_mutex,
+             InterruptibleMutex& large_commit_mutex)
+      : pool_(pool), context_(context), pinning_mutex_(pinning_mutex), large_commit_mutex_(large_commit_mutex) {}
   PageLoader(const PageLoader&) = delete;
   PageLoader& operator=(const PageLoader&) = delete;
   ~PageLoader();
 
   [[nodiscard]] const CallContext& GetContext() const { return context_; }
   [[nodiscard]] bool IsPinning() const { return is_pinning_; }
-  void StartPinning() { is_pinning_ = true; }
+  // Suspends until no other commit pins pages. Throws 53200 after the context's `frame_deadline`, and 57014.
+  void StartPinning();
 
   // Suspends.
   void LoadPage(PageId page_id);
   // For a commit that latches many pages: suspends until no other such attempt is running. Otherwise it would wait
-  // for that one's latches while it holds its own and blocks its loop.
+  // for that one's latches while it holds its own and blocks its loop. Throws as StartPinning does.
   void WaitForLargeCommits();
   void EndAttempt() {
-    if (large_commit_lock_) large_commit_lock_.unlock();
+    if (std::exchange(is_large_attempt_, false)) large_commit_mutex_.Unlock();
   }
   // Throws 54000 if the pinned pages and `new_page_count` more would take too much of the cache.
-  void CheckPageLimit(size_t new_page_count) const;
+  void CheckPageLimit(size_t new_page_count) const { CheckPageCount(pinned_frames_.size() + new_page_count); }
+  // The same, for a commit that is known to change at least `page_count` pages.
+  void CheckPageCount(size_t page_count) const;
 
  private:
+  void LockMutex(InterruptibleMutex& mutex) const;
+
   BufferPool& pool_;
   CallContext context_;
-  std::unique_lock<FiberMutex> large_commit_lock_;
+  InterruptibleMutex& pinning_mutex_;
+  InterruptibleMutex& large_commit_mutex_;
+  bool is_large_attempt_ = false;
   bool is_pinning_ = false;
   absl::flat_hash_set<Frame*> pinned_frames_;
 };
@@ -51,6 +60,8 @@ struct CommitPlan {
   size_t added_bytes = 0;
   // The commit is refused while the volume is low on space.
   bool may_grow_volume = false;
+  // As in CallContext. Nothing suspends between the last check of this flag and the commit's LSN.
+  const std::atomic<bool>* interrupt_flag = nullptr;
 };
 
 // Runs attempts of a commit until one succeeds, and does all the waiting between them. Thread-safe.
@@ -73,7 +84,9 @@ class Committer {
   // Returns the failure, if any.
   std::optional<AttemptFailure> RunAttempt(AtomicWrite& write, const CommitPlan& plan, Lsn& commit_lsn);
   void FillReserve(PageReserve& reserve, size_t page_count, const CallContext& context);
-  void WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context, TimePoint deadline);
+  // These two wait until the context's `frame_deadline`.
+  void WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context);
+  void WaitForAdmission(const CallContext& context);
   void TrimReserve(LoopState& state);
 
   Environment& environment_;
@@ -86,9 +99,9 @@ class Committer {
   const size_t spare_page_count_;
   PerLoop<LoopState> states_;
   // Only its holder pins pages or waits for frames, so commits cannot deadlock over the cache.
-  FiberMutex pinning_mutex_;
+  InterruptibleMutex pinning_mutex_;
   // Follows `pinning_mutex_`.
-  FiberMutex large_commit_mutex_;
+  InterruptibleMutex large_commit_mutex_;
 };
 
 // Throws 57P03 unless `admission`, the volume's answer to a write, is OK, or 53100 if that is ResourceExhausted.

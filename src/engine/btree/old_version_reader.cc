@@ -1,5 +1,6 @@
 #include "engine/btree/old_version_reader.h"
 
+#include "engine/cache/interruptible_wait.h"
 #include "engine/error.h"
 #include "protocol/partial_page.h"
 #include "runtime/fiber.h"
@@ -52,11 +53,13 @@ bool OldVersionReader::StartRead(PageId page_id, Lsn snapshot, std::optional<std
   if (read->is_finished) return true;
   RecordProbe("engine.old_version_read_ahead");
   Spawn([&pool = pool_, loop = context_.loop, page_id, snapshot, read] {
+    const TimePoint start_time = GetTime();
     try {
       pool.ReadStoredVersion(page_id, snapshot, {.loop = loop}, read->page);
       read->is_valid = true;
     } catch (const Error&) {
-      // Whoever needs the page repeats the read and reports its error.
+      // Whoever needs the page repeats the read and reports its error, unless it has waited for this one to time out.
+      read->has_timed_out = GetTime() - start_time >= pool.GetReadTimeout();
       RecordProbe("engine.old_version_read_ahead_failed");
     }
     read->is_finished = true;
@@ -92,7 +95,10 @@ const Page* OldVersionReader::WaitForStartedRead(VersionId id) {
   const auto entry = versions_->reads.find(id);
   if (entry == versions_->reads.end()) return nullptr;
   Read& read = *entry->second;
-  if (!read.is_finished && !read.finished.Wait(context_.deadline)) ThrowStatementTimeout();
+  if (!read.is_finished) {
+    if (!WaitUnlessInterrupted(read.finished, context_, context_.deadline)) ThrowIfCancelled(context_);
+    if (read.has_timed_out) ThrowReadTimeout();
+  }
   return read.is_valid ? &read.page : nullptr;
 }
 

@@ -38,7 +38,7 @@ class OldVersionReader {
   bool StartRead(PageId page_id, Lsn snapshot, std::optional<std::string_view> key = std::nullopt);
   [[nodiscard]] State GetState(PageId page_id, Lsn snapshot) const;
   // Null unless StartRead's read exists and succeeds. The page is whole, and valid until the next call that starts or
-  // discards a read. Suspends only in the state kReading, and throws 57014.
+  // discards a read. Suspends only in the state kReading, and then throws 57014 or 58030.
   const Page* WaitForVersion(PageId page_id, Lsn snapshot) {
     return versions_ == nullptr ? nullptr : WaitForStartedRead({page_id, snapshot.GetValue()});
   }
@@ -55,6 +55,7 @@ class OldVersionReader {
     Page page;
     bool is_valid = false;
     bool is_finished = false;
+    bool has_timed_out = false;
     Event finished;
   };
   struct Versions {

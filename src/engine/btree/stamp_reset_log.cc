@@ -39,7 +39,10 @@ StampResetLog::History StampResetLog::FindResetsAfter(TreeId tree, uint64_t hash
     if (horizon->second > snapshot) get_occurrence(horizon->first.second) = Occurrence::kPossible;
   }
   for (const Reset& reset : shard.resets) {
-    if (reset.hash == hash && reset.commit_lsn > snapshot) get_occurrence(reset.erasure) = Occurrence::kCertain;
+    if (reset.hash != hash || reset.commit_lsn <= snapshot) continue;
+    get_occurrence(reset.erasure) = Occurrence::kCertain;
+    // A key's resets are in commit order, and the later ones concern other rows.
+    if (reset.erasure != Erasure::kNone) break;
   }
   return history;
 }

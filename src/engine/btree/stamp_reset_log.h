@@ -32,7 +32,7 @@ class StampResetLog {
 
   // Call before the row's lock is released. Erasure::kNone stands for a wraparound.
   void AddReset(TreeId tree, uint64_t hash, Erasure erasure, Lsn commit_lsn);
-  // `snapshot` must be held.
+  // Up to the first erasure. `snapshot` must be held.
   [[nodiscard]] History FindResetsAfter(TreeId tree, uint64_t hash, Lsn snapshot);
 
  private:

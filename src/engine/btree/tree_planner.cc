@@ -34,6 +34,7 @@ void TreePlanner::DescribeWrites(BufferPool& pool, AtomicWrite& write, std::span
   children_.clear();
   splits_.clear();
   merge_requests_.clear();
+  partial_leaves_.clear();
   ClearAndShrink(stamp_resets_, kMaxRetainedBytes);
 
   // Before the first latch, because copying large values takes time.
@@ -42,6 +43,7 @@ void TreePlanner::DescribeWrites(BufferPool& pool, AtomicWrite& write, std::span
     overflow_references_.push_back(commit_arena_.CopyBytes(CreateOverflowPages(write, tree_write.value)));
   }
   DescribeLeaves(writes);
+  if (!partial_leaves_.empty()) throw AttemptFailure{.missing_pages = std::move(partial_leaves_)};
   for (size_t level = 1; !splits_.empty(); ++level) DescribeParents(level);
 
   ClearAndShrink(edits_, kMaxRetainedBytes);
@@ -162,8 +164,10 @@ void TreePlanner::DescribeNode(Frame& frame, const TreeWrite& tree_write) {
         (edited_bytes == 0 || (edited_bytes < kSparseNodeBytes && GetUsedBytes(node) >= kSparseNodeBytes))) {
       merge_requests_.push_back({tree_write.tree, frame.GetPageId(), 0, std::string(tree_write.key)});
     }
+  } else if (IsPartialPage(node)) {
+    RecordProbe("engine.commit_needs_whole_page");
+    partial_leaves_.push_back(frame.GetPageId());
   } else {
-    AtomicWrite::RequireWholePage(frame);
     ++frame.structure_version;
     ListEditedCells(node, edits_, cells_);
     if (is_root) {

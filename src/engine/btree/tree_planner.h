@@ -113,6 +113,8 @@ class TreePlanner {
   std::vector<Split> splits_;
   std::vector<Split> lower_splits_;
   std::vector<MergeRequest> merge_requests_;
+  // The leaves that must be whole to split. One failure reports them all.
+  std::vector<PageId> partial_leaves_;
   std::vector<const TreeWrite*> stamp_resets_;
 };
 

@@ -61,7 +61,8 @@ void SortWrites(std::span<TreeWrite> writes) {
 }
 
 Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
-                             absl::FunctionRef<void(AtomicWrite&)> describe_more) {
+                             absl::FunctionRef<void(AtomicWrite&)> describe_more,
+                             const std::atomic<bool>* interrupt_flag) {
   SortWrites(writes);
   size_t added_bytes = 0;
   bool may_grow_volume = false;
@@ -86,7 +87,8 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
     describe_more(write);
     state.planner.DescribeWrites(pool_, write, writes);
   };
-  const Lsn commit_lsn = committer_.Commit(loop, {load_pages, describe_changes, added_bytes, may_grow_volume});
+  const Lsn commit_lsn =
+      committer_.Commit(loop, {load_pages, describe_changes, added_bytes, may_grow_volume, interrupt_flag});
   for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
   for (const TreeWrite* const write : state.planner.GetStampResets()) {
     stamp_resets_.AddReset(write->tree, HashKey(write->tree, write->key), write->erasure, commit_lsn);
@@ -107,19 +109,26 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
   const CallContext& context = loader.GetContext();
   size_t prefetch_end = 0;
   size_t search_count = 0;
+  // The distinct leaves that this call has searched for. The writes are sorted, so those of a leaf are adjacent.
+  size_t leaf_count = 0;
+  PageId previous_leaf_id = kReservedPage;
   // Held from the first miss on. Without it, commits whose leaves were evicted would evict each other's again.
   std::optional<LoadThrottle::Reservation> reservation;
   for (size_t index = 0; index < writes.size(); ++index) {
     TreeWrite& write = writes[index];
     if (write.graft != nullptr) LoadGraftedLeaves(*write.graft, loader);
     if (write.hint.IsValid() && !loader.IsPinning()) continue;
-    if (++search_count % kSearchesPerYield == 0) Yield();
+    if (++search_count % kSearchesPerYield == 0) {
+      Yield();
+      ThrowIfCancelled(context);
+    }
     const NodeSearch search = SearchNode(pool_, context.loop, write.root, write.key, 0);
     if (!reservation && search.outcome == NodeSearch::Outcome::kMissing) {
       pool_.ReserveLoads(std::min(writes.size() - index, pool_.GetReadAheadCount()), context, reservation,
                          LoadThrottle::Priority::kCommit);
     }
     if (reservation) {
+      loader.CheckPageCount(leaf_count);
       const size_t window_end = std::min(writes.size(), index + 1 + pool_.GetReadAheadCount());
       for (prefetch_end = std::max(prefetch_end, index); prefetch_end < window_end; ++prefetch_end) {
         const TreeWrite& later_write = writes[prefetch_end];
@@ -135,6 +144,7 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     if (loader.IsPinning()) PinPath(write, loader);
     const SharedLatch leaf = LatchNodeShared(pool_, context, write.root, write.key, 0, search);
     write.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), write.key));
+    if (std::exchange(previous_leaf_id, leaf.GetFrame().GetPageId()) != leaf.GetFrame().GetPageId()) ++leaf_count;
   }
 }
 

@@ -20,7 +20,9 @@ class TreeWriter {
 
   // Commits `writes`, which have no key twice, in any order. `describe_more` adds other changes to the same commit; it
   // runs first in each attempt, must not latch a node of the written trees, and may set the bytes of the values.
-  Lsn CommitWrites(LoopIndex loop, std::span<TreeWrite> writes, absl::FunctionRef<void(AtomicWrite&)> describe_more);
+  // `interrupt_flag` is as in CommitPlan.
+  Lsn CommitWrites(LoopIndex loop, std::span<TreeWrite> writes, absl::FunctionRef<void(AtomicWrite&)> describe_more,
+                   const std::atomic<bool>* interrupt_flag = nullptr);
 
   void CollectMetrics(MetricSink& sink);
 
@@ -31,7 +33,7 @@ class TreeWriter {
     LoopCounter write_count;
   };
 
-  // Gives each write a hint, loading pages in parallel where it can.
+  // Gives each write a hint, loading pages in parallel where it can. Throws 54000 instead of loading too many.
   void LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader);
   void LoadGraftedLeaves(const Graft& graft, PageLoader& loader);
   // Repeats the searches within changed leaves, and takes the processor cache misses, before any leaf is latched.

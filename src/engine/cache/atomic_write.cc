@@ -118,18 +118,36 @@ void AtomicWrite::LatchNewPages() {
   if (new_pages_.size() > std::min(reserve_.page_ids.size(), reserve_.frames.size())) {
     throw AttemptFailure{.required_page_count = new_pages_.size()};
   }
+  AttemptFailure failure;
   for (NewPage& page : new_pages_) {
-    Frame*& frame = record_frames_[page.record_index];
+    if (!TryLatchNewPage(page)) failure.loading_pages.push_back(page.page_id);
+  }
+  if (!failure.loading_pages.empty()) throw failure;
+}
+
+// The former contents are not needed, so a partial frame will do.
+bool AtomicWrite::TryLatchNewPage(NewPage& page) {
+  Frame* frame = nullptr;
+  for (SpinWait spin_wait;; WaitForLatch(spin_wait)) {
     page.has_reserved_frame = pool_.TryInsertFrame(*reserve_.frames.back(), page.page_id);
     if (page.has_reserved_frame) {
       frame = reserve_.frames.back();
       reserve_.frames.pop_back();
-      AdoptLatch(*frame);
-    } else {
-      frame = &LatchPage(page.page_id);
+      break;
     }
-    frame->RaiseUsage(Frame::kLeafUsage);
+    frame = pool_.FindFrame(page.page_id);
+    if (frame == nullptr) continue;
+    if (frame->is_loading) return false;
+    if (!pool_.TryLatchExclusive(*frame, page.page_id)) continue;
+    // An upgrade begins only under the latch, and would overwrite the new page.
+    if (frame->load == nullptr) break;
+    frame->UnlatchExclusive();
+    return false;
   }
+  AdoptLatch(*frame);
+  frame->RaiseUsage(Frame::kLeafUsage);
+  record_frames_[page.record_index] = frame;
+  return true;
 }
 
 void AtomicWrite::UpdateBitmaps() {

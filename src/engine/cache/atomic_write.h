@@ -21,6 +21,8 @@ struct AttemptFailure {
   // Another thread has held a latch for long.
   bool is_contended = false;
   std::vector<PageId> missing_pages;
+  // Free pages that the commit would create, and whose former contents are being read.
+  std::vector<PageId> loading_pages;
   // The reserve had fewer pages or frames than this.
   size_t required_page_count = 0;
 };
@@ -81,6 +83,8 @@ class AtomicWrite {
   };
 
   void LatchNewPages();
+  // Returns false if the page is being read.
+  bool TryLatchNewPage(NewPage& page);
   void UpdateBitmaps();
   void UpdateBitmap(PageGroup group, std::span<const std::pair<PageId, bool>> changes);
   void DiscardFreedPages();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/cache/frame_observer.h"
+#include "engine/cache/interruptible_wait.h"
 #include "engine/error.h"
 #include "engine/sql_state.h"
 #include "protocol/redo_operations.h"
@@ -31,7 +32,7 @@ size_t CountFrames(size_t cache_bytes) {
 }
 
 [[noreturn]] void ThrowReadError(const absl::Status& status, PageId page_id, const CallContext& context) {
-  if (GetTime() >= context.deadline) ThrowStatementTimeout();
+  ThrowIfCancelled(context);
   if (absl::IsOutOfRange(status)) {
     throw Error(sql_state::kSnapshotTooOld, "snapshot too old: {}", GetMessage(status));
   }
@@ -99,12 +100,13 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
   if (cached_frame == nullptr) {
     Frame& frame = AllocateFrame(context);
     if (BeginLoad(frame, page_id, context.loop, access)) {
-      const absl::Status status = ReadLatestPage(page_id, *frame.page, context.deadline);
-      if (FinishLoad(frame, status.ok()) && !status.ok()) ThrowReadError(status, page_id, context);
+      const absl::Status status = ReadLatestPage(page_id, *frame.page, context);
+      if (FinishLoad(frame, status.ok(), absl::IsDeadlineExceeded(status)) && !status.ok())
+        ThrowReadError(status, page_id, context);
       return;
     }
   } else if (cached_frame->is_partial && snapshots_.IsWriter()) {
-    const absl::Status status = UpgradeFrame(page_id, context.loop, context.deadline);
+    const absl::Status status = UpgradeFrame(page_id, context);
     if (!status.ok()) ThrowReadError(status, page_id, context);
   }
   WaitForLoads({&page_id, 1}, context);
@@ -112,10 +114,10 @@ void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access acc
 
 // No snapshot holds the read's position. During the read, the key of a partial frame can commit, and a free page can be
 // discarded, after which the page may be stored above that position.
-absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, TimePoint deadline) {
+absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, const CallContext& context) {
   while (true) {
     const Lsn load_lsn = snapshots_.GetLoadLsn();
-    absl::Status status = ReadStoredPage(page_id, load_lsn, page, deadline);
+    absl::Status status = ReadStoredPage(page_id, load_lsn, page, context);
     if (!absl::IsOutOfRange(status) || snapshots_.GetLoadLsn() == load_lsn) return status;
     RecordProbe("engine.load_repeated");
   }
@@ -131,7 +133,8 @@ void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContex
   }
   if (--waiter->pending_count == 0) return;
   const TimePoint start_time = GetTime();
-  if (!waiter->finished.Wait(context.deadline)) ThrowStatementTimeout();
+  if (!WaitUnlessInterrupted(waiter->finished, context, context.deadline)) ThrowIfCancelled(context);
+  if (waiter->has_timed_out) ThrowReadTimeout();
   states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
 }
 
@@ -177,7 +180,7 @@ bool BufferPool::TryRollBackPage(SharedLatch& latch, Lsn snapshot, LoopIndex loo
 void BufferPool::ReadStoredVersion(PageId page_id, Lsn snapshot, const CallContext& context, Page& result) {
   RecordProbe("engine.old_version_read");
   states_[context.loop].old_version_read_count.Add(1);
-  const absl::Status status = ReadStoredPage(page_id, snapshot, result, context.deadline);
+  const absl::Status status = ReadStoredPage(page_id, snapshot, result, context);
   if (!status.ok()) ThrowReadError(status, page_id, context);
 }
 
@@ -189,6 +192,12 @@ bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {
 }
 
 void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop) {
+  // Only a free page is initialized while it is partial.
+  if (frame.is_partial && InitializesPage(record.operations)) {
+    RecordProbe("engine.partial_frame_reused");
+    ClearPartialMark(*frame.page);
+    frame.is_partial = false;
+  }
   const bool is_first_change = frame.commit_lsn.load(std::memory_order_relaxed) == Lsn();
   frame.commit_lsn.store(commit_lsn, std::memory_order_release);
   if (is_first_change && frame.is_partial) {
@@ -283,8 +292,8 @@ Frame& BufferPool::AllocateFrame(const CallContext& context) {
   for (int64_t poll_count = 0;; ++poll_count) {
     if (Frame* const frame = frames_.TryAllocateFrame(context.loop)) return *frame;
     RecordProbe("engine.cache_exhausted");
-    if (GetTime() >= context.deadline) ThrowStatementTimeout();
-    if (poll_count * kFramePollPeriod >= read_timeout_) ThrowCacheExhausted();
+    ThrowIfCancelled(context);
+    if (poll_count * kFramePollPeriod >= read_timeout_ || GetTime() >= context.frame_deadline) ThrowCacheExhausted();
     Sleep(kFramePollPeriod);
   }
 }
@@ -306,10 +315,11 @@ bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access 
   return true;
 }
 
-bool BufferPool::FinishLoad(Frame& frame, bool is_valid) {
+bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
   const PageId page_id = frame.GetPageId();
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   const std::unique_ptr<PageLoad> load(frame.load.exchange(nullptr));
+  load->has_timed_out = has_timed_out;
   frame.is_partial = is_valid && IsPartialPage(*frame.page);
   if (frame.is_partial) RecordProbe("engine.partial_frame");
   frame.is_loading = false;
@@ -371,20 +381,40 @@ bool BufferPool::UpdateLoad(PageId page_id, const Update& update) {
   return true;
 }
 
-absl::Status BufferPool::ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, TimePoint statement_deadline) {
+absl::Status BufferPool::ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, const CallContext& context) {
   const Clock& clock = environment_.GetClock();
   const Duration attempt_timeout = read_timeout_ / kReadAttemptCount;
   for (int timeout_count = 0;;) {
-    const TimePoint deadline = std::min(statement_deadline, clock.GetTime() + attempt_timeout);
-    absl::Status status = volume_.ReadPage(page_id, snapshot, page, deadline);
+    const TimePoint deadline = std::min(context.deadline, clock.GetTime() + attempt_timeout);
+    absl::Status status = RunReadAttempt(page_id, snapshot, page, context, deadline);
     if (!absl::IsDeadlineExceeded(status)) return status;
     const TimePoint now = clock.GetTime();
-    if (now >= statement_deadline) return status;
+    if (now >= context.deadline || context.IsInterrupted()) return absl::CancelledError("the statement was cancelled");
     // An attempt that ends this late was ended by a pause of the process or a jump of its clock, and not by storage.
     const bool is_interrupted = now > deadline + attempt_timeout;
     if (!is_interrupted && ++timeout_count == kReadAttemptCount) return status;
     RecordProbe("engine.read_repeated_after_timeout");
   }
+}
+
+// The volume's read cannot be interrupted, so a slow one starts again in a fiber that the caller can leave behind.
+absl::Status BufferPool::RunReadAttempt(PageId page_id, Lsn snapshot, Page& page, const CallContext& context,
+                                        TimePoint deadline) {
+  absl::Status status = volume_.ReadPage(page_id, snapshot, page, GetPollDeadline(context, deadline));
+  if (!absl::IsDeadlineExceeded(status) || GetTime() >= deadline || context.IsInterrupted()) return status;
+  struct Read {
+    Page page;
+    absl::Status status;
+    Event finished;
+  };
+  const auto read = std::make_shared_for_overwrite<Read>();
+  Spawn([this, read, page_id, snapshot, deadline] {
+    read->status = volume_.ReadPage(page_id, snapshot, read->page, deadline);
+    read->finished.Notify();
+  });
+  if (!WaitUnlessInterrupted(read->finished, context, kNoDeadline)) return status;
+  if (read->status.ok()) page = read->page;
+  return read->status;
 }
 
 }  // namespace hexad::engine

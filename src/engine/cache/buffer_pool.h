@@ -44,6 +44,8 @@ class BufferPool {
   // How many pages a reader should load ahead of need.
   [[nodiscard]] size_t GetReadAheadCount() const { return read_ahead_count_; }
 
+  [[nodiscard]] Duration GetReadTimeout() const { return read_timeout_; }
+
   // Changes whenever `loop` starts a read from the volume.
   uint64_t GetReadCount(LoopIndex loop) {
     const LoopState& state = states_[loop];
@@ -77,7 +79,7 @@ class BufferPool {
   void LoadPage(PageId page_id, const CallContext& context, Access access = Access::kNormal);
   // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
   void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
-  // Suspends until the loads of these pages that are in progress have ended.
+  // Suspends until the loads of these pages that are in progress have ended. Throws 58030 if one of them timed out.
   void WaitForLoads(std::span<const PageId> page_ids, const CallContext& context);
   // LoadPage and PrefetchPage for one key of a leaf. They load the whole page if the cache should keep it.
   void LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context);
@@ -132,24 +134,27 @@ class BufferPool {
   void StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access);
   void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop);
   // Returns false if a replica's load has become stale. Never suspends.
-  bool FinishLoad(Frame& frame, bool is_valid);
+  bool FinishLoad(Frame& frame, bool is_valid, bool has_timed_out = false);
   // Reads the page at the load position, and again if that has advanced and the first version has been collected.
-  absl::Status ReadLatestPage(PageId page_id, Page& page, TimePoint deadline);
-  // Reads at or after the load position, outside the cache. Returns null if the read fails or `deadline` passes.
-  std::shared_ptr<Page> TryReadInBatch(PageId page_id, const std::optional<CellQuery>& query, TimePoint deadline);
+  absl::Status ReadLatestPage(PageId page_id, Page& page, const CallContext& context);
+  // Reads at or after the load position, outside the cache. Returns null if the read fails or the caller is cancelled.
+  std::shared_ptr<Page> TryReadInBatch(PageId page_id, const std::optional<CellQuery>& query,
+                                       const CallContext& context);
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
   bool ShouldReadCell(PageId page_id);
   void StartUpgrade(PageId page_id, LoopIndex loop);
   // Returns the page's frame, pinned, if it is partial and not already being upgraded.
   Frame* BeginUpgrade(PageId page_id, LoopIndex loop);
   // A prefetch tries a batched read first.
-  absl::Status UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline, bool is_prefetch = false);
+  absl::Status UpgradeFrame(PageId page_id, const CallContext& context, bool is_prefetch = false);
   void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
   // Calls `update` on the load of `page_id` under the page's lock, if that is in progress.
   template <typename Update>
   bool UpdateLoad(PageId page_id, const Update& update);
-  // Volume::ReadPage, bounded by `statement_deadline` and by the page read timeout.
-  absl::Status ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, TimePoint statement_deadline);
+  // Volume::ReadPage. Returns DeadlineExceeded after the page read timeout, and Cancelled if the caller is interrupted
+  // or past its deadline.
+  absl::Status ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, const CallContext& context);
+  absl::Status RunReadAttempt(PageId page_id, Lsn snapshot, Page& page, const CallContext& context, TimePoint deadline);
 
   Environment& environment_;
   volume::Volume& volume_;

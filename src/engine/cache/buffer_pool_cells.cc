@@ -1,7 +1,7 @@
 // The part of BufferPool that reads one cell instead of a leaf, and upgrades a partial frame to the whole page.
 #include "engine/cache/buffer_pool.h"
 #include "engine/cache/frame_observer.h"
-#include "engine/error.h"
+#include "engine/cache/interruptible_wait.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 
@@ -59,15 +59,15 @@ std::shared_ptr<const Page> BufferPool::TryReadUncachedCell(PageId page_id, std:
                                                             const CallContext& context) {
   if (snapshots_.IsWriter() || FindFrame(page_id) != nullptr || !ShouldReadCell(page_id)) return nullptr;
   states_[context.loop].cell_read_count.Add(1);
-  std::shared_ptr<const Page> page = TryReadInBatch(page_id, CellQuery{key}, context.deadline);
-  if (page == nullptr && GetTime() >= context.deadline) ThrowStatementTimeout();
+  std::shared_ptr<const Page> page = TryReadInBatch(page_id, CellQuery{key}, context);
+  if (page == nullptr) ThrowIfCancelled(context);
   if (page == nullptr || page->lsn > snapshot) return nullptr;
   RecordProbe("engine.uncached_cell_read");
   return page;
 }
 
 std::shared_ptr<Page> BufferPool::TryReadInBatch(PageId page_id, const std::optional<CellQuery>& query,
-                                                 TimePoint deadline) {
+                                                 const CallContext& context) {
   // The read may outlive this call.
   struct Result {
     Page page;
@@ -79,7 +79,7 @@ std::shared_ptr<Page> BufferPool::TryReadInBatch(PageId page_id, const std::opti
     result->is_valid = is_valid;
     result->finished.Notify();
   });
-  if (!result->finished.Wait(deadline) || !result->is_valid) return nullptr;
+  if (!WaitUnlessInterrupted(result->finished, context, context.deadline) || !result->is_valid) return nullptr;
   return {result, &result->page};
 }
 
@@ -105,7 +105,7 @@ void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
   prefetch_count_.Add(loop, 1);
   Spawn([this, page_id, loop] {
     // Whoever needs the page repeats the read and reports its error.
-    UpgradeFrame(page_id, loop, kNoDeadline, /*is_prefetch=*/true).IgnoreError();
+    UpgradeFrame(page_id, {.loop = loop}, /*is_prefetch=*/true).IgnoreError();
     prefetch_count_.Add(loop, -1);
   });
 }
@@ -126,15 +126,15 @@ Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
   }
 }
 
-absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint deadline, bool is_prefetch) {
-  Frame* const frame = BeginUpgrade(page_id, loop);
+absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context, bool is_prefetch) {
+  Frame* const frame = BeginUpgrade(page_id, context.loop);
   if (frame == nullptr) return absl::OkStatus();
   RecordProbe("engine.frame_upgraded");
   absl::Status status;
-  std::shared_ptr<Page> whole = is_prefetch ? TryReadInBatch(page_id, std::nullopt, deadline) : nullptr;
+  std::shared_ptr<Page> whole = is_prefetch ? TryReadInBatch(page_id, std::nullopt, context) : nullptr;
   if (whole == nullptr) {
     whole = std::make_shared_for_overwrite<Page>();
-    status = ReadLatestPage(page_id, *whole, deadline);
+    status = ReadLatestPage(page_id, *whole, context);
   }
   if (status.ok()) {
     for (FiberBackoff backoff; !TryLatchExclusive(*frame, page_id);) backoff.Wait();
@@ -157,6 +157,7 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, LoopIndex loop, TimePoint 
   const std::unique_ptr<PageLoad> load(frame->load.exchange(nullptr));
   lock.unlock();
   --frame->pin_count;
+  load->has_timed_out = absl::IsDeadlineExceeded(status);
   load->NotifyWaiters();
   return status;
 }

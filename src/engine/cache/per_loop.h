@@ -15,7 +15,8 @@
 namespace hexad::engine {
 
 using LoopIndex = size_t;
-inline constexpr size_t kMaxLoopCount = 256;
+// A server has at most 256 session loops. A few of its other loops use the engine too.
+inline constexpr size_t kMaxLoopCount = 256 + 16;
 
 // Numbers the loops that use the engine, in order of first use. Thread-safe.
 class LoopRegistry {
@@ -100,6 +101,14 @@ struct CallContext {
   LoopIndex loop = 0;
   // The statement's deadline: a wait that passes it throws 57014.
   TimePoint deadline = kNoDeadline;
+  // A commit's waits for frames end here, together, with 53200.
+  TimePoint frame_deadline = kNoDeadline;
+  // Null if the caller cannot be interrupted. Once the flag is set, a long wait throws 57014.
+  const std::atomic<bool>* interrupt_flag = nullptr;
+
+  [[nodiscard]] bool IsInterrupted() const {
+    return interrupt_flag != nullptr && interrupt_flag->load(std::memory_order_relaxed);
+  }
 };
 
 }  // namespace hexad::engine

@@ -160,7 +160,7 @@ class SessionTransaction final : public Transaction {
 
   Components& engine_;
   LockOwner owner_;
-  CallContext context_;
+  CallContext context_{.interrupt_flag = &owner_.is_interrupted};
   const EventLoop* event_loop_ = nullptr;
   SnapshotReader reader_;
   KeyPrefetcher prefetcher_;

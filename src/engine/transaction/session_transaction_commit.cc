@@ -88,13 +88,12 @@ Lsn SessionTransaction::CommitWrites() {
   for (const TreeId tree : dropped_trees_) prewriter_.DiscardRun(tree);
   const bool is_schema_change = ListTreeWrites();
   if (prewriter_.PrewriteRemainder(tree_writes_)) ListTreeWrites();
+  const auto mark_schema_change = [&](AtomicWrite& write) {
+    if (is_schema_change) write.MarkSchemaChange();
+  };
   for (;; ListTreeWrites()) {
     try {
-      return engine_.writer.CommitWrites(context_.loop, tree_writes_, [&](AtomicWrite& write) {
-        // Nothing suspends between this check and the LSN.
-        ThrowIfInterrupted();
-        if (is_schema_change) write.MarkSchemaChange();
-      });
+      return engine_.writer.CommitWrites(context_.loop, tree_writes_, mark_schema_change, context_.interrupt_flag);
     } catch (const GraftConflict& conflict) {
       prewriter_.DiscardRun(conflict.tree);
     }

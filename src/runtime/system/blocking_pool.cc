@@ -2,19 +2,54 @@
 
 #include <pthread.h>
 
+#include <system_error>
 #include <thread>
 
+#include "runtime/fiber.h"
+
 namespace hexad {
+namespace {
+
+constexpr Duration kThreadRetryDelay = 10ms;
+
+}  // namespace
 
 void BlockingPool::SubmitTask(Task task) {
   std::unique_lock lock(mutex_);
   tasks_.push_back(std::move(task));
-  if (busy_thread_count_ + tasks_.size() > thread_count_ && thread_count_ < max_thread_count_) {
-    ++thread_count_;
-    std::thread([this] { RunWorker(); }).detach();
-  }
+  StartThreads(lock);
   lock.unlock();
   task_available_.notify_one();
+}
+
+void BlockingPool::StartThreads(std::unique_lock<std::mutex>& lock) {
+  while (busy_thread_count_ + tasks_.size() > thread_count_ && thread_count_ < max_thread_count_) {
+    if (TryStartThread()) continue;
+    if (EventLoop* const loop = EventLoop::GetCurrent()) {
+      if (std::exchange(is_retry_scheduled_, true)) return;
+      loop->StartTimer(GetTime() + kThreadRetryDelay, [this] {
+        std::unique_lock retry_lock(mutex_);
+        is_retry_scheduled_ = false;
+        StartThreads(retry_lock);
+      });
+      return;
+    }
+    task_available_.notify_one();
+    lock.unlock();
+    std::this_thread::sleep_for(kThreadRetryDelay);
+    lock.lock();
+  }
+}
+
+// Fails while another thread is in execve, and at the limit on the number of tasks.
+bool BlockingPool::TryStartThread() {
+  try {
+    std::thread([this] { RunWorker(); }).detach();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  ++thread_count_;
+  return true;
 }
 
 void BlockingPool::RunWorker() {

@@ -35,6 +35,9 @@ class BlockingPool {
   }
 
  private:
+  // Starts the threads that the queued tasks need. If the system refuses one, tries again later.
+  void StartThreads(std::unique_lock<std::mutex>& lock);
+  bool TryStartThread();
   [[noreturn]] void RunWorker();
 
   const std::string name_;
@@ -45,6 +48,7 @@ class BlockingPool {
   std::deque<Task> tasks_;
   size_t thread_count_ = 0;
   size_t busy_thread_count_ = 0;
+  bool is_retry_scheduled_ = false;
 };
 
 }  // namespace hexad

@@ -5,6 +5,7 @@ target_link_libraries(hexad_memory_volume PUBLIC hexad_protocol)
 hexad_add_test(engine_test
   SOURCES
     test_database.cc
+    btree/commit_waits_test.cc
     btree/node_edits_test.cc
     btree/scan_read_ahead_test.cc
     bulk/bulk_load_test.cc

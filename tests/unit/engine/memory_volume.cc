@@ -49,6 +49,12 @@ void MemoryStorage::SetLease(bool has_lease) {
   state_changed_.NotifyAll();
 }
 
+void MemoryStorage::SetReadsPaused(bool are_paused) {
+  const std::scoped_lock lock(mutex_);
+  are_reads_paused_ = are_paused;
+  state_changed_.NotifyAll();
+}
+
 void MemoryStorage::SetMaxSegmentCount(uint32_t segment_count) {
   const std::scoped_lock lock(mutex_);
   max_segment_count_ = segment_count;
@@ -206,7 +212,8 @@ absl::Status MemoryVolume::ConfirmLeadership(TimePoint deadline) {
 
 absl::Status MemoryVolume::ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) {
   HEXAD_CHECK(page_id.segment < GetSegmentCount() && page_id.index < GetGeometry().pages_per_segment);
-  HEXAD_RETURN_IF_ERROR(WaitUntil([&] { return storage_.durable_lsn_ >= snapshot; }, deadline));
+  HEXAD_RETURN_IF_ERROR(
+      WaitUntil([&] { return storage_.durable_lsn_ >= snapshot && !storage_.are_reads_paused_; }, deadline));
   std::unique_lock lock(storage_.mutex_);
   ++storage_.statistics_.page_read_count;
   page = {};

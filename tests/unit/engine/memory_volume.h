@@ -49,6 +49,8 @@ class MemoryStorage {
   void SetSpaceLow(bool is_low) { is_space_low_ = is_low; }
   // Without the lease, ConfirmLeadership waits until it returns or the writer crashes.
   void SetLease(bool has_lease);
+  // While paused, page reads wait until their deadline.
+  void SetReadsPaused(bool are_paused);
   // RequestSegments grows the volume no further than this.
   void SetMaxSegmentCount(uint32_t segment_count);
   // Called by each read between fetching the page and returning it. It may suspend; an error fails the read.
@@ -88,6 +90,7 @@ class MemoryStorage {
   Lsn last_lsn_;
   Lsn durable_lsn_;
   bool is_durability_paused_ = false;
+  bool are_reads_paused_ = false;
   std::atomic<bool> are_writes_refused_ = false;
   std::atomic<bool> is_space_low_ = false;
   std::atomic<bool> has_lease_ = true;

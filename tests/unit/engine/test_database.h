@@ -40,6 +40,7 @@ class TestDatabase {
   TestDatabase(Environment& environment, const EngineOptions& options, volume::VolumeGeometry geometry = {256, 3})
       : environment_(environment), options_(options), storage_(environment, geometry) {}
 
+  Environment& GetEnvironment() { return environment_; }
   volume::MemoryStorage& GetStorage() { return storage_; }
   // The writer if there is none, and otherwise a replica.
   TestServer& StartServer();

@@ -2,6 +2,7 @@ hexad_add_test(runtime_test
   SOURCES
     address_resolver_test.cc
     backoff_test.cc
+    blocking_pool_test.cc
     boot_directory_test.cc
     certificates_test.cc
     disk_test.cc

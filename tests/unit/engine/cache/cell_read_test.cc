@@ -538,7 +538,7 @@ TEST_F(CellReadTest, PageOfDroppedTreeIsReusedWhileItsFrameIsPartial) {
         for (uint64_t key = begin; key < begin + 100; ++key) ApplyChange(transaction, {key, kRow});
       });
     }
-    EXPECT_GT(CountProbe("commit_needs_whole_page"), 0);
+    EXPECT_GT(CountProbe("partial_frame_reused"), 0);
     EXPECT_EQ(GetValue(*reader, old_tree, MakeKey(kKeyLimit - kLeafKeySpan)), kRow);
   });
 }

@@ -130,6 +130,39 @@ TEST_F(TransactionTest, ATransactionThatSpansAPromotionNeedsLeadershipFromThenOn
   });
 }
 
+TEST_F(TransactionTest, OnlyTheFirstErasureOfAKeyConcernsTheSnapshotsRow) {
+  RunTest([&] {
+    for (const bool is_deletion_first : {true, false}) {
+      const auto insert_row = [&] { writer->Run([&](Transaction& transaction) { transaction.Put(tree, "key", ""); }); };
+      const auto erase_row = [&](bool is_deletion) {
+        writer->Run([&](Transaction& transaction) {
+          is_deletion ? transaction.Erase(tree, "key") : transaction.EraseForKeyChange(tree, "key");
+        });
+      };
+      insert_row();
+      const auto session = writer->Begin();
+      GetValue(*session, tree, "key");
+      erase_row(is_deletion_first);
+      insert_row();
+      erase_row(!is_deletion_first);
+      std::string value;
+      EXPECT_EQ(GetSqlState([&] { EXPECT_FALSE(session->LockAndGetSameEntry(tree, "key", value)); }),
+                is_deletion_first ? "00000" : "40001");
+    }
+  });
+}
+
+TEST_F(TransactionTest, RunsOnAsManyLoopsAsAServerMayHaveSessionThreads) {
+  constexpr int kLoopCount = 256;
+  RunTest([&] {
+    for (int index = 0; index < kLoopCount; ++index) {
+      RunOnLoop(database->GetEnvironment().CreateEventLoop("session"),
+                [&] { writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(index), ""); }); });
+    }
+    EXPECT_EQ(CountEntries(*writer->Begin(), tree), kLoopCount);
+  });
+}
+
 TEST_F(TransactionTest, RepeatableReadConflictsAreExactlyPerRow) {
   RunTest([&] {
     const auto put = [&](std::string_view key, std::string_view value) {
