@@ -28,6 +28,7 @@ hexad_add_library(engine
     locks/lock_reservation.cc
     locks/lock_wait.cc
     locks/row_locks.cc
+    locks/tree_lock_queue.cc
     locks/tree_locks.cc
     maintenance/cache_warmer.cc
     maintenance/maintenance_worker.cc

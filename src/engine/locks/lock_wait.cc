@@ -11,24 +11,25 @@ namespace hexad::engine {
 
 std::vector<LockWait> WaitGraph::ListWaits() {
   std::vector<LockWait> waits;
-  std::vector<Blocker> blockers;
+  BlockerSearch search{.needs_one_blocker = true};
   const std::scoped_lock lock(mutex_);
   for (const auto& [owner, list_blockers] : waits_) {
-    blockers.clear();
-    list_blockers(blockers);
-    for (const Blocker& blocker : blockers) waits.push_back({owner->session, blocker.session});
+    search.blockers.clear();
+    list_blockers(search);
+    if (!search.blockers.empty()) waits.push_back({owner->session, search.blockers.front().session});
   }
-  const auto get_pair = [](const LockWait& wait) { return std::pair(wait.waiter, wait.holder); };
-  std::ranges::sort(waits, {}, get_pair);
-  waits.erase(std::ranges::unique(waits, {}, get_pair).begin(), waits.end());
+  std::ranges::sort(waits, {}, &LockWait::waiter);
   return waits;
 }
 
 void WaitGraph::AddWait(const LockOwner& owner, BlockerLister list_blockers) {
-  std::vector<Blocker> unvisited;
+  BlockerSearch search;
+  std::vector<Blocker>& unvisited = search.blockers;
   absl::flat_hash_set<const LockOwner*> visited;
   const std::scoped_lock lock(mutex_);
-  list_blockers(unvisited);
+  // The owner is no blocker of its own wait, but may be one of later waits for the same lock.
+  list_blockers(search);
+  search.id = ++search_count_;
   while (!unvisited.empty()) {
     const Blocker blocker = unvisited.back();
     unvisited.pop_back();
@@ -38,7 +39,7 @@ void WaitGraph::AddWait(const LockOwner& owner, BlockerLister list_blockers) {
       throw Error(sql_state::kDeadlockDetected, "deadlock detected");
     }
     const auto wait = waits_.find(blocker.owner);
-    if (wait != waits_.end() && visited.insert(blocker.owner).second) wait->second(unvisited);
+    if (wait != waits_.end() && visited.insert(blocker.owner).second) wait->second(search);
   }
   waits_.emplace(&owner, list_blockers);
 }

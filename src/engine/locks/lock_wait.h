@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -41,7 +42,8 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
   // Another session has queued for a row lock that the owner's transaction holds.
   std::atomic<bool> is_blocking = false;
 
-  // For tree locks. Only the owner changes `shared_trees`, and it does so under `shared_trees_lock`.
+  // For tree locks. `shared_trees` is changed under `shared_trees_lock`, by the owner or while it waits for a tree
+  // lock.
   SpinLock shared_trees_lock;
   std::vector<TreeLock> shared_trees;
 };
@@ -80,12 +82,25 @@ struct LockWaitLimits {
 
 // `owner` only identifies the session, which may have ended.
 struct Blocker {
+  friend bool operator<(const Blocker& left, const Blocker& right) {
+    return left.session != right.session ? left.session < right.session : std::less()(left.owner, right.owner);
+  }
+
   const LockOwner* owner;
   SessionId session;
 };
 
-// Appends the owners that a wait is currently waiting for.
-using BlockerLister = absl::FunctionRef<void(std::vector<Blocker>&)>;
+struct BlockerSearch {
+  // Asks for one session that the wait is directly behind. Otherwise all lock holders that it waits for are needed,
+  // also through other waiters of the same lock, who need not be listed themselves.
+  bool needs_one_blocker = false;
+  // Unless it is zero, a holder that has been listed under this id need not be listed again.
+  uint64_t id = 0;
+  std::vector<Blocker> blockers;
+};
+
+// Appends to the search's blockers the owners that a wait is currently waiting for.
+using BlockerLister = absl::FunctionRef<void(BlockerSearch&)>;
 
 // The waits that have lasted `deadlock_timeout`. Thread-safe.
 //
@@ -95,6 +110,7 @@ class WaitGraph {
  public:
   explicit WaitGraph(Duration deadlock_timeout) : deadlock_timeout_(deadlock_timeout) {}
 
+  // One entry for each waiter.
   std::vector<LockWait> ListWaits();
   [[nodiscard]] uint64_t GetWaitCount() const { return wait_count_; }
   [[nodiscard]] uint64_t GetDeadlockCount() const { return deadlock_count_; }
@@ -110,6 +126,7 @@ class WaitGraph {
   std::atomic<uint64_t> wait_count_ = 0;
   std::atomic<uint64_t> deadlock_count_ = 0;
   std::mutex mutex_;
+  uint64_t search_count_ = 0;
   absl::flat_hash_map<const LockOwner*, BlockerLister> waits_;
 };
 

@@ -200,10 +200,10 @@ RowLocks::Shard& RowLocks::GetShard(uint64_t hash) const { return shards_[(hash 
 
 void RowLocks::WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup) {
   Shard& shard = GetShard(hash);
-  const auto list_blockers = [&](std::vector<Blocker>& blockers) {
+  const auto list_blockers = [&](BlockerSearch& search) {
     const std::scoped_lock lock(shard.lock);
     LockOwner** const holder = shard.holders.FindHolder(hash);
-    if (holder != nullptr && *holder != &owner) blockers.push_back({*holder, (*holder)->session});
+    if (holder != nullptr && *holder != &owner) search.blockers.push_back({*holder, (*holder)->session});
   };
   LockWaiter waiter(graph_, owner, limits, list_blockers);
   TimePoint now = clock_.GetTime();

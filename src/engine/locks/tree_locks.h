@@ -1,16 +1,16 @@
 // Shared and exclusive locks on whole trees, granted in order of arrival.
 //
 // Nearly every statement takes a shared lock and nearly none an exclusive one. So a shared lock is only an entry in
-// its owner's list, and an exclusive request searches all the owners. Shared requests use the queue only while it
-// holds an exclusive request for a tree in the same partition.
+// its owner's list. A tree has a queue only while an exclusive lock is held or requested, and a new queue searches all
+// the owners once. Shared requests take the mutex only while a tree in the same partition has a queue.
 #pragma once
 
 #include <array>
 #include <atomic>
-#include <list>
+#include <map>
 #include <mutex>
 
-#include "engine/locks/lock_wait.h"
+#include "engine/locks/tree_lock_queue.h"
 
 namespace hexad::engine {
 
@@ -26,7 +26,7 @@ class TreeLocks {
   // The first is for kRead and kShared, and the second for the other modes.
   void AcquireShared(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits);
   void AcquireExclusive(LockOwner& owner, TreeLock lock, const LockWaitLimits& limits);
-  // Never suspends. Returns false if an exclusive request is queued in the tree's partition.
+  // Never suspends. Returns false if a tree in the same partition has a queue.
   bool TryAcquireShared(LockOwner& owner, TreeLock lock);
 
   // Releases the last of `owner.shared_trees`.
@@ -34,29 +34,22 @@ class TreeLocks {
   void ReleaseExclusive(LockOwner& owner, TreeLock lock);
 
  private:
-  // An exclusive request stays in the queue while it is held.
-  struct Request {
-    LockOwner* owner;
-    TreeLock lock;
-    bool is_granted = false;
-  };
-  using Queue = std::list<Request>;
-
-  std::atomic<uint32_t>& GetExclusiveCount(TreeId tree) { return exclusive_counts_[tree % exclusive_counts_.size()]; }
-  // Returns with `queue_lock` held and nothing blocking `request`. If it throws, the request has been removed.
-  void WaitForTurn(std::unique_lock<std::mutex>& queue_lock, Queue::iterator request, const LockWaitLimits& limits);
+  std::atomic<uint32_t>& GetQueueCount(TreeId tree) { return queue_counts_[tree % queue_counts_.size()]; }
+  void RemoveHolder(LockOwner& owner, TreeLock lock);
+  // The tree has a queue. Releases `queue_lock` if it has to wait. If it throws, the owner does not have the lock.
+  void WaitForGrant(std::unique_lock<std::mutex>& queue_lock, LockOwner& owner, TreeLock lock,
+                    const LockWaitLimits& limits);
 
   // The methods below need `mutex_`.
-  Queue::iterator AddRequest(LockOwner& owner, TreeLock lock);
-  void ListBlockers(Queue::iterator request, size_t max_count, std::vector<Blocker>& blockers);
-  void RemoveRequest(Queue::iterator request);
-  void WakeWaiters(TreeId tree, bool wakes_shared);
+  void CreateQueue(TreeId tree);
+  // Follows each change to `queue`, and destroys it once it has no exclusive lock.
+  void GrantRequests(TreeId tree, TreeLockQueue& queue);
 
   WaitGraph& graph_;
-  alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, 256> exclusive_counts_{};
+  alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, 256> queue_counts_{};
   std::mutex mutex_;
   boost::intrusive::list<LockOwner> owners_;
-  Queue queue_;
+  std::map<TreeId, TreeLockQueue> queues_;
 };
 
 }  // namespace hexad::engine
