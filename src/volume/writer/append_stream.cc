@@ -30,7 +30,7 @@ std::string_view GetFramePrefix(std::string_view chunks) {
 }  // namespace
 
 AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch,
-                           const VolumeOptions& options, bool is_presumed_reachable, Semaphore& connection_attempts,
+                           const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                            RelayGroup& relay_group, Owner& owner)
     : network_(network),
       node_(node),
@@ -38,7 +38,7 @@ AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeE
       connection_attempts_(connection_attempts),
       relay_group_(relay_group),
       owner_(owner),
-      silent_since_(is_presumed_reachable ? kNoDeadline : TimePoint::min()) {
+      silent_since_(silent_since) {
   *request_.mutable_volume_epoch() = volume_epoch;
   Spawn(node.loop, [this] { Run(); });
   Spawn(node.loop, [this] { ReplaceDirectConnections(); });
@@ -197,6 +197,10 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
   if (const Epoch epoch = request_.volume_epoch().epoch(); reply_.epoch() != epoch) {
     if (reply_.epoch() > epoch) owner_.HandleFence(node_);
     return MakeError(absl::StatusCode::kFailedPrecondition, "it is in epoch {}", reply_.epoch());
+  }
+  if (!reply_.node_name().empty() && reply_.node_name() != node_.name) {
+    RecordProbe("volume.other_node_answered");
+    return MakeError(absl::StatusCode::kUnavailable, "node {} answers at its address", reply_.node_name());
   }
   if (reply_.frame_count() - answered_frame_count_ > send_times_.size()) {
     return MakeError(absl::StatusCode::kInvalidArgument, "it reported frame_count {}, which was not sent",
