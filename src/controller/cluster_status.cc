@@ -117,9 +117,8 @@ class StorageStatusBuilder {
       const MemberSet bit = GetMemberBit(index);
       CountCopy(member);
       CountHealth(member);
-      if ((bit & full_copies & segment.voters & health.GetLiveMembers()) != 0 &&
-          state_.GetLagTracker().IsLagging(*member.status, member.node->status_request_time)) {
-        status_.set_lagging_copy_count(status_.lagging_copy_count() + 1);
+      if ((bit & full_copies & segment.voters & health.GetLiveMembers()) != 0) {
+        CountLag(member);
       }
       if (is_blocked && (bit & full_copies & segment.rule.GetVoters() & ~health.GetLiveMembers()) != 0) {
         blocking_nodes_.insert(member.copy->node());
@@ -160,6 +159,15 @@ class StorageStatusBuilder {
       } else if (needs_lost_disks && (replies.lost & segment.voters & GetMemberBit(index)) != 0) {
         lost_nodes_.insert(node);
       }
+    }
+  }
+
+  void CountLag(const SegmentHealth::Member& member) {
+    const LagTracker& tracker = state_.GetLagTracker();
+    if (tracker.IsLagging(*member.status, member.node->status_request_time)) {
+      status_.set_lagging_copy_count(status_.lagging_copy_count() + 1);
+    } else if (tracker.IsLagUnknown(*member.status, member.node->status_request_time)) {
+      status_.set_is_lag_unknown(true);
     }
   }
 

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kMaxLag = 1s;
 
+bool IsBehind(const pb::CopyStatus& status, const std::vector<Lsn>& durable_lsns) {
+  return status.segment() < durable_lsns.size() && Lsn::FromValue(status.scl()) < durable_lsns[status.segment()];
+}
+
 }  // namespace
 
 void LagTracker::RecordReply(const pb::NodeStatus& status, size_t segment_count, TimePoint now) {
@@ -19,7 +23,7 @@ void LagTracker::RecordReply(const pb::NodeStatus& status, size_t segment_count,
   }
   if (now < samples_.front().time + kMaxLag) return;
   std::ranges::rotate(samples_, samples_.end() - 1);
-  samples_.front() = {now, durable_lsns_};
+  samples_.front() = {now, durable_lsns_, samples_[1].time != TimePoint::min()};
 }
 
 void LagTracker::DiscardVoidLsns(const pb::VolumeEpoch& volume_epoch) {
@@ -28,11 +32,20 @@ void LagTracker::DiscardVoidLsns(const pb::VolumeEpoch& volume_epoch) {
   for (Sample& sample : samples_) std::ranges::replace_if(sample.durable_lsns, is_void, Lsn());
 }
 
-bool LagTracker::IsLagging(const pb::CopyStatus& status, TimePoint request_time) const {
+const LagTracker::Sample* LagTracker::FindSample(TimePoint request_time) const {
   const auto sample =
       std::ranges::find_if(samples_, [&](const Sample& candidate) { return candidate.time + kMaxLag <= request_time; });
-  return sample != samples_.end() && status.segment() < sample->durable_lsns.size() &&
-         Lsn::FromValue(status.scl()) < sample->durable_lsns[status.segment()];
+  return sample == samples_.end() ? nullptr : &*sample;
+}
+
+bool LagTracker::IsLagging(const pb::CopyStatus& status, TimePoint request_time) const {
+  const Sample* sample = FindSample(request_time);
+  return sample != nullptr && IsBehind(status, sample->durable_lsns);
+}
+
+bool LagTracker::IsLagUnknown(const pb::CopyStatus& status, TimePoint request_time) const {
+  const Sample* sample = FindSample(request_time);
+  return (sample == nullptr || !sample->is_complete) && IsBehind(status, durable_lsns_);
 }
 
 }  // namespace hexad::controller

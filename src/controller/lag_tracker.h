@@ -21,13 +21,20 @@ class LagTracker {
   // True if `status`, which was requested at `request_time`, lacks a record that another copy had reported as durable
   // a second or more earlier.
   [[nodiscard]] bool IsLagging(const pb::CopyStatus& status, TimePoint request_time) const;
+  // True if `status` lacks a durable record, and IsLagging has no sample of every node to judge it by.
+  [[nodiscard]] bool IsLagUnknown(const pb::CopyStatus& status, TimePoint request_time) const;
 
  private:
   struct Sample {
     TimePoint time = TimePoint::min();
     // For each segment, the highest CopyStatus.durable_scl that had been reported by `time`.
     std::vector<Lsn> durable_lsns;
+    // False for the first sample, which holds only one node's reply.
+    bool is_complete = false;
   };
+
+  // The newest sample that was a second old at `request_time`, or null.
+  [[nodiscard]] const Sample* FindSample(TimePoint request_time) const;
 
   std::vector<Lsn> durable_lsns_;
   // Newest first.

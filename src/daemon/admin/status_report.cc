@@ -171,6 +171,7 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
   if (cluster->unverified_copy_count() > 0)
     return fmt::format("{} copies are unverified", cluster->unverified_copy_count());
   if (cluster->lagging_copy_count() > 0) return fmt::format("{} copies are catching up", cluster->lagging_copy_count());
+  if (cluster->is_lag_unknown()) return "the controller does not know yet whether every copy has caught up";
   if (cluster->diverged_copy_count() > 0) return fmt::format("{} copies have diverged", cluster->diverged_copy_count());
   if (cluster->volume_epoch() != writer.epoch() || cluster->node_report_age_seconds() > max_report_age.count()) {
     return "the controller's view is not current";
