@@ -59,6 +59,7 @@ void Scenario::ExpectUninterruptedCommits(Duration duration, Duration max_latenc
   const uint64_t failure_count = counters.refused_count + counters.unknown_count;
   counters.max_commit_latency = {};
   Sleep(duration);
+  GetWorkload().SkipReadDelays(200ms);
   operator_.RequireCommit(200ms);
   EXPECT_EQ(counters.refused_count + counters.unknown_count, failure_count);
   EXPECT_LT(counters.max_commit_latency, max_latency);
