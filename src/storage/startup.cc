@@ -149,8 +149,11 @@ class Startup {
     });
     HEXAD_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] { return RaiseFormatVersion(disk_); }));
     auto store = std::make_unique<CopyStore>(environment_, options_, *manifest_);
-    const absl::Status status =
-        store->Recover(std::max(known_position, store->GetRunMarker().GetMinWalPosition(manifest_->incarnation())));
+    const WalPosition marker_position = store->GetRunMarker().GetMinWalPosition(manifest_->incarnation());
+    const absl::Status status = store->Recover(std::max(known_position, marker_position));
+    const WalPosition wal_end = store->GetWal().GetDurablePosition();
+    is_only_behind_marker_ =
+        wal_end >= std::max(known_position, manifest_->wal_position()) && wal_end < marker_position;
     // The WAL is newer than the manifest. Even part of it can show that etcd is too old to judge the directory.
     const pb::VolumeEpoch& volume_epoch = store->GetEpochs().GetVolumeEpoch();
     HEXAD_RETURN_IF_ERROR(CheckEtcd(store->GetManifests().GetManifest(), volume_epoch, view));
@@ -166,7 +169,11 @@ class Startup {
 
   // Leaves a damaged directory as it is while its copies cannot be rebuilt, as after a rollback of most disks. `view`
   // must follow the registration of the new incarnation, so that nodes which start together cannot rely on each other.
-  static absl::Status CheckReplaceable(const metadata::NodeView& view, std::string_view damage) {
+  absl::Status CheckReplaceable(const metadata::NodeView& view, std::string_view damage) const {
+    constexpr std::string_view kMarkerAdvice =
+        ". Only the node's restart marker shows that the WAL was longer. If the whole cluster has been restored from "
+        "one "
+        "backup, reboot its hosts or remove their markers, which gives up every commit since that backup";
     for (const pb::Membership& membership : view.memberships) {
       const QuorumRule rule(membership);
       const MemberSet remaining = rule.SelectMembers([&](size_t index) {
@@ -177,8 +184,8 @@ class Startup {
       if (!rule.IsReadQuorum(remaining)) {
         return MakeRefusal(
             "the data directory is damaged ({}), and segment {} has no read quorum left. Keep it, and "
-            "start the other nodes on their own directories",
-            damage, membership.segment());
+            "start the other nodes on their own directories{}",
+            damage, membership.segment(), is_only_behind_marker_ ? kMarkerAdvice : "");
       }
     }
     return absl::OkStatus();
@@ -256,6 +263,8 @@ class Startup {
   bool is_empty_ = false;
   metadata::NodeRegistration registration_;
   bool is_etcd_behind_ = false;
+  // The intact part of the WAL reaches every recorded position but the marker's.
+  bool is_only_behind_marker_ = false;
 };
 
 }  // namespace

@@ -311,6 +311,23 @@ TEST_F(StorageNodeTest, KeepsARolledBackDiskThatNoReadQuorumCanReplace) {
   });
 }
 
+TEST_F(StorageNodeTest, RefusalNamesTheMarkerIfNothingElseShowsTheRollback) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    std::vector<simulation::SimulatedDisk::Snapshot> snapshots;
+    for (const size_t node : kVoters) snapshots.push_back(GetMachine(node).GetDisk().TakeSnapshot());
+    CommitChunks(kVoters, 3);
+    for (const size_t node : kVoters) {
+      GetMachine(node).Kill();
+      GetMachine(node).GetDisk().RestoreSnapshot(snapshots[node]);
+    }
+    for (const size_t node : {0, 1, 2}) ASSERT_EQ(RestartNode(node), absl::OkStatus());
+    EXPECT_THAT(RestartNode(3).ToString(), HasSubstr("restart marker"));
+    GetMachine(3).CutPower();
+    EXPECT_EQ(RestartNode(3), absl::OkStatus());
+  });
+}
+
 TEST_F(StorageNodeTest, FenceFailsWhileAWalReadIsStalled) {
   RunTest([&] {
     CommitChunks(kVoters, 3);
