@@ -19,6 +19,9 @@ page reads on it. Such a node takes the request for one beyond its last page, so
 **Tests.** `test_verify.py::test_damaged_file_is_reported_and_repaired` damages a page, an index, the WAL and the manifest. All four
 failed on 6d5c0c9. `CheckReportsEachKindOfFile` and `CheckReportsAnOlderManifest` in `damaged_files_test.cc` test the node's side.
 
+The promise check corrupts files and then verifies. It now repeats a verification that names only the nodes that it has corrupted, until
+one passes. Any other failure is still a violation.
+
 **Cost.** `verify` also reads each node's indexes and the WAL that a start would replay, normally at most 1 GiB. It exits 1 after damage
 that has been repaired by then. The reports are not in the checkpoint: a run that is resumed on another writer reports only damage that it finds
 itself. Two messages have new optional fields.

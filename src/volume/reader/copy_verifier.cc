@@ -96,7 +96,7 @@ class CopyVerifier {
       if (reply.ok() && !reply->damage_report().empty()) {
         damage_reports_.try_emplace(node.name, reply->damage_report());
         // The pages can be compared once the node has repaired them.
-        if (!request.has_file_check_position()) reply = absl::Status(kDamagedFilesCode, reply->damage_report());
+        if (!request.has_file_check_position()) reply = absl::UnavailableError(reply->damage_report());
       }
       if (reply.ok() || absl::IsOutOfRange(reply.status()) || absl::IsDataLoss(reply.status()) ||
           GetTime() + kRetryDelay >= deadline || !is_needed()) {

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -26,6 +27,12 @@ def is_healthy(status: dict[str, Any]) -> bool:
     )
 
 
+def list_damaged_nodes(verify_output: str) -> set[str]:
+    """The nodes that `hexad verify` has named, if it failed only because of their damaged files."""
+    details = verify_output.partition("the copies are identical, but these nodes had damaged files")[2]
+    return set(re.findall(r"^  (\S+): ", details, re.MULTILINE))
+
+
 class Operator:
     def __init__(self, cluster: Cluster, workload: Workload, time_scale: float) -> None:
         self.cluster = cluster
@@ -34,6 +41,8 @@ class Operator:
         self.get_writer = workload.get_writer_name
         self._availability_timeout = 30 * time_scale
         self._repair_timeout = 120 * time_scale
+        # Their files were corrupted on purpose after the last verification that passed.
+        self._corrupted_nodes: set[str] = set()
 
     @contextmanager
     def expect(self, promise: str, situation: str, requirement: Requirement) -> Iterator[None]:
@@ -102,7 +111,11 @@ class Operator:
             raise
 
     def verify_volume(self, is_under_load: bool) -> None:
-        """Retries a verification that could not complete. One that found a defect is a violation."""
+        """Retries a verification that could not complete. One that found a defect is a violation.
+
+        Files that a fault has corrupted may be reported, but must then be repaired within the timeout.
+        """
+        self._corrupted_nodes |= self.cluster.corrupted_nodes
 
         def try_verify() -> bool:
             self.wait_for_health()
@@ -111,7 +124,11 @@ class Operator:
             if "cannot complete the verification" in output or "no server is the writer" in output:
                 # Under load, a verification is subject to the limit on the age of snapshots.
                 return is_under_load and "snapshot too old" in output
-            if not is_successful:
+            if is_successful:
+                self._corrupted_nodes.clear()
+            elif (damaged_nodes := list_damaged_nodes(output)) and damaged_nodes <= self._corrupted_nodes:
+                return False
+            else:
                 self.recorder.record_violation("P1", "verify_failed", output)
             return True
 
