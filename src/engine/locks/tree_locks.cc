@@ -1,5 +1,7 @@
 #include "engine/locks/tree_locks.h"
 
+#include <algorithm>
+
 namespace hexad::engine {
 namespace {
 
@@ -56,7 +58,13 @@ void TreeLocks::ReleaseLastShared(LockOwner& owner) {
   }
 }
 
-void TreeLocks::ReleaseExclusive(LockOwner& owner, TreeLock lock) { RemoveHolder(owner, lock); }
+void TreeLocks::ReleaseExclusive(LockOwner& owner, TreeLock lock, Lsn observed_lsn) {
+  {
+    const std::scoped_lock queue_lock(mutex_);
+    released_lsns_[lock.tree % released_lsns_.size()] = std::max(GetReleasedLsn(lock.tree), observed_lsn);
+  }
+  RemoveHolder(owner, lock);
+}
 
 void TreeLocks::RemoveHolder(LockOwner& owner, TreeLock lock) {
   const std::scoped_lock queue_lock(mutex_);
@@ -91,7 +99,7 @@ void TreeLocks::WaitForGrant(std::unique_lock<std::mutex>& queue_lock, LockOwner
     queue_lock.lock();
     if (request.is_granted) {
       queue_lock.unlock();
-      IsExclusive(lock.mode) ? ReleaseExclusive(owner, lock) : ReleaseLastShared(owner);
+      IsExclusive(lock.mode) ? RemoveHolder(owner, lock) : ReleaseLastShared(owner);
     } else {
       queue.RemoveRequest(request);
       GrantRequests(lock.tree, queue);

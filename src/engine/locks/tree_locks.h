@@ -31,7 +31,10 @@ class TreeLocks {
 
   // Releases the last of `owner.shared_trees`.
   void ReleaseLastShared(LockOwner& owner);
-  void ReleaseExclusive(LockOwner& owner, TreeLock lock);
+  // `observed_lsn` covers all that the owner has read or committed.
+  void ReleaseExclusive(LockOwner& owner, TreeLock lock, Lsn observed_lsn);
+  // At least the `observed_lsn` of every exclusive lock on `tree` that has been released.
+  [[nodiscard]] Lsn GetReleasedLsn(TreeId tree) const { return released_lsns_[tree % released_lsns_.size()]; }
 
  private:
   std::atomic<uint32_t>& GetQueueCount(TreeId tree) { return queue_counts_[tree % queue_counts_.size()]; }
@@ -47,7 +50,9 @@ class TreeLocks {
 
   WaitGraph& graph_;
   alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, 256> queue_counts_{};
-  std::mutex mutex_;
+  // Written under `mutex_`.
+  std::array<std::atomic<Lsn>, 256> released_lsns_{};
+  alignas(kCacheLineBytes) std::mutex mutex_;
   boost::intrusive::list<LockOwner> owners_;
   std::map<TreeId, TreeLockQueue> queues_;
 };

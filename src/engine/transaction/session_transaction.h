@@ -154,6 +154,11 @@ class SessionTransaction final : public Transaction {
   // Fills `tree_writes_`. Returns true if they change the catalog or the set of trees.
   bool ListTreeWrites();
   void RecordCommitInUnchangedRowLocks(Lsn commit_lsn);
+  // For the locks from `first_index` of `locked_rows_` on, which are released without a commit: their next holders must
+  // see the undurable commits that this session has seen.
+  void RecordObservationsInRowLocks(size_t first_index);
+  // Releases all that the transaction holds.
+  void EndTransaction();
   void RollbackToPosition(const Savepoint& position);
   // Releases the locks, and discards the trees, that are newer than `savepoint`.
   void ReleaseAfter(const Savepoint& savepoint);

@@ -29,6 +29,7 @@ void SessionTransaction::RollbackToSavepoint(size_t savepoint) {
 }
 
 void SessionTransaction::RollbackToPosition(const Savepoint& position) {
+  RecordObservationsInRowLocks(position.locked_row_count);
   ReleaseAfter(position);
   prewriter_.Truncate(position.writes.write_count);
   write_set_.Truncate(position.writes);
@@ -58,12 +59,19 @@ Lsn SessionTransaction::Commit() {
     RecordCommitInUnchangedRowLocks(commit_lsn);
     // A write quorum for this commit proves that the earlier reads were made by the writer.
     needs_leadership_ = false;
+    EndTransaction();
+  } else {
+    Rollback();
   }
-  Rollback();
   return commit_lsn;
 }
 
 void SessionTransaction::Rollback() {
+  RecordObservationsInRowLocks(0);
+  EndTransaction();
+}
+
+void SessionTransaction::EndTransaction() {
   reservation_.Release();
   ReleaseAfter({});
   statement_snapshot_.Release();
@@ -128,6 +136,13 @@ void SessionTransaction::RecordCommitInUnchangedRowLocks(Lsn commit_lsn) {
   }
 }
 
+void SessionTransaction::RecordObservationsInRowLocks(size_t first_index) {
+  if (first_index == locked_rows_.size() || observed_lsn_ <= engine_.snapshots.GetVisibleLsn()) return;
+  for (const uint32_t row_index : std::span(locked_rows_).subspan(first_index)) {
+    engine_.row_locks.RecordCommit(write_set_.GetRows()[row_index].hash, observed_lsn_);
+  }
+}
+
 void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
   RowLocks::Releaser releaser(engine_.row_locks, owner_);
   // Oldest first, since those have had the longest time to collect waiters.
@@ -149,7 +164,7 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
   }
   locked_rows_.resize(savepoint.locked_row_count);
   for (; exclusive_trees_.size() > savepoint.exclusive_tree_count; exclusive_trees_.pop_back()) {
-    engine_.tree_locks.ReleaseExclusive(owner_, exclusive_trees_.back());
+    engine_.tree_locks.ReleaseExclusive(owner_, exclusive_trees_.back(), observed_lsn_);
   }
   while (owner_.shared_trees.size() > savepoint.shared_tree_count) engine_.tree_locks.ReleaseLastShared(owner_);
   for (; created_trees_.size() > savepoint.created_tree_count; created_trees_.pop_back()) {

@@ -13,6 +13,7 @@ hexad_add_test(engine_test
     cache/page_allocator_test.cc
     cache/replica_test.cc
     locks/lock_test.cc
+    locks/lock_visibility_test.cc
     locks/tree_lock_test.cc
     maintenance/cache_warmer_test.cc
     maintenance/space_test.cc
