@@ -42,7 +42,7 @@ The peer port needed closing too, since it accepts Raft messages. Members' certi
 ## Revocation
 
 A list in etcd, by name and time, so that a name can be used again. A certificate revocation list would have to be copied
-to 600 hosts. Members read it every 0.5 s, and serve no other process before the first time. The others read it every 5 s.
+to 600 hosts. Members read it every 0.5 s, and serve no other process before the first time. The others read it every 4 s.
 
 ## Older certificates
 

@@ -131,6 +131,21 @@ void ReadControllerOptions(TableReader& table, ProcessConfig& process) {
   table.ReadBoolean("extra_voters_are_log_only", options.repair.extra_voters_are_log_only);
 }
 
+// The cache and the three totals must fit together, with a reserve for the replica backlog, connections and the
+// program.
+void FitServerDefaultsToMemory(size_t memory_bytes, server::ServerOptions& options) {
+  size_t reserved_bytes = 192 * kMebibyte;
+  const auto limit_total = [&](size_t& total_bytes, size_t divisor) {
+    total_bytes = std::min(total_bytes, memory_bytes / divisor);
+    reserved_bytes += total_bytes;
+  };
+  limit_total(options.engine.total_transaction_bytes, 4);
+  limit_total(options.database.total_work_memory_bytes, 8);
+  limit_total(options.frontend.total_input_bytes, 16);
+  options.engine.cache_bytes =
+      std::clamp(memory_bytes - std::min(memory_bytes, reserved_bytes), memory_bytes / 8, memory_bytes / 2);
+}
+
 void ReadServerOptions(TableReader& table, const MachineResources& machine, ProcessConfig& process) {
   server::FrontendOptions& frontend = process.server.frontend;
   frontend.client_address = FormatAddress(process.host, process.service_port);
@@ -140,7 +155,7 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadBoolean("require_tls", frontend.require_tls);
   table.ReadDuration("commit_timeout", frontend.commit_timeout);
 
-  process.server.engine.cache_bytes = machine.memory_bytes / 2;
+  FitServerDefaultsToMemory(machine.memory_bytes, process.server);
   table.ReadSize("cache_size", process.server.engine.cache_bytes, kMebibyte);
   table.ReadSize("work_memory", process.server.database.work_memory_bytes, kMebibyte);
   table.ReadSize("total_work_memory", process.server.database.total_work_memory_bytes, kMebibyte);

@@ -1,6 +1,7 @@
 #include "controller/controller.h"
 
 #include <functional>
+#include <mutex>
 
 #include "controller/cluster_status.h"
 #include "controller/reconciler.h"
@@ -54,6 +55,11 @@ class Controller::Components {
     return absl::OkStatus();
   }
 
+  void SetUnhealthyPeers(std::vector<std::string> names) {
+    const std::scoped_lock lock(peers_mutex_);
+    unhealthy_peers_ = std::move(names);
+  }
+
  private:
   absl::Status ServeRequests() {
     rpc_server_.HandleCalls<pb::ClusterStatusRequest, pb::ClusterStatus>(
@@ -75,7 +81,10 @@ class Controller::Components {
   }
 
   pb::ClusterStatus GetStatus(const pb::ClusterStatusRequest& request) {
-    return BuildClusterStatus({options_, state_, leadership_, server_monitor_}, request, GetTime());
+    pb::ClusterStatus status = BuildClusterStatus({options_, state_, leadership_, server_monitor_}, request, GetTime());
+    const std::scoped_lock lock(peers_mutex_);
+    status.mutable_unhealthy_peers()->Add(unhealthy_peers_.begin(), unhealthy_peers_.end());
+    return status;
   }
 
   void ExportMetrics(MetricSink& sink) {
@@ -95,6 +104,8 @@ class Controller::Components {
   ServerMonitor server_monitor_;
   Reconciler reconciler_;
   RpcServer rpc_server_;
+  std::mutex peers_mutex_;
+  std::vector<std::string> unhealthy_peers_;
 };
 
 Controller::Controller(Environment& environment, metadata::ClusterStore& store, ControllerOptions options)
@@ -103,5 +114,7 @@ Controller::Controller(Environment& environment, metadata::ClusterStore& store, 
 Controller::~Controller() = default;
 
 absl::Status Controller::Start() { return components_->Start(); }
+
+void Controller::SetUnhealthyPeers(std::vector<std::string> names) { components_->SetUnhealthyPeers(std::move(names)); }
 
 }  // namespace hexad::controller

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "absl/status/status.h"
 #include "controller/controller_options.h"
@@ -19,6 +21,8 @@ class Controller {
 
   // Suspends. Returns once the addresses are bound, without waiting for etcd. Runs on a loop of its own.
   absl::Status Start();
+  // Thread-safe. For ClusterStatus.unhealthy_peers only.
+  void SetUnhealthyPeers(std::vector<std::string> names);
 
  private:
   class Components;

@@ -2,6 +2,7 @@ hexad_add_library(daemon
   SOURCES
     access_control.cc
     daemon.cc
+    peer_monitor.cc
     admin/cluster_client.cc
     admin/status_report.cc
     admin/status_text.cc

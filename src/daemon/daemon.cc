@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <functional>
 #include <memory>
+#include <set>
 
 #include "controller/controller.h"
 #include "daemon/access_control.h"
@@ -11,11 +13,13 @@
 #include "daemon/admin/switchover.h"
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/supervisor.h"
+#include "daemon/peer_monitor.h"
 #include "proxy/proxy.h"
 #include "runtime/fiber.h"
 #include "runtime/fiber_stack.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/machine.h"
+#include "runtime/host/sockets.h"
 #include "runtime/http.h"
 #include "server/server.h"
 #include "storage/storage_node.h"
@@ -24,8 +28,8 @@ namespace hexad {
 namespace {
 
 constexpr Duration kShutdownTimeout = 10s;
-// With 600 nodes, each is 120 small reads a second.
-constexpr Duration kRevocationPeriod = 5s;
+// A revocation must also reach the proxies, through a server, within 5 s. 600 nodes make 150 small reads a second.
+constexpr Duration kRevocationPeriod = 4s;
 constexpr Duration kMemberRecordPeriod = 5s;
 
 // What every kind of Hexad process has.
@@ -33,7 +37,7 @@ class Daemon {
  public:
   Daemon(const ProcessDirectory& directory, const ClusterConfig& config, const ProcessConfig& process)
       : process_(process), environment_(CreateEnvironment(directory, process)) {
-    // A proxy has no access to etcd, and serves no other process.
+    // A proxy has no access to etcd. The servers tell it the revocations.
     if (process.kind == ProcessKind::kProxy) return;
     environment_.RunFiber([&] {
       client_ = std::make_unique<ClusterClient>(environment_, config, process.site);
@@ -138,6 +142,10 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
   auto& controller = daemon.CreateComponent<controller::Controller>(std::move(options));
   const auto start = [&] {
     HEXAD_RETURN_IF_ERROR(controller.Start());
+    Spawn([&] {
+      MonitorPeers(daemon.GetEnvironment().GetNetwork(), daemon.GetClient(),
+                   std::bind_front(&controller::Controller::SetUnhealthyPeers, &controller));
+    });
     CreateInitialUser(daemon.GetClient().GetStore(), scram_verifier);
     return absl::OkStatus();
   };
@@ -199,6 +207,24 @@ std::vector<std::string> ListServerAddresses(const ClusterConfig& config) {
   daemon.Run([&server] { return server.Start(); }, [&] { HandOverWriterRole(daemon.GetClient(), process); });
 }
 
+// Debian maps a machine's own name to 127.0.1.1 in /etc/hosts. The process would listen there, and no peer reach it.
+void CheckHostIsReachable(const ClusterConfig& config, const ProcessConfig& process) {
+  if (process.kind == ProcessKind::kProxy || process.host == "localhost") return;
+  const std::optional<std::string> address = TryResolveHost(process.host);
+  if (!address || *address == process.host || !IsLoopbackAddress(*address)) return;
+  std::set<std::string> resolved_hosts = {process.host};
+  for (const ProcessConfig& peer : config.processes) {
+    if (peer.kind == ProcessKind::kProxy || !resolved_hosts.insert(peer.host).second) continue;
+    if (const std::optional<std::string> peer_address = TryResolveHost(peer.host);
+        peer_address && !IsLoopbackAddress(*peer_address)) {
+      throw CommandError(
+          "host of {}: {} resolves to the loopback address {} on this machine, where {} at {} cannot reach it. Correct "
+          "that name in /etc/hosts, or set host to an IP address",
+          process.name, process.host, *address, peer.name, *peer_address);
+    }
+  }
+}
+
 }  // namespace
 
 void RunDaemon(ProcessKind kind, const ProcessDirectory& directory) {
@@ -213,6 +239,7 @@ void RunDaemon(ProcessKind kind, const ProcessDirectory& directory) {
                        GetKindName(kind));
   }
   ThrowIfError(ConfigureLogging(process->log_level), "configure logging");
+  CheckHostIsReachable(config, *process);
   if (kind == ProcessKind::kEtcd) RunEtcdMember(directory, config, *process);
 
   Daemon daemon(directory, config, *process);

@@ -98,10 +98,11 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostWithHedging(HttpRequest requ
   const auto call = std::make_shared<Call>();
   call->request = std::move(request);
   call->is_pending.resize(clients_.size());
-  const std::vector<size_t> members = RankMembers();
+  std::vector<size_t> members = RankMembers();
   const Duration max_hedge_delay = std::max(hedge_delay, options_.max_hedge_delay);
 
   for (size_t turn = 0; clock_.GetTime() < deadline; ++turn) {
+    if (turn < members.size()) PostponeSilentSites(*call, std::span(members).subspan(turn));
     const size_t member = members[turn % members.size()];
     if (!call->is_pending[member]) {
       StartAttempt(call, member, deadline);
@@ -121,6 +122,17 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostWithHedging(HttpRequest requ
     }
   }
   return MakeError(absl::StatusCode::kDeadlineExceeded, "etcd is unavailable: {}", GetMessage(call->last_error));
+}
+
+// Two silent members suggest that their whole site is paused or cut off.
+void EtcdGateway::PostponeSilentSites(const Call& call, std::span<size_t> members) const {
+  std::map<std::string_view, size_t> pending_counts;
+  for (size_t member = 0; member < call.is_pending.size(); ++member) {
+    if (call.is_pending[member]) ++pending_counts[options_.endpoints[member].site];
+  }
+  if (pending_counts.empty()) return;
+  std::ranges::stable_partition(members,
+                                [&](size_t member) { return pending_counts[options_.endpoints[member].site] < 2; });
 }
 
 void EtcdGateway::StartAttempt(const std::shared_ptr<Call>& call, size_t member, TimePoint deadline) {

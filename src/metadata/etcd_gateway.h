@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,7 @@ class EtcdGateway : public std::enable_shared_from_this<EtcdGateway> {
   // Returns the preferred member, after a probe unless it has just replied.
   absl::StatusOr<size_t> FindLiveMember(TimePoint deadline);
   absl::StatusOr<std::string> PostToMember(size_t member, const HttpRequest& request, TimePoint deadline);
+  void PostponeSilentSites(const Call& call, std::span<size_t> members) const;
   void StartAttempt(const std::shared_ptr<Call>& call, size_t member, TimePoint deadline);
   std::vector<size_t> RankMembers();
   void PreferMember(size_t member);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "runtime/authenticator.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
@@ -19,6 +20,16 @@ constexpr Duration kCancelTimeout = 2s;
 constexpr BackoffPolicy kPollBackoff{.initial_delay = 2ms, .max_delay = 50ms};
 constexpr Duration kRetentionPeriod = 60s;
 constexpr size_t kMaxServerCount = 256;
+
+// A server may be behind the others, and a revoked one stays behind, so a report only adds to the list.
+void AddRevocations(const pb::ServerRole& report, Authenticator* authenticator) {
+  if (authenticator == nullptr || report.revocations().empty()) return;
+  Revocations revocations = authenticator->GetRevocations();
+  for (const auto& [name, unix_seconds] : report.revocations()) {
+    revocations[name] = std::max(revocations[name], unix_seconds);
+  }
+  authenticator->SetRevocations(std::move(revocations));
+}
 
 }  // namespace
 
@@ -61,6 +72,7 @@ void ServerDirectory::PollServer(KnownServer& server) {
       server.last_reply_time = GetTime();
       has_logged_failure = false;
       backoff.Reset();
+      AddRevocations(*report, environment_.GetNetwork().GetAuthenticator());
       ApplyReport(server, *std::move(report));
       continue;
     }

@@ -47,6 +47,7 @@ class Channel {
   void Close() { stream_->Close(); }
   [[nodiscard]] std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
   [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const { return stream_->GetPeerHolder(); }
+  void EnforceRevocations() { stream_->EnforceRevocations(); }
 
  private:
   // The size of the first buffered frame with its header, or of the header while that is incomplete.

@@ -67,6 +67,7 @@ class RpcServer::Connection {
     if (handler == server_.stream_handlers_.end()) return MakeUnknownRequestError(request);
     is_stream_ = true;
     SendReply({kConnectionCallId, std::string_view()});
+    channel_.EnforceRevocations();
     return handler->second(request.body, channel_);
   }
 

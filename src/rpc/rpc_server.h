@@ -13,7 +13,7 @@
 namespace hexad {
 
 // Serves RpcClient calls and streams over mutual TLS. A request's protobuf type name selects its handler.
-// A request that authorization.h does not permit ends its connection.
+// A request that authorization.h does not permit ends its connection, and a revocation ends its holder's streams.
 // Handlers run in fibers on the loop that called Listen, concurrently. It must live until the process ends.
 class RpcServer {
  public:

@@ -31,7 +31,12 @@ void Authenticator::SetRevocations(Revocations revocations) {
   ++revocation_version_;
 }
 
-absl::StatusOr<HolderKind> Authenticator::IdentifyKind(const CertificateHolder& holder) const {
+Revocations Authenticator::GetRevocations() const {
+  const std::scoped_lock lock(mutex_);
+  return revocations_;
+}
+
+absl::Status Authenticator::CheckNotRevoked(const CertificateHolder& holder) const {
   const std::scoped_lock lock(mutex_);
   if (const auto entry = revocations_.find(holder.name);
       entry != revocations_.end() && holder.issue_unix_seconds <= entry->second) {
@@ -40,7 +45,13 @@ absl::StatusOr<HolderKind> Authenticator::IdentifyKind(const CertificateHolder& 
                      "revoke` was run. `hexad node add` and `hexad certificates renew` issue a new one",
                      holder.name);
   }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<HolderKind> Authenticator::IdentifyKind(const CertificateHolder& holder) const {
+  HEXAD_RETURN_IF_ERROR(CheckNotRevoked(holder));
   if (holder.kind) return *holder.kind;
+  const std::scoped_lock lock(mutex_);
   if (kinds_by_name_.empty()) return HolderKind::kServer;
   const auto entry = kinds_by_name_.find(holder.name);
   return entry == kinds_by_name_.end() ? HolderKind::kStorage : entry->second;

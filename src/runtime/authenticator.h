@@ -26,7 +26,10 @@ class Authenticator {
   // 0 until the first SetRevocations, and higher after each change.
   [[nodiscard]] uint64_t GetRevocationVersion() const { return revocation_version_.load(); }
 
-  // PermissionDenied if the certificate is revoked.
+  [[nodiscard]] Revocations GetRevocations() const;
+
+  // Both return PermissionDenied if the certificate is revoked.
+  [[nodiscard]] absl::Status CheckNotRevoked(const CertificateHolder& holder) const;
   [[nodiscard]] absl::StatusOr<HolderKind> IdentifyKind(const CertificateHolder& holder) const;
   // For a peer that this process has connected to.
   [[nodiscard]] bool HasKind(const CertificateHolder& holder, HolderKind kind) const;

@@ -41,6 +41,9 @@ class Stream {
   [[nodiscard]] virtual std::string GetPeerAddress() const = 0;
   // Absent unless a mutual TLS handshake has completed.
   [[nodiscard]] virtual std::optional<CertificateHolder> GetPeerHolder() const { return std::nullopt; }
+  // From now on, a Read or Write fails the stream once the peer's certificate is revoked. Network::Connect calls it. An
+  // accepted stream starts without it, so that a refusal can name its cause.
+  virtual void EnforceRevocations() {}
 };
 
 class Listener {

@@ -41,7 +41,9 @@ struct FrontendOptions {
 
   // Users are reloaded with this period, and by a login that finds them older than `max_user_cache_age`. That login
   // waits at most `user_refresh_timeout`, and not at all if the previous reload failed or was that slow.
-  Duration user_refresh_period = 2s;
+  // A change must take effect within 2 s, also if the reload first tries two silent members of etcd.
+  Duration user_refresh_period = 750ms;
+  Duration user_read_timeout = 2s;
   Duration max_user_cache_age = 20ms;
   Duration user_refresh_timeout = 250ms;
   // How long a login waits if no read has found a user yet. Shorter than `authentication_timeout`.

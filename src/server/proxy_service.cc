@@ -69,6 +69,10 @@ void ProxyService::ReportRole(const pb::ServerRoleRequest& request, pb::ServerRo
   if (!view.writer_address.empty()) reply.add_server_addresses(view.writer_address);
   reply.set_session_loop_count(options.session_thread_count);
   reply.set_proxy_count(request_times_.size());
+  if (const Authenticator* authenticator = environment_.GetNetwork().GetAuthenticator()) {
+    const Revocations revocations = authenticator->GetRevocations();
+    reply.mutable_revocations()->insert(revocations.begin(), revocations.end());
+  }
 }
 
 void ProxyService::MonitorRoleForever() {

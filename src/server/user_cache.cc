@@ -12,7 +12,7 @@ namespace hexad::server {
 void UserCache::RefreshForever() {
   while (true) {
     const TimePoint start_time = GetTime();
-    const absl::StatusOr<std::vector<pb::User>> records = source_(start_time + options_.user_refresh_period);
+    const absl::StatusOr<std::vector<pb::User>> records = source_(start_time + options_.user_read_timeout);
     UserMap users;
     for (const pb::User& record : records.value_or(std::vector<pb::User>())) {
       if (std::optional<ScramVerifier> verifier = ScramVerifier::Parse(record.scram_verifier())) {

@@ -120,10 +120,12 @@ CopyReader::CopyReader(CopyFormat format, std::function<std::optional<std::strin
 
 std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header) {
   if (!FillInput()) return std::nullopt;
-  ++line_number_;
+  const bool is_first_row = ++line_number_ == 1;
   const bool has_line_ending = ReadLine();
+  if (format_.is_csv)
+    line_number_ += std::ranges::count(line_, line_ending_ == LineEnding::kCarriageReturn ? '\r' : '\n');
   if (is_header && !has_line_ending && line_.size() == 1) ThrowTruncatedHeader();
-  if (line_number_ == 1) PrepareFirstLine(line_);
+  if (is_first_row) PrepareFirstLine(line_);
   if (line_.empty() && !has_line_ending) return std::nullopt;
   if (line_ == kEndOfDataMarker) {
     SkipInputAfterMarker();

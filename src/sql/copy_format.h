@@ -35,7 +35,7 @@ class CopyReader {
              size_t max_row_bytes = kDefaultMaxRowBytes);
   // Returns std::nullopt after the last row, having consumed all input. The fields are valid until the next call.
   std::optional<std::span<const CopyField>> ReadRow(bool is_header = false);
-  // The one-based number of the row that was read last, for error messages.
+  // For error messages: the one-based number of the line on which the last row ended. Quoted line endings count.
   [[nodiscard]] uint64_t GetLineNumber() const { return line_number_; }
 
  private:

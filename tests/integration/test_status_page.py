@@ -191,3 +191,32 @@ def test_page_fits_600_nodes_and_escapes_names(large_cluster_url, browser):
     wait_for_text(browser, "#repairs", "slowest of 40")
     assert browser.execute_script("return document.documentElement.scrollWidth <= window.innerWidth")
     assert browser.execute_script("return document.documentElement.scrollHeight") < 1600
+
+
+def test_page_names_each_kind_of_missing_process(create_cluster, browser):
+    cluster = create_cluster(nodes_per_site=2)
+    browser.get(f"http://127.0.0.1:{get_status_port(cluster, 'a')}/")
+    for name in ("etcd-c1", "controller-c", "server-c1"):
+        wait_until(lambda: read_texts(browser, "#summary.good"), "the banner is green")
+        cluster.kill_processes(name)
+        wait_for_text(browser, "#summary.degraded", name)
+        cluster.start_processes(name)
+    cluster.kill_processes("controller-a")
+    wait_for_text(browser, "#summary", " s old.")
+
+
+def test_page_shows_no_commits_while_none_completes(create_cluster, browser):
+    def get_writer_status():
+        return next(server for server in cluster.get_status()["servers"] if server["role"] == "writer")
+
+    cluster = create_cluster(nodes_per_site=2, replicas=0)
+    browser.get(f"http://127.0.0.1:{get_status_port(cluster, 'a')}/")
+    wait_until(lambda: read_texts(browser, ".figure")[:2] == ["0", "none"], "the page shows no rate and no latency")
+    cluster.kill_processes("etcd")
+    wait_for_text(browser, "#summary", "server-a1 accepts writes")
+    # Without its lease, the writer appends empty commits.
+    first_status = get_writer_status()
+    wait_until(lambda: get_writer_status()["record_count"] > first_status["record_count"] + 10, "empty commits")
+    assert get_writer_status()["transaction_count"] == first_status["transaction_count"]
+    cluster.kill_processes(*cluster.list_names("storage", "b"), *cluster.list_names("storage", "c"))
+    wait_for_text(browser, "#summary.bad", "Writes are not possible")

@@ -7,25 +7,36 @@
 #include <algorithm>
 #include <ctime>
 #include <optional>
+#include <set>
 #include <sstream>
 #include <vector>
 
+#include "absl/strings/str_split.h"
 #include "runtime/host/files.h"
 
 namespace hexad {
 namespace {
 
-// This process's group of cgroup v2, and its ancestors.
+// This process's groups, and their ancestors: that of cgroup v2, and those of v1's memory and cpu controllers.
 std::vector<Path> ListControlGroups() {
-  constexpr std::string_view kUnifiedPrefix = "0::/";
   std::vector<Path> groups;
   std::istringstream lines(TryReadFile("/proc/self/cgroup").value_or(""));
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with(kUnifiedPrefix)) continue;
-    groups.emplace_back("/sys/fs/cgroup");
-    for (const Path& component : Path(line.substr(kUnifiedPrefix.size()))) groups.push_back(groups.back() / component);
+  for (std::string id, controllers, path;
+       std::getline(lines, id, ':') && std::getline(lines, controllers, ':') && std::getline(lines, path);) {
+    const std::set<std::string> names = absl::StrSplit(controllers, ',');
+    if (!controllers.empty() && !names.contains("memory") && !names.contains("cpu")) continue;
+    groups.push_back(Path("/sys/fs/cgroup") / controllers);
+    for (const Path& component : Path(path).relative_path()) groups.push_back(groups.back() / component);
   }
   return groups;
+}
+
+// An absent file and the value "max" both mean no limit. Version 1 has a huge number instead.
+std::optional<uint64_t> ReadMemoryLimit(const Path& group) {
+  for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+    if (uint64_t limit = 0; std::istringstream(TryReadFile(group / name).value_or("")) >> limit) return limit;
+  }
+  return std::nullopt;
 }
 
 // The number after the first word of a line, if that word is `name`.
@@ -37,16 +48,16 @@ std::optional<uint64_t> FindCounter(const std::string& text, std::string_view na
   return std::nullopt;
 }
 
-// An absent file and the value "max" both mean no limit.
 void ApplyControlGroupLimits(const Path& group, MachineResources& resources) {
-  uint64_t memory_limit = 0;
-  if (std::istringstream(TryReadFile(group / "memory.max").value_or("")) >> memory_limit) {
-    resources.memory_bytes = std::min(resources.memory_bytes, memory_limit);
-  }
-  size_t quota = 0;
-  size_t period = 0;
-  if (std::istringstream(TryReadFile(group / "cpu.max").value_or("")) >> quota >> period) {
-    resources.core_count = std::min(resources.core_count, (quota + period - 1) / period);
+  resources.memory_bytes = std::min(resources.memory_bytes, ReadMemoryLimit(group).value_or(UINT64_MAX));
+  // Without a limit, the quota is "max", or -1 in version 1.
+  std::istringstream cpu_limit(TryReadFile(group / "cpu.max")
+                                   .value_or(TryReadFile(group / "cpu.cfs_quota_us").value_or("") + " " +
+                                             TryReadFile(group / "cpu.cfs_period_us").value_or("")));
+  int64_t quota = 0;
+  int64_t period = 0;
+  if (cpu_limit >> quota >> period && quota > 0 && period > 0) {
+    resources.core_count = std::min<size_t>(resources.core_count, (quota + period - 1) / period);
   }
 }
 
@@ -69,9 +80,11 @@ bool IsMemoryLow() {
   const uint64_t total_kibibytes = FindCounter(memory_info, "MemTotal:").value_or(0);
   if (FindCounter(memory_info, "MemAvailable:").value_or(UINT64_MAX) < total_kibibytes / kLowMemoryDivisor) return true;
   return std::ranges::any_of(ListControlGroups(), [](const Path& group) {
-    uint64_t limit = 0;
-    return std::istringstream(TryReadFile(group / "memory.max").value_or("")) >> limit &&
-           FindCounter(TryReadFile(group / "memory.stat").value_or(""), "anon") > limit - limit / kLowMemoryDivisor;
+    const std::optional<uint64_t> limit = ReadMemoryLimit(group);
+    if (!limit) return false;
+    const std::string counters = TryReadFile(group / "memory.stat").value_or("");
+    return std::max(FindCounter(counters, "anon"), FindCounter(counters, "total_rss")) >
+           *limit - *limit / kLowMemoryDivisor;
   });
 }
 

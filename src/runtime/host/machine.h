@@ -10,7 +10,7 @@ struct MachineResources {
   uint64_t memory_bytes = 0;
 };
 
-// What this process may use, given its CPU affinity and the limits of its control group (cgroup v2).
+// What this process may use, given its CPU affinity and the limits of its control groups.
 MachineResources DetectMachineResources();
 
 // True if less than a tenth of the machine's memory, or of the limit of a control group of this process, is free or

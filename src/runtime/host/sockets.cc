@@ -36,6 +36,14 @@ std::string ResolveHost(const std::string& host) {
   return text.data();
 }
 
+std::optional<std::string> TryResolveHost(const std::string& host) {
+  try {
+    return ResolveHost(host);
+  } catch (const CommandError&) {
+    return std::nullopt;
+  }
+}
+
 bool IsPortFree(const std::string& host, uint16_t port) {
   const AddressList address = ResolveAddress(host, port);
   const FileDescriptor socket = CreateSocket(*address);

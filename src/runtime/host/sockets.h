@@ -2,12 +2,19 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace hexad {
 
 // Returns the first IP address of `host`.
 std::string ResolveHost(const std::string& host);
+// The same, but returns std::nullopt instead of throwing.
+std::optional<std::string> TryResolveHost(const std::string& host);
+// For a result of those two.
+inline bool IsLoopbackAddress(const std::string& ip_address) {
+  return ip_address.starts_with("127.") || ip_address == "::1";
+}
 
 // True if a server could listen there now.
 bool IsPortFree(const std::string& host, uint16_t port);

@@ -57,13 +57,19 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context)
-      : socket_(std::move(descriptor), std::move(peer_address)), options_(options), tls_context_(tls_context) {}
+  TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context,
+            const Authenticator& authenticator)
+      : socket_(std::move(descriptor), std::move(peer_address)),
+        options_(options),
+        tls_context_(tls_context),
+        authenticator_(authenticator) {}
 
   absl::Status Connect(const SocketAddress& address, TimePoint deadline) {
     HEXAD_RETURN_IF_ERROR(EnableTls(TlsRole::kMutualClient));
     HEXAD_RETURN_IF_ERROR(socket_.Connect(address.GetPointer(), address.size, deadline));
-    return CompleteHandshake(deadline);
+    HEXAD_RETURN_IF_ERROR(CompleteHandshake(deadline));
+    EnforceRevocations();
+    return CheckRevocations();
   }
 
   absl::Status EnableTls(TlsRole role) {
@@ -77,12 +83,15 @@ class TcpStream final : public Stream {
     HEXAD_CHECK(!buffer.empty());
     socket_.YieldIfBusy();
     if (tls_.has_value()) {
-      return tls_->Read(buffer, deadline);
+      absl::StatusOr<size_t> size = tls_->Read(buffer, deadline);
+      HEXAD_RETURN_IF_ERROR(CheckRevocations());
+      return size;
     }
     return socket_.Receive(buffer, deadline);
   }
 
   absl::Status Write(std::string_view data, TimePoint deadline) override {
+    HEXAD_RETURN_IF_ERROR(CheckRevocations());
     return tls_.has_value() ? tls_->Write(data, deadline) : socket_.SendAll(data, deadline);
   }
 
@@ -119,7 +128,24 @@ class TcpStream final : public Stream {
     return tls_.has_value() ? tls_->GetPeerHolder() : std::nullopt;
   }
 
+  void EnforceRevocations() override { checked_revocation_version_ = 0; }
+
  private:
+  absl::Status CheckRevocations() {
+    if (!checked_revocation_version_) {
+      return absl::OkStatus();
+    }
+    if (const uint64_t version = authenticator_.GetRevocationVersion(); version != *checked_revocation_version_) {
+      const std::optional<CertificateHolder> holder = GetPeerHolder();
+      if (const absl::Status status = holder ? authenticator_.CheckNotRevoked(*holder) : absl::OkStatus();
+          !status.ok()) {
+        return socket_.FailConnection(GetMessage(status));
+      }
+      checked_revocation_version_ = version;
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status CompleteHandshake(TimePoint deadline) {
     const absl::Status status = tls_->CompleteHandshake(deadline);
     return absl::IsDeadlineExceeded(status)
@@ -131,14 +157,21 @@ class TcpStream final : public Stream {
   Socket socket_;
   const SystemOptions& options_;
   TlsContext& tls_context_;
+  const Authenticator& authenticator_;
   std::optional<TlsSession> tls_;
+  // Absent until EnforceRevocations.
+  std::optional<uint64_t> checked_revocation_version_;
 };
 
 class TcpListener final : public Listener {
  public:
   TcpListener(FileDescriptor descriptor, const std::string& address, Security security, const SystemOptions& options,
-              TlsContext& tls_context)
-      : socket_(std::move(descriptor), address), security_(security), options_(options), tls_context_(tls_context) {}
+              TlsContext& tls_context, const Authenticator& authenticator)
+      : socket_(std::move(descriptor), address),
+        security_(security),
+        options_(options),
+        tls_context_(tls_context),
+        authenticator_(authenticator) {}
 
   absl::StatusOr<std::unique_ptr<Stream>> Accept() override {
     bool is_first_failure = true;
@@ -147,7 +180,8 @@ class TcpListener final : public Listener {
       FileDescriptor descriptor(
           accept4(socket_.GetDescriptor(), peer.GetPointer(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (descriptor.IsOpen()) {
-        auto stream = std::make_unique<TcpStream>(std::move(descriptor), FormatAddress(peer), options_, tls_context_);
+        auto stream = std::make_unique<TcpStream>(std::move(descriptor), FormatAddress(peer), options_, tls_context_,
+                                                  authenticator_);
         if (security_ == Security::kMutualTls) {
           HEXAD_RETURN_IF_ERROR(stream->EnableTls(TlsRole::kMutualServer));
         }
@@ -170,6 +204,7 @@ class TcpListener final : public Listener {
   const Security security_;
   const SystemOptions& options_;
   TlsContext& tls_context_;
+  const Authenticator& authenticator_;
 };
 
 }  // namespace
@@ -185,7 +220,8 @@ absl::StatusOr<std::unique_ptr<Listener>> SystemNetwork::Listen(const std::strin
       listen(descriptor.GetNumber(), kListenBacklog) != 0) {
     return MakeError(absl::StatusCode::kUnavailable, "cannot listen on {}: {}", address, std::strerror(errno));
   }
-  return std::make_unique<TcpListener>(std::move(descriptor), address, security, options_, tls_context_);
+  return std::make_unique<TcpListener>(std::move(descriptor), address, security, options_, tls_context_,
+                                       authenticator_);
 }
 
 absl::StatusOr<std::unique_ptr<Stream>> SystemNetwork::Connect(const std::string& address, TimePoint deadline) {
@@ -198,7 +234,7 @@ absl::StatusOr<std::unique_ptr<Stream>> SystemNetwork::Connect(const std::string
           MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: {}", address, std::strerror(errno)));
       continue;
     }
-    auto stream = std::make_unique<TcpStream>(std::move(descriptor), address, options_, tls_context_);
+    auto stream = std::make_unique<TcpStream>(std::move(descriptor), address, options_, tls_context_, authenticator_);
     const absl::Status status = stream->Connect(candidate, deadline);
     if (status.ok()) {
       return stream;

@@ -26,32 +26,33 @@ class CopyFromPlan final : public WritePlan {
     if (options_.has_header) ReadHeader(reader);
     const size_t max_row_count = writer_.GetMaxAnnouncedRowCount();
     std::vector<Row> batch;
+    std::vector<uint64_t> line_numbers(max_row_count);
     for (bool has_input = true; has_input;) {
-      const uint64_t first_line_number = reader.GetLineNumber() + 1;
       size_t row_count = 0;
       size_t byte_count = 0;
       while (row_count < max_row_count && byte_count < kMaxBatchBytes) {
         if (row_count == batch.size()) batch.emplace_back(table->columns.size());
         has_input = ReadRow(reader, batch[row_count]);
         if (!has_input) break;
+        line_numbers[row_count] = reader.GetLineNumber();
         byte_count += GetAllocatedStringBytes(batch[row_count++]);
       }
-      InsertRows(std::span(batch).first(row_count), first_line_number);
+      InsertRows(std::span(batch).first(row_count), line_numbers);
       // Otherwise every row of the batch could come to keep a large buffer.
       if (byte_count >= kMaxBatchBytes) batch.resize(row_count - 1);
     }
   }
 
-  void InsertRows(std::span<const Row> rows, uint64_t line_number) {
+  void InsertRows(std::span<const Row> rows, std::span<const uint64_t> line_numbers) {
     writer_.PrefetchKeys();
+    size_t index = 0;
     try {
-      for (const Row& row : rows) {
-        writer_.InsertRow(row);
-        OnRowWritten(row);
-        ++line_number;
+      for (; index < rows.size(); ++index) {
+        writer_.InsertRow(rows[index]);
+        OnRowWritten(rows[index]);
       }
     } catch (Error& error) {
-      AppendLineNumber(error, line_number);
+      AppendLineNumber(error, line_numbers[index]);
       throw;
     }
   }

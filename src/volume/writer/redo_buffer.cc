@@ -45,7 +45,8 @@ Lsn RedoBuffer::Append(const RedoTransaction& transaction) {
   appended_.entries.insert(appended_.entries.end(), entries.begin(), entries.end());
   appended_.operations.append(transaction.GetOperations());
   AddUnderLock(last_lsn_, entries.size());
-  AddUnderLock(transaction_count_, 1);
+  // An empty commit is the writer's own.
+  if (entries.front().page != kReservedPage) AddUnderLock(transaction_count_, 1);
   AddUnderLock(appended_bytes_, record_bytes);
   const bool should_wake = std::exchange(is_consumer_waiting_, false);
   lock.unlock();

@@ -21,6 +21,18 @@ TEST(ClusterConfigTest, DefaultsFollowMachineAndNodeCount) {
   EXPECT_EQ(server.GetMetricsAddress(), "127.0.0.1:7431");
 }
 
+TEST(ClusterConfigTest, DefaultMemoryLimitsFitTogether) {
+  for (uint64_t memory_bytes = 512 * kMebibyte; memory_bytes <= 64 * kGibibyte; memory_bytes *= 2) {
+    const ClusterConfig config = ParseClusterConfig(ParseToml(CreateMinimalClusterText(), "cluster.toml"),
+                                                    {.core_count = 8, .memory_bytes = memory_bytes});
+    const server::ServerOptions& options = config.FindProcess("server-a1")->server;
+    EXPECT_LT(options.engine.cache_bytes + options.engine.total_transaction_bytes +
+                  options.database.total_work_memory_bytes + options.frontend.total_input_bytes +
+                  options.volume.replica_backlog_bytes,
+              memory_bytes);
+  }
+}
+
 TEST(ClusterConfigTest, ProcessKeyOverridesDefault) {
   const ClusterConfig config =
       ParseText("[defaults.storage]\nredo_memory = '64MiB'\n" + CreateMinimalClusterText() + "redo_memory = '1GiB'\n");

@@ -180,6 +180,21 @@ TEST_F(EtcdClientTest, FailsOverPastPausedAndDeadMembers) {
   });
 }
 
+TEST_F(EtcdClientTest, TriesAnotherSiteAfterTwoSilentMembers) {
+  StartMembers(1);
+  environment_.RunFiber([&] {
+    ReadCounter(*CreateClient(0));
+    // Trying each of the silent members in turn would take longer than the test's deadline.
+    EtcdClientOptions options{.endpoints = {{members_[0].client_port.GetAddress(), "remote"}}, .site = "own"};
+    const ReservedPort silent_port;
+    const auto listener = GetValue(environment_.GetNetwork().Listen(silent_port.GetAddress(), Security::kMutualTls));
+    options.endpoints.resize(1000, {silent_port.GetAddress(), "own"});
+    options.request_timeout = 1h;
+    EtcdClient client(environment_, options);
+    EXPECT_THAT(client.Execute({.reads = {{"counter"}}}, GetTestDeadline()).status(), IsOk());
+  });
+}
+
 TEST_F(EtcdClientTest, ExpensiveTransactionStartsAtLiveMemberAndIsNotHedgedEarly) {
   StartMembers(3);
   environment_.RunFiber([&] {

@@ -25,6 +25,12 @@ class AuthorizationTest : public RuntimeTest {
                 pb::ServerStatusRequest, pb::ServerRoleRequest, pb::CancelStatementRequest, pb::OpenProxyLink,
                 pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
     server_.HandleStreams<pb::OpenAppendStream>([](const pb::OpenAppendStream&, Channel&) { return absl::OkStatus(); });
+    server_.HandleStreams<pb::OpenRelay>([](const pb::OpenRelay& request, Channel& channel) -> absl::Status {
+      while (true) {
+        HEXAD_RETURN_IF_ERROR(channel.ReceiveFrame(kNoDeadline).status());
+        HEXAD_RETURN_IF_ERROR(channel.SendMessage(request, kNoDeadline));
+      }
+    });
     destination_.RunFiber([&] { ASSERT_THAT(server_.Listen(destination_.GetNetwork(), port_.GetAddress()), IsOk()); });
   }
 
@@ -132,6 +138,30 @@ TEST_F(AuthorizationTest, RevocationAppliesToOpenConnectionsAndNotToLaterCertifi
     authenticator.SetRevocations({{"removed", issue_time}});
     EXPECT_THAT(GetMessage(send_call()), testing::HasSubstr("the certificate of removed has been revoked"));
   });
+}
+
+TEST_F(AuthorizationTest, RevocationEndsOpenStreamsAtEitherEnd) {
+  SystemEnvironment& client = CreateProcess("writer", kServer);
+  for (SystemEnvironment* checker : {&destination_, &client}) {
+    Authenticator& authenticator = *checker->GetNetwork().GetAuthenticator();
+    const std::string peer_name = checker == &client ? "destination" : "writer";
+    client.RunFiber([&] {
+      const auto open_stream = [&] {
+        return OpenStream(client.GetNetwork(), port_.GetAddress(), pb::OpenRelay(), GetTestDeadline());
+      };
+      const std::unique_ptr<Channel> channel = GetValue(open_stream());
+      const auto exchange_message = [&] {
+        HEXAD_RETURN_IF_ERROR(channel->SendMessage(pb::OpenRelay(), GetTestDeadline()));
+        return channel->ReceiveFrame(GetTestDeadline()).status();
+      };
+      authenticator.SetRevocations({{peer_name, 1}, {"other", INT64_MAX}});
+      EXPECT_THAT(exchange_message(), IsOk());
+      authenticator.SetRevocations({{peer_name, INT64_MAX}});
+      EXPECT_TRUE(absl::IsUnavailable(exchange_message())) << peer_name;
+      EXPECT_THAT(GetMessage(open_stream().status()), testing::HasSubstr(peer_name + " has been revoked"));
+      authenticator.SetRevocations({});
+    });
+  }
 }
 
 }  // namespace
