@@ -18,8 +18,7 @@ It also gave up if the one file that it had selected did not fit.
   otherwise learns of freed space only every 2 s.
 
 The file size is set at the start and not by the current level: files that were written while there was space must be cleanable
-later, and the rule that merges small files would rewrite smaller ones endlessly. Large files that 0.2.0 wrote beside a small reserve
-stay until they are empty enough to fit.
+later, and the rule that merges small files would rewrite smaller ones endlessly. [Larger files](bug_large_page_files_block_writes_on_low_disks.md) are split.
 
 **Test.** `LowSpaceTest.SmallRecordsForManyPagesNeverExhaustALowNode` failed without the cleaning inside the job. `PageFileSizeTest` covers the size.
 After the same `DELETE`, the original script showed 65 MiB free, and `DROP TABLE` committed.

@@ -11,7 +11,9 @@ namespace {
 
 // The reserve is at most this fraction of the disk.
 constexpr uint64_t kCapacityDivisor = 4;
-constexpr int64_t kReservePartCount = 8;
+constexpr int64_t kReservePartCount = 32;
+// A low node needs this fraction of the reserve more to become sufficient again.
+constexpr int64_t kMarginDivisor = 8;
 // A page file is at most this fraction of the reserve, which is a quarter of the space between kCleaning and
 // kPageWrite.
 constexpr uint64_t kPageFileDivisor = 32;
@@ -46,7 +48,7 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
   affordable_garbage_bytes_ = std::max(spare_bytes - reserve_bytes, reserve_bytes / kLowSpaceGarbageDivisor);
 
   // The margin keeps the level from alternating.
-  const int64_t margin_bytes = level_ == pb::SPACE_SUFFICIENT ? 0 : reserve_bytes / kReservePartCount;
+  const int64_t margin_bytes = level_ == pb::SPACE_SUFFICIENT ? 0 : reserve_bytes / kMarginDivisor;
   pb::SpaceLevel level = spare_bytes < reserve_bytes + margin_bytes ? pb::SPACE_LOW : pb::SPACE_SUFFICIENT;
   if (!HasSpace(SpaceUse::kAppend) || !HasSpace(SpaceUse::kPageWrite, backlog_bytes)) level = pb::SPACE_EXHAUSTED;
   if (level == level_) return;

@@ -9,16 +9,18 @@
 
 namespace hexad::storage {
 
-// Each use stops when only this many eighths of the reserve are available. Work that frees space stops last, so that a
+// Each use stops when only this many 32nds of the reserve are available. Work that frees space stops last, so that a
 // node can always recover by itself. See journal/disk_faults.md.
 enum class SpaceUse {
-  kCleaning = 1,
-  // Materialization, page repair, and the transfer to a copy that has fallen behind.
-  kPageWrite = 2,
+  kCleaning = 4,
+  // A damaged page keeps its file from being cleaned. This leaves the space to clean one.
+  kPageRepair = 5,
+  // Materialization, and the transfer to a copy that has fallen behind.
+  kPageWrite = 8,
   // Recovery and membership changes need the copies to exchange their tails.
-  kGossip = 3,
-  kAppend = 4,
-  kNewCopy = 7,
+  kGossip = 12,
+  kAppend = 16,
+  kNewCopy = 28,
 };
 
 // The size at which page files end on a disk of `capacity_bytes`: `max_page_file_bytes`, or less if the space that is

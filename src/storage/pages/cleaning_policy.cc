@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/functional/function_ref.h"
+#include "storage/pages/page_image.h"
+
 namespace hexad::storage {
 namespace {
 
@@ -42,15 +45,22 @@ std::vector<size_t> SelectSmallestFiles(const PageStore& pages) {
   return slot_indexes;
 }
 
-// One file, because space for a second is certain only once the first has been freed.
+// The emptiest file that `is_candidate` accepts, has no damaged page, and whose live images fit. Only one, because
+// space for a second is certain only once the first has been freed.
 std::optional<CleaningStep> SelectEmptiestFittingFile(std::span<const CopyPointer> copies,
-                                                      const DiskSpaceMonitor& space) {
+                                                      const DiskSpaceMonitor& space,
+                                                      absl::FunctionRef<bool(const FileUsage&)> is_candidate) {
   std::optional<CleaningStep> step;
   double min_live_ratio = 1;
   for (const CopyPointer& copy : copies) {
+    const std::set<size_t> damaged_slot_indexes =
+        copy->pages.FindSlotsOfPages(std::vector(copy->damaged_pages.begin(), copy->damaged_pages.end()));
     for (const FileUsage& file : copy->pages.ListFileUsage()) {
       const double live_ratio = GetLiveRatio(file.live_bytes, file.image_bytes);
-      if (live_ratio >= min_live_ratio || !space.HasSpace(SpaceUse::kCleaning, file.live_bytes)) continue;
+      if ((step && live_ratio >= min_live_ratio) || !is_candidate(file) ||
+          damaged_slot_indexes.contains(file.slot_index) || !space.HasSpace(SpaceUse::kCleaning, file.live_bytes)) {
+        continue;
+      }
       min_live_ratio = live_ratio;
       step = {copy, {file.slot_index}};
     }
@@ -65,18 +75,21 @@ std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, const DiskSp
   std::vector<CopyPointer> cleanable_copies;
   uint64_t live_bytes = 0;
   uint64_t garbage_bytes = 0;
+  uint64_t largest_file_bytes = 0;
   CopyPointer emptiest;
   CopyPointer fragmented;
   // A copy that cannot be cleaned is not counted, or the others would be rewritten endlessly to make up for it.
   for (const auto& [segment, copy] : copies.GetCopies()) {
-    if (copy.get() == locked_copy ? !copy->HasPages() || !copy->damaged_pages.empty() : !copy->CanWritePages())
-      continue;
+    if (!copy->HasPages() || (copy->IsWritingPages() && copy.get() != locked_copy)) continue;
+    // The repair of its pages may be waiting for space.
+    if (!copy->damaged_pages.empty() && !space.IsReclaiming()) continue;
     cleanable_copies.push_back(copy);
+    largest_file_bytes = std::max(largest_file_bytes, copy->pages.GetLargestFileBytes());
     const PageStore& pages = copy->pages;
     live_bytes += pages.GetLiveBytes();
     garbage_bytes += pages.GetStoredBytes() - pages.GetLiveBytes();
     if (emptiest == nullptr || GetLiveRatio(pages) < GetLiveRatio(emptiest->pages)) emptiest = copy;
-    if (pages.GetSmallFileCount() > kMaxSmallFileCount) fragmented = copy;
+    if (pages.GetSmallFileCount() > kMaxSmallFileCount && copy->damaged_pages.empty()) fragmented = copy;
   }
 
   const StorageOptions& options = copies.GetOptions();
@@ -85,12 +98,19 @@ std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, const DiskSp
   if (space.IsReclaiming()) {
     if (static_cast<double>(garbage_bytes) > max_garbage_bytes / kReclaimingGarbageDivisor ||
         garbage_bytes > space.GetAffordableGarbageBytes()) {
-      return SelectEmptiestFittingFile(cleanable_copies, space);
+      return SelectEmptiestFittingFile(cleanable_copies, space,
+                                       [](const FileUsage& file) { return file.live_bytes < file.image_bytes; });
     }
   } else if (static_cast<double>(garbage_bytes) > max_garbage_bytes) {
     const uint64_t max_copied_bytes =
         std::min<uint64_t>(options.max_page_file_bytes, emptiest->pages.GetLiveBytes() / kStepDivisor);
     return CleaningStep{emptiest, SelectEmptiestFiles(emptiest->pages, max_copied_bytes)};
+  }
+  // A larger reserve, or release 0.2.0, has left files that could not be cleaned once the disk is low.
+  if (const uint64_t max_file_bytes = 2 * options.max_page_file_bytes + kMaxPageImageBytes;
+      largest_file_bytes > max_file_bytes) {
+    const auto is_oversized = [&](const FileUsage& file) { return file.image_bytes > max_file_bytes; };
+    if (auto step = SelectEmptiestFittingFile(cleanable_copies, space, is_oversized)) return step;
   }
   if (fragmented != nullptr) return CleaningStep{fragmented, SelectSmallestFiles(fragmented->pages)};
   return std::nullopt;

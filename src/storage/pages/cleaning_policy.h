@@ -15,8 +15,9 @@ struct CleaningStep {
 };
 
 // Returns nothing while the node's dead images are within `max_garbage_ratio` of its live ones, and no copy has too
-// many small files. While `space` is reclaiming it tolerates fewer dead images, and selects only a file whose live
-// images fit. `locked_copy` is null, or a copy whose PageWriteLock the caller holds. Runs on the main loop.
+// many small files or one far above `max_page_file_bytes`. While `space` is reclaiming it tolerates fewer dead images,
+// and selects only a file whose live images fit. `locked_copy` is null, or a copy whose PageWriteLock the caller holds.
+// Runs on the main loop.
 std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, const DiskSpaceMonitor& space,
                                              const SegmentCopy* locked_copy);
 

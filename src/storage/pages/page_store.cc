@@ -134,7 +134,7 @@ void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obs
     highest_lsn_ = std::max(highest_lsn_, entry.lsn);
   }
 
-  stored_bytes_ = live_bytes_ = small_file_count_ = 0;
+  stored_bytes_ = live_bytes_ = largest_file_bytes_ = small_file_count_ = 0;
   for (Slot& other : slots_) {
     if (other.file == nullptr) continue;
     if (other.live_bytes == 0) {
@@ -145,6 +145,7 @@ void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obs
     }
     stored_bytes_ += other.image_bytes;
     live_bytes_ += other.live_bytes;
+    largest_file_bytes_ = std::max(largest_file_bytes_, other.image_bytes);
     small_file_count_ += IsSmallFile(other.image_bytes, options_) ? 1 : 0;
   }
 }

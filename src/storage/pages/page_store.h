@@ -59,6 +59,7 @@ class PageStore {
   [[nodiscard]] const std::set<size_t>& GetDamagedFiles() const { return damaged_slot_indexes_; }
   [[nodiscard]] bool HasFile(uint64_t file_number) const { return FindSlot(file_number) < slots_.size(); }
   // The files that hold the newest images of `pages`.
+  [[nodiscard]] std::set<size_t> FindSlotsOfPages(std::span<const PageIndex> pages) const;
   [[nodiscard]] std::vector<pb::PageFileRecord> ListFilesOfPages(std::span<const PageIndex> pages) const;
   // The stored pages for which IsPageInvalid holds.
   [[nodiscard]] const std::set<PageIndex>& GetInvalidPages() const { return invalid_pages_; }
@@ -84,6 +85,8 @@ class PageStore {
   [[nodiscard]] std::vector<FileUsage> ListFileUsage() const;
   // The pages whose newest images are in these files.
   [[nodiscard]] std::vector<PageIndex> ListPagesInFiles(std::span<const size_t> slot_indexes) const;
+  // The size of the images in the largest file.
+  [[nodiscard]] uint64_t GetLargestFileBytes() const { return largest_file_bytes_; }
   // Files of less than a quarter of the maximum size.
   [[nodiscard]] size_t GetSmallFileCount() const { return small_file_count_; }
 
@@ -110,7 +113,6 @@ class PageStore {
 
   // slots_.size() if the file is not in use.
   [[nodiscard]] size_t FindSlot(uint64_t file_number) const;
-  [[nodiscard]] std::set<size_t> FindSlotsOfPages(std::span<const PageIndex> pages) const;
 
   Environment& environment_;
   const StorageOptions& options_;
@@ -130,6 +132,7 @@ class PageStore {
   uint64_t next_file_number_ = 1;
   uint64_t stored_bytes_ = 0;
   uint64_t live_bytes_ = 0;
+  uint64_t largest_file_bytes_ = 0;
   size_t small_file_count_ = 0;
 };
 

@@ -27,7 +27,7 @@ void PageShrinker::Start() {
         continue;
       }
       for (const CopyPointer& copy : store_.ListCopies()) {
-        if (IsBlockedBySpace(*copy) && copy->CanWritePages() && copy->pages.GetPageLimit() > 0) {
+        if (IsBlockedBySpace(*copy) && copy->HasPages() && copy->pages.GetPageLimit() > 0) {
           ShrinkPages(*copy, progress_by_copy_[copy->id]);
         }
       }
@@ -42,7 +42,7 @@ bool PageShrinker::IsBlockedBySpace(const SegmentCopy& copy) const {
 
 void PageShrinker::ShrinkPages(SegmentCopy& copy, Progress& progress) {
   const std::vector<PeerCopy> sources = peers_.DescribeFullVoters(store_, copy.segment, QuorumRule(copy.rule));
-  if (sources.empty() || !copy.CanWritePages()) return;
+  if (sources.empty() || !copy.HasPages() || copy.IsWritingPages()) return;
   const PeerCopy& source = *std::ranges::max_element(sources, {}, &PeerCopy::GetBase);
   if (source.GetBase() <= std::max(progress.finished_lsn, copy.chain.GetBase())) return;
   if (progress.next_page == 0) progress.pass_lsn = source.GetBase();

@@ -126,7 +126,7 @@ void Scrubber::CopyDamagedFiles(SegmentCopy& copy, PageFileWriter& writer, std::
   std::vector<PageIndex> pages = copy.pages.ListPagesInFiles(slot_indexes);
   std::erase_if(pages, [&](PageIndex page) { return pages_to_fetch.contains(page); });
   // Copying only a part of a file would take space and free none.
-  if (!store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, copy.pages.GetImageBytes(pages))) return;
+  if (!store_.GetDiskSpace().HasSpace(SpaceUse::kCleaning, copy.pages.GetImageBytes(pages))) return;
   for (size_t index = 0; index < pages.size() && copy.IsUsable(); index += options_.batch_page_count) {
     const StoredImages stored = copy.pages.ReadImages(
         std::span(pages).subspan(index, std::min(options_.batch_page_count, pages.size() - index)));
@@ -147,13 +147,14 @@ void Scrubber::RepairCopy(SegmentCopy& copy) {
   for (const pb::PageFileRecord& record : copy.pages.ListFilesOfPages(damaged_pages)) {
     CheckIndex(store_, copy, record).IgnoreError();
   }
-  PageFileWriter writer = store_.CreatePageWriter(copy, SpaceUse::kPageWrite);
+  PageFileWriter writer = store_.CreatePageWriter(copy, SpaceUse::kCleaning);
   std::set<PageIndex> pages_to_fetch(damaged_pages.begin(), damaged_pages.end());
   CopyDamagedFiles(copy, writer, pages_to_fetch);
   std::vector<PageIndex> repaired_pages;
   size_t member_index = 0;
   for (const PageIndex page : pages_to_fetch) {
-    const std::optional<std::string> image = FetchPage(copy, page, member_index);
+    const bool has_space = store_.GetDiskSpace().HasSpace(SpaceUse::kPageRepair, kMaxPageImageBytes);
+    const std::optional<std::string> image = has_space ? FetchPage(copy, page, member_index) : std::nullopt;
     // A stored image that can be read again is preferable to an invalid one, or to none.
     if (!image || GetPageImageHeader(*image).is_invalid) {
       const StoredImages stored = copy.pages.ReadImages({&page, 1});
@@ -162,6 +163,8 @@ void Scrubber::RepairCopy(SegmentCopy& copy) {
         continue;
       }
     }
+    // Cleaning needs the copy's lock to make space.
+    if (!has_space) break;
     if (image && writer.AddImage(*image)) repaired_pages.push_back(page);
   }
   const absl::StatusOr<std::vector<PageFile>> files = writer.Finish();

@@ -320,7 +320,12 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
     file.end_offset = 0;
     const std::string old_name = GetWalFileName(std::exchange(file.number, number));
     const auto rename_file = [&] { return environment_.GetDisk().RenameFile(old_name, GetWalFileName(number)); };
-    ExitOnDiskError(environment_, RetryWhileDiskIsFull(rename_file), old_name);
+    const absl::Status status = RetryWhileDiskIsFull(rename_file);
+    if (absl::IsNotFound(status)) {
+      spdlog::warn("{}, which no copy needed, has been removed", old_name);
+      return PrepareNextFile();
+    }
+    ExitOnDiskError(environment_, status, old_name);
   }
   ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
   return file;

@@ -267,6 +267,20 @@ TEST_F(DamagedFilesTest, RemovedFilesAreReplaced) {
   });
 }
 
+TEST_F(DamagedFilesTest, RemovedWalFilesThatNoCopyNeedsAreNotRecycled) {
+  GetOptions().retained_wal_bytes = size_t{512} << 10;
+  RunTest([&] {
+    CommitChunks(kVoters, 150);
+    StorePages();
+    for (const std::string& name : ListFiles(0, "wal-")) {
+      if (*ParseWalFileName(name) < GetWalFile(GetWalPosition())) GetDisk().LoseFile(name);
+    }
+    CommitChunks(kVoters, 300);
+    ASSERT_TRUE(GetMachine(0).IsRunning()) << GetMachine(0).GetExitReason();
+    ExpectCopyOpensWithoutPeers();
+  });
+}
+
 TEST_F(DamagedFilesTest, DamagedManifestIsWrittenAgain) {
   RunTest([&] {
     StorePages();

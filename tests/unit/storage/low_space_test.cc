@@ -120,6 +120,48 @@ TEST_F(LowSpaceTest, ExhaustedNodeFreesThePagesThatItsPeersHaveFreed) {
   });
 }
 
+TEST_F(LowSpaceTest, ExhaustedNodeRepairsADamagedPageAndIndex) {
+  RunTest([&] {
+    LoadPages(kVoters);
+    ReduceSpace(kReserveBytes * 7 / 32, pb::SPACE_EXHAUSTED);
+    const std::string name = ListFiles(0, "pages-").back();
+    GetDisk().CorruptByte(name, 20);
+    GetDisk().CorruptByte(name, GetFileBytes(0, name) - kDiskBlockBytes);
+    EXPECT_FALSE(HasPages(0));
+    EXPECT_TRUE(WaitUntil([&] { return ListFiles(0, name).empty(); }, 30s));
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(LowSpaceTest, ExhaustedNodeFreesPagesAlthoughMoreAreDamagedThanItCanRepair) {
+  RunTest([&] {
+    LoadPages(kVoters);
+    ReduceSpace(kReserveBytes * 7 / 32, pb::SPACE_EXHAUSTED);
+    for (const std::string& name : ListFiles(0, "pages-")) GetDisk().CorruptByte(name, 20);
+    Sleep(700s);
+    ASSERT_GT(GetSimulator().GetProbeCount("storage.page_damaged"), 50);
+    CommitEncodedChunks({1, 2, 3, 4, 5}, CreateInitializations(/*stride=*/1));
+    ASSERT_TRUE(WaitUntilLevel(0, 120s));
+    EXPECT_TRUE(WaitUntil([&] { return static_cast<bool>(HasPages(0)); }, 30s));
+  });
+}
+
+TEST_F(LowSpaceTest, FilesOfAnEarlierSizeLimitAreSplitWhileThereIsSpace) {
+  const size_t max_file_bytes = std::exchange(GetOptions().max_page_file_bytes, 2 * kReserveBytes);
+  RunTest([&] {
+    const auto has_only_small_files = [&] {
+      return std::ranges::all_of(ListFiles(0, "pages-"),
+                                 [&](const std::string& name) { return GetFileBytes(0, name) < 3 * max_file_bytes; });
+    };
+    LoadPages({0});
+    ASSERT_FALSE(has_only_small_files());
+    GetOptions().max_page_file_bytes = max_file_bytes;
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_TRUE(WaitUntil(has_only_small_files, 60s));
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
 TEST_F(LowSpaceTest, RetiredFilesAreDeletedForSpaceOnlyWhileThePeersHaveEveryCommit) {
   RunTest([&] {
     RetireDirectory();
