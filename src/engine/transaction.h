@@ -233,6 +233,8 @@ class Transaction {
   // Throws 57014 if the statement is interrupted or past its deadline, and yields now and then. Cursors call it;
   // so should any other long computation.
   virtual void CheckForInterrupt() = 0;
+  // For a statement that has waited outside the engine. It never yields, and always checks the deadline.
+  virtual void CheckForInterruptAfterWait() = 0;
   // Thread-safe. Makes the running statement throw 57014 soon, and every later statement and commit of writes, until
   // ClearInterrupt.
   virtual void Interrupt() = 0;

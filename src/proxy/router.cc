@@ -71,14 +71,14 @@ LinkPool* Router::ChooseWriterPool() {
 LinkPool* Router::ChooseReplicaPool() {
   const uint32_t epoch = directory_.GetHighestEpoch();
   LinkPool* best_pool = nullptr;
-  std::tuple<bool, bool, size_t> best_rank;
+  std::tuple<bool, bool, bool, size_t> best_rank;
   for (const auto& [address, server] : directory_.GetServers()) {
     const pb::ServerRole& report = server->report;
     if (report.role() != pb::ServerRole::REPLICA) continue;
     std::shared_ptr<LinkPool>& pool = replica_pools_[address];
     if (pool == nullptr) pool = std::make_shared<LinkPool>(context_, server, pb::ServerRole::REPLICA);
-    const std::tuple rank(!report.is_attached() || report.epoch() < epoch, report.site() != context_.options.site,
-                          pool->CountSessions());
+    const std::tuple rank(!report.is_attached() || report.epoch() < epoch, report.is_full(),
+                          report.site() != context_.options.site, pool->CountSessions());
     if (best_pool == nullptr || rank < best_rank) {
       best_pool = pool.get();
       best_rank = rank;

@@ -27,6 +27,7 @@ class Frontend {
 
   [[nodiscard]] const FrontendOptions& GetOptions() const { return options_; }
   [[nodiscard]] engine::Role GetRole() const { return context_.engine.GetRole(); }
+  [[nodiscard]] bool IsFull() { return context_.registry.GetCount() >= context_.limits.session_count; }
   [[nodiscard]] EventLoop& GetSessionLoop(size_t loop_index) const { return session_loops_[loop_index].loop; }
   // Serves `stream`, which belongs to that loop, and never moves it. Returns false if no connection slot is free.
   bool StartProxiedSession(size_t loop_index, std::unique_ptr<SessionStream> stream, ProxiedOrigin origin);

@@ -64,6 +64,7 @@ void ProxyService::ReportRole(const pb::ServerRoleRequest& request, pb::ServerRo
   reply.set_site(view.site);
   reply.set_epoch(view.epoch);
   reply.set_is_attached(view.is_attached);
+  reply.set_is_full(frontend_->IsFull());
   const FrontendOptions& options = frontend_->GetOptions();
   reply.mutable_server_addresses()->Add(options.server_addresses.begin(), options.server_addresses.end());
   if (!view.writer_address.empty()) reply.add_server_addresses(view.writer_address);
@@ -72,9 +73,9 @@ void ProxyService::ReportRole(const pb::ServerRoleRequest& request, pb::ServerRo
 }
 
 void ProxyService::MonitorRoleForever() {
-  std::pair<pb::ServerRole::Role, uint32_t> previous_state;
+  std::pair<std::pair<pb::ServerRole::Role, uint32_t>, bool> previous_state;
   while (true) {
-    const auto state = GetRoleAndEpoch();
+    const std::pair state(GetRoleAndEpoch(), frontend_->IsFull());
     if (std::exchange(previous_state, state) != state) role_changed_.NotifyAll();
     Sleep(kRoleCheckPeriod);
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/bulk/prewriter.h"
+#include "engine/cache/interruptible_wait.h"
 #include "engine/locks/lock_reservation.h"
 #include "engine/transaction/components.h"
 #include "engine/transaction/deferred_locks.h"
@@ -80,6 +81,7 @@ class SessionTransaction final : public Transaction {
   [[nodiscard]] Lsn GetObservedCatalogLsn() const override;
   void DiscardObservations(const OutputBarrier& retained) override;
   void CheckForInterrupt() override;
+  void CheckForInterruptAfterWait() override { ThrowIfCancelled(context_); }
   void Interrupt() override;
   void ClearInterrupt() override { owner_.is_interrupted.store(false, std::memory_order_relaxed); }
 

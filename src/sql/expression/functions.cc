@@ -55,7 +55,7 @@ Value GetLastCommitLsn(ExecutionContext& context, const Value&) {
 Value WaitForLsn(ExecutionContext& context, const Value& argument) {
   const Lsn lsn = Lsn::FromValue(std::get<int64_t>(argument));
   while (!context.engine.WaitUntilVisible(lsn, GetTime() + kInterruptCheckPeriod)) {
-    context.transaction.CheckForInterrupt();
+    context.transaction.CheckForInterruptAfterWait();
   }
   context.transaction.AdvanceSnapshot(lsn);
   return ConvertBoolean(true);
@@ -72,7 +72,7 @@ Value SleepForSeconds(ExecutionContext& context, const Value& seconds) {
       GetTime() + std::clamp(std::chrono::microseconds(std::get<int64_t>(microseconds)), 0us, kMaxSleepDuration);
   while (GetTime() < end) {
     SleepUntil(std::min(end, GetTime() + kInterruptCheckPeriod));
-    context.transaction.CheckForInterrupt();
+    context.transaction.CheckForInterruptAfterWait();
   }
   return std::string();
 }

@@ -22,7 +22,11 @@ class CopyFromPlan final : public WritePlan {
   void WriteRows() override {
     Client& client = GetContext().client;
     client.BeginCopyIn(columns_.size());
-    CopyReader reader(options_.format, [&client] { return client.ReceiveCopyData(); });
+    CopyReader reader(options_.format, [&] {
+      const std::optional<std::string_view> data = client.ReceiveCopyData();
+      GetContext().transaction.CheckForInterruptAfterWait();
+      return data;
+    });
     if (options_.has_header) ReadHeader(reader);
     const size_t max_row_count = writer_.GetMaxAnnouncedRowCount();
     std::vector<Row> batch;

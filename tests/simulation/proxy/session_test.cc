@@ -261,6 +261,26 @@ TEST(ReadPort, SpreadsSessionsOverTheReplicasOfItsSiteAndThenOverTheOthers) {
   });
 }
 
+TEST(ReadPort, AvoidsFullReplicasUntilAllAreFull) {
+  ProxiedConfiguration configuration{.frontend = {.max_connections = 2}};
+  configuration.cluster.server_count = 4;
+  RunProxiedScenario(configuration, [](ProxiedCluster& cluster) {
+    Machine& local_replica = *cluster.GetServers()[3];
+    Clients clients;
+    const auto log_in = [&] {
+      Sleep(100ms);
+      const std::string address = cluster.GetProxyAddress(ProxyPort::kRead);
+      return clients.emplace_back(std::make_unique<TestClient>(cluster.GetClientEnvironment(), address))->LogIn();
+    };
+    for (int count = 0; count < 2; ++count) clients.push_back(cluster.LogInDirectly(local_replica));
+    for (int count = 0; count < 4; ++count) EXPECT_EQ(log_in(), "K Z:I");
+    EXPECT_EQ(log_in(), "FATAL:53300 EOF");
+    clients.front().reset();
+    EXPECT_EQ(log_in(), "K Z:I");
+    EXPECT_EQ(ProxiedCluster::ReadMetric(local_replica, "hexad_server_connections"), 2);
+  });
+}
+
 TEST(ReadPort, AvoidsAReplicaThatHasLostTheWriter) {
   ProxiedConfiguration configuration;
   configuration.cluster.server_count = 4;

@@ -256,6 +256,29 @@ TEST(Cancel, DuringAHeldCommitAffectsNeitherItNorTheNextRequest) {
   }
 }
 
+TEST(Cancel, EndsASlowCopyAtItsNextMessage) {
+  for (const auto& cancel_statement : kCancelMethods) {
+    RunScenario([&](Scenario& scenario) {
+      EXPECT_EQ(scenario.client->RunQuery("BEGIN; COPY payments FROM STDIN"), "C:BEGIN G");
+      cancel_statement(scenario);
+      EXPECT_EQ(scenario.client->Exchange(EncodeMessage('d', "1\n")), "E:57014 Z:E");
+      EXPECT_EQ(scenario.client->Exchange(EncodeMessage('c') + EncodeQuery("ROLLBACK")), "C:ROLLBACK Z:I");
+    });
+  }
+}
+
+TEST(StatementTimeout, EndsAStatementAfterFewWaits) {
+  RunScenario([](Scenario& scenario) {
+    TestClient& client = *scenario.client;
+    client.RunQuery("SET statement_timeout = 5");
+    EXPECT_THAT(client.RunQuery(fmt::format("{} RETURNING pg_sleep(0.02)", kInsertPayment)), EndsWith("E:57014 Z:I"));
+    EXPECT_THAT(client.RunQuery("SELECT pg_sleep(0.02)"), EndsWith("E:57014 Z:I"));
+    EXPECT_EQ(client.Exchange(EncodeQuery("COPY payments FROM STDIN") + EncodeMessage('d', "1\n")), "G");
+    EXPECT_EQ(client.Exchange(EncodeMessage('c')), "E:57014 Z:I");
+    EXPECT_EQ(client.RunQuery(kSelectPayments), kNoPayment);
+  });
+}
+
 TEST(Notices, WaitForTheClientToRead) {
   RunScenario([](Scenario& scenario) {
     std::string rows;
