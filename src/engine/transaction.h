@@ -203,6 +203,8 @@ class Transaction {
   virtual uint64_t GetCatalogVersion() = 0;
   // Scans that version of kCatalogTree, or a later one on the writer, with the transaction's own writes.
   virtual std::unique_ptr<Cursor> ScanCatalog() = 0;
+  // Reads one entry of what ScanCatalog would.
+  virtual bool GetCatalogEntry(std::string_view key, std::string& value) = 0;
 
   // Returns a number that no other call on this volume returns, increasing within a process: for keyless rows.
   virtual uint64_t GenerateUniqueId() = 0;

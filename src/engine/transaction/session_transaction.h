@@ -67,6 +67,7 @@ class SessionTransaction final : public Transaction {
   std::optional<std::string> LoadTree(TreeId tree, Cursor& source) override;
   uint64_t GetCatalogVersion() override;
   std::unique_ptr<Cursor> ScanCatalog() override;
+  bool GetCatalogEntry(std::string_view key, std::string& value) override;
   uint64_t GenerateUniqueId() override;
 
   size_t CreateSavepoint() override;
@@ -110,6 +111,8 @@ class SessionTransaction final : public Transaction {
     return isolation_ == Isolation::kRepeatableRead ? transaction_snapshot_ : statement_snapshot_;
   }
   const Snapshot& GetStatementSnapshot();
+  bool ReadEntry(const Snapshot& snapshot, size_t visible_write_count, TreeId tree, std::string_view key,
+                 std::string& value);
   std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, size_t visible_write_count, TreeId tree, KeyRange range,
                                      bool is_reverse);
 

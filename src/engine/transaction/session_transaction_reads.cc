@@ -63,11 +63,15 @@ bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
 
 bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
   prefetcher_.ResolveKeys(context_.loop);
-  const Snapshot& snapshot = GetStatementSnapshot();
+  return ReadEntry(GetStatementSnapshot(), visible_write_count_, tree, key, value);
+}
+
+bool SessionTransaction::ReadEntry(const Snapshot& snapshot, size_t visible_write_count, TreeId tree,
+                                   std::string_view key, std::string& value) {
   const uint64_t hash = HashKey(tree, key);
   if (write_set_.GetWriteCount() > 0) {
     if (const WriteSet::Row* const row = write_set_.FindRow(tree, key, hash)) {
-      if (const WriteSet::Write* const write = write_set_.FindWrite(*row, visible_write_count_)) {
+      if (const WriteSet::Write* const write = write_set_.FindWrite(*row, visible_write_count)) {
         return write->ReadValue(value);
       }
     }
@@ -96,6 +100,12 @@ std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {
   Snapshot snapshot(engine_.snapshots);
   AcquireSnapshot(snapshot);
   return OpenCursor(snapshot, SIZE_MAX, kCatalogTree, {}, false);
+}
+
+bool SessionTransaction::GetCatalogEntry(std::string_view key, std::string& value) {
+  Snapshot latest_snapshot(engine_.snapshots);
+  if (is_writer_) AcquireSnapshot(latest_snapshot);
+  return ReadEntry(is_writer_ ? latest_snapshot : GetStatementSnapshot(), SIZE_MAX, kCatalogTree, key, value);
 }
 
 // A lease that is valid now was valid at every earlier read, so one check covers them all.

@@ -8,16 +8,17 @@
 namespace hexad::sql {
 namespace {
 
-std::shared_ptr<const Catalog> ReadCatalog(engine::Transaction& transaction) {
-  auto catalog = std::make_shared<Catalog>();
-  const std::unique_ptr<engine::Cursor> cursor = transaction.ScanCatalog();
-  for (std::string_view name, entry; cursor->ReadNext(name, entry);) {
-    std::optional<Table> decoded = DecodeCatalogEntry(name, entry);
-    if (!decoded) continue;
-    const Table& table = catalog->tables.emplace(name, std::move(*decoded)).first->second;
-    for (const Index* index : table.ListIndexes()) catalog->index_tables.emplace(index->name, &table);
+// Bounds what an idle session keeps.
+constexpr size_t kMaxSessionPartCount = 1024;
+
+void AddEntry(Catalog& catalog, std::string_view name, std::string_view entry) {
+  std::optional<Table> decoded = DecodeCatalogEntry(name, entry);
+  if (!decoded) {
+    catalog.index_tables.emplace(name, nullptr);
+    return;
   }
-  return catalog;
+  const Table& table = catalog.tables.emplace(name, std::move(*decoded)).first->second;
+  for (const Index* index : table.ListIndexes()) catalog.index_tables[index->name] = &table;
 }
 
 [[noreturn]] void ThrowConcurrentChange(const Table& table) {
@@ -40,26 +41,54 @@ const Table* Catalog::FindTableOfIndex(std::string_view index_name) const {
 
 bool Catalog::HasRelation(std::string_view name) const { return tables.contains(name) || index_tables.contains(name); }
 
-std::shared_ptr<const Catalog> CatalogCache::FindCatalog(uint64_t version) {
+std::shared_ptr<const Catalog> CatalogCache::FindCatalog(uint64_t version, std::string_view name) {
   const std::scoped_lock lock(mutex_);
-  return version == version_ ? catalog_ : nullptr;
+  const auto entry = catalogs_.find(absl::string_view(name.data(), name.size()));
+  return version == version_ && entry != catalogs_.end() ? entry->second : nullptr;
 }
 
-void CatalogCache::StoreCatalog(uint64_t version, std::shared_ptr<const Catalog> catalog) {
+void CatalogCache::StoreCatalog(uint64_t version, std::string_view name, std::shared_ptr<const Catalog> catalog) {
+  // Destroyed without the lock.
+  CatalogMap outdated_catalogs;
   const std::scoped_lock lock(mutex_);
-  version_ = version;
-  catalog_.swap(catalog);
+  if (version < version_) return;
+  if (std::exchange(version_, version) != version) outdated_catalogs.swap(catalogs_);
+  catalogs_.try_emplace(std::string(name), std::move(catalog));
 }
 
-void SessionCatalog::LoadCatalog(uint64_t version) {
-  std::shared_ptr<const Catalog> catalog = has_own_changes_ ? nullptr : cache_.FindCatalog(version);
-  if (catalog == nullptr) {
-    catalog = ReadCatalog(transaction_);
-    // If the version moved, the scan may have read the later one.
-    if (!has_own_changes_ && transaction_.GetCatalogVersion() == version) cache_.StoreCatalog(version, catalog);
-  }
-  catalog_ = std::move(catalog);
-  version_ = version;
+std::shared_ptr<const Catalog> SessionCatalog::GetWhole() {
+  UpdateVersion();
+  return LoadCatalog("", [this] {
+    auto catalog = std::make_shared<Catalog>();
+    const std::unique_ptr<engine::Cursor> cursor = transaction_.ScanCatalog();
+    for (std::string_view name, entry; cursor->ReadNext(name, entry);) AddEntry(*catalog, name, entry);
+    return catalog;
+  });
+}
+
+const std::shared_ptr<const Catalog>& SessionCatalog::AddPart(std::string_view name) {
+  std::shared_ptr<const Catalog> part = LoadCatalog(name, [&] {
+    auto catalog = std::make_shared<Catalog>();
+    if (std::string entry; transaction_.GetCatalogEntry(name, entry)) AddEntry(*catalog, name, entry);
+    return catalog;
+  });
+  if (parts_.size() == kMaxSessionPartCount) parts_.clear();
+  return parts_[std::string(name)] = std::move(part);
+}
+
+std::shared_ptr<const Catalog> SessionCatalog::LoadCatalog(
+    std::string_view name, absl::FunctionRef<std::shared_ptr<const Catalog>()> read_catalog) {
+  if (has_own_changes_) return read_catalog();
+  if (std::shared_ptr<const Catalog> catalog = cache_.FindCatalog(version_, name)) return catalog;
+  std::shared_ptr<const Catalog> catalog = read_catalog();
+  // If the version moved, the read may have been of the later one. Absent names are not stored, as they have no bound.
+  if (!catalog->tables.empty() && transaction_.GetCatalogVersion() == version_)
+    cache_.StoreCatalog(version_, name, catalog);
+  return catalog;
+}
+
+void SessionCatalog::DiscardParts() {
+  parts_.clear();
   checked_tables_.clear();
 }
 
@@ -82,7 +111,7 @@ void SessionCatalog::CheckSnapshotCoversTable(const Table& table) {
 
 bool SessionCatalog::ReserveName(std::string_view name) {
   // The first test avoids waiting for, and keeping, the lock of an existing name.
-  if (GetCurrent()->HasRelation(name) || !transaction_.Insert(engine::kCatalogTree, name, EncodeIndexEntry())) {
+  if (GetPart(name)->HasRelation(name) || !transaction_.Insert(engine::kCatalogTree, name, EncodeIndexEntry())) {
     return false;
   }
   OnChange();
@@ -103,12 +132,12 @@ void SessionCatalog::StoreTable(const Table& table) {
 
 void SessionCatalog::OnChange() {
   has_own_changes_ = true;
-  catalog_ = nullptr;
+  DiscardParts();
 }
 
 void SessionCatalog::OnSavepointRollback() {
   checked_tables_.clear();
-  if (has_own_changes_) catalog_ = nullptr;
+  if (has_own_changes_) parts_.clear();
 }
 
 void SessionCatalog::OnTransactionEnd() {

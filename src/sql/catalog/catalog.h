@@ -1,4 +1,4 @@
-// The schema: decoded from the catalog tree, cached by its version, and changed transactionally.
+// The schema: decoded from the catalog tree one relation at a time, cached by its version, and changed transactionally.
 #pragma once
 
 #include <cstdint>
@@ -7,8 +7,10 @@
 #include <mutex>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "engine/transaction.h"
 #include "sql/catalog/table.h"
 
@@ -17,12 +19,12 @@ namespace hexad::sql {
 // The only schema that holds tables.
 inline constexpr std::string_view kUserSchema = "public";
 
-// One version of the schema. Immutable.
+// One version of the schema, or the part of it that gives one name its meaning. Immutable.
 struct Catalog {
   using TableMap = std::map<std::string, Table, std::less<>>;
 
   TableMap tables;
-  // The table of each index, by the index's name.
+  // The table of each index, by the index's name. Null if that table is not in this part.
   std::map<std::string, const Table*, std::less<>> index_tables;
 
   [[nodiscard]] const Table* FindTable(std::string_view name) const;
@@ -30,16 +32,19 @@ struct Catalog {
   [[nodiscard]] bool HasRelation(std::string_view name) const;
 };
 
-// The committed catalog that a session loaded last. Thread-safe.
+// By the name of a relation. The whole schema has the empty name.
+using CatalogMap = absl::flat_hash_map<std::string, std::shared_ptr<const Catalog>>;
+
+// What sessions have loaded of the newest committed version. Thread-safe.
 class CatalogCache {
  public:
-  std::shared_ptr<const Catalog> FindCatalog(uint64_t version);
-  void StoreCatalog(uint64_t version, std::shared_ptr<const Catalog> catalog);
+  std::shared_ptr<const Catalog> FindCatalog(uint64_t version, std::string_view name);
+  void StoreCatalog(uint64_t version, std::string_view name, std::shared_ptr<const Catalog> catalog);
 
  private:
   std::mutex mutex_;
   uint64_t version_ = 0;
-  std::shared_ptr<const Catalog> catalog_;
+  CatalogMap catalogs_;
 };
 
 // A session's view of the schema: the committed version, with its transaction's own changes. Its session's fiber owns
@@ -48,15 +53,15 @@ class SessionCatalog {
  public:
   SessionCatalog(CatalogCache& cache, engine::Transaction& transaction) : cache_(cache), transaction_(transaction) {}
 
-  // The catalog for the current statement. Touches nothing shared unless the schema has changed. It is the same object
-  // for as long as the schema is the same.
-  const std::shared_ptr<const Catalog>& GetCurrent() {
-    const uint64_t version = transaction_.GetCatalogVersion();
-    if (catalog_ == nullptr || version != version_) [[unlikely]] {
-      LoadCatalog(version);
-    }
-    return catalog_;
+  // The part of the current statement's catalog that holds the relation `name`, if that exists. A repeated call returns
+  // the same object and touches nothing shared, unless the schema has changed. The reference lasts until the next call.
+  const std::shared_ptr<const Catalog>& GetPart(std::string_view name) {
+    UpdateVersion();
+    const auto part = parts_.find(absl::string_view(name.data(), name.size()));
+    return part != parts_.end() ? part->second : AddPart(name);
   }
+  // Takes time and memory in proportion to the number of tables.
+  std::shared_ptr<const Catalog> GetWhole();
 
   // These two are for REPEATABLE READ, under which a tree that is newer than the snapshot would appear empty.
   // Returns how many of `table.indexes`, from the first, agree with the snapshot's rows. Throws 40001 if the rows have
@@ -75,16 +80,25 @@ class SessionCatalog {
   void OnTransactionEnd();
 
  private:
-  void LoadCatalog(uint64_t version);
+  void UpdateVersion() {
+    const uint64_t version = transaction_.GetCatalogVersion();
+    if (std::exchange(version_, version) != version) [[unlikely]] {
+      DiscardParts();
+    }
+  }
+  void DiscardParts();
+  const std::shared_ptr<const Catalog>& AddPart(std::string_view name);
+  std::shared_ptr<const Catalog> LoadCatalog(std::string_view name,
+                                             absl::FunctionRef<std::shared_ptr<const Catalog>()> read_catalog);
   void OnChange();
 
   CatalogCache& cache_;
   engine::Transaction& transaction_;
   uint64_t version_ = 0;
-  // Null if it must be loaded again.
-  std::shared_ptr<const Catalog> catalog_;
+  // What the session has used of that version, with its own changes.
+  CatalogMap parts_;
   bool has_own_changes_ = false;
-  // The tables of `catalog_`, by their row trees, whose indexes this transaction has all found in its snapshot.
+  // The tables of that version, by their row trees, whose indexes this transaction has all found in its snapshot.
   std::vector<engine::TreeId> checked_tables_;
 };
 

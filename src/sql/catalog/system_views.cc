@@ -11,8 +11,8 @@
 namespace hexad::sql {
 namespace {
 
-const Catalog& GetListedCatalog(const ExecutionContext& context) {
-  return context.portal_catalog != nullptr ? *context.portal_catalog : *context.catalog.GetCurrent();
+std::shared_ptr<const Catalog> GetListedCatalog(const ExecutionContext& context) {
+  return context.portal_catalog != nullptr ? context.portal_catalog : context.catalog.GetWhole();
 }
 
 using enum TypeId;
@@ -24,7 +24,8 @@ Value MakeOptionalValue(bool is_present, Type value) {
 
 std::vector<Row> ListStandardTables(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : GetListedCatalog(context).tables) {
+  const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
+  for (const auto& [name, table] : catalog->tables) {
     rows.push_back({context.session_options.database, std::string(kUserSchema), name, "BASE TABLE"});
   }
   return rows;
@@ -32,7 +33,8 @@ std::vector<Row> ListStandardTables(ExecutionContext& context) {
 
 std::vector<Row> ListPostgresTables(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : GetListedCatalog(context).tables) {
+  const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
+  for (const auto& [name, table] : catalog->tables) {
     rows.push_back({std::string(kUserSchema), name, static_cast<int64_t>(!table.ListIndexes().empty())});
   }
   return rows;
@@ -40,7 +42,8 @@ std::vector<Row> ListPostgresTables(ExecutionContext& context) {
 
 std::vector<Row> ListColumns(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : GetListedCatalog(context).tables) {
+  const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
+  for (const auto& [name, table] : catalog->tables) {
     int64_t position = 0;
     for (const Column& column : table.columns) {
       const TypeDimensions dimensions = GetDimensions(column.type);
@@ -55,7 +58,8 @@ std::vector<Row> ListColumns(ExecutionContext& context) {
 
 std::vector<Row> ListIndexes(ExecutionContext& context) {
   std::vector<Row> rows;
-  for (const auto& [name, table] : GetListedCatalog(context).tables) {
+  const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
+  for (const auto& [name, table] : catalog->tables) {
     for (const Index* index : table.ListIndexes()) {
       rows.push_back({std::string(kUserSchema), name, index->name,
                       fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",

@@ -88,7 +88,7 @@ const Table& Binder::ResolveRelation(const ast::Relation& relation) {
     RejectFeature(fmt::format("system catalog {}.{}", schema, relation.relname));
   }
   const std::string_view name = GetUserRelationName(relation, sql_state::kUndefinedTable);
-  if (catalog_ == nullptr) catalog_ = context_.catalog.GetCurrent();
+  if (catalog_ == nullptr) catalog_ = context_.catalog.GetPart(name);
   if (const Table* table = catalog_->FindTable(name)) return *table;
   if (catalog_->HasRelation(name)) throw Error(sql_state::kWrongObjectType, R"("{}" is an index)", name);
   if (name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name));

@@ -51,7 +51,7 @@ class Binder {
   // Resolves names in `catalog`, unless that is null, instead of the session's current one.
   void SetCatalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
 
-  // These throw 42P01. The second refuses system views.
+  // A binder resolves one name. These throw 42P01. The second refuses system views.
   const Table& ResolveRelation(const ast::Relation& relation);
   const Table& ResolveTable(const ast::Relation& relation);
 

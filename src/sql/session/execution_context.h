@@ -46,7 +46,7 @@ struct ExecutionContext {
   // The pipeline has loaded the pages of Plan::RequestReads.
   bool has_loaded_first_pages = false;
   // Set at the first execution of a SELECT whose snapshot Session::OpenPortal has fixed: the catalog as of then.
-  const Catalog* portal_catalog = nullptr;
+  std::shared_ptr<const Catalog> portal_catalog;
   // The statement continues at a snapshot that it took earlier.
   bool has_restored_view = false;
   // While planning: how many of the table's indexes, from the first, the statement may read.

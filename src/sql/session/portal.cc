@@ -50,14 +50,14 @@ void SessionPortal::Open(std::shared_ptr<Plan> plan, bool has_source) {
   if (plan_->table != nullptr) {
     view_ = context_.transaction.SaveReadView();
   } else if (has_source) {
-    catalog_ = context_.catalog.GetCurrent();
+    catalog_ = context_.catalog.GetWhole();
   }
   state_ = State::kOpened;
 }
 
 void SessionPortal::StartExecution() {
   context_.has_loaded_first_pages = false;
-  context_.portal_catalog = catalog_.get();
+  context_.portal_catalog = catalog_;
   const absl::Cleanup use_current_catalog = [this] { context_.portal_catalog = nullptr; };
   rows_ = plan_->Execute().rows;
   catalog_.reset();

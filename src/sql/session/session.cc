@@ -369,7 +369,7 @@ class SqlSession final : public Session {
     const bool is_write = IsRowWrite(syntax) && !IsLockWaitForbidden(syntax);
     const engine::TreeLockMode mode = is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead;
     for (std::optional<engine::TreeId> locked_tree;;) {
-      const std::shared_ptr<const Catalog>& catalog = catalog_.GetCurrent();
+      const std::shared_ptr<const Catalog>& catalog = catalog_.GetPart(table_name);
       const Table* const table = catalog->FindTable(table_name);
       if (table == nullptr || table->primary_key.tree == locked_tree) return catalog;
       locked_tree = table->primary_key.tree;
@@ -423,7 +423,7 @@ class SqlSession final : public Session {
   // taken, because until then the table can change.
   bool TryLockPlannedTable(const Plan& plan) {
     return transaction_->TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
-           plan.catalog == catalog_.GetCurrent() && !plan.is_temporary;
+           plan.catalog == catalog_.GetPart(plan.table->name) && !plan.is_temporary;
   }
 
   // Locks the statement's table, and brings its plan up to date.
@@ -440,14 +440,15 @@ class SqlSession final : public Session {
 
   void LockTableAndUpdatePlan(SessionStatement& statement) {
     block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    LockNamedTable(*statement.syntax, FindTableName(*statement.syntax));
+    const std::string_view table_name = FindTableName(*statement.syntax);
+    LockNamedTable(*statement.syntax, table_name);
     BeginEngineStatement(*statement.plan);
     // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
     while (true) {
-      const std::shared_ptr<const Catalog> catalog = catalog_.GetCurrent();
+      const std::shared_ptr<const Catalog> catalog = catalog_.GetPart(table_name);
       if (statement.plan->catalog != catalog || statement.plan->is_temporary) PlanStatementAgain(statement, catalog);
       transaction_->LockTree(statement.plan->table->primary_key.tree, GetTableLockMode(*statement.plan));
-      if (catalog == catalog_.GetCurrent()) return;
+      if (catalog == catalog_.GetPart(table_name)) return;
     }
   }
 

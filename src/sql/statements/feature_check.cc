@@ -99,7 +99,7 @@ void FeatureChecker::RecordTransactionControl(const ast::TransactionControl& sta
 
 std::shared_ptr<const Catalog> FeatureChecker::FindCatalog(std::string_view table_name) {
   const auto entry = versions_.find(table_name);
-  return entry == versions_.end() || entry->second.empty() ? session_.context.catalog.GetCurrent()
+  return entry == versions_.end() || entry->second.empty() ? session_.context.catalog.GetPart(table_name)
                                                            : entry->second.back();
 }
 

@@ -78,7 +78,7 @@ class Plan {
   bool is_temporary = false;
   // The stored table that the statement uses, if any.
   const Table* table = nullptr;
-  // Owns `table`. If it is set, the plan is valid only while this is the session's catalog.
+  // Owns `table`. If it is set, the plan is valid only while this is the session's part for that table.
   std::shared_ptr<const Catalog> catalog;
 };
 

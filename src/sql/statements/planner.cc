@@ -35,8 +35,8 @@ std::unique_ptr<Plan> PlanVacuum(const SessionState& session, const ParsedStatem
   return std::make_unique<CommandPlan>(
       StatementClass::kRead, is_vacuum ? "VACUUM" : "ANALYZE", [session, &statement, &vacuum, is_vacuum] {
         if (is_vacuum) session.block.CheckOutsideBlock("VACUUM");
-        Binder binder(statement, session.context, nullptr);
         for (const ast::Node* node : HEXAD_AST_LIST(vacuum, rels)) {
+          Binder binder(statement, session.context, nullptr);
           const Table& table = binder.ResolveRelation(*node->vacuum_relation->relation);
           for (const std::string_view column : GetNames(HEXAD_AST_LIST(*node->vacuum_relation, va_cols))) {
             std::ignore = table.GetColumnIndex(column);

@@ -17,10 +17,13 @@ std::optional<Table> LockTableByName(ExecutionContext& context, std::string_view
                                      std::string_view relation_kind, engine::TreeLockMode mode) {
   // While the lock is awaited, the table may be dropped or get other trees.
   for (std::optional<engine::TreeId> locked_tree;;) {
-    const Catalog& catalog = *context.catalog.GetCurrent();
-    const Table* table = (catalog.*find_table)(name);
+    std::shared_ptr<const Catalog> catalog = context.catalog.GetPart(name);
+    // An index's entry does not name its table.
+    if (find_table == &Catalog::FindTableOfIndex && catalog->index_tables.contains(name))
+      catalog = context.catalog.GetWhole();
+    const Table* table = (*catalog.*find_table)(name);
     if (table == nullptr) {
-      if (!catalog.HasRelation(name)) return std::nullopt;
+      if (!catalog->HasRelation(name)) return std::nullopt;
       throw Error(sql_state::kWrongObjectType, R"("{}" is not {})", name, relation_kind);
     }
     if (table->primary_key.tree == locked_tree) return *table;

@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include "runtime/fiber.h"
+#include "unit/sql/sql_fixture.h"
+
+namespace hexad::sql {
+namespace {
+
+TEST(CatalogTest, StatementsDecodeOnlyTheirOwnTable) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 1);
+    // Decoding this entry fails.
+    const std::unique_ptr<engine::Transaction> transaction = server.engine->CreateTransaction(1000);
+    transaction->Begin();
+    transaction->Put(engine::kCatalogTree, "malformed", "\xff\xff");
+    transaction->Commit();
+
+    EXPECT_EQ(client.Query("SELECT * FROM malformed"), "XX001");
+    EXPECT_EQ(client.Query("CREATE TABLE a (id int PRIMARY KEY, b int UNIQUE); INSERT INTO a VALUES (1)"),
+              "INSERT 0 1");
+    EXPECT_EQ(client.Query("TRUNCATE a; DROP TABLE a; SELECT id FROM t"), "1");
+    Sleep(100ms);
+    EXPECT_EQ(TestClient(server.AddReplica()).Query("SELECT id FROM t"), "1");
+  });
+}
+
+TEST(CatalogTest, SessionsFollowChangesToMoreTablesThanTheyCache) {
+  RunWithServer([](TestServer& server) {
+    constexpr int kTableCount = 1100;
+    TestClient owner(server);
+    TestClient reader(server);
+    std::vector<std::shared_ptr<PreparedStatement>> statements;
+    for (int index = 0; index < kTableCount; ++index) {
+      EXPECT_EQ(reader.Query(fmt::format("SELECT * FROM t{}", index)), "42P01");
+      owner.Query(fmt::format("CREATE TABLE t{0} (id int PRIMARY KEY); INSERT INTO t{0} VALUES (-1)", index));
+      statements.push_back(reader.Prepare(fmt::format("SELECT id FROM t{}", index)));
+    }
+    for (int index = 0; index < kTableCount; ++index) {
+      owner.Query(fmt::format("TRUNCATE t{0}; INSERT INTO t{0} VALUES ({0})", index));
+    }
+    Sleep(100ms);
+    for (int index = 0; index < 2 * kTableCount; ++index) {
+      EXPECT_EQ(reader.Execute(*reader.Bind(statements[index % kTableCount])), std::to_string(index % kTableCount));
+    }
+    EXPECT_EQ(reader.Query("SELECT count(*) FROM pg_tables"), "1100");
+    EXPECT_EQ(reader.Query("SELECT * FROM t0_pkey"), "42809");
+  });
+}
+
+}  // namespace
+}  // namespace hexad::sql
