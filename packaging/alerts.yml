@@ -32,6 +32,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not reply."}
 
+      # Each reply restarts the timers of the alerts above, so a crash loop fires none of them.
+      - alert: HexadProcessFlapping
+        expr: changes(up{job="hexad"}[10m]) >= 6
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has repeatedly stopped replying."}
+
       - alert: HexadStorageBacklog
         expr: hexad_storage_acknowledgement_delay_seconds > 0
         for: 5m

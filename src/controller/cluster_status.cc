@@ -36,6 +36,13 @@ const char* GetRoleName(const Segment& segment, MemberSet member) {
   return segment.IsJoint() && (segment.next_voters & member) == 0 ? "leaving" : "voter";
 }
 
+// The live full voters, except those on exhausted disks: they discard the writer's chunks, and so add no redundancy.
+int CountWritableCopies(const Segment& segment, const SegmentHealth& health) {
+  return CountMembers(health.SelectMembers(
+      health.GetLiveMembers() & segment.voters & segment.rule.GetFullCopies(),
+      [](const SegmentHealth::Member& member) { return member.node->status.space_level() != pb::SPACE_EXHAUSTED; }));
+}
+
 class StorageStatusBuilder {
  public:
   StorageStatusBuilder(const ClusterState& state, const pb::ClusterStatusRequest& request, TimePoint now)
@@ -103,7 +110,7 @@ class StorageStatusBuilder {
 
   void AddSegment(const Segment& segment) {
     const SegmentHealth health(state_, segment);
-    const int live_count = health.CountLiveCopies();
+    const int live_count = CountWritableCopies(segment, health);
     status_.add_live_copies_by_segment(live_count);
     ++status_.mutable_segments_by_live_copies()->at(std::min(live_count, kCopiesPerSegment));
     status_.set_changing_segment_count(status_.changing_segment_count() + (segment.IsChanging() ? 1 : 0));
@@ -200,7 +207,7 @@ class StorageStatusBuilder {
     pb::ClusterStatus::Segment& entry = *status_.add_segments();
     entry.set_id(segment.membership.segment());
     entry.set_membership_epoch(segment.membership.epoch());
-    entry.set_live_copies(health.CountLiveCopies());
+    entry.set_live_copies(CountWritableCopies(segment, health));
     for (size_t index = 0; index < health.GetMembers().size(); ++index) {
       const SegmentHealth::Member& member = health.GetMembers()[index];
       pb::ClusterStatus::Copy& copy = *entry.add_copies();

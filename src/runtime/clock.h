@@ -20,7 +20,7 @@ class Clock {
  public:
   virtual ~Clock() = default;
   [[nodiscard]] virtual TimePoint GetTime() const = 0;
-  // May jump in either direction. For display and SQL now() only.
+  // May jump in either direction. For display, SQL now() and rate limits, and never for safety.
   [[nodiscard]] virtual WallTime GetWallTime() const = 0;
 };
 

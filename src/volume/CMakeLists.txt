@@ -6,6 +6,7 @@ hexad_add_library(volume
     topology.cc
     volume_metrics.cc
     watermark.cc
+    failover/claim_throttle.cc
     failover/election.cc
     failover/leadership_rounds.cc
     failover/lease_keeper.cc

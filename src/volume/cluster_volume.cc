@@ -8,6 +8,7 @@
 #include "rpc/rpc_server.h"
 #include "runtime/fiber.h"
 #include "volume/engine_check.h"
+#include "volume/failover/claim_throttle.h"
 #include "volume/failover/election.h"
 #include "volume/failover/writer_term.h"
 #include "volume/reader/batch_reader.h"
@@ -222,7 +223,11 @@ class ClusterVolume final : public Volume {
     status.set_page_reads(read_counters_.read_count);
     status.set_page_read_requests(read_counters_.request_count);
     status.set_read_bytes_received(read_counters_.received_bytes);
-    if (WriterTerm* term = FindTerm()) term->FillStatus(status);
+    if (WriterTerm* term = FindTerm()) {
+      term->FillStatus(status);
+    } else {
+      status.set_claim_delay_s(std::chrono::ceil<std::chrono::seconds>(GetRemainingClaimDelay(state_, *view)).count());
+    }
     return status;
   }
 

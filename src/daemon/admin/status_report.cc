@@ -193,6 +193,9 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
   if (report.cluster) DropRemovedNodes(client.GetConfig(), *report.cluster);
   if (report.IsStorageKnown()) AddUnregisteredNodes(client.GetConfig(), *report.cluster);
   if (report.unhealthy_etcd_members.empty()) FetchUnlistedEtcdVoters(client, report);
+  if (!report.HasEtcdLeader() && report.etcd_wait.empty()) {
+    for (const auto& member : client.FetchEtcdMemberStates()) report.running_etcd_members.insert(member.name());
+  }
   if (!report.IsStorageKnown() && report.HasEtcdLeader()) report.surveyed_storage = SurveyStorageNodes(client);
   return report;
 }

@@ -7,6 +7,7 @@
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,8 @@ struct StatusReport {
   std::optional<pb::ClusterStatus> cluster;
   size_t etcd_member_count = 0;
   std::vector<std::string> unhealthy_etcd_members;
+  // Those whose supervisor answers. Fetched only while etcd has no leader.
+  std::set<std::string> running_etcd_members;
   // The names, or else the peer URLs, of the voters that the cluster file lacks.
   std::vector<std::string> unlisted_etcd_voters;
   // What etcd's members wait for, with the command that ends the wait and its risk. Empty unless they hold back.

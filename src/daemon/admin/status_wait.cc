@@ -162,8 +162,13 @@ class WaitDescriber {
   [[nodiscard]] std::string DescribeEtcd() const {
     if (report_.HasEtcdLeader()) return "";
     if (!report_.etcd_wait.empty()) return report_.etcd_wait;
-    return fmt::format("failover, repair and process starts wait, because etcd has no majority. Run {} (no risk)",
-                       FormatStartCommand("etcd", fmt::format("{}", fmt::join(report_.unhealthy_etcd_members, " "))));
+    const std::string cause = "failover, repair and process starts wait, because etcd has no majority";
+    // Without a majority, the members that run are unhealthy too.
+    Names stopped = report_.unhealthy_etcd_members;
+    std::erase_if(stopped, [this](const std::string& name) { return report_.running_etcd_members.contains(name); });
+    if (stopped.empty()) return cause + ". Every member runs: check the network between them, and their logs";
+    return fmt::format("{}. Run {} (no risk)", cause,
+                       FormatStartCommand("etcd", fmt::format("{}", fmt::join(stopped, " "))));
   }
 
   [[nodiscard]] std::string DescribeNoWriter() const {
@@ -186,6 +191,16 @@ class WaitDescriber {
                             [](const auto& server) { return server.role() == pb::ServerStatus::DOWN; })) {
       return fmt::format("no server is the writer, as none is running. Run {} (no risk)",
                          FormatStartCommand("server", "server"));
+    }
+    uint32_t delay_s = UINT32_MAX;
+    for (const pb::ServerStatus& server : report_.servers) {
+      if (server.role() != pb::ServerStatus::DOWN) delay_s = std::min(delay_s, server.claim_delay_s());
+    }
+    if (delay_s > 0) {
+      return fmt::format(
+          "no server is the writer for another {} s, because over 256 consecutive writers each ended within ten "
+          "minutes. One then takes over by itself. Their logs say why they ended",
+          delay_s);
     }
     return "no server is the writer yet. One takes over by itself within seconds, so no command is needed";
   }

@@ -4,21 +4,23 @@
 // are those of the default `lease_wait`.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
-#include "volume/volume_options.h"
+#include "volume/volume_state.h"
 
 namespace hexad::volume {
 
 // A writer resets the count after this long.
 inline Duration GetMinLongTermDuration(const VolumeOptions& options) { return 300 * options.lease_wait; }
 
-// The age that a lease with `short_term_count` must reach before the next claim.
-inline Duration ComputeClaimDelay(const VolumeOptions& options, uint32_t short_term_count) {
-  constexpr uint32_t kUndelayedTermCount = 256;
-  const uint32_t excess_count = short_term_count - std::min(short_term_count, kUndelayedTermCount);
-  return std::min<Duration>(excess_count * options.lease_wait / 2, GetMinLongTermDuration(options));
-}
+// How much longer this server must wait, from `view`'s read, before it claims the volume. The time before it first saw
+// the lease counts too, so a program that gives up and starts again does not wait anew.
+Duration GetRemainingClaimDelay(const VolumeState& state, const ObservedView& view);
+
+// Lease::short_term_count for this server's claim after `view`.
+uint32_t CountShortTerms(const VolumeState& state, const ObservedView& view);
+
+// Call for every lease that is written.
+void SetLeaseWriteTime(const VolumeState& state, pb::Lease& lease);
 
 }  // namespace hexad::volume

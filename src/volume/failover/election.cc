@@ -49,13 +49,13 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, cons
           lease_age >= 5 * options.lease_wait);
 }
 
-// A switchover is never delayed. Logs each delay once, and `logged_revision` is the lease of the last.
-bool IsClaimDelayed(const VolumeOptions& options, const ObservedView& view, metadata::Revision& logged_revision) {
-  const Duration delay = ComputeClaimDelay(options, view.lease.short_term_count());
-  if (view.lease.successor() == options.name || view.read_time - view.lease_seen_time >= delay) return false;
+// Logs each delay once, and `logged_revision` is the lease of the last.
+bool IsClaimDelayed(const VolumeState& state, const ObservedView& view, metadata::Revision& logged_revision) {
+  const Duration delay = GetRemainingClaimDelay(state, view);
+  if (delay == Duration::zero()) return false;
   if (std::exchange(logged_revision, view.lease_revision) != view.lease_revision) {
     spdlog::error("{} consecutive writers each lasted less than {} s: waiting {} s before claiming the volume",
-                  view.lease.short_term_count(), GetMinLongTermDuration(options) / 1s, delay / 1s);
+                  view.lease.short_term_count(), GetMinLongTermDuration(state.options) / 1s, delay / 1s);
   }
   return true;
 }
@@ -229,7 +229,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
       OfferToReplaceBlockedWriter(state, *view, reachable_since);
       continue;
     }
-    if (IsClaimDelayed(options, *view, delayed_lease_revision)) continue;
+    if (IsClaimDelayed(state, *view, delayed_lease_revision)) continue;
     const absl::StatusOr<Lsn> highest_scl = CheckReadQuorums(state);
     if (const absl::Status& status = highest_scl.status(); !status.ok()) {
       RecordProbe("election.no_read_quorum");
@@ -256,7 +256,8 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     claim.set_writer_token(writer_token);
     claim.set_writer_confirms_reads(!options.uses_lease_reads);
     pb::Lease lease;
-    lease.set_short_term_count(view->lease.short_term_count() + 1);
+    lease.set_short_term_count(CountShortTerms(state, *view));
+    SetLeaseWriteTime(state, lease);
     SiteSilence(view->lease, view->lease_seen_time).AddToLease(GetTime(), lease);
     const absl::StatusOr<metadata::Revision> revision = state.store.UpdateVolume(
         claim, lease, view->volume_revision, view->lease_revision, GetTime() + options.lease_wait);

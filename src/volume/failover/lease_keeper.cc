@@ -51,6 +51,7 @@ void LeaseKeeper::RunRenewals() {
 
 absl::Status LeaseKeeper::WriteLease(pb::Lease lease) {
   if (GetTime() - start_time_ < GetMinLongTermDuration(state_.options)) lease.set_short_term_count(short_term_count_);
+  SetLeaseWriteTime(state_, lease);
   site_silence_.AddToLease(GetTime(), lease);
   const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
   if (view->volume->writer_token() != writer_token_) return absl::AbortedError("another server is the writer");

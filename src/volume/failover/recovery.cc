@@ -7,6 +7,7 @@
 #include "protocol/cuts.h"
 #include "runtime/backoff.h"
 #include "runtime/probe.h"
+#include "volume/failover/claim_throttle.h"
 #include "volume/failover/missed_redo.h"
 #include "volume/failover/node_survey.h"
 #include "volume/failover/site_silence.h"
@@ -264,6 +265,7 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
     if (view->volume->writer_token() == record.writer_token()) {
       pb::Lease lease;
       lease.set_short_term_count(view->lease.short_term_count());
+      SetLeaseWriteTime(state, lease);
       SiteSilence(view->lease, view->lease_seen_time).AddToLease(GetTime(), lease);
       revision = state.store.UpdateVolume(record, lease, view->volume_revision, std::nullopt, deadline);
     }

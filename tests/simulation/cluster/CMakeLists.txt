@@ -28,6 +28,7 @@ hexad_add_test(simulated_cluster_test
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
+          claim_delay_test.cc
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc
@@ -38,3 +39,7 @@ hexad_add_test(simulated_cluster_test
 add_test(NAME KnownIssue.PageBeyondItsSegmentIsAccepted
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*PageBeyondItsSegmentIsRefused)
 set_tests_properties(KnownIssue.PageBeyondItsSegmentIsAccepted PROPERTIES PASS_REGULAR_EXPRESSION "Append returned OK")
+add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
+  COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
+set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES
+  PASS_REGULAR_EXPRESSION "no commit until etcd returned")

@@ -52,5 +52,24 @@ TEST(WriterWithoutEtcdTest, DoesNotHoldUpRepair) {
   });
 }
 
+// A known issue: see journal/bug_etcd_loss_during_repair_stops_commits.md.
+TEST(WriterWithoutEtcdTest, DISABLED_CommitsContinueIfEtcdFailsAfterNodesGetUnreadChange) {
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.server_count = 1;
+  configuration.controller.initial_segment_count = 1;
+  RunScenario(configuration, [](Scenario& scenario) {
+    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
+    const Machine& writer = scenario.WaitForWriter();
+    etcd.BlockHost(writer);
+    scenario.ReplaceCopy(scenario.GetFirstVoter("a"));
+    etcd.GetOptions().is_available = false;
+    const Duration failure_time = scenario.GetSimulator().GetTime();
+    EXPECT_TRUE(WaitUntil([&] { return scenario.GetCounters().last_commit_start_time > failure_time; }, 5s))
+        << "no commit until etcd returned";
+    etcd.GetOptions().is_available = true;
+    etcd.UnblockHost(writer);
+  });
+}
+
 }  // namespace
 }  // namespace hexad::simulation

@@ -46,6 +46,7 @@ class LagStatusTest : public testing::Test {
     for (int index = 0; index < kCopiesPerSegment; ++index) {
       pb::NodeStatus status;
       status.set_epoch(state_.GetVolumeEpoch());
+      if (index == 0) status.set_space_level(first_space_level_);
       pb::CopyStatus& copy = *status.add_copies();
       copy.set_copy_id(index);
       copy.set_state(pb::COPY_READY);
@@ -59,6 +60,7 @@ class LagStatusTest : public testing::Test {
   metadata::VolumeView view_;
   ClusterState state_;
   TimePoint now_;
+  pb::SpaceLevel first_space_level_ = pb::SPACE_SUFFICIENT;
 };
 
 TEST_F(LagStatusTest, NewControllerNeverReportsLaggingCopyAsCaughtUp) {
@@ -84,6 +86,13 @@ TEST_F(LagStatusTest, LagIsKnownRightAfterFailover) {
   for (int count = 0; count < 10; ++count) PollNodes(Lsn(2, 1));
   OpenEpoch(kDurableLsn);
   EXPECT_EQ(PollNodes(Lsn(2, 1)).lagging_copy_count(), 1);
+}
+
+TEST_F(LagStatusTest, CopyOnExhaustedDiskIsNotLive) {
+  first_space_level_ = pb::SPACE_LOW;
+  EXPECT_EQ(PollNodes(kDurableLsn).min_live_copies(), 6);
+  first_space_level_ = pb::SPACE_EXHAUSTED;
+  EXPECT_EQ(PollNodes(kDurableLsn).min_live_copies(), 5);
 }
 
 TEST_F(LagStatusTest, RecordsThatCutVoidsCauseNoLag) {

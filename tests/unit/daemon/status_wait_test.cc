@@ -107,6 +107,24 @@ TEST(StatusWaitTest, EtcdWithoutALeaderIsNamedWithOrWithoutAWriter) {
   }
 }
 
+TEST(StatusWaitTest, EtcdMembersThatRunAreNotToBeStarted) {
+  StatusReport report = CreateReport("vvvvvv", pb::ServerStatus::WRITER);
+  report.unhealthy_etcd_members = {"e1", "e2", "e3"};
+  report.running_etcd_members = {"e1"};
+  EXPECT_THAT(GetFirstLine(report), HasSubstr("`hexad local start e2 e3`"));
+  report.running_etcd_members = {"e1", "e2", "e3"};
+  EXPECT_THAT(GetFirstLine(report), AllOf(HasSubstr("check the network"), Not(HasSubstr("hexad local start"))));
+}
+
+TEST(StatusWaitTest, ShortestClaimDelayOfRunningServersIsNamed) {
+  StatusReport report = CreateReport("vvvvvv", pb::ServerStatus::REPLICA);
+  report.servers[0].set_claim_delay_s(35);
+  report.servers.push_back(report.servers[0]);
+  report.servers[1].set_claim_delay_s(34);
+  report.servers.emplace_back().set_role(pb::ServerStatus::DOWN);
+  EXPECT_THAT(GetFirstLine(report), HasSubstr("for another 34 s"));
+}
+
 TEST(StatusWaitTest, IncompleteLogAndMissingServersAreNamed) {
   StatusReport report = CreateReport("uuuuud", pb::ServerStatus::DOWN);
   EXPECT_THAT(GetFirstLine(report), HasSubstr("`hexad local start server`"));
