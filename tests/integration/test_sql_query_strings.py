@@ -14,6 +14,8 @@ PAYMENT = "BEGIN; UPDATE accounts SET balance = balance - 10; COMMIT"
 READ_BALANCE = "SELECT balance FROM accounts"
 CREATE_ENTRIES = "CREATE TABLE entries (id int PRIMARY KEY, note text)"
 UNSUPPORTED = [
+    "SELECT current_setting('work_mem')",
+    "SELECT ctid, xmin FROM accounts",
     "ALTER TABLE accounts ADD COLUMN note text",
     "ALTER TABLE accounts ADD CHECK (abs(balance) < 1000)",
     "ALTER TABLE accounts ADD UNIQUE (balance) DEFERRABLE",

@@ -1,6 +1,7 @@
 #include "sql/expression/binder.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <limits>
 
@@ -15,6 +16,7 @@ namespace {
 using enum ExpressionKind;
 
 constexpr std::string_view kAnonymousColumnName = "?column?";
+constexpr std::array<std::string_view, 6> kSystemColumnNames = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"};
 
 std::optional<int64_t> ParseInteger(std::string_view text) {
   int64_t integer = 0;
@@ -358,6 +360,9 @@ Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
   if (!qualifier.empty()) CheckInScope(qualifier);
   RejectFeatureIf(qualifier.empty() && std::ranges::find(scope_, name, &ScopeEntry::name) != scope_.end(),
                   "a reference to a whole row");
+  if (!scope_.empty() && std::ranges::find(kSystemColumnNames, name) != kSystemColumnNames.end()) {
+    RejectFeature(fmt::format("system column {}", name));
+  }
   Error error(sql_state::kUndefinedColumn, R"(column "{}" does not exist)", name);
   error.position = statement_.GetPosition(reference.location);
   throw std::move(error);

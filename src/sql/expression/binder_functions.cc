@@ -90,6 +90,10 @@ Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
   }
   if (!function.argument_type) return MakeExpression(kFunction, {function.result_type}, *index);
   Expression argument = BindExpression(*call.args[0]);
+  // Like any missing feature, this must be found before an earlier statement of the query commits.
+  if (const auto* text = std::get_if<std::string>(&argument.value); text != nullptr && name == "current_setting") {
+    RejectUnsupportedSetting(*text);
+  }
   // The assignment cast would round a fraction to the process id of another session.
   if (function.argument_type == TypeId::kInt4 && argument.type.id != TypeId::kUnknown && !IsInteger(argument.type.id)) {
     throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name,

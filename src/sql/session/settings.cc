@@ -7,7 +7,6 @@
 #include <limits>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/match.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
@@ -260,17 +259,25 @@ std::shared_ptr<const SettingValues> CopyWithValue(const SettingValues& original
   return values;
 }
 
+const SettingDefinition* FindDefinition(std::string_view name) {
+  return std::ranges::find_if(
+      kDefinitions, [name](const SettingDefinition& candidate) { return EqualsIgnoringCase(candidate.name, name); });
+}
+
 }  // namespace
 
 SettingId FindSetting(std::string_view name) {
-  const auto* definition = std::ranges::find_if(kDefinitions, [name](const SettingDefinition& candidate) {
-    return absl::EqualsIgnoreCase({candidate.name.data(), candidate.name.size()}, {name.data(), name.size()});
-  });
-  if (definition == kDefinitions.end()) {
-    if (IsPostgresSetting(name)) RejectFeature(fmt::format(R"(configuration parameter "{}")", name));
-    throw Error(sql_state::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name);
+  if (const auto* definition = FindDefinition(name); definition != kDefinitions.end()) {
+    return definition - kDefinitions.begin();
   }
-  return definition - kDefinitions.begin();
+  RejectUnsupportedSetting(name);
+  throw Error(sql_state::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name);
+}
+
+void RejectUnsupportedSetting(std::string_view name) {
+  if (FindDefinition(name) == kDefinitions.end() && IsPostgresSetting(name)) {
+    RejectFeature(fmt::format(R"(configuration parameter "{}")", name));
+  }
 }
 
 std::string_view GetSettingName(SettingId setting) { return kDefinitions[setting].name; }

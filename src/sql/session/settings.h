@@ -43,6 +43,8 @@ using SettingId = size_t;
 
 // Ignores case. Throws 0A000 for a setting that only PostgreSQL has, and 42704 for other names.
 SettingId FindSetting(std::string_view name);
+// Throws only the 0A000 of FindSetting.
+void RejectUnsupportedSetting(std::string_view name);
 std::string_view GetSettingName(SettingId setting);
 
 // The value that SET `name` TO `arguments` gives the setting. Throws 22023 if there are several and it is no list.
