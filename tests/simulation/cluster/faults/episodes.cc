@@ -80,7 +80,9 @@ void RequireCommitWithSiteDown(FaultContext& context) {
   const SiteOutage outage(context, site);
   bool is_destroyed = false;
   context.cluster_operator.RequireCommit(ClusterOperator::kProgressTimeout, [&] {
-    if (!is_destroyed && context.cluster_operator.IsWaitingForUnverifiedCopies()) {
+    // A writer verifies every copy by itself, even while it cannot commit.
+    if (!is_destroyed && context.cluster.FindWriter() == nullptr &&
+        context.cluster_operator.IsWaitingForUnverifiedCopies()) {
       is_destroyed = true;
       HEXAD_CHECK(context.budget.BeginFault(nodes, Damage::kLost));
       context.StopMachines(nodes, StopKind::kPowerLoss);
