@@ -19,8 +19,8 @@ replica lacks. The 80 ms after that stay exempt, for the first frame to arrive.
 
 ## Tests
 
-`ForwardingTreeTest.LaterLargeTransactionsOfTheSourceDoNotHideAFailedLink` failed on 6d5c0c9. Case:
-`replicas/large_commits_hide_failed_forwarder`.
+`ForwardingTreeTest.LaterLargeTransactionsOfTheSourceDoNotHideAFailedLink` failed on 6d5c0c9.
+The script of the report passes now. It measures a stall in real time, and so is not part of CI.
 
 ## Cost
 

@@ -124,7 +124,10 @@ std::string StatusReport::GetWriteRefusal() const {
   // Neither a failover nor a repair can start before that wait ends.
   if (!etcd_wait.empty() && !has_open_writer) return etcd_wait;
   if (const pb::ServerStatus* writer = FindWriter(servers)) return writer->write_refusal();
-  if (cluster && cluster->blocked_segments_size() > 0) return cluster->write_refusal();
+  // The controller may still have the last reply of a writer that accepted writes.
+  if (cluster && cluster->blocked_segments_size() > 0 && !cluster->write_refusal().empty()) {
+    return cluster->write_refusal();
+  }
   if (!HasEtcdLeader()) return "no server is the writer, and etcd has no majority";
   if (cluster && !cluster->has_volume()) return "the volume has not been created yet";
   return "no server is the writer";

@@ -58,6 +58,14 @@ TEST(StatusReportTest, ReportsWithoutControllerOrEtcd) {
               testing::AllOf(HasSubstr("etcd has no majority"), HasSubstr("NONE REPLIES")));
 }
 
+// The controller still has the last reply of a writer that has stepped down.
+TEST(StatusReportTest, IsNotWritableWithoutAWriterWhateverTheControllerSays) {
+  StatusReport report{.servers = {CreateServer("server-a1", pb::ServerStatus::REPLICA, 2)}};
+  report.cluster.emplace().add_blocked_segments(0);
+  report.cluster->set_has_volume(true);
+  EXPECT_EQ(report.GetWriteRefusal(), "no server is the writer");
+}
+
 TEST(StatusReportTest, NamesCauseOfRefusalAndRepairTime) {
   StatusReport report{.servers = {CreateServer("server-a1", pb::ServerStatus::WRITER, 2)},
                       .cluster = pb::ClusterStatus()};
