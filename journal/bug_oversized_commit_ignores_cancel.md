@@ -10,6 +10,9 @@
 page reads, frames, admission and other commits poll it every 500 ms, and the last check directly precedes the attempt, which does not suspend before its LSN.
 The volume's read cannot be interrupted, so one that has taken 500 ms starts again in a fiber that the session can leave behind.
 
-**Tests.** `RefusesAnOversizedCommitAfterReadingAtMostOneCacheOfLeaves` (32,474 reads before, for a cache of 512 pages) and `APageReadCanBeInterrupted` in tests/unit/engine/btree/commit_waits_test.cc.
+The first version passed the flag only to a transaction's final commit and to bulk batches. An independent, model-run test of it found that TRUNCATE, CREATE INDEX and bulk
+loads ignored a cancel while they committed their new tree. Every commit now takes its caller's context, with the statement's deadline.
+
+**Tests.** `AStatementsOwnCommitsEndAtAnInterruptionOrItsDeadline`, `RefusesAnOversizedCommitAfterReadingAtMostOneCacheOfLeaves` (32,474 reads before, for a cache of 512 pages) and `APageReadCanBeInterrupted` in tests/unit/engine/btree/commit_waits_test.cc.
 
 **Cost.** A page read that takes over 500 ms is sent once more. A commit between the documented limit and the cache's size, which could succeed by chance, fails more often.

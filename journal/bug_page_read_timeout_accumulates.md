@@ -9,6 +9,9 @@
 **Fix.** A load or upgrade that has used up the timeout fails all its waiters with 58030. Any other failure, the owner's cancellation or statement timeout included,
 still lets a waiter repeat the read. A query that waited for a read-ahead which timed out fails too.
 
-**Test.** `AllWhoWaitForOnePageShareItsTimeout` in tests/unit/engine/btree/commit_waits_test.cc, which failed before.
+An independent, model-run test of that found that the timeout still began again when the owner was cancelled: 58030 came after 51 s. The pool now remembers for 10 s how much of
+the timeout a cancelled read had used. The page's next read gets the rest, and at least an eighth.
 
-**Cost.** A query that joins a read late fails with it, after less than 30 s of its own.
+**Tests.** `ACancelledReadDoesNotRestartThePageReadTimeout` and `AllWhoWaitForOnePageShareItsTimeout` in tests/unit/engine/btree/commit_waits_test.cc, which failed before.
+
+**Cost.** Each unbatched read takes a mutex. A query that joins a read late fails with it, after less than 30 s of its own.

@@ -169,7 +169,7 @@ class BTreeEngine final : public Engine {
     if (format_version < kFormatVersion) {
       const auto load_pages = [](PageLoader& loader) { loader.LoadPage(kFormatPage); };
       const auto describe_changes = [](AtomicWrite& write) { write.MarkSchemaChange(); };
-      engine_.committer.Commit(reader.GetLoop(), {load_pages, describe_changes});
+      engine_.committer.Commit({.loop = reader.GetLoop()}, {load_pages, describe_changes});
     }
     AdvanceRole(Role::kWriter);
     spdlog::info("the database is open for writing");

@@ -33,6 +33,8 @@ class Stream {
 
   // True if the connection has failed or the peer has ended its output, even with bytes unread. A system call.
   [[nodiscard]] virtual bool IsClosedByPeer() const = 0;
+  // The same without a system call, so it may miss what has happened since the loop last polled.
+  [[nodiscard]] virtual bool IsKnownClosedByPeer() const { return IsClosedByPeer(); }
   // True if the peer's host has long acknowledged neither data nor probes. A peer that merely does not read is
   // reachable. Only a stream accepted with Security::kNone needs this, as the others fail by themselves. A system call.
   [[nodiscard]] virtual bool IsPeerUnreachable() const { return false; }

@@ -9,20 +9,11 @@
 #include "runtime/probe.h"
 
 namespace hexad::server {
-namespace {
-
-// Short requests commit without a system call.
-constexpr Duration kMinDisconnectionCheckInterval = 10ms;
-
-}  // namespace
 
 Message ClientChannel::ReceiveMessage() {
   ApplyBackpressure();
   const Message message = ReadMessage(/*is_between_statements=*/true);
-  if (std::exchange(is_between_requests_, false)) {
-    session_->ClearCancellation();
-    next_disconnection_check_time_ = GetTime() + kMinDisconnectionCheckInterval;
-  }
+  if (std::exchange(is_between_requests_, false)) session_->ClearCancellation();
   return message;
 }
 
@@ -160,10 +151,7 @@ void ClientChannel::CloseIfDisconnected() {
 }
 
 void ClientChannel::PrepareToCommit() {
-  const TimePoint now = GetTime();
-  if (now < next_disconnection_check_time_) return;
-  next_disconnection_check_time_ = now + kMinDisconnectionCheckInterval;
-  CloseIfDisconnected();
+  if (stream_.IsKnownClosedByPeer()) CloseIfDisconnected();
 }
 
 bool ClientChannel::IsFlushDue() const {

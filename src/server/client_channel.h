@@ -135,8 +135,6 @@ class ClientChannel final : public sql::Client {
   sql::Session* session_ = nullptr;
   bool is_idle_ = false;
   bool is_between_requests_ = true;
-  // A commit before this time assumes that the client is still connected.
-  TimePoint next_disconnection_check_time_;
   uint64_t received_message_count_ = 0;
 
   // The LSN covers all held output so far, and `needs_leadership` that since the last Flush.

@@ -25,7 +25,7 @@ PageLoader::~PageLoader() {
 }
 
 void PageLoader::LockMutex(InterruptibleMutex& mutex) const {
-  if (mutex.TryLock(context_, context_.frame_deadline)) return;
+  if (mutex.TryLock(context_, std::min(context_.deadline, context_.frame_deadline))) return;
   ThrowIfCancelled(context_);
   throw Error(sql_state::kOutOfMemory, "out of cache memory: the commit timed out waiting for other large commits");
 }
@@ -93,7 +93,8 @@ Committer::Committer(Environment& environment, volume::Volume& volume, const Eng
       allocator_(allocator),
       spare_page_count_(std::min<size_t>(pool.GetFrames().GetFrameCount() / 256, 8)) {}
 
-Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
+Lsn Committer::Commit(const CallContext& caller, const CommitPlan& plan) {
+  const LoopIndex loop = caller.loop;
   LoopState& state = states_[loop];
   if (state.write == nullptr) state.write = std::make_unique<AtomicWrite>(volume_, snapshots_, pool_, allocator_, loop);
   PageReserve& reserve = state.write->GetReserve();
@@ -101,7 +102,8 @@ Lsn Committer::Commit(LoopIndex loop, const CommitPlan& plan) {
   const size_t estimated_page_count =
       spare_page_count_ + std::min(plan.added_bytes / kEstimatedBytesPerNewPage, pool_.GetFrames().GetFrameCount() / 4);
 
-  const CallContext context{.loop = loop, .frame_deadline = deadline, .interrupt_flag = plan.interrupt_flag};
+  CallContext context = caller;
+  context.frame_deadline = deadline;
   PageLoader loader(pool_, context, pinning_mutex_, large_commit_mutex_);
   size_t required_page_count = 0;
   size_t failure_count = 0;

@@ -60,8 +60,6 @@ struct CommitPlan {
   size_t added_bytes = 0;
   // The commit is refused while the volume is low on space.
   bool may_grow_volume = false;
-  // As in CallContext. Nothing suspends between the last check of this flag and the commit's LSN.
-  const std::atomic<bool>* interrupt_flag = nullptr;
 };
 
 // Runs attempts of a commit until one succeeds, and does all the waiting between them. Thread-safe.
@@ -71,7 +69,8 @@ class Committer {
             BufferPool& pool, PageAllocator& allocator);
 
   // Returns the commit's last LSN, or Lsn() if it changed nothing. If it throws, nothing has changed.
-  Lsn Commit(LoopIndex loop, const CommitPlan& plan);
+  // Nothing suspends between its last check for an interruption of `caller` and the LSN.
+  Lsn Commit(const CallContext& caller, const CommitPlan& plan);
 
  private:
   struct LoopState {

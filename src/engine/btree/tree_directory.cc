@@ -1,5 +1,6 @@
 #include "engine/btree/tree_directory.h"
 
+#include "absl/cleanup/cleanup.h"
 #include "engine/btree/tree_cursor.h"
 #include "protocol/redo_operations.h"
 
@@ -83,41 +84,43 @@ std::optional<DroppedTree> TreeDirectory::FindDroppedTree(SnapshotReader& reader
 }
 
 // A reservation precedes, in the log, every commit that uses its ids. If a crash loses it, those are lost too.
-uint64_t TreeDirectory::GenerateUniqueId(LoopIndex loop) {
+uint64_t TreeDirectory::GenerateUniqueId(const CallContext& context) {
   const uint64_t id = next_id_++;
   while (id >= reserved_id_end_) {
-    const std::scoped_lock lock(reservation_mutex_);
+    while (!reservation_mutex_.TryLock(context, context.deadline)) ThrowIfCancelled(context);
+    const absl::Cleanup unlock = [this] { reservation_mutex_.Unlock(); };
     if (id < reserved_id_end_) break;
     const uint64_t new_end = id + kIdsPerReservation;
     const std::string value = EncodeNumber(new_end);
-    CommitEntry(loop, {.key = kIdCounterKey, .value = value}, [](AtomicWrite&) {});
+    CommitEntry(context, {.key = kIdCounterKey, .value = value}, [](AtomicWrite&) {});
     reserved_id_end_ = new_end;
   }
   return id;
 }
 
-TreeLocation TreeDirectory::CreateTree(LoopIndex loop) {
-  TreeLocation location{.tree = GenerateUniqueId(loop)};
+TreeLocation TreeDirectory::CreateTree(const CallContext& context) {
+  TreeLocation location{.tree = GenerateUniqueId(context)};
   const std::string key = EncodeDirectoryKey(TreeState::kDropped, location.tree);
   std::string operations;
   AppendInitialize(operations);
   // The value is a view of `location.root`, which each attempt sets.
-  CommitEntry(loop, {.key = key, .value = EncodePageId(location.root)},
+  CommitEntry(context, {.key = key, .value = EncodePageId(location.root)},
               [&](AtomicWrite& write) { location.root = write.CreatePage(operations); });
   return location;
 }
 
-void TreeDirectory::RemoveDroppedTree(LoopIndex loop, TreeId tree, std::span<const PageId> pages) {
+void TreeDirectory::RemoveDroppedTree(const CallContext& context, TreeId tree, std::span<const PageId> pages) {
   const std::string key = EncodeDirectoryKey(TreeState::kDropped, tree);
-  CommitEntry(loop, {.key = key, .is_erase = true}, [&](AtomicWrite& write) {
+  CommitEntry(context, {.key = key, .is_erase = true}, [&](AtomicWrite& write) {
     for (const PageId page_id : pages) write.FreePage(page_id);
   });
 }
 
-void TreeDirectory::CommitEntry(LoopIndex loop, TreeWrite write, absl::FunctionRef<void(AtomicWrite&)> describe_more) {
+void TreeDirectory::CommitEntry(const CallContext& context, TreeWrite write,
+                                absl::FunctionRef<void(AtomicWrite&)> describe_more) {
   write.tree = kDirectoryTree;
   write.root = kDirectoryRootPage;
-  writer_.CommitWrites(loop, {&write, 1}, describe_more);
+  writer_.CommitWrites(context, {&write, 1}, describe_more);
 }
 
 }  // namespace hexad::engine

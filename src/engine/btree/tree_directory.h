@@ -58,11 +58,11 @@ class TreeDirectory {
   void OpenForWriting(SnapshotReader& reader, Lsn snapshot);
   std::optional<PageId> FindLatestRoot(SnapshotReader& reader, TreeId tree);
   std::optional<DroppedTree> FindDroppedTree(SnapshotReader& reader, TreeId tree);
-  uint64_t GenerateUniqueId(LoopIndex loop);
+  uint64_t GenerateUniqueId(const CallContext& context);
   // Commits an empty tree in the state kDropped.
-  TreeLocation CreateTree(LoopIndex loop);
+  TreeLocation CreateTree(const CallContext& context);
   // Commits the removal of a dropped tree's entry, together with freeing its last pages.
-  void RemoveDroppedTree(LoopIndex loop, TreeId tree, std::span<const PageId> pages);
+  void RemoveDroppedTree(const CallContext& context, TreeId tree, std::span<const PageId> pages);
 
  private:
   struct RootCache {
@@ -70,7 +70,7 @@ class TreeDirectory {
     absl::flat_hash_map<TreeId, PageId> roots;
   };
 
-  void CommitEntry(LoopIndex loop, TreeWrite write, absl::FunctionRef<void(AtomicWrite&)> describe_more);
+  void CommitEntry(const CallContext& context, TreeWrite write, absl::FunctionRef<void(AtomicWrite&)> describe_more);
 
   SnapshotManager& snapshots_;
   TreeWriter& writer_;
@@ -78,7 +78,7 @@ class TreeDirectory {
 
   alignas(kCacheLineBytes) std::atomic<uint64_t> next_id_ = 0;
   std::atomic<uint64_t> reserved_id_end_ = 0;
-  FiberMutex reservation_mutex_;
+  InterruptibleMutex reservation_mutex_;
 };
 
 }  // namespace hexad::engine

@@ -60,9 +60,9 @@ void SortWrites(std::span<TreeWrite> writes) {
   std::ranges::copy(sorted_writes, writes.begin());
 }
 
-Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
-                             absl::FunctionRef<void(AtomicWrite&)> describe_more,
-                             const std::atomic<bool>* interrupt_flag) {
+Lsn TreeWriter::CommitWrites(const CallContext& context, std::span<TreeWrite> writes,
+                             absl::FunctionRef<void(AtomicWrite&)> describe_more) {
+  const LoopIndex loop = context.loop;
   SortWrites(writes);
   size_t added_bytes = 0;
   bool may_grow_volume = false;
@@ -87,8 +87,7 @@ Lsn TreeWriter::CommitWrites(LoopIndex loop, std::span<TreeWrite> writes,
     describe_more(write);
     state.planner.DescribeWrites(pool_, write, writes);
   };
-  const Lsn commit_lsn =
-      committer_.Commit(loop, {load_pages, describe_changes, added_bytes, may_grow_volume, interrupt_flag});
+  const Lsn commit_lsn = committer_.Commit(context, {load_pages, describe_changes, added_bytes, may_grow_volume});
   for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
   for (const TreeWrite* const write : state.planner.GetStampResets()) {
     stamp_resets_.AddReset(write->tree, HashKey(write->tree, write->key), write->erasure, commit_lsn);

@@ -20,9 +20,8 @@ class TreeWriter {
 
   // Commits `writes`, which have no key twice, in any order. `describe_more` adds other changes to the same commit; it
   // runs first in each attempt, must not latch a node of the written trees, and may set the bytes of the values.
-  // `interrupt_flag` is as in CommitPlan.
-  Lsn CommitWrites(LoopIndex loop, std::span<TreeWrite> writes, absl::FunctionRef<void(AtomicWrite&)> describe_more,
-                   const std::atomic<bool>* interrupt_flag = nullptr);
+  Lsn CommitWrites(const CallContext& context, std::span<TreeWrite> writes,
+                   absl::FunctionRef<void(AtomicWrite&)> describe_more);
 
   void CollectMetrics(MetricSink& sink);
 

@@ -165,7 +165,7 @@ bool Prewriter::TryLoadSortedWrites(std::span<const TreeWrite> writes) {
 }
 
 std::unique_ptr<TreeLoader> Prewriter::CreateLoader() {
-  return std::make_unique<TreeLoader>(engine_, context_, engine_.directory.CreateTree(context_.loop));
+  return std::make_unique<TreeLoader>(engine_, context_, engine_.directory.CreateTree(context_));
 }
 
 bool Prewriter::IsOverwritten(const Run& run) const {

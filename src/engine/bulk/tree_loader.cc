@@ -41,8 +41,7 @@ void TreeLoader::Flush() {
     engine_.pool.LoadPage(page_id, context_);
   }
   for (TreeWrite& write : batch_) write.hint = hint;
-  commit_lsns_.push_back(
-      engine_.writer.CommitWrites(context_.loop, batch_, [](AtomicWrite&) {}, context_.interrupt_flag));
+  commit_lsns_.push_back(engine_.writer.CommitWrites(context_, batch_, [](AtomicWrite&) {}));
   batch_.clear();
   batch_bytes_ = 0;
 }

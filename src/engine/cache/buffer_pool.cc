@@ -26,6 +26,8 @@ constexpr Duration kFramePollPeriod = 1ms;
 constexpr uint32_t kYieldsBeforeSleep = 2;
 // The page read timeout is divided among these, so that a shorter jump of the clock cannot use it up either.
 constexpr int kReadAttemptCount = 2;
+// A read that takes over from a cancelled one keeps at least this fraction of the timeout.
+constexpr int kMinReadTimeoutDivisor = 8;
 
 size_t CountFrames(size_t cache_bytes) {
   return std::max(kMinFrameCount, (cache_bytes - cache_bytes / kUndoShareDivisor) / (sizeof(Page) + sizeof(Frame)));
@@ -383,15 +385,22 @@ bool BufferPool::UpdateLoad(PageId page_id, const Update& update) {
 
 absl::Status BufferPool::ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, const CallContext& context) {
   const Clock& clock = environment_.GetClock();
-  const Duration attempt_timeout = read_timeout_ / kReadAttemptCount;
+  const Duration inherited_duration = cancelled_reads_.TakeUsedDuration(page_id);
+  const Duration attempt_timeout =
+      std::max(read_timeout_ - inherited_duration, read_timeout_ / kMinReadTimeoutDivisor) / kReadAttemptCount;
   for (int timeout_count = 0;;) {
-    const TimePoint deadline = std::min(context.deadline, clock.GetTime() + attempt_timeout);
+    const TimePoint start_time = clock.GetTime();
+    const TimePoint deadline = std::min(context.deadline, start_time + attempt_timeout);
     absl::Status status = RunReadAttempt(page_id, snapshot, page, context, deadline);
     if (!absl::IsDeadlineExceeded(status)) return status;
     const TimePoint now = clock.GetTime();
-    if (now >= context.deadline || context.IsInterrupted()) return absl::CancelledError("the statement was cancelled");
     // An attempt that ends this late was ended by a pause of the process or a jump of its clock, and not by storage.
     const bool is_interrupted = now > deadline + attempt_timeout;
+    if (now >= context.deadline || context.IsInterrupted()) {
+      const Duration attempt_duration = is_interrupted ? Duration::zero() : std::min(now, deadline) - start_time;
+      cancelled_reads_.AddRead(page_id, inherited_duration + timeout_count * attempt_timeout + attempt_duration);
+      return absl::CancelledError("the statement was cancelled");
+    }
     if (!is_interrupted && ++timeout_count == kReadAttemptCount) return status;
     RecordProbe("engine.read_repeated_after_timeout");
   }

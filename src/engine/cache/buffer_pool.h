@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/cache/cancelled_reads.h"
 #include "engine/cache/frame_pool.h"
 #include "engine/cache/load_throttle.h"
 #include "engine/cache/miss_filter.h"
@@ -166,6 +167,7 @@ class BufferPool {
   const size_t max_prefetch_count_;
   UndoLog undo_log_;
   MissFilter miss_filter_;
+  CancelledReads cancelled_reads_;
   LoadThrottle throttle_{frames_, max_prefetch_count_};
   PerLoop<LoopState> states_;
   ApproximateCounter prefetch_count_;

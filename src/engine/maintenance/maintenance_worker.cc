@@ -48,7 +48,7 @@ class TreeReclaimer {
     reader_.CopyPage(root, kCurrentVersion, Access::kNormal, node_);
     if (GetLevel(node_) == 0 || GetCellCount(node_) == 0) {
       AddNode(root, node_);
-      engine_.directory.RemoveDroppedTree(context_.loop, tree, pages_);
+      engine_.directory.RemoveDroppedTree(context_, tree, pages_);
       RecordProbe("engine.dropped_tree_freed");
       return true;
     }
@@ -80,7 +80,7 @@ class TreeReclaimer {
       write.AddRecord(write.LatchPage(node_id), operations);
       for (const PageId page_id : pages_) write.FreePage(page_id);
     };
-    engine_.committer.Commit(context_.loop, {load_pages, describe_changes});
+    engine_.committer.Commit(context_, {load_pages, describe_changes});
     for (const PageId page_id : pages_) scanned_leaves_.erase(page_id);
   }
 

@@ -126,7 +126,7 @@ class NodeMerger {
       follow_ups_.clear();
       describe(write);
     };
-    const Lsn commit_lsn = engine_.committer.Commit(context_.loop, {load_pages, describe_changes});
+    const Lsn commit_lsn = engine_.committer.Commit(context_, {load_pages, describe_changes});
     for (MergeRequest& follow_up : follow_ups_) engine_.maintenance.AddMergeRequest(std::move(follow_up));
     return commit_lsn != Lsn();
   }

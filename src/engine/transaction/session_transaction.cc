@@ -93,7 +93,7 @@ void SessionTransaction::EraseForKeyChange(TreeId tree, std::string_view key) {
 
 TreeId SessionTransaction::CreateTree() {
   CheckWritable();
-  const TreeLocation location = created_trees_.emplace_back(engine_.directory.CreateTree(context_.loop));
+  const TreeLocation location = created_trees_.emplace_back(engine_.directory.CreateTree(context_));
   Erase(kDirectoryTree, EncodeDirectoryKey(TreeState::kDropped, location.tree));
   Put(kDirectoryTree, EncodeDirectoryKey(TreeState::kLive, location.tree), EncodePageId(location.root));
   return location.tree;
@@ -142,7 +142,7 @@ std::optional<std::string> SessionTransaction::LoadTree(TreeId tree, Cursor& sou
 
 uint64_t SessionTransaction::GenerateUniqueId() {
   CheckWritable();
-  return engine_.directory.GenerateUniqueId(context_.loop);
+  return engine_.directory.GenerateUniqueId(context_);
 }
 
 void SessionTransaction::ThrowIfInterrupted() const {

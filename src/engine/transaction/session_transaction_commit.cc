@@ -101,7 +101,7 @@ Lsn SessionTransaction::CommitWrites() {
   };
   for (;; ListTreeWrites()) {
     try {
-      return engine_.writer.CommitWrites(context_.loop, tree_writes_, mark_schema_change, context_.interrupt_flag);
+      return engine_.writer.CommitWrites(context_, tree_writes_, mark_schema_change);
     } catch (const GraftConflict& conflict) {
       prewriter_.DiscardRun(conflict.tree);
     }

@@ -137,6 +137,11 @@ bool Socket::IsClosedByPeer() const {
   return poll(&request, 1, 0) > 0;
 }
 
+bool Socket::IsKnownClosedByPeer() const {
+  const bool is_polled_here = registration_ != nullptr && &registration_->loop == EventLoop::GetCurrent();
+  return is_polled_here ? registration_->hung_up : IsClosedByPeer();
+}
+
 void Socket::YieldIfBusy() {
   if (consecutive_full_read_count_ >= kMaxConsecutiveFullReads) {
     consecutive_full_read_count_ = 0;

@@ -38,6 +38,8 @@ class Socket {
   absl::StatusOr<size_t> Receive(std::span<char> buffer, TimePoint deadline);
   // As in Stream.
   [[nodiscard]] bool IsClosedByPeer() const;
+  // See Stream::IsKnownClosedByPeer.
+  [[nodiscard]] bool IsKnownClosedByPeer() const;
   // Yields after a run of full reads, so that a fast peer cannot starve the loop.
   void YieldIfBusy();
 

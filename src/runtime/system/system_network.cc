@@ -104,6 +104,7 @@ class TcpStream final : public Stream {
   }
 
   [[nodiscard]] bool IsClosedByPeer() const override { return socket_.IsClosedByPeer(); }
+  [[nodiscard]] bool IsKnownClosedByPeer() const override { return socket_.IsKnownClosedByPeer(); }
 
   // The kernel sends no keepalive probe while data is unacknowledged, and retransmits it for 15 minutes.
   [[nodiscard]] bool IsPeerUnreachable() const override {

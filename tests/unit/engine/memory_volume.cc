@@ -49,6 +49,12 @@ void MemoryStorage::SetLease(bool has_lease) {
   state_changed_.NotifyAll();
 }
 
+void MemoryStorage::SetAdmissionPaused(bool is_paused) {
+  const std::scoped_lock lock(mutex_);
+  is_admission_paused_ = is_paused;
+  state_changed_.NotifyAll();
+}
+
 void MemoryStorage::SetReadsPaused(bool are_paused) {
   const std::scoped_lock lock(mutex_);
   are_reads_paused_ = are_paused;
@@ -253,6 +259,13 @@ absl::Status MemoryVolume::CheckWriteAvailability() {
   if (is_deposed_) return absl::UnavailableError("this server is no longer the writer");
   if (storage_.are_writes_refused_) return absl::UnavailableError("segment 0 has fewer than four reachable copies");
   return absl::OkStatus();
+}
+
+absl::Status MemoryVolume::AdmitWrite(TimePoint deadline) {
+  if (storage_.is_admission_paused_) {
+    HEXAD_RETURN_IF_ERROR(WaitUntil([&] { return !storage_.is_admission_paused_; }, deadline));
+  }
+  return CheckWriteAvailability();
 }
 
 Lsn MemoryVolume::Append(const RedoTransaction& transaction) {

@@ -46,6 +46,8 @@ class MemoryStorage {
   // Makes everything appended so far durable, even while paused.
   void MakeDurable();
   void SetWritesRefused(bool are_refused);
+  // While paused, AdmitWrite waits until its deadline.
+  void SetAdmissionPaused(bool is_paused);
   void SetSpaceLow(bool is_low) { is_space_low_ = is_low; }
   // Without the lease, ConfirmLeadership waits until it returns or the writer crashes.
   void SetLease(bool has_lease);
@@ -92,6 +94,7 @@ class MemoryStorage {
   bool is_durability_paused_ = false;
   bool are_reads_paused_ = false;
   std::atomic<bool> are_writes_refused_ = false;
+  std::atomic<bool> is_admission_paused_ = false;
   std::atomic<bool> is_space_low_ = false;
   std::atomic<bool> has_lease_ = true;
   std::atomic<uint32_t> segment_count_ = 1;
@@ -126,7 +129,7 @@ class MemoryVolume final : public Volume {
   absl::Status CheckSpace() override {
     return storage_.is_space_low_ ? absl::ResourceExhaustedError("low on disk space") : absl::OkStatus();
   }
-  absl::Status AdmitWrite(TimePoint /*deadline*/) override { return CheckWriteAvailability(); }
+  absl::Status AdmitWrite(TimePoint deadline) override;
   Lsn Append(const RedoTransaction& transaction) override;
   [[nodiscard]] bool HasLease() const override { return storage_.has_lease_ && !is_deposed_; }
   absl::Status ConfirmLeadership(TimePoint deadline) override;

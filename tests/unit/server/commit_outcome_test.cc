@@ -184,6 +184,20 @@ TEST(Disconnection, PreventsACommitThatFollowsItClosely) {
   }
 }
 
+TEST(Disconnection, PreventsACommitThatIsStillUnread) {
+  RunScenario([](Scenario& scenario) {
+    scenario.observer->RunQuery(fmt::format("BEGIN; {}", kInsertPayment));
+    scenario.client->Send(EncodeQuery(fmt::format("BEGIN; {}", kInsertPayment)));
+    Sleep(50ms);
+    scenario.client->Send(EncodeQuery("COMMIT"));
+    scenario.client.reset();
+    Sleep(20ms);
+    scenario.observer->RunQuery("ROLLBACK");
+    Sleep(5s);
+    EXPECT_EQ(scenario.observer->RunQuery(kSelectPayments), kNoPayment);
+  });
+}
+
 // Each returns once the statement of `scenario.client` has been told to end.
 const std::function<void(Scenario&)> kCancelMethods[] = {
     [](Scenario& scenario) { SendCancelRequest(scenario.environment, scenario.client->GetCancelKey()); },

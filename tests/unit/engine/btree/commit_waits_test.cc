@@ -155,6 +155,51 @@ TEST_F(CommitWaitsTest, APageReadCanBeInterrupted) {
   });
 }
 
+TEST_F(CommitWaitsTest, AStatementsOwnCommitsEndAtAnInterruptionOrItsDeadline) {
+  const std::function<void(Transaction&)> statements[] = {
+      [](Transaction& transaction) { transaction.CreateTree(); },
+      [](Transaction& transaction) {
+        while (true) transaction.GenerateUniqueId();
+      },
+      [&](Transaction& transaction) { PutRange(transaction, tree, 0, 1500, kRow); },
+  };
+  options.bulk_batch_bytes = size_t{64} << 10;
+  RunTest([&] {
+    storage->SetAdmissionPaused(true);
+    for (const auto& run_statement : statements) {
+      SCOPED_TRACE(&run_statement - statements);
+      const auto interrupted_session = writer->Begin();
+      const auto limited_session = writer->Begin();
+      limited_session->BeginStatement(Isolation::kReadCommitted, GetTime() + 1s, {});
+      BackgroundCall interrupted_call([&] { run_statement(*interrupted_session); });
+      BackgroundCall limited_call([&] { run_statement(*limited_session); });
+      Sleep(2s);
+      EXPECT_TRUE(limited_call.IsFinished());
+      interrupted_session->Interrupt();
+      Sleep(1s);
+      EXPECT_TRUE(interrupted_call.IsFinished());
+      EXPECT_EQ(interrupted_call.WaitForSqlState(), "57014");
+      EXPECT_EQ(limited_call.WaitForSqlState(), "57014");
+    }
+  });
+}
+
+TEST_F(CommitWaitsTest, ACancelledReadDoesNotRestartThePageReadTimeout) {
+  RunTest([&] {
+    LoadLeaves(tree, 1000);
+    const auto owner = writer->Begin();
+    owner->BeginStatement(Isolation::kReadCommitted, GetTime() + options.page_read_timeout, {});
+    storage->SetReadsPaused(true);
+    BackgroundCall cancelled_read([&] { CountEntries(*owner, tree); });
+    Sleep(10s);
+    BackgroundCall read([&] { GetValue(*writer->Begin(), tree, MakeLeafKey(0)); });
+    Sleep(options.page_read_timeout + 5s);
+    EXPECT_TRUE(read.IsFinished());
+    EXPECT_EQ(cancelled_read.WaitForSqlState(), "57014");
+    EXPECT_EQ(read.WaitForSqlState(), "58030");
+  });
+}
+
 TEST_F(CommitWaitsTest, AllWhoWaitForOnePageShareItsTimeout) {
   RunTest([&] {
     LoadLeaves(tree, 1000);
