@@ -269,10 +269,12 @@ void QueryProcessor::HandleDescribe(FieldReader& fields) {
   const Target target = ReadTarget(fields);
   if (!target.is_statement) {
     const BoundPortal& bound = FindPortal(target.name);
+    session_.CheckDescribable(*bound.statement);
     DescribeResult(*bound.statement, bound.result_formats);
     return;
   }
   const sql::PreparedStatement& statement = *FindStatement(target.name);
+  session_.CheckDescribable(statement);
   {
     const std::span<const sql::TypeId> types = statement.GetParameterTypes();
     MessageWriter writer(BackendMessage::kParameterDescription, channel_.GetStatementOutput(statement));
@@ -393,7 +395,7 @@ QueryProcessor::BoundPortal& QueryProcessor::BindPortal(std::string_view name, c
     if (bound->IsOpen()) throw engine::Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
   }
   bound->statement.reset();
-  if (bound->portal == nullptr) bound->portal = session_.CreatePortal();
+  if (bound->portal == nullptr) bound->portal = session_.CreatePortal(/*is_named=*/!name.empty());
   session_.Bind(*bound->portal, statement);
   return *bound;
 }

@@ -26,6 +26,7 @@ hexad_add_library(sql
     session/postgres_settings.cc
     session/session.cc
     session/session_registry.cc
+    session/session_statement.cc
     session/settings.cc
     session/transaction_block.cc
     statements/alter_table.cc

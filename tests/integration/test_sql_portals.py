@@ -8,7 +8,8 @@ import random
 import pytest
 
 from harness import wait_until
-from protocol_client import SYNC, ProtocolClient, encode_bind, encode_close, encode_execute, encode_parse
+from protocol_client import (SYNC, ProtocolClient, encode_bind, encode_close, encode_execute, encode_message,
+                             encode_parse)
 from sql_client import create_reference_database
 
 FIRST_SEED, SEED_COUNT = map(int, os.environ.get("HEXAD_PORTAL_SEEDS", "0:150").split(":"))
@@ -143,6 +144,10 @@ PORTAL_CASES = {
         (0, open_portal("p", "SELECT 1 / (id - 1) FROM items")), (0, "SAVEPOINT s"), (0, fetch_rows("p")),
         (0, "ROLLBACK TO s"), (0, fetch_rows("p"))],
     "portal_of_failed_block": [(0, open_portal("p", READ_ALL)), (0, "SELECT nothing"), (0, fetch_rows("p"))],
+    "describe_in_failed_block": [
+        (0, encode_parse("read", READ_ALL) + encode_parse("write", "DELETE FROM items") + SYNC),
+        (0, encode_bind("p", "read") + SYNC), (0, "SELECT nothing"),
+        *((0, encode_message(b"D", target) + SYNC) for target in (b"Sread\0", b"Swrite\0", b"Pp\0"))],
     "unfetched_rows_are_not_evaluated": [
         (0, open_portal("p", "SELECT 1 / (id - 3) FROM items WHERE id IN (1, 2, 3)")), (0, fetch_rows("p", 1)),
         (0, "SELECT 1"), (0, fetch_rows("p", 1))],

@@ -73,6 +73,10 @@ class TableScanner {
   }
   // Whether a closed scanner holds so little memory that its statement should keep it.
   [[nodiscard]] bool IsSmall() const;
+  // A locked row is held encoded twice, and decoded.
+  [[nodiscard]] size_t GetBufferBytes() const {
+    return 2 * locked_row_buffer_.capacity() + row_buffer_.capacity() + entry_buffer_.capacity();
+  }
   // As Plan::RequestReads, for a scanner that is not open.
   void RequestReads(std::optional<uint64_t> row_limit = std::nullopt);
 

@@ -50,6 +50,9 @@ class TableWriter {
   // True if no expression is volatile, and UpdateRow locks no key of its own.
   [[nodiscard]] bool CanDeferLocks() const;
 
+  // A written row is held encoded, and as the caller's and the assigned values.
+  [[nodiscard]] size_t GetBufferBytes() const { return 3 * stored_value_.capacity(); }
+
  private:
   struct ChangedIndex {
     const Index* index;

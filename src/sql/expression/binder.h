@@ -48,6 +48,7 @@ class Binder {
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
   // The catalog that names were resolved in, which owns the tables. Null if no name was.
   [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+  [[nodiscard]] size_t GetNodeCount() const { return node_count_; }
   // Resolves names in `catalog`, unless that is null, instead of the session's current one.
   void SetCatalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
 

@@ -193,6 +193,22 @@ int ParsedStatement::GetPosition(int location) const {
   return 1 + static_cast<int>(std::ranges::count_if(GetQueryText().substr(0, offset), is_character_start));
 }
 
+size_t ParsedStatement::GetMemoryBytes() const {
+  return query_->tree->size_bytes + 2 * (query_->text.size() + query_->literals.size() * sizeof(LiteralRange));
+}
+
+bool Parser::ChargeEntry(size_t entry_bytes) {
+  if (!surplus_charge_) return true;
+  // An entry with a surplus is the last one before the cache is emptied.
+  surplus_charge_->SetBytes(0);
+  try {
+    surplus_charge_->SetBytes(entry_bytes - std::min(entry_bytes, max_cache_bytes_));
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::string_view text) {
   QueryShape shape = ComputeQueryShape(text);
   auto query = std::make_shared<ParsedQuery>();
@@ -210,8 +226,10 @@ std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::stri
         trees_by_shape_.clear();
         cache_bytes_ = 0;
       }
-      cache_bytes_ += entry_bytes;
-      trees_by_shape_.emplace(std::move(shape.key), tree);
+      if (ChargeEntry(entry_bytes)) {
+        cache_bytes_ += entry_bytes;
+        trees_by_shape_.emplace(std::move(shape.key), tree);
+      }
     }
     query->tree = std::move(tree);
   }

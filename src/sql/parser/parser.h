@@ -2,11 +2,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "engine/memory_quota.h"
 #include "sql/parser/query_shape.h"
 #include "sql/parser/syntax.h"
 
@@ -36,6 +38,8 @@ class ParsedStatement {
 
   [[nodiscard]] const ast::Node& GetRoot() const { return *root_; }
   [[nodiscard]] std::string_view GetQueryText() const { return query_->text; }
+  // Of the whole query's text and tree.
+  [[nodiscard]] size_t GetMemoryBytes() const;
 
   // The only correct way to read a constant: the tree may hold another query's value.
   [[nodiscard]] Literal GetLiteral(const ast::Constant& constant) const;
@@ -50,14 +54,20 @@ class ParsedStatement {
 // Its session's fiber owns it.
 class Parser {
  public:
-  // The cache is emptied when it exceeds `cache_bytes`.
-  explicit Parser(size_t cache_bytes) : max_cache_bytes_(cache_bytes) {}
+  // The cache is emptied when it exceeds `cache_bytes`. Its last entry may exceed that only within `surplus_quota`.
+  explicit Parser(size_t cache_bytes, engine::MemoryQuota* surplus_quota = nullptr) : max_cache_bytes_(cache_bytes) {
+    if (surplus_quota != nullptr) surplus_charge_.emplace(*surplus_quota);
+  }
 
   // `text` is UTF-8 without zero bytes.
   std::vector<std::shared_ptr<const ParsedStatement>> ParseQuery(std::string_view text);
 
  private:
+  // Returns false if the quota cannot cover an entry of `entry_bytes`.
+  bool ChargeEntry(size_t entry_bytes);
+
   size_t max_cache_bytes_;
+  std::optional<engine::MemoryCharge> surplus_charge_;
   size_t cache_bytes_ = 0;
   absl::flat_hash_map<std::string, std::shared_ptr<const ParseTree>> trees_by_shape_;
 };

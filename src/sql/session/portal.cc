@@ -5,6 +5,11 @@
 #include "absl/cleanup/cleanup.h"
 
 namespace hexad::sql {
+namespace {
+
+constexpr size_t kMaxReusedParameterBytes = 4096;
+
+}  // namespace
 
 void PortalSet::CloseSince(uint64_t mark) {
   while (!portals_.empty() && portals_.back().mark_ >= mark)
@@ -29,20 +34,42 @@ void SessionPortal::BindStatement(const std::shared_ptr<PreparedStatement>& stat
   state_ = State::kBound;
   mark_ = portals_.mark_;
   portals_.portals_.push_back(*this);
-  statement_ = statement;
+  statement_ = std::static_pointer_cast<SessionStatement>(statement);
   parameter_count_ = statement->GetParameterTypes().size();
   if (parameters_.size() < parameter_count_) parameters_.resize(parameter_count_);
 }
 
 void SessionPortal::EndExecution(State state) {
   if (state_ == State::kClosed) return;
-  state_ = state;
-  if (state == State::kClosed) unlink();
-  if (plan_ == nullptr) return;
-  rows_.reset();
-  catalog_.reset();
-  view_.reset();
-  plan_.reset();
+  const bool was_executable = std::exchange(state_, state) != State::kFinished;
+  if (plan_ != nullptr) {
+    rows_.reset();
+    catalog_.reset();
+    view_.reset();
+    plan_.reset();
+  }
+  if (was_executable && GetParameterBytes() > kMaxReusedParameterBytes) {
+    parameters_ = Row();
+    parameter_count_ = 0;
+  }
+  expression_bytes_ = row_bytes_ = 0;
+  if (state == State::kClosed) {
+    memory_share_.SetBytes(0);
+    statement_.reset();
+    unlink();
+  } else if (is_named_) {
+    memory_share_.SetBytes(std::min(memory_share_.GetBytes(), GetRetainedBytes()));
+  }
+}
+
+size_t SessionPortal::GetParameterBytes() const {
+  return parameters_.size() * sizeof(Value) + GetAllocatedStringBytes(parameters_);
+}
+
+size_t SessionPortal::GetRetainedBytes() const {
+  // A named statement has its own share.
+  const size_t statement_bytes = statement_->memory_share.GetBytes() == 0 ? statement_->GetMemoryBytes() : 0;
+  return statement_bytes + GetParameterBytes() + expression_bytes_ + row_bytes_;
 }
 
 void SessionPortal::Open(std::shared_ptr<Plan> plan, bool has_source) {
@@ -79,7 +106,9 @@ uint64_t SessionPortal::SendRows(uint64_t row_limit) {
       return row_count;
     }
     context_.client.SendRow(*row);
+    if (is_named_) row_bytes_ = std::max(row_bytes_, GetAllocatedStringBytes(*row));
   }
+  expression_bytes_ += context_.expression_bytes;
   if (view_ == nullptr && plan_->table != nullptr && !rows_->IsIsolatedFromLaterStatements()) {
     view_ = context_.transaction.SaveReadView();
   }

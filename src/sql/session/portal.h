@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "sql/session.h"
+#include "sql/session/session_statement.h"
 #include "sql/statements/plan.h"
 
 namespace hexad::sql {
@@ -29,7 +30,8 @@ class SessionPortal final
     kFailed,
   };
 
-  SessionPortal(PortalSet& portals, ExecutionContext& context) : portals_(portals), context_(context) {}
+  SessionPortal(PortalSet& portals, ExecutionContext& context, RetainedMemory& memory, bool is_named)
+      : portals_(portals), context_(context), is_named_(is_named), memory_share_(memory) {}
   SessionPortal(const SessionPortal&) = delete;
   SessionPortal& operator=(const SessionPortal&) = delete;
 
@@ -37,7 +39,12 @@ class SessionPortal final
   [[nodiscard]] bool IsOpen() const override { return state_ != State::kClosed; }
 
   void BindStatement(const std::shared_ptr<PreparedStatement>& statement);
-  [[nodiscard]] PreparedStatement& GetStatement() const { return *statement_; }
+  // Null once the portal is closed.
+  [[nodiscard]] const std::shared_ptr<SessionStatement>& GetStatement() const { return statement_; }
+  // Counts what a named portal holds now as retained memory. Throws 53200.
+  void ChargeMemory() {
+    if (is_named_) memory_share_.SetBytes(GetRetainedBytes());
+  }
 
   [[nodiscard]] State GetState() const { return state_; }
   // For kClosed, kFinished and kFailed. Discards the unsent rows and the view. A closed portal stays closed.
@@ -58,15 +65,23 @@ class SessionPortal final
  private:
   friend PortalSet;
 
+  [[nodiscard]] size_t GetParameterBytes() const;
+  [[nodiscard]] size_t GetRetainedBytes() const;
+
   PortalSet& portals_;
   ExecutionContext& context_;
+  const bool is_named_;
   State state_ = State::kClosed;
   // The set's mark at Bind.
   uint64_t mark_ = 0;
-  std::shared_ptr<PreparedStatement> statement_;
-  // Never shrinks, so that its strings keep their capacity.
+  std::shared_ptr<SessionStatement> statement_;
+  // Shrinks only if it is large, so that its strings keep their capacity.
   Row parameters_;
   size_t parameter_count_ = 0;
+  RetainedMemory::Share memory_share_;
+  // Of the intermediate results and the rows that the execution has computed.
+  size_t expression_bytes_ = 0;
+  size_t row_bytes_ = 0;
 
   // While opened or suspended. The statement may be planned again meanwhile, but `rows_` refers to `plan_`.
   std::shared_ptr<Plan> plan_;

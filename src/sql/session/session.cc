@@ -9,6 +9,7 @@
 #include "sql/access/speculation.h"
 #include "sql/row_codec.h"
 #include "sql/session/session_registry.h"
+#include "sql/session/session_statement.h"
 #include "sql/statements/feature_check.h"
 #include "sql/statements/planner.h"
 
@@ -24,24 +25,10 @@ struct SharedState {
   engine::Engine& engine;
   DatabaseOptions options;
   engine::MemoryQuota work_memory_quota{options.total_work_memory_bytes, "total_work_memory"};
+  // Separate, so that cached trees never make a statement fail.
+  engine::MemoryQuota parse_cache_quota{options.total_work_memory_bytes / 8, "an eighth of total_work_memory"};
   CatalogCache catalog_cache;
   SessionRegistry sessions;
-};
-
-struct SessionStatement final : PreparedStatement {
-  [[nodiscard]] std::span<const TypeId> GetParameterTypes() const override { return parameter_types; }
-  [[nodiscard]] bool ReturnsRows() const override { return returns_rows; }
-  [[nodiscard]] std::span<const ResultColumn> GetResultColumns() const override { return result_columns; }
-  [[nodiscard]] Lsn GetCatalogLsn() const override { return catalog_lsn; }
-
-  // Both are null for the empty query.
-  std::shared_ptr<const ParsedStatement> syntax;
-  std::shared_ptr<Plan> plan;
-  // These stay the same when the statement is planned again.
-  std::vector<TypeId> parameter_types;
-  bool returns_rows = false;
-  std::vector<ResultColumn> result_columns;
-  Lsn catalog_lsn;
 };
 
 engine::TreeLockMode GetTableLockMode(const Plan& plan) {
@@ -89,7 +76,8 @@ class SqlSession final : public Session {
                  .settings = settings_,
                  .catalog = catalog_,
                  .portals = portals_},
-        parser_(shared.options.parse_cache_bytes),
+        parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
+        retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
         registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {}
 
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
@@ -126,11 +114,16 @@ class SqlSession final : public Session {
   std::shared_ptr<PreparedStatement> Prepare(std::string_view name, std::shared_ptr<const ParsedStatement> syntax,
                                              std::span<const TypeId> parameter_types) override {
     if (!name.empty()) CheckNewStatementName(name);
-    auto statement = std::make_shared<SessionStatement>();
+    auto statement = std::make_shared<SessionStatement>(retained_memory_);
     statement->syntax = std::move(syntax);
     statement->parameter_types.assign(parameter_types.begin(), parameter_types.end());
     if (statement->syntax != nullptr) PlanNewStatement(*statement);
-    if (!name.empty()) named_statements_.emplace(std::string(name), statement);
+    if (name.empty()) {
+      trimmer_.RecordUnnamedStatement(statement);
+    } else {
+      statement->memory_share.SetBytes(name.size() + statement->GetMemoryBytes());
+      named_statements_.emplace(std::string(name), statement);
+    }
     return statement;
   }
 
@@ -144,16 +137,33 @@ class SqlSession final : public Session {
 
   void CloseStatement(std::string_view name) override { named_statements_.erase(std::string(name)); }
 
-  std::unique_ptr<Portal> CreatePortal() override { return std::make_unique<SessionPortal>(portals_, context_); }
+  void CheckDescribable(const PreparedStatement& statement) const override {
+    if (block_.GetStatus() == TransactionStatus::kFailed && statement.ReturnsRows()) RejectInFailedBlock();
+  }
+
+  std::unique_ptr<Portal> CreatePortal(bool is_named) override {
+    return std::make_unique<SessionPortal>(portals_, context_, retained_memory_, is_named);
+  }
 
   void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) override {
-    CheckBlockAccepts(static_cast<SessionStatement&>(*statement).plan.get());
+    auto& session_statement = static_cast<SessionStatement&>(*statement);
+    CheckBlockAccepts(session_statement.plan.get());
+    if (!session_statement.discarded_text.empty()) [[unlikely]] {
+      session_statement.syntax = parser_.ParseQuery(session_statement.discarded_text).front();
+      session_statement.discarded_text = std::string();
+    }
     static_cast<SessionPortal&>(portal).BindStatement(statement);
+    // A session that is at its limit can still end its transaction.
+    if (session_statement.plan != nullptr &&
+        session_statement.plan->statement_class != StatementClass::kTransactionExit) {
+      static_cast<SessionPortal&>(portal).ChargeMemory();
+    }
   }
 
   void OpenPortal(Portal& base_portal) override {
     auto& portal = static_cast<SessionPortal&>(base_portal);
-    auto& statement = static_cast<SessionStatement&>(portal.GetStatement());
+    SessionStatement& statement = *portal.GetStatement();
+    portal.ChargeMemory();
     if (statement.plan == nullptr || !IsDataStatement(*statement.syntax)) return;
     // As in PostgreSQL, a write or a COPY takes its snapshot when it is executed.
     const ast::Node& root = statement.syntax->GetRoot();
@@ -170,19 +180,25 @@ class SqlSession final : public Session {
   ExecutionResult Execute(Portal& base_portal, uint64_t row_limit) override {
     auto& portal = static_cast<SessionPortal&>(base_portal);
     if (!portal.IsOpen()) throw Error(sql_state::kInvalidCursorName, "portal does not exist");
-    auto& statement = static_cast<SessionStatement&>(portal.GetStatement());
+    // COMMIT, for example, closes its own portal.
+    const std::shared_ptr<SessionStatement> owned_statement = portal.GetStatement();
+    SessionStatement& statement = *owned_statement;
     if (statement.plan == nullptr) return {};
     CheckBlockAccepts(statement.plan.get());
     if (portal.GetState() == SessionPortal::State::kFailed) RejectFailedPortal();
 
     block_.EnsureStarted();
     ResetStatementLimits();
-    const absl::Cleanup end_timeout = [this] { table_wait_duration_ = {}; };
+    const absl::Cleanup end_execution = [&] {
+      table_wait_duration_ = {};
+      trimmer_.RecordExecution(owned_statement, context_.expression_bytes);
+    };
     PublishActivity(statement.syntax.get());
     absl::Cleanup fail_on_error = [&portal] { portal.EndExecution(SessionPortal::State::kFailed); };
     const ExecutionResult result = portal.GetState() == SessionPortal::State::kBound
                                        ? StartPortal(portal, statement, row_limit)
                                        : ResumePortal(portal, *statement.plan, row_limit);
+    if (result.is_suspended) portal.ChargeMemory();
     std::move(fail_on_error).Cancel();
     block_.RecordExecution();
     return result;
@@ -236,12 +252,14 @@ class SqlSession final : public Session {
   void CommitImplicitTransaction() override {
     table_wait_duration_ = {};
     block_.CommitImplicit();
+    if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
     PublishActivity(nullptr);
   }
 
   void AbortStatement() override {
     table_wait_duration_ = {};
     block_.AbortStatement();
+    if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
     ClearCancellation();
     PublishActivity(nullptr);
   }
@@ -262,7 +280,7 @@ class SqlSession final : public Session {
 
  private:
   static bool CanDeferLocks(const SessionPortal& portal) {
-    const Plan* plan = static_cast<const SessionStatement&>(portal.GetStatement()).plan.get();
+    const Plan* plan = portal.GetStatement()->plan.get();
     return plan != nullptr && plan->can_defer_locks;
   }
 
@@ -347,6 +365,7 @@ class SqlSession final : public Session {
     }
     statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
     CheckBlockAccepts(statement.plan.get());
+    statement.time_zone = context_.GetTimeZone();
     statement.returns_rows = statement.plan->returns_rows;
     statement.result_columns = statement.plan->result_columns;
     statement.catalog_lsn = transaction_->GetObservedCatalogLsn();
@@ -404,6 +423,18 @@ class SqlSession final : public Session {
       throw std::move(error);
     }
     statement.plan = std::move(plan);
+    statement.time_zone = context_.GetTimeZone();
+  }
+
+  // The statement's literals keep their values, although the session's time zone may have changed.
+  void RebuildDiscardedPlan(SessionStatement& statement) {
+    std::shared_ptr<const Catalog> catalog = BeginPlanning(*statement.syntax);
+    const Settings::State state = settings_.GetState();
+    auto values = std::make_shared<SettingValues>(*state.current);
+    values->time_zone = statement.time_zone;
+    settings_.RestoreState({std::move(values), state.after_commit});
+    const absl::Cleanup restore_settings = [&] { settings_.RestoreState(state); };
+    PlanStatementAgain(statement, std::move(catalog));
   }
 
   void ResetStatementLimits() {
@@ -428,6 +459,9 @@ class SqlSession final : public Session {
 
   // Locks the statement's table, and brings its plan up to date.
   void BeginDataStatement(SessionStatement& statement) {
+    if (statement.plan->is_discarded) [[unlikely]] {
+      RebuildDiscardedPlan(statement);
+    }
     BeginEngineStatement(*statement.plan);
     context_.has_restored_view = false;
     if (statement.plan->table == nullptr) return;
@@ -538,6 +572,8 @@ class SqlSession final : public Session {
   PortalSet portals_;
   ExecutionContext context_;
   Parser parser_;
+  RetainedMemory retained_memory_;
+  StatementTrimmer trimmer_;
   TransactionBlock block_{context_, portals_};
   StatementMap named_statements_;
   const SessionState state_{context_, block_, portals_, named_statements_};

@@ -18,6 +18,8 @@ class CopyFromPlan final : public WritePlan {
         options_(std::move(options)),
         writer_(target, context) {}
 
+  [[nodiscard]] size_t GetBufferBytes() const override { return writer_.GetBufferBytes(); }
+
  private:
   void WriteRows() override {
     Client& client = GetContext().client;
@@ -187,6 +189,9 @@ class CopyToPlan final : public Plan {
     context_.client.EndCopyOut();
     return {.row_count = row_count};
   }
+
+  // `texts_` holds the same fields as the line.
+  [[nodiscard]] size_t GetBufferBytes() const override { return 2 * line_.capacity(); }
 
  private:
   void SendFields() {

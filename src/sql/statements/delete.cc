@@ -21,6 +21,7 @@ class DeletePlan final : public WritePlan {
   }
 
   void RequestReads() override { scanner_.RequestReads(); }
+  [[nodiscard]] size_t GetBufferBytes() const override { return scanner_.GetBufferBytes() + GetReturnedRowBytes(); }
 
  private:
   RowRequester::ChangeRequester MakeChangeRequester() {

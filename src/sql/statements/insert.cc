@@ -81,6 +81,10 @@ class InsertPlan final : public WritePlan {
   }
 
   void RequestReads() override { RequestRowReads(0); }
+  [[nodiscard]] size_t GetBufferBytes() const override {
+    return writer_.GetBufferBytes() + GetAllocatedStringBytes(existing_and_new_row_) + existing_value_.capacity() +
+           GetReturnedRowBytes();
+  }
 
  private:
   [[nodiscard]] size_t GetBatchRowCount() const { return GetMaxRequestedRowCount(GetContext(), table->indexes.size()); }

@@ -61,6 +61,8 @@ class Plan {
   // Makes the requests of engine::SpeculativeReader for the first rows, with the context's parameters. The plan may be
   // outdated, but is not executing. Throws what an execution would for those values.
   virtual void RequestReads() {}
+  // Roughly the bytes of the row values that the plan keeps from its executions, besides those in its expressions.
+  [[nodiscard]] virtual size_t GetBufferBytes() const { return 0; }
 
   StatementClass statement_class;
   // The command tag, without its row count.
@@ -76,6 +78,10 @@ class Plan {
   size_t independent_key_count = 0;
   // The plan avoids indexes that were newer than one execution's snapshot, so the next execution plans again.
   bool is_temporary = false;
+  // It only describes the statement, which must be planned again.
+  bool is_discarded = false;
+  // An estimate, before any execution.
+  size_t memory_bytes = 0;
   // The stored table that the statement uses, if any.
   const Table* table = nullptr;
   // Owns `table`. If it is set, the plan is valid only while this is the session's part for that table.

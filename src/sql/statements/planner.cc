@@ -1,10 +1,17 @@
 #include "sql/statements/planner.h"
 
+#include <algorithm>
+
 #include "sql/catalog/system_views.h"
+#include "sql/limits.h"
 #include "sql/statements/schema_change.h"
 
 namespace hexad::sql {
 namespace {
+
+constexpr size_t kPlanBytes = 1024;
+// Of an expression, with its copy in the access path. A long literal counts as a node for each kLiteralBytesPerNode.
+constexpr size_t kBytesPerNode = std::max(2 * sizeof(Expression), kLiteralBytesPerNode);
 
 // `execute` takes a Binder that accepts no parameters.
 template <typename Function>
@@ -174,6 +181,8 @@ std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedSta
   binder.SetCatalog(std::move(catalog));
   std::unique_ptr<Plan> plan = DispatchStatement(session, binder);
   plan->catalog = binder.GetCatalog();
+  const size_t column_count = plan->table == nullptr ? 0 : plan->table->columns.size();
+  plan->memory_bytes = kPlanBytes + kBytesPerNode * (binder.GetNodeCount() + column_count);
   for (size_t index = 0; index < parameter_types.size(); ++index) {
     if (parameter_types[index] == TypeId::kUnknown) {
       throw Error(sql_state::kIndeterminateDatatype, "could not determine data type of parameter ${}", index + 1);

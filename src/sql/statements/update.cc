@@ -28,6 +28,9 @@ class UpdatePlan final : public WritePlan {
   }
 
   void RequestReads() override { scanner_.RequestReads(); }
+  [[nodiscard]] size_t GetBufferBytes() const override {
+    return scanner_.GetBufferBytes() + writer_.GetBufferBytes() + GetReturnedRowBytes();
+  }
 
  private:
   RowRequester::ChangeRequester MakeChangeRequester() {

@@ -1,0 +1,68 @@
+#include "sql/session/session_statement.h"
+
+#include "runtime/check.h"
+#include "sql/statements/planner.h"
+
+namespace hexad::sql {
+namespace {
+
+constexpr size_t kMaxScratchBytes = size_t{4} << 20;
+constexpr size_t kMaxIdleUnnamedBytes = size_t{1} << 20;
+
+// Describes a statement as its plan did, until it is planned again.
+class DiscardedPlan final : public Plan {
+ public:
+  explicit DiscardedPlan(const Plan& plan) : Plan(plan.statement_class, plan.tag, plan.has_row_count) {
+    returns_rows = plan.returns_rows;
+    is_lock_wait_forbidden = plan.is_lock_wait_forbidden;
+    is_discarded = true;
+  }
+
+  Outcome Execute() override {
+    HEXAD_CHECK(false, "a discarded plan for {} was executed", tag);
+    return {};
+  }
+};
+
+// A portal that is using the plan keeps it.
+void DiscardPlan(SessionStatement& statement) {
+  statement.plan = std::make_shared<DiscardedPlan>(*statement.plan);
+  statement.expression_bytes = statement.counted_scratch_bytes = 0;
+}
+
+}  // namespace
+
+size_t SessionStatement::GetMemoryBytes() const {
+  const size_t description_bytes =
+      parameter_types.size() * sizeof(TypeId) + result_columns.size() * sizeof(ResultColumn);
+  return description_bytes + (syntax == nullptr ? 0 : syntax->GetMemoryBytes() + plan->memory_bytes);
+}
+
+void StatementTrimmer::CountScratch(const std::shared_ptr<SessionStatement>& statement, size_t scratch_bytes) {
+  if (!IsDataStatement(*statement->syntax)) return;
+  if (statement->counted_scratch_bytes == 0) counted_statements_.push_back(statement);
+  scratch_bytes_ += scratch_bytes - std::exchange(statement->counted_scratch_bytes, scratch_bytes);
+  if (scratch_bytes_ <= kMaxScratchBytes) return;
+  for (const std::weak_ptr<SessionStatement>& entry : counted_statements_) {
+    if (const std::shared_ptr<SessionStatement> counted_statement = entry.lock()) DiscardPlan(*counted_statement);
+  }
+  counted_statements_.clear();
+  scratch_bytes_ = 0;
+}
+
+void StatementTrimmer::RecordUnnamedStatement(const std::shared_ptr<SessionStatement>& statement) {
+  if (statement->syntax != nullptr && statement->GetMemoryBytes() > kMaxIdleUnnamedBytes &&
+      IsDataStatement(*statement->syntax)) {
+    large_unnamed_statement_ = statement;
+  }
+}
+
+void StatementTrimmer::TrimUnnamedStatement() {
+  const std::shared_ptr<SessionStatement> statement = large_unnamed_statement_.lock();
+  if (statement == nullptr || statement->syntax == nullptr) return;
+  DiscardPlan(*statement);
+  statement->discarded_text = statement->syntax->GetQueryText();
+  statement->syntax.reset();
+}
+
+}  // namespace hexad::sql

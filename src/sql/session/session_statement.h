@@ -1,0 +1,70 @@
+// A prepared statement, and the release of the memory that it can rebuild.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/session.h"
+#include "sql/session/retained_memory.h"
+#include "sql/statements/plan.h"
+
+namespace hexad::sql {
+
+struct SessionStatement final : PreparedStatement {
+  explicit SessionStatement(RetainedMemory& memory) : memory_share(memory) {}
+
+  [[nodiscard]] std::span<const TypeId> GetParameterTypes() const override { return parameter_types; }
+  [[nodiscard]] bool ReturnsRows() const override { return returns_rows; }
+  [[nodiscard]] std::span<const ResultColumn> GetResultColumns() const override { return result_columns; }
+  [[nodiscard]] Lsn GetCatalogLsn() const override { return catalog_lsn; }
+
+  // An estimate for the syntax and the plan, before any execution.
+  [[nodiscard]] size_t GetMemoryBytes() const;
+
+  // Both are null for the empty query.
+  std::shared_ptr<const ParsedStatement> syntax;
+  std::shared_ptr<Plan> plan;
+  // In which `plan` has read its literals.
+  TimeZone time_zone;
+  // Unless it is empty, `syntax` has been discarded, and must be parsed again from this.
+  std::string discarded_text;
+  // What executions of `plan` have left in its expressions, and how much StatementTrimmer has counted for it.
+  size_t expression_bytes = 0;
+  size_t counted_scratch_bytes = 0;
+  RetainedMemory::Share memory_share;
+
+  // These stay the same when the statement is planned again.
+  std::vector<TypeId> parameter_types;
+  bool returns_rows = false;
+  std::vector<ResultColumn> result_columns;
+  Lsn catalog_lsn;
+};
+
+// A plan keeps its buffers for the next execution, and the unnamed statement outlives its transaction. This bounds
+// both for one session, by discarding what can be built again. Its session's fiber owns it.
+class StatementTrimmer {
+ public:
+  // Follows each execution, which has added `expression_bytes` of intermediate results. May discard any plan.
+  void RecordExecution(const std::shared_ptr<SessionStatement>& statement, size_t expression_bytes) {
+    statement->expression_bytes += expression_bytes;
+    const size_t scratch_bytes = statement->expression_bytes + statement->plan->GetBufferBytes();
+    if (scratch_bytes > statement->counted_scratch_bytes + kUncountedBytes) CountScratch(statement, scratch_bytes);
+  }
+  void RecordUnnamedStatement(const std::shared_ptr<SessionStatement>& statement);
+  // No portal is open. Leaves only the text of a large unnamed statement.
+  void TrimUnnamedStatement();
+
+ private:
+  static constexpr size_t kUncountedBytes = 1024;
+
+  void CountScratch(const std::shared_ptr<SessionStatement>& statement, size_t scratch_bytes);
+
+  // The statements that `scratch_bytes_` counts. Both still include those that have been closed.
+  std::vector<std::weak_ptr<SessionStatement>> counted_statements_;
+  size_t scratch_bytes_ = 0;
+  std::weak_ptr<SessionStatement> large_unnamed_statement_;
+};
+
+}  // namespace hexad::sql

@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_join.h"
+#include "sql/parser/parser.h"
+#include "unit/sql/sql_fixture.h"
+
+namespace hexad::sql {
+namespace {
+
+constexpr DatabaseOptions kOptions{.work_memory_bytes = size_t{8} << 20, .total_work_memory_bytes = size_t{12} << 20};
+constexpr size_t kMaxAttemptCount = 100;
+
+std::string MakeLargeQuery() {
+  return fmt::format("SELECT 1 IN ({}), '2024-01-01'::timestamptz",
+                     absl::StrJoin(std::vector<std::string>(5000, "1"), ","));
+}
+
+// Calls `attempt` with increasing numbers. Returns how many calls precede the first one that throws 53200.
+size_t CountSuccessfulAttempts(const std::function<void(size_t)>& attempt) {
+  for (size_t index = 0; index < kMaxAttemptCount; ++index) {
+    try {
+      attempt(index);
+    } catch (const Error& error) {
+      EXPECT_STREQ(error.sql_state, "53200");
+      return index;
+    }
+  }
+  return kMaxAttemptCount;
+}
+
+size_t PrepareUntilRefused(TestClient& client) {
+  Session& session = client.GetSession();
+  const size_t statement_count = CountSuccessfulAttempts(
+      [&](size_t index) { session.Prepare(std::to_string(index), session.Parse(MakeLargeQuery()).at(0), {}); });
+  session.AbortStatement();
+  return statement_count;
+}
+
+TEST(RetainedMemoryTest, NamedStatementsAreLimitedInEachSessionAndTogether) {
+  const auto run_statements = [](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    TestClient third(server);
+    const size_t first_count = PrepareUntilRefused(first);
+    EXPECT_LT(first_count, kMaxAttemptCount);
+    EXPECT_LT(PrepareUntilRefused(second), first_count);
+    EXPECT_GT(PrepareUntilRefused(third), 0);
+    EXPECT_EQ(third.Query("DEALLOCATE ALL"), "DEALLOCATE ALL");
+    EXPECT_EQ(first.Query("DEALLOCATE ALL"), "DEALLOCATE ALL");
+    EXPECT_EQ(PrepareUntilRefused(third), first_count);
+  };
+  RunWithServer(run_statements, kOptions);
+}
+
+TEST(RetainedMemoryTest, ParametersOfNamedPortalsAreLimitedUntilTheyAreExecuted) {
+  const auto run_statements = [](TestServer& server) {
+    TestClient client(server);
+    Session& session = client.GetSession();
+    const auto statement = client.Prepare("SELECT 1 WHERE $1 = ''");
+    for (const bool executes : {false, true}) {
+      std::vector<std::unique_ptr<Portal>> portals;
+      const size_t portal_count = CountSuccessfulAttempts([&](size_t) {
+        Portal& portal = *portals.emplace_back(session.CreatePortal(/*is_named=*/true));
+        session.Bind(portal, statement);
+        portal.GetParameters()[0] = std::string(1'000'000, 'x');
+        session.OpenPortal(portal);
+        if (executes) session.Execute(portal, 0);
+      });
+      EXPECT_EQ(portal_count, executes ? kMaxAttemptCount : 12);
+      session.AbortStatement();
+    }
+  };
+  RunWithServer(run_statements, kOptions);
+}
+
+TEST(RetainedMemoryTest, IdleSessionKeepsOnlyTheTextOfALargeUnnamedStatement) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    Session& session = client.GetSession();
+    std::shared_ptr<const ParsedStatement> syntax = session.Parse(MakeLargeQuery()).at(0);
+    const std::weak_ptr<const ParsedStatement> weak_syntax = syntax;
+    const auto statement = session.Prepare("", std::move(syntax), {});
+    session.CommitImplicitTransaction();
+    EXPECT_TRUE(weak_syntax.expired());
+    EXPECT_EQ(client.Query("SET TimeZone = 'Asia/Tokyo'"), "SET");
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_EQ(client.Execute(*client.Bind(statement)), "t,2024-01-01 09:00:00+09");
+      session.CommitImplicitTransaction();
+    }
+  });
+}
+
+TEST(RetainedMemoryTest, StatementsWithLargeBuffersKeepWorking) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 3);
+    const auto update = client.Prepare("UPDATE t SET k = k + 1, padding = $1 || 'y' RETURNING k");
+    const auto select = client.Prepare("SELECT id, $1 || 'a' = $1 || 'b', $1 || 'c' || 'd' || 'e' = '' FROM t");
+    const std::string large_value(1'000'000, 'x');
+    EXPECT_EQ(client.Query("BEGIN"), "BEGIN");
+    const auto portal = client.Bind(select, {large_value});
+    for (int round = 0; round < 3; ++round) {
+      EXPECT_EQ(client.Execute(*portal, 1), fmt::format("{},f,f...", round + 1));
+      EXPECT_EQ(client.Execute(*client.Bind(update, {large_value})),
+                fmt::format("{};{};{}", round, round - 1, round - 2));
+      EXPECT_EQ(client.Execute(*client.Bind(select, {large_value})), "1,f,f;2,f,f;3,f,f");
+    }
+  });
+}
+
+}  // namespace
+}  // namespace hexad::sql
