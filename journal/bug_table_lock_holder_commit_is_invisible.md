@@ -17,8 +17,9 @@ schema, so the schema LSN did not carry it either.
 
 ## Fix
 
-Releasing an exclusive tree lock records the holder's observed LSN in one of 256 slots. Every later write lock on the
-tree observes that slot, whether or not it waited, and so does a read lock that had to use the queue.
+Releasing an exclusive tree lock records the holder's observed LSN in one of 256 slots. Every later statement that writes
+or locks rows of the tree observes that slot when it is executed, whether or not it waited. The first version observed it
+with the lock, which caused [bug_prepare_hangs_without_write_quorum.md](bug_prepare_hangs_without_write_quorum.md).
 
 ## Test
 
@@ -27,4 +28,4 @@ the fix.
 
 ## Cost
 
-A transaction's first write to a table reads one more cache line, which only exclusive locks write.
+Each write reads one more cache line, which only exclusive locks write.

@@ -186,6 +186,9 @@ class Transaction {
   virtual void LockTree(TreeId tree, TreeLockMode mode) = 0;
   // LockTree for kRead or kShared, which returns false, and locks nothing, if it might have to wait.
   virtual bool TryLockTree(TreeId tree, TreeLockMode mode) = 0;
+  // For a statement that holds kShared and is about to lock rows. The holders of an exclusive mode take no row locks,
+  // so this makes later snapshots include all that they committed or saw, durable or not.
+  virtual void ObserveExclusiveHolders(TreeId tree) = 0;
 
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
   virtual TreeId CreateTree() = 0;

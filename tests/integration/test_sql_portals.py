@@ -148,6 +148,9 @@ PORTAL_CASES = {
         (0, encode_parse("read", READ_ALL) + encode_parse("write", "DELETE FROM items") + SYNC),
         (0, encode_bind("p", "read") + SYNC), (0, "SELECT nothing"),
         *((0, encode_message(b"D", target) + SYNC) for target in (b"Sread\0", b"Swrite\0", b"Pp\0"))],
+    "locking_portal_continues_in_read_only_mode": [
+        (0, open_portal("p", LOCK_ALL)), (0, open_portal("q", LOCK_ALL)), (0, fetch_rows("p", 1)),
+        (0, "SET TRANSACTION READ ONLY"), (0, fetch_rows("p", 1)), (0, fetch_rows("q", 1)), *PROBE_LOCKS],
     "unfetched_rows_are_not_evaluated": [
         (0, open_portal("p", "SELECT 1 / (id - 3) FROM items WHERE id IN (1, 2, 3)")), (0, fetch_rows("p", 1)),
         (0, "SELECT 1"), (0, fetch_rows("p", 1))],

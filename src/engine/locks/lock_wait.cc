@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_set.h"
 #include "engine/error.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -11,7 +10,7 @@ namespace hexad::engine {
 
 std::vector<LockWait> WaitGraph::ListWaits() {
   std::vector<LockWait> waits;
-  BlockerSearch search{.needs_one_blocker = true};
+  BlockerSearch search{.goal = BlockerSearch::Goal::kListOne};
   const std::scoped_lock lock(mutex_);
   for (const auto& [owner, list_blockers] : waits_) {
     search.blockers.clear();
@@ -23,25 +22,47 @@ std::vector<LockWait> WaitGraph::ListWaits() {
 }
 
 void WaitGraph::AddWait(const LockOwner& owner, BlockerLister list_blockers) {
-  BlockerSearch search;
-  std::vector<Blocker>& unvisited = search.blockers;
-  absl::flat_hash_set<const LockOwner*> visited;
   const std::scoped_lock lock(mutex_);
-  // The owner is no blocker of its own wait, but may be one of later waits for the same lock.
-  list_blockers(search);
-  search.id = ++search_count_;
-  while (!unvisited.empty()) {
-    const Blocker blocker = unvisited.back();
-    unvisited.pop_back();
-    if (blocker.owner == &owner) {
-      RecordProbe("engine.deadlock");
-      ++deadlock_count_;
-      throw Error(sql_state::kDeadlockDetected, "deadlock detected");
-    }
-    const auto wait = waits_.find(blocker.owner);
-    if (wait != waits_.end() && visited.insert(blocker.owner).second) wait->second(search);
-  }
   waits_.emplace(&owner, list_blockers);
+  const auto try_end_wait = [this](const LockOwner* member) {
+    BlockerSearch search{.goal = BlockerSearch::Goal::kGrantOrListOne};
+    waits_.at(member)(search);
+    return search.blockers.empty();
+  };
+  while (true) {
+    const std::vector<const LockOwner*> cycle = FindCycle(owner);
+    if (cycle.empty()) return;
+    if (std::ranges::none_of(cycle, try_end_wait)) break;
+  }
+  waits_.erase(&owner);
+  RecordProbe("engine.deadlock");
+  ++deadlock_count_;
+  throw Error(sql_state::kDeadlockDetected, "deadlock detected");
+}
+
+std::vector<const LockOwner*> WaitGraph::FindCycle(const LockOwner& owner) {
+  // For each waiter that has been reached, the one that waits for it.
+  absl::flat_hash_map<const LockOwner*, const LockOwner*> predecessors;
+  BlockerSearch search;
+  for (std::vector<const LockOwner*> unvisited = {&owner}; !unvisited.empty();) {
+    const LockOwner* const waiter = unvisited.back();
+    unvisited.pop_back();
+    search.blockers.clear();
+    waits_.at(waiter)(search);
+    // Not for the first wait: the owner is no blocker of its own, but may be one of later waits for the same lock.
+    if (search.id == 0) search.id = ++search_count_;
+    for (const Blocker& blocker : search.blockers) {
+      if (blocker.owner == &owner) {
+        std::vector<const LockOwner*> cycle = {waiter};
+        while (cycle.back() != &owner) cycle.push_back(predecessors.at(cycle.back()));
+        return cycle;
+      }
+      if (waits_.contains(blocker.owner) && predecessors.emplace(blocker.owner, waiter).second) {
+        unvisited.push_back(blocker.owner);
+      }
+    }
+  }
+  return {};
 }
 
 void WaitGraph::RemoveWait(const LockOwner& owner) {

@@ -91,9 +91,16 @@ struct Blocker {
 };
 
 struct BlockerSearch {
-  // Asks for one session that the wait is directly behind. Otherwise all lock holders that it waits for are needed,
-  // also through other waiters of the same lock, who need not be listed themselves.
-  bool needs_one_blocker = false;
+  enum class Goal {
+    // All lock holders that the wait is for, also through other waiters of the same lock, who need not be listed.
+    kListAll,
+    // One session that the wait is directly behind.
+    kListOne,
+    // Grants the lock out of turn if only earlier requests block it. Then it lists nothing, and else at least one.
+    kGrantOrListOne,
+  };
+
+  Goal goal = Goal::kListAll;
   // Unless it is zero, a holder that has been listed under this id need not be listed again.
   uint64_t id = 0;
   std::vector<Blocker> blockers;
@@ -118,8 +125,10 @@ class WaitGraph {
  private:
   friend class LockWaiter;
 
-  // Throws 40P01 instead if that would close a cycle.
+  // Throws 40P01 instead if that would close a cycle that no grant out of turn can break.
   void AddWait(const LockOwner& owner, BlockerLister list_blockers);
+  // The members of a cycle through `owner`, or nothing. Needs `mutex_`.
+  std::vector<const LockOwner*> FindCycle(const LockOwner& owner);
   void RemoveWait(const LockOwner& owner);
 
   const Duration deadlock_timeout_;

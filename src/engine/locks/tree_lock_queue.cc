@@ -39,12 +39,23 @@ TreeLockQueue::Request* TreeLockQueue::GrantNextRequest() {
   // Whatever blocks the first request of a mode also blocks the others.
   for (ModeState& state : modes_) {
     if (state.requests.empty() || FindBlocker(**state.requests.begin())) continue;
-    Request* const request = state.requests.extract(state.requests.begin()).value();
-    AddHolder(request->owner, request->mode);
-    request->is_granted = true;
+    Request* const request = *state.requests.begin();
+    Grant(*request);
     return request;
   }
   return nullptr;
+}
+
+bool TreeLockQueue::TryGrantOutOfTurn(Request& request) {
+  if (FindConflictingHolder(request)) return false;
+  Grant(request);
+  return true;
+}
+
+void TreeLockQueue::Grant(Request& request) {
+  RemoveRequest(request);
+  AddHolder(request.owner, request.mode);
+  request.is_granted = true;
 }
 
 bool TreeLockQueue::HasExclusiveLock() const {
@@ -55,7 +66,7 @@ bool TreeLockQueue::HasExclusiveLock() const {
 
 // A waiting request waits for nothing but this queue, so every path through it ends at a holder.
 void TreeLockQueue::ListBlockers(const Request& request, BlockerSearch& search) {
-  if (search.needs_one_blocker) {
+  if (search.goal != BlockerSearch::Goal::kListAll) {
     if (const std::optional<Blocker> blocker = FindBlocker(request)) search.blockers.push_back(*blocker);
     return;
   }
@@ -95,13 +106,18 @@ const TreeLockQueue::Request* TreeLockQueue::FindConflictingRequest(TreeLockMode
   return first;
 }
 
-std::optional<Blocker> TreeLockQueue::FindBlocker(const Request& request) const {
+std::optional<Blocker> TreeLockQueue::FindConflictingHolder(const Request& request) const {
   for (const TreeLockMode mode : kModes) {
     if (!AreConflicting(mode, request.mode)) continue;
     for (const Blocker& holder : GetState(mode).holders) {
       if (holder.owner != &request.owner) return holder;
     }
   }
+  return std::nullopt;
+}
+
+std::optional<Blocker> TreeLockQueue::FindBlocker(const Request& request) const {
+  if (const std::optional<Blocker> holder = FindConflictingHolder(request)) return holder;
   const Request* const other = FindConflictingRequest(request.mode);
   if (other == nullptr || other->position >= request.position) return std::nullopt;
   return Blocker{&other->owner, other->owner.session};

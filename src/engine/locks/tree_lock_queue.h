@@ -30,6 +30,8 @@ class TreeLockQueue {
   void RemoveRequest(Request& request) { GetRequests(request.mode).erase(&request); }
   // Turns a request that nothing blocks into a holder, and returns it. Returns null if there is none.
   Request* GrantNextRequest();
+  // Grants `request` ahead of the earlier ones, unless a holder blocks it.
+  bool TryGrantOutOfTurn(Request& request);
 
   // Whether an exclusive mode is held or requested.
   [[nodiscard]] bool HasExclusiveLock() const;
@@ -56,8 +58,10 @@ class TreeLockQueue {
   }
   // Lists the owners of the earlier requests that wait for a lock of `request.owner`.
   void ListCircularBlockers(const Request& request, BlockerSearch& search) const;
+  void Grant(Request& request);
   // The first waiting request that conflicts with `mode`, or null.
   [[nodiscard]] const Request* FindConflictingRequest(TreeLockMode mode) const;
+  [[nodiscard]] std::optional<Blocker> FindConflictingHolder(const Request& request) const;
   // A conflicting holder, or else an earlier conflicting request's owner.
   [[nodiscard]] std::optional<Blocker> FindBlocker(const Request& request) const;
   // The strongest mode among the request and those that it waits for.

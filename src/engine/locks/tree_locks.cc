@@ -12,6 +12,11 @@ void AddSharedTree(LockOwner& owner, TreeLock lock) {
   owner.shared_trees.push_back(lock);
 }
 
+void CompleteGrant(TreeId tree, const TreeLockQueue::Request& request) {
+  if (!IsExclusive(request.mode)) AddSharedTree(request.owner, {tree, request.mode});
+  request.owner.wakeup.Notify();
+}
+
 }  // namespace
 
 void TreeLocks::AddOwner(LockOwner& owner) {
@@ -90,7 +95,11 @@ void TreeLocks::WaitForGrant(std::unique_lock<std::mutex>& queue_lock, LockOwner
   };
   const auto list_blockers = [&](BlockerSearch& search) {
     const std::scoped_lock blockers_lock(mutex_);
-    if (!request.is_granted) queue.ListBlockers(request, search);
+    if (request.is_granted) return;
+    if (search.goal == BlockerSearch::Goal::kGrantOrListOne && queue.TryGrantOutOfTurn(request)) {
+      return CompleteGrant(lock.tree, request);
+    }
+    queue.ListBlockers(request, search);
   };
   try {
     LockWaiter waiter(graph_, owner, limits, list_blockers);
@@ -120,10 +129,7 @@ void TreeLocks::CreateQueue(TreeId tree) {
 }
 
 void TreeLocks::GrantRequests(TreeId tree, TreeLockQueue& queue) {
-  while (TreeLockQueue::Request* const request = queue.GrantNextRequest()) {
-    if (!IsExclusive(request->mode)) AddSharedTree(request->owner, {tree, request->mode});
-    request->owner.wakeup.Notify();
-  }
+  while (const TreeLockQueue::Request* const request = queue.GrantNextRequest()) CompleteGrant(tree, *request);
   if (queue.HasExclusiveLock()) return;
   queues_.erase(tree);
   --GetQueueCount(tree);

@@ -63,6 +63,7 @@ class SessionTransaction final : public Transaction {
 
   void LockTree(TreeId tree, TreeLockMode mode) override;
   bool TryLockTree(TreeId tree, TreeLockMode mode) override;
+  void ObserveExclusiveHolders(TreeId tree) override;
   TreeId CreateTree() override;
   void DropBoundedTree(TreeId tree, size_t max_entry_bytes) override;
   std::optional<std::string> LoadTree(TreeId tree, Cursor& source) override;

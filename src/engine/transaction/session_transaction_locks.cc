@@ -150,10 +150,7 @@ void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
   const TreeLock lock{tree, mode};
   if (!NeedsTreeLock(lock)) return;
   const LockWaitLimits limits{context_.deadline, lock_timeout_};
-  if (mode <= TreeLockMode::kShared) {
-    engine_.tree_locks.AcquireShared(owner_, lock, limits);
-    return RecordObservation(engine_.tree_locks.GetReleasedLsn(tree));
-  }
+  if (mode <= TreeLockMode::kShared) return engine_.tree_locks.AcquireShared(owner_, lock, limits);
   engine_.tree_locks.AcquireExclusive(owner_, lock, limits);
   exclusive_trees_.push_back(lock);
   RecordObservation(engine_.snapshots.GetLastCommitLsn());
@@ -162,11 +159,11 @@ void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
 
 bool SessionTransaction::TryLockTree(TreeId tree, TreeLockMode mode) {
   const TreeLock lock{tree, mode};
-  if (!NeedsTreeLock(lock)) return true;
-  if (!engine_.tree_locks.TryAcquireShared(owner_, lock)) return false;
-  // An exclusive holder takes no row locks, so its tree lock stands for them. A plain read is not ordered after it.
-  if (mode == TreeLockMode::kShared) RecordObservation(engine_.tree_locks.GetReleasedLsn(tree));
-  return true;
+  return !NeedsTreeLock(lock) || engine_.tree_locks.TryAcquireShared(owner_, lock);
+}
+
+void SessionTransaction::ObserveExclusiveHolders(TreeId tree) {
+  RecordObservation(engine_.tree_locks.GetReleasedLsn(tree));
 }
 
 bool SessionTransaction::NeedsTreeLock(TreeLock lock) const {

@@ -445,9 +445,12 @@ class SqlSession final : public Session {
                             : context_.environment.GetClock().GetTime() + timeout - table_wait_duration_;
   }
 
+  [[nodiscard]] Duration GetLockTimeout(const Plan& plan) const {
+    return plan.is_lock_wait_forbidden ? kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
+  }
+
   void BeginEngineStatement(const Plan& plan) {
-    const Duration lock_timeout = plan.is_lock_wait_forbidden ? kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
-    block_.BeginEngineStatement(plan.statement_class, plan.tag, lock_timeout);
+    block_.BeginEngineStatement(plan.statement_class, plan.tag, GetLockTimeout(plan));
   }
 
   // Returns false if the lock may need a wait, or if the plan is outdated. The catalog is checked after the lock is
@@ -469,6 +472,10 @@ class SqlSession final : public Session {
       LockTableAndUpdatePlan(statement);
     }
     if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+    // Not at Parse, whose reply would then wait for a commit that may never become durable.
+    if (statement.plan->statement_class != StatementClass::kRead) {
+      transaction_->ObserveExclusiveHolders(statement.plan->table->primary_key.tree);
+    }
     transaction_->HideLaterWrites();
   }
 
@@ -528,7 +535,9 @@ class SqlSession final : public Session {
     if (portal.GetState() == SessionPortal::State::kFinished) return {.command_tag = FormatTag(plan, 0)};
     context_.has_restored_view = portal.GetView() != nullptr;
     if (context_.has_restored_view) {
-      BeginEngineStatement(plan);
+      // As in PostgreSQL, a portal that has started continues after SET TRANSACTION READ ONLY.
+      if (plan.statement_class != StatementClass::kRead) transaction_->CheckWriteAvailability();
+      transaction_->BeginStatement(context_.isolation, context_.deadline, GetLockTimeout(plan));
       transaction_->RestoreReadView(*portal.GetView());
     } else if (portal.GetState() == SessionPortal::State::kOpened) {
       BeginEngineStatement(plan);

@@ -21,6 +21,7 @@ TEST_F(LockVisibilityTest, WriterSeesTheCommitOfAnExclusiveTreeLockHolder) {
         storage->SetDurabilityPaused(true);
         holder->Commit();
         EXPECT_TRUE(waits ? call->WaitForSqlState() == "00000" : next->TryLockTree(tree, TreeLockMode::kShared));
+        next->ObserveExclusiveHolders(tree);
         EXPECT_EQ(GetValue(*next, tree, "key"), "value");
       });
     }

@@ -30,21 +30,30 @@ TEST_F(TreeLockTest, EachWaiterOfALongQueueHasOneEntryInTheWaitGraph) {
   });
 }
 
-TEST_F(TreeLockTest, DeadlockThroughAQueuedRequestIsFound) {
+TEST_F(TreeLockTest, CycleThroughAQueuedRequestIsBrokenByAGrantOutOfTurn) {
   for (const auto& [queued_mode, late_mode] : {std::pair(kExclusive, kRead), std::pair(kWriteExclusive, kShared)}) {
-    RunTest([&] {
-      const auto holder = writer->Begin();
-      const auto late = writer->Begin();
-      holder->LockTree(tree, kShared);
-      LockValue(*late, tree, "key");
-      BackgroundCall queued_call([&] { writer->Begin()->LockTree(tree, queued_mode); });
-      BackgroundCall late_call([&] { late->LockTree(tree, late_mode); });
-      Sleep(1s);
-      EXPECT_EQ(GetSqlState([&] { LockValue(*holder, tree, "key"); }), "40P01");
-      holder->Rollback();
-      EXPECT_EQ(queued_call.WaitForSqlState(), "00000");
-      EXPECT_EQ(late_call.WaitForSqlState(), "00000");
-    });
+    for (const bool is_closed_by_row_wait : {false, true}) {
+      RunTest([&] {
+        const auto holder = writer->Begin();
+        const auto late = writer->Begin();
+        holder->LockTree(tree, kShared);
+        LockValue(*late, tree, "key");
+        const std::function<void()> wait_for_tree = [&] {
+          late->LockTree(tree, late_mode);
+          late->Rollback();
+        };
+        const std::function<void()> wait_for_row = [&] {
+          LockValue(*holder, tree, "key");
+          holder->Rollback();
+        };
+        BackgroundCall queued_call([&] { writer->Begin()->LockTree(tree, queued_mode); });
+        BackgroundCall first_call(is_closed_by_row_wait ? wait_for_tree : wait_for_row);
+        Sleep(1s);
+        EXPECT_EQ(GetSqlState(is_closed_by_row_wait ? wait_for_row : wait_for_tree), "00000");
+        EXPECT_EQ(first_call.WaitForSqlState(), "00000");
+        EXPECT_EQ(queued_call.WaitForSqlState(), "00000");
+      });
+    }
   }
 }
 
