@@ -16,3 +16,6 @@
 
 **What avoids it.** Restart one node at a time, with `hexad status --wait` after each. With the same damage on four running nodes, each retired its
 directory and was rebuilt, and all rows were there after a further restart of the whole cluster.
+
+**Test.** `test_damage_in_obsolete_wal_groups_is_skipped` in `test_upgrade.py` is expected to fail on the archive of 0.2.0, and passes once the
+current build has run on it. The nodes keep their files.

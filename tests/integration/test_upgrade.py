@@ -76,3 +76,33 @@ def test_declaring_a_node_lost_waits_for_the_format_upgrade(stopped_cluster):
         assert "format version 1" in process.stderr.readline()
         cluster.start_processes("controller")
         assert process.wait() == 0, process.stderr.read()
+
+
+class DirectoryIsUnusable(Exception):
+    pass
+
+
+KNOWN_ISSUE = pytest.mark.xfail(raises=DirectoryIsUnusable, strict=True, reason="a known issue")
+
+
+@pytest.mark.parametrize("is_upgraded", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_damage_in_obsolete_wal_groups_is_skipped(stopped_cluster, is_upgraded):
+    cluster = stopped_cluster
+    expected_results = extract_archive(ARCHIVES[1], cluster.directory)
+    if is_upgraded:
+        cluster.bring_up("--set", "storage.max_redo_age=1s")
+        cluster.wait_until_materialized()
+        cluster.bring_down()
+    wal_paths = list(cluster.directory.glob("storage-*/data/wal-0000000001"))
+    assert len(wal_paths) >= 6
+    for path in wal_paths:
+        with path.open("r+b") as file:
+            # The first group has only the id of the node's first run.
+            checksum_byte = file.read(1)[0]
+            file.seek(0)
+            file.write(bytes([checksum_byte ^ 1]))
+    cluster.run_command("local", "up", check=False)
+    if names := [name for name in cluster.list_names("storage") if "WAL is damaged between" in cluster.read_log(name)]:
+        cluster.allow_log_pattern("WAL is damaged between")
+        raise DirectoryIsUnusable(names)
+    assert read_results(cluster, None, list(expected_results)) == expected_results

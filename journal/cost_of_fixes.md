@@ -1,0 +1,16 @@
+# What the fixes of 0.2.1 cost
+
+Each `bug_*.md` gives the cost of its own fix. This compares them together with 6d5c0c9.
+
+**Method.** `scripts/bench capacity cache --no-peer --duration 6`, on one otherwise idle machine with 32 AMD EPYC cores.
+The two commits ran alternately, three times each. Figures are row changes a second, one for each run.
+
+| Scenario | 6d5c0c9 | fefa5da |
+|---|---|---|
+| Capacity | 691,000; 711,000; 751,000 | 697,000; 733,000; 705,000 |
+| 256 connections, pipelines of 8 | 1,150,000; 1,190,000; 1,320,000 | 1,120,000; 1,280,000; 1,270,000 |
+| Without reads | 888,000; 904,000; 1,560,000 | 1,160,000; 1,090,000; 1,060,000 |
+| Data ten times the cache | 311,000; 314,000; 320,000 | 316,000; 304,000; 324,000 |
+
+The writer took 11 µs of CPU for each row on both. Every median of fefa5da is within the range of 6d5c0c9, so these short runs show
+no cost. They could not show one of a few percent.
