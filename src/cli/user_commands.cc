@@ -47,7 +47,7 @@ void CreateUser(ClusterClient& client, const UserOptions& options) {
   WaitForPrecondition([&]() -> std::string {
     const absl::Status status = client.GetStore().CreateUser(user, GetTime() + kRequestTimeout);
     if (status.ok()) return "";
-    const std::string problem = fmt::format("cannot create the user {}: {}", options.name, GetMessage(status));
+    std::string problem = fmt::format("cannot create the user {}: {}", options.name, GetMessage(status));
     if (absl::IsUnknown(status) || absl::IsUnavailable(status)) return problem;
     // An attempt with an unknown outcome may have created it. The random salt identifies that attempt's verifier.
     if (absl::IsAlreadyExists(status) &&

@@ -47,13 +47,14 @@ std::shared_ptr<const Catalog> CatalogCache::FindCatalog(uint64_t version, std::
   return version == version_ && entry != catalogs_.end() ? entry->second : nullptr;
 }
 
-void CatalogCache::StoreCatalog(uint64_t version, std::string_view name, std::shared_ptr<const Catalog> catalog) {
+void CatalogCache::StoreCatalog(uint64_t version, std::string_view name,
+                                const std::shared_ptr<const Catalog>& catalog) {
   // Destroyed without the lock.
   CatalogMap outdated_catalogs;
   const std::scoped_lock lock(mutex_);
   if (version < version_) return;
   if (std::exchange(version_, version) != version) outdated_catalogs.swap(catalogs_);
-  catalogs_.try_emplace(std::string(name), std::move(catalog));
+  catalogs_.try_emplace(std::string(name), catalog);
 }
 
 std::shared_ptr<const Catalog> SessionCatalog::GetWhole() {

@@ -39,7 +39,7 @@ using CatalogMap = absl::flat_hash_map<std::string, std::shared_ptr<const Catalo
 class CatalogCache {
  public:
   std::shared_ptr<const Catalog> FindCatalog(uint64_t version, std::string_view name);
-  void StoreCatalog(uint64_t version, std::string_view name, std::shared_ptr<const Catalog> catalog);
+  void StoreCatalog(uint64_t version, std::string_view name, const std::shared_ptr<const Catalog>& catalog);
 
  private:
   std::mutex mutex_;
