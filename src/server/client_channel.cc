@@ -7,8 +7,25 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "sql/parser/query_shape.h"
 
 namespace hexad::server {
+namespace {
+
+// Leaves room for a Parse message's name and parameter types.
+constexpr size_t kMaxQueryMessageBytes = sql::kMaxQueryBytes + (size_t{1} << 20);
+// As in PostgreSQL, a greater length is a framing error.
+constexpr size_t kMaxDiscardedMessageBytes = size_t{1} << 30;
+
+// Zero unless `input` starts with the header of a message that has query text.
+size_t PeekQueryMessageLength(std::string_view input) {
+  if (input.size() < kTypedHeaderBytes) return 0;
+  const FrontendMessage type{input.front()};
+  const bool has_query = type == FrontendMessage::kQuery || type == FrontendMessage::kParse;
+  return has_query ? sql::LoadBigEndian<uint32_t>(input.substr(1)) : 0;
+}
+
+}  // namespace
 
 Message ClientChannel::ReceiveMessage() {
   ApplyBackpressure();
@@ -39,7 +56,13 @@ void ClientChannel::Rewind(const Checkpoint& checkpoint) {
 
 Message ClientChannel::ReadMessage(bool is_between_statements) {
   while (true) {
-    if (const std::optional<Message> message = TakeMessage()) {
+    const size_t query_length = PeekQueryMessageLength(GetBufferedInput());
+    if (query_length > kMaxQueryMessageBytes && query_length <= kMaxDiscardedMessageBytes) [[unlikely]] {
+      ++received_message_count_;
+      return DiscardMessage(query_length, is_between_statements);
+    }
+    const size_t max_bytes = query_length > 0 ? kMaxQueryMessageBytes : options_.max_message_bytes;
+    if (const std::optional<Message> message = TakeMessage(max_bytes)) {
       ++received_message_count_;
       return *message;
     }
@@ -47,9 +70,17 @@ Message ClientChannel::ReadMessage(bool is_between_statements) {
   }
 }
 
-std::optional<Message> ClientChannel::TakeMessage() {
+Message ClientChannel::DiscardMessage(size_t length, bool is_between_statements) {
+  const FrontendMessage type{GetBufferedInput().front()};
+  for (size_t remaining_bytes = sizeof(type) + length;; FillInput(is_between_statements)) {
+    remaining_bytes -= reader_.DiscardBytes(remaining_bytes);
+    if (remaining_bytes == 0) return {.type = type, .discarded_bytes = length - sizeof(uint32_t)};
+  }
+}
+
+std::optional<Message> ClientChannel::TakeMessage(size_t max_bytes) {
   try {
-    return reader_.TakeMessage(Framing::kTyped, options_.max_message_bytes);
+    return reader_.TakeMessage(Framing::kTyped, max_bytes);
   } catch (const engine::Error& error) {
     Close(error);
     throw;
@@ -150,7 +181,15 @@ void ClientChannel::CloseIfDisconnected() {
   output_.Close(std::nullopt);
 }
 
+void ClientChannel::CloseIfTerminated() {
+  if (is_termination_requested_) [[unlikely]] {
+    output_.Close(engine::Error(sql_state::kAdminShutdown, "terminating connection due to administrator command"));
+  }
+}
+
+// Closing interrupts the session, so its commit fails.
 void ClientChannel::PrepareToCommit() {
+  CloseIfTerminated();
   if (stream_.IsKnownClosedByPeer()) CloseIfDisconnected();
 }
 
@@ -169,7 +208,8 @@ void ClientChannel::ApplyBackpressure() {
   ThrowIfClosed();
 }
 
-void ClientChannel::ThrowIfClosed() const {
+void ClientChannel::ThrowIfClosed() {
+  CloseIfTerminated();
   if (output_.IsClosed()) [[unlikely]] {
     throw engine::Error(sql_state::kConnectionFailure, "the connection is closed");
   }

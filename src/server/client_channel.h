@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string>
@@ -97,6 +98,11 @@ class ClientChannel final : public sql::Client {
   [[nodiscard]] bool IsClosed() const { return output_.IsClosed(); }
   // Closes the output, without flushing, if the client has disconnected. A system call. Never suspends.
   void CloseIfDisconnected();
+  // Thread-safe. Precedes the session's interruption, which alone would end only one statement. From then on, the
+  // session handles no further message and begins no commit.
+  void RequestTermination() { is_termination_requested_ = true; }
+  // Closes the output with FATAL 57P01, without flushing, after RequestTermination. Never suspends.
+  void CloseIfTerminated();
 
   // Flushes and waits, as needed to bound the output of a long statement or pipeline.
   void ApplyBackpressure();
@@ -122,17 +128,20 @@ class ClientChannel final : public sql::Client {
   void ClearPendingStatement();
   [[nodiscard]] bool IsFlushDue() const;
   Message ReadMessage(bool is_between_statements);
-  std::optional<Message> TakeMessage();
+  std::optional<Message> TakeMessage(size_t max_bytes);
+  // Consumes the next message, whose header is buffered, without buffering its payload.
+  Message DiscardMessage(size_t length, bool is_between_statements);
   void FillInput(bool is_between_statements);
   void ReadFromStream();
   void AppendCopyResponse(BackendMessage type, size_t column_count);
-  void ThrowIfClosed() const;
+  void ThrowIfClosed();
 
   const Stream& stream_;
   MessageReader& reader_;
   OutputQueue& output_;
   const FrontendOptions& options_;
   sql::Session* session_ = nullptr;
+  std::atomic<bool> is_termination_requested_ = false;
   bool is_idle_ = false;
   bool is_between_requests_ = true;
   uint64_t received_message_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
 
@@ -111,8 +113,10 @@ void Connection::CloseIfDisconnected() {
 }
 
 void Connection::OpenSession() {
-  const Login login = *std::exchange(login_, std::nullopt);
+  Login login = *std::exchange(login_, std::nullopt);
   const auto terminate = [this] {
+    channel_.RequestTermination();
+    // For a session that waits for its client.
     Spawn(*loop_, [self = shared_from_this()] { self->RunOnOwningLoop(&Connection::Terminate); });
   };
   session_ = context_.database.CreateSession(
@@ -123,6 +127,8 @@ void Connection::OpenSession() {
 
   const CancelKey key = {session_->GetId(), sql::LoadBigEndian<uint32_t>(GenerateSecret(sizeof(uint32_t)))};
   context_.registry.Add(key, shared_from_this());
+  // As in PostgreSQL, a setting's own parameter overrides "options", whatever their order.
+  std::ranges::stable_partition(login.parameters, [](const auto& parameter) { return parameter.first == "options"; });
   for (const auto& [name, value] : login.parameters) session_->SetStartupParameter(name, value);
   MessageWriter(BackendMessage::kBackendKeyData, channel_.GetHeldOutput())
       .AddInteger(key.session_id)
@@ -176,7 +182,7 @@ void Connection::AbandonSession() {
 }
 
 void Connection::Terminate() {
-  output_.Close(engine::Error(sql_state::kAdminShutdown, "terminating connection due to administrator command"));
+  channel_.CloseIfTerminated();
   CloseStreamAfterSending();
 }
 

@@ -49,7 +49,7 @@ struct FrontendOptions {
   // How long a login waits if no read has found a user yet. Shorter than `authentication_timeout`.
   Duration first_user_timeout = 8s;
 
-  // Bounds one message from an authenticated client.
+  // Bounds one message from an authenticated client, except Query and Parse, which have the limit of query text.
   size_t max_message_bytes = size_t{64} << 20;
   // Bounds the input buffers of all connections together. A buffer is up to twice as large as its message.
   size_t total_input_bytes = size_t{1} << 30;

@@ -1,6 +1,7 @@
 // Framing and field decoding of the messages that a client sends. Malformed input throws engine::Error 08P01.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -75,6 +76,8 @@ struct Message {
   FrontendMessage type;
   // Valid until the reader's next Fill.
   std::string_view payload;
+  // The size of a payload that was too long to be buffered, and which `payload` omits. Otherwise zero.
+  size_t discarded_bytes = 0;
 };
 
 enum class Framing {
@@ -111,6 +114,13 @@ class MessageReader {
   // Returns the next message if all of it is buffered.
   std::optional<Message> TakeMessage(Framing framing, size_t max_bytes) {
     return ConsumeMessage(buffered_, framing, max_bytes);
+  }
+
+  // Removes at most `max_bytes` from the buffered bytes, and returns their number.
+  size_t DiscardBytes(size_t max_bytes) {
+    const size_t byte_count = std::min(max_bytes, buffered_.size());
+    buffered_.remove_prefix(byte_count);
+    return byte_count;
   }
 
   // Reads from the stream once. Suspends. Throws 53200 if the quota does not allow the buffer to grow.

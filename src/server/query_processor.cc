@@ -8,6 +8,7 @@
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "server/parameters.h"
+#include "sql/parser/query_shape.h"
 
 namespace hexad::server {
 namespace {
@@ -111,6 +112,13 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
 }
 
 void QueryProcessor::DispatchMessage(const Message& message) {
+  if (message.discarded_bytes > 0) [[unlikely]] {
+    // The message may have been meant to replace it.
+    unnamed_statement_.reset();
+    throw engine::Error(sql_state::kProgramLimitExceeded,
+                        "query in a message of {} bytes exceeds the limit of {} bytes", message.discarded_bytes,
+                        sql::kMaxQueryBytes);
+  }
   FieldReader fields(message.payload);
   switch (message.type) {
     case FrontendMessage::kBind:
@@ -147,6 +155,7 @@ void QueryProcessor::DispatchMessage(const Message& message) {
 }
 
 void QueryProcessor::ReportError(const engine::Error& error, FrontendMessage type) {
+  channel_.CloseIfTerminated();
   if (channel_.IsClosed()) return;
   session_.AbortStatement();
   channel_.AppendError(session_.GetLastCommitLsn() == previous_commit_lsn_ ? error : DescribeErrorAfterCommit(error));

@@ -226,6 +226,7 @@ void ReadField(RowEncoding encoding, std::string_view& row, Value& value) {
     const std::string_view stored_bytes = ConsumeBytes(row, ConsumeVarint(row));
     const uint64_t padding_size = encoding == RowEncoding::kPaddedString ? ConsumeVarint(row) : 0;
     if (padding_size > kMaxValueBytes) ThrowCorruption();
+    if (encoding == RowEncoding::kUuid && stored_bytes.size() != kUuidBytes) ThrowCorruption();
     // Consecutive rows often have values of one size, and then the string is only overwritten.
     if (!std::holds_alternative<std::string>(value)) value.emplace<std::string>();
     auto& bytes = std::get<std::string>(value);
@@ -291,6 +292,7 @@ void AppendRowColumn(TypeId type, const Value& value, std::string& row) {
 RowEncoding GetRowEncoding(TypeId type) {
   if (type == TypeId::kNumeric) return RowEncoding::kNumeric;
   if (type == TypeId::kChar) return RowEncoding::kPaddedString;
+  if (type == TypeId::kUuid) return RowEncoding::kUuid;
   return IsString(type) ? RowEncoding::kString : RowEncoding::kInteger;
 }
 

@@ -23,7 +23,7 @@ void AppendRowColumn(TypeId type, const Value& value, std::string& row);
 void ReadRowColumn(TypeId type, std::string_view& row, Value& value);
 void SkipRowColumn(TypeId type, std::string_view& row);
 
-enum class RowEncoding : uint8_t { kInteger, kNumeric, kString, kPaddedString };
+enum class RowEncoding : uint8_t { kInteger, kNumeric, kString, kPaddedString, kUuid };
 RowEncoding GetRowEncoding(TypeId type);
 
 struct StoredField {

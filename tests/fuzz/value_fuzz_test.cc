@@ -82,10 +82,15 @@ class ValueFuzzTest : public testing::TestWithParam<TypeSamples> {
       if (!CanCast(type_, target, CastContext::kAssignment)) continue;
       Succeeds([&] { CastValue(type_, {target, 0}, CastContext::kAssignment, time_zone_, decoded = value); });
     }
-    if (type_ != TypeId::kNumeric) return;
-    for (const auto operation :
-         {ArithmeticOperator::kAdd, ArithmeticOperator::kMultiply, ArithmeticOperator::kDivide}) {
-      Succeeds([&] { ApplyArithmetic(operation, type_, decoded = value, value); });
+    ApplyAllOperators(value);
+  }
+
+  void ApplyAllOperators(const Value& value) const {
+    if (type_ != TypeId::kNumeric && type_ != TypeId::kInt2 && type_ != TypeId::kInt4 && type_ != TypeId::kInt8) return;
+    using enum ArithmeticOperator;
+    for (const auto operation : {kAdd, kSubtract, kMultiply, kDivide, kModulo}) {
+      Value result = value;
+      Succeeds([&] { ApplyArithmetic(operation, type_, result, value); });
     }
   }
 
@@ -124,6 +129,41 @@ TEST_P(ValueFuzzTest, ReadsStoredColumns) {
     EXPECT_EQ(skipped, input);
     return true;
   });
+}
+
+// A speculative read may decode a page that another tree has reused, and evaluates expressions on the result.
+TEST_P(ValueFuzzTest, ComputesWithTheStoredColumnsOfAnyType) {
+  // The first byte of an input selects a key's or a row's encoding.
+  const auto compute_with_column = [this](std::string_view input) {
+    if (input.empty()) return false;
+    const auto read_column = input.starts_with('k') ? ReadKeyColumn : ReadRowColumn;
+    input.remove_prefix(1);
+    Value value;
+    if (!Succeeds([&] { read_column(type_, input, value); }) || IsNull(value)) return false;
+    std::string key;
+    AppendKeyColumn(type_, value, key);
+    EXPECT_TRUE(CompareValues(type_, value, value) == 0);
+    for (const TypeSamples& target : ListTypeSamples()) {
+      if (!CanCast(type_, target.type, CastContext::kExplicit)) continue;
+      for (const int32_t modifier : {-1, 6}) {
+        Value result = value;
+        Succeeds([&] { CastValue(type_, {target.type, modifier}, CastContext::kExplicit, time_zone_, result); });
+      }
+    }
+    ApplyAllOperators(value);
+    return true;
+  };
+  std::vector<std::string> samples;
+  for (const auto& [type, texts] : ListTypeSamples()) {
+    for (const std::string& text : texts) {
+      Value value;
+      DecodeValue(type, Format::kText, text, time_zone_, value);
+      AppendKeyColumn(type, value, samples.emplace_back("k"));
+      AppendRowColumn(type, value, samples.emplace_back("r"));
+    }
+  }
+  std::erase_if(samples, std::not_fn(compute_with_column));
+  fuzz::RunFuzzer(samples, kIterationCount, compute_with_column);
 }
 
 INSTANTIATE_TEST_SUITE_P(Types, ValueFuzzTest, testing::ValuesIn(ListTypeSamples()),

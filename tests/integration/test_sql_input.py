@@ -3,10 +3,12 @@
 Hexad must read what PostgreSQL reads, or refuse the text. HEXAD_INPUT_SEEDS=FIRST:COUNT chooses the seeds.
 """
 
+import asyncio
 import os
 import random
 import zoneinfo
 
+import asyncpg
 import psycopg
 import pytest
 
@@ -142,6 +144,13 @@ def test_documented_date_forms_are_accepted(clients):
                           for date in dates for suffix in suffixes)
 
 
+def test_dates_with_mixed_separators_are_accepted(clients):
+    dates = ["Jan 2-2024", "Jan,25-2024", "Jan2--2024", "2024 Jan-2", "2024Jan-25", "2-Jan--2024", "mar--2024-10",
+             "2024-12-008", "2024 Jan 008"]
+    assert_no_differences(find_difference(clients, f"SELECT '{date}{suffix}'::timestamptz")
+                          for date in dates for suffix in ["", " 12:30", " -01"])
+
+
 def test_time_zones_are_accepted_and_shown_as_in_postgres(clients):
     zones = [*map(str.lower, ZONE_NAMES), "3", "-3.5", "+05:30", "GMT-05:00", "utc+3", "UTC+003", "UTC+16", "<+03>-03"]
     times = ", ".join(f"'{text}'::timestamptz" for text in ["1850-01-01", "1969-07-01", "2024-03-31 02:30",
@@ -169,3 +178,22 @@ def test_replication_parameter_is_accepted_only_if_false(cluster, route):
     for value in ["true", "database"]:
         with pytest.raises(psycopg.OperationalError, match="replication connections are not supported"):
             SqlClient(f"{cluster.dsn} replication={value}")
+
+
+@pytest.mark.parametrize("names", [("TimeZone", "options"), ("options", "TimeZone")])
+def test_startup_parameter_overrides_options_as_in_postgres(cluster, postgres, names):
+    values = {"TimeZone": "Asia/Tokyo", "options": "-c TimeZone=Europe/Berlin"}
+
+    # libpq always sends "options" first, and asyncpg keeps the order of `server_settings`.
+    async def fetch_time_zone(dsn):
+        options = psycopg.conninfo.conninfo_to_dict(dsn)
+        connection = await asyncpg.connect(
+            host=options["host"], port=int(options["port"]), user=options["user"], password=options.get("password"),
+            database=options["dbname"], server_settings={name: values[name] for name in names})
+        try:
+            return await connection.fetchval("SHOW TimeZone")
+        finally:
+            await connection.close()
+
+    for dsn in (postgres.dsn, cluster.get_writer_dsn()):
+        assert asyncio.run(fetch_time_zone(dsn)) == "Asia/Tokyo"

@@ -7,11 +7,11 @@
 
 namespace hexad::sql {
 
-// Bounds the memory that a session keeps between statements, for its named statements and its portals. Its session's
-// fiber owns it.
+// Bounds the memory that a session keeps between statements, for its named statements, portals and savepoints. Its
+// session's fiber owns it.
 class RetainedMemory {
  public:
-  // The bytes of one statement or portal.
+  // The bytes of one statement or portal, or of all savepoints.
   class Share {
    public:
     explicit Share(RetainedMemory& memory) : memory_(memory) {}
@@ -42,9 +42,10 @@ class RetainedMemory {
   void SetBytes(size_t byte_count) {
     const size_t charged_bytes = byte_count - std::min(byte_count, kExemptBytes);
     if (charged_bytes > limit_bytes_) {
-      throw engine::Error(sql_state::kOutOfMemory,
-                          "the session's prepared statements and portals exceed the work memory limit of {} bytes",
-                          limit_bytes_);
+      throw engine::Error(
+          sql_state::kOutOfMemory,
+          "the session's prepared statements, portals and savepoints exceed the work memory limit of {} bytes",
+          limit_bytes_);
     }
     charge_.SetBytes(charged_bytes);
     byte_count_ = byte_count;

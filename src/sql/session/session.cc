@@ -583,7 +583,7 @@ class SqlSession final : public Session {
   Parser parser_;
   RetainedMemory retained_memory_;
   StatementTrimmer trimmer_;
-  TransactionBlock block_{context_, portals_};
+  TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;
   const SessionState state_{context_, block_, portals_, named_statements_};
   Pipeline* pipeline_ = nullptr;

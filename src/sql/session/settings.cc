@@ -16,6 +16,7 @@
 #include "sql/session/postgres_settings.h"
 #include "sql/types/conversion.h"
 #include "sql/types/integer.h"
+#include "sql/types/text.h"
 
 namespace hexad::sql {
 namespace {
@@ -254,6 +255,7 @@ std::shared_ptr<const SettingValues> CopyWithValue(const SettingValues& original
   if (definition.parse == nullptr) {
     throw Error(sql_state::kCantChangeRuntimeParameter, R"(parameter "{}" cannot be changed)", definition.name);
   }
+  CheckValueSize(text.size());
   auto values = std::make_shared<SettingValues>(original);
   values->texts[setting] = definition.parse(definition.name, text, *values);
   return values;
@@ -265,6 +267,12 @@ const SettingDefinition* FindDefinition(std::string_view name) {
 }
 
 }  // namespace
+
+size_t SettingValues::GetMemoryBytes() const {
+  size_t byte_count = sizeof(*this);
+  for (const std::string& text : texts) byte_count += text.size();
+  return byte_count;
+}
 
 SettingId FindSetting(std::string_view name) {
   if (const auto* definition = FindDefinition(name); definition != kDefinitions.end()) {

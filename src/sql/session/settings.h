@@ -20,6 +20,8 @@ inline constexpr std::string_view kServerVersion = "15.0 (Hexad)";
 struct SettingValues {
   static constexpr size_t kCount = 32;
 
+  [[nodiscard]] size_t GetMemoryBytes() const;
+
   // What SHOW returns, by SettingId. The fields below are parsed from these.
   std::array<std::string, kCount> texts;
 

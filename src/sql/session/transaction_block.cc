@@ -9,6 +9,14 @@ namespace {
 
 constexpr size_t kMaxSavepoints = 100'000;
 
+// The memory of `state` that `previous_state` does not also refer to.
+size_t CountUnsharedBytes(const Settings::State& state, const Settings::State& previous_state) {
+  const auto count_bytes = [&](const std::shared_ptr<const SettingValues>& values) {
+    return values == previous_state.current || values == previous_state.after_commit ? 0 : values->GetMemoryBytes();
+  };
+  return count_bytes(state.current) + (state.after_commit == state.current ? 0 : count_bytes(state.after_commit));
+}
+
 }  // namespace
 
 TransactionStatus TransactionBlock::GetStatus() const {
@@ -54,7 +62,7 @@ void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {
 void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained) {
   const TransactionModes modes = context_.settings.GetTransactionModes();
   context_.catalog.OnTransactionEnd();
-  savepoints_.clear();
+  EraseSavepoints(savepoints_.begin());
   state_ = State::kIdle;
   if (std::exchange(has_engine_transaction_, false)) {
     absl::Cleanup discard_settings = [this] { context_.settings.EndTransaction(/*is_committed=*/false); };
@@ -127,13 +135,18 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
     throw Error(sql_state::kProgramLimitExceeded, "transaction exceeds the limit of {} unreleased savepoints",
                 kMaxSavepoints);
   }
+  const Settings::State& settings = context_.settings.GetState();
+  memory_share_.SetBytes(memory_share_.GetBytes() + CountUnsharedBytes(settings, savepoints_.empty()
+                                                                                     ? Settings::State()
+                                                                                     : savepoints_.back().settings));
   savepoints_.push_back({
       .name = std::string(name),
       .engine_savepoint =
           has_engine_transaction_ ? std::optional(context_.transaction.CreateSavepoint()) : std::nullopt,
       .portal_mark = portals_.CreateMark(),
-      .settings = context_.settings.GetState(),
+      .settings = settings,
       .is_read_only = context_.settings.GetTransactionModes().is_read_only,
+      .total_settings_bytes = memory_share_.GetBytes(),
   });
 }
 
@@ -141,15 +154,20 @@ void TransactionBlock::ReleaseSavepoint(std::string_view name) {
   const auto savepoint = FindSavepoint("RELEASE SAVEPOINT", name);
   context_.settings.GetTransactionModes().is_read_only = savepoint->is_read_only;
   if (savepoint->engine_savepoint) context_.transaction.ReleaseSavepoint(*savepoint->engine_savepoint);
-  savepoints_.erase(savepoint, savepoints_.end());
+  EraseSavepoints(savepoint);
 }
 
 void TransactionBlock::RollbackToSavepoint(std::string_view name) {
   const auto savepoint = FindSavepoint("ROLLBACK TO SAVEPOINT", name);
-  savepoints_.erase(savepoint + 1, savepoints_.end());
+  EraseSavepoints(savepoint + 1);
   portals_.CloseSince(savepoints_.back().portal_mark);
   RestoreSavepoint(savepoints_.back());
   state_ = State::kInBlock;
+}
+
+void TransactionBlock::EraseSavepoints(std::vector<Savepoint>::iterator first) {
+  savepoints_.erase(first, savepoints_.end());
+  memory_share_.SetBytes(savepoints_.empty() ? 0 : savepoints_.back().total_settings_bytes);
 }
 
 void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {

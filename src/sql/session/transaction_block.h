@@ -12,7 +12,8 @@ namespace hexad::sql {
 // Its session's fiber owns it.
 class TransactionBlock {
  public:
-  TransactionBlock(ExecutionContext& context, PortalSet& portals) : context_(context), portals_(portals) {}
+  TransactionBlock(ExecutionContext& context, PortalSet& portals, RetainedMemory& memory)
+      : context_(context), portals_(portals), memory_share_(memory) {}
 
   [[nodiscard]] TransactionStatus GetStatus() const;
   [[nodiscard]] bool HasEngineTransaction() const { return has_engine_transaction_; }
@@ -57,6 +58,8 @@ class TransactionBlock {
     uint64_t portal_mark;
     Settings::State settings;
     bool is_read_only;
+    // Of the settings that this savepoint and the earlier ones keep.
+    size_t total_settings_bytes;
   };
 
   void StartTransaction();
@@ -65,6 +68,7 @@ class TransactionBlock {
   // For both, the portals that are newer than the restored state have been closed or have failed.
   void EndEngineTransaction(bool should_commit, bool is_chained);
   void RestoreSavepoint(const Savepoint& savepoint);
+  void EraseSavepoints(std::vector<Savepoint>::iterator first);
   std::vector<Savepoint>::iterator FindSavepoint(std::string_view command, std::string_view name);
   void CheckInBlock(std::string_view command) const;
 
@@ -76,6 +80,7 @@ class TransactionBlock {
   bool is_in_implicit_block_ = false;
   bool has_executed_statement_ = false;
   std::vector<Savepoint> savepoints_;
+  RetainedMemory::Share memory_share_;
 };
 
 }  // namespace hexad::sql

@@ -110,6 +110,16 @@ class DatetimeParser {
     if (!rest_.empty() && continuing_characters.find(rest_.front()) != std::string_view::npos) ThrowSyntaxError();
   }
 
+  void CheckNoLetterFollows() const {
+    if (!rest_.empty() && absl::ascii_isalpha(rest_.front())) ThrowSyntaxError();
+  }
+
+  // Consumes one or more of `separator`, and a number.
+  std::string_view ConsumeJoinedDigits(char separator) {
+    if (ConsumeWhile(rest_, [separator](char character) { return character == separator; }).empty()) ThrowSyntaxError();
+    return ConsumeDigits();
+  }
+
   void SkipFieldSeparators() {
     ConsumeWhile(rest_, [](char character) { return IsSpace(character) || character == ','; });
   }
@@ -125,35 +135,44 @@ class DatetimeParser {
 
   // Parses the rest of "08-Jan-1999", "Jan-08-1999" or "1999-Jan-08", from the month on.
   void ParseJoinedDateWithMonthName(std::string_view first, char separator) {
-    const auto consume_number = [&] {
-      if (!ConsumeCharacter(rest_, separator)) ThrowSyntaxError();
-      return ConsumeDigits();
-    };
     ParseMonthName();
     const bool starts_with_month = first.empty();
-    if (starts_with_month) first = consume_number();
-    SetDayAndYear(first, consume_number());
-    if (!rest_.empty() && absl::ascii_isalpha(rest_.front())) ThrowSyntaxError();
+    if (starts_with_month) first = ConsumeJoinedDigits(separator);
+    SetDayAndYear(first, ConsumeJoinedDigits(separator));
+    CheckNoLetterFollows();
     CheckEndOfField(starts_with_month ? "+-/" : std::string_view(&separator, 1));
   }
 
-  // Parses the rest of "8 Jan 1999", "January 8, 1999" or "1999 Jan 8", from the month on.
+  // Parses the rest of "8 Jan 1999", "January 8, 1999", "1999 Jan 8", "1999 Jan-8" or "Jan 8-1999", from the month on.
   void ParseSeparatedDateWithMonthName(std::string_view first) {
     ParseMonthName();
-    SkipFieldSeparators();
-    if (first.empty()) first = ConsumeDigits();
-    SkipFieldSeparators();
-    const std::string_view second = ConsumeDigits();
+    const bool starts_with_month = first.empty();
+    if (starts_with_month) {
+      SkipFieldSeparators();
+      first = ConsumeDigits();
+    }
+    std::string_view second;
+    if (rest_.starts_with('-')) {
+      // PostgreSQL takes the first number for the day after a month, and for the year before one.
+      if (starts_with_month != (first.size() <= 2)) ThrowSyntaxError();
+      const bool has_repeated_separator = rest_.starts_with("--");
+      second = ConsumeJoinedDigits('-');
+      if (!starts_with_month || has_repeated_separator) CheckNoLetterFollows();
+      if (!starts_with_month) CheckEndOfField("+/");
+    } else {
+      SkipFieldSeparators();
+      second = ConsumeDigits();
+    }
     // A longer number is a whole date or time, such as YYMMDD.
     if (std::max(first.size(), second.size()) >= 6) ThrowSyntaxError();
     SetDayAndYear(first, second);
     CheckEndOfField("-");
   }
 
-  // The year is the field with more than two digits. Without one, the order of the fields would be a guess.
+  // The year is the first field with more than two digits. Without one, the order of the fields would be a guess.
   void SetDayAndYear(std::string_view first, std::string_view second) {
     if (first.size() <= 2) std::swap(first, second);
-    if (first.size() <= 2 || second.size() > 2) ThrowSyntaxError();
+    if (first.size() <= 2) ThrowSyntaxError();
     year_ = ConvertDigits(first);
     day_ = ConvertDigits(second);
   }

@@ -198,6 +198,45 @@ TEST(Disconnection, PreventsACommitThatIsStillUnread) {
   });
 }
 
+// Each would commit payment 1 after `first_statement`, even if that fails.
+std::vector<std::string> ListQueuedCommits(const std::string& first_statement) {
+  return {
+      EncodeQuery(first_statement) + EncodeQuery(kInsertPayment),
+      EncodeStatement(first_statement) + EncodeSync() + EncodeStatement(kInsertPayment) + EncodeSync(),
+      EncodeQuery(fmt::format("BEGIN; {}; SAVEPOINT s; {}", kInsertPayment, first_statement)) +
+          EncodeQuery("ROLLBACK TO s; COMMIT"),
+      EncodeQuery(fmt::format("{}; COMMIT; {}", first_statement, kInsertPayment)),
+  };
+}
+
+TEST(Termination, PreventsTheCommitsThatAreQueuedBehindAWait) {
+  for (const char* waiting_statement : {"DELETE FROM accounts WHERE id = 7", "SELECT pg_sleep(10)"}) {
+    for (const std::string& request : ListQueuedCommits(waiting_statement)) {
+      RunScenario([&](Scenario& scenario) {
+        scenario.observer->RunQuery("BEGIN; DELETE FROM accounts");
+        scenario.client->Send(request);
+        Sleep(50ms);
+        scenario.observer->RunQuery(
+            fmt::format("SELECT pg_terminate_backend({}); ROLLBACK", scenario.client->GetCancelKey().session_id));
+        EXPECT_EQ(scenario.client->ReadReply(), "FATAL:57P01 EOF");
+        Sleep(20s);
+        EXPECT_EQ(scenario.observer->RunQuery(kSelectPayments), kNoPayment);
+      });
+    }
+  }
+}
+
+// The session does not suspend between the signal and its next request.
+TEST(Termination, PreventsTheQueuedCommitsOfARunningSession) {
+  for (const std::string& request : ListQueuedCommits("SELECT pg_terminate_backend(pg_backend_pid())")) {
+    RunScenario([&](Scenario& scenario) {
+      EXPECT_EQ(scenario.client->Exchange(request), "FATAL:57P01 EOF");
+      Sleep(5s);
+      EXPECT_EQ(scenario.observer->RunQuery(kSelectPayments), kNoPayment);
+    });
+  }
+}
+
 // Each returns once the statement of `scenario.client` has been told to end.
 const std::function<void(Scenario&)> kCancelMethods[] = {
     [](Scenario& scenario) { SendCancelRequest(scenario.environment, scenario.client->GetCancelKey()); },

@@ -2,6 +2,7 @@
 
 #include "server/loop_balancer.h"
 #include "simulation/simulator.h"
+#include "sql/parser/query_shape.h"
 #include "unit/server/test_client.h"
 
 namespace hexad::server {
@@ -173,8 +174,30 @@ TEST(Copy, ADisconnectionRollsBack) {
   });
 }
 
+TEST(Framing, QueryTextHasItsOwnLimit) {
+  const auto make_query = [](size_t byte_count) { return fmt::format("{: <{}}", "SELECT 1 --", byte_count); };
+  RunWithClient([&](Environment&, TestClient& client) {
+    const auto exchange = [&](const std::string& bytes) {
+      client.Send(bytes);
+      return client.ReadReply(1min);
+    };
+    EXPECT_EQ(exchange(EncodeQuery(make_query(sql::kMaxQueryBytes))), "T D:1 C:SELECT 1 Z:I");
+    EXPECT_EQ(exchange(EncodeStatement(make_query(sql::kMaxQueryBytes)) + EncodeSync()), "1 2 D:1 C:SELECT 1 Z:I");
+    for (const size_t excess_bytes : {size_t{1}, size_t{2} << 20}) {
+      const std::string query = make_query(sql::kMaxQueryBytes + excess_bytes);
+      EXPECT_EQ(exchange(EncodeQuery("BEGIN; DELETE FROM t")), "C:BEGIN C:DELETE 3 Z:T");
+      EXPECT_EQ(exchange(EncodeQuery(query) + EncodeQuery("COMMIT")), "E:54000 Z:E");
+      EXPECT_EQ(client.ReadReply(), "C:ROLLBACK Z:I");
+      EXPECT_EQ(exchange(EncodeStatement("DELETE FROM t") + EncodeStatement(query) + EncodeSync()),
+                "1 2 C:DELETE 3 E:54000 Z:I");
+    }
+    EXPECT_EQ(client.RunQuery("SELECT count(*) FROM t"), "T D:3 C:SELECT 1 Z:I");
+  });
+}
+
 TEST(Framing, AnInvalidMessageEndsTheConnection) {
-  for (const std::string& bytes : {EncodeMessage('?'), 'Q' + EncodeInteger32(3), 'Q' + EncodeInteger32(1001)}) {
+  for (const std::string& bytes : {EncodeMessage('?'), 'Q' + EncodeInteger32(3), 'B' + EncodeInteger32(1001),
+                                   'Q' + EncodeInteger32((1 << 30) + 1)}) {
     RunWithClient([&](Environment&, TestClient& client) { EXPECT_EQ(client.Exchange(bytes), "FATAL:08P01 EOF"); },
                   {.max_message_bytes = 1000});
   }

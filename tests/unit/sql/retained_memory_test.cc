@@ -73,6 +73,29 @@ TEST(RetainedMemoryTest, ParametersOfNamedPortalsAreLimitedUntilTheyAreExecuted)
   RunWithServer(run_statements, kOptions);
 }
 
+TEST(RetainedMemoryTest, SettingsThatSavepointsKeepAreLimitedUntilTheyAreReleased) {
+  const auto run_statements = [](TestServer& server) {
+    TestClient client(server);
+    const auto set_search_path = [&](size_t byte_count) {
+      return client.Query(fmt::format("SET search_path = public, '{}'", std::string(byte_count, 'x')));
+    };
+    const auto count_savepoints = [&](const std::string& query) {
+      size_t count = 0;
+      while (count < kMaxAttemptCount && client.Query(query) == "SAVEPOINT") ++count;
+      return count;
+    };
+    EXPECT_EQ(set_search_path(2'000'000), "54000");
+    EXPECT_EQ(set_search_path(1'000'000), "SET");
+    for (const char* release : {"ROLLBACK; BEGIN", "ROLLBACK TO first; RELEASE first", "ROLLBACK"}) {
+      client.Query("BEGIN; SAVEPOINT first");
+      EXPECT_EQ(count_savepoints("SAVEPOINT s"), kMaxAttemptCount);
+      EXPECT_EQ(count_savepoints("SET lock_timeout = 1; SAVEPOINT s"), 11);
+      client.Query(release);
+    }
+  };
+  RunWithServer(run_statements, kOptions);
+}
+
 TEST(RetainedMemoryTest, IdleSessionKeepsOnlyTheTextOfALargeUnnamedStatement) {
   RunWithServer([](TestServer& server) {
     TestClient client(server);
