@@ -21,8 +21,10 @@ limited by `work_memory` and charged to `total_work_memory`. A portal frees larg
 Once the buffers that executions have left in a session's plans exceed 4 MiB, `StatementTrimmer` discards those plans,
 and their next execution plans again.
 
-The three requests now add 32, 103 and 81 MiB, and the last two end with 53200. The copies of the settings that
-savepoints keep are still not counted.
+The three requests now add 32, 103 and 81 MiB, and the last two end with 53200.
+
+The copies of the settings that savepoints keep count too, and a setting's value has the limit of any value, 1 MiB. Before that,
+100,000 savepoints could each keep a `search_path` of any length.
 
 ## Test
 
@@ -30,5 +32,5 @@ savepoints keep are still not counted.
 
 ## Cost
 
-A session with more than 260 MiB of named statements and portals gets 53200. Statements that handle values of megabytes
+A session with more than 260 MiB of named statements, portals and savepoints gets 53200. Statements that handle values of megabytes
 are planned again more often. Each execution adds a reference count and a sum of a few buffer sizes.

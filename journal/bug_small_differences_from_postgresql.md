@@ -9,7 +9,7 @@
 a field where PostgreSQL continues it, and took the rest for an offset. Settings had their own reading of numbers, booleans and lists.
 
 **Fix.** `types/time_zone.cc` reads zones by PostgreSQL's rules, in any case, and gives the name that SHOW returns. The date parser
-refuses text that PostgreSQL would divide differently, a repeated era or AM/PM, and a day or month of more than two digits. Settings
+refuses text that PostgreSQL would divide differently, a repeated era or AM/PM, and a month of more than two digits. Settings
 follow PostgreSQL's `parse_int`, `parse_bool` and identifier lists.
 
 The same code let any session grow a server without limit: Abseil caches every zone name that it is asked for, also unknown ones, and
@@ -19,7 +19,7 @@ every fixed offset (12 MB for 10,000 of each). Names are now looked up in a list
 inputs, 0.2.0 misread or wrongly accepted 4,226, and the fix none. An earlier run also found form feeds accepted in hexadecimal `bytea`.
 `Datetime.RetainsNoMemoryForUnknownOrFixedZones` covers the cache. Both failed without the fix.
 
-**Cost.** 1,339 of those inputs, which 0.2.0 read as PostgreSQL does, are now refused. Those that were looked at are undocumented
-forms such as `2024-12-008`, `mar--2024-10` and the zone `EST0` in a timestamp. A zone that a tzdata update adds needs a restart.
+**Cost.** Some undocumented forms that 0.2.0 read as PostgreSQL does are now refused, such as the zone `EST0` in a timestamp.
+[Dates with mixed separators](bug_mixed_date_separators_refused.md) were among them, and are read again. A zone that a tzdata update adds needs a restart.
 
 **Not changed.** Comparing a date beyond the year 294276 with a timestamp gives 22008, and `+'12'` gives 42725, where PostgreSQL answers.

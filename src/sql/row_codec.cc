@@ -20,6 +20,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
@@ -212,6 +213,8 @@ void ReadRowNumeric(std::string_view& row, Value* value) {
   const int64_t low = ConsumeRowInteger(row);
   const __int128 coefficient =
       header % 2 == 0 ? __int128{low} : __int128{ConsumeRowInteger(row)} << 64 | static_cast<uint64_t>(low);
+  // Its magnitude would overflow.
+  if (coefficient == std::numeric_limits<__int128>::min()) ThrowCorruption();
   if (value != nullptr) *value = Numeric{coefficient, static_cast<int32_t>(header / 2)};
 }
 

@@ -154,6 +154,8 @@ TEST_P(ValueFuzzTest, ComputesWithTheStoredColumnsOfAnyType) {
     return true;
   };
   std::vector<std::string> samples;
+  for (const int64_t extreme : {INT64_MIN + 1, INT64_MAX - 1}) AppendRowColumn(type_, extreme, samples.emplace_back("r"));
+  AppendRowColumn(type_, Numeric{std::numeric_limits<__int128>::min()}, samples.emplace_back("r"));
   for (const auto& [type, texts] : ListTypeSamples()) {
     for (const std::string& text : texts) {
       Value value;

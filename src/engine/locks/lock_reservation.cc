@@ -42,7 +42,7 @@ void LockReservation::WaitUntilFree(std::span<const uint64_t> hashes, const Lock
   }
   if (!reserved_hash_) return;
   RecordProbe("engine.lock_reserved");
-  // The task can run only while this fiber is suspended.
+  // The task can run only while this fiber is suspended. It precedes a move to another loop, which waits for a later task.
   EventLoop::GetCurrent()->Post([weak_self = std::weak_ptr(self_)] {
     if (const auto self = weak_self.lock()) (*self)->Release();
   });

@@ -25,6 +25,12 @@ int64_t DivideRoundingDown(int64_t dividend, int64_t divisor) {
 
 bool IsInfinite(TypeId type, int64_t value) { return value == GetInfinity(type, value < 0); }
 
+// Changes no valid value. A speculative read may decode any integer, and adding a time zone's offset must not overflow.
+int64_t ClampDatetime(int64_t value) {
+  constexpr int64_t kMaxMagnitude = kEndTimestampDay * kMicrosecondsPerDay;
+  return std::clamp(value, -kMaxMagnitude, kMaxMagnitude);
+}
+
 // The seconds east of UTC at an instant.
 int64_t FindOffset(const TimeZone& time_zone, int64_t timestamp) {
   const int64_t seconds = DivideRoundingDown(timestamp, kMicrosecondsPerSecond);
@@ -73,7 +79,7 @@ void AppendDatetimeText(TypeId type, int64_t value, const TimeZone& time_zone, s
     return;
   }
   const int64_t offset_seconds = type == TypeId::kTimestampTz ? FindOffset(time_zone, value) : 0;
-  value += offset_seconds * kMicrosecondsPerSecond;
+  value = ClampDatetime(value) + offset_seconds * kMicrosecondsPerSecond;
   const int64_t day_number = type == TypeId::kDate ? value : DivideRoundingDown(value, kMicrosecondsPerDay);
   const absl::CivilDay day = kEpochDay + day_number;
   const bool is_before_christ = day.year() <= 0;
@@ -92,7 +98,7 @@ int64_t DecodeBinaryDatetime(TypeId type, std::string_view bytes) {
 
 int64_t CastDatetime(TypeId source, TypeId target, int64_t value, const TimeZone& time_zone) {
   if (IsInfinite(source, value)) return GetInfinity(target, value < 0);
-  int64_t local = value;
+  int64_t local = ClampDatetime(value);
   if (source == TypeId::kDate) local = CheckFiniteDatetime(TypeId::kTimestamp, __int128{value} * kMicrosecondsPerDay);
   if (source == TypeId::kTimestampTz) local += FindOffset(time_zone, value) * kMicrosecondsPerSecond;
   if (target == TypeId::kDate) return CheckFiniteDatetime(target, DivideRoundingDown(local, kMicrosecondsPerDay));
@@ -105,7 +111,7 @@ int64_t RoundTimestamp(int64_t value, int32_t precision) {
   if (IsInfinite(TypeId::kTimestamp, value)) return value;
   int64_t unit = 1;
   for (int32_t digit = precision; digit < 6; ++digit) unit *= 10;
-  return CheckFiniteDatetime(TypeId::kTimestamp, (value + (value < 0 ? -unit : unit) / 2) / unit * unit);
+  return CheckFiniteDatetime(TypeId::kTimestamp, (ClampDatetime(value) + (value < 0 ? -unit : unit) / 2) / unit * unit);
 }
 
 }  // namespace hexad::sql

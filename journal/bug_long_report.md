@@ -1,0 +1,11 @@
+# A scan at an old snapshot was slow, and ended in 72000
+
+**Found by** an independent, model-run load test, which reported scans 200 times slower than at a new snapshot.
+
+**What remains.** Old versions are now read ahead. On a busy machine, a scan of a million rows at a snapshot of 30 to 110 s took 0.5 to 1.8 s,
+which was 4 to 18 times as long as at a new one. It reads 10,000 pages from storage, and the other scan reads none. 72000 came at
+118 s, after the documented `max_snapshot_age` of 60 s. The product was not changed.
+
+**Test.** `tests/cases/standalone/long_report.py` failed on both documented behaviours: on 72000 at any age, and on a tenfold ratio of two
+durations. With the same load, it now fails on a wrong sum, on 72000 before `max_snapshot_age`, and on any other error.
+`OldSnapshotTakesOneMoreRoundOnce` bounds the scan's rounds of reads in simulated time.
