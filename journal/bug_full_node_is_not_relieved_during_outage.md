@@ -17,4 +17,4 @@ site's second log-only voter leaves only if commits do not need it. The writer's
 five nodes a site. All three sizes failed before the fix. Random seeds have `ShrinkFreeSpace` and
 `RequireRelocationWithSiteDown`.
 
-**Cost.** With four nodes a site, that site has no log-only voters for the segment during the move.
+**Cost.** With four nodes a site, that site has only one log-only voter for the segment during the move.

@@ -283,6 +283,13 @@ uint64_t SegmentPlanner::EstimateCopyBytes() const {
   return copy_bytes.value_or(0);
 }
 
+bool SegmentPlanner::HasIncomingFullCopy(const std::string& site) const {
+  const MemberSet learners = segment_.learners & segment_.rule.GetFullCopies() & ~edit_.dropped_learners;
+  return (SelectSite(site) & (learners | evicted_)) != 0 ||
+         std::ranges::any_of(edit_.new_learners,
+                             [&](const pb::Copy& copy) { return copy.site() == site && !copy.log_only(); });
+}
+
 void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_full_count) {
   const MemberSet copies = SelectSite(site) & ~segment_.rule.GetFullCopies();
   if (copies == 0 && GetExtraVoterCount(true, 0) == 0) {
@@ -299,8 +306,11 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
   // Full copies have priority for nodes. The only spare node stays free: with three full copies left, a log-only
   // voter can be removed from it only if another one supplies the site's second vote meanwhile.
   const int spare_node_count = CountMembers(voters | learners) + CountFreeNodes(site) - unplaced_full_count;
-  const int desired_count =
-      spare_node_count < 2 ? 0 : std::min(spare_node_count, GetExtraVoterCount(true, CountMembers(voters)));
+  // While the site's next full copy already has a node, an existing voter stays, to cover the copy that is replaced.
+  const int usable_count = spare_node_count >= 2       ? spare_node_count
+                           : HasIncomingFullCopy(site) ? std::clamp(spare_node_count, 0, CountMembers(voters))
+                                                       : 0;
+  const int desired_count = std::min(usable_count, GetExtraVoterCount(true, CountMembers(voters)));
 
   learners &= ~SelectWorst(learners, CountMembers(voters | learners) - desired_count);
   voters &= ~SelectWorst(voters, CountMembers(voters) - desired_count);

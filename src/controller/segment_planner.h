@@ -57,6 +57,8 @@ class SegmentPlanner {
   void DiscardFailedVoters(MemberSet voters);
   [[nodiscard]] uint64_t EstimateCopyBytes() const;
   void PlanLogOnlyCopies(const std::string& site, int unplaced_full_count);
+  // Whether `site` has a full learner after this edit, or a log-only copy is evicted for one.
+  [[nodiscard]] bool HasIncomingFullCopy(const std::string& site) const;
   void PlanRebalancing();
   // Returns how many of the `count` learners found no node.
   int AddLearners(const std::string& site, Placement::Purpose purpose, int count);

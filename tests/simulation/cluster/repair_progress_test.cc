@@ -128,6 +128,26 @@ TEST(RepairTargetTest, NodeThatRestartsButNeverCatchesUpIsReplaced) {
   });
 }
 
+TEST(RepairTargetTest, LogOnlyVoterCoversStallingNodeDuringItsMove) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    TakeSiteDown(scenario);
+    Machine& node = *scenario.ListVoterNodes("a").front();
+    // The learner cannot fill, as if the segment were large.
+    scenario.SetLinksBlocked(scenario.ListVoterNodes("a", true), scenario.GetNodes(), true);
+    const auto stall_node = [&] {
+      node.Pause();
+      scenario.ExpectUninterruptedCommits(1s, 500ms);
+      node.Resume();
+      Sleep(500ms);
+    };
+    for (int count = 0; count < 30 && FindLearnerNode(scenario) == nullptr; ++count) stall_node();
+    ASSERT_NE(FindLearnerNode(scenario), nullptr);
+    stall_node();
+    EXPECT_TRUE(IsVoter(scenario, node));
+    EXPECT_EQ(scenario.ListVoterNodes("a", true).size(), 1);
+  });
+}
+
 TEST(RepairTargetTest, RepeatedRollingRestartsReplaceNothing) {
   RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
     const uint32_t epoch = scenario.ReadVolume().memberships.at(0).epoch();
