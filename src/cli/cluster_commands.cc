@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "daemon/access_control.h"
+#include "daemon/admin/layout_check.h"
 #include "daemon/admin/status_report.h"
 #include "daemon/admin/switchover.h"
 #include "protocol/lsn.h"
@@ -28,6 +29,7 @@ void AcceptPositionalLocation(CLI::App& command) {
 }
 
 void InitializeCluster(const ClusterDirectory& cluster) {
+  if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
   cluster.EditAndInitialize();
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
     fmt::print(stderr, "warning: {}\n", warning);
@@ -102,19 +104,23 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
   }
   RevokeCertificates(client, name);
   fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
-  if (const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
-      process != nullptr || name == kOperatorName) {
+  const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
+  if (process != nullptr || name == kOperatorName) {
     cluster.IssueCredentials(process);
     fmt::print("Its new certificate is {}.\n", directory.GetCredentialsFile().string());
   } else {
     // `hexad init` would keep it, if the name were used again.
     RemoveFileDurably(directory.GetCredentialsFile());
   }
+  if (name != kOperatorName && (process == nullptr || process->kind == ProcessKind::kEtcd)) {
+    RemoveRevokedVoter(cluster, client, name);
+  }
 }
 
 void AddCertificateCommands(CLI::App& app) {
   const auto day_count = std::make_shared<int>(kDefaultCertificateValidity.count());
   const auto renew_certificates = [day_count](const ClusterDirectory& cluster) {
+    if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
     cluster.RenewCertificates(std::chrono::days(*day_count));
     fmt::print("Renewed {} certificates for {} days. A running process loads its new credentials.pem by itself{}.\n",
                cluster.GetConfig().processes.size() + 1, *day_count,

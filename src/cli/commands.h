@@ -41,6 +41,10 @@ CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::
 
 CLI::App& AddVerifyCommand(CLI::App& app);
 
+// etcd's peer port checks no revocations, so a revoked member gives up its identity, as in `hexad member replace`.
+// `name` is an etcd member, or is not in the cluster file. Throws CommandError if it still votes.
+void RemoveRevokedVoter(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name);
+
 // Tells the operator how to start `process` on its host.
 void PrintStartInstruction(const ClusterDirectory& cluster, const ProcessConfig& process);
 

@@ -1,9 +1,12 @@
 // `hexad member`: the members of the cluster's etcd.
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <memory>
+#include <set>
 
 #include "cli/commands.h"
+#include "daemon/admin/layout_check.h"
 #include "daemon/etcd/member_identity.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
@@ -23,23 +26,40 @@ void PrintMembers(const ClusterDirectory&, ClusterClient& client) {
 // Empty if the other members have a majority.
 std::string DescribeReplacementProblem(ClusterClient& client, const ProcessConfig& member) {
   const size_t member_count = client.GetConfig().ListProcesses(ProcessKind::kEtcd).size();
-  std::vector<std::string> unhealthy_members = client.ListUnhealthyEtcdMembers();
-  std::erase(unhealthy_members, member.name);
-  const size_t healthy_count = member_count - 1 - unhealthy_members.size();
+  const std::vector<std::string> unhealthy_names = client.ListUnhealthyEtcdMembers();
+  std::set<std::string> healthy_names;
+  for (const ProcessConfig* other : client.GetConfig().ListProcesses(ProcessKind::kEtcd)) {
+    if (other->name != member.name && std::ranges::count(unhealthy_names, other->name) == 0) {
+      healthy_names.insert(other->name);
+    }
+  }
+  if (healthy_names.size() > member_count / 2) {
+    // A member that has just been removed reports a leader until it exits.
+    const auto voters = ListEtcdVoters(client.GetEtcd());
+    if (!voters.ok()) return fmt::format("cannot list the etcd members: {}", GetMessage(voters.status()));
+    std::erase_if(healthy_names, [&voters](const std::string& name) {
+      return std::ranges::count(*voters, name, &metadata::EtcdMember::name) == 0;
+    });
+  }
+  const size_t healthy_count = healthy_names.size();
   if (healthy_count > member_count / 2) return "";
   return fmt::format("replacing {} needs {} other healthy etcd members, and there are {}", member.name,
                      member_count / 2 + 1, healthy_count);
 }
 
 void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& member) {
+  CheckSiteNames(cluster, client);
   WaitForPrecondition([&] { return DescribeReplacementProblem(client, member); });
-  cluster.EditAndInitialize();
-  RemoveFileDurably(cluster.GetProcessDirectory(member).GetBootstrapFile());
+  // etcd 3.4 panics if it is asked for its status after its removal.
+  if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&member});
   // A request is lost if it coincides with an election, which the removal of the leader itself causes.
   WaitForPrecondition([&] {
     const absl::Status status = AssignEtcdName(client.GetEtcd(), cluster.GetConfig(), member);
     return status.ok() ? "" : fmt::format("cannot remove the etcd member {}: {}", member.name, GetMessage(status));
   });
+  // No process file may list fewer members than etcd has voters, so the excess voters have been removed first.
+  cluster.EditAndInitialize();
+  RemoveFileDurably(cluster.GetProcessDirectory(member).GetBootstrapFile());
   if (cluster.GetConfig().is_local) {
     const LocalCluster local_cluster(cluster);
     local_cluster.WipeProcesses({&member});
@@ -52,6 +72,25 @@ void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const
 }
 
 }  // namespace
+
+void RemoveRevokedVoter(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name) {
+  const ProcessConfig* member = cluster.GetConfig().FindProcess(name);
+  if (member == nullptr) {
+    const auto voters = GetValueOrThrow(ListEtcdVoters(client.GetEtcd()), "list the etcd members");
+    if (std::ranges::count(voters, name, &metadata::EtcdMember::name) == 0) return;
+    throw CommandError("{} still votes in etcd. Run `hexad member replace` for its successor", name);
+  }
+  // A sole member has no peer.
+  if (cluster.GetConfig().ListProcesses(ProcessKind::kEtcd).size() == 1) return;
+  try {
+    ReplaceMember(cluster, client, *member);
+  } catch (const CommandError& error) {
+    throw CommandError(
+        "{0} still votes in etcd, unless `hexad member list` omits it: {1}. Correct that, and run "
+        "`hexad member replace {0}`",
+        name, error.what());
+  }
+}
 
 void AddMemberCommands(CLI::App& app) {
   const auto name = std::make_shared<std::string>();

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "daemon/access_control.h"
+#include "daemon/admin/layout_check.h"
 #include "daemon/admin/status_report.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
@@ -69,6 +70,7 @@ toml::table CreateNodeTable(const ClusterConfig& config, const std::string& name
 
 ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
                          const std::string& site, const NodeOptions& options) {
+  CheckLayout(cluster, client);
   ClusterDirectory extended_cluster = cluster.EditAndInitialize([&](const ClusterDirectory& current) {
     return current.AddProcess(ProcessKind::kStorage, CreateNodeTable(current.GetConfig(), name, site, options));
   });
@@ -122,6 +124,7 @@ void WaitForNodeExit(ClusterClient& client, const ProcessConfig& node) {
 }
 
 void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
+  CheckLayout(cluster, client);
   const absl::Status status = client.GetStore().RemoveNode(node.name, GetTime() + kRequestTimeout);
   if (!absl::IsNotFound(status)) ThrowIfError(status, "remove " + node.name);
   if (cluster.GetConfig().is_local) {

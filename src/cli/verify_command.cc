@@ -15,8 +15,8 @@
 namespace hexad::cli {
 namespace {
 
-// The writer replies after a second. The connection fails by itself if the writer does.
-constexpr Duration kReplyTimeout = 10min;
+// The writer replies after a second.
+constexpr Duration kReplyTimeout = 15s;
 
 pb::VerifyRequest LoadCheckpoint(const Path& file) {
   std::ifstream input(file, std::ios::binary);
@@ -59,6 +59,20 @@ void PrintResult(const pb::VerifyReply& reply) {
              reply.segment_count(), reply.copy_count(), position, reply.engine_summary());
 }
 
+// Repeats a request that times out while `writer` still reports that role. The connection to a paused one stays open.
+absl::StatusOr<pb::VerifyReply> PollVerification(ClusterClient& client, const ProcessConfig& writer,
+                                                 const pb::VerifyRequest& request) {
+  while (true) {
+    const TimePoint deadline = GetTime() + kReplyTimeout;
+    auto reply = client.GetRpcClient(writer).Call<pb::VerifyReply>(request, deadline);
+    if (!absl::IsDeadlineExceeded(reply.status()) || GetTime() < deadline) return reply;
+    if (client.FetchServerStatus(writer).role() != pb::ServerStatus::WRITER) {
+      return MakeError(absl::StatusCode::kDeadlineExceeded, "the writer {} has not replied for {} s", writer.name,
+                       kReplyTimeout / 1s);
+    }
+  }
+}
+
 void VerifyCluster(const ClusterDirectory& cluster, ClusterClient& client, bool should_resume) {
   const Path checkpoint_file = cluster.GetAdminDirectory().path / "verify_checkpoint";
   pb::VerifyRequest request;
@@ -71,7 +85,7 @@ void VerifyCluster(const ClusterDirectory& cluster, ClusterClient& client, bool 
   const ProcessConfig& writer = client.GetConfig().GetProcess(ProcessKind::kServer, client.FetchWriterStatus().name());
   bool is_resumable = TrySaveCheckpoint(checkpoint_file, request);
   for (ProgressReporter progress;;) {
-    auto reply = client.GetRpcClient(writer).Call<pb::VerifyReply>(request, GetTime() + kReplyTimeout);
+    auto reply = PollVerification(client, writer, request);
     if (!reply.ok() && !absl::IsDataLoss(reply.status()) && reply.status().code() != volume::kDamagedFilesCode) {
       throw CommandError("cannot complete the verification: {}{}", GetMessage(reply.status()),
                          is_resumable ? ". To continue it, run hexad verify --resume" : "");

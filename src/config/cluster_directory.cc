@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <future>
+#include <tuple>
 
 #include "runtime/certificates.h"
 #include "runtime/host/command_error.h"
@@ -102,6 +103,23 @@ ProcessDirectory ClusterDirectory::GetAdminDirectory() const {
     throw CommandError("{} is missing: run `hexad init {}` first", admin_.GetCaFile().string(), file_.string());
   }
   return admin_;
+}
+
+std::optional<ClusterConfig> ClusterDirectory::LoadGeneratedConfig() const {
+  // Only a controller's file lists every storage node. The directories of removed controllers remain, so they rank
+  // last.
+  std::optional<std::tuple<bool, fs::file_time_type, Path>> best;
+  for (const fs::directory_entry& entry : fs::directory_iterator(file_.parent_path())) {
+    const ProcessDirectory directory{entry.path()};
+    std::error_code error;
+    if (!fs::exists(directory.GetInitialVerifierFile(), error)) continue;
+    const fs::file_time_type write_time = fs::last_write_time(directory.GetConfigFile(), error);
+    const bool is_listed = config_.FindProcess(entry.path().filename().string()) != nullptr;
+    if (!error) best = std::max(best, std::optional(std::tuple(is_listed, write_time, directory.GetConfigFile())));
+  }
+  if (!best) return std::nullopt;
+  const Path& file = std::get<Path>(*best);
+  return ParseClusterConfig(ParseToml(ReadFile(file), file), DetectMachineResources());
 }
 
 void ClusterDirectory::CreateSecrets() const {

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -43,6 +44,9 @@ class ClusterDirectory {
   [[nodiscard]] ProcessDirectory GetAdminDirectory() const;
   // Holds the password of the user kInitialUserName.
   [[nodiscard]] Path GetPasswordFile() const { return admin_.path / "password"; }
+
+  // The cluster file as of the last Initialize, without its proxies. Nothing before the first.
+  [[nodiscard]] std::optional<ClusterConfig> LoadGeneratedConfig() const;
 
   // Creates what is missing and updates every process file. Keeps existing secrets, so it is safe to repeat.
   void Initialize() const;

@@ -14,6 +14,7 @@ pb::Membership BuildMembership(const Segment& segment, MemberSet voters, MemberS
   pb::Membership membership;
   membership.set_segment(segment.membership.segment());
   membership.set_epoch(segment.membership.epoch() + 1);
+  *membership.mutable_vacated_nodes() = segment.membership.vacated_nodes();
   const auto& retiring_ids = segment.membership.retiring_copy_ids();
   const std::span<const pb::Copy> members = segment.rule.GetMembers();
   for (size_t index = 0; index < members.size(); ++index) {

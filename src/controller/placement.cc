@@ -40,6 +40,7 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
     site.candidates.push_back(
         {.node = &node, .tier = tier, .is_stable = is_stable, .relay_group = GetRelayGroup(name)});
     site.usable_count += tier <= Tier::kLowOnSpace ? 1 : 0;
+    site.has_node_with_space |= tier <= Tier::kCrashLooping && !node.IsLowOnSpace();
   }
   for (auto& [name, site] : sites_) {
     uint64_t max_capacity_bytes = 0;
@@ -244,6 +245,11 @@ std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, P
   pb::Copy copy = CreateCopy(*target, purpose);
   SummarizeSite(site);
   return copy;
+}
+
+bool Placement::HasNodeWithSpace(const std::string& site) const {
+  const auto entry = sites_.find(site);
+  return entry != sites_.end() && entry->second.has_node_with_space;
 }
 
 int Placement::CountFreeNodes(const std::string& site, NodeList occupied) const {

@@ -50,6 +50,8 @@ class Placement {
   std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied);
   // The nodes of `site` that could take a copy now.
   [[nodiscard]] int CountFreeNodes(const std::string& site, NodeList occupied) const;
+  // True if a node of `site` is serving, and neither draining nor low on space.
+  [[nodiscard]] bool HasNodeWithSpace(const std::string& site) const;
   // Requires a node that is not removed.
   [[nodiscard]] bool HasProvenDisk(const Node& node) const { return candidates_.at(&node)->HasProvenDisk(); }
 
@@ -83,6 +85,7 @@ class Placement {
     // In name order.
     std::vector<Candidate> candidates;
     int usable_count = 0;
+    bool has_node_with_space = false;
     // Over the stable candidates.
     double mean_load = 0;
     // A lower bound on the load of the candidates that can receive a move.

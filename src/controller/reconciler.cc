@@ -265,6 +265,8 @@ absl::StatusOr<uint64_t> Reconciler::RetireCopy(SegmentId segment_id, const std:
   }
   membership.set_epoch(membership.epoch() + 1);
   membership.add_retiring_copy_ids(copy_id);
+  membership.add_vacated_nodes(node);
+  if (membership.vacated_nodes_size() > kCopiesPerSegment) membership.mutable_vacated_nodes()->DeleteSubrange(0, 1);
   if (const absl::Status status = CommitMemberships({membership}); !status.ok()) {
     return MakeError(absl::StatusCode::kUnavailable, "cannot save the request: {}", GetMessage(status));
   }

@@ -157,12 +157,25 @@ MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
   return selected;
 }
 
+bool SegmentPlanner::IsSiteUnusable(const std::string& site) const {
+  if (context_.placement.HasNodeWithSpace(site)) return false;
+  const MemberSet voters = SelectSite(site) & segment_.voters & segment_.rule.GetFullCopies();
+  const MemberSet missing = health_.SelectMembers(voters, [&](const Member& member) {
+    return member.health <= CopyHealth::kUnreachable &&
+           context_.now - member.node->liveness_since >= options_.site_outage_delay;
+  });
+  const MemberSet exhausted = health_.SelectMembers(voters, [](const Member& member) {
+    return member.node->IsServing() && member.node->status.space_level() == pb::SPACE_EXHAUSTED;
+  });
+  return missing != 0 && (missing | exhausted) == voters;
+}
+
 SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
   ExtraVoterPolicy policy = ExtraVoterPolicy::kRemove;
   for (const std::string& name : context_.state.GetVolumeSites()) {
     const Site& site = context_.state.GetSites().at(name);
     const Duration elapsed = context_.now - site.liveness_since;
-    if (!site.is_up && elapsed >= options_.site_outage_delay) {
+    if (site.is_up ? IsSiteUnusable(name) : elapsed >= options_.site_outage_delay) {
       return ExtraVoterPolicy::kAdd;
     }
     if (!site.is_up || elapsed < options_.site_return_delay ||
@@ -317,9 +330,14 @@ void SegmentPlanner::PlanRebalancing() {
       CountMembers(members) != kCopiesPerSegment) {
     return;
   }
+  auto excluded_nodes = occupied_;
+  for (const std::string& name : segment_.membership.vacated_nodes()) {
+    const auto entry = context_.state.GetNodes().find(name);
+    if (entry != context_.state.GetNodes().end()) excluded_nodes.push_back(&entry->second);
+  }
   for (size_t index = 0; index < health_.GetMembers().size(); ++index) {
     if (std::optional<pb::Copy> copy =
-            context_.placement.PlaceForBalance(*health_.GetMembers()[index].node, occupied_)) {
+            context_.placement.PlaceForBalance(*health_.GetMembers()[index].node, excluded_nodes)) {
       RecordProbe("controller.rebalance");
       edit_.retiring_voters = GetMemberBit(index);
       AddLearner(*std::move(copy));

@@ -45,6 +45,9 @@ class SegmentPlanner {
   [[nodiscard]] bool IsFailureSpreading(const Node& failed_node) const;
   [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;
   [[nodiscard]] MemberSet SelectWorst(MemberSet members, int count) const;
+  // True if `site` is as good as down for this segment, although a node answers: a voter has been missing for
+  // `site_outage_delay`, no other takes redo, and no node can take a replacement.
+  [[nodiscard]] bool IsSiteUnusable(const std::string& site) const;
   ExtraVoterPolicy ChooseExtraVoterPolicy();
   [[nodiscard]] int GetExtraVoterCount(bool is_log_only, int current_count) const;
 

@@ -4,6 +4,7 @@ hexad_add_library(daemon
     daemon.cc
     peer_monitor.cc
     admin/cluster_client.cc
+    admin/layout_check.cc
     admin/status_report.cc
     admin/status_text.cc
     admin/status_wait.cc

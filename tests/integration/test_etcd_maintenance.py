@@ -155,3 +155,71 @@ def test_members_outlive_their_marker_directories(etcd_cluster):
     cluster.kill_processes("etcd")
     cluster.start_processes(*cluster.list_names("etcd")[:5])
     wait_until(lambda: "committed" in list_users(cluster), "five members serve")
+
+
+def delete_member_tables(cluster, name_pattern):
+    cluster_file = cluster.directory / "cluster.toml"
+    cluster_file.write_text(re.sub(rf'\[\[etcd]]\n[^[]*"{name_pattern}"[^[]*', "", cluster_file.read_text()))
+
+
+def read_process_files(cluster):
+    return {path: path.read_text() for path in cluster.directory.glob("*/process.toml")}
+
+
+def test_cluster_file_with_fewer_members_than_voters_is_refused(etcd_cluster):
+    cluster = etcd_cluster
+    cluster.kill_processes("etcd-c2", "etcd-c3")
+    process_files = read_process_files(cluster)
+    delete_member_tables(cluster, "etcd-c[23]")
+    cluster_text = (cluster.directory / "cluster.toml").read_text()
+    for command in (["init"], ["node", "add", "storage-a9", "--site", "a"], ["node", "remove", "storage-a1"],
+                    ["certificates", "renew"]):
+        result = cluster.run_command(*command, check=False)
+        assert result.returncode == 1 and "7 [[etcd]] tables, but etcd has 9 voters" in result.stderr, command
+    assert read_process_files(cluster) == process_files
+    assert (cluster.directory / "cluster.toml").read_text() == cluster_text
+
+    # This command removes the voters too.
+    cluster.change_processes("member", "replace", "etcd-c1")
+    wait_for_configured_voters(cluster)
+    cluster.run_command("init")
+
+
+def test_table_of_a_member_that_never_joined_can_be_deleted_while_etcd_answers(etcd_cluster):
+    cluster = etcd_cluster
+    cluster_file = cluster.directory / "cluster.toml"
+    original_text = cluster_file.read_text()
+    extended_text = original_text + '[[etcd]]\nname = "etcd-a4"\nsite = "a"\nhost = "127.254.254.3"\n'
+    for text in (extended_text, original_text, extended_text):
+        cluster_file.write_text(text)
+        cluster.run_command("init")
+    cluster.kill_processes("etcd")
+    cluster_file.write_text(original_text)
+    result = cluster.run_command("init", check=False)
+    assert result.returncode == 1 and "9 [[etcd]] tables instead of 10" in result.stderr
+
+
+def test_revoked_member_loses_its_identity(etcd_cluster):
+    cluster = etcd_cluster
+    identities = list_identities(cluster)
+    cluster.change_processes("certificates", "revoke", "etcd-c3")
+    wait_for_configured_voters(cluster)
+    assert [line.split("\t")[1] for line in identities - list_identities(cluster)] == ["etcd-c3"]
+
+
+def test_revocations_in_a_row_keep_a_majority(etcd_cluster):
+    cluster = etcd_cluster
+    create_user(cluster, "committed")
+    # As in a deployment, the command starts no member.
+    cluster_file = cluster.directory / "cluster.toml"
+    local_text = cluster_file.read_text()
+    cluster_file.write_text(re.sub(r"\[local]\n[^[]*", "", local_text))
+    # etcd 3.4 ends like this if it is asked for its status between its removal and its exit.
+    cluster.allow_log_pattern("failed to find local ID in cluster members")
+    for name in (*SITE_C, "etcd-b3"):
+        cluster.expected_names.discard(name)
+        cluster.run_command("certificates", "revoke", name)
+    result = cluster.run_command("certificates", "revoke", "etcd-b2", check=False)
+    cluster_file.write_text(local_text)
+    assert result.returncode == 1 and "etcd-b2 still votes" in result.stderr
+    wait_until(lambda: "committed" in list_users(cluster), "five members serve")

@@ -106,6 +106,21 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
   return replies->best;
 }
 
+std::vector<std::string> ClusterClient::ListUnhealthyControllers() {
+  const ProcessList controllers = config_.ListProcesses(ProcessKind::kController);
+  pb::ClusterStatusRequest request;
+  request.set_omit_segments(true);
+  std::vector<std::string> names;
+  RunConcurrently(controllers.size(), controllers.size(), [&](size_t index) {
+    const auto status = GetRpcClient(*controllers[index]).Call<pb::ClusterStatus>(request, GetTime() + kStatusTimeout);
+    if (!status.ok() || !status->etcd_error().empty() || status->active_controller().empty()) {
+      names.push_back(controllers[index]->name);
+    }
+  });
+  std::ranges::sort(names);
+  return names;
+}
+
 std::vector<std::string> ClusterClient::ListUnhealthyEtcdMembers() {
   const ProcessList members = config_.ListProcesses(ProcessKind::kEtcd);
   std::vector<std::string> names;

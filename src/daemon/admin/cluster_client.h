@@ -45,6 +45,9 @@ class ClusterClient {
   // The active controller's view or, failing that, the view with the most live nodes. Absent if none replies.
   std::optional<pb::ClusterStatus> FetchControllerStatus(bool include_segments);
 
+  // The names of the controllers that do not reply, or that have not read the active one's name from etcd.
+  std::vector<std::string> ListUnhealthyControllers();
+
   // The names of the etcd members that do not reply, or that have no leader.
   std::vector<std::string> ListUnhealthyEtcdMembers();
   // What etcd's members wait for after a reboot, the command that ends the wait, and its risk. Usually empty.

@@ -102,6 +102,12 @@ void FetchUnlistedEtcdVoters(ClusterClient& client, StatusReport& report) {
   }
 }
 
+// A StatusReport does not wait for the standby controllers, as a silent one would delay every status.
+std::string DescribeUnhealthyControllers(ClusterClient& client) {
+  const std::vector<std::string> names = client.ListUnhealthyControllers();
+  return names.empty() ? "" : "these controllers do not reply, or cannot read etcd: " + FormatShortList(names);
+}
+
 }  // namespace
 
 std::vector<ProxyStatus> ListProxyStatuses(const ClusterConfig& config, const std::vector<pb::ServerStatus>& servers) {
@@ -208,6 +214,7 @@ std::string WaitUntilHealthy(ClusterClient& client, TimePoint start_time, TimePo
   for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
     const Duration max_report_age = GetTime() - start_time;
     std::string problem = FetchStatusReport(client, /*include_segments=*/false).DescribeHealthProblem(max_report_age);
+    if (problem.empty()) problem = DescribeUnhealthyControllers(client);
     if (!problem.empty()) handle_problem();
     if (problem.empty() || GetTime() >= deadline) return problem;
     progress.Report(problem);

@@ -42,7 +42,10 @@ void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
   const std::string refusal = report.GetWriteRefusal();
   const std::string wait = DescribeWait(report);
   if (refusal.empty()) {
-    const std::string limitation = wait.empty() && writer != nullptr ? writer->growth_refusal() : wait;
+    std::string limitation = wait;
+    if (writer != nullptr && !writer->growth_refusal().empty()) {
+      limitation = wait.empty() ? writer->growth_refusal() : writer->growth_refusal() + "; " + wait;
+    }
     rows.push_back({"Writes", limitation.empty() ? "accepted" : "accepted, but " + limitation});
   } else {
     // A writer may have a reason of its own.

@@ -22,7 +22,7 @@ class WaitDescriber {
     for (const auto describe :
          {&WaitDescriber::DescribeOldEtcd, &WaitDescriber::DescribeReadQuorum, &WaitDescriber::DescribeIncompleteLog,
           &WaitDescriber::DescribeWriteQuorum, &WaitDescriber::DescribeEtcd, &WaitDescriber::DescribeNoWriter,
-          &WaitDescriber::DescribeRefusedDisk}) {
+          &WaitDescriber::DescribeRefusedDisk, &WaitDescriber::DescribeRebuildSpace}) {
       if (std::string wait = (this->*describe)(); !wait.empty()) return wait;
     }
     return "";
@@ -142,6 +142,10 @@ class WaitDescriber {
                                           count, count == 1 ? " has" : "s have");
     const Names down_nodes =
         SelectDownNodes(is_writers_view ? writer_->unreachable_nodes() : storage_.blocking_nodes());
+    if (const std::string space_wait = DescribeRebuildSpace(); !space_wait.empty()) {
+      return fmt::format("{}. {}Also, {}", cause, down_nodes.empty() ? "" : DescribeNodeStart(down_nodes) + ". ",
+                         space_wait);
+    }
     if (!down_nodes.empty()) {
       return fmt::format("{}. {}{}", cause, DescribeNodeStart(down_nodes),
                          storage_.repairs().empty() ? "" : ", or wait for the repair");
@@ -208,6 +212,22 @@ class WaitDescriber {
   [[nodiscard]] std::string DescribeRefusedDisk() const {
     const Names names = SelectNodes([](const Node& node) { return !node.refusal().empty() && node.state() != "up"; });
     return names.empty() ? "" : DescribeNodeStart(names);
+  }
+
+  [[nodiscard]] std::string DescribeRebuildSpace() const {
+    ptrdiff_t copy_count = 0;
+    const Names names = SelectNodes([&](const Node& node) {
+      if (!node.is_low_on_space() || node.state() != "up") return false;
+      const ptrdiff_t count = std::ranges::count(storage_.repairs(), node.name(), &pb::ClusterStatus::Repair::node);
+      copy_count += count;
+      return count > 0;
+    });
+    if (names.empty()) return "";
+    return fmt::format(
+        "the rebuild of {} {} waits for disk space on {}. Enlarge those file systems, or run `hexad node add` for "
+        "their "
+        "sites (no risk)",
+        copy_count, copy_count == 1 ? "copy" : "copies", FormatShortList(names));
   }
 
   const StatusReport& report_;

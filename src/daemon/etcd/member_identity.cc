@@ -155,6 +155,11 @@ std::vector<metadata::EtcdMember> ListUnlistedVoters(const ClusterConfig& config
   return peers;
 }
 
+absl::StatusOr<Peers> ListEtcdVoters(metadata::EtcdClient& etcd) {
+  HEXAD_ASSIGN_OR_RETURN(Roster roster, LoadRoster(etcd));
+  return std::move(roster.peers);
+}
+
 absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member) {
   HEXAD_ASSIGN_OR_RETURN(Roster roster, LoadRoster(etcd));
   const Peers identities = ListIdentities(member, roster.peers);

@@ -16,6 +16,9 @@ inline constexpr Duration kMemberRequestTimeout = 3s;
 
 // The functions that take `etcd` suspend, and need a majority of the other members.
 
+// Includes every change that was committed before the call.
+absl::StatusOr<std::vector<metadata::EtcdMember>> ListEtcdVoters(metadata::EtcdClient& etcd);
+
 // For the operator: records that the name of `member` belongs to its present address, and removes its former identity.
 // Also removes voters that `config` does not list, such as its identity under a former name, until there is just room
 // for `member`. `config` must be the current cluster file.

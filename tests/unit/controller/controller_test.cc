@@ -407,6 +407,24 @@ TEST(ControllerTest, ReplacesAllSixCopiesOnRequest) {
   }
 }
 
+TEST(ControllerTest, RebalancingDoesNotReturnCopyToNodeThatOperatorVacated) {
+  FakeCluster cluster(3, 3);
+  cluster.Start();
+  // The move ends within `rebalance_delay` of the nodes' start, so no other segment has restored the balance yet.
+  const std::string node = cluster.GetMemberships().at(0).voters(0).node();
+  ASSERT_TRUE(cluster.RequestReplacement(cluster.GetActiveSite(), 0, node).ok());
+  const auto has_copy = [&] { return metadata::ListMemberNodes(cluster.GetMemberships().at(0)).contains(node); };
+  ASSERT_TRUE(cluster.RunUntil([&] { return !has_copy(); }, 5s));
+  cluster.GetController(cluster.GetActiveSite()).Kill();
+  EXPECT_FALSE(cluster.RunUntil(has_copy, 60s));
+  // Another segment's copy has restored the balance.
+  EXPECT_EQ(cluster.CountCopies(node), 2);
+
+  // A repair still uses the node.
+  cluster.GetNode(cluster.GetMemberships().at(0).voters(0).node()).machine->Kill();
+  EXPECT_TRUE(cluster.RunUntil(has_copy, 30s));
+}
+
 TEST(ControllerTest, RefusesReplacementWithoutSpareNode) {
   FakeCluster cluster(2, 1);
   cluster.Start();

@@ -139,6 +139,34 @@ TEST_F(PlanningTest, LogOnlyVotersJoinOnlyOnceAWriterHasVerifiedACopy) {
   EXPECT_EQ(Plan().value().learners_size(), 4);
 }
 
+TEST_F(PlanningTest, LogOnlyVotersCoverSiteWhoseOnlyLiveNodeIsDraining) {
+  pb::NodeRecord record = state_.GetNodes().at("c3").record;
+  record.set_is_draining(true);
+  ApplyView({.nodes = {record}});
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "a3", "a4", "b1", "b2", "b3", "b4", "c3"}, {.scl = 100});
+  EXPECT_FALSE(Plan());
+  now_ += options_.repair.site_outage_delay;
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()),
+              testing::UnorderedElementsAre("a3", "a4", "b3", "b4"));
+
+  // A node that can take a full copy makes them unnecessary.
+  Report({"c4"}, {});
+  now_ += options_.repair.site_return_delay;
+  EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("c4"));
+}
+
+TEST_F(PlanningTest, LogOnlyVotersCoverSiteWhoseOnlyLiveNodeIsFull) {
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "a3", "a4", "b1", "b2", "b3", "b4", "c1"}, {.scl = 100});
+  pb::NodeStatus status = state_.GetNodes().at("c1").status;
+  status.set_space_level(pb::SPACE_EXHAUSTED);
+  state_.RecordReply("c1", status, now_, now_);
+  now_ += options_.repair.site_outage_delay;
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()),
+              testing::UnorderedElementsAre("a3", "a4", "b3", "b4"));
+}
+
 TEST_F(PlanningTest, ReadQuorumCountsOnlyReadyCopiesThatInstalledJointEpoch) {
   SetMembership(kOldSet, kNewSet);
   Report({"a1", "a2", "b3"}, {.scl = 100});

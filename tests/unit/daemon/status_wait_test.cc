@@ -147,6 +147,20 @@ TEST(StatusWaitTest, UnverifiedAndDivergedCopiesAreShownAndUnhealthy) {
   EXPECT_EQ(CreateReport("vvvvvv", pb::ServerStatus::WRITER).DescribeHealthProblem(1h), "");
 }
 
+TEST(StatusWaitTest, RebuildThatWaitsForDiskSpaceIsNamed) {
+  for (const std::string_view states : {"vvvvve", "vvvdde", "vvveee"}) {
+    SCOPED_TRACE(states);
+    StatusReport report = CreateReport(states, pb::ServerStatus::WRITER);
+    if (states != "vvvvve") report.servers[0].set_write_refusal("a segment has three copies");
+    report.cluster->add_repairs()->set_node("c2");
+    EXPECT_THAT(DescribeWait(report), Not(HasSubstr("disk space")));
+    report.cluster->mutable_nodes(5)->set_is_low_on_space(true);
+    EXPECT_THAT(GetFirstLine(report),
+                AllOf(HasSubstr("the rebuild of 1 copy waits for disk space on c2"), HasSubstr("`hexad node add`"),
+                      Not(HasSubstr("no command is needed")), Not(HasSubstr("wait for the repair"))));
+  }
+}
+
 TEST(StatusWaitTest, StaleControllerSaysUnknown) {
   StatusReport report = CreateReport("vvvvvv", pb::ServerStatus::WRITER);
   report.cluster->set_unknown_reason("it cannot read etcd");

@@ -1,0 +1,80 @@
+#include "daemon/admin/layout_check.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/fiber.h"
+#include "runtime/host/command_error.h"
+
+namespace hexad {
+namespace {
+
+size_t CountEtcdMembers(const ClusterConfig& config) { return config.ListProcesses(ProcessKind::kEtcd).size(); }
+
+bool HasOtherSites(const ClusterDirectory& cluster, const std::optional<ClusterConfig>& previous) {
+  return previous && previous->ListSites() != cluster.GetConfig().ListSites();
+}
+
+bool HasFewerMembers(const ClusterDirectory& cluster, const std::optional<ClusterConfig>& previous) {
+  return previous && CountEtcdMembers(cluster.GetConfig()) < CountEtcdMembers(*previous);
+}
+
+[[noreturn]] void RefuseUnconfirmedChange(const std::string& change, const absl::Status& error) {
+  throw CommandError(
+      "{}, and etcd cannot confirm that this fits the cluster: {}. Nothing was changed. Undo the edit or, for a "
+      "cluster that has never started, run `hexad init` in a new directory",
+      change, GetMessage(error));
+}
+
+void CheckMemberCount(const ClusterDirectory& cluster, ClusterClient& client) {
+  const std::optional<ClusterConfig> previous = cluster.LoadGeneratedConfig();
+  if (!HasFewerMembers(cluster, previous)) return;
+  const size_t member_count = CountEtcdMembers(cluster.GetConfig());
+  const std::string description = fmt::format("{} has {} [[etcd]] tables", cluster.GetFile().string(), member_count);
+  const auto voters = client.GetEtcd().ListMembers(GetTime() + kRequestTimeout);
+  if (!voters.ok()) {
+    RefuseUnconfirmedChange(fmt::format("{} instead of {}", description, CountEtcdMembers(*previous)), voters.status());
+  }
+  if (voters->size() <= member_count) return;
+  throw CommandError(
+      "{}, but etcd has {} voters, so it could not start after a power loss. Nothing was changed. Keep the table of a "
+      "lost member until it has a new host, and then run `hexad member replace`",
+      description, voters->size());
+}
+
+}  // namespace
+
+void CheckSiteNames(const ClusterDirectory& cluster, ClusterClient& client) {
+  const std::optional<ClusterConfig> previous = cluster.LoadGeneratedConfig();
+  if (!HasOtherSites(cluster, previous)) return;
+  const std::vector<std::string> sites = cluster.GetConfig().ListSites();
+  const std::string description =
+      fmt::format("{} has the sites {}", cluster.GetFile().string(), fmt::join(sites, ", "));
+  const auto view = client.GetStore().ReadVolume(0, GetTime() + kRequestTimeout);
+  if (!view.ok()) {
+    RefuseUnconfirmedChange(fmt::format("{} instead of {}", description, fmt::join(previous->ListSites(), ", ")),
+                            view.status());
+  }
+  if (view->memberships.empty()) return;
+  std::set<std::string> volume_sites;
+  for (const pb::Copy& voter : view->memberships.front().voters()) volume_sites.insert(voter.site());
+  if (std::ranges::equal(sites, volume_sites)) return;
+  throw CommandError(
+      "{}, but the volume's copies stay in the sites {}. Nothing was changed. To replace a site, keep its name and "
+      "change its hosts",
+      description, fmt::join(volume_sites, ", "));
+}
+
+void CheckLayout(const ClusterDirectory& cluster, ClusterClient& client) {
+  CheckSiteNames(cluster, client);
+  CheckMemberCount(cluster, client);
+}
+
+bool NeedsLayoutCheck(const ClusterDirectory& cluster) {
+  const std::optional<ClusterConfig> previous = cluster.LoadGeneratedConfig();
+  return HasOtherSites(cluster, previous) || HasFewerMembers(cluster, previous);
+}
+
+}  // namespace hexad

@@ -1,0 +1,21 @@
+// Refuses edits of the cluster file that contradict what etcd records: the volume's sites, and the number of voters.
+// Each function asks etcd only if the process files were generated with other sites or more members. It suspends, and
+// throws CommandError unless etcd then answers and agrees.
+#pragma once
+
+#include "config/cluster_directory.h"
+#include "daemon/admin/cluster_client.h"
+
+namespace hexad {
+
+// A segment's copies stay in the sites in which the volume was created.
+void CheckSiteNames(const ClusterDirectory& cluster, ClusterClient& client);
+
+// Also checks the number of etcd members. The start rule admits a majority of those in the file, which must be able to
+// elect a leader.
+void CheckLayout(const ClusterDirectory& cluster, ClusterClient& client);
+
+// False if CheckLayout would ask nothing, and so needs no client.
+bool NeedsLayoutCheck(const ClusterDirectory& cluster);
+
+}  // namespace hexad
