@@ -157,12 +157,25 @@ MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
   return selected;
 }
 
+bool SegmentPlanner::IsSiteUnusable(const std::string& site) const {
+  if (context_.placement.HasNodeWithSpace(site)) return false;
+  const MemberSet voters = SelectSite(site) & segment_.voters & segment_.rule.GetFullCopies();
+  const MemberSet missing = health_.SelectMembers(voters, [&](const Member& member) {
+    return member.health <= CopyHealth::kUnreachable &&
+           context_.now - member.node->liveness_since >= options_.site_outage_delay;
+  });
+  const MemberSet exhausted = health_.SelectMembers(voters, [](const Member& member) {
+    return member.node->IsServing() && member.node->status.space_level() == pb::SPACE_EXHAUSTED;
+  });
+  return missing != 0 && (missing | exhausted) == voters;
+}
+
 SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
   ExtraVoterPolicy policy = ExtraVoterPolicy::kRemove;
   for (const std::string& name : context_.state.GetVolumeSites()) {
     const Site& site = context_.state.GetSites().at(name);
     const Duration elapsed = context_.now - site.liveness_since;
-    if (!site.is_up && elapsed >= options_.site_outage_delay) {
+    if (site.is_up ? IsSiteUnusable(name) : elapsed >= options_.site_outage_delay) {
       return ExtraVoterPolicy::kAdd;
     }
     if (!site.is_up || elapsed < options_.site_return_delay ||
@@ -283,6 +296,13 @@ uint64_t SegmentPlanner::EstimateCopyBytes() const {
   return copy_bytes.value_or(0);
 }
 
+bool SegmentPlanner::HasIncomingFullCopy(const std::string& site) const {
+  const MemberSet learners = segment_.learners & segment_.rule.GetFullCopies() & ~edit_.dropped_learners;
+  return (SelectSite(site) & (learners | evicted_)) != 0 ||
+         std::ranges::any_of(edit_.new_learners,
+                             [&](const pb::Copy& copy) { return copy.site() == site && !copy.log_only(); });
+}
+
 void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_full_count) {
   const MemberSet copies = SelectSite(site) & ~segment_.rule.GetFullCopies();
   if (copies == 0 && GetExtraVoterCount(true, 0) == 0) {
@@ -299,8 +319,11 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
   // Full copies have priority for nodes. The only spare node stays free: with three full copies left, a log-only
   // voter can be removed from it only if another one supplies the site's second vote meanwhile.
   const int spare_node_count = CountMembers(voters | learners) + CountFreeNodes(site) - unplaced_full_count;
-  const int desired_count =
-      spare_node_count < 2 ? 0 : std::min(spare_node_count, GetExtraVoterCount(true, CountMembers(voters)));
+  // While the site's next full copy already has a node, an existing voter stays, to cover the copy that is replaced.
+  const int usable_count = spare_node_count >= 2       ? spare_node_count
+                           : HasIncomingFullCopy(site) ? std::clamp(spare_node_count, 0, CountMembers(voters))
+                                                       : 0;
+  const int desired_count = std::min(usable_count, GetExtraVoterCount(true, CountMembers(voters)));
 
   learners &= ~SelectWorst(learners, CountMembers(voters | learners) - desired_count);
   voters &= ~SelectWorst(voters, CountMembers(voters) - desired_count);
@@ -317,9 +340,14 @@ void SegmentPlanner::PlanRebalancing() {
       CountMembers(members) != kCopiesPerSegment) {
     return;
   }
+  auto excluded_nodes = occupied_;
+  for (const std::string& name : segment_.membership.vacated_nodes()) {
+    const auto entry = context_.state.GetNodes().find(name);
+    if (entry != context_.state.GetNodes().end()) excluded_nodes.push_back(&entry->second);
+  }
   for (size_t index = 0; index < health_.GetMembers().size(); ++index) {
     if (std::optional<pb::Copy> copy =
-            context_.placement.PlaceForBalance(*health_.GetMembers()[index].node, occupied_)) {
+            context_.placement.PlaceForBalance(*health_.GetMembers()[index].node, excluded_nodes)) {
       RecordProbe("controller.rebalance");
       edit_.retiring_voters = GetMemberBit(index);
       AddLearner(*std::move(copy));
