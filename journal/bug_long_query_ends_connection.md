@@ -10,5 +10,6 @@
 with 54000 like any statement. As in PostgreSQL, a length above 1 GiB ends the connection.
 
 **Test.** `Framing.QueryTextHasItsOwnLimit` failed without the fix. The script of this name in `tests/cases` shows it on real processes.
+`test_oversized_message_ends_only_its_connection` required the old behaviour, and now sends a Bind message of the same size.
 
 **Cost.** Such a message takes up to 256 MiB of `total_input_memory`, and gets FATAL 53200 if that is not free.

@@ -111,7 +111,12 @@ def test_copy_error_names_its_line_in_any_batch(connection, value_size):
 
 def test_oversized_message_ends_only_its_connection(cluster, route, connection):
     with pytest.raises(psycopg.OperationalError):
-        cluster.open_connection().execute(b"DELETE FROM kept --" + b"x" * 65 * MIB)
+        cluster.open_connection().execute("DELETE FROM kept WHERE k <> %s", ["x" * 65 * MIB])
+
+
+def test_oversized_query_is_refused(cluster, route, connection):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute(b"DELETE FROM kept --" + b"x" * 130 * MIB)
 
 
 def test_oversized_transaction_is_refused(connection):
