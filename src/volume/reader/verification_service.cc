@@ -68,6 +68,10 @@ absl::Status VerificationService::PollRun(const pb::VerifyRequest& request, pb::
     const std::shared_ptr<Run> run = runs_[request.run_id()] = std::make_shared<Run>();
     run->progress = request.checkpoint();
     run->progress.clear_checked_page_count();
+    run->progress.clear_damage_reports();
+    for (const pb::VerifyReply::DamageReport& report : request.checkpoint().damage_reports()) {
+      run->damage_reports.emplace(report.node(), report.description());
+    }
     Spawn([this, run] {
       run->result = ExecuteRun(*run);
       run->changed.NotifyAll();
@@ -81,6 +85,11 @@ absl::Status VerificationService::PollRun(const pb::VerifyRequest& request, pb::
   }
   reply = run->progress;
   reply.set_is_running(!run->result);
+  for (const auto& [node, description] : run->damage_reports) {
+    pb::VerifyReply::DamageReport& report = *reply.add_damage_reports();
+    report.set_node(node);
+    report.set_description(description);
+  }
   if (!run->result) return absl::OkStatus();
   std::erase_if(runs_, [&](const auto& entry) { return entry.second == run; });
   return *run->result;
@@ -108,8 +117,8 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
     hold_snapshot(state_.durable_lsn.GetLsn());
     return *held_snapshot;
   };
-  absl::Status status =
-      CompareCopies(state_, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress, run.damage_reports);
+  absl::Status status = CompareCopies(
+      state_, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress, run.damage_reports);
   hold_snapshot(std::nullopt);
   return status;
 }
