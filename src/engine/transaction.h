@@ -21,6 +21,9 @@ using SessionId = uint32_t;
 // Exists in every database. Its contents belong to the SQL layer.
 inline constexpr TreeId kCatalogTree = 1;
 
+// The lock timeout of NOWAIT. Zero means none.
+inline constexpr Duration kNoWaitLockTimeout = 1ns;
+
 // Both exceed the SQL limits (keys of 2 KiB, values of 1 MiB) by the overhead of their encoding.
 inline constexpr size_t kMaxKeyBytes = 2600;
 inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
@@ -151,6 +154,9 @@ class Transaction {
   virtual bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
   // LockAndGet as under kReadCommitted, at either level.
   virtual bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) = 0;
+  // While true, the caller may release the row lock that it took last as soon as it has examined the row. A request
+  // with kNoWaitLockTimeout waits for that decision.
+  virtual void SetLocksProvisional(bool are_provisional) = 0;
 
   // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes. Under
   // kRepeatableRead, throws 40001 if another transaction has erased the key after the snapshot.

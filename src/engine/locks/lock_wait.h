@@ -41,6 +41,8 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
   std::atomic<TimePoint> running_until;
   // Another session has queued for a row lock that the owner's transaction holds.
   std::atomic<bool> is_blocking = false;
+  // The row lock that the owner is taking or holds only to examine the row, or zero.
+  std::atomic<uint64_t> provisional_hash = 0;
 
   // For tree locks. `shared_trees` is changed under `shared_trees_lock`, by the owner or while it waits for a tree
   // lock.

@@ -26,6 +26,9 @@ constexpr size_t kPausesPerSpin = 128;
 // The first waiter is handed the lock after this many wake-ups, but a queue does that only once per period.
 constexpr uint32_t kMaxLostWakeCount = 8;
 constexpr Duration kMinHandOverPeriod = 5ms;
+// A provisional holder may have to read the row's page from storage.
+constexpr Duration kMaxProvisionalWaitDuration = 2s;
+constexpr Duration kProvisionalPollPeriod = 100us;
 
 void MarkRunning(LockOwner& owner, TimePoint now) {
   owner.running_until.store(now + kShortHoldDuration, std::memory_order_relaxed);
@@ -148,8 +151,23 @@ void RowLocks::PrefetchHolders(const HashBatch& hashes) const {
 RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits,
                                             WakeupHandler handle_wakeup) {
   if (const std::optional<Acquisition> acquisition = TryAcquireLock(owner, hash)) return *acquisition;
-  WaitForLock(owner, hash, limits, handle_wakeup);
+  if (limits.lock_timeout != kNoWaitLockTimeout ||
+      !TryAcquireAfterProvisionalHolders(owner, hash, limits.statement_deadline)) {
+    WaitForLock(owner, hash, limits, handle_wakeup);
+  }
   return Acquisition::kAcquired;
+}
+
+bool RowLocks::TryAcquireAfterProvisionalHolders(LockOwner& owner, uint64_t hash, TimePoint statement_deadline) {
+  Shard& shard = GetShard(hash);
+  const TimePoint deadline = std::min(statement_deadline, clock_.GetTime() + kMaxProvisionalWaitDuration);
+  for (; clock_.GetTime() < deadline && !owner.is_interrupted; Sleep(kProvisionalPollPeriod)) {
+    const std::scoped_lock lock(shard.lock);
+    const LockOwner* const holder = shard.TryAcquire(hash, owner);
+    if (holder == nullptr) return true;
+    if (holder->provisional_hash.load(std::memory_order_relaxed) != hash) break;
+  }
+  return false;
 }
 
 std::optional<RowLocks::Acquisition> RowLocks::TryAcquireLock(LockOwner& owner, uint64_t hash) {

@@ -79,6 +79,8 @@ class RowLocks {
   struct QueueEntry;
 
   [[nodiscard]] Shard& GetShard(uint64_t hash) const;
+  // Polls for a bounded time while the lock's holders are provisional. Returns true if `owner` has acquired it.
+  bool TryAcquireAfterProvisionalHolders(LockOwner& owner, uint64_t hash, TimePoint statement_deadline);
   void WaitForLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
   // The methods below need the shard's lock.
   bool TryHandOver(Shard& shard, uint64_t hash, DeferredWakeups& wakeups);

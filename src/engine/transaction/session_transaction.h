@@ -51,6 +51,7 @@ class SessionTransaction final : public Transaction {
   bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) override;
+  void SetLocksProvisional(bool are_provisional) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
   void Put(TreeId tree, std::string_view key, std::string_view value) override;
   void PutNew(TreeId tree, std::string_view key, std::string_view value) override;
@@ -207,6 +208,7 @@ class SessionTransaction final : public Transaction {
   // For the statement.
   Isolation isolation_ = Isolation::kReadCommitted;
   Duration lock_timeout_{};
+  bool are_locks_provisional_ = false;
   Snapshot statement_snapshot_;
   // The statement sees this prefix of the writes.
   size_t visible_write_count_ = SIZE_MAX;

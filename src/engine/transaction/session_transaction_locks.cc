@@ -47,6 +47,11 @@ bool SessionTransaction::LockAndGetLatest(TreeId tree, std::string_view key, std
   return LockAndGetRow(AddRowToLock(tree, key), Isolation::kReadCommitted, value);
 }
 
+void SessionTransaction::SetLocksProvisional(bool are_provisional) {
+  are_locks_provisional_ = are_provisional;
+  owner_.provisional_hash.store(0, std::memory_order_relaxed);
+}
+
 bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value) {
   if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
     LockRow(row);
@@ -190,6 +195,7 @@ void SessionTransaction::LockRow(WriteSet::Row& row) {
 
 void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits) {
   const auto prepare_to_run = [this] { prefetcher_.PrefetchLeaves(); };
+  if (are_locks_provisional_) owner_.provisional_hash.store(row.hash, std::memory_order_relaxed);
   if (reservation_.AcquireLock(row.hash, limits, prepare_to_run) == RowLocks::Acquisition::kAlreadyHeld) return;
   row.is_locked = true;
   locked_rows_.push_back(&row - write_set_.GetRows().data());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/probe.h"
+#include "sql/access/provisional_locks.h"
 #include "sql/access/speculation.h"
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
@@ -312,6 +313,7 @@ bool TableScanner::ReadLockedRow() {
       context_.isolation == engine::Isolation::kReadCommitted && !context_.has_restored_view) {
     if (next_prefix_ == prefix_count_) return false;
     LoadPrefixPagesIfDue();
+    const ProvisionalLockScope provisional_locks(transaction);
     const size_t savepoint = transaction.CreateSavepoint();
     key_ = prefixes_[next_prefix_++];
     const bool is_match =

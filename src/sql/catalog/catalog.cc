@@ -70,7 +70,10 @@ std::shared_ptr<const Catalog> SessionCatalog::GetWhole() {
 const std::shared_ptr<const Catalog>& SessionCatalog::AddPart(std::string_view name) {
   std::shared_ptr<const Catalog> part = LoadCatalog(name, [&] {
     auto catalog = std::make_shared<Catalog>();
-    if (std::string entry; transaction_.GetCatalogEntry(name, entry)) AddEntry(*catalog, name, entry);
+    if (std::string entry; transaction_.GetCatalogEntry(name, entry)) {
+      AddEntry(*catalog, name, entry);
+      catalog->stored_entry = std::move(entry);
+    }
     return catalog;
   });
   if (parts_.size() == kMaxSessionPartCount) parts_.clear();

@@ -26,10 +26,16 @@ struct Catalog {
   TableMap tables;
   // The table of each index, by the index's name. Null if that table is not in this part.
   std::map<std::string, const Table*, std::less<>> index_tables;
+  // For a part: the stored entry of its name, if any.
+  std::string stored_entry;
 
   [[nodiscard]] const Table* FindTable(std::string_view name) const;
   [[nodiscard]] const Table* FindTableOfIndex(std::string_view index_name) const;
   [[nodiscard]] bool HasRelation(std::string_view name) const;
+  // For two parts of the same name. True if only other relations have changed between them.
+  [[nodiscard]] bool IsEquivalentTo(const Catalog& other) const {
+    return this == &other || stored_entry == other.stored_entry;
+  }
 };
 
 // By the name of a relation. The whole schema has the empty name.

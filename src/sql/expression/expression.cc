@@ -37,7 +37,9 @@ size_t GetChargedBytes(const Value& value) {
 void AccountForResult(const Expression& expression, size_t old_bytes, ExecutionContext& context) {
   const size_t new_bytes = GetChargedBytes(expression.value);
   if (new_bytes > old_bytes) return ChargeIntermediateBytes(new_bytes - old_bytes, context);
-  context.expression_bytes -= std::min(old_bytes - new_bytes, context.expression_bytes);
+  const size_t own_bytes = std::min(old_bytes - new_bytes, context.expression_bytes);
+  context.expression_bytes -= own_bytes;
+  context.freed_expression_bytes += old_bytes - new_bytes - own_bytes;
 }
 
 [[gnu::always_inline]] inline bool AreNonNullEqual(TypeId type, const Value& left, const Value& right) {

@@ -54,7 +54,11 @@ Value GetLastCommitLsn(ExecutionContext& context, const Value&) {
 
 Value WaitForLsn(ExecutionContext& context, const Value& argument) {
   const Lsn lsn = Lsn::FromValue(std::get<int64_t>(argument));
-  while (!context.engine.WaitUntilVisible(lsn, GetTime() + kInterruptCheckPeriod)) {
+  while (true) {
+    const TimePoint check_time = GetTime() + kInterruptCheckPeriod;
+    if (context.engine.WaitUntilVisible(lsn, check_time)) break;
+    // On a deposed writer the wait fails at once.
+    SleepUntil(check_time);
     context.transaction.CheckForInterruptAfterWait();
   }
   context.transaction.AdvanceSnapshot(lsn);

@@ -43,6 +43,8 @@ struct ExecutionContext {
   TimePoint deadline = kNoDeadline;
   // The memory that expressions have allocated for large results.
   size_t expression_bytes = 0;
+  // The memory of such results that an earlier Execute had allocated, and that this one has freed.
+  size_t freed_expression_bytes = 0;
   // The pipeline has loaded the pages of Plan::RequestReads.
   bool has_loaded_first_pages = false;
   // Set at the first execution of a SELECT whose snapshot Session::OpenPortal has fixed: the catalog as of then.

@@ -29,6 +29,15 @@ bool PortalSet::HasLockingPortal(std::string_view table_name) const {
   });
 }
 
+void PortalSet::ReleaseExpressionBytes(const Plan* plan, size_t byte_count) {
+  for (SessionPortal& portal : portals_) {
+    if (portal.plan_.get() != plan) continue;
+    const size_t released_bytes = std::min(byte_count, portal.expression_bytes_);
+    portal.expression_bytes_ -= released_bytes;
+    byte_count -= released_bytes;
+  }
+}
+
 void SessionPortal::BindStatement(const std::shared_ptr<PreparedStatement>& statement) {
   EndExecution(State::kClosed);
   state_ = State::kBound;
@@ -98,6 +107,9 @@ void SessionPortal::SetRows(std::shared_ptr<Plan> plan, std::unique_ptr<RowStrea
 }
 
 uint64_t SessionPortal::SendRows(uint64_t row_limit) {
+  const absl::Cleanup release_freed_bytes = [this, plan = plan_.get()] {
+    if (context_.freed_expression_bytes > 0) portals_.ReleaseExpressionBytes(plan, context_.freed_expression_bytes);
+  };
   uint64_t row_count = 0;
   for (; row_limit == 0 || row_count < row_limit; ++row_count) {
     const Row* row = rows_->ReadRow();

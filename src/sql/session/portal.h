@@ -107,6 +107,9 @@ class PortalSet {
  private:
   friend SessionPortal;
 
+  // The portals of one plan share its intermediate results, so one may free what another was charged for.
+  void ReleaseExpressionBytes(const Plan* plan, size_t byte_count);
+
   uint64_t mark_ = 0;
   // In the order of their Bind, and so of their marks.
   boost::intrusive::list<SessionPortal, boost::intrusive::constant_time_size<false>> portals_;

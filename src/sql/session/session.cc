@@ -17,8 +17,6 @@ namespace hexad::sql {
 namespace {
 
 constexpr size_t kMaxDisplayedQueryBytes = 1024;
-// The engine reads a zero timeout as none.
-constexpr Duration kNoWaitLockTimeout = 1ns;
 
 struct SharedState {
   Environment& environment;
@@ -438,7 +436,7 @@ class SqlSession final : public Session {
   }
 
   void ResetStatementLimits() {
-    context_.expression_bytes = 0;
+    context_.expression_bytes = context_.freed_expression_bytes = 0;
     const Duration timeout = settings_.GetValues().statement_timeout;
     context_.deadline = timeout == Duration::zero()
                             ? kNoDeadline
@@ -446,7 +444,7 @@ class SqlSession final : public Session {
   }
 
   [[nodiscard]] Duration GetLockTimeout(const Plan& plan) const {
-    return plan.is_lock_wait_forbidden ? kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
+    return plan.is_lock_wait_forbidden ? engine::kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
   }
 
   void BeginEngineStatement(const Plan& plan) {
@@ -457,7 +455,7 @@ class SqlSession final : public Session {
   // taken, because until then the table can change.
   bool TryLockPlannedTable(const Plan& plan) {
     return transaction_->TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
-           plan.catalog == catalog_.GetPart(plan.table->name) && !plan.is_temporary;
+           plan.catalog->IsEquivalentTo(*catalog_.GetPart(plan.table->name)) && !plan.is_temporary;
   }
 
   // Locks the statement's table, and brings its plan up to date.
@@ -487,9 +485,12 @@ class SqlSession final : public Session {
     // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
     while (true) {
       const std::shared_ptr<const Catalog> catalog = catalog_.GetPart(table_name);
-      if (statement.plan->catalog != catalog || statement.plan->is_temporary) PlanStatementAgain(statement, catalog);
+      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary) {
+        PlanStatementAgain(statement, catalog);
+      }
       transaction_->LockTree(statement.plan->table->primary_key.tree, GetTableLockMode(*statement.plan));
-      if (catalog == catalog_.GetPart(table_name)) return;
+      if (catalog->IsEquivalentTo(*catalog_.GetPart(table_name))) return;
+      transaction_->CheckForInterruptAfterWait();
     }
   }
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/access/provisional_locks.h"
 #include "sql/access/table_writer.h"
 #include "sql/statements/write_plan.h"
 
@@ -157,6 +158,7 @@ class InsertPlan final : public WritePlan {
   // On a conflict, DO UPDATE keeps the existing row locked, and DO NOTHING does not.
   bool InsertUnlessConflicting() {
     engine::Transaction& transaction = GetContext().transaction;
+    const ProvisionalLockScope provisional_locks(transaction);
     const size_t savepoint = transaction.CreateSavepoint();
     const auto has_conflict = [&](const Index* index) {
       if (LockConflictingRow(*index)) return true;

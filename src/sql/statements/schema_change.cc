@@ -1,5 +1,7 @@
 #include "sql/statements/schema_change.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "runtime/check.h"
@@ -35,6 +37,19 @@ std::optional<Table> LockTableByName(ExecutionContext& context, std::string_view
     context.transaction.LockTree(*locked_tree, mode);
     BeginLatestSnapshot(context);
   }
+}
+
+// As in PostgreSQL, a name that has already occurred gets a number.
+std::string JoinDistinctColumnNames(const Table& table, const Index& index) {
+  std::vector<std::string> names;
+  for (const size_t column : index.columns) {
+    std::string name = table.columns[column].name;
+    for (int number = 1; std::ranges::find(names, name) != names.end(); ++number) {
+      name = table.columns[column].name + std::to_string(number);
+    }
+    names.push_back(std::move(name));
+  }
+  return fmt::to_string(fmt::join(names, "_"));
 }
 
 // Joins the parts as PostgreSQL does, shortening the longer one, and numbers the label until `try_name` accepts it.
@@ -135,7 +150,7 @@ std::string ReserveIndexName(ExecutionContext& context, const Table& table, cons
     return index.is_constraint && HasCheck(table, candidate);
   };
   if (name.empty()) {
-    return GenerateName(context, table.name, label == "pkey" ? "" : table.FormatColumnNames(index, "_"), label,
+    return GenerateName(context, table.name, label == "pkey" ? "" : JoinDistinctColumnNames(table, index), label,
                         [&](std::string_view candidate) {
                           return !conflicts_with_check(candidate) && context.catalog.ReserveName(candidate);
                         });

@@ -117,8 +117,8 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
     hold_snapshot(state_.durable_lsn.GetLsn());
     return *held_snapshot;
   };
-  absl::Status status = CompareCopies(
-      state_, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress, run.damage_reports);
+  absl::Status status =
+      CompareCopies(state_, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress, run.damage_reports);
   hold_snapshot(std::nullopt);
   return status;
 }

@@ -78,6 +78,15 @@ TEST(DeposedWriter, RefusesWritesAndEndsTheConnectionOfARead) {
   }
 }
 
+TEST(DeposedWriter, ServesOtherSessionsDuringAWaitForAnLsn) {
+  RunScenario([](Scenario& scenario) {
+    EXPECT_EQ(scenario.client->RunQuery(fmt::format("SELECT hexad_wait_for_lsn({})", INT64_MAX)), "");
+    scenario.storage.CrashWriter();
+    Sleep(1s);
+    EXPECT_EQ(scenario.observer->RunQuery(kInsertPayment), "E:57P03 Z:I");
+  });
+}
+
 // Each ends the connection of `scenario.client`, whose commit is not durable.
 const std::function<void(Scenario&)> kConnectionEndings[] = {
     [](Scenario& scenario) { EXPECT_EQ(scenario.client->ReadReply(1min), "FATAL:08007 EOF"); },

@@ -25,6 +25,28 @@ TEST(CatalogTest, StatementsDecodeOnlyTheirOwnTable) {
   });
 }
 
+TEST(CatalogTest, OnlyAChangeOfItsOwnTableMakesAStatementReadItsLiteralsAgain) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 1);
+    const auto statement = client.Prepare("SELECT '2024-01-01'::timestamptz FROM t");
+    client.Query("SET TimeZone = 'Asia/Tokyo'");
+    EXPECT_EQ(TestClient(server).Query("CREATE TABLE other (id int)"), "CREATE TABLE");
+    EXPECT_EQ(client.Execute(*client.Bind(statement)), "2024-01-01 09:00:00+09");
+    EXPECT_EQ(client.Query("CREATE INDEX ON t (padding)"), "CREATE INDEX");
+    EXPECT_EQ(client.Execute(*client.Bind(statement)), "2024-01-01 00:00:00+09");
+  });
+}
+
+TEST(CatalogTest, GeneratedIndexNameNumbersARepeatedColumn) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    client.Query("CREATE TABLE t (a int, a1 int); CREATE INDEX ON t (a, a); CREATE INDEX ON t (a1, a, a, a1)");
+    EXPECT_EQ(client.Query("DROP INDEX t_a_a1_idx"), "DROP INDEX");
+    EXPECT_EQ(client.Query("DROP INDEX t_a1_a_a2_a11_idx"), "DROP INDEX");
+  });
+}
+
 TEST(CatalogTest, SessionsFollowChangesToMoreTablesThanTheyCache) {
   RunWithServer([](TestServer& server) {
     constexpr int kTableCount = 1100;

@@ -137,5 +137,27 @@ TEST(RepeatableReadTest, AConflictWithARowUpdatedAfterTheSnapshotFails) {
   });
 }
 
+TEST(NoWaitTest, FailsOnlyIfTheStatementThatExaminesTheRowKeepsIt) {
+  RunWithServer([](TestServer& server) {
+    TestClient examiner(server);
+    TestClient client(server);
+    CreateNumberedTable(client, 1);
+    const std::string lock_query = "SELECT id FROM t WHERE id = 1 FOR UPDATE NOWAIT";
+    for (const bool is_match : {false, true}) {
+      std::string response;
+      examiner.StartQuery(
+          fmt::format("BEGIN; UPDATE t SET k = 5 WHERE id = 1 AND pg_sleep(0.5) {} ''", is_match ? "=" : "<>"),
+          response);
+      ASSERT_EQ(response, "");
+      EXPECT_EQ(client.Query(lock_query), is_match ? "55P03" : "1");
+      Sleep(1s);
+      EXPECT_EQ(response, is_match ? "UPDATE 1" : "UPDATE 0");
+    }
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(client.Query(lock_query), "55P03");
+    EXPECT_LT(GetTime() - start_time, 10ms);
+  });
+}
+
 }  // namespace
 }  // namespace hexad::sql

@@ -96,6 +96,32 @@ TEST(RetainedMemoryTest, SettingsThatSavepointsKeepAreLimitedUntilTheyAreRelease
   RunWithServer(run_statements, kOptions);
 }
 
+TEST(RetainedMemoryTest, PortalsAreNotChargedForResultsThatHaveShrunk) {
+  const auto run_statements = [](TestServer& server) {
+    constexpr int64_t kRowCount = 200;
+    TestClient client(server);
+    Session& session = client.GetSession();
+    client.Query("CREATE TABLE t (id int PRIMARY KEY, payload bytea)");
+    const auto insert = client.Prepare("INSERT INTO t VALUES ($1, $2)");
+    for (int64_t id = 0; id < kRowCount; ++id) {
+      client.Execute(*client.Bind(insert, {id, std::string(id % 2 == 0 ? 100'000 : 200, 'x')}));
+    }
+    session.CommitImplicitTransaction();
+    // Two portals share a plan, and are one row apart.
+    for (const size_t portal_count : {1, 2}) {
+      const auto select = client.Prepare("SELECT payload::text = '' FROM t");
+      std::vector<std::unique_ptr<Portal>> portals;
+      while (portals.size() < portal_count) portals.push_back(client.Bind(select, {}, /*is_named=*/true));
+      ASSERT_EQ(client.Execute(*portals.front(), 1), "f...");
+      for (int64_t id = 1; id < kRowCount; ++id) {
+        for (const auto& portal : portals) ASSERT_EQ(client.Execute(*portal, 1), "f...") << id;
+      }
+      session.CommitImplicitTransaction();
+    }
+  };
+  RunWithServer(run_statements, kOptions);
+}
+
 TEST(RetainedMemoryTest, IdleSessionKeepsOnlyTheTextOfALargeUnnamedStatement) {
   RunWithServer([](TestServer& server) {
     TestClient client(server);

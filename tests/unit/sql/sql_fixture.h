@@ -45,7 +45,8 @@ class TestClient final : public Client {
   void StartQuery(std::string text, std::string& response);
 
   std::shared_ptr<PreparedStatement> Prepare(std::string_view text);
-  std::unique_ptr<Portal> Bind(const std::shared_ptr<PreparedStatement>& statement, std::vector<Value> parameters = {});
+  std::unique_ptr<Portal> Bind(const std::shared_ptr<PreparedStatement>& statement, std::vector<Value> parameters = {},
+                               bool is_named = false);
   // Appends "..." if the portal is suspended. Does not commit.
   std::string Execute(Portal& portal, uint64_t row_limit = 0);
 
