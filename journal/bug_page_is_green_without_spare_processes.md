@@ -13,6 +13,7 @@ A page whose controller does not reply now says how old its figures are.
 
 **Test.** The last two tests of `tests/integration/test_status_page.py`, in Chromium. Both failed on 0.2.0.
 
-**Cost.** Every 2 s each controller opens a TLS connection to each other controller and each etcd member. `ClusterStatus` has a new field.
+**Cost.** Every 2 s each controller opens a TLS connection to each other controller and each etcd member. In one 20 s sample of an idle
+local cluster on a busy machine, a controller used 4% of a core instead of 1%, and the etcd members 15% more than before. `ClusterStatus` has a new field.
 
 **Not changed.** One spike still sets a chart's scale, the page links to no other controller, and a refresh clears a text selection.
