@@ -11,6 +11,8 @@ include(cmake/targets.cmake)
 
 # In dependency order: a layer uses only the layers before it.
 set(HEXAD_LAYERS runtime protocol rpc metadata controller storage volume engine sql server proxy config daemon tools cli)
+# The layers of the installed volume library.
+set(HEXAD_LIBRARY_LAYERS runtime protocol rpc metadata volume)
 foreach(layer IN LISTS HEXAD_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()

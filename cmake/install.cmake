@@ -19,7 +19,7 @@ endforeach()
 install(FILES packaging/systemd/hexad-etcd.target DESTINATION lib/systemd/system COMPONENT hexad)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/hexad)
-foreach(layer runtime protocol rpc metadata volume)
+foreach(layer IN LISTS HEXAD_LIBRARY_LAYERS)
   set_target_properties(hexad_${layer} PROPERTIES EXPORT_NAME ${layer})
   target_compile_features(hexad_${layer} INTERFACE cxx_std_20)
   install(TARGETS hexad_${layer} EXPORT hexad COMPONENT library INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/hexad)

@@ -34,6 +34,7 @@ class Listener final : public volume::VolumeListener {
     position_ = position;
     promotion_.Notify();
   }
+  // A pending wait fails, and ends the program. The outcome of its note is then unknown.
   void HandleDeposition() override {}
   Lsn GetOldestSnapshot() override { return position_; }
   absl::StatusOr<std::string> CheckContents() override { return "one page of notes"; }
@@ -69,7 +70,8 @@ absl::Status AppendNote(volume::Volume& volume, std::string_view note, TimePoint
   RedoTransaction transaction;
   transaction.AddRecord(kNotesPage, page.version, operations);
   HEXAD_RETURN_IF_ERROR(volume.AdmitWrite(deadline));
-  return volume.WaitUntilDurable(volume.Append(transaction), deadline);
+  HEXAD_ASSIGN_OR_RETURN(const volume::LsnRange lsns, volume.TryAppend(transaction));
+  return volume.WaitUntilDurable(lsns.last, deadline);
 }
 
 absl::Status RunExample(Environment& environment, const std::string& own_address, const std::string& etcd_address,

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "daemon/daemon.h"
+#include "runtime/system_environment.h"
 
 namespace hexad::cli {
 namespace {
@@ -10,7 +11,10 @@ void AddDaemonCommand(CLI::App& app, ProcessKind kind, const std::string& descri
   const auto directory = std::make_shared<std::string>();
   app.add_subcommand(std::string(GetKindName(kind)), description)
       ->group("Processes")
-      ->callback([kind, directory] { RunDaemon(kind, {std::filesystem::absolute(*directory)}); })
+      ->callback([kind, directory] {
+        EnableAutomaticRestart();
+        RunDaemon(kind, {std::filesystem::absolute(*directory)});
+      })
       ->add_option("--dir", *directory, "The process's directory, written by `hexad init`")
       ->required()
       ->check(CLI::ExistingDirectory);

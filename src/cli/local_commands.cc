@@ -13,7 +13,7 @@
 namespace hexad::cli {
 namespace {
 
-enum class TargetEffect { kFault, kRestore };
+enum class TargetEffect { kFault, kRestore, kStart };
 using TargetAction = std::function<void(const LocalCluster&, const ProcessList&)>;
 
 // A paused or killed writer does not reply, but etcd still names it until another server takes over.
@@ -30,7 +30,7 @@ std::string FindWriterName(const ClusterDirectory& cluster) {
 // After `kill writer`, `start writer` means the same process, although another has taken over the role.
 std::string ResolveWriterTarget(const ClusterDirectory& cluster, TargetEffect effect) {
   const Path file = cluster.GetFile().parent_path() / "faulted_writer.txt";
-  if (effect == TargetEffect::kRestore)
+  if (effect != TargetEffect::kFault)
     return std::filesystem::exists(file) ? ReadFirstLine(file) : FindWriterName(cluster);
   std::string name = FindWriterName(cluster);
   // Not synced, which would delay the fault.
@@ -39,6 +39,7 @@ std::string ResolveWriterTarget(const ClusterDirectory& cluster, TargetEffect ef
 }
 
 ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::string> targets, TargetEffect effect) {
+  const std::vector<std::string> named_targets = targets;
   if (std::ranges::count(targets, "writer") > 0)
     std::ranges::replace(targets, "writer", ResolveWriterTarget(cluster, effect));
   const auto is_match = [](const std::string& target, const ProcessConfig& process) {
@@ -54,8 +55,14 @@ ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::str
           target);
     }
   }
+  const bool omits_servers = effect == TargetEffect::kStart && LocalCluster(cluster).AreServersOmitted();
   ProcessList matches;
   for (const ProcessConfig& process : processes) {
+    // A built-in server would claim the volume for the SQL engine, so it starts only by its name or its kind.
+    if (omits_servers && LocalCluster::IsSqlProcess(&process) && std::ranges::count(named_targets, process.name) == 0 &&
+        std::ranges::count(named_targets, GetKindName(process.kind)) == 0) {
+      continue;
+    }
     if (std::ranges::any_of(targets, [&](const std::string& target) { return is_match(target, process); })) {
       matches.push_back(&process);
     }
@@ -149,7 +156,7 @@ void AddLocalCommands(CLI::App& app) {
                       [](const ClusterDirectory& cluster) { LocalCluster(cluster).ShutDown(); });
   AddDsnCommand(group);
   AddTargetCommand(group, "start", "Start processes that are not running", &LocalCluster::StartProcesses,
-                   TargetEffect::kRestore);
+                   TargetEffect::kStart);
   AddTargetCommand(group, "stop", "Stop processes cleanly (SIGTERM)", &LocalCluster::StopProcesses);
   AddKillCommand(group);
   AddTargetCommand(group, "wipe", "Kill processes and delete their data", &LocalCluster::WipeProcesses);

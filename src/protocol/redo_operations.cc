@@ -14,7 +14,8 @@ namespace {
 using Code = RedoOperationCode;
 
 char* EncodeNumber(char* output, size_t number) {
-  HEXAD_CHECK(number <= kPagePayloadBytes, "redo operation argument {} exceeds the page payload", number);
+  // Saturates at a value that no operation accepts, because the encoding would wrap.
+  number = std::min(number, kPagePayloadBytes + 1);
   if (number >= 0x80) {
     *output++ = static_cast<char>(number | 0x80);
     number >>= 7;
@@ -150,6 +151,36 @@ bool ApplyNextOperation(OperationReader& reader, Page& page, std::string* undo) 
   }
 }
 
+// Consumes one operation, and returns the least payload size that it needs.
+size_t SkipNextOperation(OperationReader& reader) {
+  const auto code = static_cast<Code>(reader.ReadByte());
+  const size_t position = reader.ReadNumber();
+  switch (code) {
+    case Code::kWriteBytes:
+    case Code::kInsertCell:
+      return position + reader.ReadString().size();
+    case Code::kMoveBytes: {
+      const size_t source_offset = reader.ReadNumber();
+      return std::max(position, source_offset) + reader.ReadNumber();
+    }
+    case Code::kInsertCells: {
+      size_t size = position;
+      for (size_t count = reader.ReadNumber(); count > 0; --count) size += 1 + reader.ReadString().size();
+      return size;
+    }
+    case Code::kRemoveCells:
+      return position + reader.ReadNumber();
+    case Code::kOverwriteCell:
+    case Code::kSpliceCell: {
+      const size_t offset = reader.ReadNumber();
+      const size_t removed_bytes = code == Code::kSpliceCell ? reader.ReadNumber() : 0;
+      return position + offset + std::max(removed_bytes, reader.ReadString().size());
+    }
+    default:
+      return SIZE_MAX;
+  }
+}
+
 bool ApplyToPayload(std::string_view operations, Page& page, std::string* undo) {
   if (InitializesPage(operations)) {
     page.payload.fill(0);
@@ -218,6 +249,14 @@ void AppendSpliceCell(std::string& operations, size_t index, size_t offset, size
 
 bool InitializesPage(std::string_view operations) {
   return !operations.empty() && operations.front() == static_cast<char>(Code::kInitialize);
+}
+
+bool AreOperationsWellFormed(std::string_view operations) {
+  OperationReader reader(operations.substr(InitializesPage(operations) ? 1 : 0));
+  while (!reader.IsAtEnd()) {
+    if (SkipNextOperation(reader) > kPagePayloadBytes) return false;
+  }
+  return reader.IsValid();
 }
 
 absl::Status ApplyRedo(const RedoRecord& record, Page& page) { return ApplyRecord(record, page, nullptr); }

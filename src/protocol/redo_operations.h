@@ -27,7 +27,8 @@ enum class RedoOperationCode : uint8_t {
   kSpliceCell = 8,     // index, offset, removed size, string
 };
 
-// Each appends one encoded operation to `operations`. Offsets are relative to Page::payload.
+// Each appends one encoded operation to `operations`. Offsets are relative to Page::payload. An argument or a size
+// above kPagePayloadBytes makes the operation malformed.
 
 // Zeroes the payload and restarts the page's chain. Valid only as a record's first operation.
 void AppendInitialize(std::string& operations);
@@ -43,6 +44,9 @@ void AppendSpliceCell(std::string& operations, size_t index, size_t offset, size
 
 // True if the result of `operations` does not depend on the page's previous contents.
 bool InitializesPage(std::string_view operations);
+
+// False if an operation is unknown or truncated, or exceeds the payload whatever the page contains.
+bool AreOperationsWellFormed(std::string_view operations);
 
 // Applies the operations, sets page.lsn and advances page.version. Returns DataLoss if the record does not continue
 // the page's chain or is malformed, after which the page's contents are unspecified. Safe on arbitrary input.

@@ -54,6 +54,9 @@ class Environment {
   [[noreturn]] virtual void StopProcess(std::string_view reason) = 0;
   // Logs `reason` and replaces the process with a fresh instance of itself. Call from a fiber.
   [[noreturn]] virtual void RestartProcess(std::string_view reason) = 0;
+  // False in a program that embeds the volume library, where a restart would repeat the work of `main`. The library
+  // then never calls RestartProcess.
+  [[nodiscard]] virtual bool IsAutomaticRestartEnabled() const { return true; }
 };
 
 }  // namespace hexad

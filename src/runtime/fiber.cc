@@ -5,6 +5,7 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber_context.h"
+#include "runtime/system/system_clock.h"
 
 namespace hexad {
 namespace {
@@ -25,7 +26,18 @@ void Spawn(EventLoop& loop, Task body, size_t stack_bytes) {
 
 void Spawn(Task body) { Spawn(GetCurrentLoop(), std::move(body)); }
 
-TimePoint GetTime() { return GetCurrentLoop().GetClock().GetTime(); }
+TimePoint GetTime() {
+  const EventLoop* loop = EventLoop::GetCurrent();
+  if (loop == nullptr) [[unlikely]] {
+    return SystemClock().GetTime();
+  }
+  return loop->GetClock().GetTime();
+}
+
+absl::Status CheckCanSuspend() {
+  if (Fiber::IsRunning()) return absl::OkStatus();
+  return absl::FailedPreconditionError("a function that suspends was called outside a fiber; use RunFiber or Spawn");
+}
 
 void Sleep(Duration duration) {
   const TimePoint now = GetTime();

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 
+#include "absl/status/status.h"
 #include "runtime/event_loop.h"
 
 namespace hexad {
@@ -19,8 +20,11 @@ void Spawn(EventLoop& loop, Task body, size_t stack_bytes = kDefaultStackBytes);
 // Spawns on the current loop.
 void Spawn(Task body);
 
-// The current loop's time.
+// The current loop's time, or on another thread the system clock's.
 TimePoint GetTime();
+
+// Returns FailedPrecondition outside a fiber, where suspending aborts.
+absl::Status CheckCanSuspend();
 
 // These suspend. Yield lets the loop poll for I/O and run its other ready fibers first.
 void Sleep(Duration duration);

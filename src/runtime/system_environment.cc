@@ -19,6 +19,7 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/fiber_context.h"
 #include "runtime/system/boot_directory.h"
 #include "runtime/system/disk_executor.h"
 #include "runtime/system/log_sink.h"
@@ -37,6 +38,7 @@ constexpr int kMinCoreCountForSpinning = 4;
 // Posted by each termination signal, and by the end of the shutdown callback.
 sem_t termination_semaphore;
 std::atomic<bool> is_terminating;
+std::atomic<bool> is_automatic_restart_enabled;
 
 int CountUsableCores() {
   cpu_set_t cores;
@@ -84,6 +86,7 @@ class LinuxEnvironment final : public SystemEnvironment {
   MetricRegistry& GetMetrics() override { return metrics_; }
   EventLoop& GetMainLoop() override { return *main_loop_; }
   [[nodiscard]] bool CanSpin() const override { return can_spin_; }
+  [[nodiscard]] bool IsAutomaticRestartEnabled() const override { return is_automatic_restart_enabled; }
 
   Disk& GetDisk() override {
     HEXAD_CHECK(disk_ != nullptr, "SystemOptions::data_directory is empty");
@@ -144,7 +147,8 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
   void RunFiber(Task body) override {
-    HEXAD_CHECK(EventLoop::GetCurrent() == nullptr, "RunFiber would block an event loop");
+    const bool is_in_fiber = Fiber::IsRunning();
+    HEXAD_CHECK(is_in_fiber || EventLoop::GetCurrent() == nullptr, "RunFiber would block an event loop");
     // The exception is moved to the caller, so that the fiber's thread never releases the last reference to it.
     std::promise<std::exception_ptr> outcome;
     std::future<std::exception_ptr> future_outcome = outcome.get_future();
@@ -156,7 +160,12 @@ class LinuxEnvironment final : public SystemEnvironment {
         return std::current_exception();
       }
     };
-    Spawn(*main_loop_, [&, outcome = std::move(outcome)]() mutable { outcome.set_value(run_body()); }, kMainStackBytes);
+    Task report_outcome = [&, outcome = std::move(outcome)]() mutable { outcome.set_value(run_body()); };
+    if (is_in_fiber) {
+      RunOnLoop(*main_loop_, std::move(report_outcome));
+    } else {
+      Spawn(*main_loop_, std::move(report_outcome), kMainStackBytes);
+    }
     if (const std::exception_ptr exception = future_outcome.get()) {
       std::rethrow_exception(exception);
     }
@@ -237,6 +246,8 @@ void ConfigureProcess() {
   // After RestartProcess the kernel has named the process "exe".
   prctl(PR_SET_NAME, program_invocation_short_name);
 }
+
+void EnableAutomaticRestart() { is_automatic_restart_enabled = true; }
 
 absl::StatusOr<SystemEnvironment*> CreateSystemEnvironment(const SystemOptions& options) {
   ConfigureProcess();

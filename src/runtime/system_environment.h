@@ -41,8 +41,8 @@ class SystemEnvironment : public Environment {
   // The loop of the functions below.
   virtual EventLoop& GetMainLoop() = 0;
 
-  // Runs `body` in a fiber on the main loop, and blocks the calling thread, which is not a loop's, until it returns.
-  // An exception that escapes `body` is rethrown to the caller.
+  // Runs `body` in a fiber on the main loop, and until it returns blocks the calling thread, which is not a loop's,
+  // or suspends the calling fiber. An exception that escapes `body` is rethrown to the caller.
   virtual void RunFiber(Task body) = 0;
 
   // Runs `start` in a fiber, blocks until SIGTERM or SIGINT, and then runs `shutdown` in a fiber. `start` need not
@@ -53,6 +53,9 @@ class SystemEnvironment : public Environment {
 
 // Ignores SIGPIPE and SIGXFSZ, and raises RLIMIT_NOFILE to its hard limit.
 void ConfigureProcess();
+
+// Sets Environment::IsAutomaticRestartEnabled for this process. Only for a program whose `main` is safe to repeat.
+void EnableAutomaticRestart();
 
 // Calls ConfigureProcess. The result is never destroyed.
 absl::StatusOr<SystemEnvironment*> CreateSystemEnvironment(const SystemOptions& options);

@@ -1,5 +1,6 @@
 hexad_add_library(volume
   SOURCES
+    argument_checks.cc
     cluster_volume.cc
     engine_check.cc
     metadata_poller.cc

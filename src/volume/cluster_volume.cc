@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 
+#include "protocol/cuts.h"
 #include "rpc/rpc_server.h"
 #include "runtime/fiber.h"
+#include "volume/argument_checks.h"
 #include "volume/engine_check.h"
 #include "volume/failover/claim_throttle.h"
 #include "volume/failover/election.h"
@@ -20,10 +23,15 @@ namespace hexad::volume {
 namespace {
 
 constexpr Duration kStatusRefreshTimeout = 1s;
+// No volume has more segments than this.
+constexpr uint32_t kMaxSegmentIncrease = 65'536;
+// No record gets an LSN from here on, because a term ends with 2^36 LSNs left in its epoch. Append returns the next one
+// after a refusal, so adding the record count minus one stays in this range.
+constexpr Lsn kMinRefusedLsn(Lsn::kMaxEpoch, Lsn::kMaxCounter - (uint64_t{1} << 35));
 
 std::vector<EventLoop*> CreateLoops(Environment& environment, std::string_view name, size_t count) {
-  std::vector<EventLoop*> loops(count);
-  for (size_t index = 0; index < count; ++index)
+  std::vector<EventLoop*> loops(std::max<size_t>(count, 1));
+  for (size_t index = 0; index < loops.size(); ++index)
     loops[index] = &environment.CreateEventLoop(fmt::format("{}-{}", name, index));
   return loops;
 }
@@ -40,13 +48,12 @@ class ClusterVolume final : public Volume {
                         CreateLoops(environment, "read", options.read_thread_count), options.relay_groups_per_site),
                MetadataPoller(store, options.metadata_poll_period,
                               [this](const metadata::VolumeView& view) { HandleView(view); })},
-        peer_service_(peer_service) {
-    HEXAD_CHECK(options.network_thread_count > 0 && options.read_thread_count > 0 &&
-                options.lease_duration < options.lease_wait);
-    HEXAD_CHECK(!options.engine_name.empty(), "VolumeOptions::engine_name is empty");
-  }
+        peer_service_(peer_service),
+        options_status_(CheckOptions(options)) {}
 
   void Start(VolumeListener& listener) override {
+    if (!options_status_.ok()) return spdlog::error("ignoring Start: {}", GetMessage(options_status_));
+    if (is_started_.exchange(true)) return spdlog::error("ignoring Start: the volume has already been started");
     listener_ = &listener;
     follower_.emplace(state_, listener, backlog_);
     state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) {
@@ -73,57 +80,140 @@ class ClusterVolume final : public Volume {
 
   [[nodiscard]] VolumeGeometry GetGeometry() const override {
     const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
+    if (!view->volume.has_value()) return {};
     return {view->volume->pages_per_segment(), view->volume->stripe_width()};
   }
 
   [[nodiscard]] Lsn GetDurableLsn() const override { return state_.durable_lsn.GetLsn(); }
 
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override {
-    return state_.durable_lsn.WaitFor(lsn, deadline);
+    HEXAD_RETURN_IF_ERROR(WaitForPosition(lsn, deadline));
+    // The view has every cut up to the durable LSN's epoch.
+    if (lsn.GetEpoch() != GetDurableLsn().GetEpoch() && lsn.GetCounter() != 0 &&
+        IsVoid(state_.metadata.GetView()->volume->volume_epoch(), lsn)) [[unlikely]] {
+      return MakeError(absl::StatusCode::kNotFound, "LSN {} is not durable: a later writer's recovery discarded it",
+                       lsn);
+    }
+    return absl::OkStatus();
   }
 
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override {
-    HEXAD_RETURN_IF_ERROR(WaitUntilDurable(snapshot, deadline));
+    HEXAD_RETURN_IF_ERROR(CheckStarted());
+    HEXAD_RETURN_IF_ERROR(CheckCanSuspend());
+    HEXAD_RETURN_IF_ERROR(WaitForPosition(snapshot, deadline));
+    HEXAD_RETURN_IF_ERROR(CheckPageExists(page_id, deadline));
     return page_reader_.ReadPage(page_id, snapshot, page, deadline,
                                  std::bind_front(&ClusterVolume::GetMembersAt, this));
   }
 
   void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                  ReadCallback callback) override {
-    if (min_snapshot <= GetDurableLsn()) {
-      return batch_reader_.StartRead(page_id, query, min_snapshot, page, std::move(callback));
+    if (callback == nullptr) return spdlog::error("ignoring StartRead: callback is null");
+    EventLoop* loop = EventLoop::GetCurrent();
+    const Lsn durable_lsn = GetDurableLsn();
+    if (loop != nullptr && durable_lsn != Lsn() && min_snapshot <= durable_lsn && page_id.index < pages_per_segment_) {
+      const bool is_key_oversized = query.has_value() && query->key.size() > kPagePayloadBytes;
+      return batch_reader_.StartRead(page_id, is_key_oversized ? std::nullopt : query, min_snapshot, page,
+                                     std::move(callback));
     }
-    EventLoop::GetCurrent()->Post([callback = std::move(callback)]() mutable { callback(false); });
+    if (loop == nullptr) loop = state_.topology.GetCallLoops().front();
+    loop->Post([callback = std::move(callback)]() mutable { callback(false); });
   }
 
   absl::Status CheckWriteAvailability() override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeNotWriterError() : log_writer->CheckWriteAvailability();
+    return log_writer == nullptr ? MakeRoleError() : log_writer->CheckWriteAvailability();
   }
 
   absl::Status CheckSpace() override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeNotWriterError() : log_writer->CheckSpace();
+    return log_writer == nullptr ? MakeRoleError() : log_writer->CheckSpace();
   }
 
   absl::Status AdmitWrite(TimePoint deadline) override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeNotWriterError() : log_writer->AdmitWrite(deadline);
+    return log_writer == nullptr ? MakeRoleError() : log_writer->AdmitWrite(deadline);
   }
 
-  Lsn Append(const RedoTransaction& transaction) override { return FindLogWriter()->Append(transaction); }
+  absl::StatusOr<LsnRange> TryAppend(const RedoTransaction& transaction) override {
+    LogWriter* log_writer = FindLogWriter();
+    if (log_writer == nullptr) return MakeRoleError();
+    HEXAD_RETURN_IF_ERROR(CheckTransaction(transaction, log_writer->GetSegmentCount(), pages_per_segment_));
+    const Lsn first_lsn = log_writer->Append(transaction);
+    return LsnRange{first_lsn, first_lsn + (transaction.GetEntries().size() - 1)};
+  }
+
+  Lsn Append(const RedoTransaction& transaction) override {
+    const absl::StatusOr<LsnRange> range = TryAppend(transaction);
+    return range.ok() ? range->first : RecordRefusal(range.status());
+  }
 
   [[nodiscard]] bool HasLease() const override { return FindLogWriter() != nullptr && FindTerm()->MayReadByLease(); }
 
   absl::Status ConfirmLeadership(TimePoint deadline) override {
-    return FindLogWriter() == nullptr ? MakeNotWriterError() : FindTerm()->ConfirmLeadership(deadline);
+    return FindLogWriter() == nullptr ? MakeRoleError() : FindTerm()->ConfirmLeadership(deadline);
   }
 
-  [[nodiscard]] uint32_t GetSegmentCount() const override { return FindLogWriter()->GetSegmentCount(); }
+  [[nodiscard]] uint32_t GetSegmentCount() const override {
+    const LogWriter* log_writer = FindLogWriter();
+    return log_writer == nullptr ? 0 : log_writer->GetSegmentCount();
+  }
 
-  void RequestSegments(uint32_t segment_count) override { FindTerm()->GetLease().RequestSegments(segment_count); }
+  void RequestSegments(uint32_t segment_count) override {
+    if (FindLogWriter() == nullptr) return spdlog::error("ignoring RequestSegments: {}", GetMessage(MakeRoleError()));
+    if (segment_count > GetSegmentCount() + kMaxSegmentIncrease) {
+      return spdlog::error("ignoring RequestSegments: segment_count {} adds more than {} segments", segment_count,
+                           kMaxSegmentIncrease);
+    }
+    FindTerm()->GetLease().RequestSegments(segment_count);
+  }
 
  private:
+  [[nodiscard]] absl::Status CheckStarted() const {
+    if (is_started_) return absl::OkStatus();
+    return options_status_.ok() ? absl::FailedPreconditionError("Volume::Start has not been called") : options_status_;
+  }
+
+  [[nodiscard]] absl::Status MakeRoleError() const {
+    HEXAD_RETURN_IF_ERROR(CheckStarted());
+    return MakeNotWriterError();
+  }
+
+  // Returns an LSN for which WaitForPosition returns `refusal`.
+  Lsn RecordRefusal(const absl::Status& refusal) {
+    // The SQL engine applies a transaction to its cache before it waits, so it must not continue.
+    HEXAD_CHECK(state_.options.engine_name != kSqlEngineName, "{}", GetMessage(refusal));
+    const std::scoped_lock lock(refusal_mutex_);
+    latest_refusal_ = MakeError(refusal.code(), "Append refused the transaction: {}", GetMessage(refusal));
+    spdlog::error("{}", GetMessage(latest_refusal_));
+    return kMinRefusedLsn + 1;
+  }
+
+  absl::Status WaitForPosition(Lsn lsn, TimePoint deadline) {
+    if (lsn >= kMinRefusedLsn) [[unlikely]] {
+      const std::scoped_lock lock(refusal_mutex_);
+      return latest_refusal_;
+    }
+    HEXAD_RETURN_IF_ERROR(CheckStarted());
+    return state_.durable_lsn.WaitFor(lsn, deadline);
+  }
+
+  absl::Status CheckPageExists(PageId page_id, TimePoint deadline) {
+    if (GetDurableLsn() == Lsn()) {
+      return absl::FailedPreconditionError("ReadPage was called before the first HandleAttachment or HandlePromotion");
+    }
+    // A replica may get a new segment's redo before its membership. The second view is read after this call began.
+    for (int view_count = 0; view_count < 2 && page_id.segment >= state_.topology.GetSegmentCount(); ++view_count) {
+      state_.metadata.RequestRefresh();
+      state_.metadata.WaitForView(deadline);
+      if (GetTime() >= deadline) {
+        return MakeError(absl::StatusCode::kDeadlineExceeded, "the membership of segment {} is not known yet",
+                         page_id.segment);
+      }
+    }
+    return CheckPageId(page_id, state_.topology.GetSegmentCount(), pages_per_segment_);
+  }
+
   [[nodiscard]] WriterTerm* FindTerm() const { return published_term_.load(std::memory_order_acquire); }
 
   [[nodiscard]] LogWriter* FindLogWriter() const {
@@ -137,7 +227,10 @@ class ClusterVolume final : public Volume {
   }
 
   void HandleView(const metadata::VolumeView& view) {
-    if (view.volume.has_value()) CheckRecordedEngine(state_, *view.volume);
+    if (view.volume.has_value()) {
+      CheckRecordedEngine(state_, *view.volume);
+      if (pages_per_segment_ == 0) pages_per_segment_ = view.volume->pages_per_segment();
+    }
     const bool is_likely_successor = view.lease.likely_successor() == state_.options.name;
     if (std::exchange(is_likely_successor_, is_likely_successor) != is_likely_successor) {
       spdlog::info("this server is {} the likely successor", is_likely_successor ? "now" : "no longer");
@@ -233,6 +326,12 @@ class ClusterVolume final : public Volume {
 
   VolumeState state_;
   PeerService* const peer_service_;
+  const absl::Status options_status_;
+  std::atomic<bool> is_started_ = false;
+  // As in GetGeometry, which takes a lock.
+  std::atomic<uint32_t> pages_per_segment_ = 0;
+  std::mutex refusal_mutex_;
+  absl::Status latest_refusal_ = absl::InvalidArgumentError("lsn is beyond every LSN that a record can have");
   VolumeListener* listener_ = nullptr;
   bool is_likely_successor_ = false;
   ReadCounters read_counters_;

@@ -37,7 +37,8 @@ class PeerService {
 
 // Returns the volume of the cluster that `store` describes. It must live until the process ends. Once started, it
 // listens on `options.peer_address` (protocol/server.proto), and runs elections, recovery and failover by itself.
-// It ends the process if the volume belongs to another engine than `options.engine_name`.
+// It ends the process if the volume belongs to another engine than `options.engine_name`, or if it cannot listen.
+// If `options` are invalid, Start only logs the cause, and the other calls return it as InvalidArgument.
 std::unique_ptr<Volume> CreateClusterVolume(Environment& environment, metadata::ClusterStore& store,
                                             const VolumeOptions& options, PeerService* peer_service = nullptr);
 

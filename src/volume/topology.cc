@@ -66,6 +66,7 @@ std::vector<RoutePointer> Topology::ApplyView(const metadata::VolumeView& view) 
     if (segment == routes_.size()) routes_.emplace_back();
     routes_[segment] = changed_routes.emplace_back(std::make_shared<const Route>(std::move(route)));
   }
+  segment_count_ = static_cast<uint32_t>(routes_.size());
   return changed_routes;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -81,6 +82,7 @@ class Topology {
   [[nodiscard]] const std::vector<EventLoop*>& GetCallLoops() const { return call_loops_; }
   [[nodiscard]] std::vector<Node*> ListNodes() const;
   [[nodiscard]] size_t GetNodeCount() const;
+  [[nodiscard]] uint32_t GetSegmentCount() const { return segment_count_; }
   // In segment order.
   [[nodiscard]] std::vector<RoutePointer> ListRoutes() const;
   // Null for a segment that has not been adopted.
@@ -105,6 +107,7 @@ class Topology {
   std::vector<size_t> loop_node_counts_;
   std::vector<Node*> nodes_;
   std::vector<RoutePointer> routes_;
+  std::atomic<uint32_t> segment_count_ = 0;
 };
 
 }  // namespace hexad::volume

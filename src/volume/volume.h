@@ -30,7 +30,7 @@ class CheckMonitor {
 // (except the last four, which may overlap with anything).
 //
 // A server starts detached, follows the current writer as a replica, and may be promoted once. It is never demoted
-// in place: after HandleDeposition its process restarts.
+// in place: after HandleDeposition, only a new process can follow or write again.
 class VolumeListener {
  public:
   virtual ~VolumeListener() = default;
@@ -47,7 +47,8 @@ class VolumeListener {
   // This server is now the writer, and the log ends at `position`. `is_contiguous` is as in HandleAttachment.
   virtual void HandlePromotion(Lsn position, bool is_contiguous) = 0;
 
-  // This server is no longer the writer, and every wait has failed. The process restarts when the call returns.
+  // This server is no longer the writer, and every wait has failed. The process continues when the call returns, unless
+  // it has called EnableAutomaticRestart (runtime/system_environment.h): then it is executed again from `main`.
   virtual void HandleDeposition() = 0;
 
   // The oldest snapshot that is in use, or that may still be taken. Polled several times a second.
@@ -70,7 +71,17 @@ struct VolumeGeometry {
   uint32_t stripe_width = 0;
 };
 
+// The LSNs of a transaction's records. Only `last` is a snapshot: an earlier one shows part of the transaction.
+struct LsnRange {
+  Lsn first;
+  Lsn last;
+};
+
 // Thread-safe. Usable from the first HandleAttachment or HandlePromotion on.
+//
+// An invalid call changes nothing. It returns InvalidArgument for an argument, Unavailable if it is for the writer and
+// this server is not, and FailedPrecondition before Start or if it would suspend outside a fiber. A method with no
+// result logs the error.
 class Volume {
  public:
   // Runs on any loop, and must not suspend.
@@ -78,28 +89,32 @@ class Volume {
 
   virtual ~Volume() = default;
 
-  // Begins following or competing for the writer role. Call once, from a fiber; returns at once.
+  // Begins following or competing for the writer role. Call once; returns at once.
   virtual void Start(VolumeListener& listener) = 0;
 
+  // All zero until the volume is usable.
   [[nodiscard]] virtual VolumeGeometry GetGeometry() const = 0;
 
   // On the writer, VDL: the last transaction end up to which every record has a write quorum. On a replica, the
   // position of the latest delivery to the listener. One atomic load.
   [[nodiscard]] virtual Lsn GetDurableLsn() const = 0;
 
-  // Suspends until GetDurableLsn() >= lsn. DeadlineExceeded and Aborted (deposed) both leave the outcome unknown.
+  // Suspends until the whole transaction that contains `lsn` is durable. DeadlineExceeded and Aborted (deposed) both
+  // leave the outcome unknown. NotFound means that a later writer's recovery has discarded the transaction, which
+  // GetDurableLsn() >= lsn does not show. That is known for the last VolumeOptions::max_cut_count / 2 recoveries.
   virtual absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) = 0;
 
   // Reads the page as of `snapshot` from one copy, hedging and retrying as needed. Suspends, first until `snapshot`
   // is durable. Returns OutOfRange if that version has been collected, and never returns another version. A page
   // that has not changed since `snapshot` is always readable. Returns DataLoss if a record did not apply to the page,
-  // until a later one initializes it.
+  // until a later one initializes it, and InvalidArgument for a page that is outside the volume.
   virtual absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) = 0;
 
   // Reads the page, or with `query` one cell of it, as of some durable LSN from `min_snapshot` on. Concurrent reads
   // share messages. Never suspends. `callback` runs once, on the caller's loop, within seconds and not during this
   // call, and `page` must live until then. A cell read leaves a partial page or the whole one. A read fails unless one
-  // of a few copies can serve it at once: use ReadPage then.
+  // of a few copies can serve it at once: use ReadPage then, which also names the cause of an invalid read. From a
+  // thread that has no loop it fails, and `callback` runs on one of the volume's.
   virtual void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                          ReadCallback callback) = 0;
 
@@ -109,17 +124,27 @@ class Volume {
   virtual absl::Status CheckWriteAvailability() = 0;
 
   // Call before an Append that adds data. Returns ResourceExhausted while the storage nodes are using their disk
-  // reserves, which are for commits that delete data. A record that only initializes a page frees its disk space. If
-  // the reserves run out too, the methods above and below return ResourceExhausted. Costs what CheckWriteAvailability
-  // does.
+  // reserves, which are for commits that delete data. If the reserves run out too, the methods above and below return
+  // ResourceExhausted. Costs what CheckWriteAvailability does.
   virtual absl::Status CheckSpace() { return absl::OkStatus(); }
 
   // Call before every Append, with no latch held. Suspends while too much redo lacks a quorum. Returns Unavailable,
   // naming the cause, while writes are refused; the caller must then not append.
   virtual absl::Status AdmitWrite(TimePoint deadline) = 0;
 
-  // Gives the records consecutive LSNs and queues them. Returns the first record's LSN. Never suspends or fails.
-  // `transaction` is not empty. The caller orders appends that touch the same page, by holding its latch.
+  // Gives the records consecutive LSNs and queues them. Never suspends. The caller orders appends that touch the same
+  // page, by holding its latch. Returns InvalidArgument if `transaction` is empty, or a record is for kReservedPage or
+  // a page outside the volume, exceeds kMaxRedoOperationBytes, or fails AreOperationsWellFormed. Page versions and cell
+  // indexes are not checked: see ReadPage.
+  //
+  // To free a page, append a record whose only operation is AppendInitialize. Its payload then reads as zero, and its
+  // disk space returns once no snapshot needs the earlier version. The engine keeps track of which pages are free.
+  virtual absl::StatusOr<LsnRange> TryAppend(const RedoTransaction& /*transaction*/) {
+    return absl::UnimplementedError("this implementation of Volume has only Append");
+  }
+
+  // TryAppend that returns the first record's LSN. After an error it returns an LSN that never becomes durable, and for
+  // which WaitUntilDurable returns the error of the latest Append that failed.
   virtual Lsn Append(const RedoTransaction& transaction) = 0;
 
   // True if lease reads are on and, by this server's clock, no other can have become the writer yet. Check it after
@@ -130,7 +155,7 @@ class Volume {
   // a later commit has become durable. Suspends, usually for one round trip to storage, which concurrent calls share.
   virtual absl::Status ConfirmLeadership(TimePoint deadline) = 0;
 
-  // Segments 0 to GetSegmentCount() - 1 may be written.
+  // Segments 0 to GetSegmentCount() - 1 may be written. Zero unless this server is the writer.
   [[nodiscard]] virtual uint32_t GetSegmentCount() const = 0;
 
   // Asks the controller to grow the volume to `segment_count` segments, which takes up to about a second. Does not

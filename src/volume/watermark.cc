@@ -6,6 +6,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
+#include "runtime/fiber.h"
 #include "runtime/processor.h"
 
 namespace hexad::volume {
@@ -57,6 +58,7 @@ absl::Status Watermark::WaitFor(uint64_t value, TimePoint deadline) {
   if (GetValue() >= value) return absl::OkStatus();
   std::unique_lock lock(mutex_);
   if (!is_aborted_ && GetValue() < value) {
+    HEXAD_RETURN_IF_ERROR(CheckCanSuspend());
     Event event;
     waiters_.emplace(value, Waiter{EventLoop::GetCurrent(), &event});
     lock.unlock();

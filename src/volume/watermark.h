@@ -22,7 +22,8 @@ class Watermark {
   // Fails every present and later wait for a value that has not been reached.
   void Abort();
 
-  // Suspends until GetValue() >= value. Returns DeadlineExceeded, with no message, or Aborted otherwise.
+  // Suspends until GetValue() >= value. Otherwise returns DeadlineExceeded, with no message, Aborted, or the error
+  // of CheckCanSuspend.
   absl::Status WaitFor(uint64_t value, TimePoint deadline);
 
  private:

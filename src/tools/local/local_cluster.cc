@@ -21,6 +21,8 @@ constexpr Duration kListenTimeout = 3s;
 constexpr Duration kEtcdRejoinTimeout = 30s;
 constexpr Duration kStopTimeout = 15s;
 constexpr Duration kKillTimeout = 120s;
+// Next to the cluster file.
+constexpr std::string_view kServerOmissionFileName = "no_servers";
 
 // Waits until `is_done` has held once for each process. Returns false after `timeout`.
 bool WaitForEachProcess(ProcessList pending, Duration timeout, std::string_view event,
@@ -82,6 +84,18 @@ void LocalCluster::CheckNoCopyIsRunning() const {
         "one, or first run `hexad local down --dir {1}`",
         cluster_.GetFile().parent_path().string(), copy->string());
   }
+}
+
+void LocalCluster::RecordServerOmission() const {
+  WriteFile(cluster_.GetFile().parent_path() / kServerOmissionFileName, "");
+}
+
+bool LocalCluster::AreServersOmitted() const {
+  return fs::exists(cluster_.GetFile().parent_path() / kServerOmissionFileName);
+}
+
+bool LocalCluster::IsSqlProcess(const ProcessConfig* process) {
+  return process->kind == ProcessKind::kServer || process->kind == ProcessKind::kProxy;
 }
 
 bool LocalCluster::IsEmptyCluster() const {

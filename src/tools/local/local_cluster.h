@@ -24,6 +24,12 @@ class LocalCluster {
   // Throws if FindRunningCopy finds one.
   void CheckNoCopyIsRunning() const;
 
+  // Records, permanently, that the cluster was created with --no-servers.
+  void RecordServerOmission() const;
+  [[nodiscard]] bool AreServersOmitted() const;
+  // True for a server or a proxy.
+  [[nodiscard]] static bool IsSqlProcess(const ProcessConfig* process);
+
   // Starts those that are not running, and waits briefly for them to listen.
   void StartProcesses(const ProcessList& processes) const;
   void SignalProcesses(const ProcessList& processes, int signal_number) const;

@@ -155,14 +155,13 @@ void RunLocalUp(const LocalUpOptions& options) {
   cluster.Initialize();
 
   const LocalCluster local_cluster(cluster);
+  if (is_new && options.omit_servers) local_cluster.RecordServerOmission();
   const ProcessList already_running = local_cluster.ListRunningProcesses();
   try {
     local_cluster.SignalProcesses(already_running, SIGCONT);
     ProcessList processes = local_cluster.ListAllProcesses();
-    if (options.omit_servers) {
-      std::erase_if(processes, [](const ProcessConfig* process) {
-        return process->kind == ProcessKind::kServer || process->kind == ProcessKind::kProxy;
-      });
+    if (options.omit_servers || local_cluster.AreServersOmitted()) {
+      std::erase_if(processes, LocalCluster::IsSqlProcess);
       local_cluster.StartProcesses(processes);
       return;
     }

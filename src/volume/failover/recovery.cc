@@ -277,13 +277,14 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
 }  // namespace
 
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
-                        RecoveryMonitor& monitor) {
+                        RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed) {
   // The position that this server reached as a replica is a VDL too, and its cache depends on it.
   TailAnalysis tail(std::max(GetOpenedLsn(claim.volume_epoch()), state.durable_lsn.GetLsn()));
   Backoff backoff(state.environment, kRetryPolicy);
   TailReadPolicy read_policy{.timeout = state.options.silence_timeout};
   monitor.Start();
   while (true) {
+    if (is_deposed) SleepUntil(kNoDeadline);
     absl::StatusOr<RecoveredLog> log =
         RecoveryAttempt(state, claim.volume_epoch(), tail, missed_redo, monitor, read_policy).Run();
     if (log.ok()) {

@@ -1,6 +1,7 @@
 // Writer recovery, after the epoch has been raised in etcd: fence, find the cut, make it durable, and publish it.
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "volume/failover/recovery_monitor.h"
@@ -18,9 +19,9 @@ struct RecoveredLog {
 };
 
 // `claim` is the record that this server wrote, and `state.topology` is from a view that shows it. Suspends until the
-// volume is open, however long a quorum or a missing record takes to appear. If this server is deposed meanwhile, the
-// caller's metadata handler ends the process. Adds to `missed_redo` the chunks that it needs, if the nodes supply them.
+// volume is open, however long a quorum or a missing record takes to appear. Once `is_deposed` is set it starts no
+// further attempt, and may never return. Adds to `missed_redo` the chunks that it needs, if the nodes supply them.
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
-                        RecoveryMonitor& monitor);
+                        RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed);
 
 }  // namespace hexad::volume

@@ -36,7 +36,7 @@ void WriterTerm::Run(RedoFollower& follower) {
   const TimePoint start_time = GetTime();
   spdlog::info("recovering the volume in epoch {}", claim_.volume_epoch().epoch());
   auto missed_redo = std::make_unique<MissedRedo>(state_.durable_lsn.GetLsn());
-  RecoveredLog log = RecoverLog(state_, claim_, *missed_redo, recovery_monitor_);
+  RecoveredLog log = RecoverLog(state_, claim_, *missed_redo, recovery_monitor_, is_deposed_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
   RunOnLoop(peer_loop_, [&] {
@@ -44,8 +44,8 @@ void WriterTerm::Run(RedoFollower& follower) {
     missed_redo.reset();
     backlog_.SetIsNeeded(backlog_.ContinueAt(GetOpenedLsn(log.volume_epoch)));
   });
-  // Depose restarts the process, and has not stopped a log that opens after it.
-  while (is_deposed_) Sleep(state_.options.lease_wait);
+  // Depose has not stopped a log that opens after it.
+  if (is_deposed_) SleepUntil(kNoDeadline);
   const bool is_contiguous = HasEveryRecord(log.volume_epoch, state_.durable_lsn.GetLsn(), log.segment_lsns);
   const bool is_empty = std::ranges::all_of(log.segment_lsns, [](Lsn lsn) { return lsn == Lsn(); });
   OpenLog(std::move(log));
@@ -111,6 +111,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
   TimePoint connected_time = GetTime();
   while (true) {
     const Availability availability = log_writer_->MonitorNodes(period);
+    if (is_stopped_) SleepUntil(kNoDeadline);
     const bool is_blocked = availability.IsBlocked();
     if (std::exchange(was_blocked, is_blocked) != is_blocked) {
       RecordProbe("volume.write_refusal_changed");
@@ -134,7 +135,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
 void WriterTerm::AdvanceReadPoint() {
   const VolumeOptions& options = state_.options;
   ReadPoint read_point(options.max_snapshot_age);
-  while (true) {
+  while (!is_stopped_) {
     const Lsn durable_lsn = state_.durable_lsn.GetLsn();
     const Lsn oldest_snapshot =
         std::min({listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot(), verifications_.GetOldestSnapshot()});
@@ -150,7 +151,7 @@ void WriterTerm::HandleView(const metadata::VolumeView& view) {
     return;
   }
   const std::vector<RoutePointer> changed_routes = state_.topology.ApplyView(view);
-  if (log_writer_ != nullptr) log_writer_->AdoptRoutes(changed_routes);
+  if (LogWriter* log_writer = GetLogWriter()) log_writer->AdoptRoutes(changed_routes);
   if (view.switchover.is_accepted() && view.switchover.epoch() == view.volume->volume_epoch().epoch() &&
       view.switchover.successor() != state_.options.name) {
     StartSwitchover(view.switchover.successor());
@@ -158,7 +159,7 @@ void WriterTerm::HandleView(const metadata::VolumeView& view) {
 }
 
 void WriterTerm::StartSwitchover(const std::string& successor) {
-  if (std::exchange(is_switching_over_, true)) return;
+  if (is_stopped_ || std::exchange(is_switching_over_, true)) return;
   RecordProbe("volume.switchover");
   Spawn([this, successor] {
     if (log_writer_ != nullptr) {
@@ -183,8 +184,17 @@ void WriterTerm::Depose(std::string reason) {
   Spawn(loop_, [this, reason = std::move(reason)] {
     const std::scoped_lock lock(listener_mutex_);
     listener_.HandleDeposition();
-    state_.environment.RestartProcess("no longer the writer: " + reason);
+    const std::string message = "no longer the writer: " + reason;
+    if (state_.environment.IsAutomaticRestartEnabled()) state_.environment.RestartProcess(message);
+    spdlog::warn("{}", message);
+    Stop();
   });
+}
+
+void WriterTerm::Stop() {
+  is_stopped_ = true;
+  is_promoted_ = false;
+  if (LogWriter* log_writer = published_log_writer_.exchange(nullptr)) log_writer->StopStreams();
 }
 
 void WriterTerm::AppendEmptyCommit() {

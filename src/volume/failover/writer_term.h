@@ -14,7 +14,8 @@
 
 namespace hexad::volume {
 
-// A server's time as the writer, from winning the election to its deposition, which restarts the process.
+// A server's time as the writer, from winning the election to its deposition. That restarts the process if
+// Environment::IsAutomaticRestartEnabled, and otherwise stops the term's work.
 // Constructed and run on the loop that polls etcd; the const methods and the request handlers are thread-safe.
 class WriterTerm {
  public:
@@ -30,7 +31,7 @@ class WriterTerm {
   // Gets every later view from etcd, and adopts it or ends the term (I10).
   void HandleView(const metadata::VolumeView& view);
 
-  // Null until recovery has finished.
+  // Null until recovery has finished, and again once the term has stopped.
   [[nodiscard]] LogWriter* GetLogWriter() const { return published_log_writer_.load(std::memory_order_acquire); }
   [[nodiscard]] LeaseKeeper& GetLease() { return lease_; }
 
@@ -46,12 +47,14 @@ class WriterTerm {
   void ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_redo, RedoFollower& follower);
   void OpenLog(RecoveredLog log);
   [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
-  [[noreturn]] void AdvanceReadPoint();
+  void AdvanceReadPoint();
   // Appends a transaction that changes no engine page, unless writes are refused.
   void AppendEmptyCommit();
   void StartSwitchover(const std::string& successor);
   // Thread-safe, and does not suspend.
   void Depose(std::string reason);
+  // For a process that outlives its deposition.
+  void Stop();
 
   VolumeState& state_;
   VolumeListener& listener_;
@@ -68,6 +71,7 @@ class WriterTerm {
   // Keeps the calls to the listener from overlapping.
   FiberMutex listener_mutex_;
   bool is_switching_over_ = false;
+  bool is_stopped_ = false;
   std::atomic<bool> is_promoted_ = false;
   std::atomic<bool> is_deposed_ = false;
   VerificationService verifications_{state_, listener_, peer_loop_};

@@ -61,6 +61,11 @@ void AppendStream::ResendIfIdle() {
   sender_wakeup_.NotifyOne();
 }
 
+void AppendStream::Stop() {
+  is_stopped_ = true;
+  sender_wakeup_.NotifyOne();
+}
+
 void AppendStream::DiscardQueue() {
   std::string().swap(queue_);
   queue_offset_ = 0;
@@ -75,6 +80,7 @@ void AppendStream::MarkReachable() {
 }
 
 void AppendStream::MarkUnreachable(TimePoint silent_since, const absl::Status& cause) {
+  if (is_stopped_) return;
   if (!std::exchange(has_logged_failure_, true)) {
     spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(cause));
   }
@@ -88,7 +94,7 @@ void AppendStream::Run() {
   // The limit is low, because a commit may be waiting for this node.
   Backoff backoff(GetTime().time_since_epoch().count(),
                   {.initial_delay = options_.heartbeat_period / 8, .max_delay = options_.heartbeat_period});
-  while (true) {
+  while (!is_stopped_) {
     last_answer_time_ = GetTime();
     if (relay_group_.IsEnabled()) RunRelayedConnections();
     const absl::Status status = RunDirectConnection();
@@ -102,7 +108,7 @@ void AppendStream::Run() {
 // Follows the group from one relay to the next. Returns when there is none, or the node does not answer through it.
 void AppendStream::RunRelayedConnections() {
   StartSilenceTimer();
-  while (true) {
+  while (!is_stopped_) {
     absl::StatusOr<std::unique_ptr<Channel>> channel =
         relayed_channel_ != nullptr ? std::move(relayed_channel_) : OpenRelayedChannel();
     if (!channel.ok()) return;
@@ -144,7 +150,7 @@ absl::Status AppendStream::RunDirectConnection() {
 
 // The direct connection is closed only once the relayed one is open, as the relay may be unable to reach the node.
 void AppendStream::ReplaceDirectConnections() {
-  while (true) {
+  while (!is_stopped_) {
     Sleep(kRelayRetryTimeoutCount * options_.silence_timeout);
     if (direct_channel_ == nullptr || !relay_group_.IsEnabled()) continue;
     absl::StatusOr<std::unique_ptr<Channel>> channel = OpenRelayedChannel();
@@ -225,6 +231,7 @@ void AppendStream::SendFrames(Channel& channel) {
   TimePoint heartbeat_time = GetTime();
   QueueTargetsFrame(channel);
   while (is_connected_) {
+    if (is_stopped_) return channel.Close();
     if (send_times_.size() >= kMaxUnansweredFrameCount) {
       sender_wakeup_.Wait();
       continue;

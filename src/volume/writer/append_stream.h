@@ -25,7 +25,7 @@ struct NodeHealth {
   pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
 };
 
-// Carries all of one node's chunks, and its acknowledgements. It reconnects for as long as the process lives.
+// Carries all of one node's chunks, and its acknowledgements. It reconnects until Stop.
 //
 // Its queue is bounded. When the node is unreachable or too slow, the queue is discarded; the chunks that still lack
 // a quorum are sent again later, and the node fetches the others from its peers.
@@ -55,10 +55,11 @@ class AppendStream {
   AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch, const VolumeOptions& options,
                TimePoint silent_since, Semaphore& connection_attempts, RelayGroup& relay_group, Owner& owner);
 
-  // These two only on the node's loop.
+  // These three only on the node's loop.
   void QueueChunk(std::string_view chunk);
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
+  void Stop();
 
   // These are thread-safe.
   [[nodiscard]] NodeHealth GetHealth() const { return {silent_since_, incarnation_, held_percent_, space_level_}; }
@@ -67,12 +68,12 @@ class AppendStream {
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
 
  private:
-  [[noreturn]] void Run();
+  void Run();
   void RunRelayedConnections();
   // Returns OK if it has been replaced by `relayed_channel_`.
   absl::Status RunDirectConnection();
   absl::StatusOr<std::unique_ptr<Channel>> OpenRelayedChannel();
-  [[noreturn]] void ReplaceDirectConnections();
+  void ReplaceDirectConnections();
   absl::Status RunConnection(Channel& channel, TimePoint first_reply_deadline);
   absl::Status ReceiveReply(Channel& channel, TimePoint deadline);
   absl::Status ReceiveReplies(Channel& channel);
@@ -103,6 +104,7 @@ class AppendStream {
   bool has_timed_out_ = false;
   uint64_t first_redo_frame_number_ = 0;
   bool is_connected_ = false;
+  bool is_stopped_ = false;
   // While set, nothing is queued: the owner will supply every chunk that matters.
   bool needs_resend_ = true;
   // When this connection last carried the verification targets.

@@ -126,6 +126,7 @@ absl::Status LogWriter::AdmitWrite(TimePoint deadline) {
       is_admitting_freely_ = true;
       return absl::OkStatus();
     }
+    HEXAD_RETURN_IF_ERROR(CheckCanSuspend());
     RecordProbe("volume.backpressure");
     if (!admission_changed_.Wait(lock, deadline)) {
       return absl::DeadlineExceededError("storage did not accept the earlier redo in time");
@@ -145,6 +146,13 @@ void LogWriter::StopAdmission(std::string reason) {
   is_refusing_ = true;
   is_admitting_freely_ = false;
   admission_changed_.NotifyAll();
+}
+
+void LogWriter::StopStreams() {
+  const std::scoped_lock lock(dispatch_mutex_);
+  for (const Destination& destination : destinations_) {
+    destination.node->loop.Post([stream = destination.stream] { stream->Stop(); });
+  }
 }
 
 Duration LogWriter::ComputeBatchInterval(size_t message_count) const {

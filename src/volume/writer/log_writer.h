@@ -39,7 +39,7 @@ class LogWriter final : private AppendStream::Owner {
   // Adopts the topology's new nodes and the given routes. Calls never overlap, and the first passes every route.
   void AdoptRoutes(const std::vector<RoutePointer>& routes);
 
-  // As in Volume.
+  // As in Volume, but Append does not validate `transaction`.
   absl::Status CheckWriteAvailability();
   absl::Status CheckSpace();
   absl::Status AdmitWrite(TimePoint deadline);
@@ -48,6 +48,8 @@ class LogWriter final : private AppendStream::Owner {
 
   // Refuses all later writes with `reason`.
   void StopAdmission(std::string reason);
+  // Permanently disconnects from the nodes. AdoptRoutes must not follow.
+  void StopStreams();
   void SetMinReadPoint(Lsn lsn) { min_read_point_ = lsn; }
 
   // Reevaluates availability, and resends chunks if VCL is stuck. Call it from one fiber, in a loop: it first

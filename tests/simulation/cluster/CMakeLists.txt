@@ -36,9 +36,6 @@ hexad_add_test(simulated_cluster_test
           membership_announcement_test.cc
   LIBRARIES hexad_simulated_cluster)
 # Expected to fail, in just this way.
-add_test(NAME KnownIssue.PageBeyondItsSegmentIsAccepted
-  COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*PageBeyondItsSegmentIsRefused)
-set_tests_properties(KnownIssue.PageBeyondItsSegmentIsAccepted PROPERTIES PASS_REGULAR_EXPRESSION "Append returned OK")
 add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES

@@ -233,7 +233,7 @@ TEST_F(DiskFaultsTest, ReadOfAnInvalidPageFailsAtOnceAndNamesTheCure) {
   RunTest([&] {
     ASSERT_EQ(WritePage(kPage, "first"), absl::OkStatus());
     std::string operations;
-    AppendWriteBytes(operations, kPagePayloadBytes, "x");
+    AppendRemoveCells(operations, 5, 1);
     RedoTransaction transaction;
     transaction.AddRecord(kPage, 1, operations);
     ASSERT_EQ(engine_->Commit(transaction, 5s), absl::OkStatus());

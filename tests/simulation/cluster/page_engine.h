@@ -10,6 +10,29 @@
 
 namespace hexad::simulation {
 
+// The environment of a program that embeds the library, and has not called EnableAutomaticRestart.
+class HostEnvironment final : public Environment {
+ public:
+  explicit HostEnvironment(Environment& target) : target_(target) {}
+
+  [[nodiscard]] bool IsAutomaticRestartEnabled() const override { return false; }
+
+  const Clock& GetClock() override { return target_.GetClock(); }
+  Network& GetNetwork() override { return target_.GetNetwork(); }
+  Disk& GetDisk() override { return target_.GetDisk(); }
+  BootMemory& GetBootMemory() override { return target_.GetBootMemory(); }
+  MetricRegistry& GetMetrics() override { return target_.GetMetrics(); }
+  EventLoop& CreateEventLoop(std::string_view name) override { return target_.CreateEventLoop(name); }
+  uint64_t DrawRandom() override { return target_.DrawRandom(); }
+  [[nodiscard]] bool CanSpin() const override { return target_.CanSpin(); }
+  void ExitProcess(std::string_view reason) override { target_.ExitProcess(reason); }
+  void StopProcess(std::string_view reason) override { target_.StopProcess(reason); }
+  void RestartProcess(std::string_view reason) override { target_.RestartProcess(reason); }
+
+ private:
+  Environment& target_;
+};
+
 // A server with no engine but the test, for a cluster whose `server_count` is 0. It must outlive the simulation.
 class PageEngine : public volume::VolumeListener {
  public:
@@ -23,7 +46,8 @@ class PageEngine : public volume::VolumeListener {
     machine_.Start([this, &cluster](Environment& environment) {
       is_attached_ = is_promoted_ = false;
       metadata::ClusterStore store(cluster.GetSimulator().GetKeyValueStore().GetClient(machine_));
-      const auto volume = volume::CreateClusterVolume(environment, store, options_);
+      HostEnvironment host_environment(environment);
+      const auto volume = volume::CreateClusterVolume(may_restart_ ? environment : host_environment, store, options_);
       volume_ = volume.get();
       volume->Start(*this);
       SleepForever();
@@ -32,6 +56,8 @@ class PageEngine : public volume::VolumeListener {
 
   Machine& GetMachine() { return machine_; }
   volume::VolumeOptions& GetOptions() { return options_; }
+  // Call before the calling fiber suspends.
+  void ForbidRestart() { may_restart_ = false; }
   [[nodiscard]] bool IsAttached() const { return is_attached_; }
   // How often it was told to drop its cache at an attachment.
   [[nodiscard]] size_t GetGapCount() const { return gap_count_; }
@@ -84,6 +110,7 @@ class PageEngine : public volume::VolumeListener {
   Machine& machine_;
   volume::VolumeOptions options_;
   volume::Volume* volume_ = nullptr;
+  bool may_restart_ = true;
   bool is_attached_ = false;
   bool is_promoted_ = false;
   size_t gap_count_ = 0;

@@ -67,6 +67,7 @@ TEST(RedoOperationsTest, CellOperationsAndTheirInversesAgreeWithAVector) {
         ASSERT_FALSE(ApplyOperations(operation, copy));
         continue;
       }
+      ASSERT_TRUE(AreOperationsWellFormed(operation));
       ASSERT_TRUE(ApplyInvertibly(operation, page, undo));
       cells = new_cells;
       ASSERT_TRUE(IsWellFormedSlottedPage(page));
@@ -113,7 +114,9 @@ TEST(RedoOperationsTest, StaysWithinThePayloadOnDamagedRecordsAndPages) {
       if (random.DrawBoolean(0.02)) operation.resize(random.DrawIndex(operation.size()));
       if (random.DrawBoolean(0.1)) page->payload[random.DrawIndex(40)] ^= random.DrawBits();
       const std::vector<char> exact_copy(operation.begin(), operation.end());
-      rejected_count += ApplyOperations({exact_copy.data(), exact_copy.size()}, *page) ? 0 : 1;
+      const bool is_applied = ApplyOperations({exact_copy.data(), exact_copy.size()}, *page);
+      ASSERT_TRUE(AreOperationsWellFormed({exact_copy.data(), exact_copy.size()}) || !is_applied);
+      rejected_count += is_applied ? 0 : 1;
     }
     ASSERT_TRUE(page->checksum == 0x5a5a5a5a && page->version == 0 && page->reserved == 0x5a5a);
   }

@@ -8,3 +8,6 @@ hexad_add_test(volume_test
     writer/durability_tracker_test.cc
     writer/read_point_test.cc
   LIBRARIES hexad_simulation hexad_volume)
+
+add_executable(embedding_host embedding_host.cc)
+target_link_libraries(embedding_host PRIVATE hexad_volume)
