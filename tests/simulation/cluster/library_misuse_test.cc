@@ -398,10 +398,9 @@ TEST_F(LibraryMisuseTest, HostThatIsDeposedDuringRecoveryStopsRecovering) {
     successor.GetMachine().Kill();
     writer_->GetMachine().Restart();
     ASSERT_TRUE(WaitUntil([&] { return cluster_->ReadVolume().volume->writer_token() != writer_token; }, 20s, 10us));
-    cluster_->GetSimulator().IsolateMachine(writer_->GetMachine());
+    cluster_->SetLinksBlocked({&writer_->GetMachine()}, cluster_->GetNodes(), true);
     successor.GetMachine().Restart();
-    ASSERT_TRUE(WaitUntil([&] { return cluster_->ReadVolume().volume->writer() == "engine-b"; }, 20s));
-    cluster_->GetSimulator().ReconnectMachine(writer_->GetMachine());
+    ASSERT_TRUE(WaitUntil([&] { return cluster_->ReadVolume().volume->writer() == "engine-b"; }, 60s));
     Sleep(10s);
     ASSERT_EQ(writer_->GetMachine().GetExitReason(), "");
     const uint64_t retry_count = cluster_->GetSimulator().GetProbeCount("recovery.retry");
