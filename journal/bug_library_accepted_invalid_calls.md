@@ -19,4 +19,5 @@ No call is needed to free a page: a record that only initializes it does so, and
 
 **Tests.** `LibraryMisuseTest.*` in tests/simulation/cluster. Those for these symptoms failed before; `RecordThatOnlyInitializesAPageFreesItsDiskSpace` already passed.
 
-**Cost.** COSTLINE
+**Cost.** One pass over the operations of each commit. With position-independent code, the ledger benchmark on 32 cores gave a median of 839,000 row changes/s
+(829,000 to 900,000 in five runs), against 846,000 (795,000 to 877,000) before.

@@ -10,4 +10,4 @@
 
 **Test.** tests/cases/library/shared_object_does_not_link.py, which failed before.
 
-**Cost.** COSTLINE
+**Cost.** Within the variation of the ledger benchmark: see [the figures](bug_library_accepted_invalid_calls.md).
