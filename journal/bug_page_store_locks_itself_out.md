@@ -18,7 +18,11 @@ the server's own monotonic clock.
 **Tests.** `ClaimDelayTest.DelayIsReportedAndContinuesAcrossRestarts` and
 `ClaimAfterLongestDelayIsImmediateAndNotCounted`. Both fail with the old behaviour put back. They replace the script,
 which took eight minutes and required that 264 runs in quick succession are not delayed at all. That still does not
-hold.
+hold, and `KnownIssue.ConsecutiveShortRunsAreDelayed` expects it to fail.
+
+**Not fixed.** Exempting terms that end cleanly was examined and rejected. Such a term still uses two of the 262,143
+epochs, so at the measured 1.8 s for each run, a loop would make the volume permanently unwritable in under three days.
+Removing the delay needs wider epochs, which changes every stored LSN.
 
 **Cost.** One more field in the lease, which 0.2.0 ignores. A server whose wall clock is ahead of the last writer's
 waits that much less.

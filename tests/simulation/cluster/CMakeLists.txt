@@ -36,6 +36,9 @@ hexad_add_test(simulated_cluster_test
           membership_announcement_test.cc
   LIBRARIES hexad_simulated_cluster)
 # Expected to fail, in just this way.
+add_test(NAME KnownIssue.ConsecutiveShortRunsAreDelayed
+  COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*ConsecutiveShortRunsAreNotDelayed)
+set_tests_properties(KnownIssue.ConsecutiveShortRunsAreDelayed PROPERTIES PASS_REGULAR_EXPRESSION "the last run was delayed")
 add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES

@@ -411,6 +411,21 @@ TEST_F(LibraryMisuseTest, HostThatIsDeposedDuringRecoveryStopsRecovering) {
   });
 }
 
+// A known issue: CTest runs this test by itself, and expects it to fail.
+TEST_F(LibraryMisuseTest, DISABLED_ConsecutiveShortRunsAreNotDelayed) {
+  RunTest([&] {
+    uint32_t claim_delay_s = 0;
+    for (int restart_count = 0; restart_count < 280; ++restart_count) {
+      writer_->GetMachine().Restart();
+      Sleep(200ms);
+      claim_delay_s = operator_->FetchServerStatus(writer_->GetMachine()).value().claim_delay_s();
+      ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 20s));
+      ExpectCommit(*writer_);
+    }
+    EXPECT_EQ(claim_delay_s, 0) << "the last run was delayed";
+  });
+}
+
 TEST_F(LibraryMisuseTest, RecordThatOnlyInitializesAPageFreesItsDiskSpace) {
   RunTest([&] {
     RedoTransaction fill_transaction;
