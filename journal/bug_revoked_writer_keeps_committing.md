@@ -22,7 +22,4 @@ replicas, and one of them takes over.
 ignores. Revoking a running process now interrupts it until it has its new certificate. A proxy that has just started trusts a revoked
 server until the first reply of another one.
 
-**Not fixed: `revoked_member_keeps_voting`.** Only options were examined; none was built. etcd's `--peer-crl-file` lists serial numbers,
-which Hexad does not record for certificates that have been renewed. A supervisor that stops when its own certificate is revoked would
-pass the script, but not stop a stolen key. Serving the peer port through the supervisor would work, but puts it on the path of every
-Raft message.
+etcd's peer port is the subject of [bug_revoked_member_keeps_voting.md](bug_revoked_member_keeps_voting.md).

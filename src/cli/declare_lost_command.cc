@@ -84,7 +84,7 @@ void AddDeclareLostCommand(CLI::App& node_group) {
   const auto targets = std::make_shared<std::vector<std::string>>();
   AddClientCommand(node_group, "declare-lost",
                    "Stop waiting for nodes that will not return with their disks. If one of the remaining disks was "
-                   "restored from a snapshot, this can lose acknowledged commits",
+                   "restored from a snapshot or lacks writes that it had synced, this can lose acknowledged commits",
                    [targets](const ClusterDirectory&, ClusterClient& client) { DeclareLost(client, *targets); })
       .add_option("TARGET", *targets, "Storage nodes, etcd members, or a site as site-NAME")
       ->required();

@@ -144,7 +144,7 @@ void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const Pr
 bool MatchesOptions(const ProcessConfig& node, const NodeOptions& options) {
   return (options.host.empty() || options.host == node.host) && options.port.value_or(node.port) == node.port &&
          options.metrics_port.value_or(node.metrics_port) == node.metrics_port &&
-         (options.directory.empty() || options.directory == node.data_directory);
+         (options.directory.empty() || Path(options.directory).lexically_normal() == node.data_directory);
 }
 
 void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const NodeOptions& options) {

@@ -1,5 +1,6 @@
 """Moving, renaming and adding etcd members leaves exactly the voters of the cluster file, and stops no process."""
 
+import http.client
 import json
 import re
 import shutil
@@ -223,3 +224,20 @@ def test_revocations_in_a_row_keep_a_majority(etcd_cluster):
     cluster_file.write_text(local_text)
     assert result.returncode == 1 and "etcd-b2 still votes" in result.stderr
     wait_until(lambda: "committed" in list_users(cluster), "five members serve")
+
+
+def test_metrics_port_passes_only_metrics_and_health_to_etcd(etcd_cluster):
+    def send_request(method, path):
+        connection = http.client.HTTPConnection(member["host"], member["metrics_port"], timeout=DEFAULT_TIMEOUT_S)
+        connection.request(method, path, "{}")
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+    member = etcd_cluster.get_process_config("etcd-a1")
+    metrics = etcd_cluster.fetch_metrics("etcd-a1")
+    names = re.findall(r"^# TYPE (\S+)", metrics, re.M)
+    assert {"etcd_server_has_leader", "hexad_certificate_expiry_timestamp_seconds"} <= set(names)
+    assert len(names) == len(set(names))
+    wait_until(lambda: send_request("GET", "/health")[0] == 200, "the member is healthy")
+    for path in ("/v3/cluster/member/list", "/metrics/../v3/cluster/member/list", "/debug/vars"):
+        assert send_request("POST", path)[0] == 404

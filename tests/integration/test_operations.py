@@ -120,7 +120,7 @@ def test_certificate_renewal(create_cluster, start_load):
     load = start_load(cluster.dsn)
     cluster.run_command("certificates", "renew", "--days", 2000)
     min_expiry = time.time() + 1999 * 86400
-    for name in set(cluster.list_names()) - set(cluster.list_names("etcd")):
+    for name in cluster.list_names():
         wait_until(lambda: read_certificate_expiry(cluster, name) > min_expiry, f"{name} has its new certificate")
 
     member = cluster.get_process_config("etcd-a1")

@@ -1,11 +1,12 @@
 """`hexad verify` while files are damaged, and while copies move."""
 
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT_S, wait_until
 
 BLOCK_BYTES = 4096
 NODE = "storage-a1"
@@ -106,3 +107,50 @@ def test_verification_follows_a_copy_that_is_replaced(create_cluster):
         wait_until(lambda: checkpoint_file.exists() and checkpoint_file.stat().st_size > 9, "the comparison has begun")
         cluster.resume_processes("controller")
         assert "OK: " in verification.result().stdout
+
+
+def test_verification_fails_resumably_when_the_writer_is_paused(create_cluster):
+    cluster = create_cluster(nodes_per_site=2)
+    create_rows(cluster)
+    writer = cluster.wait_until_healthy()["writer"]
+    checkpoint_file = cluster.directory / "admin/verify_checkpoint"
+    # The comparison cannot end while a copy is silent.
+    cluster.pause_processes(NODE)
+    with ThreadPoolExecutor() as executor:
+        verification = executor.submit(cluster.run_command, "verify", check=False, timeout_s=DEFAULT_TIMEOUT_S)
+        wait_until(lambda: checkpoint_file.exists() and checkpoint_file.stat().st_size > 9, "the comparison has begun")
+        cluster.pause_processes(writer)
+        cluster.resume_processes(NODE)
+        result = verification.result()
+    assert result.returncode == 1 and writer in result.stderr and "hexad verify --resume" in result.stderr
+    cluster.kill_processes(writer)
+    cluster.wait_until_healthy()
+    assert "OK: " in cluster.run_command("verify", "--resume").stdout
+
+
+def test_verification_that_resumes_on_another_writer_reports_earlier_damage(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, segments=1,
+                             settings={"storage.max_redo_age": "1s", "storage.scrub_period": "1h"})
+    directory = cluster.directory / NODE / "data"
+    create_rows(cluster)
+    wait_until(lambda: sum(path.stat().st_size for path in directory.glob("pages-*")) > 1 << 20, "there are page files")
+    cluster.wait_until_materialized()
+    checkpoint_file = cluster.directory / "admin/verify_checkpoint"
+    damage_page(directory)
+    # The comparison cannot end while a copy is silent.
+    cluster.pause_processes("storage-b1")
+    with subprocess.Popen([cluster.binary, "verify", "--dir", cluster.directory]) as verification:
+        try:
+            wait_until(lambda: checkpoint_file.exists() and NODE.encode() in checkpoint_file.read_bytes(),
+                       "the checkpoint has the damage")
+        finally:
+            verification.kill()
+    cluster.resume_processes("storage-b1")
+    # The node would repair the page in its next scrub period.
+    cluster.wipe_processes(NODE)
+    cluster.start_processes(NODE)
+    cluster.wait_until_healthy()
+    wait_until(lambda: cluster.run_command("switchover", check=False).returncode == 0, "another server is the writer")
+    cluster.wait_until_healthy()
+    result = cluster.run_command("verify", "--resume", check=False)
+    assert result.returncode == 1 and "verification FAILED" in result.stderr and f"{NODE}: " in result.stderr

@@ -51,6 +51,23 @@ absl::Status EtcdClientPort::Listen(const std::string& address) {
   return absl::OkStatus();
 }
 
+absl::Status EtcdClientPort::ListenForMetrics(const std::string& address, MetricRegistry& metrics) {
+  HEXAD_ASSIGN_OR_RETURN(auto listener, network_.Listen(address, Security::kNone));
+  StartHttpServer(std::move(listener), [this, &metrics](const HttpRequest& request) -> HttpResponse {
+    // The client is not authenticated, so nothing of its request but one of these paths reaches etcd.
+    const std::string path = request.target.substr(0, request.target.find('?'));
+    if (path != "/metrics" && path != "/health") {
+      return {.status_code = 404, .body = "This port serves only /metrics and /health.\n"};
+    }
+    if (!is_serving_) return {.status_code = 503, .body = "The member has not joined the cluster yet.\n"};
+    auto response = etcd_client_.SendRequest({.method = "GET", .target = path}, GetTime() + kForwardTimeout);
+    if (!response.ok()) return {.status_code = 503, .body = fmt::format("{}\n", GetMessage(response.status()))};
+    if (path == "/metrics") response->body += metrics.RenderMetrics();
+    return *std::move(response);
+  });
+  return absl::OkStatus();
+}
+
 absl::StatusOr<bool> EtcdClientPort::FetchHasLeader(TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(
       const HttpResponse response,

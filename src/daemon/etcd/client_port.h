@@ -6,6 +6,7 @@
 #include "daemon/etcd/member_state.pb.h"
 #include "runtime/host/files.h"
 #include "runtime/http.h"
+#include "runtime/metrics.h"
 #include "runtime/synchronization.h"
 #include "runtime/system/unix_socket_network.h"
 
@@ -22,6 +23,8 @@ class EtcdClientPort {
   EtcdClientPort(Network& network, const Path& socket_file, StateHandler handle_state_request);
 
   absl::Status Listen(const std::string& address);
+  // Serves etcd's /health and /metrics without TLS, the latter followed by the supervisor's own `metrics`.
+  absl::Status ListenForMetrics(const std::string& address, MetricRegistry& metrics);
 
   // Asks the member's own etcd, which answers only once it has committed a write in this run. Requests are refused
   // until the first answer, and after MarkStopped. Suspends.

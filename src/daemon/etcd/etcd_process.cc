@@ -56,7 +56,6 @@ CommandLine CreateEtcdCommandLine(const ProcessDirectory& directory, const Proce
       // etcd listens only on IP addresses.
       "--listen-peer-urls=" + FormatUrl(ResolveHost(member.host), member.service_port),
       "--initial-advertise-peer-urls=" + GetEtcdPeerUrl(member),
-      "--listen-metrics-urls=http://" + FormatAddress(ResolveHost(member.metrics_host), member.metrics_port),
       "--logger=zap",
       "--enable-grpc-gateway=true",
       "--peer-client-cert-auth=true",

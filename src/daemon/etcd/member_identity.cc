@@ -172,8 +172,13 @@ absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& con
   Peers removed_peers = ListUnlistedVoters(config, roster.peers);
   removed_peers.resize(std::min(removed_peers.size(), excess_count));
   removed_peers.insert(removed_peers.end(), identities.begin(), identities.end());
+  // A member that was replaced while it had no identity has only a record, which would let it join.
+  Peers former_members = removed_peers;
+  for (const std::string& name : ListVacantNames(roster, config, member)) {
+    if (config.FindProcess(name) == nullptr) former_members.push_back({.name = name});
+  }
   // The records come first, so that no former host can take the name once its identity is gone.
-  HEXAD_RETURN_IF_ERROR(SaveRecords(etcd, member, removed_peers, roster));
+  HEXAD_RETURN_IF_ERROR(SaveRecords(etcd, member, former_members, roster));
   for (const metadata::EtcdMember& peer : removed_peers)
     HEXAD_RETURN_IF_ERROR(RemoveVoter(etcd, config, member, peer.id, roster));
   return absl::OkStatus();

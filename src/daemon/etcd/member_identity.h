@@ -21,7 +21,8 @@ absl::StatusOr<std::vector<metadata::EtcdMember>> ListEtcdVoters(metadata::EtcdC
 
 // For the operator: records that the name of `member` belongs to its present address, and removes its former identity.
 // Also removes voters that `config` does not list, such as its identity under a former name, until there is just room
-// for `member`. `config` must be the current cluster file.
+// for `member`, and marks the records of unlisted names without an identity as removed. `config` must be the current
+// cluster file.
 absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member);
 
 // For a member that runs as `member_id`: brings its record and etcd's own list up to date with its addresses.

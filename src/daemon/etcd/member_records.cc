@@ -78,13 +78,22 @@ std::vector<metadata::EtcdEndpoint> ListEtcdEndpoints(const ClusterConfig& confi
 }
 
 void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config, Duration period) {
-  for (std::string addresses = FormatAddresses(ListEtcdEndpoints(config, {}));; Sleep(period)) {
+  const std::vector<metadata::EtcdEndpoint> configured_endpoints = ListEtcdEndpoints(config, {});
+  for (std::string addresses;; Sleep(period)) {
     const absl::StatusOr<MemberRecords> records = LoadMemberRecords(etcd, GetTime() + kFollowTimeout);
     if (!records.ok()) continue;
     std::vector<metadata::EtcdEndpoint> endpoints = ListEtcdEndpoints(config, *records);
-    if (endpoints.empty() || FormatAddresses(endpoints) == addresses) continue;
+    std::erase_if(endpoints, [&](const metadata::EtcdEndpoint& endpoint) {
+      return std::ranges::count(configured_endpoints, endpoint.address, &metadata::EtcdEndpoint::address) > 0;
+    });
+    if (FormatAddresses(endpoints) == addresses) continue;
     addresses = FormatAddresses(endpoints);
-    spdlog::warn("etcd's members are now at {}; deploy the current process.toml before the next start", addresses);
+    if (!endpoints.empty()) {
+      spdlog::warn("etcd records members at {}; if process.toml is outdated, deploy it before the next start",
+                   addresses);
+    }
+    // A member updates its record only after it has started to serve, so the file may be the newer of the two.
+    endpoints.insert(endpoints.end(), configured_endpoints.begin(), configured_endpoints.end());
     etcd.SetEndpoints(std::move(endpoints));
   }
 }

@@ -33,7 +33,7 @@ absl::Status SaveMemberRecords(metadata::EtcdClient& etcd, const MemberRecords& 
 // The members of `config` other than its own process. A record overrides the entry of the same name.
 std::vector<metadata::EtcdEndpoint> ListEtcdEndpoints(const ClusterConfig& config, const MemberRecords& records);
 
-// Points `etcd` at the recorded addresses, every `period`.
+// Points `etcd` at the recorded addresses as well as those of `config`, every `period`.
 [[noreturn]] void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config, Duration period);
 
 }  // namespace hexad

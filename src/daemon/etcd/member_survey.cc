@@ -99,8 +99,7 @@ std::string DescribeMemberWait(const ClusterConfig& config, MemberStates states,
   if (counts.log_count < topology.GetMajority()) return reason + ". Start them: the others are no majority";
   return fmt::format(
       "{}. Start them, or run `hexad node declare-lost {}`, which can lose acknowledged commits if a remaining disk "
-      "was "
-      "restored from a snapshot",
+      "was restored from a snapshot or ignored fsync",
       reason, fmt::join(ListTargets(config, awaited_members, is_site_down), " "));
 }
 

@@ -94,6 +94,8 @@ class Supervisor {
     LoadState();
     StartAccessControl(environment_, config_, own_etcd_, kRevocationPeriod);
     ThrowIfError(client_port_.Listen(member_.GetAddress()), "serve etcd's clients");
+    ThrowIfError(client_port_.ListenForMetrics(member_.GetMetricsAddress(), environment_.GetMetrics()),
+                 "serve the metrics");
     SpawnOrExit(environment_, member_, [this] { PollEtcdStatus(); });
     SpawnOrExit(environment_, member_, [this] { RegisterAddresses(); });
     for (Backoff backoff(environment_, {.initial_delay = 200ms, .max_delay = 3s});; backoff.SleepBeforeRetry()) {
