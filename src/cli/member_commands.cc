@@ -54,7 +54,8 @@ void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const
   if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&member});
   // A request is lost if it coincides with an election, which the removal of the leader itself causes.
   WaitForPrecondition([&] {
-    const absl::Status status = AssignEtcdName(client.GetEtcd(), cluster.GetConfig(), member);
+    const absl::Status status = AssignEtcdName(client.GetEtcd(), cluster.GetConfig(), member,
+                                               std::bind_front(&ClusterClient::IsEtcdMemberHealthy, &client));
     return status.ok() ? "" : fmt::format("cannot remove the etcd member {}: {}", member.name, GetMessage(status));
   });
   // No process file may list fewer members than etcd has voters, so the excess voters have been removed first.

@@ -93,6 +93,25 @@ def test_renamed_site_keeps_the_number_of_voters(etcd_cluster):
     wait_for_configured_voters(cluster)
 
 
+def test_replacement_removes_the_dead_one_of_several_unlisted_voters(etcd_cluster):
+    cluster = etcd_cluster
+    names = [line.split("\t")[1] for line in cluster.run_command("member", "list").stdout.splitlines()]
+    live_name, dead_name = names[0], names[-1]
+    cluster.kill_processes(dead_name)
+    cluster_file = cluster.directory / "cluster.toml"
+    local_text = cluster_file.read_text()
+    try:
+        for name in (live_name, dead_name):
+            move_member(cluster, name, name + "-new")
+        # As in a deployment, the command starts no member.
+        cluster_file.write_text(re.sub(r"\[local]\n[^[]*", "", cluster_file.read_text()))
+        cluster.run_command("member", "replace", dead_name + "-new")
+    finally:
+        cluster_file.write_text(local_text)
+    wait_until(lambda: len(list_voters(cluster)) == 8, "a voter has been removed")
+    assert {name for name, _ in list_voters(cluster)} == set(names) - {dead_name}
+
+
 def test_restarted_member_registers_its_new_peer_address(etcd_cluster):
     cluster = etcd_cluster
     create_user(cluster, "committed")
@@ -216,7 +235,7 @@ def test_revocations_in_a_row_keep_a_majority(etcd_cluster):
     local_text = cluster_file.read_text()
     cluster_file.write_text(re.sub(r"\[local]\n[^[]*", "", local_text))
     # etcd 3.4 ends like this if it is asked for its status between its removal and its exit.
-    cluster.allow_log_pattern("failed to find local ID in cluster members")
+    cluster.allow_log_pattern("failed to find local ID in cluster members|etcd exited with status 2")
     for name in (*SITE_C, "etcd-b3"):
         cluster.expected_names.discard(name)
         cluster.run_command("certificates", "revoke", name)

@@ -28,14 +28,6 @@ auto RankStatus(const pb::ClusterStatus& status) {
   return std::tuple(status.etcd_error().empty(), IsAuthoritative(status), live_node_count);
 }
 
-bool IsEtcdMemberHealthy(Network& network, const ProcessConfig& member) {
-  HttpClient client(network, member.GetAddress());
-  const absl::StatusOr<HttpResponse> response =
-      client.SendRequest({"POST", "/v3/maintenance/status", "application/json", "{}"}, GetTime() + kStatusTimeout);
-  // The gateway omits fields whose value is zero.
-  return response.ok() && nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false).contains("leader");
-}
-
 }  // namespace
 
 ClusterClient::ClusterClient(SystemEnvironment& environment, ClusterConfig config, const std::string& site)
@@ -121,11 +113,19 @@ std::vector<std::string> ClusterClient::ListUnhealthyControllers() {
   return names;
 }
 
+bool ClusterClient::IsEtcdMemberHealthy(const std::string& address) {
+  HttpClient client(environment_.GetNetwork(), address);
+  const absl::StatusOr<HttpResponse> response =
+      client.SendRequest({"POST", "/v3/maintenance/status", "application/json", "{}"}, GetTime() + kStatusTimeout);
+  // The gateway omits fields whose value is zero.
+  return response.ok() && nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false).contains("leader");
+}
+
 std::vector<std::string> ClusterClient::ListUnhealthyEtcdMembers() {
   const ProcessList members = config_.ListProcesses(ProcessKind::kEtcd);
   std::vector<std::string> names;
   RunConcurrently(members.size(), members.size(), [&](size_t index) {
-    if (!IsEtcdMemberHealthy(environment_.GetNetwork(), *members[index])) names.push_back(members[index]->name);
+    if (!IsEtcdMemberHealthy(members[index]->GetAddress())) names.push_back(members[index]->name);
   });
   std::ranges::sort(names);
   return names;

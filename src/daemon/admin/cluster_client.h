@@ -48,6 +48,8 @@ class ClusterClient {
   // The names of the controllers that do not reply, or that have not read the active one's name from etcd.
   std::vector<std::string> ListUnhealthyControllers();
 
+  // True if the etcd member at `address` replies, and has a leader.
+  bool IsEtcdMemberHealthy(const std::string& address);
   // The names of the etcd members that do not reply, or that have no leader.
   std::vector<std::string> ListUnhealthyEtcdMembers();
   // What etcd's members wait for after a reboot, the command that ends the wait, and its risk. Usually empty.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/strip.h"
 #include "daemon/etcd/etcd_process.h"
 #include "daemon/etcd/join_lock.h"
 #include "daemon/etcd/member_records.h"
@@ -132,6 +133,20 @@ absl::Status SaveRecords(metadata::EtcdClient& etcd, const ProcessConfig& member
   return absl::OkStatus();
 }
 
+// The cluster file does not say which of several unlisted `peers` is the predecessor of `member`.
+void SortForRemoval(const Roster& roster, const ProcessConfig& member,
+                    const std::function<bool(const std::string&)>& is_healthy, Peers& peers) {
+  std::map<uint64_t, std::pair<bool, bool>> ranks;
+  RunConcurrently(peers.size(), peers.size(), [&](size_t index) {
+    const metadata::EtcdMember& peer = peers[index];
+    const bool is_live =
+        !peer.client_urls.empty() && is_healthy(std::string(absl::StripPrefix(peer.client_urls.front(), "https://")));
+    const auto record = roster.records.find(peer.name);
+    ranks[peer.id] = {is_live, record == roster.records.end() || record->second.contents.site() != member.site};
+  });
+  std::ranges::stable_sort(peers, {}, [&ranks](const metadata::EtcdMember& peer) { return ranks.at(peer.id); });
+}
+
 // A starting member takes its identity from the first member that answers, which may not have applied the change yet.
 // A linearizable read returns only once its member has. One that does not answer here will not be asked either.
 void WaitUntilMembersAreCurrent(Environment& environment, const ClusterConfig& config) {
@@ -160,7 +175,8 @@ absl::StatusOr<Peers> ListEtcdVoters(metadata::EtcdClient& etcd) {
   return std::move(roster.peers);
 }
 
-absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member) {
+absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member,
+                            const std::function<bool(const std::string&)>& is_healthy) {
   HEXAD_ASSIGN_OR_RETURN(Roster roster, LoadRoster(etcd));
   const Peers identities = ListIdentities(member, roster.peers);
   // The members that have been assigned a name, and have not started yet, will be voters too.
@@ -170,6 +186,7 @@ absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& con
   const size_t voter_count = roster.peers.size() - identities.size() + vacant_count + 1;
   const size_t excess_count = voter_count - std::min(voter_count, config.ListProcesses(ProcessKind::kEtcd).size());
   Peers removed_peers = ListUnlistedVoters(config, roster.peers);
+  if (excess_count < removed_peers.size()) SortForRemoval(roster, member, is_healthy, removed_peers);
   removed_peers.resize(std::min(removed_peers.size(), excess_count));
   removed_peers.insert(removed_peers.end(), identities.begin(), identities.end());
   // A member that was replaced while it had no identity has only a record, which would let it join.

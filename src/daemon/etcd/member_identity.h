@@ -23,7 +23,9 @@ absl::StatusOr<std::vector<metadata::EtcdMember>> ListEtcdVoters(metadata::EtcdC
 // Also removes voters that `config` does not list, such as its identity under a former name, until there is just room
 // for `member`, and marks the records of unlisted names without an identity as removed. `config` must be the current
 // cluster file.
-absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member);
+// Voters for whose client address `is_healthy` is false go first, and then those in the site of `member`.
+absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member,
+                            const std::function<bool(const std::string&)>& is_healthy);
 
 // For a member that runs as `member_id`: brings its record and etcd's own list up to date with its addresses.
 absl::Status RegisterEtcdAddresses(metadata::EtcdClient& etcd, const ProcessConfig& member, uint64_t member_id);
