@@ -20,6 +20,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
@@ -212,6 +213,8 @@ void ReadRowNumeric(std::string_view& row, Value* value) {
   const int64_t low = ConsumeRowInteger(row);
   const __int128 coefficient =
       header % 2 == 0 ? __int128{low} : __int128{ConsumeRowInteger(row)} << 64 | static_cast<uint64_t>(low);
+  // Its magnitude would overflow.
+  if (coefficient == std::numeric_limits<__int128>::min()) ThrowCorruption();
   if (value != nullptr) *value = Numeric{coefficient, static_cast<int32_t>(header / 2)};
 }
 
@@ -226,6 +229,7 @@ void ReadField(RowEncoding encoding, std::string_view& row, Value& value) {
     const std::string_view stored_bytes = ConsumeBytes(row, ConsumeVarint(row));
     const uint64_t padding_size = encoding == RowEncoding::kPaddedString ? ConsumeVarint(row) : 0;
     if (padding_size > kMaxValueBytes) ThrowCorruption();
+    if (encoding == RowEncoding::kUuid && stored_bytes.size() != kUuidBytes) ThrowCorruption();
     // Consecutive rows often have values of one size, and then the string is only overwritten.
     if (!std::holds_alternative<std::string>(value)) value.emplace<std::string>();
     auto& bytes = std::get<std::string>(value);
@@ -291,6 +295,7 @@ void AppendRowColumn(TypeId type, const Value& value, std::string& row) {
 RowEncoding GetRowEncoding(TypeId type) {
   if (type == TypeId::kNumeric) return RowEncoding::kNumeric;
   if (type == TypeId::kChar) return RowEncoding::kPaddedString;
+  if (type == TypeId::kUuid) return RowEncoding::kUuid;
   return IsString(type) ? RowEncoding::kString : RowEncoding::kInteger;
 }
 
