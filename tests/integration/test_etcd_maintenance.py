@@ -1,5 +1,6 @@
 """Moving, renaming and adding etcd members leaves exactly the voters of the cluster file, and stops no process."""
 
+import http.client
 import json
 import re
 import shutil
@@ -90,6 +91,25 @@ def test_renamed_site_keeps_the_number_of_voters(etcd_cluster):
     cluster_file.write_text(local_text)
     cluster.start_processes("etcd")
     wait_for_configured_voters(cluster)
+
+
+def test_replacement_removes_the_dead_one_of_several_unlisted_voters(etcd_cluster):
+    cluster = etcd_cluster
+    names = [line.split("\t")[1] for line in cluster.run_command("member", "list").stdout.splitlines()]
+    live_name, dead_name = names[0], names[-1]
+    cluster.kill_processes(dead_name)
+    cluster_file = cluster.directory / "cluster.toml"
+    local_text = cluster_file.read_text()
+    try:
+        for name in (live_name, dead_name):
+            move_member(cluster, name, name + "-new")
+        # As in a deployment, the command starts no member.
+        cluster_file.write_text(re.sub(r"\[local]\n[^[]*", "", cluster_file.read_text()))
+        cluster.run_command("member", "replace", dead_name + "-new")
+    finally:
+        cluster_file.write_text(local_text)
+    wait_until(lambda: len(list_voters(cluster)) == 8, "a voter has been removed")
+    assert {name for name, _ in list_voters(cluster)} == set(names) - {dead_name}
 
 
 def test_restarted_member_registers_its_new_peer_address(etcd_cluster):
@@ -215,7 +235,7 @@ def test_revocations_in_a_row_keep_a_majority(etcd_cluster):
     local_text = cluster_file.read_text()
     cluster_file.write_text(re.sub(r"\[local]\n[^[]*", "", local_text))
     # etcd 3.4 ends like this if it is asked for its status between its removal and its exit.
-    cluster.allow_log_pattern("failed to find local ID in cluster members")
+    cluster.allow_log_pattern("failed to find local ID in cluster members|etcd exited with status 2")
     for name in (*SITE_C, "etcd-b3"):
         cluster.expected_names.discard(name)
         cluster.run_command("certificates", "revoke", name)
@@ -223,3 +243,20 @@ def test_revocations_in_a_row_keep_a_majority(etcd_cluster):
     cluster_file.write_text(local_text)
     assert result.returncode == 1 and "etcd-b2 still votes" in result.stderr
     wait_until(lambda: "committed" in list_users(cluster), "five members serve")
+
+
+def test_metrics_port_passes_only_metrics_and_health_to_etcd(etcd_cluster):
+    def send_request(method, path):
+        connection = http.client.HTTPConnection(member["host"], member["metrics_port"], timeout=DEFAULT_TIMEOUT_S)
+        connection.request(method, path, "{}")
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+    member = etcd_cluster.get_process_config("etcd-a1")
+    metrics = etcd_cluster.fetch_metrics("etcd-a1")
+    names = re.findall(r"^# TYPE (\S+)", metrics, re.M)
+    assert {"etcd_server_has_leader", "hexad_certificate_expiry_timestamp_seconds"} <= set(names)
+    assert len(names) == len(set(names))
+    wait_until(lambda: send_request("GET", "/health")[0] == 200, "the member is healthy")
+    for path in ("/v3/cluster/member/list", "/metrics/../v3/cluster/member/list", "/debug/vars"):
+        assert send_request("POST", path)[0] == 404
