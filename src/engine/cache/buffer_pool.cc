@@ -398,7 +398,14 @@ absl::Status BufferPool::ReadStoredPage(PageId page_id, Lsn snapshot, Page& page
     const bool is_interrupted = now > deadline + attempt_timeout;
     if (now >= context.deadline || context.IsInterrupted()) {
       const Duration attempt_duration = is_interrupted ? Duration::zero() : std::min(now, deadline) - start_time;
-      cancelled_reads_.AddRead(page_id, inherited_duration + timeout_count * attempt_timeout + attempt_duration);
+      bool has_waiter = false;
+      UpdateLoad(page_id, [&](const PageLoad& load) {
+        // A waiter that was cancelled no longer shares its entry.
+        has_waiter = std::ranges::any_of(load.waiters, [](const auto& waiter) { return waiter.use_count() > 1; });
+      });
+      if (has_waiter) {
+        cancelled_reads_.AddRead(page_id, inherited_duration + timeout_count * attempt_timeout + attempt_duration);
+      }
       return absl::CancelledError("the statement was cancelled");
     }
     if (!is_interrupted && ++timeout_count == kReadAttemptCount) return status;

@@ -200,6 +200,20 @@ TEST_F(CommitWaitsTest, ACancelledReadDoesNotRestartThePageReadTimeout) {
   });
 }
 
+TEST_F(CommitWaitsTest, ACancelledReadWithoutWaitersDoesNotShortenALaterRead) {
+  RunTest([&] {
+    LoadLeaves(tree, 1000);
+    storage->SetReadsPaused(true);
+    const auto owner = writer->Begin();
+    owner->BeginStatement(Isolation::kReadCommitted, GetTime() + options.page_read_timeout - 1s, {});
+    EXPECT_EQ(GetSqlState([&] { GetValue(*owner, tree, MakeLeafKey(0)); }), "57014");
+    BackgroundCall read([&] { GetValue(*writer->Begin(), tree, MakeLeafKey(0)); });
+    Sleep(options.page_read_timeout - 1s);
+    storage->SetReadsPaused(false);
+    EXPECT_EQ(read.WaitForSqlState(), "00000");
+  });
+}
+
 TEST_F(CommitWaitsTest, AllWhoWaitForOnePageShareItsTimeout) {
   RunTest([&] {
     LoadLeaves(tree, 1000);
