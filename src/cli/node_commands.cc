@@ -36,9 +36,14 @@ void WaitForController(ClusterClient& client, bool include_segments,
                        const std::function<std::string(const pb::ClusterStatus&)>& describe_wait) {
   for (ProgressReporter progress;; Sleep(4 * kPollPeriod)) {
     const std::optional<pb::ClusterStatus> status = client.FetchControllerStatus(include_segments);
-    const std::string message = status ? describe_wait(*status) : "no controller replies";
+    std::string message = status ? describe_wait(*status) : "no controller replies";
     if (message.empty()) return;
-    progress.Report(status && !status->repairs().empty() ? message + "; " + DescribeRepairs(*status) : message);
+    if (status) {
+      for (const std::string& detail : {DescribeRepairs(*status), DescribeUnplacedCopies(*status)}) {
+        if (!detail.empty()) message += "; " + detail;
+      }
+    }
+    progress.Report(message);
   }
 }
 

@@ -10,6 +10,7 @@ hexad_add_library(controller
     failure_history.cc
     lag_tracker.cc
     leadership.cc
+    learner_space.cc
     membership_change.cc
     node_monitor.cc
     placement.cc

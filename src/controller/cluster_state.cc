@@ -12,6 +12,18 @@
 namespace hexad::controller {
 namespace {
 
+// Without recent failures, the learner margin is this fraction of the reserve. Each failure doubles it.
+constexpr uint64_t kLearnerMarginDivisor = 8;
+constexpr int kMaxSpaceFailureCount = 20;
+// Learners that a node loses within this time count as one failure.
+constexpr Duration kSpaceFailureWindow = 1s;
+// Failures are forgotten this long after the last one.
+constexpr Duration kSpaceFailureLifetime = std::chrono::hours(1);
+
+int CountRecentSpaceFailures(const Node& node, TimePoint now) {
+  return now - node.space_failure_time < kSpaceFailureLifetime ? node.space_failure_count : 0;
+}
+
 MemberSet SelectCopies(const QuorumRule& rule, const google::protobuf::RepeatedPtrField<pb::Copy>& copies) {
   MemberSet members = 0;
   for (const pb::Copy& copy : copies) {
@@ -21,6 +33,16 @@ MemberSet SelectCopies(const QuorumRule& rule, const google::protobuf::RepeatedP
 }
 
 }  // namespace
+
+std::optional<int64_t> Node::GetLearnerSpaceBytes() const {
+  if (status.has_learner_space_bytes()) return status.learner_space_bytes();
+  if (status.capacity_bytes() == 0) return std::nullopt;
+  return static_cast<int64_t>(status.available_bytes()) - static_cast<int64_t>(status.reserve_bytes());
+}
+
+uint64_t Node::GetLearnerMarginBytes(TimePoint now) const {
+  return (status.reserve_bytes() / kLearnerMarginDivisor) << CountRecentSpaceFailures(*this, now);
+}
 
 const pb::CopyStatus* Node::FindCopy(SegmentId segment, uint64_t copy_id) const {
   const auto& copies = status.copies();
@@ -191,6 +213,7 @@ void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::R
   if (id == segments_.size()) {
     update_nodes(segments_.emplace_back(membership, now), /*are_members=*/true);
   } else if (membership.epoch() > segments_[id].membership.epoch()) {
+    RecordDroppedLearners(segments_[id].membership, membership, now);
     update_nodes(segments_[id], /*are_members=*/false);
     segments_[id] = Segment(membership, now);
     update_nodes(segments_[id], /*are_members=*/true);
@@ -202,6 +225,18 @@ void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::R
       sites_.try_emplace(voter.site(), Site{.liveness_since = now, .last_arrival_time = now});
     }
     volume_sites_.assign(sites.begin(), sites.end());
+  }
+}
+
+void ClusterState::RecordDroppedLearners(const pb::Membership& previous, const pb::Membership& next, TimePoint now) {
+  for (const pb::Copy& learner : previous.learners()) {
+    Node& node = nodes_.at(learner.node());
+    if (learner.log_only() || !node.LacksLearnerSpace() || QuorumRule(next).FindMember(learner.id())) continue;
+    const int failure_count = CountRecentSpaceFailures(node, now);
+    if (failure_count > 0 && now - node.space_failure_time < kSpaceFailureWindow) continue;
+    spdlog::warn("storage node {} has no disk space for its new copies, so they are dropped", learner.node());
+    node.space_failure_count = std::min(failure_count + 1, kMaxSpaceFailureCount);
+    node.space_failure_time = now;
   }
 }
 

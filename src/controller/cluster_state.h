@@ -42,6 +42,15 @@ struct Node {
   [[nodiscard]] bool IsLowOnSpace() const { return IsServing() && status.space_level() != pb::SPACE_SUFFICIENT; }
   // Its copies should move to other nodes, although it answers at times or always. It still counts in every quorum.
   [[nodiscard]] bool IsImpaired() const { return IsLowOnSpace() || failures.IsCrashLoop(); }
+  // See NodeStatus.learner_space_bytes. Nothing if its file system reports no size.
+  [[nodiscard]] std::optional<int64_t> GetLearnerSpaceBytes() const;
+  // It is low, or its learners would have to make it so.
+  [[nodiscard]] bool LacksLearnerSpace() const {
+    return IsLowOnSpace() || (IsServing() && GetLearnerSpaceBytes().value_or(1) <= 0);
+  }
+  // What must remain of GetLearnerSpaceBytes after a new learner has filled. It grows each time that the node loses
+  // learners for lack of space, so that a wrong size estimate causes no loop.
+  [[nodiscard]] uint64_t GetLearnerMarginBytes(TimePoint now) const;
   [[nodiscard]] const pb::CopyStatus* FindCopy(SegmentId segment, uint64_t copy_id) const;
 
   pb::NodeRecord record;
@@ -61,6 +70,9 @@ struct Node {
   pb::NodeStatus status;
   TimePoint status_request_time = TimePoint::min();
   std::map<SegmentId, TransferStart> transfer_starts;
+  // How often it has recently lost learners for lack of space, and when it last did.
+  int space_failure_count = 0;
+  TimePoint space_failure_time;
 };
 
 struct Site {
@@ -126,6 +138,7 @@ class ClusterState {
   // before the volume exists.
   [[nodiscard]] std::optional<pb::NodeSnapshot> BuildSnapshot(const Node& node) const;
   void AddLogOnlyBases(const Node& node, pb::NodeStatusRequest& request) const;
+  [[nodiscard]] const RepairOptions& GetOptions() const { return options_; }
   [[nodiscard]] const LagTracker& GetLagTracker() const { return lag_tracker_; }
   // The highest Node::membership_revision.
   [[nodiscard]] metadata::Revision GetMembershipRevision() const { return membership_revision_; }
@@ -150,6 +163,7 @@ class ClusterState {
  private:
   [[nodiscard]] absl::Status ValidateMembership(const pb::Membership& membership) const;
   void ApplyMembership(const pb::Membership& membership, metadata::Revision revision, TimePoint now);
+  void RecordDroppedLearners(const pb::Membership& previous, const pb::Membership& next, TimePoint now);
   void ApplyNodeRecord(const pb::NodeRecord& record, metadata::Revision revision, TimePoint now);
   void RequireRevisionEverywhere(metadata::Revision revision);
   void ApplyVolume(const pb::VolumeRecord& volume, metadata::Revision revision);

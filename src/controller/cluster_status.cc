@@ -4,7 +4,8 @@
 #include <map>
 #include <set>
 
-#include "controller/segment_health.h"
+#include "controller/learner_space.h"
+#include "controller/placement.h"
 #include "protocol/server_role.h"
 
 namespace hexad::controller {
@@ -134,11 +135,48 @@ class StorageStatusBuilder {
         AddRepair(segment, *member.node);
       }
     }
+    CountUnplacedCopies(segment, health);
     if (!segment.rule.IsTrustedReadQuorum(health.GetReadReplies())) {
       AddReadQuorumWait(segment, health);
     }
     if (!request_.omit_segments()) {
       AddSegmentDetail(segment, health);
+    }
+  }
+
+  void CountUnplacedCopies(const Segment& segment, const SegmentHealth& health) {
+    using Member = SegmentHealth::Member;
+    const MemberSet full_copies = segment.rule.GetFullCopies();
+    const MemberSet missing = health.SelectMembers(segment.voters & full_copies, [this](const Member& member) {
+      return member.health < CopyHealth::kUnreachable ||
+             (member.health == CopyHealth::kUnreachable &&
+              now_ - member.node->liveness_since >= state_.GetOptions().replacement_delay);
+    });
+    const MemberSet leaving = missing | health.SelectMembers(segment.voters & full_copies, [&](const Member& member) {
+      return IsRetiring(segment, member);
+    });
+    if (leaving == 0) return;
+    if (!placement_) placement_.emplace(state_, state_.GetOptions(), /*seed=*/0, now_);
+    std::vector<const Node*> occupied;
+    for (const Member& member : health.GetMembers()) {
+      if (member.health != CopyHealth::kLost) occupied.push_back(member.node);
+    }
+    const uint64_t copy_bytes = EstimateCopyBytes(segment, health);
+    // Those that will still be full copies once the changes have finished.
+    MemberSet covered = full_copies & ~leaving;
+    for (MemberSet rest = leaving; rest != 0; rest &= rest - 1) {
+      const MemberSet bit = GetMemberBit(std::countr_zero(rest));
+      const pb::Copy& copy = *health.GetMembers()[std::countr_zero(rest)].copy;
+      const MemberSet site_copies =
+          health.SelectMembers(covered, [&](const Member& member) { return member.copy->site() == copy.site(); });
+      const auto purpose = (missing & bit) != 0 ? Placement::Purpose::kRepair : Placement::Purpose::kMove;
+      const auto node = nodes_.find(copy.node());
+      if (CountMembers(site_copies) >= kCopiesPerSite || node == nodes_.end() ||
+          !placement_->LacksSpace(copy.site(), purpose, occupied, copy_bytes)) {
+        continue;
+      }
+      node->second->set_unplaced_copy_count(node->second->unplaced_copy_count() + 1);
+      covered |= bit;
     }
   }
 
@@ -247,6 +285,8 @@ class StorageStatusBuilder {
   const TimePoint now_;
   pb::ClusterStatus status_;
   std::map<std::string, pb::ClusterStatus::Node*> nodes_;
+  // Built when a segment first needs it.
+  std::optional<Placement> placement_;
   std::set<std::string> blocking_nodes_;
   std::set<std::string> awaited_nodes_;
   std::set<std::string> lost_nodes_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/learner_space.h"
 #include "runtime/fiber.h"
 
 namespace hexad::controller {
@@ -101,6 +102,7 @@ void NodeMonitor::RunRequestedPolls(Link& link) {
 
 absl::Status NodeMonitor::PollNode(Link& link, pb::NodeStatusRequest request) {
   state_.AddLogOnlyBases(link.node, request);
+  AddUrgentSegments(state_, link.node, request);
   const pb::NodeRecord& record = link.node.record;
   if (link.client == nullptr || link.client->GetAddress() != record.address()) {
     link.client = std::make_shared<RpcClient>(environment_.GetNetwork(), *EventLoop::GetCurrent(), record.address());

@@ -5,7 +5,7 @@
 #include <limits>
 #include <tuple>
 
-#include "controller/segment_health.h"
+#include "controller/learner_space.h"
 #include "rpc/relay_format.h"
 
 namespace hexad::controller {
@@ -15,6 +15,12 @@ namespace {
 constexpr size_t kMinRelayedSiteNodeCount = 2 * kRelayGroupsPerSite;
 // A copy moves only to a node that has this many times its disk reserve available, so that it does not move back.
 constexpr uint64_t kMinReserveCount = 2;
+
+bool IsRepair(Placement::Purpose purpose) {
+  return purpose == Placement::Purpose::kRepair || purpose == Placement::Purpose::kUrgentRepair;
+}
+
+bool NeedsTransfer(Placement::Purpose purpose) { return IsRepair(purpose) || purpose == Placement::Purpose::kMove; }
 
 }  // namespace
 
@@ -37,8 +43,11 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
     }
     const bool is_stable = tier <= Tier::kLowOnSpace && now - node.liveness_since >= options.rebalance_delay;
     SiteCandidates& site = sites_[node.record.site()];
-    site.candidates.push_back(
-        {.node = &node, .tier = tier, .is_stable = is_stable, .relay_group = GetRelayGroup(name)});
+    site.candidates.push_back({.node = &node,
+                               .tier = tier,
+                               .is_stable = is_stable,
+                               .relay_group = GetRelayGroup(name),
+                               .margin_bytes = node.GetLearnerMarginBytes(now)});
     site.usable_count += tier <= Tier::kLowOnSpace ? 1 : 0;
     site.has_node_with_space |= tier <= Tier::kCrashLooping && !node.IsLowOnSpace();
   }
@@ -56,6 +65,7 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
   }
   for (const Segment& segment : state.GetSegments()) {
     CountCopies(state, segment);
+    CountIncomingBytes(state, segment);
   }
   for (auto& [name, site] : sites_) {
     DemoteUnprovenDisks(site);
@@ -92,6 +102,18 @@ void Placement::CountCopies(const ClusterState& state, const Segment& segment) {
   }
 }
 
+void Placement::CountIncomingBytes(const ClusterState& state, const Segment& segment) {
+  MemberSet learners = segment.learners & segment.rule.GetFullCopies();
+  if (learners == 0) return;
+  const SegmentHealth health(state, segment);
+  const uint64_t copy_bytes = EstimateCopyBytes(segment, health);
+  for (; learners != 0; learners &= learners - 1) {
+    const SegmentHealth::Member& learner = health.GetMembers()[std::countr_zero(learners)];
+    if (learner.health == CopyHealth::kLost || learner.node->record.is_removed()) continue;
+    candidates_.at(learner.node)->incoming_bytes += EstimateRemainingBytes(segment, learner, copy_bytes);
+  }
+}
+
 void Placement::DemoteUnprovenDisks(SiteCandidates& site) {
   for (Candidate& candidate : site.candidates) {
     if (candidate.HasProvenDisk()) {
@@ -121,16 +143,13 @@ void Placement::SummarizeSite(SiteCandidates& site) const {
   site.mean_load = capacity > 0 ? copy_count / capacity : 0;
 }
 
-bool Placement::Candidate::CanHoldCopy(uint64_t copy_bytes) const {
-  const pb::NodeStatus& status = node->status;
-  // Some file systems report no size.
-  return !node->IsImpaired() &&
-         (status.capacity_bytes() == 0 ||
-          status.available_bytes() >= status.reserve_bytes() + (incoming_count + 1) * copy_bytes);
-}
-
-uint64_t Placement::EstimateCopyBytes(const Node& node) const {
-  return node.status.stored_bytes() / std::max(node.status.copies_size() - candidates_.at(&node)->log_only_count, 1);
+bool Placement::Candidate::HasSpace(Purpose purpose, uint64_t copy_bytes) const {
+  if (node->IsLowOnSpace()) return false;
+  const std::optional<int64_t> space_bytes = node->GetLearnerSpaceBytes();
+  const uint64_t required_bytes = incoming_bytes + copy_bytes;
+  if (!space_bytes || std::cmp_greater(*space_bytes, required_bytes + margin_bytes)) return true;
+  return purpose == Purpose::kUrgentRepair &&
+         node->status.available_bytes() >= node->status.reserve_bytes() + required_bytes;
 }
 
 bool Placement::CanReceiveMove(const Candidate& candidate) const {
@@ -138,12 +157,15 @@ bool Placement::CanReceiveMove(const Candidate& candidate) const {
          std::cmp_less(candidate.incoming_count, options_.max_moves_per_node);
 }
 
-bool Placement::IsEligible(const Candidate& candidate, Purpose purpose) const {
+bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes) const {
+  if ((purpose == Purpose::kRepair || purpose == Purpose::kMove) && !candidate.HasSpace(purpose, copy_bytes)) {
+    return false;
+  }
   if (purpose == Purpose::kMove) {
     return CanReceiveMove(candidate);
   }
   return purpose == Purpose::kNewSegment ||
-         candidate.tier <= (purpose == Purpose::kRepair ? Tier::kCrashLooping : Tier::kLowOnSpace);
+         candidate.tier <= (IsRepair(purpose) ? Tier::kCrashLooping : Tier::kLowOnSpace);
 }
 
 Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
@@ -157,16 +179,16 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
     }
   }
   const auto get_rank = [&](const Candidate& candidate) {
-    const bool is_repair = purpose == Purpose::kRepair;
-    const bool is_unsuitable = (is_repair || purpose == Purpose::kMove) && !candidate.CanHoldCopy(copy_bytes);
-    return std::tuple(is_unsuitable, candidate.tier, occupied_groups.test(candidate.relay_group),
-                      is_repair ? candidate.incoming_count : 0,
+    const bool is_unsuitable = NeedsTransfer(purpose) && !candidate.CanHoldCopy(purpose, copy_bytes);
+    const bool lacks_margin = purpose == Purpose::kUrgentRepair && !candidate.HasSpace(Purpose::kRepair, copy_bytes);
+    return std::tuple(is_unsuitable, lacks_margin, candidate.tier, occupied_groups.test(candidate.relay_group),
+                      IsRepair(purpose) ? candidate.incoming_count : 0,
                       purpose == Purpose::kLogOnly ? candidate.log_only_count : candidate.GetLoad(1));
   };
   Candidate* best = nullptr;
   uint64_t tie_count = 0;
   for (Candidate& candidate : site.candidates) {
-    if (!IsEligible(candidate, purpose) || (needs_stable_node && !candidate.is_stable) ||
+    if (!IsEligible(candidate, purpose, copy_bytes) || (needs_stable_node && !candidate.is_stable) ||
         (best != nullptr && get_rank(*best) < get_rank(candidate)) ||
         std::ranges::find(occupied, candidate.node) != occupied.end()) {
       continue;
@@ -179,7 +201,7 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
   return best;
 }
 
-pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose) {
+pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose, uint64_t copy_bytes) {
   const pb::NodeRecord& record = candidate.node->record;
   pb::Copy copy;
   copy.set_id(random_());
@@ -192,17 +214,20 @@ pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose) {
                            : record.incarnation());
   copy.set_log_only(purpose == Purpose::kLogOnly);
   ++(copy.log_only() ? candidate.log_only_count : candidate.full_count);
-  candidate.incoming_count += purpose == Purpose::kRepair || purpose == Purpose::kMove ? 1 : 0;
+  if (NeedsTransfer(purpose)) {
+    ++candidate.incoming_count;
+    candidate.incoming_bytes += copy_bytes;
+  }
   return copy;
 }
 
 std::optional<pb::Copy> Placement::PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
                                              uint64_t copy_bytes) {
   Candidate* candidate = ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false, copy_bytes);
-  return candidate == nullptr ? std::nullopt : std::optional(CreateCopy(*candidate, purpose));
+  return candidate == nullptr ? std::nullopt : std::optional(CreateCopy(*candidate, purpose, copy_bytes));
 }
 
-std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, NodeList occupied) {
+std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, NodeList occupied, uint64_t copy_bytes) {
   const auto entry = candidates_.find(&source_node);
   if (entry == candidates_.end() || !entry->second->is_stable || source_node.IsImpaired()) {
     return std::nullopt;
@@ -217,13 +242,13 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
   if (source.GetLoad() < site.mean_load || !is_improvement(site.min_target_load, site.min_target_load + 1)) {
     return std::nullopt;
   }
-  const uint64_t copy_bytes = EstimateCopyBytes(source_node);
   Candidate* target = ChooseCandidate(site, Purpose::kMove, occupied, /*needs_stable_node=*/true, copy_bytes);
-  if (target == nullptr || !target->CanHoldCopy(copy_bytes) || !is_improvement(target->GetLoad(), target->GetLoad(1))) {
+  if (target == nullptr || !target->CanHoldCopy(Purpose::kMove, copy_bytes) ||
+      !is_improvement(target->GetLoad(), target->GetLoad(1))) {
     return std::nullopt;
   }
   --source.full_count;
-  pb::Copy copy = CreateCopy(*target, Purpose::kMove);
+  pb::Copy copy = CreateCopy(*target, Purpose::kMove, copy_bytes);
   SummarizeSite(site);
   return copy;
 }
@@ -238,13 +263,27 @@ std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, P
   }
   SiteCandidates& site = sites_[source_node.record.site()];
   Candidate* target = ChooseCandidate(site, purpose, occupied, /*needs_stable_node=*/is_move, copy_bytes);
-  if (target == nullptr || !target->CanHoldCopy(copy_bytes)) {
+  if (target == nullptr || !target->CanHoldCopy(purpose, copy_bytes)) {
     return std::nullopt;
   }
   --source->second->full_count;
-  pb::Copy copy = CreateCopy(*target, purpose);
+  pb::Copy copy = CreateCopy(*target, purpose, copy_bytes);
   SummarizeSite(site);
   return copy;
+}
+
+bool Placement::LacksSpace(const std::string& site, Purpose purpose, NodeList occupied, uint64_t copy_bytes) const {
+  const auto entry = sites_.find(site);
+  if (entry == sites_.end()) return false;
+  bool has_free_node = false;
+  for (const Candidate& candidate : entry->second.candidates) {
+    if (candidate.tier > Tier::kCrashLooping || std::ranges::find(occupied, candidate.node) != occupied.end()) continue;
+    if (candidate.HasSpace(purpose, copy_bytes) && (purpose != Purpose::kMove || candidate.tier != Tier::kLowOnSpace)) {
+      return false;
+    }
+    has_free_node = true;
+  }
+  return has_free_node;
 }
 
 bool Placement::HasNodeWithSpace(const std::string& site) const {

@@ -28,26 +28,27 @@ class Placement {
   using NodeList = std::span<const Node* const>;
 
   enum class Purpose {
-    kNewSegment,  // Falls back on nodes that are down or draining, so that the volume grows during an outage.
-    kRepair,      // Spreads over as many nodes as possible.
-    kMove,        // Like kRepair, within `max_moves_per_node` and only where there is space.
+    kNewSegment,    // Falls back on nodes that are down or draining, so that the volume grows during an outage.
+    kRepair,        // Spreads over as many nodes as possible, among those that have space for the copy.
+    kUrgentRepair,  // Like kRepair, but falls back on the other nodes. See IsRepairUrgent.
+    kMove,          // Like kRepair, within `max_moves_per_node` and not to a node that is nearly low on space.
     kLogOnly,
   };
 
   Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now);
 
-  // Returns a copy with a new id, or nothing if no node of `site` is eligible. A repair or move prefers a node that
-  // has space for `copy_bytes`.
+  // Returns a copy with a new id, or nothing if no node of `site` is eligible. `copy_bytes` is the size of a full
+  // learner.
   std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
                                     uint64_t copy_bytes = 0);
   // Returns a replacement for a full copy on `source`, which is impaired, if a node that is not has space for it. The
-  // copy counts do not matter. `purpose` is kMove for a voter, and kRepair for a learner.
+  // copy counts do not matter. `purpose` is kMove for a voter, and a repair for a learner.
   std::optional<pb::Copy> PlaceForRelocation(const Node& source, Purpose purpose, NodeList occupied,
                                              uint64_t copy_bytes);
-  // The mean size of the full copies on `node`, which must be serving.
-  [[nodiscard]] uint64_t EstimateCopyBytes(const Node& node) const;
   // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.
-  std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied);
+  std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied, uint64_t copy_bytes);
+  // True if `site` has free nodes, and none of them has the space that kRepair or kMove needs for `copy_bytes`.
+  [[nodiscard]] bool LacksSpace(const std::string& site, Purpose purpose, NodeList occupied, uint64_t copy_bytes) const;
   // The nodes of `site` that could take a copy now.
   [[nodiscard]] int CountFreeNodes(const std::string& site, NodeList occupied) const;
   // True if a node of `site` is serving, and neither draining nor low on space.
@@ -63,19 +64,27 @@ class Placement {
   struct Candidate {
     [[nodiscard]] double GetLoad(int added_count = 0) const { return (full_count + added_count) / relative_capacity; }
     [[nodiscard]] bool HasProvenDisk() const { return has_voter || (node->IsServing() && !lost_incarnation); }
-    // It would not be impaired with one more copy of `copy_bytes`, besides those that it is receiving.
-    [[nodiscard]] bool CanHoldCopy(uint64_t copy_bytes) const;
+    // It can fill one more copy of `copy_bytes`, besides those that it is receiving, without becoming low. Except for
+    // kUrgentRepair, it also keeps its learner margin.
+    [[nodiscard]] bool HasSpace(Purpose purpose, uint64_t copy_bytes) const;
+    // It would not be impaired with that copy.
+    [[nodiscard]] bool CanHoldCopy(Purpose purpose, uint64_t copy_bytes) const {
+      return !node->IsImpaired() && HasSpace(purpose, copy_bytes);
+    }
 
     const Node* node;
     Tier tier;
     // Usable, and up for `rebalance_delay`.
     bool is_stable;
     size_t relay_group;
+    uint64_t margin_bytes;
     double relative_capacity = 1;
     // Learners included, and retiring copies not.
     int full_count = 0;
     int log_only_count = 0;
     int incoming_count = 0;
+    // What its full learners have yet to store.
+    uint64_t incoming_bytes = 0;
     // On its registered disk.
     bool has_voter = false;
     // The disk of one of its lost voters.
@@ -93,13 +102,14 @@ class Placement {
   };
 
   void CountCopies(const ClusterState& state, const Segment& segment);
+  void CountIncomingBytes(const ClusterState& state, const Segment& segment);
   static void DemoteUnprovenDisks(SiteCandidates& site);
   void SummarizeSite(SiteCandidates& site) const;
   [[nodiscard]] bool CanReceiveMove(const Candidate& candidate) const;
-  [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose) const;
+  [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes) const;
   Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node,
                              uint64_t copy_bytes);
-  pb::Copy CreateCopy(Candidate& candidate, Purpose purpose);
+  pb::Copy CreateCopy(Candidate& candidate, Purpose purpose, uint64_t copy_bytes);
 
   const RepairOptions& options_;
   std::mt19937_64 random_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "controller/learner_space.h"
 #include "controller/volume_planner.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -40,6 +41,17 @@ bool HasNodeForFullCopy(const ClusterState& state, const pb::Membership& members
              return voter.node() == entry.first && !voter.log_only() && !metadata::IsCopyLost(voter, node.record);
            });
   });
+}
+
+bool LacksSpaceForMove(const ClusterState& state, const Segment& segment, const std::string& site, TimePoint now) {
+  const SegmentHealth health(state, segment);
+  std::vector<const Node*> occupied;
+  for (MemberSet voters = segment.voters & segment.rule.GetFullCopies(); voters != 0; voters &= voters - 1) {
+    const SegmentHealth::Member& voter = health.GetMembers()[std::countr_zero(voters)];
+    if (voter.health != CopyHealth::kLost) occupied.push_back(voter.node);
+  }
+  return Placement(state, state.GetOptions(), /*seed=*/0, now)
+      .LacksSpace(site, Placement::Purpose::kMove, occupied, EstimateCopyBytes(segment, health));
 }
 
 // The segments in which extra voters may start to join or leave. Each start costs every member a snapshot of all its
@@ -262,6 +274,10 @@ absl::StatusOr<uint64_t> Reconciler::RetireCopy(SegmentId segment_id, const std:
   if (!HasNodeForFullCopy(state_, membership, voter->site())) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "no other node of site {} can take a copy of segment {}",
                      voter->site(), segment_id);
+  }
+  if (LacksSpaceForMove(state_, state_.GetSegment(segment_id), voter->site(), GetTime())) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "no other node of site {} has disk space for a copy of segment {}", voter->site(), segment_id);
   }
   membership.set_epoch(membership.epoch() + 1);
   membership.add_retiring_copy_ids(copy_id);

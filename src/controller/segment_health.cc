@@ -1,5 +1,7 @@
 #include "controller/segment_health.h"
 
+#include <algorithm>
+
 #include "protocol/log_only_base.h"
 
 namespace hexad::controller {
@@ -89,6 +91,11 @@ std::optional<Lsn> SegmentHealth::FindLowestLsn(MemberSet members, absl::Functio
     }
   }
   return lowest;
+}
+
+bool IsRetiring(const Segment& segment, const SegmentHealth::Member& member) {
+  const auto& ids = segment.membership.retiring_copy_ids();
+  return member.node->record.is_draining() || std::ranges::find(ids, member.copy->id()) != ids.end();
 }
 
 }  // namespace hexad::controller

@@ -89,4 +89,7 @@ class SegmentHealth {
   MemberSet current_ = 0;
 };
 
+// True if the copy should move to another node, although it may be intact.
+bool IsRetiring(const Segment& segment, const SegmentHealth::Member& member);
+
 }  // namespace hexad::controller

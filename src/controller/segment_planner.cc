@@ -4,6 +4,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "controller/learner_space.h"
 #include "runtime/probe.h"
 
 namespace hexad::controller {
@@ -90,10 +91,7 @@ MemberSet SegmentPlanner::SelectOnImpairedNodes(MemberSet members) const {
   return health_.SelectMembers(members, [](const Member& member) { return member.node->IsImpaired(); });
 }
 
-bool SegmentPlanner::IsRetiring(const Member& member) const {
-  const auto& ids = segment_.membership.retiring_copy_ids();
-  return member.node->record.is_draining() || std::ranges::find(ids, member.copy->id()) != ids.end();
-}
+bool SegmentPlanner::IsRetiring(const Member& member) const { return controller::IsRetiring(segment_, member); }
 
 bool SegmentPlanner::IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const {
   if (member.health != CopyHealth::kUnreachable) {
@@ -209,14 +207,19 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   // Creating a learner takes an expired voter, but keeping one takes only a voter that is still down. A learner whose
   // voter has returned is dropped, unless that voter is in a crash loop.
   MemberSet learners = copies & segment_.learners & ~expired & ~retiring;
+  learners &= ~SelectLearnersWithoutSpace(learners);
   const int useful_count = desired_count - CountMembers(voters & ~down & ~retiring);
   learners &= ~SelectWorst(learners, CountMembers(learners) - useful_count);
   edit_.dropped_learners |= copies & segment_.learners & ~learners;
 
   const int missing_count = desired_count - staying_count - CountMembers(learners);
   const int repair_count = desired_count - CountMembers(voters & ~expired) - CountMembers(learners);
-  const int unplaced_count = AddLearners(site, Placement::Purpose::kRepair, repair_count) +
-                             AddLearners(site, Placement::Purpose::kMove, missing_count - std::max(repair_count, 0));
+  const int unplaced_repair_count = repair_count > 0 ? AddLearners(site, GetRepairPurpose(), repair_count) : 0;
+  const int unplaced_move_count =
+      AddLearners(site, Placement::Purpose::kMove, missing_count - std::max(repair_count, 0));
+  const int unplaced_count = unplaced_repair_count + unplaced_move_count;
+  if (unplaced_repair_count > 0) DiscardFailedVoters(voters);
+  if (unplaced_move_count > 0) RetainVotersWithoutSpace(site, voters & retiring);
 
   const MemberSet promoted = learners & caught_up_;
   edit_.promoted_learners |= promoted;
@@ -250,12 +253,12 @@ bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies) {
   const auto select_log_only_on = [&](const Node* node) {
     return health_.SelectMembers(log_only, [&](const Member& member) { return member.node == node; });
   };
-  const uint64_t copy_bytes = EstimateCopyBytes();
+  const uint64_t copy_bytes = EstimateCopyBytes(segment_, health_);
   for (; copies != 0; copies &= copies - 1) {
     const size_t index = std::countr_zero(copies);
     const Node& source = *health_.GetMembers()[index].node;
     const bool is_voter = (segment_.voters & GetMemberBit(index)) != 0;
-    const Placement::Purpose purpose = is_voter ? Placement::Purpose::kMove : Placement::Purpose::kRepair;
+    const Placement::Purpose purpose = is_voter ? Placement::Purpose::kMove : GetRepairPurpose();
     if (std::optional<pb::Copy> copy = context_.placement.PlaceForRelocation(source, purpose, occupied_, copy_bytes)) {
       RecordProbe(is_voter ? "controller.relocate_voter" : "controller.relocate_learner");
       (is_voter ? edit_.retiring_voters : edit_.dropped_learners) |= GetMemberBit(index);
@@ -285,15 +288,26 @@ void SegmentPlanner::DiscardFailedVoters(MemberSet voters) {
   }
 }
 
-// Nodes report only their totals, which include their WALs, so the lowest estimate is the closest.
-uint64_t SegmentPlanner::EstimateCopyBytes() const {
-  std::optional<uint64_t> copy_bytes;
-  for (MemberSet rest = health_.GetLiveMembers() & segment_.voters & segment_.rule.GetFullCopies(); rest != 0;
-       rest &= rest - 1) {
-    const uint64_t estimate = context_.placement.EstimateCopyBytes(*health_.GetMembers()[std::countr_zero(rest)].node);
-    copy_bytes = std::min(estimate, copy_bytes.value_or(estimate));
+Placement::Purpose SegmentPlanner::GetRepairPurpose() const {
+  return IsRepairUrgent(segment_, health_) ? Placement::Purpose::kUrgentRepair : Placement::Purpose::kRepair;
+}
+
+MemberSet SegmentPlanner::SelectLearnersWithoutSpace(MemberSet learners) const {
+  if (learners == 0 || IsRepairUrgent(segment_, health_)) return 0;
+  return health_.SelectMembers(learners, [](const Member& member) {
+    return member.health == CopyHealth::kFilling ? member.node->LacksLearnerSpace() : member.node->IsLowOnSpace();
+  });
+}
+
+void SegmentPlanner::RetainVotersWithoutSpace(const std::string& site, MemberSet retiring_voters) {
+  if (!context_.placement.LacksSpace(site, Placement::Purpose::kMove, occupied_,
+                                     EstimateCopyBytes(segment_, health_))) {
+    return;
   }
-  return copy_bytes.value_or(0);
+  edit_.retained_voters |= health_.SelectMembers(retiring_voters, [&](const Member& member) {
+    return !member.node->record.is_draining() &&
+           std::ranges::count(segment_.membership.vacated_nodes(), member.copy->node()) == 0;
+  });
 }
 
 bool SegmentPlanner::HasIncomingFullCopy(const std::string& site) const {
@@ -340,6 +354,7 @@ void SegmentPlanner::PlanRebalancing() {
       CountMembers(members) != kCopiesPerSegment) {
     return;
   }
+  const uint64_t copy_bytes = EstimateCopyBytes(segment_, health_);
   auto excluded_nodes = occupied_;
   for (const std::string& name : segment_.membership.vacated_nodes()) {
     const auto entry = context_.state.GetNodes().find(name);
@@ -347,7 +362,7 @@ void SegmentPlanner::PlanRebalancing() {
   }
   for (size_t index = 0; index < health_.GetMembers().size(); ++index) {
     if (std::optional<pb::Copy> copy =
-            context_.placement.PlaceForBalance(*health_.GetMembers()[index].node, excluded_nodes)) {
+            context_.placement.PlaceForBalance(*health_.GetMembers()[index].node, excluded_nodes, copy_bytes)) {
       RecordProbe("controller.rebalance");
       edit_.retiring_voters = GetMemberBit(index);
       AddLearner(*std::move(copy));
@@ -358,7 +373,8 @@ void SegmentPlanner::PlanRebalancing() {
 
 int SegmentPlanner::AddLearners(const std::string& site, Placement::Purpose purpose, int count) {
   for (; count > 0 && health_.GetMembers().size() + edit_.new_learners.size() < kMaxMemberCount; --count) {
-    std::optional<pb::Copy> copy = context_.placement.PlaceCopy(site, purpose, occupied_, EstimateCopyBytes());
+    std::optional<pb::Copy> copy =
+        context_.placement.PlaceCopy(site, purpose, occupied_, EstimateCopyBytes(segment_, health_));
     if (!copy) {
       break;
     }

@@ -58,7 +58,12 @@ class SegmentPlanner {
   bool RelocateCopy(const std::string& site, MemberSet copies);
   // Frees the nodes of the failed ones of `voters` for their replacements.
   void DiscardFailedVoters(MemberSet voters);
-  [[nodiscard]] uint64_t EstimateCopyBytes() const;
+  [[nodiscard]] Placement::Purpose GetRepairPurpose() const;
+  // Those of `learners`, which are full copies, that must give their disk space back to keep their nodes from being
+  // low.
+  [[nodiscard]] MemberSet SelectLearnersWithoutSpace(MemberSet learners) const;
+  // Abandons the moves of `retiring_voters` that no operator has requested, if no node of `site` has space for them.
+  void RetainVotersWithoutSpace(const std::string& site, MemberSet retiring_voters);
   void PlanLogOnlyCopies(const std::string& site, int unplaced_full_count);
   // Whether `site` has a full learner after this edit, or a log-only copy is evicted for one.
   [[nodiscard]] bool HasIncomingFullCopy(const std::string& site) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/probe.h"
+#include "storage/pages/page_image.h"
 
 namespace hexad::storage {
 namespace {
@@ -43,7 +44,8 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
   const int64_t reserve_bytes = ComputeReserveBytes(options_, space->capacity_bytes);
   reserve_bytes_ = reserve_bytes;
   available_bytes_ = std::min<uint64_t>(space->available_bytes, INT64_MAX);
-  const int64_t spare_bytes = available_bytes_ - static_cast<int64_t>(backlog_bytes);
+  backlog_bytes_ = static_cast<int64_t>(backlog_bytes);
+  const int64_t spare_bytes = available_bytes_ - backlog_bytes_;
   is_reclaiming_ = spare_bytes < 2 * reserve_bytes;
   affordable_garbage_bytes_ = std::max(spare_bytes - reserve_bytes, reserve_bytes / kLowSpaceGarbageDivisor);
 
@@ -62,7 +64,13 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
 
 int64_t DiskSpaceMonitor::GetUsableBytes(SpaceUse use) const {
   if (is_wal_full_ && (use == SpaceUse::kGossip || use == SpaceUse::kAppend)) return 0;
-  return available_bytes_ - reserve_bytes_ / kReservePartCount * static_cast<int>(use);
+  const int64_t backlog_bytes = use == SpaceUse::kOptionalCopy ? backlog_bytes_.load() : 0;
+  return available_bytes_ - backlog_bytes - reserve_bytes_ / kReservePartCount * static_cast<int>(use);
+}
+
+int64_t DiskSpaceMonitor::GetLearnerBytes() const {
+  return GetUsableBytes(SpaceUse::kOptionalCopy) -
+         static_cast<int64_t>(kMaxPageImageBytes * options_.transfer_page_count);
 }
 
 bool DiskSpaceMonitor::HasSpace(SpaceUse use, uint64_t bytes) const {

@@ -20,7 +20,10 @@ enum class SpaceUse {
   // Recovery and membership changes need the copies to exchange their tails.
   kGossip = 12,
   kAppend = 16,
+  // A learner without which its segment has no write quorum.
   kNewCopy = 28,
+  // Any other learner. The backlog counts as used, as it does for the level, so that this never makes the node low.
+  kOptionalCopy = 40,
 };
 
 // The size at which page files end on a disk of `capacity_bytes`: `max_page_file_bytes`, or less if the space that is
@@ -46,6 +49,11 @@ class DiskSpaceMonitor {
   // The dead images that the node can keep without becoming low on space because of them.
   [[nodiscard]] uint64_t GetAffordableGarbageBytes() const { return affordable_garbage_bytes_; }
 
+  // What the transfers of kOptionalCopy may still take. They do not start unless it is positive.
+  [[nodiscard]] int64_t GetLearnerBytes() const;
+  // True if the node is low, or has no space for a learner.
+  [[nodiscard]] bool IsShortOfSpace() const { return level_ != pb::SPACE_SUFFICIENT || GetLearnerBytes() <= 0; }
+
   // What `use` may still take. It is negative once other uses have taken more.
   [[nodiscard]] int64_t GetUsableBytes(SpaceUse use) const;
   [[nodiscard]] bool HasSpace(SpaceUse use, uint64_t bytes = 0) const;
@@ -57,6 +65,7 @@ class DiskSpaceMonitor {
   const StorageOptions& options_;
   std::atomic<int64_t> available_bytes_ = INT64_MAX;
   std::atomic<int64_t> reserve_bytes_ = 0;
+  std::atomic<int64_t> backlog_bytes_ = 0;
   std::atomic<bool> is_wal_full_ = false;
   uint64_t affordable_garbage_bytes_ = UINT64_MAX;
   pb::SpaceLevel level_ = pb::SPACE_SUFFICIENT;

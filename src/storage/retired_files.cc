@@ -60,12 +60,32 @@ absl::Status RetiredFileCollector::Start() {
   HEXAD_ASSIGN_OR_RETURN(kept_names_, store_.GetEnvironment().GetDisk().ListFiles());
   std::erase_if(kept_names_, [](const std::string& name) { return !name.starts_with(kRetiredFilePrefix); });
   Spawn([this] {
+    MeasureFiles();
     while (!kept_names_.empty()) {
       Sleep(store_.GetOptions().gossip_period);
       ReleaseCopiesForSpace();
     }
   });
   return absl::OkStatus();
+}
+
+void RetiredFileCollector::MeasureFiles() {
+  // Copied, because a new view may arrive meanwhile.
+  for (const std::string& name : std::vector(kept_names_)) {
+    const auto file = store_.GetEnvironment().GetDisk().OpenFile(name, FileMode::kDirectExisting);
+    const uint64_t size = file.ok() ? (*file)->GetSize().value_or(0) : 0;
+    file_sizes_[name] = size;
+  }
+}
+
+uint64_t RetiredFileCollector::GetFileBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto* names : {&kept_names_, &unneeded_names_}) {
+    for (const std::string& name : *names) {
+      if (const auto entry = file_sizes_.find(name); entry != file_sizes_.end()) total_bytes += entry->second;
+    }
+  }
+  return total_bytes;
 }
 
 std::vector<uint64_t> RetiredFileCollector::ListNeededCopies(const QuorumRule& rule) const {
@@ -83,7 +103,7 @@ std::vector<uint64_t> RetiredFileCollector::ListNeededCopies(const QuorumRule& r
 void RetiredFileCollector::ReleaseCopiesForSpace() {
   // Copied, because a new view may arrive during a request.
   for (const pb::Membership& membership : std::vector(memberships_)) {
-    if (store_.GetDiskSpace().GetLevel() == pb::SPACE_SUFFICIENT) return;
+    if (!store_.GetDiskSpace().IsShortOfSpace()) return;
     const QuorumRule rule(membership);
     const std::vector<uint64_t> copy_ids = ListNeededCopies(rule);
     if (copy_ids.empty()) continue;

@@ -2,6 +2,7 @@
 // "retired-NUMBER.", until the copies in them have been replaced. Without that prefix they are a data directory again.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -30,8 +31,12 @@ class RetiredFileCollector {
   // `memberships` are all that name the node, in a current etcd. A page file is deleted if its copy is in none of them,
   // and any other file if none has a copy on an earlier disk of the node. Does not suspend.
   void DeleteUnneededFiles(std::span<const pb::Membership> memberships);
+  // The size of the retired files that are left. Shortly after Start it omits those that are not measured yet.
+  [[nodiscard]] uint64_t GetFileBytes() const;
 
  private:
+  // Suspends.
+  void MeasureFiles();
   // The members of `rule` on earlier disks of the node, except the released ones.
   [[nodiscard]] std::vector<uint64_t> ListNeededCopies(const QuorumRule& rule) const;
   // Releases the copies of each segment whose other voters are known to have every commit. Suspends.
@@ -45,6 +50,7 @@ class RetiredFileCollector {
   // Copies whose files are deleted although they are members.
   std::set<uint64_t> released_copy_ids_;
   std::vector<std::string> kept_names_;
+  std::map<std::string, uint64_t> file_sizes_;
   // DeleteFiles runs while this is not empty.
   std::vector<std::string> unneeded_names_;
 };

@@ -40,7 +40,8 @@ class StorageNode::Components {
         retired_files_(*store_, peers_),
         memberships_(cluster_store, *store_, options, peers_, gossip_, retired_files_),
         registration_monitor_(environment, cluster_store, *store_, options),
-        volume_service_(environment, *store_, page_cache_, options, materializer_, gossip_, memberships_),
+        volume_service_(environment, *store_, page_cache_, options, materializer_, gossip_, memberships_,
+                        retired_files_),
         peer_service_(*store_, memberships_, page_throttle_) {}
 
   absl::Status Start(const metadata::NodeView& view) {

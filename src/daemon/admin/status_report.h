@@ -73,6 +73,8 @@ std::string WaitUntilHealthy(
 
 // One line: what the cluster waits for, the command that ends the wait, and its risk. Empty if nothing waits.
 std::string DescribeWait(const StatusReport& report);
+// The same for the copies that no node has disk space for. Empty if there are none.
+std::string DescribeUnplacedCopies(const pb::ClusterStatus& cluster);
 
 // Lists the nodes that need attention or, with `list_all_nodes`, every node.
 std::string FormatStatusText(const StatusReport& report, bool list_all_nodes);

@@ -22,7 +22,8 @@ class WaitDescriber {
     for (const auto describe :
          {&WaitDescriber::DescribeOldEtcd, &WaitDescriber::DescribeReadQuorum, &WaitDescriber::DescribeIncompleteLog,
           &WaitDescriber::DescribeWriteQuorum, &WaitDescriber::DescribeEtcd, &WaitDescriber::DescribeNoWriter,
-          &WaitDescriber::DescribeRefusedDisk, &WaitDescriber::DescribeRebuildSpace}) {
+          &WaitDescriber::DescribeRefusedDisk, &WaitDescriber::DescribeRebuildSpace,
+          &WaitDescriber::DescribePlacement}) {
       if (std::string wait = (this->*describe)(); !wait.empty()) return wait;
     }
     return "";
@@ -230,12 +231,40 @@ class WaitDescriber {
         copy_count, copy_count == 1 ? "copy" : "copies", FormatShortList(names));
   }
 
+  [[nodiscard]] std::string DescribePlacement() const {
+    const std::string wait = DescribeUnplacedCopies(storage_);
+    const Names down_nodes = SelectNodes(
+        [](const Node& node) { return node.unplaced_copy_count() > 0 && node.state() != "up" && !node.is_draining(); });
+    if (down_nodes.empty()) return wait;
+    return fmt::format("{}. If the old disks are intact, {} also ends the wait", wait,
+                       FormatStartCommand("storage", FormatTargets(down_nodes)));
+  }
+
   const StatusReport& report_;
   const pb::ServerStatus* writer_;
   const pb::ClusterStatus& storage_;
 };
 
 }  // namespace
+
+std::string DescribeUnplacedCopies(const pb::ClusterStatus& cluster) {
+  uint32_t copy_count = 0;
+  Names names;
+  std::set<std::string> sites;
+  std::string cancellation;
+  for (const Node& node : cluster.nodes()) {
+    if (node.unplaced_copy_count() == 0) continue;
+    copy_count += node.unplaced_copy_count();
+    names.push_back(node.name());
+    sites.insert(node.site());
+    if (node.is_draining()) cancellation += fmt::format(". `hexad node drain {} --cancel` ends its drain", node.name());
+  }
+  if (copy_count == 0) return "";
+  return fmt::format(
+      "the rebuild of {} {} of {} waits for disk space in site {}. Run `hexad node add`, enlarge the file systems "
+      "there (no risk), or delete data{}",
+      copy_count, copy_count == 1 ? "copy" : "copies", FormatShortList(names), fmt::join(sites, " and "), cancellation);
+}
 
 std::string DescribeWait(const StatusReport& report) { return WaitDescriber(report).Describe(); }
 

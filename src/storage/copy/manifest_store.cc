@@ -163,7 +163,7 @@ absl::Status ManifestStore::CheckSavedManifest() {
 void ManifestStore::ReleaseFiles() {
   // The rebuild that a removed copy waits for would never finish. The controller has seen that the other copies hold
   // every commit.
-  if (copies_.GetDiskSpace().GetLevel() != pb::SPACE_SUFFICIENT) copies_.DeleteRemovedCopies({});
+  if (copies_.GetDiskSpace().IsShortOfSpace()) copies_.DeleteRemovedCopies({});
   // Detached chunks were never acknowledged, so a hole that stays open need not hold the WAL.
   const WalFileNumber first_file =
       std::max(wal_.GetFirstIntactFile(), wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes));

@@ -10,6 +10,7 @@
 #include "protocol/quorum.h"
 #include "protocol/storage.pb.h"
 #include "runtime/check.h"
+#include "runtime/fiber.h"
 #include "storage/copy/chunk_chain.h"
 #include "storage/copy/copy_state.h"
 #include "storage/copy/gossip_schedule.h"
@@ -54,6 +55,8 @@ struct SegmentCopy {
   [[nodiscard]] bool HasPages() const { return IsUsable() && !is_log_only; }
   [[nodiscard]] bool IsWritingPages() const { return is_writing_pages_; }
   [[nodiscard]] bool CanWritePages() const { return HasPages() && !IsWritingPages() && damaged_pages.empty(); }
+  // A full learner that is still filling, and that no controller has recently called urgent.
+  [[nodiscard]] bool IsOptional() const { return !is_log_only && state.IsFilling() && GetTime() >= urgency_deadline; }
 
   void GetStatus(pb::CopyStatus& status) const {
     status.set_segment(segment);
@@ -98,6 +101,8 @@ struct SegmentCopy {
   TimePoint materialization_time;
 
   GossipSchedule gossip;
+  // See NodeStatusRequest.urgent_segments.
+  TimePoint urgency_deadline = TimePoint::min();
   // See CopyStatus.
   uint64_t fetch_progress_count = 0;
   // Set during a page transfer.

@@ -22,6 +22,11 @@ double GetLiveRatio(uint64_t live_bytes, uint64_t stored_bytes) {
 
 double GetLiveRatio(const PageStore& pages) { return GetLiveRatio(pages.GetLiveBytes(), pages.GetStoredBytes()); }
 
+double ComputeMaxGarbageBytes(const StorageOptions& options, uint64_t live_bytes) {
+  return std::max(static_cast<double>(options.min_garbage_bytes),
+                  options.max_garbage_ratio * static_cast<double>(live_bytes));
+}
+
 // Greedy: the emptiest files free the most space for each byte that is copied.
 std::vector<size_t> SelectEmptiestFiles(const PageStore& pages, uint64_t max_copied_bytes) {
   std::vector<FileUsage> files = pages.ListFileUsage();
@@ -93,8 +98,7 @@ std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, const DiskSp
   }
 
   const StorageOptions& options = copies.GetOptions();
-  const double max_garbage_bytes = std::max(static_cast<double>(options.min_garbage_bytes),
-                                            options.max_garbage_ratio * static_cast<double>(live_bytes));
+  const double max_garbage_bytes = ComputeMaxGarbageBytes(options, live_bytes);
   if (space.IsReclaiming()) {
     if (static_cast<double>(garbage_bytes) > max_garbage_bytes / kReclaimingGarbageDivisor ||
         garbage_bytes > space.GetAffordableGarbageBytes()) {
@@ -114,6 +118,19 @@ std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, const DiskSp
   }
   if (fragmented != nullptr) return CleaningStep{fragmented, SelectSmallestFiles(fragmented->pages)};
   return std::nullopt;
+}
+
+uint64_t ComputeReclaimableGarbageBytes(const CopySet& copies) {
+  uint64_t live_bytes = 0;
+  uint64_t garbage_bytes = 0;
+  for (const auto& [segment, copy] : copies.GetCopies()) {
+    if (!copy->HasPages()) continue;
+    live_bytes += copy->pages.GetLiveBytes();
+    garbage_bytes += copy->pages.GetStoredBytes() - copy->pages.GetLiveBytes();
+  }
+  const auto kept_bytes =
+      static_cast<uint64_t>(ComputeMaxGarbageBytes(copies.GetOptions(), live_bytes) / kReclaimingGarbageDivisor);
+  return garbage_bytes - std::min(garbage_bytes, kept_bytes);
 }
 
 }  // namespace hexad::storage

@@ -21,4 +21,7 @@ struct CleaningStep {
 std::optional<CleaningStep> PlanCleaningStep(const CopySet& copies, const DiskSpaceMonitor& space,
                                              const SegmentCopy* locked_copy);
 
+// The dead images that cleaning would free if the node were reclaiming space. Runs on the main loop.
+uint64_t ComputeReclaimableGarbageBytes(const CopySet& copies);
+
 }  // namespace hexad::storage

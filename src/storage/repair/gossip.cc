@@ -24,6 +24,8 @@ constexpr size_t kIdleSlowdown = 10;
 constexpr Duration kConnectionHedgeDelay = 25ms;
 // A round that waits for a silent peer notices a new target within this time. A recovery may be waiting for it.
 constexpr Duration kTargetCheckPeriod = 50ms;
+// How long a segment stays urgent after a controller has said so. Well above the controller's polling period.
+constexpr Duration kUrgencyDuration = 5s;
 
 // The copy is known to lack chunks that a peer should have.
 bool IsBehind(const SegmentCopy& copy) { return copy.chain.GetHoleEnd().has_value() || copy.state.HasTarget(); }
@@ -205,6 +207,10 @@ void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
         point.lsn <= epochs.GetDurableLsn()) {
       AdoptLogOnlyBase(copy, point);
     }
+  }
+  for (const SegmentId segment : request.urgent_segments()) {
+    const auto entry = store_.GetCopies().find(segment);
+    if (entry != store_.GetCopies().end()) entry->second->urgency_deadline = GetTime() + kUrgencyDuration;
   }
   for (const pb::NodeStatusRequest::CatchUpTarget& target : request.catch_up_targets()) {
     const auto entry = store_.GetCopies().find(target.segment());
@@ -428,7 +434,7 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded() &&
-         store_.GetDiskSpace().HasSpace(SpaceUse::kGossip)) {
+         store_.GetDiskSpace().HasSpace(copy.IsOptional() ? SpaceUse::kOptionalCopy : SpaceUse::kGossip)) {
     throttle_.WaitForBudget(options_.background_write_bytes);
     // Voters go before learners. After the deadline, the next round shows whether the peer still answers.
     if (!source.peer->chunk_requests.Acquire(copy.state.GetReportedState() == pb::COPY_FILLING,

@@ -17,6 +17,7 @@ ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
 }
 
 SpaceUse GetSpaceUse(const SegmentCopy& copy) {
+  if (copy.IsOptional()) return SpaceUse::kOptionalCopy;
   return copy.state.IsFilling() ? SpaceUse::kNewCopy : SpaceUse::kPageWrite;
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/cuts.h"
 #include "protocol/read_batch.h"
 #include "runtime/fiber.h"
+#include "storage/pages/cleaning_policy.h"
 #include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
 #include "storage/repair/file_check.h"
@@ -38,7 +39,7 @@ PageIndex GetWrittenPageLimit(const SegmentCopy& copy) {
 
 VolumeService::VolumeService(Environment& environment, CopyStore& store, PageCache& cache,
                              const StorageOptions& options, const Materializer& materializer, Gossip& gossip,
-                             MembershipFollower& memberships)
+                             MembershipFollower& memberships, const RetiredFileCollector& retired_files)
     : environment_(environment),
       store_(store),
       cache_(cache),
@@ -46,6 +47,7 @@ VolumeService::VolumeService(Environment& environment, CopyStore& store, PageCac
       materializer_(materializer),
       gossip_(gossip),
       memberships_(memberships),
+      retired_files_(retired_files),
       batch_executor_(store, cache) {}
 
 void VolumeService::AddHandlers(RpcServer& server) {
@@ -276,6 +278,14 @@ absl::Status VolumeService::DigestBatch(const pb::SegmentVersion& version, PageI
   return absl::OkStatus();
 }
 
+uint64_t VolumeService::ComputeReclaimableBytes() const {
+  uint64_t total_bytes = ComputeReclaimableGarbageBytes(store_) + retired_files_.GetFileBytes();
+  for (const CopySet::RemovedCopy& copy : store_.GetRemovedCopies()) {
+    for (const pb::PageFileRecord& file : copy.record.page_files()) total_bytes += file.index_offset();
+  }
+  return total_bytes;
+}
+
 absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& request, pb::NodeStatus& reply) {
   HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
   if (!request.snapshot().empty()) HEXAD_RETURN_IF_ERROR(memberships_.InstallSnapshot(request.snapshot()));
@@ -286,6 +296,10 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   reply.set_available_bytes(space.available_bytes);
   reply.set_space_level(store_.GetDiskSpace().GetLevel());
   reply.set_reserve_bytes(store_.GetDiskSpace().GetReserveBytes());
+  if (reply.reserve_bytes() > 0) {
+    reply.set_learner_space_bytes(store_.GetDiskSpace().GetLearnerBytes() +
+                                  static_cast<int64_t>(ComputeReclaimableBytes()));
+  }
   reply.set_invalid_page_count(store_.GetInvalidPageCount());
 
   store_.GetEpochs().WaitUntilEpochIsDurable();
@@ -302,6 +316,10 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(store_.GetEpochs().GetDurableLsn(), status);
     status.set_fetch_progress_count(copy->fetch_progress_count);
+    if (copy->HasPages()) {
+      status.set_size_bytes(copy->pages.GetLiveBytes() +
+                            copy->chain.GetRedoBytes(copy->chain.GetBase(), copy->chain.GetTail()));
+    }
     if (copy->transfer) *reply.add_transfers() = *copy->transfer;
   }
   return absl::OkStatus();

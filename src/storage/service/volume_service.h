@@ -14,7 +14,8 @@ namespace hexad::storage {
 class VolumeService {
  public:
   VolumeService(Environment& environment, CopyStore& store, PageCache& cache, const StorageOptions& options,
-                const Materializer& materializer, Gossip& gossip, MembershipFollower& memberships);
+                const Materializer& materializer, Gossip& gossip, MembershipFollower& memberships,
+                const RetiredFileCollector& retired_files);
 
   void AddHandlers(RpcServer& server);
 
@@ -37,6 +38,8 @@ class VolumeService {
   absl::Status DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
                            std::span<std::optional<uint32_t>> digests);
 
+  // What the node frees once it is short of space: dead images, and the files of failed and retired copies.
+  [[nodiscard]] uint64_t ComputeReclaimableBytes() const;
   [[nodiscard]] absl::Status CheckEpoch(Epoch epoch) const;
   absl::StatusOr<CopyPointer> FindUsableCopy(SegmentId segment, uint64_t copy_id);
   // The copy, if it can serve exactly this version (I7).
@@ -51,6 +54,7 @@ class VolumeService {
   const Materializer& materializer_;
   Gossip& gossip_;
   MembershipFollower& memberships_;
+  const RetiredFileCollector& retired_files_;
   LogReadThrottle log_read_throttle_;
   BatchReadExecutor batch_executor_;
   uint64_t page_read_count_ = 0;

@@ -23,7 +23,7 @@ add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
 
 hexad_add_test(simulated_cluster_test
-  SOURCES library_misuse_test.cc replica_progress_test.cc
+  SOURCES learner_space_test.cc library_misuse_test.cc replica_progress_test.cc
           availability_test.cc disk_identity_test.cc durability_hazards_test.cc faults/fault_budget_test.cc history_test.cc read_hazards_test.cc relay_test.cc
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc

@@ -181,12 +181,19 @@ TEST(RepairTargetTest, LearnerLeavesNodeThatRunsLowOnSpace) {
   });
 }
 
-TEST(RepairTargetTest, LearnerStaysWhileEveryFreeNodeIsLowOnSpace) {
-  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+TEST(RepairTargetTest, LearnerOnLowNodeIsCreatedOnlyWithoutWriteQuorumAndThenStays) {
+  ClusterConfiguration configuration = CreateConfiguration(4);
+  configuration.controller.repair.extra_voters_per_site = 0;
+  RunScenario(configuration, [](Scenario& scenario) {
     std::deque<SpaceShortage> shortages;
     for (Machine* node : scenario.ListNodesInSite("a")) {
       if (!IsVoter(scenario, *node)) shortages.emplace_back(*node, kReserveBytes * 7 / 16);
     }
+    const uint32_t initial_epoch = scenario.ReadVolume().memberships.at(0).epoch();
+    Scenario::CutPower({scenario.ListVoterNodes("a").front()});
+    Sleep(5s);
+    EXPECT_EQ(scenario.ReadVolume().memberships.at(0).epoch(), initial_epoch);
+    Scenario::CutPower(scenario.ListNodesInSite("c"));
     StartBlockedRepair(scenario);
     const uint32_t epoch = scenario.ReadVolume().memberships.at(0).epoch();
     Sleep(5s);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "controller/cluster_status.h"
 #include "controller/segment_planner.h"
 
 namespace hexad::controller {
@@ -95,6 +96,23 @@ class PlanningTest : public testing::Test {
     status.set_capacity_bytes(capacity_bytes);
     status.set_available_bytes(available_bytes);
     state_.RecordReply(node, status, now_, now_);
+  }
+
+  // Repeats the node's last reply, with a reserve of 800 bytes and copies of 1000.
+  void ReportLearnerSpace(const Names& nodes, int64_t space_bytes) {
+    for (const std::string& node : nodes) {
+      pb::NodeStatus status = state_.GetNodes().at(node).status;
+      status.set_reserve_bytes(800);
+      status.set_available_bytes(space_bytes + 1600);
+      status.set_learner_space_bytes(space_bytes);
+      for (pb::CopyStatus& copy : *status.mutable_copies()) copy.set_size_bytes(1000);
+      state_.RecordReply(node, status, now_, now_);
+    }
+  }
+
+  uint32_t CountUnplacedCopies(const std::string& node) {
+    const pb::ClusterStatus status = BuildStorageStatus(state_, {}, now_);
+    return std::ranges::find(status.nodes(), node, &pb::ClusterStatus::Node::name)->unplaced_copy_count();
   }
 
   void Kill(const std::string& node) { state_.RecordFailure(node, Liveness::kRefusing, now_); }
@@ -260,6 +278,80 @@ TEST_F(PlanningTest, ChangesNothingWithoutReadQuorum) {
   Report({"c1"}, {.scl = 100});
   now_ += options_.repair.site_return_delay;
   EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("a3", "b3", "c3"));
+}
+
+TEST_F(PlanningTest, StatusCountsCopyThatNoNodeHasSpaceFor) {
+  const Names live_nodes = {"a1", "a2", "b1", "c1", "c2"};
+  SetMembership(kOldSet, {});
+  Report(live_nodes, {.scl = 100});
+  ReportLearnerSpace(live_nodes, 5000);
+  ReportLearnerSpace({"b3"}, 1100);
+  EXPECT_EQ(CountUnplacedCopies("b2"), 0);
+  now_ += options_.repair.replacement_delay;
+  EXPECT_FALSE(Plan());
+  EXPECT_EQ(CountUnplacedCopies("b2"), 1);
+  ReportLearnerSpace({"b3"}, 1101);
+  EXPECT_EQ(CountUnplacedCopies("b2"), 0);
+  EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("b3"));
+}
+
+TEST_F(PlanningTest, WrongSizeEstimateEndsInBoundedNumberOfAttempts) {
+  const Names live_nodes = {"a1", "a2", "b1", "c1", "c2"};
+  SetMembership(kOldSet, {});
+  Report(live_nodes, {.scl = 100});
+  ReportLearnerSpace(live_nodes, 5000);
+  int attempt_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    now_ += options_.repair.replacement_delay;
+    ReportLearnerSpace({"b3"}, 1500);
+    const std::optional<pb::Membership> with_learner = Plan();
+    if (!with_learner) continue;
+    ++attempt_count;
+    ApplyView({.memberships = {*with_learner}});
+    EXPECT_FALSE(Plan());
+    ReportLearnerSpace({"b3"}, 0);
+    const pb::Membership without_learner = Plan().value();
+    EXPECT_THAT(without_learner.learners(), IsEmpty());
+    ApplyView({.memberships = {without_learner}});
+  }
+  // With margins of 100, 200 and 400 bytes.
+  EXPECT_EQ(attempt_count, 3);
+  EXPECT_EQ(CountUnplacedCopies("b2"), 1);
+  ReportLearnerSpace({"b3"}, 2000);
+  EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("b3"));
+}
+
+TEST_F(PlanningTest, UrgentRepairStartsAndStaysWithoutSpace) {
+  const Names live_nodes = {"a1", "a2", "b1"};
+  SetMembership(kOldSet, {});
+  Report(live_nodes, {.scl = 100});
+  ReportLearnerSpace(live_nodes, 5000);
+  ReportLearnerSpace({"b3"}, 0);
+  now_ += options_.repair.replacement_delay;
+  const pb::Membership membership = Plan().value();
+  EXPECT_THAT(ListNodes(membership.learners()), ElementsAre("b3"));
+  ApplyView({.memberships = {membership}});
+  EXPECT_FALSE(Plan());
+  Report({"c1", "c2"}, {.scl = 100});
+  EXPECT_THAT(Plan().value().learners(), IsEmpty());
+}
+
+TEST_F(PlanningTest, MoveThatNoOperatorRequestedIsAbandonedWithoutSpace) {
+  SetMembership(kOldSet, {});
+  pb::Membership membership = state_.GetSegment(0).membership;
+  membership.set_epoch(kMembershipEpoch + 1);
+  membership.add_retiring_copy_ids(GetCopyId("b2"));
+  ApplyView({.memberships = {membership}});
+  Report(kOldSet, {.scl = 100});
+  ReportLearnerSpace(kOldSet, 5000);
+  ReportLearnerSpace({"b3"}, 1000);
+  EXPECT_THAT(Plan().value().retiring_copy_ids(), IsEmpty());
+
+  membership.set_epoch(kMembershipEpoch + 2);
+  membership.add_vacated_nodes("b2");
+  ApplyView({.memberships = {membership}});
+  EXPECT_FALSE(Plan());
+  EXPECT_EQ(CountUnplacedCopies("b2"), 1);
 }
 
 TEST_F(PlanningTest, PlacementFollowsCapacityAndAvoidsFullDisks) {

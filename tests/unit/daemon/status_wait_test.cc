@@ -161,6 +161,15 @@ TEST(StatusWaitTest, RebuildThatWaitsForDiskSpaceIsNamed) {
   }
 }
 
+TEST(StatusWaitTest, CopyThatNoNodeHasSpaceForIsNamed) {
+  StatusReport report = CreateReport("vvvvvd", pb::ServerStatus::WRITER);
+  report.cluster->mutable_nodes(5)->set_unplaced_copy_count(1);
+  EXPECT_THAT(GetFirstLine(report), AllOf(HasSubstr("the rebuild of 1 copy of c2 waits for disk space in site c"),
+                                          HasSubstr("`hexad node add`"), HasSubstr("also ends the wait")));
+  report.cluster->mutable_nodes(5)->set_is_draining(true);
+  EXPECT_THAT(GetFirstLine(report), HasSubstr("`hexad node drain c2 --cancel`"));
+}
+
 TEST(StatusWaitTest, StaleControllerSaysUnknown) {
   StatusReport report = CreateReport("vvvvvv", pb::ServerStatus::WRITER);
   report.cluster->set_unknown_reason("it cannot read etcd");

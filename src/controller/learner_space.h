@@ -1,0 +1,21 @@
+// How much disk space a segment's learners need, and whether they may take it from a node's reserve. No I/O.
+#pragma once
+
+#include "controller/segment_health.h"
+
+namespace hexad::controller {
+
+// The size of a full copy, from the reports of the live voters. 0 if there are none.
+uint64_t EstimateCopyBytes(const Segment& segment, const SegmentHealth& health);
+
+// The part of `copy_bytes` that `learner` has yet to store.
+uint64_t EstimateRemainingBytes(const Segment& segment, const SegmentHealth::Member& learner, uint64_t copy_bytes);
+
+// True if the live full voters whose disks are not exhausted are no write quorum. Only then may a learner make its node
+// low on space, because the writer refuses writes without it too.
+bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health);
+
+// Lists the segments with a full learner on `node` whose repair is urgent.
+void AddUrgentSegments(const ClusterState& state, const Node& node, pb::NodeStatusRequest& request);
+
+}  // namespace hexad::controller
