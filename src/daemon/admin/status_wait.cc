@@ -232,7 +232,7 @@ class WaitDescriber {
   }
 
   [[nodiscard]] std::string DescribePlacement() const {
-    const std::string wait = DescribeUnplacedCopies(storage_);
+    std::string wait = DescribeUnplacedCopies(storage_);
     const Names down_nodes = SelectNodes(
         [](const Node& node) { return node.unplaced_copy_count() > 0 && node.state() != "up" && !node.is_draining(); });
     if (down_nodes.empty()) return wait;
