@@ -3,10 +3,12 @@
 **Found by.** An independent, model-run test of the operator's tools.
 
 **Symptom.** With three nodes a site and disks 63% full, one dead node or `hexad node drain` made every INSERT fail with 53100
-for as long as observed. Status advised deleting data, and the drain never returned.
+for as long as observed. Status advised deleting data, and the drain never returned. In a volume with unequal segments, one low disk did the
+same, through the relocation of its copies.
 
 **Cause.** Repairs and drains only preferred a node with space for the copy. A node filled a learner down to 7/8 of its reserve,
-where it is low, and two low voters refuse the volume's growth. Such a learner was never dropped.
+where it is low, and two low voters refuse the volume's growth. Such a learner was never dropped. Relocation did require space,
+but took a node's mean copy size for that of the copy.
 
 **Fix.** A learner may make its node low only while its repair is urgent (`IsRepairUrgent`), when writes are refused without it
 too. The controller names those segments in its polls. For every other full learner:

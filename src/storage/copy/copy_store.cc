@@ -21,7 +21,7 @@ absl::Status CopyStore::Recover(WalPosition known_position) {
   manifests_.LoadCopies();
   HEXAD_RETURN_IF_ERROR(wal_.Recover(
       manifest.first_wal_file(), std::max(known_position, manifest.wal_position()),
-      [this](const WalEntry& entry) { return ReplayEntry(entry); }, manifest.first_needed_wal_position()));
+      [this](const WalEntry& entry) { return ReplayEntry(entry); }, manifests_.GetUnneededWal()));
   // Only now is it known that the manifest is not an old one.
   HEXAD_RETURN_IF_ERROR(manifests_.RemoveUnusedPageFiles());
   AdvanceScls(wal_.GetDurablePosition());
@@ -56,8 +56,12 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
     case WalEntryType::kRunId: {
       uint64_t run_id = 0;
       if (!ConsumeFixed(payload, run_id)) break;
-      // Below this position the manifest has the latest one, whose group may have been skipped.
-      if (entry.position >= manifests_.GetManifest().first_needed_wal_position()) manifests_.SetRunId(run_id);
+      // Before any damage that a start tolerates, the manifest has the latest one, whose group may have been skipped.
+      const UnneededWal unneeded = manifests_.GetUnneededWal();
+      if (entry.position >= unneeded.first_needed_position &&
+          (unneeded.gaps.empty() || entry.position >= unneeded.gaps.back().end)) {
+        manifests_.SetRunId(run_id);
+      }
       return absl::OkStatus();
     }
     case WalEntryType::kMetadataPosition: {

@@ -152,7 +152,16 @@ WalPosition ManifestStore::GetFirstNeededPosition() const {
 }
 
 void ManifestStore::ProtectReplayedChunks() {
-  if (GetFirstNeededPosition() < manifest_.first_needed_wal_position()) SaveManifest();
+  const UnneededWal unneeded = GetUnneededWal();
+  if (GetFirstNeededPosition() < unneeded.first_needed_position || wal_.GetSkippedGaps() != unneeded.gaps)
+    SaveManifest();
+}
+
+UnneededWal ManifestStore::GetUnneededWal() const {
+  UnneededWal unneeded{.first_needed_position = manifest_.first_needed_wal_position()};
+  for (const pb::Manifest::WalGap& gap : manifest_.skipped_wal_gaps())
+    unneeded.gaps.push_back({gap.begin(), gap.end()});
+  return unneeded;
 }
 
 absl::Status ManifestStore::CheckSavedManifest() {
@@ -187,6 +196,12 @@ void ManifestStore::SaveManifest() {
   *manifest_.mutable_progress() = epochs_.GetProgress();
   manifest_.set_first_wal_file(GetFirstNeededFile());
   manifest_.set_first_needed_wal_position(GetFirstNeededPosition());
+  manifest_.clear_skipped_wal_gaps();
+  for (const WalGap& gap : wal_.GetSkippedGaps()) {
+    pb::Manifest::WalGap& record = *manifest_.add_skipped_wal_gaps();
+    record.set_begin(gap.begin);
+    record.set_end(gap.end);
+  }
   manifest_.set_wal_position(wal_.GetAppendPosition());
   manifest_.clear_copies();
   for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = copies_.DescribeCopy(*copy);

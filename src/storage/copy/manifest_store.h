@@ -34,8 +34,10 @@ class ManifestStore {
   // Fails if a start would not read the last manifest that was saved. Suspends.
   absl::Status CheckSavedManifest();
   // Saves the manifest if the replay has linked a chunk that it calls unneeded, such as one that was logged for an
-  // earlier copy of the segment. Call it before any chunk is acknowledged. Suspends.
+  // earlier copy of the segment, or has skipped other gaps than it lists. Call it before any chunk is acknowledged.
+  // Suspends.
   void ProtectReplayedChunks();
+  [[nodiscard]] UnneededWal GetUnneededWal() const;
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
 

@@ -30,6 +30,14 @@ constexpr Duration kMaxLatencySample = 10ms;
 
 }  // namespace
 
+WalPosition UnneededWal::FindEnd(WalPosition position) const {
+  WalPosition end = std::max(position, first_needed_position);
+  for (const WalGap& gap : gaps) {
+    if (gap.begin <= end) end = std::max(end, gap.end);
+  }
+  return end;
+}
+
 Wal::Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation, FileRemover& file_remover)
     : environment_(environment), options_(options), incarnation_(incarnation), file_remover_(file_remover) {}
 
@@ -73,8 +81,7 @@ absl::StatusOr<Wal::WalFile> Wal::CreateFile(Environment& environment, const Sto
 }
 
 absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
-                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
-                          WalPosition first_needed_position) {
+                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, const UnneededWal& unneeded) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
   for (const std::string& name : names) {
     const std::optional<WalFileNumber> number = ParseWalFileName(name);
@@ -95,12 +102,14 @@ absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
   durable_position_ = MakeWalPosition(first_file, 0);
   AlignedBuffer last_group;
   for (auto& [number, file] : files_) {
-    HEXAD_RETURN_IF_ERROR(ReplayFile(file, first_needed_position, replay_entry, last_group));
+    HEXAD_RETURN_IF_ERROR(ReplayFile(file, unneeded, replay_entry, last_group));
   }
-  if (const auto file = files_.find(GetWalFile(first_needed_position));
-      file != files_.end() && durable_position_ < first_needed_position) {
+  const WalPosition unneeded_end = unneeded.FindEnd(durable_position_);
+  if (const auto file = files_.find(GetWalFile(unneeded_end));
+      file != files_.end() && durable_position_ < unneeded_end) {
     RecordProbe("storage.unneeded_wal_skipped");
-    durable_position_ = first_needed_position;
+    skipped_gaps_.push_back({durable_position_, unneeded_end});
+    durable_position_ = unneeded_end;
     file->second.end_offset = GetWalOffset(durable_position_);
     last_group.clear();
   }
@@ -128,7 +137,7 @@ absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
 }
 
 // Examines every block, because an intact group after a damaged one proves that the damage is not a torn write.
-absl::Status Wal::ReplayFile(WalFile& file, WalPosition first_needed_position,
+absl::Status Wal::ReplayFile(WalFile& file, const UnneededWal& unneeded,
                              absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, AlignedBuffer& last_group) {
   HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer contents, ReadBlocks(*file.file, 0, file.size));
   std::string_view last_group_bytes;
@@ -146,12 +155,13 @@ absl::Status Wal::ReplayFile(WalFile& file, WalPosition first_needed_position,
                        position);
     }
     if (position != durable_position_ && group->previous_end != durable_position_) {
-      if (group->previous_end < durable_position_ || group->previous_end > first_needed_position) {
+      if (group->previous_end < durable_position_ || group->previous_end > unneeded.FindEnd(durable_position_)) {
         RecordProbe("storage.wal_corrupt");
         return MakeError(absl::StatusCode::kDataLoss, "the WAL is damaged between positions {:#x} and {:#x}",
                          durable_position_, position);
       }
       RecordProbe("storage.unneeded_wal_skipped");
+      skipped_gaps_.push_back({durable_position_, group->previous_end});
     }
     while (!group->entries.empty()) {
       HEXAD_ASSIGN_OR_RETURN(const WalEntry entry, ConsumeWalEntry(*group));

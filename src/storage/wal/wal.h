@@ -22,6 +22,24 @@ struct WalExtent {
   size_t size;
 };
 
+// Holds no intact group.
+struct WalGap {
+  bool operator==(const WalGap&) const = default;
+
+  WalPosition begin;
+  WalPosition end;
+};
+
+// The part of the WAL whose damage a start tolerates.
+struct UnneededWal {
+  // The end of the unneeded part that begins at `position`, or `position` if that is needed.
+  [[nodiscard]] WalPosition FindEnd(WalPosition position) const;
+
+  WalPosition first_needed_position = 0;
+  // In order.
+  std::vector<WalGap> gaps;
+};
+
 // The node's write-ahead log, with group commit. It belongs to the main loop.
 //
 // One write is in flight at a time, so only the last group can be torn. Files are recycled, or zero-filled ahead
@@ -37,11 +55,12 @@ class Wal {
 
   // Replays every entry from `first_file` on, and makes them durable. Returns DataLoss if a file is missing, a group
   // other than the last is damaged or the WAL ends below `known_position`, and FailedPrecondition for an intact group
-  // of an unknown version. An I/O error is neither. After any of these it has changed no file. Groups that end
-  // at or below `first_needed_position` may be damaged, and are then skipped. Suspends.
+  // of an unknown version. An I/O error is neither. After any of these it has changed no file. Groups within
+  // `unneeded` may be damaged, and are then skipped. Suspends.
   absl::Status Recover(WalFileNumber first_file, WalPosition known_position,
-                       absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry,
-                       WalPosition first_needed_position = 0);
+                       absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, const UnneededWal& unneeded = {});
+  // What Recover has skipped, in order.
+  [[nodiscard]] const std::vector<WalGap>& GetSkippedGaps() const { return skipped_gaps_; }
   // Starts writing, after Recover. `on_durable` runs whenever the durable position advances.
   void Start(std::function<void()> on_durable);
   // Suspends until the write in flight has finished, or found the disk full. The durable position never advances again.
@@ -103,7 +122,7 @@ class Wal {
   static absl::StatusOr<WalFile> CreateFile(Environment& environment, const StorageOptions& options,
                                             WalFileNumber number, uint64_t size,
                                             absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget);
-  absl::Status ReplayFile(WalFile& file, WalPosition first_needed_position,
+  absl::Status ReplayFile(WalFile& file, const UnneededWal& unneeded,
                           absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, AlignedBuffer& last_group);
   // Returns the size of the intact groups that it has read from `position` on, which is at least one group.
   absl::StatusOr<uint64_t> VerifyGroups(WalPosition position, uint64_t end_offset, size_t max_bytes);
@@ -127,6 +146,7 @@ class Wal {
   bool is_file_nearly_full_ = false;
   bool was_next_file_refused_ = false;
   WalFileNumber first_intact_file_ = 0;
+  std::vector<WalGap> skipped_gaps_;
   std::deque<WalFile> released_files_;
   std::optional<uint64_t> spare_space_limit_;
   Event file_work_event_;

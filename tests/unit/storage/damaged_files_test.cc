@@ -333,6 +333,47 @@ TEST_F(DamagedFilesTest, StartSkipsDamagedGroupsOfMaterializedChunks) {
   });
 }
 
+TEST_F(DamagedFilesTest, SecondStartSkipsTheSameGroupsAfterTheFirstLinkedAnEarlierChunk) {
+  GetOptions().min_wal_file_bytes = GetOptions().max_wal_file_bytes;
+  RunTest([&] {
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    ASSERT_TRUE(WaitUntilLevel(kSpareNode));
+    HoldReadPoint(true);
+    const NodeList nodes = {0, 1, 2, 3, 4, 5, kSpareNode};
+    CommitChunks(nodes, 1, /*record_count=*/1);
+    const WalPosition first_position = GetNodeStatus(kSpareNode).wal_position();
+    CommitChunks(nodes, 1, /*record_count=*/1);
+    const WalPosition position = GetNodeStatus(kSpareNode).wal_position();
+    CommitChunks(nodes, 1, /*record_count=*/1);
+    for (const size_t node : kVoters) GetMachine(node).CutPower();
+    // The next copy lacks those chunks, until a start replays them.
+    RemoveLearners();
+    ASSERT_EQ(GetNodeStatus(kSpareNode).copies_size(), 0);
+    AddLearner(kSpareNode, /*is_log_only=*/false);
+    ASSERT_EQ(GetCopyStatus(kSpareNode).scl(), 0);
+    // Until the periodic save of the manifest.
+    Sleep(601 * GetOptions().scrub_period);
+    const uint64_t incarnation = GetNodeStatus(kSpareNode).incarnation();
+    GetMachine(kSpareNode).Kill();
+    const auto corrupt_group_before = [&](WalPosition end) {
+      GetMachine(kSpareNode)
+          .GetDisk()
+          .CorruptByte(GetWalFileName(GetWalFile(end)), GetWalOffset(end) - kDiskBlockBytes + 4);
+    };
+    corrupt_group_before(position);
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_EQ(RestartNode(kSpareNode), absl::OkStatus());
+      ASSERT_EQ(GetNodeStatus(kSpareNode).incarnation(), incarnation) << "start " << count;
+      EXPECT_GT(GetCopyStatus(kSpareNode).scl(), 0);
+    }
+    // The chunk before the gap is needed now, so damage to it is not skipped.
+    GetMachine(kSpareNode).Kill();
+    corrupt_group_before(first_position);
+    ASSERT_EQ(RestartNode(kSpareNode), absl::OkStatus());
+    EXPECT_EQ(GetProbeCount("storage.disk_retired"), 1);
+  });
+}
+
 TEST_F(DamagedFilesTest, StartNeverSkipsADamagedGroupOfNeededChunks) {
   RunTest([&] {
     CommitChunks(kVoters, 2);

@@ -33,7 +33,7 @@ class WalTest : public testing::Test {
             payloads.emplace_back(entry.payload);
             return absl::OkStatus();
           },
-          first_needed_position_);
+          {.first_needed_position = first_needed_position_});
       if (!status.ok()) return;
       wal.Start([] {});
       body(wal);
