@@ -27,13 +27,12 @@ class WalTest : public testing::Test {
     simulator_.RunFiber(machine_, [&](Environment& environment) {
       Wal& wal =
           wals_.emplace_back(environment, options_, kIncarnation, file_removers_.emplace_back(environment, options_));
-      status = wal.Recover(
-          first_file_, /*known_position=*/0,
-          [&](const WalEntry& entry) {
-            payloads.emplace_back(entry.payload);
-            return absl::OkStatus();
-          },
-          {.first_needed_position = first_needed_position_});
+      status = wal.Recover(first_file_, /*known_position=*/0,
+                           [&](const WalEntry& entry) {
+                             payloads.emplace_back(entry.payload);
+                             return absl::OkStatus();
+                           },
+                           {.first_needed_position = first_needed_position_});
       if (!status.ok()) return;
       wal.Start([] {});
       body(wal);
