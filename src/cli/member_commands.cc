@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "daemon/admin/layout_check.h"
 #include "daemon/etcd/member_identity.h"
+#include "daemon/etcd/member_records.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "tools/local/local_cluster.h"
@@ -50,6 +51,8 @@ std::string DescribeReplacementProblem(ClusterClient& client, const ProcessConfi
 void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& member) {
   CheckSiteNames(cluster, client);
   WaitForPrecondition([&] { return DescribeReplacementProblem(client, member); });
+  const auto records = LoadMemberRecords(client.GetEtcd(), GetTime() + kRequestTimeout);
+  const bool may_move = !records.ok() || !HasRecordedAddress(*records, member);
   // etcd 3.4 panics if it is asked for its status after its removal.
   if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&member});
   // A request is lost if it coincides with an election, which the removal of the leader itself causes.
@@ -70,6 +73,7 @@ void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const
     fmt::print("Removed {} from etcd. It rejoins when it starts with an empty data directory.\n", member.name);
     PrintStartInstruction(cluster, member);
   }
+  if (may_move) Sleep(kAddressPropagationDelay);
 }
 
 }  // namespace

@@ -30,7 +30,6 @@ namespace {
 constexpr Duration kShutdownTimeout = 10s;
 // A revocation must also reach the proxies, through a server, within 5 s. 600 nodes make 150 small reads a second.
 constexpr Duration kRevocationPeriod = 4s;
-constexpr Duration kMemberRecordPeriod = 5s;
 
 // What every kind of Hexad process has.
 class Daemon {
@@ -42,7 +41,9 @@ class Daemon {
     environment_.RunFiber([&] {
       client_ = std::make_unique<ClusterClient>(environment_, config, process.site);
       StartAccessControl(environment_, config, client_->GetEtcd(), kRevocationPeriod);
-      Spawn([this] { FollowMemberRecords(client_->GetEtcd(), client_->GetConfig(), kMemberRecordPeriod); });
+      Spawn([this, file = directory.GetConfigFile()] {
+        FollowMemberRecords(client_->GetEtcd(), client_->GetConfig(), file);
+      });
     });
   }
 

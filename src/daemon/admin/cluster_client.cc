@@ -146,7 +146,10 @@ std::string ClusterClient::DescribeEtcdWait() {
 std::vector<std::string> ClusterClient::ListRunningStorageNodes(const ProcessList& nodes) {
   std::vector<std::string> names;
   RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
-    if (GetRpcClient(*nodes[index]).Call<pb::NodeStatus>(pb::NodeStatusRequest(), GetTime() + kStatusTimeout).ok()) {
+    const auto status =
+        GetRpcClient(*nodes[index]).Call<pb::NodeStatus>(pb::NodeStatusRequest(), GetTime() + kStatusTimeout);
+    // Another node may have taken the address. One of release 0.2.0 reports no name.
+    if (status.ok() && (status->node_name().empty() || status->node_name() == nodes[index]->name)) {
       names.push_back(nodes[index]->name);
     }
   });

@@ -108,6 +108,14 @@ std::string DescribeUnhealthyControllers(ClusterClient& client) {
   return names.empty() ? "" : "these controllers do not reply, or cannot read etcd: " + FormatShortList(names);
 }
 
+// A process that misses the moves of all members has no address left from which to learn the new ones.
+std::string DescribeAddressAnnouncement(ClusterClient& client) {
+  const std::vector<pb::EtcdMemberState> states = client.FetchEtcdMemberStates();
+  const auto state = std::ranges::find_if(states, &pb::EtcdMemberState::is_announcing_address);
+  return state == states.end() ? ""
+                               : fmt::format("the processes may not have read the address of {} yet", state->name());
+}
+
 }  // namespace
 
 std::vector<ProxyStatus> ListProxyStatuses(const ClusterConfig& config, const std::vector<pb::ServerStatus>& servers) {
@@ -215,6 +223,7 @@ std::string WaitUntilHealthy(ClusterClient& client, TimePoint start_time, TimePo
     const Duration max_report_age = GetTime() - start_time;
     std::string problem = FetchStatusReport(client, /*include_segments=*/false).DescribeHealthProblem(max_report_age);
     if (problem.empty()) problem = DescribeUnhealthyControllers(client);
+    if (problem.empty()) problem = DescribeAddressAnnouncement(client);
     if (!problem.empty()) handle_problem();
     if (problem.empty() || GetTime() >= deadline) return problem;
     progress.Report(problem);

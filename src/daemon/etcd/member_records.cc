@@ -3,6 +3,9 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <future>
+
 #include "daemon/etcd/etcd_process.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
@@ -14,11 +17,36 @@ namespace {
 constexpr std::string_view kRecordPrefix = "/hexad/etcd_members/";
 // Long enough to pass over several silent members.
 constexpr Duration kFollowTimeout = 10s;
+constexpr Duration kFilePollPeriod = 10ms;
 
 std::string FormatAddresses(const std::vector<metadata::EtcdEndpoint>& endpoints) {
   std::vector<std::string> addresses(endpoints.size());
   std::ranges::transform(endpoints, addresses.begin(), &metadata::EtcdEndpoint::address);
   return fmt::format("{}", fmt::join(addresses, ", "));
+}
+
+// Appends those of `candidates` whose address `endpoints` lacks.
+void AddMissingEndpoints(const std::vector<metadata::EtcdEndpoint>& candidates,
+                         std::vector<metadata::EtcdEndpoint>& endpoints) {
+  for (const metadata::EtcdEndpoint& candidate : candidates) {
+    if (std::ranges::count(endpoints, candidate.address, &metadata::EtcdEndpoint::address) == 0)
+      endpoints.push_back(candidate);
+  }
+}
+
+// Empty if `config_file` is unreadable or invalid. Suspends, so that a stalled disk does not block the loop.
+std::vector<metadata::EtcdEndpoint> LoadConfiguredEndpoints(const Path& config_file) {
+  auto result = std::async(std::launch::async, [&config_file] {
+    return ListEtcdEndpoints(
+        ParseClusterConfig(ParseToml(ReadFile(config_file), config_file), DetectMachineResources()), {});
+  });
+  while (result.wait_for(0s) != std::future_status::ready) Sleep(kFilePollPeriod);
+  try {
+    return result.get();
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot read etcd's addresses again: {}", error.what());
+    return {};
+  }
 }
 
 }  // namespace
@@ -42,6 +70,11 @@ pb::EtcdMemberRecord CreateMemberRecord(const ProcessConfig& member) {
   record.set_client_address(member.GetAddress());
   record.set_peer_url(GetEtcdPeerUrl(member));
   return record;
+}
+
+bool HasRecordedAddress(const MemberRecords& records, const ProcessConfig& member) {
+  const auto record = records.find(member.name);
+  return record != records.end() && record->second.contents.client_address() == member.GetAddress();
 }
 
 absl::Status SaveMemberRecords(metadata::EtcdClient& etcd, const MemberRecords& records,
@@ -77,23 +110,23 @@ std::vector<metadata::EtcdEndpoint> ListEtcdEndpoints(const ClusterConfig& confi
   return endpoints;
 }
 
-void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config, Duration period) {
-  const std::vector<metadata::EtcdEndpoint> configured_endpoints = ListEtcdEndpoints(config, {});
-  for (std::string addresses;; Sleep(period)) {
-    const absl::StatusOr<MemberRecords> records = LoadMemberRecords(etcd, GetTime() + kFollowTimeout);
-    if (!records.ok()) continue;
-    std::vector<metadata::EtcdEndpoint> endpoints = ListEtcdEndpoints(config, *records);
-    std::erase_if(endpoints, [&](const metadata::EtcdEndpoint& endpoint) {
-      return std::ranges::count(configured_endpoints, endpoint.address, &metadata::EtcdEndpoint::address) > 0;
-    });
+void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config, const Path& config_file) {
+  const std::vector<metadata::EtcdEndpoint> initial_endpoints = ListEtcdEndpoints(config, {});
+  std::vector<metadata::EtcdEndpoint> recorded_endpoints;
+  std::vector<metadata::EtcdEndpoint> redeployed_endpoints;
+  for (std::string addresses = FormatAddresses(initial_endpoints);; Sleep(kMemberRecordPeriod)) {
+    if (const auto records = LoadMemberRecords(etcd, GetTime() + kFollowTimeout); records.ok()) {
+      recorded_endpoints = ListEtcdEndpoints(config, *records);
+    } else {
+      redeployed_endpoints = LoadConfiguredEndpoints(config_file);
+    }
+    // A member updates its record only after it has started to serve, so a file may be newer than the records.
+    std::vector<metadata::EtcdEndpoint> endpoints = initial_endpoints;
+    AddMissingEndpoints(recorded_endpoints, endpoints);
+    AddMissingEndpoints(redeployed_endpoints, endpoints);
     if (FormatAddresses(endpoints) == addresses) continue;
     addresses = FormatAddresses(endpoints);
-    if (!endpoints.empty()) {
-      spdlog::warn("etcd records members at {}; if process.toml is outdated, deploy it before the next start",
-                   addresses);
-    }
-    // A member updates its record only after it has started to serve, so the file may be the newer of the two.
-    endpoints.insert(endpoints.end(), configured_endpoints.begin(), configured_endpoints.end());
+    spdlog::warn("now trying etcd's members at {}; the next start needs a current process.toml", addresses);
     etcd.SetEndpoints(std::move(endpoints));
   }
 }

@@ -11,6 +11,11 @@
 
 namespace hexad {
 
+// How often each process reads the records.
+inline constexpr Duration kMemberRecordPeriod = 5s;
+// Within this time every process that runs has read a changed record. Until then another member must keep its address.
+inline constexpr Duration kAddressPropagationDelay = kMemberRecordPeriod + 2s;
+
 // A member of release 0.2.0 has no record until it has run a later one.
 struct MemberRecord {
   pb::EtcdMemberRecord contents;
@@ -26,6 +31,9 @@ absl::StatusOr<MemberRecords> LoadMemberRecords(metadata::EtcdClient& etcd, Time
 
 pb::EtcdMemberRecord CreateMemberRecord(const ProcessConfig& member);
 
+// True if the record of `member` has its present client address.
+bool HasRecordedAddress(const MemberRecords& records, const ProcessConfig& member);
+
 // Sets the records in `changes`, by name. Fails with Aborted if one has changed since `records` were loaded.
 absl::Status SaveMemberRecords(metadata::EtcdClient& etcd, const MemberRecords& records,
                                const std::map<std::string, pb::EtcdMemberRecord>& changes, TimePoint deadline);
@@ -33,7 +41,8 @@ absl::Status SaveMemberRecords(metadata::EtcdClient& etcd, const MemberRecords& 
 // The members of `config` other than its own process. A record overrides the entry of the same name.
 std::vector<metadata::EtcdEndpoint> ListEtcdEndpoints(const ClusterConfig& config, const MemberRecords& records);
 
-// Points `etcd` at the recorded addresses as well as those of `config`, every `period`.
-[[noreturn]] void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config, Duration period);
+// Points `etcd` at the recorded addresses as well as those of `config`, every kMemberRecordPeriod. While etcd does not
+// answer, it also takes those that the process file `config_file` has by now.
+[[noreturn]] void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config, const Path& config_file);
 
 }  // namespace hexad

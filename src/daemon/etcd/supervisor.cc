@@ -11,10 +11,12 @@
 #include "daemon/etcd/client_port.h"
 #include "daemon/etcd/etcd_process.h"
 #include "daemon/etcd/member_identity.h"
+#include "daemon/etcd/member_records.h"
 #include "daemon/etcd/member_survey.h"
 #include "daemon/etcd/raft_log.h"
 #include "runtime/authenticator.h"
 #include "runtime/backoff.h"
+#include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/system/boot_directory.h"
@@ -135,6 +137,7 @@ class Supervisor {
   void LoadState() {
     state_.set_name(member_.name);
     state_.set_run_id(environment_.DrawRandom());
+    state_.set_is_announcing_address(true);
     const absl::Status status = ReadLog();
     if (!status.ok()) {
       spdlog::error("{}, so {} counts as lost", GetMessage(status), member_.name);
@@ -366,10 +369,18 @@ class Supervisor {
 
   // A member's addresses change only with its process.toml, so one success is enough.
   void RegisterAddresses() {
-    while (state_.phase() != State::VERIFIED || !state_.has_leader() ||
-           !RegisterEtcdAddresses(own_etcd_, member_, log_.GetMemberId()).ok()) {
+    bool has_moved = false;
+    const auto register_addresses = [&]() -> absl::Status {
+      HEXAD_ASSIGN_OR_RETURN(const MemberRecords records,
+                             LoadMemberRecords(own_etcd_, GetTime() + kMemberRequestTimeout));
+      has_moved |= records.contains(member_.name) && !HasRecordedAddress(records, member_);
+      return RegisterEtcdAddresses(own_etcd_, member_, log_.GetMemberId());
+    };
+    while (state_.phase() != State::VERIFIED || !state_.has_leader() || !register_addresses().ok()) {
       Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
     }
+    if (has_moved) Sleep(kAddressPropagationDelay);
+    state_.set_is_announcing_address(false);
   }
 
   [[noreturn]] void PollEtcdStatus() {

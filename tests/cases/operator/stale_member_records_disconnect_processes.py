@@ -29,7 +29,7 @@ def find_fault(cluster, is_control):
         if result.returncode != 0:
             print(result.stdout, result.stderr)
             for name in other_names:
-                lines = [line for line in cluster.read_log_lines(name) if "etcd records" in line]
+                lines = [line for line in cluster.read_log_lines(name) if "members at" in line]
                 print(name, "running" if cluster.is_running(name) else "exited", lines[-1:])
             return f"attempt {attempt}: every process.toml has port={port}, and the cluster is not healthy after 30 s"
     return None
