@@ -14,6 +14,7 @@
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
 #include "runtime/synchronization.h"
+#include "tools/local/local_cluster.h"
 
 namespace hexad::cli {
 namespace {
@@ -50,10 +51,11 @@ void AddStatusCommand(CLI::App& app) {
     int wait_seconds = 0;
   };
   const auto options = std::make_shared<Options>();
-  const auto print_status = [options](const ClusterDirectory&, ClusterClient& client) {
+  const auto print_status = [options](const ClusterDirectory& cluster, ClusterClient& client) {
     const std::chrono::seconds timeout(options->wait_seconds);
     const std::string problem = timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout) : "";
-    const StatusReport report = FetchStatusReport(client, /*include_segments=*/options->print_json);
+    StatusReport report = FetchStatusReport(client, /*include_segments=*/options->print_json);
+    report.are_servers_omitted = report.is_local && LocalCluster(cluster).AreServersOmitted();
     fmt::print("{}", options->print_json ? ConvertStatusToJson(report).dump(2) + "\n"
                                          : FormatStatusText(report, options->list_all_nodes));
     if (!problem.empty()) throw CommandError("not healthy after {} s: {}", options->wait_seconds, problem);
@@ -102,7 +104,7 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
     throw CommandError("NAME: expected {} or a process that has a directory in {}, got {:?}", kOperatorName,
                        cluster.GetFile().parent_path().string(), name);
   }
-  RevokeCertificates(client, name);
+  RevokeCertificates(cluster, client, name);
   fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
   const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
   if (process != nullptr || name == kOperatorName) {

@@ -68,22 +68,27 @@ toml::table CreateNodeTable(const ClusterConfig& config, const std::string& name
   return table;
 }
 
+// The steps after the edit of the cluster file. They can be repeated.
+void FinishNodeAddition(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name) {
+  ReadmitNode(client, name);
+  const ProcessConfig& node = cluster.GetConfig().GetProcess(ProcessKind::kStorage, name);
+  // A removed node of that name has left a revoked certificate.
+  cluster.IssueCredentials(&node);
+  if (cluster.GetConfig().is_local) {
+    LocalCluster(cluster).StartProcesses({&node});
+    fmt::print("Started {}\n", name);
+  } else {
+    PrintStartInstruction(cluster, node);
+  }
+}
+
 ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
                          const std::string& site, const NodeOptions& options) {
   CheckLayout(cluster, client);
   ClusterDirectory extended_cluster = cluster.EditAndInitialize([&](const ClusterDirectory& current) {
     return current.AddProcess(ProcessKind::kStorage, CreateNodeTable(current.GetConfig(), name, site, options));
   });
-  ReadmitNode(client, name);
-  const ProcessConfig& node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, name);
-  // A removed node of that name has left a revoked certificate.
-  extended_cluster.IssueCredentials(&node);
-  if (cluster.GetConfig().is_local) {
-    LocalCluster(extended_cluster).StartProcesses({&node});
-    fmt::print("Started {}\n", name);
-  } else {
-    PrintStartInstruction(extended_cluster, node);
-  }
+  FinishNodeAddition(extended_cluster, client, name);
   return extended_cluster;
 }
 
@@ -132,7 +137,7 @@ void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const Pr
   } else {
     WaitForNodeExit(client, node);
   }
-  RevokeCertificates(client, node.name);
+  RevokeCertificates(cluster, client, node.name);
   cluster.EditAndInitialize([&node](const ClusterDirectory& current) {
     const ProcessConfig* listed_node = current.GetConfig().FindProcess(node.name);
     return listed_node == nullptr ? current : current.RemoveProcess(*listed_node);
@@ -150,7 +155,8 @@ bool MatchesOptions(const ProcessConfig& node, const NodeOptions& options) {
 void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const NodeOptions& options) {
   const ProcessConfig& old_node = cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.name);
   // An interrupted replacement has already added the new node.
-  const ClusterDirectory extended_cluster = cluster.GetConfig().FindProcess(options.new_name) != nullptr
+  const bool is_resumed = cluster.GetConfig().FindProcess(options.new_name) != nullptr;
+  const ClusterDirectory extended_cluster = is_resumed
                                                 ? ClusterDirectory::Load(cluster.GetFile())
                                                 : AddNode(cluster, client, options.new_name, old_node.site, options);
   const ProcessConfig& new_node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.new_name);
@@ -162,6 +168,10 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
         "{0} is in the cluster file with another host, port or directory. To change those, run `hexad node remove {0}` "
         "first",
         new_node.name);
+  }
+  if (is_resumed && client.ListRunningStorageNodes({&new_node}).empty()) {
+    CheckLayout(cluster, client);
+    FinishNodeAddition(cluster.EditAndInitialize(), client, new_node.name);
   }
   WaitForController(client, /*include_segments=*/false, [&new_node](const pb::ClusterStatus& status) {
     const Node* state = FindNode(status, new_node.name);

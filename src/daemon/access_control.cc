@@ -1,15 +1,27 @@
 #include "daemon/access_control.h"
 
+#include <algorithm>
 #include <chrono>
 
 #include "metadata/revocations.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
+#include "runtime/system/openssl_support.h"
 
 namespace hexad {
 namespace {
 
+// A revocation waits at most this long for the clock to pass a certificate's issue time.
+constexpr std::chrono::seconds kMaxClockWait = 10s;
+
 int64_t GetUnixSeconds() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
+
+// Of the newest certificate of `holder_name`, in Unix seconds. 0 if its directory has none.
+int64_t ReadIssueTime(const ClusterDirectory& cluster, const std::string& holder_name) {
+  const ProcessDirectory directory{cluster.GetFile().parent_path() / holder_name};
+  const auto chain = ParseCertificates(TryReadFile(directory.GetCredentialsFile()).value_or(""));
+  return chain.empty() ? 0 : ReadCertificateHolder(*chain.front()).issue_unix_seconds;
+}
 
 }  // namespace
 
@@ -33,8 +45,14 @@ void StartAccessControl(Environment& environment, const ClusterConfig& config, m
   });
 }
 
-void RevokeCertificates(ClusterClient& client, const std::string& holder_name) {
-  const int64_t unix_seconds = GetUnixSeconds();
+void RevokeCertificates(const ClusterDirectory& cluster, ClusterClient& client, const std::string& holder_name) {
+  const int64_t unix_seconds = std::max(GetUnixSeconds(), ReadIssueTime(cluster, holder_name));
+  if (const std::chrono::seconds skew(unix_seconds - GetUnixSeconds()); skew > kMaxClockWait) {
+    throw CommandError(
+        "cannot revoke the certificate of {}: it was issued {} s ahead of this host's clock, and a revocation covers "
+        "only earlier ones. Correct the clock, or repeat the command after that time",
+        holder_name, skew.count());
+  }
   WaitForPrecondition([&] {
     const absl::Status status =
         metadata::SaveRevocation(client.GetEtcd(), holder_name, unix_seconds, GetTime() + kRequestTimeout);

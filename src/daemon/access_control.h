@@ -12,6 +12,6 @@ void StartAccessControl(Environment& environment, const ClusterConfig& config, m
                         Duration period);
 
 // Revokes the certificates that `holder_name` has now. Returns once a new one would be valid. Suspends.
-void RevokeCertificates(ClusterClient& client, const std::string& holder_name);
+void RevokeCertificates(const ClusterDirectory& cluster, ClusterClient& client, const std::string& holder_name);
 
 }  // namespace hexad

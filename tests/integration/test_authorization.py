@@ -124,3 +124,14 @@ def test_member_with_a_certificate_without_kind_waits_for_a_new_one(create_clust
             cluster.wait_for_status(lambda status: not status["unhealthy_etcd_members"], "the member has rejoined")
         finally:
             member.terminate()
+
+
+def test_revocation_is_refused_while_the_clock_is_behind_the_certificate(create_cluster):
+    cluster = create_cluster(no_servers=True, nodes_per_site=2, replicas=0)
+    # Hexad's own certificates are valid from a day before their issue, so this one counts as issued tomorrow.
+    issue_certificate_without_kind(cluster, "server-a1")
+    credentials_file = cluster.directory / "server-a1/credentials.pem"
+    credentials = credentials_file.read_text()
+    result = cluster.run_command("certificates", "revoke", "server-a1", check=False)
+    assert result.returncode == 1 and "this host's clock" in result.stderr
+    assert credentials_file.read_text() == credentials

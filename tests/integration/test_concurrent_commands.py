@@ -41,3 +41,18 @@ def test_node_that_etcd_does_not_have_can_be_replaced(create_cluster):
         file.write('\n[[storage]]\nname = "storage-a3"\nsite = "a"\nhost = "127.254.254.3"\n')
     cluster.change_processes("node", "replace", "storage-a3", "storage-a4")
     assert cluster.list_names("storage", "a") == ["storage-a1", "storage-a2", "storage-a4"]
+
+
+def test_node_replacement_resumes_after_its_edit_of_the_cluster_file(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, replicas=0)
+    cluster_file = cluster.directory / "cluster.toml"
+    cluster.change_processes("node", "add", "storage-a9", "--site", "a")
+    extended_text = cluster_file.read_text()
+    cluster.run_command("node", "drain", "storage-a9")
+    cluster.change_processes("node", "remove", "storage-a9")
+    # The state after an interruption: the file lists the node, which is still removed and has a revoked certificate.
+    cluster_file.write_text(extended_text)
+    cluster.expected_names.discard("storage-a1")
+    cluster.run_command("node", "replace", "storage-a1", "storage-a9", timeout_s=120)
+    assert cluster.list_names("storage", "a") == ["storage-a2", "storage-a9"]
+    cluster.wait_until_healthy()

@@ -48,3 +48,9 @@ def test_no_servers_flag_is_kept(create_cluster):
     assert [name for name in sql_names if cluster.get_pid(name)] == []
     cluster.start_processes("all", "server-b1")
     assert [name for name in sql_names if cluster.get_pid(name)] == ["server-b1"]
+
+
+def test_status_does_not_advise_starting_the_servers_of_another_engines_cluster(create_cluster):
+    cluster = create_cluster(no_servers=True, nodes_per_site=2, replicas=0)
+    status = cluster.wait_for_status(lambda status: "no server is the writer" in status["wait"], "the volume exists")
+    assert "hexad local start" not in status["wait"] and "--no-servers" in status["wait"]

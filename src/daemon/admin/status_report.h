@@ -60,6 +60,8 @@ struct StatusReport {
   std::optional<pb::ClusterStatus> surveyed_storage;
   // `hexad local` manages the processes.
   bool is_local = false;
+  // The cluster was created with --no-servers.
+  bool are_servers_omitted = false;
 };
 
 // Suspends.

@@ -193,6 +193,9 @@ class WaitDescriber {
     }
     if (std::ranges::all_of(report_.servers,
                             [](const auto& server) { return server.role() == pb::ServerStatus::DOWN; })) {
+      if (report_.are_servers_omitted) {
+        return "no server is the writer, as --no-servers leaves the volume to another engine. Start that engine";
+      }
       return fmt::format("no server is the writer, as none is running. Run {} (no risk)",
                          FormatStartCommand("server", "server"));
     }

@@ -29,6 +29,7 @@ class EtcdClientPort {
   // Asks the member's own etcd, which answers only once it has committed a write in this run. Requests are refused
   // until the first answer, and after MarkStopped. Suspends.
   absl::StatusOr<bool> FetchHasLeader(TimePoint deadline);
+  [[nodiscard]] bool IsServing() const { return is_serving_; }
   void MarkStopped() { is_serving_ = false; }
 
  private:

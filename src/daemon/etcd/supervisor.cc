@@ -1,6 +1,8 @@
 #include "daemon/etcd/supervisor.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -55,6 +57,11 @@ Path CreateDataDirectory(const ProcessDirectory& directory, const ProcessConfig&
   // It holds the users' verifiers, and may hold etcd's socket.
   fs::permissions(data_directory, fs::perms::owner_all);
   return data_directory;
+}
+
+bool IsUnlinked(const FileDescriptor& file) {
+  struct stat attributes{};
+  return fstat(file.GetNumber(), &attributes) == 0 && attributes.st_nlink == 0;
 }
 
 void SpawnOrExit(Environment& environment, const ProcessConfig& member, Task body) {
@@ -319,21 +326,36 @@ class Supervisor {
   // Returns etcd's wait status.
   int RunEtcd(const EtcdLaunch& launch) {
     if (state_.phase() == State::VERIFIED) state_.clear_declared_lost();
+    while (true) {
+      if (const std::optional<int> wait_status = RunEtcdOnce(launch)) return *wait_status;
+    }
+  }
+
+  // etcd's gateway opens the socket by its name once etcd has a majority. If its directory is removed before that, this
+  // kills etcd and returns nothing. To Raft the next start is one after a crash, so the phase stays.
+  std::optional<int> RunEtcdOnce(const EtcdLaunch& launch) {
     RestoreBootDirectory();
+    const FileDescriptor working_directory(open(GetSocketDirectory().c_str(), O_PATH | O_CLOEXEC));
     fs::remove(GetSocketDirectory() / kEtcdSocketName);
     // The environment is minimal because etcd refuses to start if an ETCD_ variable repeats a flag.
     etcd_pid_ = SpawnChild(CreateEtcdCommandLine(directory_, member_, minor_version_, launch),
                            {fmt::format("GOMAXPROCS={}", member_.etcd.thread_count)}, GetSocketDirectory(),
                            data_lock_.GetDescriptor());
     int wait_status = 0;
+    bool is_restarting = false;
     for (bool has_exited = false; !has_exited;) {
       Sleep(kLogPollPeriod);
+      if (!is_restarting && !client_port_.IsServing() && IsUnlinked(working_directory)) {
+        spdlog::warn("restarting etcd, because {} has been removed", GetSocketDirectory().string());
+        is_restarting = true;
+        kill(etcd_pid_, SIGKILL);
+      }
       has_exited = waitpid(etcd_pid_, &wait_status, WNOHANG) == etcd_pid_;
       FollowLog();
     }
     etcd_pid_ = 0;
     client_port_.MarkStopped();
-    return wait_status;
+    return is_restarting && !is_stopping_ ? std::nullopt : std::optional(wait_status);
   }
 
   // Advances the marker.

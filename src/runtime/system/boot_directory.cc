@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 // A symbolic link to the owner directory.
 constexpr std::string_view kOwnerLinkName = "owner";
+// A symbolic link whose target is the number of the owner directory's device.
+constexpr std::string_view kDeviceLinkName = "device";
 constexpr std::string_view kMemoryFileName = "memory";
 
 absl::Status CreatePrivateDirectory(const fs::path& directory) {
@@ -62,6 +64,23 @@ absl::StatusOr<std::string> GetDirectoryName(const fs::path& canonical_owner, st
   return fmt::format("{:.64}-{:016x}", canonical_owner.filename().string(), std::hash<std::string>()(key));
 }
 
+// The device number of the absolute `path`, or of its nearest ancestor that exists.
+std::string FormatNearestDevice(fs::path path) {
+  struct stat attributes{};
+  while (stat(path.c_str(), &attributes) != 0 && path.has_relative_path()) path = path.parent_path();
+  return std::to_string(attributes.st_dev);
+}
+
+// An owner is also missing if its file system is not mounted in this mount namespace.
+bool IsOwnerDeleted(const fs::path& boot_directory) {
+  std::error_code error;
+  const fs::path owner = fs::read_symlink(boot_directory / kOwnerLinkName, error);
+  if (error || fs::status(owner, error).type() != fs::file_type::not_found) return false;
+  // Release 0.2.0 records no device.
+  const fs::path device = fs::read_symlink(boot_directory / kDeviceLinkName, error);
+  return device.empty() || device == FormatNearestDevice(owner);
+}
+
 }  // namespace
 
 absl::StatusOr<fs::path> CreateBootDirectory(const fs::path& owner_directory, std::string_view cluster_id) {
@@ -69,9 +88,12 @@ absl::StatusOr<fs::path> CreateBootDirectory(const fs::path& owner_directory, st
   HEXAD_ASSIGN_OR_RETURN(const fs::path owner, ResolvePath(owner_directory));
   HEXAD_ASSIGN_OR_RETURN(const std::string name, GetDirectoryName(owner, cluster_id));
   HEXAD_RETURN_IF_ERROR(CreatePrivateDirectory(parent / name));
-  const fs::path link = parent / name / kOwnerLinkName;
-  if (symlink(owner.c_str(), link.c_str()) != 0 && errno != EEXIST) {
-    return MakeFileError(errno, "create", link.string());
+  for (const auto& [link_name, target] :
+       {std::pair(kDeviceLinkName, FormatNearestDevice(owner)), std::pair(kOwnerLinkName, owner.string())}) {
+    const fs::path link = parent / name / link_name;
+    if (symlink(target.c_str(), link.c_str()) != 0 && errno != EEXIST) {
+      return MakeFileError(errno, "create", link.string());
+    }
   }
   return parent / name;
 }
@@ -93,10 +115,7 @@ void RemoveOrphanedBootDirectories() {
   // Errors are ignored, because another command may be removing the same directories.
   std::error_code error;
   for (fs::directory_iterator entry(*parent, error); entry != fs::directory_iterator(); entry.increment(error)) {
-    const fs::path link = entry->path() / kOwnerLinkName;
-    if (fs::is_symlink(link, error) && fs::status(link, error).type() == fs::file_type::not_found) {
-      fs::remove_all(entry->path(), error);
-    }
+    if (IsOwnerDeleted(entry->path())) fs::remove_all(entry->path(), error);
   }
 }
 

@@ -71,5 +71,14 @@ TEST_F(BootDirectoryTest, RemovesOnlyOrphanedDirectories) {
   EXPECT_TRUE(fs::exists(owner_));
 }
 
+TEST_F(BootDirectoryTest, KeepsDirectoryWhoseOwnerIsOnAFileSystemThatIsNotVisible) {
+  const fs::path directory = CreateBootDirectory(owner_, "1").value();
+  // As in another mount namespace, the owner's path now leads to another file system.
+  fs::rename(root_ / "cluster", root_ / "hidden");
+  fs::create_directory_symlink("/proc", root_ / "cluster");
+  RemoveOrphanedBootDirectories();
+  EXPECT_TRUE(fs::exists(directory));
+}
+
 }  // namespace
 }  // namespace hexad
