@@ -6,6 +6,7 @@
 which was 4 to 35 times as long as at a new one. It reads 10,000 pages from storage, and the other scan reads none. 72000 came at
 118 s, after the documented `max_snapshot_age` of 60 s. The product was not changed.
 
-**Test.** `tests/cases/standalone/long_report.py` failed on both documented behaviours: on 72000 at any age, and on a tenfold ratio of two
-durations. With the same load, it now fails on a wrong sum, on 72000 before `max_snapshot_age`, and on any other error.
+**Not fixed.** Closing the gap is speed work, and a longer default age would hold more redo on every node.
+
+**Test.** `tests/cases/standalone/long_report.py` is expected to fail. It fails on 72000 at any age, and on a tenfold ratio of the two durations.
 `OldSnapshotTakesOneMoreRoundOnce` bounds the scan's rounds of reads in simulated time.

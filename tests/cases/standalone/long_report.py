@@ -1,10 +1,9 @@
 #!/usr/bin/python3
-"""A REPEATABLE READ report beside the ledger load keeps its snapshot for max_snapshot_age.
+"""A REPEATABLE READ report beside the ledger load becomes much slower once its snapshot is old, and then fails.
 
 Usage: long_report.py HEXAD_BINARY
-One transaction on the writer and one on a replica repeat `SELECT sum(balance) FROM accounts` for REPORT_SECONDS. Fails
-on a wrong sum, and on any error but 72000 after MAX_SNAPSHOT_AGE_SECONDS. The durations are only printed:
-OldSnapshotTakesOneMoreRoundOnce in read_rounds_test.cc bounds the rounds of reads of such a scan.
+One transaction on the writer and one on a replica repeat `SELECT sum(balance) FROM accounts` for REPORT_SECONDS. Each
+scan is compared with one at a new snapshot. Fails on an error, a wrong sum, or a ratio above MAX_SLOWDOWN.
 """
 import os
 import re
@@ -119,7 +118,7 @@ def time_statement(connection, statement, parameters=None):
 
 
 REPORT_SECONDS = 170
-MAX_SNAPSHOT_AGE_SECONDS = 60
+MAX_SLOWDOWN = 10
 OLD_VERSION_METRIC = "hexad_engine_old_version_reads_total"
 QUERY = "SELECT count(*), sum(balance) FROM accounts"
 
@@ -128,12 +127,11 @@ def run_report(cluster, server, outcomes):
     report_connection, reference_connection = cluster.open_connection(server), cluster.open_connection(server)
     reference_connection.execute(QUERY)
     report_connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-    start_time = time.monotonic()
-    while time.monotonic() - start_time < REPORT_SECONDS:
+    start_time, max_slowdown, error = time.monotonic(), 0, None
+    while error is None and time.monotonic() - start_time < REPORT_SECONDS:
         age_seconds = round(time.monotonic() - start_time)
         initial_read_count = cluster.get_metrics(server)[OLD_VERSION_METRIC]
         report_seconds, result = time_statement(report_connection, QUERY)
-        is_expired = time.monotonic() - start_time >= MAX_SNAPSHOT_AGE_SECONDS
         read_count = int(cluster.get_metrics(server)[OLD_VERSION_METRIC] - initial_read_count)
         reference_seconds = time_statement(reference_connection, QUERY)[0]
         print_log(
@@ -141,13 +139,12 @@ def run_report(cluster, server, outcomes):
             f"old_version_read_count={read_count}",
             result,
         )
-        if is_expired and str(result).startswith("ERROR 72000"):
-            break
-        if result != (1_000_000, 0):
-            outcomes[server] = f"{result} at {age_seconds} s"
-            return
-        time.sleep(10)
-    outcomes[server] = "passed"
+        if result == (1_000_000, 0):
+            max_slowdown = max(max_slowdown, report_seconds / max(reference_seconds, 0.01))
+            time.sleep(10)
+        else:
+            error = f"{str(result)[:11]} at {age_seconds} s"
+    outcomes[server] = {"max_slowdown": round(max_slowdown), "error": error}
 
 
 with Cluster(
@@ -179,4 +176,4 @@ with Cluster(
     for thread in threads:
         thread.join()
 print(outcomes)
-sys.exit(list(outcomes.values()) != ["passed"] * len(threads))
+sys.exit(any(outcome["error"] or outcome["max_slowdown"] > MAX_SLOWDOWN for outcome in outcomes.values()))
