@@ -243,29 +243,60 @@ def create_stopped_cluster(tmp_path):
     cluster.destroy_cluster()
 
 
-@pytest.mark.parametrize("failure", [
-    "exit 1",
-    f'"{shutil.which("etcd")}" "$@" & until [[ -d ${{2#*=}}/member/wal ]]; do sleep 0.01; done; kill -9 $!; exit 1',
-], ids=["before it has a log", "after it has created its log"])
+def start_member(cluster, name, cleanup):
+    """As in a deployment, since `local up` permits another founding by itself."""
+    command = [cluster.binary, "etcd", "--dir", cluster.directory / name]
+    process = cleanup.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+    cleanup.callback(process.kill)
+    return process
+
+
+FIRST_START_FAILURES = [
+    pytest.param("exit 1", id="before it has a log"),
+    pytest.param(
+        f'"{shutil.which("etcd")}" "$@" & until [[ -d ${{2#*=}}/member/wal ]]; do sleep 0.01; done; kill -9 $!; exit 1',
+        id="after it has created its log"),
+]
+
+
+@pytest.mark.parametrize("failure", FIRST_START_FAILURES)
+def test_first_starts_that_fail_in_any_order_can_be_repeated(create_stopped_cluster, tmp_path, failure):
+    """Each member's first etcd fails. A member that exits is started again, as by a service manager."""
+    def restart_until_founded():
+        for name, process in processes.items():
+            if process.poll() is not None:
+                assert process.returncode == 1 and name not in restarted_names, name
+                restarted_names.add(name)
+                processes[name] = start_member(cluster, name, cleanup)
+        return not cluster.get_status()["unhealthy_etcd_members"] and not list(cluster.directory.glob("*/bootstrap"))
+
+    cluster = create_stopped_cluster("exit 1")
+    with pytest.raises(AssertionError, match="--version` failed"):
+        cluster.bring_up()
+    write_etcd_script(tmp_path / "etcd", f"[[ $1 == --version ]] || ! mkdir {tmp_path}/failed$1 || {{ {failure}; }}")
+    with contextlib.ExitStack() as cleanup:
+        restarted_names = set()
+        processes = {name: start_member(cluster, name, cleanup) for name in ALL_MEMBERS}
+        wait_until(restart_until_founded, "every member has a leader")
+        assert [process.poll() for process in processes.values()] == [None] * 9
+        assert restarted_names and len(list(tmp_path.glob("failed*"))) == len(list_identities(cluster)) == 9
+
+
+@pytest.mark.parametrize("failure", FIRST_START_FAILURES)
 def test_failed_first_starts_can_be_repeated(create_stopped_cluster, tmp_path, failure):
     def start_members():
-        """As in a deployment, since `local up` permits another founding by itself."""
-        for name in ALL_MEMBERS:
-            command = [cluster.binary, "etcd", "--dir", cluster.directory / name]
-            process = cleanup.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
-            cleanup.callback(process.kill)
-            yield process
+        return [start_member(cluster, name, cleanup) for name in ALL_MEMBERS]
 
     cluster = create_stopped_cluster("exit 1")
     with pytest.raises(AssertionError, match="--version` failed"):
         cluster.bring_up()
     with contextlib.ExitStack() as cleanup:
-        # A founder waits for a majority, so no member fails before all have launched etcd.
+        # A founder waits for a majority, so all nine fail only if none does before all have launched etcd.
         barrier = f"echo >> {tmp_path}/launches; until (($(wc -l < {tmp_path}/launches) == 9)); do sleep 0.05; done"
         write_etcd_script(tmp_path / "etcd", f"[[ $1 == --version ]] || {{ {barrier}; {failure}; }}")
-        assert [process.wait(DEFAULT_TIMEOUT_S) for process in list(start_members())] == [1] * 9
+        assert [process.wait(DEFAULT_TIMEOUT_S) for process in start_members()] == [1] * 9
         write_etcd_script(tmp_path / "etcd", "")
-        processes = list(start_members())
+        processes = start_members()
         wait_for_members(cluster)
         assert [process.poll() for process in processes] == [None] * 9
     assert not list(cluster.directory.glob("*/bootstrap"))

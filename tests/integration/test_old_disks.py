@@ -1,15 +1,11 @@
 """Storage nodes that restart on old, damaged and empty disks, or whose disks are destroyed."""
 
 import collections
-import contextlib
 import shutil
 import struct
 import time
 
-import psycopg
 import pytest
-
-from harness import wait_until
 
 ROW_COUNT = 500
 BLOCK_BYTES = 4096
@@ -27,13 +23,8 @@ def create_accounts(cluster):
 
 
 def update_accounts(connection, commit_count):
-    """With two nodes down, a snapshot that pauses two more for the silence timeout makes the writer refuse writes."""
-    def try_update():
-        with contextlib.suppress(psycopg.errors.CannotConnectNow):
-            return connection.execute("UPDATE accounts SET version = version + 1")
-
     for _ in range(commit_count):
-        wait_until(try_update, "the writer accepts an update")
+        connection.execute("UPDATE accounts SET version = version + 1")
 
 
 def expect_version(cluster, expected_version):
@@ -47,10 +38,15 @@ def get_data_directory(cluster, name):
 
 
 def take_snapshots(cluster, names):
+    """Pauses the processes. The other nodes must be a write quorum, or the writer rightly refuses writes."""
+    def reaches_every_node(status):
+        return any(server["role"] == "writer" and not server["unreachable_nodes"] for server in status["servers"])
+
     cluster.pause_processes(*names)
     for name in names:
         shutil.copytree(get_data_directory(cluster, name), cluster.directory / name / "snapshot")
     cluster.resume_processes(*names)
+    cluster.wait_for_status(reaches_every_node, "the writer reaches every node")
 
 
 def restore_snapshot(cluster, name):
@@ -97,8 +93,9 @@ def test_recovery_waits_for_the_holders_of_commits(create_cluster, damage, damag
     holders = sorted(set(cluster.list_names("storage")) - {*damaged_nodes, *stale_nodes})
     connection = create_accounts(cluster)
     # Without a controller, etcd has no WAL position that reveals the damage.
-    cluster.kill_processes("controller", *stale_nodes)
+    cluster.kill_processes("controller")
     take_snapshots(cluster, damaged_nodes)
+    cluster.kill_processes(*stale_nodes)
     update_accounts(connection, 3)
     cluster.cut_power("server", *holders, *damaged_nodes)
     for node in damaged_nodes:
@@ -126,8 +123,8 @@ def test_site_restored_from_a_snapshot_loses_no_commit(create_cluster, restores_
     restored_names = cluster.list_names("storage", "c") + (cluster.list_names("etcd", "c") if restores_etcd else [])
     if not has_controller:
         cluster.kill_processes("controller")
-    cluster.kill_processes(*cluster.list_names("storage", "b"))
     take_snapshots(cluster, restored_names)
+    cluster.kill_processes(*cluster.list_names("storage", "b"))
     update_accounts(connection, 3)
     cluster.cut_power("server", "site-c", *cluster.list_names("storage", "a"))
     for name in restored_names:

@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from harness import DEFAULT_TIMEOUT_S, REPOSITORY, wait_until
+from harness.sockets import forward_connections
 
 ALERT_RULES = REPOSITORY / "packaging/alerts.yml"
 
@@ -97,7 +98,10 @@ def test_rolling_restart(create_cluster, start_load):
             restart_process(name)
     load.finish_without_failures()
 
-    load = start_load(cluster.dsn)
+    # While it hands over, the writer accepts connections and refuses their writes. The load must not return to it.
+    client_port = cluster.get_process_config("server-a1")["client_port"]
+    with forward_connections(("127.0.0.1", client_port)) as port:
+        load = start_load(cluster.dsn.replace(f"port={client_port},", f"port={port},"), stall_timeout=DEFAULT_TIMEOUT_S)
     restart_process("server-a1")
     load.wait_for_commits()
     assert load.finish_and_verify()["lost_connections"] == 16, "each connection should move exactly once"

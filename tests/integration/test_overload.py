@@ -13,8 +13,8 @@ import time
 import psycopg
 import pytest
 
-from harness import BINARY
-from harness.sockets import SSL_REQUEST
+from harness import BINARY, wait_until
+from harness.sockets import SSL_REQUEST, is_listening
 
 LARGE_QUERY = "SELECT value FROM filler"
 # Takes a row lock, and sends the query that it then reads from its input. It reads no reply.
@@ -137,6 +137,8 @@ def test_node_signs_nothing_for_peers_that_have_given_up(create_cluster):
     cluster = create_cluster(nodes_per_site=2, no_servers=True)
     config = cluster.get_process_config("storage-a1")
     client_hello = create_client_hello()
+    # Without servers, `local up` may return before the node listens.
+    wait_until(lambda: is_listening((config["host"], config["port"])), "storage-a1 listens")
     with contextlib.ExitStack() as cleanup:
         cluster.pause_processes("storage-a1")
         peers = [cleanup.enter_context(socket.create_connection((config["host"], config["port"]), timeout=60))

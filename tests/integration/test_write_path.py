@@ -3,11 +3,10 @@
 import json
 import re
 import subprocess
-import sys
 
 import pytest
 
-from harness import REPOSITORY, run_hexad
+from harness import run_hexad, run_ledger_script
 
 MEBIBYTE = 1 << 20
 COPY_COUNT = 6
@@ -30,8 +29,9 @@ def count_storage_socket_bytes(cluster):
 @pytest.mark.parametrize("distribution", ["zipf", "uniform"])
 @pytest.mark.parametrize("mode", [[], ["--interactive"]], ids=["pipelined", "interactive"])
 def test_reference_ledger_passes_its_checks(cluster, distribution, mode):
-    command = [sys.executable, REPOSITORY / "bench/ledger.py", cluster.dsn, "--distribution", distribution, *mode]
-    subprocess.run([*command, "--accounts=20000", "--clients=8", "--threads=2", "--duration=1"], check=True)
+    result = run_ledger_script(cluster.dsn, "--distribution", distribution, *mode, "--accounts=20000", "--clients=8",
+                               "--threads=2")
+    assert result.returncode == 0, result.stderr
     cluster.verify_copies()
 
 
@@ -57,16 +57,20 @@ def test_only_redo_crosses_network(create_cluster):
     assert sent + received <= MAX_BYTES_PER_ROW_CHANGE
 
 
-def test_data_ten_times_larger_than_cache(create_cluster):
+@pytest.mark.parametrize("load_connection_count", [1, 8])
+def test_data_ten_times_larger_than_cache(create_cluster, load_connection_count):
     cache_bytes = 24 * MEBIBYTE
     # Connections, queues and the allocator's free lists. Less than half of the data.
     max_overhead_bytes = 96 * MEBIBYTE
-    cluster = create_cluster(replicas=0, segment_size="16MiB", cache_size=cache_bytes,
-                             settings={"server.replica_backlog": "4MiB", "server.max_undurable_redo": "8MiB"})
+    settings = {"server.replica_backlog": "4MiB", "server.max_undurable_redo": "8MiB"}
+    if load_connection_count > 1:
+        # The uncommitted writes of concurrent loads are outside the cache, and have a limit of their own.
+        settings["server.total_transaction_memory"] = 32 * MEBIBYTE
+        max_overhead_bytes += settings["server.total_transaction_memory"]
+    cluster = create_cluster(replicas=0, segment_size="16MiB", cache_size=cache_bytes, settings=settings)
 
-    # One load connection: uncommitted writes are outside the cache, and total_transaction_memory bounds them.
     result = run_bench(cluster, "--accounts", 3_100_000, "--distribution", "uniform", "--duration", 5,
-                       "--connections", 16, "--load-connections", 1)
+                       "--connections", 16, "--load-connections", load_connection_count)
 
     status = cluster.get_complete_status()
     resident_bytes = cluster.get_resident_bytes("server-a1")

@@ -211,7 +211,7 @@ class SimulatedDisk::OpenedFile : public File {
       HEXAD_RETURN_IF_ERROR(disk_.CheckCopyOnWriteSpace("write"));
       const uint64_t new_bytes = inode_->CountUnallocatedBytes(request);
       if (new_bytes > 0 && disk_.GetUsedBytes() + new_bytes > disk_.options_.capacity_bytes) {
-        return absl::ResourceExhaustedError("write: No space left on device");
+        return disk_.RefuseForLackOfSpace("write");
       }
       inode_->Write(request);
       return absl::OkStatus();
@@ -320,8 +320,13 @@ absl::Status SimulatedDisk::InjectIoError(const std::string& name, uint64_t offs
   return MakeError(absl::StatusCode::kInternal, "cannot {} {}: Input/output error", is_read ? "read" : "write", name);
 }
 
-absl::Status SimulatedDisk::CheckCopyOnWriteSpace(std::string_view operation) const {
+absl::Status SimulatedDisk::CheckCopyOnWriteSpace(std::string_view operation) {
   if (!options_.is_copy_on_write || GetUsedBytes() < options_.capacity_bytes) return absl::OkStatus();
+  return RefuseForLackOfSpace(operation);
+}
+
+absl::Status SimulatedDisk::RefuseForLackOfSpace(std::string_view operation) {
+  min_available_bytes_ = 0;
   return MakeError(absl::StatusCode::kResourceExhausted, "{}: No space left on device", operation);
 }
 
@@ -396,7 +401,9 @@ absl::StatusOr<DiskSpace> SimulatedDisk::GetSpace() {
   // Like statvfs, this is answered from memory, so it succeeds while the device is stalled.
   Sleep(options_.access_latency.DrawLatency(scheduler_.GetRandom()));
   const uint64_t capacity = options_.capacity_bytes;
-  return DiskSpace{capacity, capacity - std::min(capacity, GetUsedBytes())};
+  const uint64_t available_bytes = capacity - std::min(capacity, GetUsedBytes());
+  min_available_bytes_ = std::min(min_available_bytes_, available_bytes);
+  return DiskSpace{capacity, available_bytes};
 }
 
 uint64_t SimulatedDisk::GetUsedBytes() const {

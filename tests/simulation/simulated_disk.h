@@ -68,6 +68,8 @@ class SimulatedDisk : public Disk {
   // Latencies and the capacity may be changed at any time. Beyond the capacity, allocating a block fails.
   DiskOptions& GetOptions() { return options_; }
   [[nodiscard]] uint64_t GetUsedBytes() const;
+  // The least that GetSpace has reported, or 0 once an operation has failed for lack of space.
+  [[nodiscard]] uint64_t GetMinAvailableBytes() const { return min_available_bytes_; }
   [[nodiscard]] uint64_t GetOperationCount() const { return operation_count_; }
   // The most handles that have existed at once. It includes those of killed processes.
   [[nodiscard]] size_t GetPeakOpenFileCount() const { return peak_open_file_count_; }
@@ -109,7 +111,8 @@ class SimulatedDisk : public Disk {
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
 
   void BeginOperation();
-  [[nodiscard]] absl::Status CheckCopyOnWriteSpace(std::string_view operation) const;
+  [[nodiscard]] absl::Status CheckCopyOnWriteSpace(std::string_view operation);
+  absl::Status RefuseForLackOfSpace(std::string_view operation);
   absl::Status InjectIoError(const std::string& name, uint64_t offset, bool is_read);
   void WaitForDevice(const LatencyModel& latency);
   void RecordDirectoryChange() { unsynced_directories_.emplace(++directory_version_, directory_); }
@@ -129,6 +132,7 @@ class SimulatedDisk : public Disk {
   // Each handle holds a reference, as it may outlive the disk.
   std::shared_ptr<bool> handle_token_ = std::make_shared<bool>();
   size_t peak_open_file_count_ = 0;
+  uint64_t min_available_bytes_ = UINT64_MAX;
   uint64_t operation_count_ = 0;
   SyncObserver sync_observer_;
   std::function<void()> operation_observer_;

@@ -185,7 +185,7 @@ def fill_disk(episode: Episode, generator: random.Random) -> Steps:
         for name in cluster.select_names("storage")
         if name != episode.expendable_node and cluster.processes[name].site != episode.expendable_site
     ]
-    with episode.reserve_directories([generator.choice(candidates)]) as names, cluster.allow_exit(names):
+    with episode.reserve_directories([generator.choice(candidates)]) as names:
         for node in names:
             yield from run_on_full_disk(cluster, generator, node)
 

@@ -41,8 +41,6 @@ class Operator:
         self.get_writer = workload.get_writer_name
         self._availability_timeout = 30 * time_scale
         self._repair_timeout = 120 * time_scale
-        # Their files were corrupted on purpose after the last verification that passed.
-        self._corrupted_nodes: set[str] = set()
 
     @contextmanager
     def expect(self, promise: str, situation: str, requirement: Requirement) -> Iterator[None]:
@@ -81,7 +79,7 @@ class Operator:
                     break
                 self._empty_refused_disks()
                 self.save_status("no commit after a loss of data")
-        self.wait_for_health()
+        self.verify_volume()
 
     def cancel_drain(self, node: str) -> None:
         wait_until(
@@ -110,29 +108,26 @@ class Operator:
             self.save_status("not healthy")
             raise
 
-    def verify_volume(self, is_under_load: bool) -> None:
+    def verify_volume(self) -> None:
         """Retries a verification that could not complete. One that found a defect is a violation.
 
-        Files that a fault has corrupted may be reported, but must then be repaired within the timeout.
+        Files that a fault has corrupted may be reported, but a later verification must pass within the timeout.
         """
-        self._corrupted_nodes |= self.cluster.corrupted_nodes
 
         def try_verify() -> bool:
             self.wait_for_health()
             is_successful, output = self.cluster.run_command("verify")
             logging.info("hexad verify: %s", output.strip())
             if "cannot complete the verification" in output or "no server is the writer" in output:
-                # Under load, a verification is subject to the limit on the age of snapshots.
-                return is_under_load and "snapshot too old" in output
-            if is_successful:
-                self._corrupted_nodes.clear()
-            elif (damaged_nodes := list_damaged_nodes(output)) and damaged_nodes <= self._corrupted_nodes:
                 return False
-            else:
+            if (damaged_nodes := list_damaged_nodes(output)) and damaged_nodes <= self.cluster.corrupted_nodes:
+                return False
+            if not is_successful:
                 self.recorder.record_violation("P1", "verify_failed", output)
             return True
 
         wait_until(try_verify, self._repair_timeout, "hexad verify completes")
+        self.cluster.corrupted_nodes.clear()
 
     def save_status(self, reason: str) -> dict[str, Any]:
         status = self.cluster.get_status()

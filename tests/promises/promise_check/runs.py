@@ -157,7 +157,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
             workload.stop_clients()
             figures["bench"] = load.finish(workload.recorder) if load else None
             workload.read_final_states()
-            operator.verify_volume(is_under_load=False)
+            operator.verify_volume()
             # With empty caches, the same data must come from the storage nodes.
             cluster.apply_action("kill", servers)
             cluster.start_processes(servers)

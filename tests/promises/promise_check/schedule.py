@@ -72,8 +72,6 @@ class Schedule:
             self._operator.cancel_drain(node)
         if episode.damaged_names:
             self._operator.recover_from_damage()
-            self._operator.verify_volume(is_under_load=True)
-            self._cluster.corrupted_nodes.clear()
         self._operator.expect_commit("P2", "all faults ended")
 
 

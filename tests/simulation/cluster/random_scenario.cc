@@ -19,11 +19,14 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
       context.budget.ReleaseRepairedNodes();
     }
   });
+  ErrorChecker& error_checker = context.cluster.GetWorkload().GetErrorChecker();
+  error_checker.SetFaultsActive(false);
   // The other seeds also disturb the creation of the volume.
   if (random.DrawBoolean(0.85)) {
     cluster_operator.RequireCommit();
     context.cluster.GetWorkload().StartBurst(20ms);
   }
+  error_checker.SetFaultsActive(true);
   const int64_t max_round_count = fault_model == FaultModel::kBeyond ? 0 : 2;
   for (int64_t round_count = std::min(random.DrawInteger(1, 2), max_round_count); round_count > 0; --round_count) {
     schedule.InjectFaults(random.DrawDuration(1s, 4s));

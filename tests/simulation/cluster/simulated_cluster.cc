@@ -20,13 +20,14 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterConfiguration& co
     : configuration_(configuration),
       simulator_(seed, configuration.simulator),
       store_(simulator_.GetKeyValueStore().GetDirectClient()),
-      workload_(simulator_.GetScheduler(), store_, configuration.workload, configuration.server_count) {
+      workload_(simulator_, store_, configuration_) {
   for (size_t site_index = 0; site_index < kSiteCount; ++site_index) {
     const std::string site = GetSiteName(site_index);
     for (size_t index = 0; index < configuration.node_counts[site_index]; ++index) {
       Machine& node = AddMachine(site + std::to_string(index), site_index, nodes_);
       configuration_.controller.storage_nodes.push_back(node.name);
       workload_.GetDurabilityChecker().WatchDisk(node);
+      workload_.GetErrorChecker().WatchDisk(node);
       node.Start([this, &node](Environment& environment) { RunNode(environment, node); });
     }
     Machine& controller = AddMachine("controller-" + site, site_index, controllers_);

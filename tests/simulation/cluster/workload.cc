@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 #include <cstring>
 #include <set>
@@ -24,11 +23,6 @@ using engine::TreeId;
 
 constexpr std::string_view kTreeKey = "tree";
 constexpr std::string_view kScratchTreeKey = "scratch";
-// What faults may cause: deadlock, an expired snapshot, a timeout, a refused write, a failed page read, a lost writer
-// role, a full cache, a volume that cannot grow, and an unknown outcome.
-constexpr auto kExpectedSqlStates =
-    std::to_array<std::string_view>({"40P01", "72000", "57014", "57P03", "58030", "25006", "53200", "53100", "08007"});
-constexpr std::string_view kPageLimitMessagePrefix = "transaction changes more than ";
 
 void Require(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
 
@@ -59,6 +53,12 @@ std::string FormatRowValue(const WorkloadOptions& options, TransactionId id, siz
   const size_t size =
       random.DrawIndex(random.DrawIndex(16) == 0 ? options.max_large_value_bytes : options.max_value_bytes);
   return fmt::format("{:08}", id) + (random.DrawBoolean() ? DrawBytes(random, size) : std::string(size, id % 256));
+}
+
+size_t GetLeafBytes(std::string_view key, std::string_view value) {
+  constexpr size_t kOverflowReferenceBytes = 16;
+  const bool is_inline = engine::FitsInLeaf(key, value);
+  return engine::GetStoredLeafBytes(key, is_inline ? value : value.substr(0, kOverflowReferenceBytes));
 }
 
 }  // namespace
@@ -107,26 +107,31 @@ class Workload::Client {
     }
   }
 
-  // Split leaves may be half full, so rows that fill over half of `max_page_count` can need all of it.
-  [[nodiscard]] bool MayExceedPageLimit(size_t max_page_count) const {
-    if (options_.uses_point_access) return 2 * written_bytes_ > max_page_count * kPageBytes;
-    return has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit;
+  // The pages that the current transaction may rightly need at its commit. See journal/bug_loosened_checks.md.
+  [[nodiscard]] size_t GetMaxPageCount(size_t group_count) const {
+    if (!options_.uses_point_access) {
+      return has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit ? SIZE_MAX : 0;
+    }
+    constexpr size_t kInnerNodeCount = 3;
+    constexpr size_t kBitmapCount = 4;
+    // The format page, and a leaf of each of the first two trees.
+    constexpr size_t kSchemaPageCount = 3;
+    // Split leaves may be half full, and a group shares a leaf with each neighbour.
+    const size_t leaf_count = (2 * leaf_bytes_ + kPageBytes - 1) / kPageBytes + 2 * group_count;
+    return leaf_count + overflow_page_count_ + kInnerNodeCount + kBitmapCount +
+           (has_replaced_scratch_tree_ ? kSchemaPageCount : 0);
   }
 
   void PutRow(TreeId tree, std::string_view key, std::string_view value) {
-    written_bytes_ += engine::FitsInLeaf(key, value) ? key.size() + value.size() : kPageBytes;
+    leaf_bytes_ += GetLeafBytes(key, value);
+    overflow_page_count_ += engine::FitsInLeaf(key, value) ? 0 : 1;
     transaction_->Put(tree, key, value);
   }
 
   void HandleError(const engine::Error& error) {
     const std::string_view state = error.sql_state;
     spdlog::debug("client {}: {} {}", client_index_, state, error.what());
-    // The limits on keys, values and transaction memory have the same SQLSTATE.
-    const std::string_view message = error.what();
-    const bool is_expected = std::ranges::count(kExpectedSqlStates, state) > 0 ||
-                             (state == "54000" && message.starts_with(kPageLimitMessagePrefix) &&
-                              MayExceedPageLimit(ParseNumber(message.substr(kPageLimitMessagePrefix.size()))));
-    HEXAD_CHECK(is_expected, "unexpected error {}: {}", state, error.what());
+    HEXAD_CHECK(workload_.error_checker_.IsExpected(error, trace_), "unexpected error {}: {}", state, error.what());
     counters_.refused_count += state == "57P03" ? 1 : 0;
     counters_.unknown_count += state == "08007" ? 1 : 0;
     counters_.expired_snapshot_count += state == "72000" ? 1 : 0;
@@ -136,15 +141,20 @@ class Workload::Client {
     transaction_ = engine_.CreateTransaction(client_index_ + 1);
   }
 
+  TimePoint RenewStatementDeadline() { return trace_.statement_deadline = GetTime() + options_.statement_timeout; }
+
   void BeginTransaction(Isolation isolation) {
     has_replaced_scratch_tree_ = false;
-    written_bytes_ = 0;
+    leaf_bytes_ = 0;
+    overflow_page_count_ = 0;
+    trace_ = workload_.error_checker_.BeginTrace(server_index_, engine_.GetRole() == Role::kWriter);
     transaction_->Begin();
-    transaction_->BeginStatement(isolation, GetTime() + options_.statement_timeout, {});
+    transaction_->BeginStatement(isolation, RenewStatementDeadline(), {});
   }
 
   void WaitForOutput() {
-    engine_.WaitForBarrier(transaction_->TakeOutputBarrier(), GetTime() + options_.commit_timeout);
+    trace_.output_deadline = GetTime() + options_.commit_timeout;
+    engine_.WaitForBarrier(transaction_->TakeOutputBarrier(), trace_.output_deadline);
   }
 
   std::optional<TreeId> FindTree() {
@@ -213,6 +223,7 @@ class Workload::Client {
                   "row {} of group {} is not the one that transaction {} wrote", row, group, rows[row]);
       rows[row] = is_present && (inverts_all_rows || random_.DrawBoolean(options_.erase_probability)) ? 0 : id;
       if (rows[row] == 0) {
+        leaf_bytes_ += GetLeafBytes(key, value);
         transaction_->Erase(tree, key);
       } else {
         PutRow(tree, key, FormatRowValue(options_, id, row));
@@ -225,7 +236,7 @@ class Workload::Client {
 
   // Also starts a statement, which holds no snapshot, so that storage can collect the versions that its loads ask for.
   void AnnounceHeads(TreeId tree, const std::set<GroupIndex>& groups) {
-    transaction_->BeginStatement(Isolation::kReadCommitted, GetTime() + options_.statement_timeout, {});
+    transaction_->BeginStatement(Isolation::kReadCommitted, RenewStatementDeadline(), {});
     if (random_.DrawBoolean()) return;
     for (const GroupIndex group : groups) transaction_->PrefetchForUpdate(tree, FormatHeadKey(group));
   }
@@ -251,6 +262,7 @@ class Workload::Client {
         transaction_->Rollback();
       } else {
         workload_.durability_checker_.TrackMarker(client_index_, marker);
+        trace_.max_page_count = GetMaxPageCount(groups.size());
         lsn = transaction_->Commit();
         HEXAD_CHECK(lsn != Lsn(), "transaction {} has no LSN", id);
       }
@@ -342,10 +354,10 @@ class Workload::Client {
         // Lets the snapshot age, so that it needs old page versions.
         const Duration delay = random_.DrawDuration({}, options_.statement_timeout / 2);
         if (GetVirtualTime() >= workload_.no_read_delay_until_) workload_.read_delays_ended_.Wait(GetTime() + delay);
-        transaction_->ResumeStatement(GetTime() + options_.statement_timeout);
+        transaction_->ResumeStatement(RenewStatementDeadline());
       }
       // A scan of all groups takes as many reads as there are leaves.
-      if (options_.uses_point_access) transaction_->ResumeStatement(GetTime() + options_.statement_timeout);
+      if (options_.uses_point_access) transaction_->ResumeStatement(RenewStatementDeadline());
       const bool uses_keys = options_.uses_point_access && !reads_all_groups && random_.DrawBoolean(0.9);
       read.heads[group] = !tree ? 0 : uses_keys ? GetGroup(*tree, group) : ScanGroup(*tree, group);
     }
@@ -371,19 +383,22 @@ class Workload::Client {
   size_t client_index_;
   std::unique_ptr<engine::Transaction> transaction_;
   // In the current transaction.
+  TransactionTrace trace_;
   bool has_replaced_scratch_tree_ = false;
-  // Of its data rows, with one page for each value in overflow pages.
-  size_t written_bytes_ = 0;
+  // Of the data rows that it writes or erases.
+  size_t leaf_bytes_ = 0;
+  // With point access, no value needs more than one.
+  size_t overflow_page_count_ = 0;
 };
 
-Workload::Workload(Scheduler& scheduler, metadata::ClusterStore& store, const WorkloadOptions& options,
-                   size_t server_count)
-    : scheduler_(scheduler),
-      options_(options),
-      history_(options.group_count, options.rows_per_group, server_count),
-      durability_checker_(store) {
-  counters_.read_counts.resize(server_count);
-  counters_.last_current_read_start_times.resize(server_count);
+Workload::Workload(Simulator& simulator, metadata::ClusterStore& store, const ClusterConfiguration& configuration)
+    : scheduler_(simulator.GetScheduler()),
+      options_(configuration.workload),
+      history_(options_.group_count, options_.rows_per_group, configuration.server_count),
+      durability_checker_(store),
+      error_checker_(simulator, store, configuration) {
+  counters_.read_counts.resize(configuration.server_count);
+  counters_.last_current_read_start_times.resize(configuration.server_count);
 }
 
 void Workload::StartClients(Environment& environment, engine::Engine& engine, size_t server_index) {

@@ -7,6 +7,7 @@
 #include "runtime/synchronization.h"
 #include "simulation/cluster/configuration.h"
 #include "simulation/cluster/durability_checker.h"
+#include "simulation/cluster/error_checker.h"
 #include "simulation/cluster/history.h"
 
 namespace hexad::simulation {
@@ -29,7 +30,7 @@ struct WorkloadCounters {
 // for the output barrier as a session must, and abort the simulation if what they see breaks a promise.
 class Workload {
  public:
-  Workload(Scheduler& scheduler, metadata::ClusterStore& store, const WorkloadOptions& options, size_t server_count);
+  Workload(Simulator& simulator, metadata::ClusterStore& store, const ClusterConfiguration& configuration);
 
   // Call from each new server process.
   void StartClients(Environment& environment, engine::Engine& engine, size_t server_index);
@@ -46,6 +47,7 @@ class Workload {
   WorkloadOptions& GetOptions() { return options_; }
   WorkloadCounters& GetCounters() { return counters_; }
   DurabilityChecker& GetDurabilityChecker() { return durability_checker_; }
+  ErrorChecker& GetErrorChecker() { return error_checker_; }
 
  private:
   class Client;
@@ -54,6 +56,7 @@ class Workload {
   WorkloadOptions options_;
   History history_;
   DurabilityChecker durability_checker_;
+  ErrorChecker error_checker_;
   WorkloadCounters counters_;
   GroupIndex last_drawn_group_ = 0;
   bool are_writes_enabled_ = true;
