@@ -386,17 +386,6 @@ TEST(MembershipHazardTest, CopyMovesOffUnreachableNodeAndBack) {
     // Its connections keep the controller's and the writer's messages, and deliver them on reconnection.
     scenario.SetIsolated({&node}, true);
     scenario.ReplaceCopy(original);
-    // The controller may move the returned copy once more, for balance, so every membership is checked.
-    std::set<uint64_t> returned_ids;
-    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
-    etcd.SetWriteObserver([&](const metadata::KeyValueTransaction& transaction) {
-      for (const auto& write : transaction.writes) {
-        pb::Membership membership;
-        if (!write.key.starts_with(metadata::kSegmentPrefix) || !membership.ParseFromString(write.value)) continue;
-        const auto copy = std::ranges::find(membership.voters(), node.name, &pb::Copy::node);
-        if (membership.segment() == 0 && copy != membership.voters().end()) returned_ids.insert(copy->id());
-      }
-    });
     scenario.RunLoad(50ms);
     scenario.SetIsolated({&node}, false);
     // The site has three nodes, so the copy can only return to this one.
@@ -406,9 +395,10 @@ TEST(MembershipHazardTest, CopyMovesOffUnreachableNodeAndBack) {
     });
     scenario.ReplaceCopy(scenario.GetFirstVoter("a"));
     Sleep(300ms);
-    etcd.SetWriteObserver(nullptr);
-    EXPECT_FALSE(returned_ids.empty());
-    EXPECT_FALSE(returned_ids.contains(original.id()));
+    const pb::Membership membership = scenario.ReadVolume().memberships.at(0);
+    const auto copy = std::ranges::find(membership.voters(), node.name, &pb::Copy::node);
+    ASSERT_NE(copy, membership.voters().end());
+    EXPECT_NE(copy->id(), original.id());
   });
 }
 

@@ -26,6 +26,11 @@ TransactionTrace ErrorChecker::BeginTrace(size_t server_index, bool is_writer) c
           .expired_snapshot_count = CountExpiredSnapshots()};
 }
 
+// By the writer's age limit, or by an injected fault.
+uint64_t ErrorChecker::CountExpiredSnapshots() const {
+  return simulator_.GetProbeCount("volume.snapshot_expired") + simulator_.GetProbeCount("fault.collected_version");
+}
+
 bool ErrorChecker::IsRecordedWriter(size_t server_index) const {
   const metadata::VolumeView view = store_.ReadVolume(0, kNoDeadline).value();
   return view.volume && view.volume->writer() == configuration_.controller.servers.at(server_index).name;

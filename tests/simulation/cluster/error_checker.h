@@ -44,7 +44,7 @@ class ErrorChecker {
  private:
   [[nodiscard]] bool IsRecordedWriter(size_t server_index) const;
   [[nodiscard]] bool HasDiskBeenLow() const;
-  [[nodiscard]] uint64_t CountExpiredSnapshots() const { return simulator_.GetProbeCount("volume.snapshot_expired"); }
+  [[nodiscard]] uint64_t CountExpiredSnapshots() const;
 
   Simulator& simulator_;
   metadata::ClusterStore& store_;

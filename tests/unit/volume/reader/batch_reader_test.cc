@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <set>
 
@@ -106,8 +107,26 @@ class BatchReaderTest : public testing::Test {
       }
     }
     Sleep(completion_timeout);
+    // A pending read still refers to its entry of `reads_`.
+    ASSERT_TRUE(std::ranges::none_of(reads_, [](const Read& read) { return read.outcomes.empty(); }))
+        << "a read is pending after " << completion_timeout / 1ms << " ms";
     for (const auto& [read, page_index] : reads) ExpectCell(*read, page_index);
     reads_.clear();
+  }
+
+  // Expects the reads during each stall to succeed within `completion_timeout`, and later reads to be relayed again.
+  void StallEachNode(Duration completion_timeout) {
+    for (simulation::Machine* const node : nodes) {
+      RunLoad(20ms);
+      node->Pause();
+      RunLoad(20ms, completion_timeout);
+      Sleep(2s);
+      const uint64_t relayed_count = CountRelayedRequests();
+      RunLoad(20ms);
+      EXPECT_GT(CountRelayedRequests(), relayed_count);
+      node->Resume();
+      Sleep(10s);
+    }
   }
 
   uint64_t CountRelayedRequests() { return simulator_.GetProbeCount("volume.relayed_read"); }
@@ -300,20 +319,14 @@ TEST_F(BatchReaderTest, SmallClusterUsesNoRelays) {
 
 TEST_F(BatchReaderTest, ReadsSurviveTheStallOfEachRelay) {
   options.min_relayed_node_count = 0;
-  RunTest(ServeReadSlowly, [&] {
-    for (simulation::Machine* const node : nodes) {
-      RunLoad(20ms);
-      node->Pause();
-      // Hedges exceed their budget and wait 16 times as long, so a read may wait for the relay's timeout of 500 ms.
-      RunLoad(20ms, 700ms);
-      Sleep(2s);
-      const uint64_t relayed_count = CountRelayedRequests();
-      RunLoad(20ms);
-      EXPECT_GT(CountRelayedRequests(), relayed_count);
-      node->Resume();
-      Sleep(10s);
-    }
-  });
+  // Hedges exceed their budget and wait 16 times as long, so a read may wait for the relay's timeout of 500 ms.
+  RunTest(ServeReadSlowly, [&] { StallEachNode(700ms); });
+}
+
+// A known issue: see journal/bug_loosened_checks.md.
+TEST_F(BatchReaderTest, DISABLED_StalledRelayDelaysNoRead) {
+  options.min_relayed_node_count = 0;
+  RunTest(ServeReadSlowly, [&] { StallEachNode(200ms); });
 }
 
 }  // namespace
