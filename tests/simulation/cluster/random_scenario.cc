@@ -10,6 +10,14 @@
 namespace hexad::simulation {
 namespace {
 
+// Once the cluster has recovered, no transaction may get an error that only a fault explains.
+void RunLoadWithoutFaults(Workload& workload) {
+  workload.GetErrorChecker().SetFaultsActive(false);
+  workload.StartBurst(20ms);
+  Sleep(300ms);
+  workload.GetErrorChecker().SetFaultsActive(true);
+}
+
 void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel fault_model) {
   Random& random = context.random;
   ClusterOperator& cluster_operator = context.cluster_operator;
@@ -19,14 +27,11 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
       context.budget.ReleaseRepairedNodes();
     }
   });
-  ErrorChecker& error_checker = context.cluster.GetWorkload().GetErrorChecker();
-  error_checker.SetFaultsActive(false);
   // The other seeds also disturb the creation of the volume.
   if (random.DrawBoolean(0.85)) {
     cluster_operator.RequireCommit();
     context.cluster.GetWorkload().StartBurst(20ms);
   }
-  error_checker.SetFaultsActive(true);
   const int64_t max_round_count = fault_model == FaultModel::kBeyond ? 0 : 2;
   for (int64_t round_count = std::min(random.DrawInteger(1, 2), max_round_count); round_count > 0; --round_count) {
     schedule.InjectFaults(random.DrawDuration(1s, 4s));
@@ -51,6 +56,7 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
     RetireNode(context);
   }
   cluster_operator.RequireConvergence();
+  RunLoadWithoutFaults(context.cluster.GetWorkload());
   // These are the defences beyond the fault model. Within it, they would hide a loss of data behind a wait.
   for (const char* probe : {"recovery.incomplete_log", "storage.copy_diverged", "storage.page_invalid"}) {
     HEXAD_CHECK(context.simulator.GetProbeCount(probe) == 0, "probe {} ran within the fault model", probe);

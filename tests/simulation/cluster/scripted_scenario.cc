@@ -151,12 +151,9 @@ void RunScenario(const ClusterConfiguration& configuration, const std::function<
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Scenario scenario(seed, configuration);
     scenario.GetSimulator().RunFiber([&](Environment&) {
-      ErrorChecker& error_checker = scenario.GetWorkload().GetErrorChecker();
-      error_checker.SetFaultsActive(false);
       scenario.WaitForWriter();
       scenario.RunLoad(50ms);
       scenario.GetOperator().RequireRedundancy();
-      error_checker.SetFaultsActive(true);
       script(scenario);
       scenario.GetSimulator().GetNetwork().UnblockAllLinks();
       Scenario::StartStoppedMachines(scenario.GetMachines());
