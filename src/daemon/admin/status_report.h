@@ -60,6 +60,8 @@ struct StatusReport {
   std::optional<pb::ClusterStatus> surveyed_storage;
   // `hexad local` manages the processes.
   bool is_local = false;
+  // The cluster was created with --no-servers.
+  bool are_servers_omitted = false;
 };
 
 // Suspends.
@@ -73,6 +75,8 @@ std::string WaitUntilHealthy(
 
 // One line: what the cluster waits for, the command that ends the wait, and its risk. Empty if nothing waits.
 std::string DescribeWait(const StatusReport& report);
+// The same for the copies that no node has disk space for. Empty if there are none.
+std::string DescribeUnplacedCopies(const pb::ClusterStatus& cluster);
 
 // Lists the nodes that need attention or, with `list_all_nodes`, every node.
 std::string FormatStatusText(const StatusReport& report, bool list_all_nodes);

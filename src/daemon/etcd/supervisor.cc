@@ -1,6 +1,8 @@
 #include "daemon/etcd/supervisor.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -11,10 +13,12 @@
 #include "daemon/etcd/client_port.h"
 #include "daemon/etcd/etcd_process.h"
 #include "daemon/etcd/member_identity.h"
+#include "daemon/etcd/member_records.h"
 #include "daemon/etcd/member_survey.h"
 #include "daemon/etcd/raft_log.h"
 #include "runtime/authenticator.h"
 #include "runtime/backoff.h"
+#include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/system/boot_directory.h"
@@ -53,6 +57,11 @@ Path CreateDataDirectory(const ProcessDirectory& directory, const ProcessConfig&
   // It holds the users' verifiers, and may hold etcd's socket.
   fs::permissions(data_directory, fs::perms::owner_all);
   return data_directory;
+}
+
+bool IsUnlinked(const FileDescriptor& file) {
+  struct stat attributes{};
+  return fstat(file.GetNumber(), &attributes) == 0 && attributes.st_nlink == 0;
 }
 
 void SpawnOrExit(Environment& environment, const ProcessConfig& member, Task body) {
@@ -135,6 +144,7 @@ class Supervisor {
   void LoadState() {
     state_.set_name(member_.name);
     state_.set_run_id(environment_.DrawRandom());
+    state_.set_is_announcing_address(true);
     const absl::Status status = ReadLog();
     if (!status.ok()) {
       spdlog::error("{}, so {} counts as lost", GetMessage(status), member_.name);
@@ -316,21 +326,36 @@ class Supervisor {
   // Returns etcd's wait status.
   int RunEtcd(const EtcdLaunch& launch) {
     if (state_.phase() == State::VERIFIED) state_.clear_declared_lost();
+    while (true) {
+      if (const std::optional<int> wait_status = RunEtcdOnce(launch)) return *wait_status;
+    }
+  }
+
+  // etcd's gateway opens the socket by its name once etcd has a majority. If its directory is removed before that, this
+  // kills etcd and returns nothing. To Raft the next start is one after a crash, so the phase stays.
+  std::optional<int> RunEtcdOnce(const EtcdLaunch& launch) {
     RestoreBootDirectory();
+    const FileDescriptor working_directory(open(GetSocketDirectory().c_str(), O_PATH | O_CLOEXEC));
     fs::remove(GetSocketDirectory() / kEtcdSocketName);
     // The environment is minimal because etcd refuses to start if an ETCD_ variable repeats a flag.
     etcd_pid_ = SpawnChild(CreateEtcdCommandLine(directory_, member_, minor_version_, launch),
                            {fmt::format("GOMAXPROCS={}", member_.etcd.thread_count)}, GetSocketDirectory(),
                            data_lock_.GetDescriptor());
     int wait_status = 0;
+    bool is_restarting = false;
     for (bool has_exited = false; !has_exited;) {
       Sleep(kLogPollPeriod);
+      if (!is_restarting && !client_port_.IsServing() && IsUnlinked(working_directory)) {
+        spdlog::warn("restarting etcd, because {} has been removed", GetSocketDirectory().string());
+        is_restarting = true;
+        kill(etcd_pid_, SIGKILL);
+      }
       has_exited = waitpid(etcd_pid_, &wait_status, WNOHANG) == etcd_pid_;
       FollowLog();
     }
     etcd_pid_ = 0;
     client_port_.MarkStopped();
-    return wait_status;
+    return is_restarting && !is_stopping_ ? std::nullopt : std::optional(wait_status);
   }
 
   // Advances the marker.
@@ -366,10 +391,18 @@ class Supervisor {
 
   // A member's addresses change only with its process.toml, so one success is enough.
   void RegisterAddresses() {
-    while (state_.phase() != State::VERIFIED || !state_.has_leader() ||
-           !RegisterEtcdAddresses(own_etcd_, member_, log_.GetMemberId()).ok()) {
+    bool has_moved = false;
+    const auto register_addresses = [&]() -> absl::Status {
+      HEXAD_ASSIGN_OR_RETURN(const MemberRecords records,
+                             LoadMemberRecords(own_etcd_, GetTime() + kMemberRequestTimeout));
+      has_moved |= records.contains(member_.name) && !HasRecordedAddress(records, member_);
+      return RegisterEtcdAddresses(own_etcd_, member_, log_.GetMemberId());
+    };
+    while (state_.phase() != State::VERIFIED || !state_.has_leader() || !register_addresses().ok()) {
       Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
     }
+    if (has_moved) Sleep(kAddressPropagationDelay);
+    state_.set_is_announcing_address(false);
   }
 
   [[noreturn]] void PollEtcdStatus() {
