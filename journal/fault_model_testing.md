@@ -43,8 +43,8 @@ The same faults on real processes found one defect. When a site's three etcd mem
 member that was still replaying its log for the member list. Its etcd exited with "member count is unequal", and the member
 stayed down.
 
-`hexad verify` under load took two to three minutes on two contended cores. The two new scenarios therefore only wait for
-repair, and leave the comparison of copies to the next episode that destroys data, and to the end of the run.
+`hexad verify` under load took two to three minutes on two contended cores. The two new scenarios run it all the same, as does
+every episode that destroys data.
 
 ## The models
 
@@ -77,8 +77,7 @@ Two results bear on the design:
 Seed 2160592 got 54000 at the limit of 34 pages. The first guess was that the engine counts pages twice, or parents that do not
 change. A trace of the attempt showed 37 latched pages before the format page: 9 existing nodes, 24 new pages and 4 bitmaps. The
 transaction had written 153 KiB of rows, which the workload's author had thought impossible. So the test was wrong. It now
-accepts that error only from a transaction whose own rows fill over half of the limit, which none of 25,133 commits in 112
-other such seeds did.
+accepts that error only from a transaction whose [bound on pages](bug_loosened_checks.md#errors-in-the-simulator) exceeds the limit.
 
 ## Failures that a test accepted at first
 

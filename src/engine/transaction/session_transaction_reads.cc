@@ -154,6 +154,7 @@ const Snapshot& SessionTransaction::GetStatementSnapshot() {
 }
 
 Lsn SessionTransaction::ObserveLastCommit() {
+  if (engine_.role == Role::kDeposed) throw Error(sql_state::kCannotConnectNow, "this server is no longer the writer");
   if (!is_writer_) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "a replica does not know the last commit; ask the writer");
   }

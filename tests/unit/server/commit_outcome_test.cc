@@ -78,6 +78,13 @@ TEST(DeposedWriter, RefusesWritesAndEndsTheConnectionOfARead) {
   }
 }
 
+TEST(DeposedWriter, RefusesToReportTheLastCommitWithARetryableError) {
+  RunScenario([](Scenario& scenario) {
+    scenario.storage.CrashWriter();
+    EXPECT_THAT(scenario.client->RunQuery("SELECT hexad_last_commit_lsn()"), EndsWith("E:57P03 Z:I"));
+  });
+}
+
 TEST(DeposedWriter, ServesOtherSessionsDuringAWaitForAnLsn) {
   RunScenario([](Scenario& scenario) {
     EXPECT_EQ(scenario.client->RunQuery(fmt::format("SELECT hexad_wait_for_lsn({})", INT64_MAX)), "");
