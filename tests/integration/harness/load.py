@@ -25,8 +25,8 @@ DEFAULT_FLAGS = {
 def run_ledger_script(dsn: str, *flags: str) -> subprocess.CompletedProcess[str]:
     """Runs bench/ledger.py for the shortest duration in which a transaction commits after its warm-up.
 
-    pgbench's duration includes preparing its statements, and the warm-up starts with the first commit. The script checks
-    the tables before it reports an empty measurement, so a longer run follows only one whose checks have passed.
+    pgbench's duration includes preparing its statements, and the warm-up starts with the first commit. The script
+    checks the tables before it reports an empty measurement, so a longer run follows only one whose checks have passed.
     """
     for duration_s in (1, 10, 100):
         command = [sys.executable, str(REPOSITORY / "bench/ledger.py"), dsn, f"--duration={duration_s}", *flags]
