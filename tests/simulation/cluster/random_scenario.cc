@@ -10,6 +10,14 @@
 namespace hexad::simulation {
 namespace {
 
+// Once the cluster has recovered, no transaction may get an error that only a fault explains.
+void RunLoadWithoutFaults(Workload& workload) {
+  workload.GetErrorChecker().SetFaultsActive(false);
+  workload.StartBurst(20ms);
+  Sleep(300ms);
+  workload.GetErrorChecker().SetFaultsActive(true);
+}
+
 void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel fault_model) {
   Random& random = context.random;
   ClusterOperator& cluster_operator = context.cluster_operator;
@@ -48,6 +56,7 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
     RetireNode(context);
   }
   cluster_operator.RequireConvergence();
+  RunLoadWithoutFaults(context.cluster.GetWorkload());
   // These are the defences beyond the fault model. Within it, they would hide a loss of data behind a wait.
   for (const char* probe : {"recovery.incomplete_log", "storage.copy_diverged", "storage.page_invalid"}) {
     HEXAD_CHECK(context.simulator.GetProbeCount(probe) == 0, "probe {} ran within the fault model", probe);
