@@ -14,3 +14,13 @@ The two commits ran alternately, three times each. Figures are row changes a sec
 
 The writer took 11 µs of CPU for each row on both. Every median of fefa5da is within the range of 6d5c0c9, so these short runs show
 no cost. They could not show one of a few percent.
+
+48c6506 also validates each commit's redo, loads the catalog in parts and is compiled with `-fPIC`. In the same comparison, the host took
+up to 22 of the 32 cores during two of the three rounds. Those figures, marked with an asterisk, say nothing about either commit.
+
+| Scenario | 6d5c0c9 | 48c6506 |
+|---|---|---|
+| Capacity | 656,000; 127,000\*; 733,000 | 106,000\*; 141,000\*; 718,000 |
+| 256 connections, pipelines of 8 | 1,130,000; 168,000\*; 1,270,000 | 266,000\*; 278,000\*; 1,280,000 |
+| Without reads | 868,000; 396,000\*; 1,220,000 | 329,000\*; 1,150,000; 1,410,000 |
+| Data ten times the cache | 27,000\*; 50,000\*; 323,000 | 24,000\*; 314,000; 305,000 |
