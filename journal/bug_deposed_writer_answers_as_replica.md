@@ -8,8 +8,9 @@ That code means misuse, so a client does not retry it.
 **Cause.** Between its deposition and its restart, a server begins transactions as a replica does. Writes check for that state, and this
 function did not.
 
-**Fix.** It fails with 57P03, as a write does.
+**Fix.** The error must now pass the proof of leadership, so the connection ends with 08007, as for a read. The first version
+answered 57P03. A review rejected that: the call follows a commit, and a loop that retries both would pay twice.
 
-**Test.** `DeposedWriter.RefusesToReportTheLastCommitWithARetryableError`, which got 55000 before.
+**Test.** `DeposedWriter.RefusesWritesAndEndsTheConnectionOfARead`, which got 55000 and then 57P03 for this query before.
 
 **Cost.** None.

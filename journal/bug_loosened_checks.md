@@ -37,7 +37,7 @@ fault counts as active. At all other times, and in scripted scenarios, one does.
 Seed 5020064 of f5a186c got 54000 at a limit of 34 pages. A trace showed that the commit needed 25 new pages and 12 existing ones, all on
 the paths to its keys, so the refusal was right. The old bound counted only rows. The new one counts half-full leaves for the written
 and erased rows, overflow pages, two shared leaves for each group, three inner nodes, four bitmaps, and three pages for a schema change.
-It is an estimate. Of 35,589 commits in 1,000 seeds, each that changed 15 pages or more stayed at least one page below it, and it would
+It is an estimate, and wider than the old bound for rows without overflow pages. Transactions on scratch trees remain exempt. Of 35,589 commits in 1,000 seeds, each that changed 15 pages or more stayed at least one page below it, and it would
 have tolerated a refusal of 28.
 
 A first version also took the time before the first fault for free of faults. Seed 13000945 then got 57P03: the volume grew onto
@@ -53,8 +53,8 @@ slowdown from multiplying the requests. A fix has to tell a silent relay from sl
 
 | Test | Cause | Fix |
 |---|---|---|
-| `test_rolling_restart` | A writer that hands over accepts connections and refuses their writes, so the load returned to it and left again. With a slow etcd it lost 88 connections | The load reaches that server through a port that stops accepting once the load has connected, and abandons no slow connection. With the same slow etcd it lost exactly 16 |
+| `test_rolling_restart` | A writer that hands over accepts connections and refuses their writes, so the load returned to it and left again. With a slow etcd it lost 88 connections | The load reaches that server through a port that stops accepting once the load has connected, and abandons no slow connection. With the same slow etcd it lost exactly 16. That hides the cause, which is not fixed: `test_clients_do_not_return_to_a_writer_that_hands_over` keeps the original load as an expected failure |
 | `test_node_signs_nothing_for_peers_that_have_given_up` | `local up --no-servers` waits only 3 s for the nodes to listen. Inferred from the code | The test waits until the node listens |
-| `test_reference_ledger_passes_its_checks` | pgbench's 3 s include preparing its statements, while the warm-up of 2 s starts with the first commit | A run that passes its checks and measures nothing is followed by a longer one, which must pass too |
+| `test_reference_ledger_passes_its_checks` | pgbench's 3 s include preparing its statements, while the warm-up of 2 s starts with the first commit | None. It failed once, at a load average near 300. Repeating it with longer durations was tried, and a review rejected that as looser |
 | `quorum/verify_fails_when_a_copy_moves` | It needed five moves within 30 s | It verifies for 30 s, and until five copies have moved |
 | `standalone/container_memory_limit` | Three nodes were silent during its load, which was rightly refused | The load repeats a `COPY` that was rolled back with 57P03 |

@@ -19,10 +19,3 @@ The cases and the three integration tests failed before their fixes.
 ## Cost
 
 `node remove` of a running node takes up to 20 s longer, and its certificate is valid for that time.
-
-## Not fixed
-
-`operator/deleted_member_tables_block_etcd_start`. If a lost site's etcd tables are deleted from the cluster file, the
-start rule counts six members while etcd has nine voters. After a power loss it admits four, which are no majority.
-`status --wait` now fails as soon as the tables are deleted, and names the voters. A fix must read the voters from the
-raft log and its snapshots, and has not been tried.

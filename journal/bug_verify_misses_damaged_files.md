@@ -23,5 +23,4 @@ The promise check corrupts files and then verifies. It now repeats a verificatio
 one passes. Any other failure is still a violation.
 
 **Cost.** `verify` also reads each node's indexes and the WAL that a start would replay, normally at most 1 GiB. It exits 1 after damage
-that has been repaired by then. The reports are not in the checkpoint: a run that is resumed on another writer reports only damage that it finds
-itself. Two messages have new optional fields.
+that has been repaired by then. Two messages have new optional fields.

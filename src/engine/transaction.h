@@ -105,8 +105,7 @@ class Transaction {
   virtual void RestoreReadView(const ReadView& view) = 0;
 
   // A position that covers every commit that any session has had acknowledged, and all of this session's. Throws 55000
-  // on a replica, 57P03 on a deposed writer, and 25001 if the transaction has uncommitted writes, which no position
-  // covers yet.
+  // on a replica, and 25001 if the transaction has uncommitted writes, which no position covers yet.
   virtual Lsn ObserveLastCommit() = 0;
   // Moves the statement's snapshot to at least `lsn`, which is visible. Throws 25001 if it is older and has been read.
   virtual void AdvanceSnapshot(Lsn lsn) = 0;

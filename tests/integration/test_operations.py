@@ -109,6 +109,24 @@ def test_rolling_restart(create_cluster, start_load):
     cluster.verify_copies()
 
 
+class ConnectionsMovedAgain(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=ConnectionsMovedAgain, strict=False, reason="a known issue; a fast handover hides it")
+def test_clients_do_not_return_to_a_writer_that_hands_over(create_cluster, start_load):
+    cluster = create_cluster()
+    load = start_load(cluster.dsn)
+    cluster.stop_processes("server-a1")
+    cluster.start_processes("server-a1")
+    cluster.run_command("status", "--wait", DEFAULT_TIMEOUT_S)
+    load.wait_for_commits()
+    lost_connection_count = load.finish_and_verify()["lost_connections"]
+    if lost_connection_count > 16:
+        raise ConnectionsMovedAgain(lost_connection_count)
+    assert lost_connection_count == 16
+
+
 def test_status_waits_for_current_reports(create_cluster):
     # The controller takes 2 s to declare a paused node silent, and until then counts its copies.
     cluster = create_cluster()

@@ -4,18 +4,23 @@ import contextlib
 import re
 import shutil
 import subprocess
+import sys
 import time
 
 import psycopg
 import pytest
 
-from harness import REPOSITORY, run_hexad, run_ledger_script, wait_until
+from harness import REPOSITORY, run_hexad, wait_until
 
 BENCH_FLAGS = ("--accounts=1000", "--connections=2", "--threads=1", "--warmup=0", "--duration=1")
-LEDGER_FLAGS = ("--accounts=1000", "--clients=2")
 ACCOUNTS = "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, holder text NOT NULL)"
 ENTRIES = """CREATE TABLE entries (account_id bigint, transfer_id bigint, leg int, amount bigint,
     reference_high bigint, reference_low bigint, memo text)"""
+
+
+def run_ledger_script(dsn):
+    command = [sys.executable, REPOSITORY / "bench/ledger.py", dsn, "--accounts=1000", "--clients=2", "--duration=1"]
+    return subprocess.run(command, capture_output=True, text=True, timeout=600)
 
 
 @pytest.fixture
@@ -36,14 +41,14 @@ def test_benchmarks_refuse_tables_of_the_user(cluster, connection, table, statem
     expected_rows = connection.execute(f"SELECT * FROM {table}").fetchall()
     results = [run_hexad("bench", "--dsn", cluster.dsn, *BENCH_FLAGS, *flags, check=False)
                for flags in ([], ["--skip-load"])]
-    for result in (*results, run_ledger_script(cluster.dsn, *LEDGER_FLAGS)):
+    for result in (*results, run_ledger_script(cluster.dsn)):
         assert result.returncode != 0 and f"the table {table} was not created by this benchmark" in result.stderr
     assert connection.execute(f"SELECT * FROM {table}").fetchall() == expected_rows
 
 
 def test_benchmarks_replace_the_tables_of_each_other(cluster, connection):
     run_hexad("bench", "--dsn", cluster.dsn, *BENCH_FLAGS)
-    result = run_ledger_script(cluster.dsn, *LEDGER_FLAGS)
+    result = run_ledger_script(cluster.dsn)
     assert result.returncode == 0, result.stderr
     run_hexad("bench", "--dsn", cluster.dsn, *BENCH_FLAGS)
 

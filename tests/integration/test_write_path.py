@@ -3,10 +3,11 @@
 import json
 import re
 import subprocess
+import sys
 
 import pytest
 
-from harness import run_hexad, run_ledger_script
+from harness import REPOSITORY, run_hexad
 
 MEBIBYTE = 1 << 20
 COPY_COUNT = 6
@@ -29,9 +30,8 @@ def count_storage_socket_bytes(cluster):
 @pytest.mark.parametrize("distribution", ["zipf", "uniform"])
 @pytest.mark.parametrize("mode", [[], ["--interactive"]], ids=["pipelined", "interactive"])
 def test_reference_ledger_passes_its_checks(cluster, distribution, mode):
-    result = run_ledger_script(cluster.dsn, "--distribution", distribution, *mode, "--accounts=20000", "--clients=8",
-                               "--threads=2")
-    assert result.returncode == 0, result.stderr
+    command = [sys.executable, REPOSITORY / "bench/ledger.py", cluster.dsn, "--distribution", distribution, *mode]
+    subprocess.run([*command, "--accounts=20000", "--clients=8", "--threads=2", "--duration=1"], check=True)
     cluster.verify_copies()
 
 

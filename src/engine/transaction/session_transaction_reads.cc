@@ -154,8 +154,9 @@ const Snapshot& SessionTransaction::GetStatementSnapshot() {
 }
 
 Lsn SessionTransaction::ObserveLastCommit() {
-  if (engine_.role == Role::kDeposed) throw Error(sql_state::kCannotConnectNow, "this server is no longer the writer");
   if (!is_writer_) {
+    // On a deposed writer, the output barrier then replaces this error with 08007, as for any read.
+    RecordObservation(Lsn());
     throw Error(sql_state::kObjectNotInPrerequisiteState, "a replica does not know the last commit; ask the writer");
   }
   if (write_set_.GetWriteCount() > 0) {

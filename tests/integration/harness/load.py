@@ -2,11 +2,10 @@ import json
 import re
 import signal
 import subprocess
-import sys
 import threading
 from typing import Any
 
-from .cluster import BINARY, REPOSITORY
+from .cluster import BINARY
 from .waiting import DEFAULT_TIMEOUT_S, wait_until
 
 PROGRESS_PATTERN = re.compile(r"(\d+) row changes/s")
@@ -20,20 +19,6 @@ DEFAULT_FLAGS = {
     "duration": 900,
     "recovery_timeout": DEFAULT_TIMEOUT_S,
 }
-
-
-def run_ledger_script(dsn: str, *flags: str) -> subprocess.CompletedProcess[str]:
-    """Runs bench/ledger.py for the shortest duration in which a transaction commits after its warm-up.
-
-    pgbench's duration includes preparing its statements, and the warm-up starts with the first commit. The script
-    checks the tables before it reports an empty measurement, so a longer run follows only one whose checks have passed.
-    """
-    for duration_s in (1, 10, 100):
-        command = [sys.executable, str(REPOSITORY / "bench/ledger.py"), dsn, f"--duration={duration_s}", *flags]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=600)
-        if "no transaction committed after the" not in result.stderr:
-            break
-    return result
 
 
 class Load:

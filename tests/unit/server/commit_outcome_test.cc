@@ -65,7 +65,7 @@ TEST(DeposedWriter, CompletesThePoolsResetQueries) {
 TEST(DeposedWriter, RefusesWritesAndEndsTheConnectionOfARead) {
   for (const char* query :
        {kSelectPayments, "SELECT id FROM accounts WHERE id = 7", "SELECT id FROM absent", "COPY accounts TO STDOUT",
-        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM accounts"}) {
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM accounts", "SELECT hexad_last_commit_lsn()"}) {
     SCOPED_TRACE(query);
     RunScenario([&](Scenario& scenario) {
       scenario.storage.CrashWriter();
@@ -76,13 +76,6 @@ TEST(DeposedWriter, RefusesWritesAndEndsTheConnectionOfARead) {
       EXPECT_EQ(scenario.client->RunQuery(query), "FATAL:08007 EOF");
     });
   }
-}
-
-TEST(DeposedWriter, RefusesToReportTheLastCommitWithARetryableError) {
-  RunScenario([](Scenario& scenario) {
-    scenario.storage.CrashWriter();
-    EXPECT_THAT(scenario.client->RunQuery("SELECT hexad_last_commit_lsn()"), EndsWith("E:57P03 Z:I"));
-  });
 }
 
 TEST(DeposedWriter, ServesOtherSessionsDuringAWaitForAnLsn) {
