@@ -88,9 +88,10 @@ class ClusterVolume final : public Volume {
 
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override {
     HEXAD_RETURN_IF_ERROR(WaitForPosition(lsn, deadline));
-    // The view has every cut up to the durable LSN's epoch.
+    // Each cut up to the durable LSN's epoch is in the view, or the follower has crossed it.
     if (lsn.GetEpoch() != GetDurableLsn().GetEpoch() && lsn.GetCounter() != 0 &&
-        IsVoid(state_.metadata.GetView()->volume->volume_epoch(), lsn)) [[unlikely]] {
+        (IsVoid(state_.metadata.GetView()->volume->volume_epoch(), lsn) || follower_->IsVoidByCrossedCut(lsn)))
+        [[unlikely]] {
       return MakeError(absl::StatusCode::kNotFound, "LSN {} is not durable: a later writer's recovery discarded it",
                        lsn);
     }

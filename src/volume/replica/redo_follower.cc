@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/chunk.h"
 #include "protocol/cuts.h"
@@ -332,11 +333,27 @@ absl::Status RedoFollower::CrossCut(Lsn cut, Lsn opened_lsn) {
   }
   RecordProbe("replica.crossed_cut");
   std::string().swap(incomplete_chunks_);
+  RecordCrossedCut(cut, opened_lsn.GetEpoch());
   backlog_.AddCut(opened_lsn);
   state_.durable_lsn.Raise(opened_lsn);
   backlog_.NotifyDurability();
   listener_.HandleRedo({}, opened_lsn);
   return absl::OkStatus();
+}
+
+void RedoFollower::RecordCrossedCut(Lsn last_lsn, Epoch opened_epoch) {
+  const std::scoped_lock lock(crossed_cuts_mutex_);
+  pb::Cut& cut = *crossed_cuts_.add_cuts();
+  cut.set_opened_epoch(opened_epoch);
+  cut.set_last_lsn(last_lsn.GetValue());
+  if (std::cmp_greater(crossed_cuts_.cuts_size(), state_.options.max_cut_count)) {
+    crossed_cuts_.mutable_cuts()->DeleteSubrange(0, 1);
+  }
+}
+
+bool RedoFollower::IsVoidByCrossedCut(Lsn lsn) const {
+  const std::scoped_lock lock(crossed_cuts_mutex_);
+  return IsVoid(crossed_cuts_, lsn);
 }
 
 }  // namespace hexad::volume

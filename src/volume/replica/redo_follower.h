@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -49,6 +50,9 @@ class RedoFollower {
   // Thread-safe. The time since this replica last had a writer, or since its start. Absent while it has one, and after
   // Stop.
   [[nodiscard]] std::optional<Duration> GetDetachedDuration() const;
+  // Thread-safe. True if a cut that this server has crossed voids `lsn`. A forwarder can send a cut that the view
+  // lacks.
+  [[nodiscard]] bool IsVoidByCrossedCut(Lsn lsn) const;
   // True while a stream of redo is open.
   [[nodiscard]] bool IsAttached() const { return is_attached_ && !is_stopped_; }
 
@@ -88,6 +92,7 @@ class RedoFollower {
   // These need `delivery_mutex_`, and change neither the position nor the backlog if they fail.
   absl::Status ApplyFrame(const AppendFrame& frame);
   absl::Status CrossCut(Lsn cut, Lsn opened_lsn);
+  void RecordCrossedCut(Lsn last_lsn, Epoch opened_epoch);
 
   VolumeState& state_;
   VolumeListener& listener_;
@@ -101,6 +106,9 @@ class RedoFollower {
   size_t forwarded_stream_count_ = 0;
   std::atomic<bool> is_attached_ = false;
   std::atomic<TimePoint> detachment_time_;
+  mutable std::mutex crossed_cuts_mutex_;
+  // Only `cuts` is used. It omits those that an attachment skipped, which the view has.
+  pb::VolumeEpoch crossed_cuts_;
 
   // The chunks of a transaction whose end has not arrived.
   std::string incomplete_chunks_;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 #include <limits>
+#include <map>
 
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/cluster/page_engine.h"
@@ -367,6 +368,48 @@ TEST_F(LibraryMisuseTest, CommitThatRecoveryDiscardedIsNotReportedDurable) {
       EXPECT_EQ(volume.WaitUntilDurable(durable_lsn, GetTime() + 5s), absl::OkStatus());
       ExpectError(volume.WaitUntilDurable(discarded_lsn, GetTime() + 5s), StatusCode::kNotFound, "discarded");
     });
+  });
+}
+
+TEST_F(LibraryMisuseTest, ReplicaWithoutEtcdKnowsTheCutThatItsForwarderSent) {
+  RunTest([&] {
+    std::map<std::string, PageEngine*> replicas;
+    for (const std::string name : {"engine-b1", "engine-b2", "engine-b3"}) {
+      PageEngine& engine = engines_.emplace_back(*cluster_, name, "b");
+      engine.GetOptions().is_preferred_writer = false;
+      // The attachment to the isolated writer must outlast the failover.
+      engine.GetOptions().silence_timeout = 30s;
+      ASSERT_TRUE(WaitUntil([&] { return engine.IsAttached(); }, 20s));
+      replicas[name] = &engine;
+    }
+    ExpectCommit(*writer_);
+    Sleep(2s);
+    const pb::ServerStatus status = operator_->FetchServerStatus(writer_->GetMachine()).value();
+    const auto forwarded =
+        std::ranges::find_if(status.replicas(), [](const auto& entry) { return !entry.forwarder().empty(); });
+    ASSERT_NE(forwarded, status.replicas().end());
+    PageEngine& replica = *replicas.extract(forwarded->name()).mapped();
+    PageEngine& forwarder = *replicas.extract(forwarded->forwarder()).mapped();
+    PageEngine& successor = *replicas.begin()->second;
+
+    Simulator& simulator = cluster_->GetSimulator();
+    simulator.GetKeyValueStore().BlockHost(replica.GetMachine());
+    simulator.GetKeyValueStore().BlockHost(forwarder.GetMachine());
+    simulator.IsolateMachine(writer_->GetMachine());
+    Lsn durable_lsn;
+    Lsn discarded_lsn;
+    writer_->UseVolume([&](Volume& volume) {
+      durable_lsn = volume.GetDurableLsn();
+      discarded_lsn = volume.Append(CreateTransaction(kPage, "discarded"));
+    });
+    ASSERT_TRUE(WaitUntil([&] { return successor.IsPromoted(); }, 20s));
+    simulator.GetKeyValueStore().UnblockHost(forwarder.GetMachine());
+    for (PageEngine* engine : {&successor, &forwarder, &replica}) {
+      engine->UseVolume([&](Volume& volume) {
+        ExpectError(volume.WaitUntilDurable(discarded_lsn, GetTime() + 20s), StatusCode::kNotFound, "discarded");
+        EXPECT_EQ(volume.WaitUntilDurable(durable_lsn, GetTime() + 5s), absl::OkStatus());
+      });
+    }
   });
 }
 
