@@ -194,7 +194,10 @@ void WriterTerm::Depose(std::string reason) {
 void WriterTerm::Stop() {
   is_stopped_ = true;
   is_promoted_ = false;
-  if (LogWriter* log_writer = published_log_writer_.exchange(nullptr)) log_writer->StopStreams();
+  if (LogWriter* log_writer = published_log_writer_.exchange(nullptr)) {
+    log_writer->StopStreams();
+    publisher_->StopStreams();
+  }
 }
 
 void WriterTerm::AppendEmptyCommit() {

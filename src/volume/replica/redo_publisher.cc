@@ -119,6 +119,7 @@ absl::Status RedoPublisher::ReceiveReports(Channel& channel, ForwardingTree::Mem
   pb::ReplicaReport report;
   while (true) {
     HEXAD_RETURN_IF_ERROR(channel.ReceiveMessage(report, GetTime() + 2 * state_.options.silence_timeout));
+    if (is_stopped_) return absl::AbortedError("this server is no longer the writer");
     const TimePoint now = GetTime();
     const std::scoped_lock lock(mutex_);
     tree_.HandleReport(member, report, now);

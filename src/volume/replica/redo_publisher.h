@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
@@ -22,6 +23,8 @@ class RedoPublisher {
 
   // Serves one replica until the stream fails. The caller has confirmed that this server is still the writer.
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
+  // Ends each replica's stream at its next report.
+  void StopStreams() { is_stopped_ = true; }
 
   // The oldest snapshot of any replica that may still use it, or Lsn::GetMax(). A silent replica keeps its snapshots
   // for `max_snapshot_age`, unless its process has evidently ended.
@@ -54,6 +57,7 @@ class RedoPublisher {
 
   VolumeState& state_;
   RedoBacklog& backlog_;
+  std::atomic<bool> is_stopped_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;
   std::string likely_successor_;

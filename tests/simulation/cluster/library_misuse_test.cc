@@ -413,6 +413,26 @@ TEST_F(LibraryMisuseTest, ReplicaWithoutEtcdKnowsTheCutThatItsForwarderSent) {
   });
 }
 
+TEST_F(LibraryMisuseTest, ReplicaWithoutEtcdDetachesFromADeposedHost) {
+  RunTest([&] {
+    PageEngine& replica = StartReplica();
+    PageEngine& successor = engines_.emplace_back(*cluster_, "engine-c", "c");
+    successor.GetOptions().is_preferred_writer = false;
+    ASSERT_TRUE(WaitUntil([&] { return successor.IsAttached(); }, 20s));
+    ExpectCommit(*writer_);
+    const auto exports_lag = [&] {
+      std::string metrics;
+      replica.UseVolume([&](Volume&) { metrics = replica.GetMachine().GetEnvironment().GetMetrics().RenderMetrics(); });
+      return metrics.find("hexad_replica_lag_seconds{") != std::string::npos;
+    };
+    ASSERT_FALSE(exports_lag());
+    cluster_->GetSimulator().GetKeyValueStore().BlockHost(replica.GetMachine());
+    operator_->RequestSwitchover(successor.GetMachine());
+    ASSERT_TRUE(WaitUntil([&] { return successor.IsPromoted(); }, 20s));
+    EXPECT_TRUE(WaitUntil(exports_lag, 10s));
+  });
+}
+
 TEST_F(LibraryMisuseTest, DeposedHostKeepsRunningAndAnotherServerTakesOver) {
   RunTest([&] {
     PageEngine& successor = StartReplica();
