@@ -57,6 +57,8 @@ class Cursor {
   virtual void ExpectFullRead() {}
   // Moves to the next entry, or to the first. The views are valid until the next call. Stays false after the last.
   virtual bool ReadNext(std::string_view& key, std::string_view& value) = 0;
+  // Roughly the bytes of the pages and values that the cursor has copied.
+  [[nodiscard]] virtual size_t GetBufferBytes() const { return 0; }
 };
 
 // A statement's snapshot, and the transaction's writes that it sees. It must be destroyed before the transaction ends
@@ -155,8 +157,8 @@ class Transaction {
   virtual bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
   // LockAndGet as under kReadCommitted, at either level.
   virtual bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) = 0;
-  // While true, the caller may release the row lock that it took last as soon as it has examined the row. A request
-  // with kNoWaitLockTimeout waits for that decision.
+  // While true, the caller may release the two row locks that it took last as soon as it has examined the row. A
+  // request with kNoWaitLockTimeout waits for that decision.
   virtual void SetLocksProvisional(bool are_provisional) = 0;
 
   // Locks `key`, then inserts unless it is present in the latest committed state or the transaction's own writes. Under

@@ -400,11 +400,15 @@ QueryProcessor::BoundPortal& QueryProcessor::BindPortal(std::string_view name, c
       throw engine::Error(sql_state::kProgramLimitExceeded, "a session may have at most {} open portals",
                           options_.max_portal_count);
     }
-    bound = &named_portals_[std::string(name)];
+    auto entry = named_portals_.find(name);
+    if (entry == named_portals_.end()) {
+      entry = named_portals_.emplace(name, BoundPortal{.portal = session_.CreatePortal(name)}).first;
+    }
+    bound = &entry->second;
     if (bound->IsOpen()) throw engine::Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
   }
   bound->statement.reset();
-  if (bound->portal == nullptr) bound->portal = session_.CreatePortal(/*is_named=*/!name.empty());
+  if (bound->portal == nullptr) bound->portal = session_.CreatePortal();
   session_.Bind(*bound->portal, statement);
   return *bound;
 }

@@ -121,9 +121,9 @@ class Session {
   // Throws 25P02 for a statement that returns rows, if the transaction block has failed.
   virtual void CheckDescribable(const PreparedStatement& statement) const = 0;
 
-  // A session has few portals without a name, so only the memory of the named ones is limited.
-  virtual std::unique_ptr<Portal> CreatePortal(bool is_named) = 0;
-  std::unique_ptr<Portal> CreatePortal() { return CreatePortal(/*is_named=*/false); }
+  // A session has few portals without a name, so only the memory of the named ones is limited. Throws 53200.
+  virtual std::unique_ptr<Portal> CreatePortal(std::string_view name) = 0;
+  std::unique_ptr<Portal> CreatePortal() { return CreatePortal(""); }
   virtual void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) = 0;
   // Follows Bind, unless Execute follows at once. Locks the statement's table and, for a SELECT, fixes what the portal
   // sees: the snapshot and the transaction's writes so far. Reads and locks no row.

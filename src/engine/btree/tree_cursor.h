@@ -26,6 +26,9 @@ class TreeCursor {
   // As Cursor::ExpectFullRead.
   void ExpectFullRead();
 
+  // As Cursor::GetBufferBytes.
+  [[nodiscard]] size_t GetBufferBytes() const { return sizeof(leaf_) + overflow_value_.capacity(); }
+
   // As Cursor::ReadNext.
   bool ReadNext(std::string_view& key, std::string_view& value) {
     while (begin_index_ >= end_index_) {

@@ -43,6 +43,8 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
   std::atomic<bool> is_blocking = false;
   // The row lock that the owner is taking or holds only to examine the row, or zero.
   std::atomic<uint64_t> provisional_hash = 0;
+  // The one before it, as ON CONFLICT holds a row while it locks the row's index entry. Stored first, and loaded last.
+  std::atomic<uint64_t> previous_provisional_hash = 0;
 
   // For tree locks. `shared_trees` is changed under `shared_trees_lock`, by the owner or while it waits for a tree
   // lock.

@@ -165,7 +165,9 @@ bool RowLocks::TryAcquireAfterProvisionalHolders(LockOwner& owner, uint64_t hash
     const std::scoped_lock lock(shard.lock);
     const LockOwner* const holder = shard.TryAcquire(hash, owner);
     if (holder == nullptr) return true;
-    if (holder->provisional_hash.load(std::memory_order_relaxed) != hash) break;
+    if (holder->provisional_hash.load(std::memory_order_acquire) != hash &&
+        holder->previous_provisional_hash.load(std::memory_order_relaxed) != hash)
+      break;
   }
   return false;
 }

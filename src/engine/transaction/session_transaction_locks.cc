@@ -50,6 +50,7 @@ bool SessionTransaction::LockAndGetLatest(TreeId tree, std::string_view key, std
 void SessionTransaction::SetLocksProvisional(bool are_provisional) {
   are_locks_provisional_ = are_provisional;
   owner_.provisional_hash.store(0, std::memory_order_relaxed);
+  owner_.previous_provisional_hash.store(0, std::memory_order_relaxed);
 }
 
 bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value) {
@@ -195,7 +196,11 @@ void SessionTransaction::LockRow(WriteSet::Row& row) {
 
 void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits) {
   const auto prepare_to_run = [this] { prefetcher_.PrefetchLeaves(); };
-  if (are_locks_provisional_) owner_.provisional_hash.store(row.hash, std::memory_order_relaxed);
+  if (are_locks_provisional_) {
+    const uint64_t previous_hash = owner_.provisional_hash.load(std::memory_order_relaxed);
+    owner_.previous_provisional_hash.store(previous_hash, std::memory_order_relaxed);
+    owner_.provisional_hash.store(row.hash, std::memory_order_release);
+  }
   if (reservation_.AcquireLock(row.hash, limits, prepare_to_run) == RowLocks::Acquisition::kAlreadyHeld) return;
   row.is_locked = true;
   locked_rows_.push_back(&row - write_set_.GetRows().data());

@@ -36,6 +36,9 @@ class TransactionCursor final : public Cursor {
     if (committed_) committed_->ExpectFullRead();
   }
   bool ReadNext(std::string_view& key, std::string_view& value) override;
+  [[nodiscard]] size_t GetBufferBytes() const override {
+    return own_value_.capacity() + (committed_ ? committed_->GetBufferBytes() : 0);
+  }
 
  private:
   bool ReadMergedEntry(std::string_view& key, std::string_view& value);

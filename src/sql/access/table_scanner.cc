@@ -78,12 +78,17 @@ void TableScanner::Open(std::optional<uint64_t> row_limit) {
 }
 
 bool TableScanner::IsSmall() const {
+  return plan_.table.generate_rows == nullptr && GetAllocatedBytes() <= kMaxRetainedBytes;
+}
+
+size_t TableScanner::GetAllocatedBytes() const {
   size_t byte_count = GetAllocatedStringBytes(row_) + entry_buffer_.capacity() + row_buffer_.capacity() +
                       locked_row_buffer_.capacity() + start_suffix_.capacity() + end_suffix_.capacity() +
                       prefixes_.capacity() * sizeof(std::string) + entries_.capacity() * sizeof(IndexEntry);
   for (const std::string& prefix : prefixes_) byte_count += prefix.capacity();
   for (const IndexEntry& entry : entries_) byte_count += entry.key.capacity() + entry.value.capacity();
-  return byte_count <= kMaxRetainedBytes && plan_.table.generate_rows == nullptr;
+  for (const Row& row : view_rows_) byte_count += row.size() * sizeof(Value) + GetAllocatedStringBytes(row);
+  return byte_count + (cursor_ == nullptr ? 0 : cursor_->GetBufferBytes());
 }
 
 void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {

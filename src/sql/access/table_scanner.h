@@ -73,6 +73,8 @@ class TableScanner {
   }
   // Whether a closed scanner holds so little memory that its statement should keep it.
   [[nodiscard]] bool IsSmall() const;
+  // Roughly all the memory that the scanner and its cursor hold.
+  [[nodiscard]] size_t GetAllocatedBytes() const;
   // A locked row is held encoded twice, and decoded.
   [[nodiscard]] size_t GetBufferBytes() const {
     return 2 * locked_row_buffer_.capacity() + row_buffer_.capacity() + entry_buffer_.capacity();

@@ -1,6 +1,7 @@
 #include "sql/parser/query_shape.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/ascii.h"
@@ -21,7 +22,8 @@ bool IsWordPart(char character) { return IsWordStart(character) || absl::ascii_i
 // Bounds the parse tree's depth, up to a constant factor. Any word or operator may add a level, up to the next
 // separator of a flat list (a comma, AND, OR, WHEN), and a bracketed group adds its own depth to the item that contains
 // it. The nodes of the lists themselves are not counted: between two groups there is at most one statement, clause, OR
-// and AND.
+// and AND. An operator's second character and the word after it are not counted, so one level has at most three tokens.
+// Neither are dots and sibling groups, which form only flat lists, as in a.b[1][2].
 class DepthEstimator {
  public:
   void AddOperator() {
@@ -29,7 +31,7 @@ class DepthEstimator {
     UpdateDepth();
   }
 
-  void AddWord(absl::string_view word) {
+  void AddWord(absl::string_view word, bool follows_operator) {
     const auto is_keyword = [word](absl::string_view keyword) {
       return word.size() == keyword.size() && absl::EqualsIgnoreCase(word, keyword);
     };
@@ -49,7 +51,7 @@ class DepthEstimator {
           is_keyword("atomic")) {
         ++chain_depth_;
       }
-      AddOperator();
+      follows_operator ? UpdateDepth() : AddOperator();
     }
   }
 
@@ -65,10 +67,10 @@ class DepthEstimator {
   }
 
   void OpenGroup(bool is_case, bool starts_item = false) {
-    AddOperator();
-    groups_.push_back({.outer_depth = groups_.back().outer_depth + groups_.back().item_depth,
+    groups_.push_back({.outer_depth = groups_.back().outer_depth + groups_.back().item_depth + 1,
                        .is_case = is_case,
                        .starts_item = starts_item});
+    UpdateDepth();
   }
 
   // Returns true if the group starts an item of a list and is itself a list, as in SET a = 1, (b, c) = (2, 3).
@@ -97,7 +99,7 @@ class DepthEstimator {
 
   void PopGroup() {
     EndItem();
-    const size_t depth = groups_.back().max_depth;
+    const size_t depth = groups_.back().max_depth + 1;
     groups_.pop_back();
     groups_.back().nested_depth = std::max(groups_.back().nested_depth, depth);
   }
@@ -122,6 +124,7 @@ class ShapeScanner {
     size_t token_count = 0;
     while (offset_ < text_.size()) {
       if (SkipSpaceOrComment()) continue;
+      follows_operator_ = std::exchange(is_operator_, false);
       previous_ = ScanToken();
       if (++token_count > kMaxQueryTokens) {
         throw Error(sql_state::kProgramLimitExceeded, "query exceeds the limit of {} tokens", kMaxQueryTokens);
@@ -181,7 +184,7 @@ class ShapeScanner {
       ScanParameterOrDollarString();
     } else if (character == '"') {
       SkipQuoted('"', /*has_backslash_escapes=*/false);
-      depth_.AddOperator();
+      if (!follows_operator_ && previous_ != Token::kDot) depth_.AddOperator();
     } else {
       return ScanPunctuation();
     }
@@ -202,8 +205,11 @@ class ShapeScanner {
       depth_.OpenGroup(/*is_case=*/false, /*starts_item=*/character == '(' && previous_ == Token::kCommaOrSet);
     } else if (character == ')' || character == ']') {
       if (depth_.CloseBracket()) return Token::kEndOfRow;
-    } else {
+    } else if (character != '.') {
+      is_operator_ = true;
       depth_.AddOperator();
+      // Such as ||, ::, <= and <>. A sign is an operator of its own.
+      if (Peek() == '|' || Peek() == ':' || Peek() == '=' || Peek() == '>') ++offset_;
     }
     if (absl::ascii_iscntrl(character) || character == '&') is_shareable_ = false;
     if (character == '.') return Token::kDot;
@@ -218,7 +224,7 @@ class ShapeScanner {
       is_shareable_ = false;
       if (word == "e" || word == "E") return ScanString(/*has_backslash_escapes=*/true);
     }
-    if (previous_ != Token::kDot) depth_.AddWord(word);
+    if (previous_ != Token::kDot) depth_.AddWord(word, follows_operator_);
     return absl::EqualsIgnoreCase(word, "set") ? Token::kCommaOrSet : Token::kOther;
   }
 
@@ -286,6 +292,9 @@ class ShapeScanner {
   // The text before this offset is in `shape_.key`.
   size_t copied_offset_ = 0;
   Token previous_ = Token::kOther;
+  // Whether the current and the previous token are operators that `depth_` has counted.
+  bool is_operator_ = false;
+  bool follows_operator_ = false;
   bool is_shareable_ = true;
   QueryShape shape_;
   DepthEstimator depth_;

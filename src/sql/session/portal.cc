@@ -8,6 +8,8 @@ namespace hexad::sql {
 namespace {
 
 constexpr size_t kMaxReusedParameterBytes = 4096;
+// The limit on the number of portals bounds shorter names.
+constexpr size_t kMaxUnchargedNameBytes = 256;
 
 }  // namespace
 
@@ -36,6 +38,12 @@ void PortalSet::ReleaseExpressionBytes(const Plan* plan, size_t byte_count) {
     portal.expression_bytes_ -= released_bytes;
     byte_count -= released_bytes;
   }
+}
+
+SessionPortal::SessionPortal(PortalSet& portals, ExecutionContext& context, RetainedMemory& memory,
+                             std::string_view name)
+    : portals_(portals), context_(context), is_named_(!name.empty()), memory_share_(memory), name_share_(memory) {
+  if (name.size() > kMaxUnchargedNameBytes) name_share_.SetBytes(name.size());
 }
 
 void SessionPortal::BindStatement(const std::shared_ptr<PreparedStatement>& statement) {
@@ -78,7 +86,8 @@ size_t SessionPortal::GetParameterBytes() const {
 size_t SessionPortal::GetRetainedBytes() const {
   // A named statement has its own share.
   const size_t statement_bytes = statement_->memory_share.GetBytes() == 0 ? statement_->GetMemoryBytes() : 0;
-  return statement_bytes + GetParameterBytes() + expression_bytes_ + row_bytes_;
+  const size_t stream_bytes = rows_ == nullptr ? 0 : rows_->GetBufferBytes();
+  return statement_bytes + GetParameterBytes() + expression_bytes_ + row_bytes_ + stream_bytes;
 }
 
 void SessionPortal::Open(std::shared_ptr<Plan> plan, bool has_source) {

@@ -30,8 +30,8 @@ class SessionPortal final
     kFailed,
   };
 
-  SessionPortal(PortalSet& portals, ExecutionContext& context, RetainedMemory& memory, bool is_named)
-      : portals_(portals), context_(context), is_named_(is_named), memory_share_(memory) {}
+  // Charges the caller's copy of `name` until the portal is destroyed. Throws 53200.
+  SessionPortal(PortalSet& portals, ExecutionContext& context, RetainedMemory& memory, std::string_view name);
   SessionPortal(const SessionPortal&) = delete;
   SessionPortal& operator=(const SessionPortal&) = delete;
 
@@ -43,7 +43,7 @@ class SessionPortal final
   [[nodiscard]] const std::shared_ptr<SessionStatement>& GetStatement() const { return statement_; }
   // Counts what a named portal holds now as retained memory. Throws 53200.
   void ChargeMemory() {
-    if (is_named_) memory_share_.SetBytes(GetRetainedBytes());
+    if (is_named_) memory_share_.SetBytes(GetRetainedBytes(), statement_->IsTransactionExit());
   }
 
   [[nodiscard]] State GetState() const { return state_; }
@@ -79,6 +79,7 @@ class SessionPortal final
   Row parameters_;
   size_t parameter_count_ = 0;
   RetainedMemory::Share memory_share_;
+  RetainedMemory::Share name_share_;
   // Of the intermediate results and the rows that the execution has computed.
   size_t expression_bytes_ = 0;
   size_t row_bytes_ = 0;

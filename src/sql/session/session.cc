@@ -119,7 +119,8 @@ class SqlSession final : public Session {
     if (name.empty()) {
       trimmer_.RecordUnnamedStatement(statement);
     } else {
-      statement->memory_share.SetBytes(name.size() + statement->GetMemoryBytes());
+      statement->memory_share.SetBytes(name.size() + statement->GetMemoryBytes(), statement->IsTransactionExit());
+      if (statement->plan != nullptr) statement->charged_plan_bytes = statement->plan->memory_bytes;
       named_statements_.emplace(std::string(name), statement);
     }
     return statement;
@@ -139,8 +140,8 @@ class SqlSession final : public Session {
     if (block_.GetStatus() == TransactionStatus::kFailed && statement.ReturnsRows()) RejectInFailedBlock();
   }
 
-  std::unique_ptr<Portal> CreatePortal(bool is_named) override {
-    return std::make_unique<SessionPortal>(portals_, context_, retained_memory_, is_named);
+  std::unique_ptr<Portal> CreatePortal(std::string_view name) override {
+    return std::make_unique<SessionPortal>(portals_, context_, retained_memory_, name);
   }
 
   void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) override {
@@ -419,6 +420,10 @@ class SqlSession final : public Session {
       Error error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
       error.routine_name = "RevalidateCachedQuery";
       throw std::move(error);
+    }
+    if (const size_t byte_count = statement.memory_share.GetBytes(); byte_count > 0) {
+      statement.memory_share.SetBytes(byte_count - statement.charged_plan_bytes + plan->memory_bytes);
+      statement.charged_plan_bytes = plan->memory_bytes;
     }
     statement.plan = std::move(plan);
     statement.time_zone = context_.GetTimeZone();

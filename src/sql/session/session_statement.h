@@ -22,6 +22,9 @@ struct SessionStatement final : PreparedStatement {
 
   // An estimate for the syntax and the plan, before any execution.
   [[nodiscard]] size_t GetMemoryBytes() const;
+  [[nodiscard]] bool IsTransactionExit() const {
+    return plan != nullptr && plan->statement_class == StatementClass::kTransactionExit;
+  }
 
   // Both are null for the empty query.
   std::shared_ptr<const ParsedStatement> syntax;
@@ -33,7 +36,9 @@ struct SessionStatement final : PreparedStatement {
   // What executions of `plan` have left in its expressions, and how much StatementTrimmer has counted for it.
   size_t expression_bytes = 0;
   size_t counted_scratch_bytes = 0;
+  // Empty for the unnamed statement. `charged_plan_bytes` of it are for the plan, even while that is discarded.
   RetainedMemory::Share memory_share;
+  size_t charged_plan_bytes = 0;
 
   // These stay the same when the statement is planned again.
   std::vector<TypeId> parameter_types;

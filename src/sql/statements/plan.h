@@ -20,6 +20,8 @@ class RowStream {
   virtual const Row* ReadRow() = 0;
   // False if the remaining rows depend on the statement's engine::ReadView.
   [[nodiscard]] virtual bool IsIsolatedFromLaterStatements() const = 0;
+  // Roughly the bytes that the stream holds, besides the returned row and what it charges to the work memory itself.
+  [[nodiscard]] virtual size_t GetBufferBytes() const { return 0; }
 };
 
 enum class StatementClass {

@@ -13,6 +13,23 @@ constexpr size_t kPlanBytes = 1024;
 // Of an expression, with its copy in the access path. A long literal counts as a node for each kLiteralBytesPerNode.
 constexpr size_t kBytesPerNode = std::max(2 * sizeof(Expression), kLiteralBytesPerNode);
 
+size_t GetExpressionBytes(const Expression& expression) {
+  const auto* const bytes = std::get_if<std::string>(&expression.value);
+  size_t byte_count = sizeof(Expression) + (bytes == nullptr ? 0 : bytes->size());
+  for (const Expression& operand : expression.operands) byte_count += GetExpressionBytes(operand);
+  return byte_count;
+}
+
+// An upper bound of the CHECK constraints and defaults that a write's plan copies without its Binder.
+size_t GetConstraintBytes(const Table& table) {
+  size_t byte_count = 0;
+  for (const Check& check : table.checks) byte_count += check.name.size() + GetExpressionBytes(check.condition);
+  for (const Column& column : table.columns) {
+    if (column.default_value) byte_count += GetExpressionBytes(*column.default_value);
+  }
+  return byte_count;
+}
+
 // `execute` takes a Binder that accepts no parameters.
 template <typename Function>
 std::unique_ptr<Plan> PlanSchemaChange(ExecutionContext& context, const ParsedStatement& statement,
@@ -183,6 +200,9 @@ std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedSta
   plan->catalog = binder.GetCatalog();
   const size_t column_count = plan->table == nullptr ? 0 : plan->table->columns.size();
   plan->memory_bytes = kPlanBytes + kBytesPerNode * (binder.GetNodeCount() + column_count);
+  if (plan->statement_class == StatementClass::kWrite && plan->table != nullptr) {
+    plan->memory_bytes += GetConstraintBytes(*plan->table);
+  }
   for (size_t index = 0; index < parameter_types.size(); ++index) {
     if (parameter_types[index] == TypeId::kUnknown) {
       throw Error(sql_state::kIndeterminateDatatype, "could not determine data type of parameter ${}", index + 1);

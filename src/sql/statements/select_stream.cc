@@ -117,6 +117,10 @@ class SelectStream final : public RowStream {
     return !query_.locks_rows && scanner_.IsIsolatedFromLaterStatements();
   }
 
+  [[nodiscard]] size_t GetBufferBytes() const override {
+    return scanner_.GetAllocatedBytes() + GetAllocatedStringBytes(sort_inputs_) + bytes_.capacity();
+  }
+
  private:
   bool ComputeOutput() {
     if (!query_.aggregates.empty()) return ComputeAggregates();

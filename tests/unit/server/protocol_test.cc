@@ -115,6 +115,20 @@ TEST(ExtendedQuery, NamedPortalsLastUntilTheTransactionEnds) {
       {.max_portal_count = 2});
 }
 
+TEST(ExtendedQuery, NamesOfPortalsCountTowardsTheWorkMemory) {
+  RunWithClient([](Environment&, TestClient& client) {
+    client.RunQuery("BEGIN");
+    client.Exchange(EncodeParse("s", "SELECT 1") + EncodeSync());
+    std::string response = "2 Z:T";
+    for (size_t index = 0; index < 300 && response == "2 Z:T"; ++index) {
+      response = client.Exchange(EncodeBind(std::string((size_t{1} << 20) + index, 'p'), "s") + EncodeSync());
+    }
+    EXPECT_EQ(response, "E:53200 Z:E");
+    EXPECT_EQ(client.Exchange(EncodeParse("r", "ROLLBACK") + EncodeBind("p", "r") + EncodeExecute("p") + EncodeSync()),
+              "1 2 C:ROLLBACK Z:I");
+  });
+}
+
 TEST(ExtendedQuery, APipelineOverlapsItsCacheMisses) {
   simulation::RunSimulated([](Environment& environment) {
     volume::MemoryStorage& storage = StartTestDatabase(environment, {}, {.cache_bytes = 2 << 20}).GetStorage();

@@ -34,6 +34,17 @@ constexpr auto kNestingPatterns = std::to_array<NestingPattern>({
     {"SELECT ", "NOT ", "true", ""},
     {"SELECT ", "+ ", "1", ""},
     {"SELECT ", "", "1", "::int"},
+    {"SELECT ", "", "1", "::text||'a'"},
+    {"SELECT ", "", "'a'", "||coalesce('b')"},
+    {"SELECT ", "", "1", "+(1)"},
+    {"SELECT ", "+-", "1", ""},
+    {"SELECT ", "true=NOT ", "true", ""},
+    {"SELECT ", "||NOT ", "true", ""},
+    {"SELECT ", "", "1", " OPERATOR(pg_catalog.+) (1)"},
+    {"SELECT ", "", "true", " IN (true)"},
+    {"SELECT ", "(", "a", ").b[1]"},
+    {"SELECT ", "1+CASE WHEN true THEN ", "1", " END"},
+    {"SELECT *", "", "", " UNION SELECT *"},
     {"SELECT ", "", "1", " ISNULL"},
     {"SELECT ", "coalesce(1, ", "1", ")"},
     {"SELECT ", "(true AND ", "true", " OR false)"},
@@ -133,6 +144,24 @@ TEST(ParserTest, SupportedExpressionsNestUpToTheLimit) {
     EXPECT_EQ(client.Query(pattern.BuildQuery(kMaxQueryDepth / 2)), "t");
     EXPECT_EQ(client.Query(pattern.BuildQuery(kMaxQueryDepth / 2 + 1)), "54001");
     EXPECT_EQ(client.Query("SELECT " + RepeatText("1+", kMaxQueryDepth - 1) + "1"), std::to_string(kMaxQueryDepth));
+  });
+}
+
+TEST(ParserTest, ChainCountsOneLevelForEachOperator) {
+  RunWithServer([](TestServer& server) {
+    constexpr size_t kOperatorCount = kMaxQueryDepth - 10;
+    TestClient client(server);
+    client.Query("CREATE TABLE t (n int, v text); INSERT INTO t VALUES (1, '1')");
+    const auto run_chain = [&](std::string_view first, std::string_view term, size_t term_count) {
+      return client.Query(fmt::format("SELECT {}{} FROM t", first, RepeatText(term, term_count)));
+    };
+    for (const char* term : {"+n", " + t.n", R"(+"n")", "+(n)", "+coalesce(n, 0)"}) {
+      EXPECT_EQ(run_chain("0", term, kOperatorCount), std::to_string(kOperatorCount)) << term;
+    }
+    EXPECT_EQ(run_chain("''", "||v", kOperatorCount), std::string(kOperatorCount, '1'));
+    EXPECT_EQ(run_chain("''", " || n::text", kOperatorCount / 2), std::string(kOperatorCount / 2, '1'));
+    // Field selections and subscripts are flat lists.
+    for (const char* term : {".a", "[1]"}) EXPECT_EQ(run_chain("(n)", term, 100'000), "0A000") << term;
   });
 }
 

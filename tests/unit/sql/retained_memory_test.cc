@@ -60,7 +60,7 @@ TEST(RetainedMemoryTest, ParametersOfNamedPortalsAreLimitedUntilTheyAreExecuted)
     for (const bool executes : {false, true}) {
       std::vector<std::unique_ptr<Portal>> portals;
       const size_t portal_count = CountSuccessfulAttempts([&](size_t) {
-        Portal& portal = *portals.emplace_back(session.CreatePortal(/*is_named=*/true));
+        Portal& portal = *portals.emplace_back(session.CreatePortal("portal"));
         session.Bind(portal, statement);
         portal.GetParameters()[0] = std::string(1'000'000, 'x');
         session.OpenPortal(portal);
@@ -118,6 +118,91 @@ TEST(RetainedMemoryTest, PortalsAreNotChargedForResultsThatHaveShrunk) {
       }
       session.CommitImplicitTransaction();
     }
+  };
+  RunWithServer(run_statements, kOptions);
+}
+
+TEST(RetainedMemoryTest, SuspendedPortalsAreChargedForStoredRowsThatTheyDoNotReturn) {
+  const auto run_statements = [](TestServer& server) {
+    TestClient client(server);
+    Session& session = client.GetSession();
+    client.Query("CREATE TABLE t (id int PRIMARY KEY, k int UNIQUE, body text)");
+    const auto insert = client.Prepare("INSERT INTO t VALUES ($1, $1, $2)");
+    for (int64_t id = 0; id < 2; ++id) client.Execute(*client.Bind(insert, {id, std::string(1'000'000, 'x')}));
+    session.CommitImplicitTransaction();
+    for (const char* clause : {"", "WHERE body > ''", "FOR UPDATE", "WHERE k = 0 AND body > ''"}) {
+      const auto select = client.Prepare(fmt::format("SELECT id FROM t {}", clause));
+      std::vector<std::unique_ptr<Portal>> portals;
+      std::string response = "0...";
+      while (response == "0..." && portals.size() <= 12) {
+        response = client.Execute(*portals.emplace_back(client.Bind(select, {}, /*is_named=*/true)), 1);
+      }
+      EXPECT_EQ(response, "53200") << clause;
+      EXPECT_GT(portals.size(), 3) << clause;
+      session.AbortStatement();
+    }
+  };
+  RunWithServer(run_statements, kOptions);
+}
+
+TEST(RetainedMemoryTest, NamedWritesAreChargedForChecksAndDefaults) {
+  const std::string literal = fmt::format("'{}'", std::string(500'000, 'x'));
+  for (const std::string& constraint : {"DEFAULT " + literal, fmt::format("CHECK (body <> {})", literal)}) {
+    for (const bool is_added_after_parse : {false, true}) {
+      const auto run_statements = [&](TestServer& server) {
+        TestClient client(server);
+        Session& session = client.GetSession();
+        const auto create_table = [&](std::string_view clause) {
+          ASSERT_EQ(client.Query(fmt::format("DROP TABLE IF EXISTS t; CREATE TABLE t (id int, body text {})", clause)),
+                    "CREATE TABLE");
+        };
+        const auto prepare_insert = [&](size_t index) {
+          session.Prepare(std::to_string(index), session.Parse("INSERT INTO t (id) VALUES (1)").at(0), {});
+        };
+        const auto execute_insert = [&](size_t index) {
+          session.Execute(*client.Bind(session.FindStatement(std::to_string(index))), 0);
+        };
+        if (is_added_after_parse) {
+          create_table("");
+          ASSERT_EQ(CountSuccessfulAttempts(prepare_insert), kMaxAttemptCount);
+          session.CommitImplicitTransaction();
+        }
+        create_table(constraint);
+        const size_t statement_count =
+            is_added_after_parse ? CountSuccessfulAttempts(execute_insert) : CountSuccessfulAttempts(prepare_insert);
+        EXPECT_GE(statement_count, 20);
+        EXPECT_LE(statement_count, 25);
+        session.AbortStatement();
+      };
+      RunWithServer(run_statements, kOptions);
+    }
+  }
+}
+
+TEST(RetainedMemoryTest, SessionAtItsLimitCanEndItsTransactionWithNamedStatementAndPortal) {
+  const auto run_statements = [](TestServer& server) {
+    TestClient client(server);
+    Session& session = client.GetSession();
+    size_t name_index = 0;
+    const auto prepare_named = [&](const std::string& query) {
+      return session.Prepare(fmt::format("name{}", name_index++), session.Parse(query).at(0), {});
+    };
+    ASSERT_EQ(client.Query("BEGIN"), "BEGIN");
+    for (const size_t padding_bytes : {1'000'000, 20'000, 0}) {
+      const std::string query = "SET lock_timeout = 0" + std::string(padding_bytes, ' ');
+      ASSERT_LT(CountSuccessfulAttempts([&](size_t) { prepare_named(query); }), kMaxAttemptCount);
+    }
+    session.AbortStatement();
+    // Larger than the statements that were refused last.
+    const std::string rollback_query = "ROLLBACK" + std::string(500, ' ');
+    for (const auto& statement : {prepare_named(rollback_query), client.Prepare(rollback_query)}) {
+      const std::unique_ptr<Portal> portal = client.Bind(statement, {}, /*is_named=*/true);
+      session.OpenPortal(*portal);
+      EXPECT_EQ(client.Execute(*portal), "ROLLBACK");
+      EXPECT_EQ(client.Query("BEGIN"), "BEGIN");
+    }
+    EXPECT_LT(CountSuccessfulAttempts([&](size_t) { prepare_named(rollback_query); }), kMaxAttemptCount);
+    session.AbortStatement();
   };
   RunWithServer(run_statements, kOptions);
 }

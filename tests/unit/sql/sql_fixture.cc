@@ -64,7 +64,7 @@ std::shared_ptr<PreparedStatement> TestClient::Prepare(std::string_view text) {
 
 std::unique_ptr<Portal> TestClient::Bind(const std::shared_ptr<PreparedStatement>& statement,
                                          std::vector<Value> parameters, bool is_named) {
-  std::unique_ptr<Portal> portal = session_->CreatePortal(is_named);
+  std::unique_ptr<Portal> portal = session_->CreatePortal(is_named ? "portal" : "");
   session_->Bind(*portal, statement);
   std::ranges::move(parameters, portal->GetParameters().begin());
   portal_statements_[portal.get()] = statement;

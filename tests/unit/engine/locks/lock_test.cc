@@ -162,6 +162,21 @@ TEST_F(LockTest, WaitEndsOnLockTimeoutDeadlineOrInterruption) {
   });
 }
 
+TEST_F(LockTest, NoWaitRequestWaitsForARowThatIsProvisionallyLockedBeforeItsIndexEntry) {
+  RunTest([&] {
+    const auto examiner = writer->Begin();
+    const auto requester = writer->Begin();
+    examiner->SetLocksProvisional(true);
+    LockValue(*examiner, tree, "row");
+    LockValue(*examiner, tree, "entry");
+    requester->BeginStatement(Isolation::kReadCommitted, kNoDeadline, kNoWaitLockTimeout);
+    BackgroundCall call([&] { LockValue(*requester, tree, "row"); });
+    Sleep(100ms);
+    examiner->Rollback();
+    EXPECT_EQ(call.WaitForSqlState(), "00000");
+  });
+}
+
 TEST_F(LockTest, DeadlockOfRowAndTreeLocksHasOneVictim) {
   RunTest([&] {
     const auto first = writer->Begin();

@@ -57,6 +57,31 @@ TEST_F(TreeLockTest, CycleThroughAQueuedRequestIsBrokenByAGrantOutOfTurn) {
   }
 }
 
+TEST_F(TreeLockTest, CycleThroughAQueuedRequestIsADeadlockIfAHolderPreventsTheGrantOutOfTurn) {
+  for (const bool is_closed_by_row_wait : {false, true}) {
+    RunTest([&] {
+      const auto reader = writer->Begin();
+      const auto unrelated_holder = writer->Begin();
+      const auto late = writer->Begin();
+      reader->LockTree(tree, kRead);
+      unrelated_holder->LockTree(tree, kShared);
+      LockValue(*late, tree, "key");
+      // kWriteExclusive does not conflict with `reader`, so the only cycle passes through `queued_call`.
+      const std::function<void()> wait_for_tree = [&] { late->LockTree(tree, kWriteExclusive); };
+      const std::function<void()> wait_for_row = [&] { LockValue(*reader, tree, "key"); };
+      BackgroundCall queued_call([&] { writer->Begin()->LockTree(tree, kExclusive); });
+      BackgroundCall first_call(is_closed_by_row_wait ? wait_for_tree : wait_for_row);
+      Sleep(1s);
+      EXPECT_EQ(GetSqlState(is_closed_by_row_wait ? wait_for_row : wait_for_tree), "40P01");
+      (is_closed_by_row_wait ? reader : late)->Rollback();
+      unrelated_holder->Rollback();
+      EXPECT_EQ(first_call.WaitForSqlState(), "00000");
+      (is_closed_by_row_wait ? late : reader)->Rollback();
+      EXPECT_EQ(queued_call.WaitForSqlState(), "00000");
+    });
+  }
+}
+
 TEST_F(TreeLockTest, RandomRequestsNeverConflictAndAllEnd) {
   RunTest([&] {
     constexpr size_t kSessionCount = 8;
