@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <future>
+#include <set>
 #include <tuple>
 
 #include "runtime/certificates.h"
@@ -108,18 +109,27 @@ ProcessDirectory ClusterDirectory::GetAdminDirectory() const {
 std::optional<ClusterConfig> ClusterDirectory::LoadGeneratedConfig() const {
   // Only a controller's file lists every storage node. The directories of removed controllers remain, so they rank
   // last.
-  std::optional<std::tuple<bool, fs::file_time_type, Path>> best;
+  std::set<std::tuple<bool, fs::file_time_type, Path>, std::greater<>> candidates;
   for (const fs::directory_entry& entry : fs::directory_iterator(file_.parent_path())) {
     const ProcessDirectory directory{entry.path()};
     std::error_code error;
     if (!fs::exists(directory.GetInitialVerifierFile(), error)) continue;
     const fs::file_time_type write_time = fs::last_write_time(directory.GetConfigFile(), error);
     const bool is_listed = config_.FindProcess(entry.path().filename().string()) != nullptr;
-    if (!error) best = std::max(best, std::optional(std::tuple(is_listed, write_time, directory.GetConfigFile())));
+    if (!error) candidates.emplace(is_listed, write_time, directory.GetConfigFile());
   }
-  if (!best) return std::nullopt;
-  const Path& file = std::get<Path>(*best);
-  return ParseClusterConfig(ParseToml(ReadFile(file), file), DetectMachineResources());
+  for (const auto& [is_listed, write_time, file] : candidates) {
+    try {
+      ClusterConfig config = ParseClusterConfig(ParseToml(ReadFile(file), file), DetectMachineResources());
+      // A truncated file may still parse.
+      ValidateTopology(config);
+      return config;
+    } catch (const CommandError&) {
+      // Initialize regenerates the file.
+      continue;
+    }
+  }
+  return std::nullopt;
 }
 
 void ClusterDirectory::CreateSecrets() const {

@@ -45,7 +45,8 @@ class ClusterDirectory {
   // Holds the password of the user kInitialUserName.
   [[nodiscard]] Path GetPasswordFile() const { return admin_.path / "password"; }
 
-  // The cluster file as of the last Initialize, without its proxies. Nothing before the first.
+  // The cluster file as of the last Initialize, without its proxies. Nothing before the first, or if no
+  // controller's process file is valid.
   [[nodiscard]] std::optional<ClusterConfig> LoadGeneratedConfig() const;
 
   // Creates what is missing and updates every process file. Keeps existing secrets, so it is safe to repeat.

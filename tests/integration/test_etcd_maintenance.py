@@ -205,6 +205,42 @@ def test_cluster_file_with_fewer_members_than_voters_is_refused(etcd_cluster):
     cluster.run_command("init")
 
 
+def test_shrinking_a_bare_majority_removes_dead_voters_first(etcd_cluster):
+    cluster = etcd_cluster
+    names = [line.split("\t")[1] for line in cluster.run_command("member", "list").stdout.splitlines()]
+    live_name, dead_name, replaced_name = names[0], names[5], names[6]
+    cluster.kill_processes(*names[5:])
+    create_user(cluster, "committed")
+    cluster_file = cluster.directory / "cluster.toml"
+    local_text = cluster_file.read_text()
+    cluster.expected_names.discard(live_name)
+    # etcd 3.4 ends like this if it is asked for its status between its removal and its exit.
+    cluster.allow_log_pattern("failed to find local ID in cluster members|etcd exited with status 2")
+    try:
+        delete_member_tables(cluster, f"(?:{live_name}|{dead_name})")
+        # As in a deployment, the command starts no member.
+        cluster_file.write_text(re.sub(r"\[local]\n[^[]*", "", cluster_file.read_text()))
+        cluster.run_command("member", "replace", replaced_name)
+    finally:
+        cluster_file.write_text(local_text)
+    create_user(cluster, "after_removal")
+    assert {name for name, _ in list_voters(cluster)} == set(names) - {live_name, dead_name, replaced_name}
+
+
+def test_local_start_returns_after_an_empty_member_has_joined(etcd_cluster):
+    cluster = etcd_cluster
+    create_user(cluster, "committed")
+    for name in cluster.list_names("etcd"):
+        cluster.wipe_processes(name)
+        cluster.start_processes(name)
+        member = cluster.get_process_config(name)
+        connection = http.client.HTTPConnection(member["host"], member["metrics_port"], timeout=DEFAULT_TIMEOUT_S)
+        connection.request("GET", "/metrics")
+        assert connection.getresponse().status == 200, name
+    wait_for_configured_voters(cluster)
+    assert "committed" in list_users(cluster)
+
+
 def test_table_of_a_member_that_never_joined_can_be_deleted_while_etcd_answers(etcd_cluster):
     cluster = etcd_cluster
     cluster_file = cluster.directory / "cluster.toml"

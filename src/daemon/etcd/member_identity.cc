@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "absl/strings/strip.h"
 #include "daemon/etcd/etcd_process.h"
@@ -133,18 +134,42 @@ absl::Status SaveRecords(metadata::EtcdClient& etcd, const ProcessConfig& member
   return absl::OkStatus();
 }
 
-// The cluster file does not say which of several unlisted `peers` is the predecessor of `member`.
-void SortForRemoval(const Roster& roster, const ProcessConfig& member,
-                    const std::function<bool(const std::string&)>& is_healthy, Peers& peers) {
-  std::map<uint64_t, std::pair<bool, bool>> ranks;
+std::set<uint64_t> FetchHealthyIds(const Peers& peers, const std::function<bool(const std::string&)>& is_healthy) {
+  std::set<uint64_t> healthy_ids;
   RunConcurrently(peers.size(), peers.size(), [&](size_t index) {
     const metadata::EtcdMember& peer = peers[index];
-    const bool is_live =
-        !peer.client_urls.empty() && is_healthy(std::string(absl::StripPrefix(peer.client_urls.front(), "https://")));
-    const auto record = roster.records.find(peer.name);
-    ranks[peer.id] = {is_live, record == roster.records.end() || record->second.contents.site() != member.site};
+    if (!peer.client_urls.empty() && is_healthy(std::string(absl::StripPrefix(peer.client_urls.front(), "https://")))) {
+      healthy_ids.insert(peer.id);
+    }
   });
-  std::ranges::stable_sort(peers, {}, [&ranks](const metadata::EtcdMember& peer) { return ranks.at(peer.id); });
+  return healthy_ids;
+}
+
+// Returns the identities of `member` and up to `excess_count` unlisted voters, in the order of their removal.
+// Unhealthy voters come first. The healthy voters' margin then rises and falls once, so a majority before the first
+// removal and after the last implies one after each.
+absl::StatusOr<Peers> PlanRemovals(const Roster& roster, const ClusterConfig& config, const ProcessConfig& member,
+                                   size_t excess_count, const std::function<bool(const std::string&)>& is_healthy) {
+  const Peers identities = ListIdentities(member, roster.peers);
+  if (excess_count == 0) return identities;
+  const std::set<uint64_t> healthy_ids = FetchHealthyIds(roster.peers, is_healthy);
+  // During an election, healthy voters fail the probe too, and the order would be arbitrary.
+  if (healthy_ids.size() <= roster.peers.size() / 2) {
+    return MakeError(absl::StatusCode::kUnavailable, "only {} of etcd's {} voters are healthy", healthy_ids.size(),
+                     roster.peers.size());
+  }
+  const auto has_healthy_id = [&](const metadata::EtcdMember& peer) { return healthy_ids.contains(peer.id); };
+  // The cluster file does not say which of several unlisted voters is the predecessor of `member`.
+  Peers peers = ListUnlistedVoters(config, roster.peers);
+  std::ranges::stable_sort(peers, {}, [&](const metadata::EtcdMember& peer) {
+    const auto record = roster.records.find(peer.name);
+    return std::pair(has_healthy_id(peer),
+                     record == roster.records.end() || record->second.contents.site() != member.site);
+  });
+  peers.resize(std::min(peers.size(), excess_count));
+  peers.insert(peers.end(), identities.begin(), identities.end());
+  std::ranges::stable_sort(peers, {}, has_healthy_id);
+  return peers;
 }
 
 // A starting member takes its identity from the first member that answers, which may not have applied the change yet.
@@ -185,10 +210,7 @@ absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& con
                             [&](const std::string& name) { return config.FindProcess(name) != nullptr; });
   const size_t voter_count = roster.peers.size() - identities.size() + vacant_count + 1;
   const size_t excess_count = voter_count - std::min(voter_count, config.ListProcesses(ProcessKind::kEtcd).size());
-  Peers removed_peers = ListUnlistedVoters(config, roster.peers);
-  if (excess_count < removed_peers.size()) SortForRemoval(roster, member, is_healthy, removed_peers);
-  removed_peers.resize(std::min(removed_peers.size(), excess_count));
-  removed_peers.insert(removed_peers.end(), identities.begin(), identities.end());
+  HEXAD_ASSIGN_OR_RETURN(const Peers removed_peers, PlanRemovals(roster, config, member, excess_count, is_healthy));
   // A member that was replaced while it had no identity has only a record, which would let it join.
   Peers former_members = removed_peers;
   for (const std::string& name : ListVacantNames(roster, config, member)) {

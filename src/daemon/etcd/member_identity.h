@@ -22,7 +22,7 @@ absl::StatusOr<std::vector<metadata::EtcdMember>> ListEtcdVoters(metadata::EtcdC
 // For the operator: records that the name of `member` belongs to its present address, and removes its former identity.
 // Also removes voters that `config` does not list, such as its identity under a former name, until there is just room
 // for `member`, and marks the records of unlisted names without an identity as removed. `config` must be the current
-// cluster file.
+// cluster file, and its other healthy members must be a majority of it.
 // Voters for whose client address `is_healthy` is false go first, and then those in the site of `member`.
 absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member,
                             const std::function<bool(const std::string&)>& is_healthy);

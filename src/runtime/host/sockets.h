@@ -19,5 +19,7 @@ inline bool IsLoopbackAddress(const std::string& ip_address) {
 // True if a server could listen there now.
 bool IsPortFree(const std::string& host, uint16_t port);
 bool IsPortListening(const std::string& host, uint16_t port);
+// True if a plain HTTP GET of `target` has the status code 200. Each step has a timeout of one second.
+bool ProbeHttpTarget(const std::string& host, uint16_t port, const std::string& target);
 
 }  // namespace hexad

@@ -140,8 +140,9 @@ void LocalCluster::WaitUntilListening(const ProcessList& processes, Duration tim
   WaitForEachProcess(processes, timeout, "listen", [this](const ProcessConfig* process) {
     CheckProcessesRunning({process});
     if (process->kind == ProcessKind::kProxy) return IsPortListening(process->host, process->read_port);
-    // etcd opens its metrics port last, once it has joined.
-    return IsPortListening(process->host, process->kind == ProcessKind::kEtcd ? process->metrics_port : process->port);
+    // A member's ports are open from its start, but it answers 503 until it has joined.
+    if (process->kind == ProcessKind::kEtcd) return ProbeHttpTarget(process->host, process->metrics_port, "/metrics");
+    return IsPortListening(process->host, process->port);
   });
 }
 
