@@ -26,8 +26,9 @@ def invert_byte(path, offset):
 
 
 def find_fault(cluster, is_control):
+    # With a short scrub_period, the scrubber may find and repair the page before the verification reads it.
     cluster.create_cluster(volume_settings="initial_segment_count = 1",
-                           storage_settings='max_redo_age = "1s"\nscrub_period = "2s"')
+                           storage_settings='max_redo_age = "1s"\nscrub_period = "30s"')
     with cluster.open_connection() as connection:
         insert_rows(connection, 0, 2000)
     time.sleep(6)
@@ -43,10 +44,12 @@ def find_fault(cluster, is_control):
     cluster.processes[NODE].send_signal(signal.SIGCONT)
     if not has_begun:
         raise RuntimeError("expected a checkpoint within 10 s")
-    time.sleep(7)
-    print("log of the node:", [line for line in cluster.read_log_lines(NODE) if "damage" in line or "repair" in line])
+    for text, timeout in (("is damaged", 5), ("repaired 1 pages", 70)):
+        if not wait_until(lambda: any(text in line for line in cluster.read_log_lines(NODE)), timeout):
+            raise RuntimeError(f"expected {text!r} in the log of {NODE} within {timeout} s")
     if not is_control:
-        cluster.check_command("switchover", "--to", "server-b1" if cluster.get_status()["writer"] != "server-b1" else "server-a1")
+        successor = "server-b1" if cluster.get_status()["writer"] != "server-b1" else "server-a1"
+        cluster.check_command("switchover", "--to", successor)
     cluster.check_command("status", "--wait", "30")
     result = cluster.run_command("verify", "--resume")
     print(result.stdout, result.stderr)
