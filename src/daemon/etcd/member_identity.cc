@@ -150,7 +150,7 @@ std::set<uint64_t> FetchHealthyIds(const Peers& peers, const std::function<bool(
 // removal and after the last implies one after each.
 absl::StatusOr<Peers> PlanRemovals(const Roster& roster, const ClusterConfig& config, const ProcessConfig& member,
                                    size_t excess_count, const std::function<bool(const std::string&)>& is_healthy) {
-  const Peers identities = ListIdentities(member, roster.peers);
+  Peers identities = ListIdentities(member, roster.peers);
   if (excess_count == 0) return identities;
   const std::set<uint64_t> healthy_ids = FetchHealthyIds(roster.peers, is_healthy);
   // During an election, healthy voters fail the probe too, and the order would be arbitrary.
