@@ -9,7 +9,7 @@
 | `simulation/cluster/workload.cc` | Nine SQLSTATEs whatever the faults, and 54000 by a bound that omitted pages | [A cause for each error](#errors-in-the-simulator) |
 | `simulation/cluster/faults/episodes.cc` | A site declared lost while there was a writer | That there is no writer |
 | `CopyMovesOffUnreachableNodeAndBack` | No rebalancing; later, a copy that was a voter only for a time | The original assertion, with rebalancing. It holds since [rebalancing skips a vacated node](bug_rebalancing_undoes_copy_replace.md) |
-| `test_data_ten_times_larger_than_cache` | One load connection | Both one and eight. The limit of 120 MiB was set when the loader had one, and that case keeps it (110 MiB seen). Eight took 136 MiB, and their limit adds a `total_transaction_memory` of 32 MiB |
+| `test_data_ten_times_larger_than_cache` | One load connection | Both one and eight. The limit of 120 MiB was set when the loader had one, and that case keeps it (110 MiB seen). Eight have the same limit, as an expected failure. Capping `total_transaction_memory` at 32 MiB did not help: they then took 136 and 166 MiB. What holds that memory was not traced |
 | `integration/test_old_disks.py` | Refused writes for 180 s | That no update is refused. The test had paused two nodes while two were down, so a refusal was right. It now takes the snapshots first |
 | `test_failed_first_starts_can_be_repeated` | One order of failures, fixed by a barrier | Any order, in a second test that restarts members as a service manager does. The original started them one at a time, which cannot found etcd since that takes a majority |
 | `ReadsSurviveTheStallOfEachRelay` | A read of 700 ms | The same: [still open](#reads-behind-a-stalled-relay) |
