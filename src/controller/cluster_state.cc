@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/learner_space.h"
 #include "metadata/history.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
@@ -213,9 +214,11 @@ void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::R
   if (id == segments_.size()) {
     update_nodes(segments_.emplace_back(membership, now), /*are_members=*/true);
   } else if (membership.epoch() > segments_[id].membership.epoch()) {
-    RecordDroppedLearners(segments_[id].membership, membership, now);
+    Segment next(membership, now);
+    RecordDroppedLearners(segments_[id], next, now);
+    RecordNewLearners(segments_[id], next, now);
     update_nodes(segments_[id], /*are_members=*/false);
-    segments_[id] = Segment(membership, now);
+    segments_[id] = std::move(next);
     update_nodes(segments_[id], /*are_members=*/true);
   }
   if (volume_sites_.empty()) {
@@ -228,10 +231,25 @@ void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::R
   }
 }
 
-void ClusterState::RecordDroppedLearners(const pb::Membership& previous, const pb::Membership& next, TimePoint now) {
-  for (const pb::Copy& learner : previous.learners()) {
+void ClusterState::RecordNewLearners(const Segment& previous, const Segment& next, TimePoint now) {
+  for (const pb::Copy& learner : next.membership.learners()) {
+    if (learner.log_only() || previous.rule.FindMember(learner.id())) continue;
     Node& node = nodes_.at(learner.node());
-    if (learner.log_only() || !node.LacksLearnerSpace() || QuorumRule(next).FindMember(learner.id())) continue;
+    // A standby may not have seen the failure that made the repair urgent, so the margin is compared as well.
+    if (!node.IsLowOnSpace() &&
+        std::cmp_greater(node.GetLearnerSpaceBytes().value_or(0), node.GetLearnerMarginBytes(now)) &&
+        !IsRepairUrgent(previous, SegmentHealth(*this, previous))) {
+      node.space_checked_learner_ids.insert(learner.id());
+    }
+  }
+}
+
+void ClusterState::RecordDroppedLearners(const Segment& previous, const Segment& next, TimePoint now) {
+  for (const pb::Copy& learner : previous.membership.learners()) {
+    const std::optional<size_t> index = next.rule.FindMember(learner.id());
+    if (index && (next.learners & GetMemberBit(*index)) != 0) continue;
+    Node& node = nodes_.at(learner.node());
+    if (node.space_checked_learner_ids.erase(learner.id()) == 0 || index || !node.LacksLearnerSpace()) continue;
     const int failure_count = CountRecentSpaceFailures(node, now);
     if (failure_count > 0 && now - node.space_failure_time < kSpaceFailureWindow) continue;
     spdlog::warn("storage node {} has no disk space for its new copies, so they are dropped", learner.node());

@@ -70,7 +70,9 @@ struct Node {
   pb::NodeStatus status;
   TimePoint status_request_time = TimePoint::min();
   std::map<SegmentId, TransferStart> transfer_starts;
-  // How often it has recently lost learners for lack of space, and when it last did.
+  // Its full learners that were placed with a space check. Only the loss of these shows a wrong size estimate.
+  std::set<uint64_t> space_checked_learner_ids;
+  // How often it has recently lost such learners for lack of space, and when it last did.
   int space_failure_count = 0;
   TimePoint space_failure_time;
 };
@@ -163,7 +165,8 @@ class ClusterState {
  private:
   [[nodiscard]] absl::Status ValidateMembership(const pb::Membership& membership) const;
   void ApplyMembership(const pb::Membership& membership, metadata::Revision revision, TimePoint now);
-  void RecordDroppedLearners(const pb::Membership& previous, const pb::Membership& next, TimePoint now);
+  void RecordNewLearners(const Segment& previous, const Segment& next, TimePoint now);
+  void RecordDroppedLearners(const Segment& previous, const Segment& next, TimePoint now);
   void ApplyNodeRecord(const pb::NodeRecord& record, metadata::Revision revision, TimePoint now);
   void RequireRevisionEverywhere(metadata::Revision revision);
   void ApplyVolume(const pb::VolumeRecord& volume, metadata::Revision revision);

@@ -42,7 +42,7 @@ class Placement {
   std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
                                     uint64_t copy_bytes = 0);
   // Returns a replacement for a full copy on `source`, which is impaired, if a node that is not has space for it. The
-  // copy counts do not matter. `purpose` is kMove for a voter, and a repair for a learner.
+  // copy counts do not matter. `purpose` is kMove or kUrgentRepair for a voter, and a repair for a learner.
   std::optional<pb::Copy> PlaceForRelocation(const Node& source, Purpose purpose, NodeList occupied,
                                              uint64_t copy_bytes);
   // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.

@@ -91,6 +91,12 @@ MemberSet SegmentPlanner::SelectOnImpairedNodes(MemberSet members) const {
   return health_.SelectMembers(members, [](const Member& member) { return member.node->IsImpaired(); });
 }
 
+MemberSet SegmentPlanner::SelectOnExhaustedNodes(MemberSet members) const {
+  return health_.SelectMembers(members, [](const Member& member) {
+    return member.node->IsServing() && member.node->status.space_level() == pb::SPACE_EXHAUSTED;
+  });
+}
+
 bool SegmentPlanner::IsRetiring(const Member& member) const { return controller::IsRetiring(segment_, member); }
 
 bool SegmentPlanner::IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const {
@@ -156,16 +162,15 @@ MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
 }
 
 bool SegmentPlanner::IsSiteUnusable(const std::string& site) const {
-  if (context_.placement.HasNodeWithSpace(site)) return false;
   const MemberSet voters = SelectSite(site) & segment_.voters & segment_.rule.GetFullCopies();
   const MemberSet missing = health_.SelectMembers(voters, [&](const Member& member) {
     return member.health <= CopyHealth::kUnreachable &&
            context_.now - member.node->liveness_since >= options_.site_outage_delay;
   });
-  const MemberSet exhausted = health_.SelectMembers(voters, [](const Member& member) {
-    return member.node->IsServing() && member.node->status.space_level() == pb::SPACE_EXHAUSTED;
-  });
-  return missing != 0 && (missing | exhausted) == voters;
+  if (missing == 0 || (missing | SelectOnExhaustedNodes(voters)) != voters) return false;
+  return !context_.placement.HasNodeWithSpace(site) ||
+         context_.placement.LacksSpace(site, Placement::Purpose::kRepair, occupied_,
+                                       EstimateCopyBytes(segment_, health_));
 }
 
 SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
@@ -216,7 +221,7 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   const int repair_count = desired_count - CountMembers(voters & ~expired) - CountMembers(learners);
   const int unplaced_repair_count = repair_count > 0 ? AddLearners(site, GetRepairPurpose(), repair_count) : 0;
   const int unplaced_move_count =
-      AddLearners(site, Placement::Purpose::kMove, missing_count - std::max(repair_count, 0));
+      AddLearners(site, GetMovePurpose(voters & retiring), missing_count - std::max(repair_count, 0));
   const int unplaced_count = unplaced_repair_count + unplaced_move_count;
   if (unplaced_repair_count > 0) DiscardFailedVoters(voters);
   if (unplaced_move_count > 0) RetainVotersWithoutSpace(site, voters & retiring);
@@ -258,7 +263,7 @@ bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies) {
     const size_t index = std::countr_zero(copies);
     const Node& source = *health_.GetMembers()[index].node;
     const bool is_voter = (segment_.voters & GetMemberBit(index)) != 0;
-    const Placement::Purpose purpose = is_voter ? Placement::Purpose::kMove : GetRepairPurpose();
+    const Placement::Purpose purpose = is_voter ? GetMovePurpose(GetMemberBit(index)) : GetRepairPurpose();
     if (std::optional<pb::Copy> copy = context_.placement.PlaceForRelocation(source, purpose, occupied_, copy_bytes)) {
       RecordProbe(is_voter ? "controller.relocate_voter" : "controller.relocate_learner");
       (is_voter ? edit_.retiring_voters : edit_.dropped_learners) |= GetMemberBit(index);
@@ -290,6 +295,11 @@ void SegmentPlanner::DiscardFailedVoters(MemberSet voters) {
 
 Placement::Purpose SegmentPlanner::GetRepairPurpose() const {
   return IsRepairUrgent(segment_, health_) ? Placement::Purpose::kUrgentRepair : Placement::Purpose::kRepair;
+}
+
+Placement::Purpose SegmentPlanner::GetMovePurpose(MemberSet voters) const {
+  return SelectOnExhaustedNodes(voters) != 0 && IsRepairUrgent(segment_, health_) ? Placement::Purpose::kUrgentRepair
+                                                                                  : Placement::Purpose::kMove;
 }
 
 MemberSet SegmentPlanner::SelectLearnersWithoutSpace(MemberSet learners) const {

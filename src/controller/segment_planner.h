@@ -39,6 +39,7 @@ class SegmentPlanner {
   [[nodiscard]] int CountFreeNodes(const std::string& site) const;
   [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnImpairedNodes(MemberSet members) const;
+  [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
   [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
   // True while nodes of its site keep failing, for at most `replacement_delay`.
@@ -59,6 +60,8 @@ class SegmentPlanner {
   // Frees the nodes of the failed ones of `voters` for their replacements.
   void DiscardFailedVoters(MemberSet voters);
   [[nodiscard]] Placement::Purpose GetRepairPurpose() const;
+  // An exhausted voter takes no redo, so its move is as urgent as a repair.
+  [[nodiscard]] Placement::Purpose GetMovePurpose(MemberSet voters) const;
   // Those of `learners`, which are full copies, that must give their disk space back to keep their nodes from being
   // low.
   [[nodiscard]] MemberSet SelectLearnersWithoutSpace(MemberSet learners) const;

@@ -56,6 +56,17 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
     case WalEntryType::kRunId: {
       uint64_t run_id = 0;
       if (!ConsumeFixed(payload, run_id)) break;
+      // Release 0.2.0 has run since the manifest was saved. Every tolerated gap precedes this entry.
+      if (payload.empty() && entry.position >= manifests_.GetManifest().wal_position()) {
+        if (!wal_.GetSkippedGaps().empty()) {
+          const WalGap& gap = wal_.GetSkippedGaps().front();
+          return MakeError(absl::StatusCode::kDataLoss,
+                           "the WAL is damaged between positions {:#x} and {:#x}, whose chunks release 0.2.0 may have "
+                           "acknowledged",
+                           gap.begin, gap.end);
+        }
+        manifests_.InvalidateUnneededWal();
+      }
       // Before any damage that a start tolerates, the manifest has the latest one, whose group may have been skipped.
       const UnneededWal unneeded = manifests_.GetUnneededWal();
       if (entry.position >= unneeded.first_needed_position &&
@@ -88,6 +99,8 @@ void CopyStore::Start() {
 void CopyStore::SaveRunId(uint64_t run_id) {
   std::string payload;
   AppendFixed(run_id, payload);
+  // Marks a run that maintains `first_needed_wal_position`. Release 0.2.0 ignores the byte.
+  AppendFixed(uint8_t{1}, payload);
   wal_.Append(WalEntryType::kRunId, payload);
   manifests_.SetRunId(run_id);
   wal_.WaitUntilDurable(wal_.GetAppendPosition());

@@ -31,7 +31,9 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
       indexer_(indexer),
       chunk_log_(chunk_log),
       manifest_(std::move(manifest)),
-      saved_contents_(manifest_.SerializeAsString()) {}
+      saved_contents_(manifest_.SerializeAsString()) {
+  if (manifest_.unneeded_wal_run_id() != manifest_.run_id()) InvalidateUnneededWal();
+}
 
 void ManifestStore::LoadCopies() {
   RunConcurrently(manifest_.copies_size(), kConcurrentCopyLoadCount,
@@ -153,8 +155,16 @@ WalPosition ManifestStore::GetFirstNeededPosition() const {
 
 void ManifestStore::ProtectReplayedChunks() {
   const UnneededWal unneeded = GetUnneededWal();
-  if (GetFirstNeededPosition() < unneeded.first_needed_position || wal_.GetSkippedGaps() != unneeded.gaps)
+  if (was_unneeded_wal_invalid_ || GetFirstNeededPosition() < unneeded.first_needed_position ||
+      wal_.GetSkippedGaps() != unneeded.gaps) {
     SaveManifest();
+  }
+}
+
+void ManifestStore::InvalidateUnneededWal() {
+  was_unneeded_wal_invalid_ |= manifest_.first_needed_wal_position() != 0;
+  manifest_.clear_first_needed_wal_position();
+  manifest_.clear_skipped_wal_gaps();
 }
 
 UnneededWal ManifestStore::GetUnneededWal() const {
@@ -196,6 +206,7 @@ void ManifestStore::SaveManifest() {
   *manifest_.mutable_progress() = epochs_.GetProgress();
   manifest_.set_first_wal_file(GetFirstNeededFile());
   manifest_.set_first_needed_wal_position(GetFirstNeededPosition());
+  manifest_.set_unneeded_wal_run_id(manifest_.run_id());
   manifest_.clear_skipped_wal_gaps();
   for (const WalGap& gap : wal_.GetSkippedGaps()) {
     pb::Manifest::WalGap& record = *manifest_.add_skipped_wal_gaps();

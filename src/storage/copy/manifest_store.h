@@ -34,9 +34,11 @@ class ManifestStore {
   // Fails if a start would not read the last manifest that was saved. Suspends.
   absl::Status CheckSavedManifest();
   // Saves the manifest if the replay has linked a chunk that it calls unneeded, such as one that was logged for an
-  // earlier copy of the segment, or has skipped other gaps than it lists. Call it before any chunk is acknowledged.
-  // Suspends.
+  // earlier copy of the segment, or has skipped other gaps than it lists, or if its position was invalid. Call it
+  // before any chunk is acknowledged. Suspends.
   void ProtectReplayedChunks();
+  // Treats the whole WAL as needed until the next save, because release 0.2.0 may have acknowledged any chunk in it.
+  void InvalidateUnneededWal();
   [[nodiscard]] UnneededWal GetUnneededWal() const;
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
@@ -70,6 +72,7 @@ class ManifestStore {
   std::string saved_contents_;
   // As in the last manifest that this process has made durable.
   WalFileNumber durable_first_wal_file_ = 0;
+  bool was_unneeded_wal_invalid_ = false;
   FiberMutex manifest_mutex_;
   uint64_t save_request_count_ = 0;
   uint64_t saved_request_count_ = 0;

@@ -36,7 +36,7 @@ enum class WalEntryType : uint8_t {
   kVolumeEpoch = 2,        // pb::VolumeEpoch.
   kReadPoints = 3,         // VDL and the minimum read point.
   kNewCopy = 4,            // pb::CopyRecord.
-  kRunId = 20,             // The run id of the process that writes what follows.
+  kRunId = 20,             // The run id of the process that writes what follows, and after release 0.2.0 a byte.
   kMetadataPosition = 30,  // pb::MetadataPosition.
 };
 

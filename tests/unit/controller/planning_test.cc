@@ -110,6 +110,22 @@ class PlanningTest : public testing::Test {
     }
   }
 
+  void ReportSpaceLevel(const std::string& node, pb::SpaceLevel level) {
+    pb::NodeStatus status = state_.GetNodes().at(node).status;
+    status.set_space_level(level);
+    state_.RecordReply(node, status, now_, now_);
+  }
+
+  // Site c is down. b3 has space for a copy of 1000 bytes, but not for the learner margin too.
+  void SetUpOutageWithSmallSpareNode() {
+    const Names live_nodes = {"a1", "a2", "b1", "b2"};
+    SetMembership(kOldSet, {});
+    Report(live_nodes, {.scl = 100});
+    ReportLearnerSpace(live_nodes, 5000);
+    ReportLearnerSpace({"b3"}, 1000);
+    now_ += options_.repair.rebalance_delay;
+  }
+
   uint32_t CountUnplacedCopies(const std::string& node) {
     const pb::ClusterStatus status = BuildStorageStatus(state_, {}, now_);
     return std::ranges::find(status.nodes(), node, &pb::ClusterStatus::Node::name)->unplaced_copy_count();
@@ -334,6 +350,66 @@ TEST_F(PlanningTest, UrgentRepairStartsAndStaysWithoutSpace) {
   EXPECT_FALSE(Plan());
   Report({"c1", "c2"}, {.scl = 100});
   EXPECT_THAT(Plan().value().learners(), IsEmpty());
+}
+
+TEST_F(PlanningTest, DroppedUrgentLearnersDoNotRaiseMargin) {
+  const Names live_nodes = {"a1", "a2", "b1"};
+  SetMembership(kOldSet, {});
+  Report(live_nodes, {.scl = 100});
+  ReportLearnerSpace(live_nodes, 5000);
+  for (const int64_t space_bytes : {0, 0, 0, 900, 900, 900}) {
+    Kill("c1");
+    Kill("c2");
+    ReportLearnerSpace({"b3"}, space_bytes);
+    now_ += options_.repair.replacement_delay;
+    const pb::Membership with_learner = Plan().value();
+    ASSERT_THAT(ListNodes(with_learner.learners()), ElementsAre("b3"));
+    ApplyView({.memberships = {with_learner}});
+    ReportLearnerSpace({"b3"}, 0);
+    Report({"c1", "c2"}, {.scl = 100});
+    ReportLearnerSpace({"c1", "c2"}, 5000);
+    const pb::Membership without_learner = Plan().value();
+    ASSERT_THAT(without_learner.learners(), IsEmpty());
+    ApplyView({.memberships = {without_learner}});
+  }
+  ReportLearnerSpace({"b3"}, 1101);
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
+TEST_F(PlanningTest, MoveOfExhaustedVoterIsUrgentWithoutWriteQuorum) {
+  SetUpOutageWithSmallSpareNode();
+  ReportSpaceLevel("b2", pb::SPACE_LOW);
+  EXPECT_FALSE(Plan());
+  ReportSpaceLevel("b2", pb::SPACE_EXHAUSTED);
+  const pb::Membership membership = Plan().value_or(pb::Membership());
+  ASSERT_THAT(ListNodes(membership.learners()), ElementsAre("b3"));
+  EXPECT_THAT(membership.retiring_copy_ids(), ElementsAre(GetCopyId("b2")));
+  ApplyView({.memberships = {membership}});
+  ReportLearnerSpace({"b3"}, 0);
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(PlanningTest, DrainOfExhaustedVoterIsUrgentWithoutWriteQuorum) {
+  pb::NodeRecord record = state_.GetNodes().at("b2").record;
+  record.set_is_draining(true);
+  ApplyView({.nodes = {record}});
+  SetUpOutageWithSmallSpareNode();
+  EXPECT_FALSE(Plan());
+  ReportSpaceLevel("b2", pb::SPACE_EXHAUSTED);
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
+TEST_F(PlanningTest, LogOnlyVotersCoverSiteWhoseOnlyLiveNodeHasNoSpaceForCopy) {
+  const Names live_nodes = {"a1", "a2", "b1", "b2"};
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "a3", "a4", "b1", "b2", "b3", "b4"}, {.scl = 100});
+  ReportLearnerSpace(live_nodes, 5000);
+  ReportLearnerSpace({"c3"}, 1100);
+  now_ += options_.repair.site_outage_delay + options_.repair.site_return_delay;
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()),
+              testing::UnorderedElementsAre("a3", "a4", "b3", "b4"));
+  ReportLearnerSpace({"c3"}, 1101);
+  EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("c3"));
 }
 
 TEST_F(PlanningTest, MoveThatNoOperatorRequestedIsAbandonedWithoutSpace) {

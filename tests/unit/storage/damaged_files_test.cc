@@ -5,6 +5,7 @@
 #include <cstring>
 #include <random>
 
+#include "protocol/encoding.h"
 #include "protocol/read_batch.h"
 #include "storage/copy/manifest.h"
 #include "storage/peer.pb.h"
@@ -371,6 +372,79 @@ TEST_F(DamagedFilesTest, SecondStartSkipsTheSameGroupsAfterTheFirstLinkedAnEarli
     corrupt_group_before(first_position);
     ASSERT_EQ(RestartNode(kSpareNode), absl::OkStatus());
     EXPECT_EQ(GetProbeCount("storage.disk_retired"), 1);
+  });
+}
+
+// Release 0.2.0 keeps the manifest's unknown fields, and may acknowledge chunks below `first_needed_wal_position`.
+class DowngradeTest : public UnscrubbedFilesTest {
+ protected:
+  DowngradeTest() { GetOptions().min_wal_file_bytes = GetOptions().max_wal_file_bytes; }
+
+  // Returns the end of a group that the manifest calls unneeded.
+  WalPosition StoreUnneededGroup() {
+    CommitChunks(kVoters, 1);
+    const WalPosition position = GetWalPosition();
+    StorePages();
+    StopPeers();
+    return position;
+  }
+
+  // Appends the group that a start of release 0.2.0 logs.
+  void AppendLegacyRunId() {
+    const WalPosition position = GetWalPosition();
+    std::string payload;
+    AppendFixed(uint64_t{1}, payload);
+    WalGroupBuilder group(position, position, {});
+    group.AddEntry(WalEntryType::kRunId, payload);
+    group.Seal(incarnation_);
+    const std::string name = GetWalFileName(GetWalFile(position));
+    OverwriteFile(name, ReadFile(name).substr(0, GetWalOffset(position)).append(group.GetBytes()));
+  }
+
+  // Returns the number of retired directories.
+  uint64_t RestartWithDamageBefore(WalPosition position) {
+    GetMachine(0).Kill();
+    CorruptGroupBefore(position);
+    EXPECT_EQ(RestartNode(0), absl::OkStatus());
+    return GetProbeCount("storage.disk_retired");
+  }
+};
+
+TEST_F(DowngradeTest, StartSkipsDamageAfterRunsOfThisRelease) {
+  RunTest([&] {
+    const WalPosition position = StoreUnneededGroup();
+    ExpectCopyOpensWithoutPeers();
+    EXPECT_EQ(RestartWithDamageBefore(position), 0);
+  });
+}
+
+TEST_F(DowngradeTest, StartSkipsNoDamageAfterLegacyRun) {
+  RunTest([&] {
+    const WalPosition position = StoreUnneededGroup();
+    AppendLegacyRunId();
+    EXPECT_EQ(RestartWithDamageBefore(position), 1);
+  });
+}
+
+TEST_F(DowngradeTest, StartSkipsNoDamageAfterLegacyManifestSave) {
+  RunTest([&] {
+    const WalPosition position = StoreUnneededGroup();
+    RunOnLoop(GetMachine(0).GetMainLoop(), [&] {
+      Disk& disk = GetMachine(0).GetEnvironment().GetDisk();
+      pb::Manifest manifest = ReadManifest(disk).value();
+      manifest.set_run_id(1);
+      ASSERT_EQ(WriteManifest(disk, manifest), absl::OkStatus());
+    });
+    EXPECT_EQ(RestartWithDamageBefore(position), 1);
+  });
+}
+
+TEST_F(DowngradeTest, StartSkipsDamageAgainAfterUpgrade) {
+  RunTest([&] {
+    const WalPosition position = StoreUnneededGroup();
+    AppendLegacyRunId();
+    ExpectCopyOpensWithoutPeers();
+    EXPECT_EQ(RestartWithDamageBefore(position), 0);
   });
 }
 
