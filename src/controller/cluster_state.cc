@@ -15,6 +15,8 @@ namespace {
 
 // Without recent failures, the learner margin is this fraction of the reserve. Each failure doubles it.
 constexpr uint64_t kLearnerMarginDivisor = 8;
+// NodeStatus.learner_space_bytes is 0 at this fraction of the reserve above the reserve.
+constexpr uint64_t kLearnerLimitDivisor = 4;
 constexpr int kMaxSpaceFailureCount = 20;
 // Learners that a node loses within this time count as one failure.
 constexpr Duration kSpaceFailureWindow = 1s;
@@ -39,6 +41,11 @@ std::optional<int64_t> Node::GetLearnerSpaceBytes() const {
   if (status.has_learner_space_bytes()) return status.learner_space_bytes();
   if (status.capacity_bytes() == 0) return std::nullopt;
   return static_cast<int64_t>(status.available_bytes()) - static_cast<int64_t>(status.reserve_bytes());
+}
+
+std::optional<int64_t> Node::GetSpaceAboveReserveBytes() const {
+  if (!status.has_learner_space_bytes()) return GetLearnerSpaceBytes();
+  return status.learner_space_bytes() + static_cast<int64_t>(status.reserve_bytes() / kLearnerLimitDivisor);
 }
 
 uint64_t Node::GetLearnerMarginBytes(TimePoint now) const {
@@ -237,7 +244,7 @@ void ClusterState::RecordNewLearners(const Segment& previous, const Segment& nex
     Node& node = nodes_.at(learner.node());
     // A standby may not have seen the failure that made the repair urgent, so the margin is compared as well.
     if (!node.IsLowOnSpace() &&
-        std::cmp_greater(node.GetLearnerSpaceBytes().value_or(0), node.GetLearnerMarginBytes(now)) &&
+        std::cmp_greater(node.GetSpaceAboveReserveBytes().value_or(0), node.GetLearnerMarginBytes(now)) &&
         !IsRepairUrgent(previous, SegmentHealth(*this, previous))) {
       node.space_checked_learner_ids.insert(learner.id());
     }

@@ -44,6 +44,8 @@ struct Node {
   [[nodiscard]] bool IsImpaired() const { return IsLowOnSpace() || failures.IsCrashLoop(); }
   // See NodeStatus.learner_space_bytes. Nothing if its file system reports no size.
   [[nodiscard]] std::optional<int64_t> GetLearnerSpaceBytes() const;
+  // GetLearnerSpaceBytes, but counted from the reserve itself.
+  [[nodiscard]] std::optional<int64_t> GetSpaceAboveReserveBytes() const;
   // It is low, or its learners would have to make it so.
   [[nodiscard]] bool LacksLearnerSpace() const {
     return IsLowOnSpace() || (IsServing() && GetLearnerSpaceBytes().value_or(1) <= 0);

@@ -43,6 +43,19 @@ bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health) {
   return !segment.rule.IsWriteQuorum(writable & segment.rule.GetFullCopies());
 }
 
+bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health) {
+  const MemberSet with_space =
+      health.SelectMembers(health.GetLiveMembers(), [](const Member& member) { return !member.node->IsLowOnSpace(); });
+  return !segment.rule.IsWriteQuorum(with_space & segment.rule.GetFullCopies());
+}
+
+bool HasUrgentMove(const Segment& segment, const SegmentHealth& health) {
+  const MemberSet leaving = health.SelectMembers(
+      segment.voters & segment.rule.GetFullCopies(),
+      [&](const Member& member) { return member.node->IsLowOnSpace() && IsRetiring(segment, member); });
+  return leaving != 0 && IsGrowthBlocked(segment, health);
+}
+
 void AddUrgentSegments(const ClusterState& state, const Node& node, pb::NodeStatusRequest& request) {
   for (const SegmentId id : node.segments) {
     const Segment& segment = state.GetSegments()[id];
@@ -54,7 +67,8 @@ void AddUrgentSegments(const ClusterState& state, const Node& node, pb::NodeStat
     // A controller that has just started, or is cut off from the nodes, cannot tell.
     const MemberSet unknown = health.SelectMembers(
         segment.voters, [](const Member& member) { return member.node->liveness == Liveness::kUnknown; });
-    if (unknown == 0 && segment.rule.IsReadQuorum(health.GetLiveMembers()) && IsRepairUrgent(segment, health)) {
+    if (unknown == 0 && segment.rule.IsReadQuorum(health.GetLiveMembers()) &&
+        (IsRepairUrgent(segment, health) || HasUrgentMove(segment, health))) {
       request.add_urgent_segments(id);
     }
   }

@@ -11,11 +11,15 @@ uint64_t EstimateCopyBytes(const Segment& segment, const SegmentHealth& health);
 // The part of `copy_bytes` that `learner` has yet to store.
 uint64_t EstimateRemainingBytes(const Segment& segment, const SegmentHealth::Member& learner, uint64_t copy_bytes);
 
-// True if the live full voters whose disks are not exhausted are no write quorum. Only then may a learner make its node
+// True if the live full voters whose disks are not exhausted are no write quorum. Only then may a learner keep its node
 // low on space, because the writer refuses writes without it too.
 bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health);
+// The segment has no write quorum of full copies that are live and not low on space, so commits that add data fail.
+[[nodiscard]] bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health);
+// A low voter is leaving while IsGrowthBlocked. The segment's learners may then fill until their nodes are low.
+[[nodiscard]] bool HasUrgentMove(const Segment& segment, const SegmentHealth& health);
 
-// Lists the segments with a full learner on `node` whose repair is urgent.
+// Lists the segments with a full learner on `node` whose repair or move is urgent.
 void AddUrgentSegments(const ClusterState& state, const Node& node, pb::NodeStatusRequest& request);
 
 }  // namespace hexad::controller

@@ -20,7 +20,11 @@ bool IsRepair(Placement::Purpose purpose) {
   return purpose == Placement::Purpose::kRepair || purpose == Placement::Purpose::kUrgentRepair;
 }
 
-bool NeedsTransfer(Placement::Purpose purpose) { return IsRepair(purpose) || purpose == Placement::Purpose::kMove; }
+bool IsMove(Placement::Purpose purpose) {
+  return purpose == Placement::Purpose::kMove || purpose == Placement::Purpose::kUrgentMove;
+}
+
+bool NeedsTransfer(Placement::Purpose purpose) { return IsRepair(purpose) || IsMove(purpose); }
 
 }  // namespace
 
@@ -145,7 +149,8 @@ void Placement::SummarizeSite(SiteCandidates& site) const {
 
 bool Placement::Candidate::HasSpace(Purpose purpose, uint64_t copy_bytes) const {
   if (node->IsLowOnSpace()) return false;
-  const std::optional<int64_t> space_bytes = node->GetLearnerSpaceBytes();
+  const std::optional<int64_t> space_bytes =
+      purpose == Purpose::kUrgentMove ? node->GetSpaceAboveReserveBytes() : node->GetLearnerSpaceBytes();
   const uint64_t required_bytes = incoming_bytes + copy_bytes;
   if (!space_bytes || std::cmp_greater(*space_bytes, required_bytes + margin_bytes)) return true;
   return purpose == Purpose::kUrgentRepair &&
@@ -158,10 +163,10 @@ bool Placement::CanReceiveMove(const Candidate& candidate) const {
 }
 
 bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes) const {
-  if ((purpose == Purpose::kRepair || purpose == Purpose::kMove) && !candidate.HasSpace(purpose, copy_bytes)) {
+  if ((purpose == Purpose::kRepair || IsMove(purpose)) && !candidate.HasSpace(purpose, copy_bytes)) {
     return false;
   }
-  if (purpose == Purpose::kMove) {
+  if (IsMove(purpose)) {
     return CanReceiveMove(candidate);
   }
   return purpose == Purpose::kNewSegment ||
@@ -256,7 +261,7 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
 std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, Purpose purpose, NodeList occupied,
                                                       uint64_t copy_bytes) {
   const auto source = candidates_.find(&source_node);
-  const bool is_move = purpose == Purpose::kMove;
+  const bool is_move = IsMove(purpose);
   // A node that has just started may be about to free space.
   if (source == candidates_.end() || (is_move && !source->second->is_stable && !source_node.failures.IsCrashLoop())) {
     return std::nullopt;

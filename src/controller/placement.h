@@ -32,6 +32,7 @@ class Placement {
     kRepair,        // Spreads over as many nodes as possible, among those that have space for the copy.
     kUrgentRepair,  // Like kRepair, but falls back on the other nodes. See IsRepairUrgent.
     kMove,          // Like kRepair, within `max_moves_per_node` and not to a node that is nearly low on space.
+    kUrgentMove,    // Like kMove, but the margin is counted from the reserve. See HasUrgentMove.
     kLogOnly,
   };
 
@@ -42,7 +43,7 @@ class Placement {
   std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
                                     uint64_t copy_bytes = 0);
   // Returns a replacement for a full copy on `source`, which is impaired, if a node that is not has space for it. The
-  // copy counts do not matter. `purpose` is kMove or kUrgentRepair for a voter, and a repair for a learner.
+  // copy counts do not matter. `purpose` is a move or kUrgentRepair for a voter, and a repair for a learner.
   std::optional<pb::Copy> PlaceForRelocation(const Node& source, Purpose purpose, NodeList occupied,
                                              uint64_t copy_bytes);
   // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.

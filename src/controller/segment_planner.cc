@@ -298,14 +298,20 @@ Placement::Purpose SegmentPlanner::GetRepairPurpose() const {
 }
 
 Placement::Purpose SegmentPlanner::GetMovePurpose(MemberSet voters) const {
+  if (health_.SelectMembers(voters, [](const Member& member) { return member.node->IsLowOnSpace(); }) == 0 ||
+      !IsGrowthBlocked(segment_, health_)) {
+    return Placement::Purpose::kMove;
+  }
   return SelectOnExhaustedNodes(voters) != 0 && IsRepairUrgent(segment_, health_) ? Placement::Purpose::kUrgentRepair
-                                                                                  : Placement::Purpose::kMove;
+                                                                                  : Placement::Purpose::kUrgentMove;
 }
 
 MemberSet SegmentPlanner::SelectLearnersWithoutSpace(MemberSet learners) const {
   if (learners == 0 || IsRepairUrgent(segment_, health_)) return 0;
-  return health_.SelectMembers(learners, [](const Member& member) {
-    return member.health == CopyHealth::kFilling ? member.node->LacksLearnerSpace() : member.node->IsLowOnSpace();
+  const bool has_urgent_move = HasUrgentMove(segment_, health_);
+  return health_.SelectMembers(learners, [&](const Member& member) {
+    return member.health == CopyHealth::kFilling && !has_urgent_move ? member.node->LacksLearnerSpace()
+                                                                     : member.node->IsLowOnSpace();
   });
 }
 

@@ -60,7 +60,7 @@ class SegmentPlanner {
   // Frees the nodes of the failed ones of `voters` for their replacements.
   void DiscardFailedVoters(MemberSet voters);
   [[nodiscard]] Placement::Purpose GetRepairPurpose() const;
-  // An exhausted voter takes no redo, so its move is as urgent as a repair.
+  // The move of `voters` is urgent if their lack of space makes the writer refuse commits.
   [[nodiscard]] Placement::Purpose GetMovePurpose(MemberSet voters) const;
   // Those of `learners`, which are full copies, that must give their disk space back to keep their nodes from being
   // low.

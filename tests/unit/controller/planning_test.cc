@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/cluster_status.h"
+#include "controller/learner_space.h"
 #include "controller/segment_planner.h"
 
 namespace hexad::controller {
@@ -378,6 +379,7 @@ TEST_F(PlanningTest, DroppedUrgentLearnersDoNotRaiseMargin) {
 
 TEST_F(PlanningTest, MoveOfExhaustedVoterIsUrgentWithoutWriteQuorum) {
   SetUpOutageWithSmallSpareNode();
+  ReportLearnerSpace({"b3"}, 500);
   ReportSpaceLevel("b2", pb::SPACE_LOW);
   EXPECT_FALSE(Plan());
   ReportSpaceLevel("b2", pb::SPACE_EXHAUSTED);
@@ -386,6 +388,36 @@ TEST_F(PlanningTest, MoveOfExhaustedVoterIsUrgentWithoutWriteQuorum) {
   EXPECT_THAT(membership.retiring_copy_ids(), ElementsAre(GetCopyId("b2")));
   ApplyView({.memberships = {membership}});
   ReportLearnerSpace({"b3"}, 0);
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(PlanningTest, LowVoterThatWriteQuorumNeedsMovesUnlessTargetBecomesLow) {
+  SetUpOutageWithSmallSpareNode();
+  ReportSpaceLevel("b2", pb::SPACE_LOW);
+  const pb::Membership with_learner = Plan().value_or(pb::Membership());
+  ASSERT_THAT(ListNodes(with_learner.learners()), ElementsAre("b3"));
+  ApplyView({.memberships = {with_learner}});
+  ReportLearnerSpace({"b3"}, 0);
+  EXPECT_FALSE(Plan());
+  pb::NodeStatusRequest request;
+  AddUrgentSegments(state_, state_.GetNodes().at("b3"), request);
+  EXPECT_THAT(request.urgent_segments(), ElementsAre(0));
+
+  // The estimate was wrong, so the next attempt needs a larger margin.
+  ReportSpaceLevel("b3", pb::SPACE_LOW);
+  const pb::Membership without_learner = Plan().value();
+  EXPECT_THAT(without_learner.learners(), IsEmpty());
+  ApplyView({.memberships = {without_learner}});
+  ReportSpaceLevel("b3", pb::SPACE_SUFFICIENT);
+  ReportLearnerSpace({"b3"}, 1000);
+  EXPECT_THAT(Plan().value_or(pb::Membership()).learners(), IsEmpty());
+}
+
+TEST_F(PlanningTest, LowVoterThatWriteQuorumDoesNotNeedWaitsForSpace) {
+  SetUpOutageWithSmallSpareNode();
+  Report({"c1", "c2"}, {.scl = 100});
+  ReportLearnerSpace({"c1", "c2"}, 5000);
+  ReportSpaceLevel("b2", pb::SPACE_LOW);
   EXPECT_FALSE(Plan());
 }
 
