@@ -184,7 +184,8 @@ double Materializer::GetPressure() const {
 }
 
 uint32_t Materializer::GetHeldPercent() const {
-  return std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
+  const uint32_t memory_percent = std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
+  return std::max(memory_percent, store_.GetDiskSpace().ComputeHeldPercent(backlog_.held_bytes));
 }
 
 Duration Materializer::GetAcknowledgementDelay() const {
