@@ -8,7 +8,7 @@
 operator, each name and each bracketed operand.
 
 **Fix.** An operator's second character and the word after it belong to the operator's level. A bracketed group adds a level only to its own
-contents, and a dot adds none. A level therefore has at most three tokens that can nest, fewer than the 14 messages that the stack is sized for.
+contents, and a name's first dot adds none. A level therefore has at most three tokens that can nest, fewer than the 14 messages that the stack is sized for.
 The binder's limit on the real depth is unchanged.
 
 The estimate still counts keywords, and a cast of a chain's operand is one of the chain's operators.

@@ -46,7 +46,8 @@ bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health) {
 bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health) {
   const MemberSet with_space =
       health.SelectMembers(health.GetLiveMembers(), [](const Member& member) { return !member.node->IsLowOnSpace(); });
-  return !segment.rule.IsWriteQuorum(with_space & segment.rule.GetFullCopies());
+  const MemberSet low_voters = health.GetLiveMembers() & segment.voters & segment.rule.GetFullCopies() & ~with_space;
+  return CountMembers(low_voters) > 1 || !segment.rule.IsWriteQuorum(with_space & segment.rule.GetFullCopies());
 }
 
 bool HasUrgentMove(const Segment& segment, const SegmentHealth& health) {

@@ -14,7 +14,7 @@ uint64_t EstimateRemainingBytes(const Segment& segment, const SegmentHealth::Mem
 // True if the live full voters whose disks are not exhausted are no write quorum. Only then may a learner keep its node
 // low on space, because the writer refuses writes without it too.
 bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health);
-// The segment has no write quorum of full copies that are live and not low on space, so commits that add data fail.
+// Two full voters are low on space, or the live ones that are not are no write quorum, so commits that add data fail.
 [[nodiscard]] bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health);
 // A low voter is leaving while IsGrowthBlocked. The segment's learners may then fill until their nodes are low.
 [[nodiscard]] bool HasUrgentMove(const Segment& segment, const SegmentHealth& health);

@@ -51,8 +51,7 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
 
   // The margin keeps the level from alternating.
   const int64_t margin_bytes = level_ == pb::SPACE_SUFFICIENT ? 0 : reserve_bytes / kMarginDivisor;
-  headroom_bytes_ = spare_bytes - reserve_bytes - margin_bytes;
-  pb::SpaceLevel level = headroom_bytes_ < 0 ? pb::SPACE_LOW : pb::SPACE_SUFFICIENT;
+  pb::SpaceLevel level = spare_bytes < reserve_bytes + margin_bytes ? pb::SPACE_LOW : pb::SPACE_SUFFICIENT;
   if (!HasSpace(SpaceUse::kAppend) || !HasSpace(SpaceUse::kPageWrite, backlog_bytes)) level = pb::SPACE_EXHAUSTED;
   if (level == level_) return;
   level_ = level;
@@ -61,12 +60,6 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
   spdlog::log(level == pb::SPACE_SUFFICIENT ? spdlog::level::info : spdlog::level::warn,
               "the disk's level is now {}: available_bytes={} backlog_bytes={} reserve_bytes={}",
               pb::SpaceLevel_Name(level), space->available_bytes, backlog_bytes, reserve_bytes);
-}
-
-uint32_t DiskSpaceMonitor::ComputeHeldPercent(uint64_t held_bytes) const {
-  if (headroom_bytes_ > 0) return std::min<uint64_t>(100, 100 * held_bytes / headroom_bytes_);
-  // Held redo counts twice: in the WAL, and in the backlog.
-  return 2 * static_cast<int64_t>(held_bytes) > -headroom_bytes_ ? 100 : 0;
 }
 
 int64_t DiskSpaceMonitor::GetUsableBytes(SpaceUse use) const {

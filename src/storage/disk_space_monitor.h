@@ -49,10 +49,6 @@ class DiskSpaceMonitor {
   // The dead images that the node can keep without becoming low on space because of them.
   [[nodiscard]] uint64_t GetAffordableGarbageBytes() const { return affordable_garbage_bytes_; }
 
-  // `held_bytes` of the backlog as a share, from 0 to 100, of the space that is left before the node is low. It is 0 if
-  // the node would be low without them, since giving up snapshots would then not help.
-  [[nodiscard]] uint32_t ComputeHeldPercent(uint64_t held_bytes) const;
-
   // What the transfers of kOptionalCopy may still take. They do not start unless it is positive.
   [[nodiscard]] int64_t GetLearnerBytes() const;
   // True if the node is low, or has no space for a learner.
@@ -71,8 +67,6 @@ class DiskSpaceMonitor {
   std::atomic<int64_t> reserve_bytes_ = 0;
   std::atomic<int64_t> backlog_bytes_ = 0;
   std::atomic<bool> is_wal_full_ = false;
-  // The spare space above the limit of SPACE_SUFFICIENT. Negative while the node is low.
-  int64_t headroom_bytes_ = INT64_MAX;
   uint64_t affordable_garbage_bytes_ = UINT64_MAX;
   pb::SpaceLevel level_ = pb::SPACE_SUFFICIENT;
   bool is_reclaiming_ = false;

@@ -23,7 +23,7 @@ bool IsWordPart(char character) { return IsWordStart(character) || absl::ascii_i
 // separator of a flat list (a comma, AND, OR, WHEN), and a bracketed group adds its own depth to the item that contains
 // it. The nodes of the lists themselves are not counted: between two groups there is at most one statement, clause, OR
 // and AND. An operator's second character and the word after it are not counted, so one level has at most three tokens.
-// Neither are dots and sibling groups, which form only flat lists, as in a.b[1][2].
+// Neither are a name's first dot and sibling groups, which form only flat lists, as in a.b[1][2].
 class DepthEstimator {
  public:
   void AddOperator() {
@@ -122,10 +122,15 @@ class ShapeScanner {
 
   QueryShape ScanQuery() {
     size_t token_count = 0;
+    bool is_name_qualified = false;
     while (offset_ < text_.size()) {
       if (SkipSpaceOrComment()) continue;
       follows_operator_ = std::exchange(is_operator_, false);
-      previous_ = ScanToken();
+      const Token token = ScanToken();
+      // The grammar keeps every prefix of a setting's dotted name, which takes quadratic memory.
+      if (token == Token::kDot && is_name_qualified) depth_.AddOperator();
+      is_name_qualified = token == Token::kDot || previous_ == Token::kDot;
+      previous_ = token;
       if (++token_count > kMaxQueryTokens) {
         throw Error(sql_state::kProgramLimitExceeded, "query exceeds the limit of {} tokens", kMaxQueryTokens);
       }

@@ -80,7 +80,10 @@ class Sorter {
   // False if an entry with `key` is already known to lie beyond the limit.
   [[nodiscard]] bool IsCandidate(std::string_view key) const { return !cutoff_key_ || key < *cutoff_key_; }
   void AddEntry(std::string_view key, std::string_view payload);
-  void SortEntries() { entries_.StartMerge(); }
+  void SortEntries() {
+    cutoff_key_.reset();
+    entries_.StartMerge();
+  }
   std::optional<std::string_view> ReadPayload();
 
  private:

@@ -184,8 +184,7 @@ double Materializer::GetPressure() const {
 }
 
 uint32_t Materializer::GetHeldPercent() const {
-  const uint32_t memory_percent = std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
-  return std::max(memory_percent, store_.GetDiskSpace().ComputeHeldPercent(backlog_.held_bytes));
+  return std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
 }
 
 Duration Materializer::GetAcknowledgementDelay() const {

@@ -41,7 +41,11 @@ def run_updates(cluster, session_index, start_time):
     return outcomes
 
 
-def check_writes(cluster, is_control):
+def pause_replica(cluster, _):
+    cluster.run_command("local", "pause", REPLICA)
+
+
+def check_writes(cluster, is_control, hold_read_point=pause_replica):
     settings = ["storage.redo_memory=512MiB", "storage.page_cache_size=16MiB", "storage.retained_wal_size=16MiB",
                 "server.session_thread_count=2", "server.network_thread_count=1", "server.read_thread_count=1"]
     cluster.run_command("local", "up", "--nodes-per-site", "2", "--replicas", "1", "--proxies", "0", "--segments", "1",
@@ -54,7 +58,7 @@ def check_writes(cluster, is_control):
     insert_rows(connection, "accounts", range(ROW_COUNT), BODY_BYTES)
     cluster.print_disks("before the load", NODES[:1])
     if not is_control:
-        cluster.run_command("local", "pause", REPLICA)
+        hold_read_point(cluster, connection)
     start_time = time.monotonic()
     with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as executor:
         futures = [executor.submit(run_updates, cluster, index, start_time) for index in range(SESSION_COUNT)]
@@ -70,4 +74,5 @@ def check_writes(cluster, is_control):
     check_setup(counts[None] * ROWS_PER_UPDATE * BODY_BYTES > DISK_MIB * 600_000, "the load wrote too little redo")
 
 
-run_case(check_writes, needs_mounts=True)
+if __name__ == "__main__":
+    run_case(check_writes, needs_mounts=True)

@@ -421,6 +421,16 @@ TEST_F(PlanningTest, LowVoterThatWriteQuorumDoesNotNeedWaitsForSpace) {
   EXPECT_FALSE(Plan());
 }
 
+TEST_F(PlanningTest, OneOfTwoLowVotersMovesUnlessTargetBecomesLow) {
+  SetUpOutageWithSmallSpareNode();
+  Report({"c1", "c2"}, {.scl = 100});
+  ReportLearnerSpace({"c1", "c2"}, 5000);
+  ReportLearnerSpace({"a3"}, 0);
+  ReportSpaceLevel("a2", pb::SPACE_LOW);
+  ReportSpaceLevel("b2", pb::SPACE_LOW);
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
 TEST_F(PlanningTest, DrainOfExhaustedVoterIsUrgentWithoutWriteQuorum) {
   pb::NodeRecord record = state_.GetNodes().at("b2").record;
   record.set_is_draining(true);

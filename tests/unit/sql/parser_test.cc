@@ -160,8 +160,9 @@ TEST(ParserTest, ChainCountsOneLevelForEachOperator) {
     }
     EXPECT_EQ(run_chain("''", "||v", kOperatorCount), std::string(kOperatorCount, '1'));
     EXPECT_EQ(run_chain("''", " || n::text", kOperatorCount / 2), std::string(kOperatorCount / 2, '1'));
-    // Field selections and subscripts are flat lists.
-    for (const char* term : {".a", "[1]"}) EXPECT_EQ(run_chain("(n)", term, 100'000), "0A000") << term;
+    // Subscripts are a flat list.
+    EXPECT_EQ(run_chain("(n)", "[1]", 100'000), "0A000");
+    EXPECT_EQ(run_chain("(n)", ".a", 100'000), "54001");
   });
 }
 
@@ -201,6 +202,19 @@ TEST(ParserTest, LongFlatListsAreAccepted) {
     EXPECT_EQ(client.Query("SELECT 1 IN (" + RepeatText("2, ", 5000) + "1)"), "t");
     EXPECT_EQ(client.Query("SELECT CASE 1" + RepeatText(" WHEN 2 THEN 3", 1000) + " ELSE 4 END"), "4");
     EXPECT_EQ(client.Query(RepeatText("SELECT 1;", 1000)), "1");
+  });
+}
+
+TEST(ParserTest, RefusesLongDottedNames) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    for (const char* part : {"a.", "\"a\".", "a /* b */ . ", "\"a\"\"b\".", "a.U&\"a\"."}) {
+      SCOPED_TRACE(part);
+      EXPECT_NE(client.Query("SHOW " + RepeatText(part, 2) + "a"), "54001");
+      EXPECT_EQ(client.Query("SHOW " + RepeatText(part, kMaxQueryDepth + 2) + "a"), "54001");
+    }
+    EXPECT_EQ(client.Query("CREATE TABLE t (k int); INSERT INTO t VALUES (1)"), "INSERT 0 1");
+    EXPECT_EQ(client.Query("SELECT " + RepeatText("t.k + ", 300) + "t.k FROM t"), "301");
   });
 }
 
