@@ -13,6 +13,8 @@ DISK_MIB = int(os.environ.get("DISK_MIB", "1024"))
 HEADROOM_MIB = int(os.environ.get("HEADROOM_MIB", "60"))
 COMMITS_PER_SECOND = 1000
 DURATION_SECONDS = int(os.environ.get("DURATION_SECONDS", "40"))
+MAX_DURATION_SECONDS = 300
+MIN_COMMIT_COUNT = 1.3 * HEADROOM_MIB * 2**20 / 4096  # Each commit takes one WAL block.
 ROW_COUNT = 1000
 SETTINGS = ("server.max_spin_duration=0us", "storage.max_spin_duration=0us")
 
@@ -30,7 +32,9 @@ def find_fault(is_control):
         if not is_control:
             cluster.run_local("pause", replica)
         commit_count, refusal_seconds, start_time = 0, set(), time.monotonic()
-        while (elapsed_seconds := time.monotonic() - start_time) < DURATION_SECONDS:
+        while (elapsed_seconds := time.monotonic() - start_time) < MAX_DURATION_SECONDS:
+            if elapsed_seconds >= DURATION_SECONDS and (refusal_seconds or commit_count >= MIN_COMMIT_COUNT):
+                break
             try:
                 connection.execute("UPDATE accounts SET balance = balance + 1 WHERE id = %s",
                                    [commit_count % ROW_COUNT])
@@ -43,8 +47,8 @@ def find_fault(is_control):
         print(*cluster.search_logs(nodes[0], "level is now"), sep="\n")
         print_log(f"commit_count={commit_count} refusal_seconds={sorted(refusal_seconds)}")
         if refusal_seconds:
-            return f"expected no refusal, got 53100 in {len(refusal_seconds)} of {DURATION_SECONDS} seconds"
-        if commit_count * 4096 < 1.3 * HEADROOM_MIB * 2**20:
+            return f"expected no refusal, got 53100 in {len(refusal_seconds)} of {elapsed_seconds:.0f} seconds"
+        if commit_count < MIN_COMMIT_COUNT:
             raise SetupError(f"commit_count={commit_count} is too low to fill HEADROOM_MIB={HEADROOM_MIB}")
         return None
 

@@ -30,6 +30,9 @@ def find_fault(is_control):
         client = CommitClient(cluster)
         for node in spare_nodes:
             cluster.fill_disk(node, SPARE_AVAILABLE_MIB + 28 * is_control)
+        for node in low_nodes:
+            # Just above its reserve, a node frees its old WAL and dead pages. Later, that would end the low level.
+            cluster.fill_disk(node, available_mebibytes=108)
         time.sleep(10)  # The default rebalance_delay, after which the spare nodes may receive a move.
         for node in low_nodes:
             cluster.fill_disk(node, available_mebibytes=70)

@@ -257,6 +257,19 @@ void ClusterOperator::RequireRedundancy() {
   RequireCondition([&] { return CheckRedundancy(); });
 }
 
+void ClusterOperator::RequireNoPendingSwitchover() {
+  RequireCondition([&] {
+    const metadata::VolumeView view = cluster_.ReadVolume();
+    const pb::SwitchoverRequest& request = view.switchover;
+    const bool is_pending = view.volume && !request.successor().empty() && request.refusal().empty() &&
+                            request.epoch() == view.volume->volume_epoch().epoch() &&
+                            request.successor() != view.volume->writer() &&
+                            cluster_.GetMachine(request.successor()).is_powered;
+    return is_pending ? MakeError(kNotYet, "the switchover to {} has not ended", request.successor())
+                      : absl::OkStatus();
+  });
+}
+
 absl::Status ClusterOperator::VerifyVolume(Duration timeout) {
   const Machine* writer = cluster_.FindWriter();
   if (writer == nullptr) {

@@ -53,6 +53,8 @@ class ClusterOperator {
   void RequireRedundancy();
   // Commits are acknowledged, CheckRedundancy and VerifyRequest pass, and every running server shows every commit.
   void RequireConvergence();
+  // No switchover that was requested can still depose the writer.
+  void RequireNoPendingSwitchover();
   void RequireCondition(const std::function<absl::Status()>& check, Duration timeout = kProgressTimeout,
                         const std::function<void()>& intervene = nullptr);
 

@@ -55,6 +55,7 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
   if (random.DrawBoolean(0.1)) {
     RetireNode(context);
   }
+  cluster_operator.RequireNoPendingSwitchover();
   cluster_operator.RequireConvergence();
   RunLoadWithoutFaults(context.cluster.GetWorkload());
   // These are the defences beyond the fault model. Within it, they would hide a loss of data behind a wait.
