@@ -139,7 +139,7 @@ void Placement::SummarizeSite(SiteCandidates& site) const {
     if (candidate.is_stable) {
       copy_count += candidate.full_count;
       capacity += candidate.relative_capacity;
-      if (CanReceiveMove(candidate)) {
+      if (CanReceiveMove(candidate, Purpose::kMove)) {
         site.min_target_load = std::min(site.min_target_load, candidate.GetLoad());
       }
     }
@@ -157,8 +157,10 @@ bool Placement::Candidate::HasSpace(Purpose purpose, uint64_t copy_bytes) const 
          node->status.available_bytes() >= node->status.reserve_bytes() + required_bytes;
 }
 
-bool Placement::CanReceiveMove(const Candidate& candidate) const {
-  return candidate.tier == Tier::kUsable && !candidate.node->IsLowOnSpace() &&
+bool Placement::CanReceiveMove(const Candidate& candidate, Purpose purpose) const {
+  const bool is_fallback =
+      purpose == Purpose::kUrgentMove && candidate.tier == Tier::kLowOnSpace && candidate.HasProvenDisk();
+  return (candidate.tier == Tier::kUsable || is_fallback) && !candidate.node->IsLowOnSpace() &&
          std::cmp_less(candidate.incoming_count, options_.max_moves_per_node);
 }
 
@@ -167,7 +169,7 @@ bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, uint64_t
     return false;
   }
   if (IsMove(purpose)) {
-    return CanReceiveMove(candidate);
+    return CanReceiveMove(candidate, purpose);
   }
   return purpose == Purpose::kNewSegment ||
          candidate.tier <= (IsRepair(purpose) ? Tier::kCrashLooping : Tier::kLowOnSpace);

@@ -32,7 +32,7 @@ class Placement {
     kRepair,        // Spreads over as many nodes as possible, among those that have space for the copy.
     kUrgentRepair,  // Like kRepair, but falls back on the other nodes. See IsRepairUrgent.
     kMove,          // Like kRepair, within `max_moves_per_node` and not to a node that is nearly low on space.
-    kUrgentMove,    // Like kMove, but the margin is counted from the reserve. See HasUrgentMove.
+    kUrgentMove,    // Like kMove, but to any node that keeps a margin above its reserve. See HasUrgentMove.
     kLogOnly,
   };
 
@@ -106,7 +106,7 @@ class Placement {
   void CountIncomingBytes(const ClusterState& state, const Segment& segment);
   static void DemoteUnprovenDisks(SiteCandidates& site);
   void SummarizeSite(SiteCandidates& site) const;
-  [[nodiscard]] bool CanReceiveMove(const Candidate& candidate) const;
+  [[nodiscard]] bool CanReceiveMove(const Candidate& candidate, Purpose purpose) const;
   [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes) const;
   Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node,
                              uint64_t copy_bytes);

@@ -42,6 +42,7 @@ constexpr Duration kFirstFounderTimeout = 3s;
 // Bounds how far the marker lags the log.
 constexpr Duration kLogPollPeriod = 50ms;
 constexpr Duration kStatusPeriod = 250ms;
+constexpr Duration kOwnRegistrationTimeout = 5s;
 constexpr Duration kShutdownTimeout = 15s;
 // For a killed etcd, which may be in a slow fsync.
 constexpr std::chrono::seconds kExitTimeout = 60s;
@@ -60,7 +61,7 @@ Path CreateDataDirectory(const ProcessDirectory& directory, const ProcessConfig&
 }
 
 bool IsUnlinked(const FileDescriptor& file) {
-  struct stat attributes{};
+  struct stat attributes {};
   return fstat(file.GetNumber(), &attributes) == 0 && attributes.st_nlink == 0;
 }
 
@@ -392,13 +393,20 @@ class Supervisor {
   // A member's addresses change only with its process.toml, so one success is enough.
   void RegisterAddresses() {
     bool has_moved = false;
-    const auto register_addresses = [&]() -> absl::Status {
-      HEXAD_ASSIGN_OR_RETURN(const MemberRecords records,
-                             LoadMemberRecords(own_etcd_, GetTime() + kMemberRequestTimeout));
+    const auto register_addresses = [&](metadata::EtcdClient& etcd) -> absl::Status {
+      HEXAD_ASSIGN_OR_RETURN(const MemberRecords records, LoadMemberRecords(etcd, GetTime() + kMemberRequestTimeout));
       has_moved |= records.contains(member_.name) && !HasRecordedAddress(records, member_);
-      return RegisterEtcdAddresses(own_etcd_, member_, log_.GetMemberId());
+      return RegisterEtcdAddresses(etcd, member_, log_.GetMemberId());
     };
-    while (state_.phase() != State::VERIFIED || !state_.has_leader() || !register_addresses().ok()) {
+    // The leader sends a snapshot only to the registered peer address, and until then this member's etcd serves
+    // nothing. So a member with a known identity also asks the others.
+    TimePoint fallback_time = GetTime() + kOwnRegistrationTimeout;
+    while (state_.phase() != State::VERIFIED || !state_.has_leader() || !register_addresses(own_etcd_).ok()) {
+      if (state_.phase() == State::VERIFIED && log_.HasState() && GetEtcdTopology(config_).member_count > 1 &&
+          GetTime() >= fallback_time) {
+        register_addresses(client_.GetEtcd()).IgnoreError();
+        fallback_time = GetTime() + kOwnRegistrationTimeout;
+      }
       Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
     }
     if (has_moved) Sleep(kAddressPropagationDelay);

@@ -61,6 +61,7 @@ void TableScanner::Open(std::optional<uint64_t> row_limit) {
   next_entry_ = entry_count_ = 0;
   reads_table_ = IsByPrimaryKey();
   if (plan_.table.generate_rows != nullptr) {
+    element_bytes_.reset();
     view_rows_ = plan_.table.generate_rows(context_);
     std::ranges::reverse(view_rows_);
     return;
@@ -85,10 +86,13 @@ size_t TableScanner::GetAllocatedBytes() const {
   size_t byte_count = GetAllocatedStringBytes(row_) + entry_buffer_.capacity() + row_buffer_.capacity() +
                       locked_row_buffer_.capacity() + start_suffix_.capacity() + end_suffix_.capacity() +
                       prefixes_.capacity() * sizeof(std::string) + entries_.capacity() * sizeof(IndexEntry);
-  for (const std::string& prefix : prefixes_) byte_count += prefix.capacity();
   for (const IndexEntry& entry : entries_) byte_count += entry.key.capacity() + entry.value.capacity();
-  for (const Row& row : view_rows_) byte_count += row.size() * sizeof(Value) + GetAllocatedStringBytes(row);
-  return byte_count + (cursor_ == nullptr ? 0 : cursor_->GetBufferBytes());
+  if (!element_bytes_) {
+    element_bytes_ = 0;
+    for (const std::string& prefix : prefixes_) *element_bytes_ += prefix.capacity();
+    for (const Row& row : view_rows_) *element_bytes_ += row.size() * sizeof(Value) + GetAllocatedStringBytes(row);
+  }
+  return byte_count + *element_bytes_ + (cursor_ == nullptr ? 0 : cursor_->GetBufferBytes());
 }
 
 void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {
@@ -170,6 +174,7 @@ void TableScanner::ComputePrefixes() {
   const AccessPath& path = plan_.path;
   size_t combination_count = 1;
   for (const std::vector<Expression>& values : path.equalities) combination_count *= values.size();
+  element_bytes_.reset();
   prefixes_.resize(combination_count);
   for (size_t combination = 0; combination < combination_count; ++combination) {
     std::string& prefix = prefixes_[prefix_count_];

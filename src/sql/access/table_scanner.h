@@ -174,6 +174,8 @@ class TableScanner {
   const std::optional<Expression>* row_filter_ = &plan_.filter;
   // The remaining rows of a system view, in reverse.
   std::vector<Row> view_rows_;
+  // Of the elements of `prefixes_` and `view_rows_`. Computed once for each execution, as a portal asks at each fetch.
+  mutable std::optional<size_t> element_bytes_;
 
   std::string_view key_;
   std::string_view stored_value_;

@@ -24,6 +24,18 @@ void PortalSet::FailSince(uint64_t mark) {
   }
 }
 
+void PortalSet::ChargeReplacedPlan(const SessionStatement& statement, RetainedMemory& memory) {
+  std::shared_ptr<RetainedMemory::Share> share;
+  for (SessionPortal& portal : portals_) {
+    if (portal.statement_.get() != &statement || portal.plan_ == nullptr || portal.plan_share_ != nullptr) continue;
+    if (share == nullptr) {
+      share = std::make_shared<RetainedMemory::Share>(memory);
+      share->SetBytes(portal.plan_->memory_bytes);
+    }
+    portal.plan_share_ = share;
+  }
+}
+
 bool PortalSet::HasLockingPortal(std::string_view table_name) const {
   return std::any_of(portals_.begin(), portals_.end(), [table_name](const SessionPortal& portal) {
     const Plan* const plan = portal.plan_.get();
@@ -64,6 +76,7 @@ void SessionPortal::EndExecution(State state) {
     catalog_.reset();
     view_.reset();
     plan_.reset();
+    plan_share_.reset();
   }
   if (was_executable && GetParameterBytes() > kMaxReusedParameterBytes) {
     parameters_ = Row();

@@ -86,6 +86,8 @@ class SessionPortal final
 
   // While opened or suspended. The statement may be planned again meanwhile, but `rows_` refers to `plan_`.
   std::shared_ptr<Plan> plan_;
+  // Null until the statement's share no longer covers `plan_`. All portals of that plan have the same one.
+  std::shared_ptr<RetainedMemory::Share> plan_share_;
   std::unique_ptr<engine::ReadView> view_;
   // While opened, for a plan that reads a system view.
   std::shared_ptr<const Catalog> catalog_;
@@ -101,6 +103,9 @@ class PortalSet {
   void CloseSince(uint64_t mark);
   void FailSince(uint64_t mark);
   void CloseAll() { CloseSince(0); }
+
+  // Charges the plan that the portals of `statement` keep when it gets a new one. Throws 53200.
+  void ChargeReplacedPlan(const SessionStatement& statement, RetainedMemory& memory);
 
   // Whether a portal has yet to lock rows of the table.
   [[nodiscard]] bool HasLockingPortal(std::string_view table_name) const;

@@ -422,6 +422,7 @@ class SqlSession final : public Session {
       throw std::move(error);
     }
     if (const size_t byte_count = statement.memory_share.GetBytes(); byte_count > 0) {
+      portals_.ChargeReplacedPlan(statement, retained_memory_);
       statement.memory_share.SetBytes(byte_count - statement.charged_plan_bytes + plan->memory_bytes);
       statement.charged_plan_bytes = plan->memory_bytes;
     }

@@ -25,6 +25,8 @@ class MemoryBudget {
 
   void AddBytes(size_t byte_count);
   void Reset() { used_bytes_ = 0; }
+  // What the quota's rounding omits.
+  [[nodiscard]] size_t GetUnchargedBytes() const { return used_bytes_ % engine::MemoryCharge::kUnitBytes; }
 
  private:
   size_t limit_bytes_;
@@ -46,6 +48,7 @@ class RowBuffer final : public RowStream {
   void AddRow(const Row& row);
   const Row* ReadRow() override;
   [[nodiscard]] bool IsIsolatedFromLaterStatements() const override { return true; }
+  [[nodiscard]] size_t GetBufferBytes() const override { return budget_.GetUnchargedBytes(); }
 
  private:
   std::span<const ResultColumn> columns_;
@@ -64,6 +67,7 @@ class KeySet {
   // Returns false if `key` was already present.
   bool AddKey(const std::string& key);
   [[nodiscard]] bool HasKey(const std::string& key) const { return keys_.contains(key); }
+  [[nodiscard]] size_t GetUnchargedBytes() const { return budget_.GetUnchargedBytes(); }
 
  private:
   MemoryBudget budget_;
@@ -85,6 +89,7 @@ class Sorter {
     entries_.StartMerge();
   }
   std::optional<std::string_view> ReadPayload();
+  [[nodiscard]] size_t GetUnchargedBytes() const { return budget_.GetUnchargedBytes(); }
 
  private:
   using Entries = engine::EntrySorter<uint32_t>;

@@ -118,7 +118,8 @@ class SelectStream final : public RowStream {
   }
 
   [[nodiscard]] size_t GetBufferBytes() const override {
-    return scanner_.GetAllocatedBytes() + GetAllocatedStringBytes(sort_inputs_) + bytes_.capacity();
+    return scanner_.GetAllocatedBytes() + GetAllocatedStringBytes(sort_inputs_) + bytes_.capacity() +
+           (sorter_ ? sorter_->GetUnchargedBytes() : 0) + (distinct_rows_ ? distinct_rows_->GetUnchargedBytes() : 0);
   }
 
  private:

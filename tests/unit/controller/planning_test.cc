@@ -431,6 +431,15 @@ TEST_F(PlanningTest, OneOfTwoLowVotersMovesUnlessTargetBecomesLow) {
   EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
 }
 
+TEST_F(PlanningTest, UrgentMoveUsesLargeDiskWithSmallAvailableShare) {
+  SetUpOutageWithSmallSpareNode();
+  pb::NodeStatus status = state_.GetNodes().at("b3").status;
+  status.set_capacity_bytes(100 * status.available_bytes());
+  state_.RecordReply("b3", status, now_, now_);
+  ReportSpaceLevel("b2", pb::SPACE_LOW);
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
 TEST_F(PlanningTest, DrainOfExhaustedVoterIsUrgentWithoutWriteQuorum) {
   pb::NodeRecord record = state_.GetNodes().at("b2").record;
   record.set_is_draining(true);

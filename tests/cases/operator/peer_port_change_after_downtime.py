@@ -1,0 +1,40 @@
+#!/usr/bin/python3
+"""An etcd member that keeps its data gets a new `peer_port` after it has been down for long enough to need a snapshot.
+
+Expected: a restart is enough (operations.md, etcd). The control restarts it with the old `peer_port`.
+`hexad node drain NAME --cancel` writes one Raft entry, and stands for the lease renewals of a longer downtime.
+"""
+import concurrent.futures
+
+from harness import check_result, run_case
+
+MEMBER = "etcd-c1"
+
+
+def has_compacted_log(cluster, name):
+    with open(cluster.get_directory(name) + ".log", errors="replace") as file:
+        return "compacted Raft logs" in file.read()
+
+
+def find_fault(cluster, is_control):
+    cluster.create_cluster()
+    cluster.stop_processes(MEMBER)
+    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        while not all(has_compacted_log(cluster, name) for name in ("etcd-a1", "etcd-b1")):
+            names = cluster.list_names("storage") * 50
+            list(pool.map(lambda name: cluster.check_command("node", "drain", name, "--cancel"), names))
+    if not is_control:
+        cluster.tables[MEMBER] += "peer_port = 7403\n"
+    check_result(cluster.write_cluster_file())
+    cluster.deploy_processes(MEMBER)
+    result = cluster.run_command("status", "--wait", "40")
+    if result.returncode == 0:
+        return None
+    print(result.stdout, cluster.list_voters())
+    cluster.kill_processes("etcd-b1", cluster.get_status()["writer"])
+    print("After the loss of etcd-b1 and the writer:\n" + cluster.run_command("status", "--wait", "20").stdout)
+    return result.stderr.splitlines()[-1]
+
+
+if __name__ == "__main__":
+    run_case(find_fault)
