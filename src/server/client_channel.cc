@@ -34,6 +34,11 @@ Message ClientChannel::ReceiveMessage() {
   return message;
 }
 
+void ClientChannel::CancelRequest() {
+  if (!GetBufferedInput().empty() || stream_.CountUnreadBytes() > 0) is_between_requests_ = false;
+  session_->Cancel();
+}
+
 void ClientChannel::WaitForInput() {
   if (reader_.GetBufferedBytes().empty()) FillInput(/*is_between_statements=*/true);
 }

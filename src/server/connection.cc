@@ -172,7 +172,7 @@ void Connection::RunOnOwningLoop(void (Connection::*action)()) {
 }
 
 void Connection::CancelStatement() {
-  if (session_ != nullptr) session_->Cancel();
+  if (session_ != nullptr) channel_.CancelRequest();
 }
 
 void Connection::AbandonSession() {

@@ -87,12 +87,16 @@ size_t TableScanner::GetAllocatedBytes() const {
                       locked_row_buffer_.capacity() + start_suffix_.capacity() + end_suffix_.capacity() +
                       prefixes_.capacity() * sizeof(std::string) + entries_.capacity() * sizeof(IndexEntry);
   for (const IndexEntry& entry : entries_) byte_count += entry.key.capacity() + entry.value.capacity();
+  return byte_count + GetElementBytes() + (cursor_ == nullptr ? 0 : cursor_->GetBufferBytes());
+}
+
+size_t TableScanner::GetElementBytes() const {
   if (!element_bytes_) {
     element_bytes_ = 0;
     for (const std::string& prefix : prefixes_) *element_bytes_ += prefix.capacity();
     for (const Row& row : view_rows_) *element_bytes_ += row.size() * sizeof(Value) + GetAllocatedStringBytes(row);
   }
-  return byte_count + *element_bytes_ + (cursor_ == nullptr ? 0 : cursor_->GetBufferBytes());
+  return *element_bytes_;
 }
 
 void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {

@@ -77,7 +77,8 @@ class TableScanner {
   [[nodiscard]] size_t GetAllocatedBytes() const;
   // A locked row is held encoded twice, and decoded.
   [[nodiscard]] size_t GetBufferBytes() const {
-    return 2 * locked_row_buffer_.capacity() + row_buffer_.capacity() + entry_buffer_.capacity();
+    return 2 * locked_row_buffer_.capacity() + row_buffer_.capacity() + entry_buffer_.capacity() +
+           start_suffix_.capacity() + end_suffix_.capacity() + GetElementBytes();
   }
   // As Plan::RequestReads, for a scanner that is not open.
   void RequestReads(std::optional<uint64_t> row_limit = std::nullopt);
@@ -121,6 +122,7 @@ class TableScanner {
   bool ReadRowOfAnySource();
   void ComputeRanges(std::optional<uint64_t> row_limit);
   void ComputePrefixes();
+  [[nodiscard]] size_t GetElementBytes() const;
   void BypassIndexIfUnselective();
   bool EncodeBound(const std::optional<RangeBound>& bound, bool is_upper, std::string& suffix);
   [[nodiscard]] engine::KeyRange MakeRange(const std::string& prefix) const;

@@ -84,6 +84,9 @@ Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
   }
   const Function& function = GetFunction(*index);
   const size_t argument_count = function.argument_type ? 1 : 0;
+  if (call.n_args == 2 && (name == "current_setting" || name == "pg_terminate_backend")) {
+    RejectFeature(fmt::format("function {} with two arguments", name));
+  }
   if (call.n_args != argument_count) {
     throw Error(sql_state::kUndefinedFunction, "function {} takes {} arguments, not {}", name, argument_count,
                 call.n_args);

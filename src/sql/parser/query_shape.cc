@@ -35,6 +35,7 @@ class DepthEstimator {
     const auto is_keyword = [word](absl::string_view keyword) {
       return word.size() == keyword.size() && absl::EqualsIgnoreCase(word, keyword);
     };
+    const bool follows_begin = std::exchange(is_last_word_begin_, is_keyword("begin"));
     Group& group = groups_.back();
     if (is_keyword("and") && group.open_between_count > 0) {
       --group.open_between_count;
@@ -48,7 +49,7 @@ class DepthEstimator {
       group.open_between_count += is_keyword("between") ? 1 : 0;
       // These chains nest across separators. BEGIN ATOMIC starts a list of statements.
       if (is_keyword("union") || is_keyword("intersect") || is_keyword("except") || is_keyword("join") ||
-          is_keyword("atomic")) {
+          (follows_begin && is_keyword("atomic"))) {
         ++chain_depth_;
       }
       follows_operator ? UpdateDepth() : AddOperator();
@@ -113,6 +114,7 @@ class DepthEstimator {
   absl::InlinedVector<Group, 8> groups_{1};
   size_t max_depth_ = 0;
   size_t chain_depth_ = 0;
+  bool is_last_word_begin_ = false;
 };
 
 // Agrees with PostgreSQL's lexer on where strings, quoted names and comments end.

@@ -90,6 +90,12 @@ class SelectPlan final : public Plan {
     for (TableScanner& scanner : requesting_scanners_) scanner.RequestReads(row_limit);
   }
 
+  [[nodiscard]] size_t GetBufferBytes() const override {
+    size_t byte_count = 0;
+    for (const TableScanner& scanner : requesting_scanners_) byte_count += scanner.GetBufferBytes();
+    return byte_count;
+  }
+
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     return query_.scans.front().FindKeyExpression(index, position);
   }

@@ -51,9 +51,10 @@ class Accumulator {
     return seen_values_->AddKey(key_);
   }
 
+  // As in PostgreSQL, the last of equal values is the result. They may differ in scale.
   [[nodiscard]] bool IsNewExtreme(const Value& value) const {
     const std::strong_ordering order = CompareNonNull(aggregate_.result_type, value, result_);
-    return aggregate_.kind == Aggregate::Kind::kMin ? std::is_lt(order) : std::is_gt(order);
+    return aggregate_.kind == Aggregate::Kind::kMin ? std::is_lteq(order) : std::is_gteq(order);
   }
 
   const Aggregate& aggregate_;

@@ -59,7 +59,12 @@ std::optional<int64_t> ParsePosixZone(std::string_view name) {
   const int64_t minutes = ConsumeCharacter(name, ':') ? ConvertDigits(ConsumeWhile(name, IsDigit)) : 0;
   // PostgreSQL takes an offset with seconds for a zone with leap seconds, and refuses it.
   const int64_t seconds = ConsumeCharacter(name, ':') ? ConvertDigits(ConsumeWhile(name, IsDigit)) : 0;
-  if (!name.empty() || hours >= kEndOffsetHours || minutes >= 60 || seconds != 0) return std::nullopt;
+  if (hours >= kEndOffsetHours || minutes >= 60 || seconds != 0) return std::nullopt;
+  if (!name.empty()) {
+    if (name.front() != '<' && !absl::ascii_isalpha(name.front())) return std::nullopt;
+    throw engine::Error(sql_state::kFeatureNotSupported,
+                        "a POSIX time zone with daylight saving time is not supported; use an IANA name");
+  }
   return (is_east ? 60 : -60) * (hours * 60 + minutes);
 }
 

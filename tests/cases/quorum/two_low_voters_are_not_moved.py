@@ -17,7 +17,7 @@ def count_low_nodes(cluster, nodes):
     return sum(bool(cluster.search_logs(node, "level is now SPACE_LOW")) for node in nodes)
 
 
-def find_fault(is_control):
+def check_writes(spare_sizes_mib, kills_voter=False):
     with Cluster(nodes_per_site=3, replica_count=0, settings=SETTINGS) as cluster:
         voter_nodes = cluster.list_copy_nodes()
         low_nodes = [cluster.list_copy_nodes(site=site)[0] for site in "ab"]
@@ -28,8 +28,11 @@ def find_fault(is_control):
         time.sleep(3)
         cluster.wait_for_materialization()
         client = CommitClient(cluster)
-        for node in spare_nodes:
-            cluster.fill_disk(node, SPARE_AVAILABLE_MIB + 28 * is_control)
+        for node, available_mebibytes in zip(spare_nodes, spare_sizes_mib):
+            cluster.fill_disk(node, available_mebibytes)
+        if kills_voter:
+            time.sleep(2)
+            cluster.run_local("kill", cluster.list_copy_nodes(site="a")[1])
         for node in low_nodes:
             # Just above its reserve, a node frees its old WAL and dead pages. Later, that would end the low level.
             cluster.fill_disk(node, available_mebibytes=108)
@@ -49,4 +52,5 @@ def find_fault(is_control):
         return client.check_acknowledged_rows()
 
 
-run_case(find_fault)
+if __name__ == "__main__":
+    run_case(lambda is_control: check_writes([SPARE_AVAILABLE_MIB + 28 * is_control] * 2))

@@ -1,0 +1,16 @@
+# Four unlisted differences from PostgreSQL
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** `current_setting(name, true)` and a POSIX time zone with daylight saving time failed after an earlier `COMMIT` of their query
+string had run. `min` and `max` returned the first of equal numerics, not the last. 500 statements that name a column `atomic` got 54001.
+
+**Cause.** The first two are missing features, but had the SQLSTATEs of mistakes. The nesting estimate took each `atomic` for `BEGIN
+ATOMIC`.
+
+**Fix.** Both features, and `pg_terminate_backend` with a timeout, give 0A000. Ties take the later value. `atomic` counts only after
+`BEGIN`.
+
+**Test.** The script of this name, which failed before.
+
+**Cost.** None measured.
