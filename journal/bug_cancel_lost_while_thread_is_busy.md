@@ -8,6 +8,8 @@
 
 **Fix.** A cancellation applies to input that has already arrived, whether it is buffered or still in the socket.
 
+`pg_cancel_backend` is unchanged: it acts on a statement that `pg_stat_activity` shows.
+
 **Test.** The script of this name, which failed before.
 
 **Cost.** One system call for each cancel request.

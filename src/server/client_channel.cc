@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMaxQueryMessageBytes = sql::kMaxQueryBytes + (size_t{1} << 20);
 // As in PostgreSQL, a greater length is a framing error.
 constexpr size_t kMaxDiscardedMessageBytes = size_t{1} << 30;
+// After a stall of the server, a timer can run before a proxy's link has delivered the input that arrived meanwhile.
+constexpr Duration kInputDeliveryTimeout = 20ms;
 
 // Zero unless `input` starts with the header of a message that has query text.
 size_t PeekQueryMessageLength(std::string_view input) {
@@ -109,13 +111,16 @@ void ClientChannel::ReadFromStream() {
   const Duration timeout = has_timeout ? session_->GetIdleInTransactionTimeout() : Duration::zero();
   TimePoint deadline = timeout == Duration::zero() ? kNoDeadline : GetTime() + timeout;
   absl::Status status;
+  bool is_overdue = false;
   while (absl::IsDeadlineExceeded(status = reader_.Fill(deadline)) && deadline != kNoDeadline) {
     // A client that waits for held output is not idle.
     deadline = output_.GetLastReleaseTime().value_or(GetTime()) + timeout;
-    if (deadline <= GetTime()) {
+    if (deadline > GetTime()) continue;
+    if (std::exchange(is_overdue, true)) {
       throw engine::Error(sql_state::kIdleInTransactionSessionTimeout,
                           "terminating connection due to idle-in-transaction timeout");
     }
+    deadline = GetTime() + kInputDeliveryTimeout;
   }
   if (!status.ok()) Close(std::nullopt);
 }

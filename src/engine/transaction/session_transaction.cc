@@ -58,7 +58,8 @@ void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline,
   lock_timeout_ = lock_timeout;
   statement_snapshot_.Release();
   visible_write_count_ = view_row_count_ = SIZE_MAX;
-  if (isolation == Isolation::kRepeatableRead) GetStatementSnapshot();
+  // A deposed writer cannot confirm a snapshot, so it takes one only for a statement that reads.
+  if (isolation == Isolation::kRepeatableRead && engine_.role != Role::kDeposed) GetStatementSnapshot();
   ResumeStatement(deadline);
   pacer_.CountStatement();
   ThrowIfInterrupted();

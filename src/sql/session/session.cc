@@ -26,7 +26,7 @@ struct SharedState {
   // Separate, so that cached trees never make a statement fail.
   engine::MemoryQuota parse_cache_quota{options.total_work_memory_bytes / 8, "an eighth of total_work_memory"};
   CatalogCache catalog_cache;
-  SessionRegistry sessions;
+  SessionRegistry sessions{environment.DrawRandom()};
 };
 
 engine::TreeLockMode GetTableLockMode(const Plan& plan) {
@@ -101,7 +101,8 @@ class SqlSession final : public Session {
   }
 
   std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) override {
-    std::vector<std::shared_ptr<const ParsedStatement>> statements = parser_.ParseQuery(text);
+    std::vector<std::shared_ptr<const ParsedStatement>> statements;
+    RunPreparationStep([&] { statements = parser_.ParseQuery(text); });
     if (statements.size() > 1) {
       block_.BeginImplicitBlock();
       RejectUnsupportedCommandsAfterCommit(statements);
@@ -115,7 +116,13 @@ class SqlSession final : public Session {
     auto statement = std::make_shared<SessionStatement>(retained_memory_);
     statement->syntax = std::move(syntax);
     statement->parameter_types.assign(parameter_types.begin(), parameter_types.end());
-    if (statement->syntax != nullptr) PlanNewStatement(*statement);
+    if (statement->syntax != nullptr) {
+      RunPreparationStep([&] { PlanNewStatement(*statement); });
+      const Duration timeout = settings_.GetValues().statement_timeout;
+      if (timeout != Duration::zero() && preparation_duration_ >= timeout && IsDataStatement(*statement->syntax)) {
+        engine::ThrowStatementTimeout();
+      }
+    }
     if (name.empty()) {
       trimmer_.RecordUnnamedStatement(statement);
     } else {
@@ -189,7 +196,7 @@ class SqlSession final : public Session {
     block_.EnsureStarted();
     ResetStatementLimits();
     const absl::Cleanup end_execution = [&] {
-      table_wait_duration_ = {};
+      preparation_duration_ = {};
       trimmer_.RecordExecution(owned_statement, context_.expression_bytes);
     };
     PublishActivity(statement.syntax.get());
@@ -249,14 +256,14 @@ class SqlSession final : public Session {
   void UndoDeferredStatements() override { transaction_->UndoDeferredStatements(); }
 
   void CommitImplicitTransaction() override {
-    table_wait_duration_ = {};
+    preparation_duration_ = {};
     block_.CommitImplicit();
     if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
     PublishActivity(nullptr);
   }
 
   void AbortStatement() override {
-    table_wait_duration_ = {};
+    preparation_duration_ = {};
     block_.AbortStatement();
     if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
     ClearCancellation();
@@ -400,7 +407,7 @@ class SqlSession final : public Session {
     PublishActivity(&syntax);
     const TimePoint start_time = context_.environment.GetClock().GetTime();
     transaction_->LockTree(tree, mode);
-    table_wait_duration_ += context_.environment.GetClock().GetTime() - start_time;
+    preparation_duration_ += context_.environment.GetClock().GetTime() - start_time;
   }
 
   bool IsCatalogDurable() {
@@ -441,12 +448,19 @@ class SqlSession final : public Session {
     PlanStatementAgain(statement, std::move(catalog));
   }
 
+  void RunPreparationStep(absl::FunctionRef<void()> step) {
+    if (settings_.GetValues().statement_timeout == Duration::zero()) return step();
+    const TimePoint start_time = context_.environment.GetClock().GetTime() - preparation_duration_;
+    step();
+    preparation_duration_ = context_.environment.GetClock().GetTime() - start_time;
+  }
+
   void ResetStatementLimits() {
     context_.expression_bytes = context_.freed_expression_bytes = 0;
     const Duration timeout = settings_.GetValues().statement_timeout;
     context_.deadline = timeout == Duration::zero()
                             ? kNoDeadline
-                            : context_.environment.GetClock().GetTime() + timeout - table_wait_duration_;
+                            : context_.environment.GetClock().GetTime() + timeout - preparation_duration_;
   }
 
   [[nodiscard]] Duration GetLockTimeout(const Plan& plan) const {
@@ -594,8 +608,8 @@ class SqlSession final : public Session {
   StatementMap named_statements_;
   const SessionState state_{context_, block_, portals_, named_statements_};
   Pipeline* pipeline_ = nullptr;
-  // How long Parse and Bind have waited for table locks since the last Execute or Sync. It counts towards the timeout.
-  Duration table_wait_duration_{};
+  // Spent on parsing, planning and table locks since the last Execute or Sync. It counts towards the timeout.
+  Duration preparation_duration_{};
   std::string prefetch_key_;
   // Fits "INSERT 0" and any count.
   std::array<char, 32> tag_buffer_{};

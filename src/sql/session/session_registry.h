@@ -59,6 +59,9 @@ class SessionRegistry {
     SessionActivity activity_;
   };
 
+  // Ids start at a random value, so that one from a former writer is unlikely to name a session here.
+  explicit SessionRegistry(uint64_t seed) : last_id_(seed % (uint64_t{1} << 30)) {}
+
   // Returns a positive 32-bit integer that no listed session has.
   engine::SessionId AllocateId();
   // In order of id. Hides other users' queries from a read-only user.
@@ -68,7 +71,7 @@ class SessionRegistry {
 
  private:
   std::mutex mutex_;
-  engine::SessionId last_id_ = 0;
+  engine::SessionId last_id_;
   std::map<int64_t, Entry*> entries_;
 };
 

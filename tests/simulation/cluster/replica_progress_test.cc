@@ -1,4 +1,5 @@
-// A replica behind a slow link keeps advancing, and the writer reports its lag meanwhile.
+// A replica behind a slow link keeps advancing, and the writer reports its lag meanwhile. A silent one releases its
+// read point.
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -13,6 +14,7 @@ constexpr size_t kContentBytes = 8000;
 constexpr PageIndex kPageCount = 50;
 // The transaction is one frame, and takes this long on a limited link.
 constexpr std::chrono::seconds kTransferDuration = 8s;
+constexpr Duration kMaxSnapshotAge = 10s;
 
 class ReplicaProgressTest : public testing::Test {
  protected:
@@ -20,6 +22,7 @@ class ReplicaProgressTest : public testing::Test {
   void RunTest(std::initializer_list<const char*> replica_sites, const std::function<void()>& body) {
     ClusterConfiguration configuration = CreateSmallConfiguration();
     configuration.server_count = 0;
+    configuration.volume.max_snapshot_age = kMaxSnapshotAge;
     configuration.storage.redo_memory_bytes = configuration.volume.max_undurable_bytes =
         configuration.volume.max_queue_bytes = configuration.volume.replica_backlog_bytes = size_t{4} << 20;
     cluster_.emplace(1, configuration);
@@ -49,9 +52,19 @@ class ReplicaProgressTest : public testing::Test {
     ASSERT_TRUE(engines_.front().Commit(transaction, 5s).ok());
   }
 
-  double FetchLagMilliseconds() {
-    return operator_->FetchServerStatus(engines_.front().GetMachine()).value().replicas(0).lag_p99_ms();
+  // Commits once, after the replica's snapshot. Returns the LSN of that snapshot.
+  Lsn CommitAfterSnapshot() {
+    const Lsn snapshot = Lsn::FromValue(FetchWriterStatus().replicas(0).position());
+    RedoTransaction transaction;
+    PageEngine::AddPage({0, 1}, "new", transaction);
+    EXPECT_TRUE(engines_.front().Commit(transaction, 5s).ok());
+    return snapshot;
   }
+
+  pb::ServerStatus FetchWriterStatus() { return operator_->FetchServerStatus(engines_.front().GetMachine()).value(); }
+  Lsn FetchMinReadPoint() { return Lsn::FromValue(FetchWriterStatus().min_read_point()); }
+
+  double FetchLagMilliseconds() { return FetchWriterStatus().replicas(0).lag_p99_ms(); }
 
   std::deque<PageEngine> engines_;
   std::optional<SimulatedCluster> cluster_;
@@ -75,6 +88,28 @@ TEST_F(ReplicaProgressTest, SlowLinkOfAnyOfTwoReplicasStopsNeither) {
       EXPECT_TRUE(WaitUntil(have_all_records, 3 * kTransferDuration)) << "slow replica " << index;
       cluster_->GetSimulator().GetNetwork().LimitBandwidth({&engines_[index].GetMachine()}, 0);
     }
+  });
+}
+
+TEST_F(ReplicaProgressTest, PausedReplicaReleasesTheReadPointWithinMaxSnapshotAge) {
+  RunTest({"b"}, [&] {
+    Sleep(1s);
+    engines_.back().GetMachine().Pause();
+    const Lsn snapshot = CommitAfterSnapshot();
+    Sleep(100ms);
+    EXPECT_LE(FetchMinReadPoint(), snapshot);
+    Sleep(kMaxSnapshotAge);
+    EXPECT_GT(FetchMinReadPoint(), snapshot);
+  });
+}
+
+TEST_F(ReplicaProgressTest, ExitedReplicaReleasesTheReadPointEarly) {
+  RunTest({"b"}, [&] {
+    Sleep(1s);
+    engines_.back().GetMachine().Kill();
+    const Lsn snapshot = CommitAfterSnapshot();
+    Sleep(2s);
+    EXPECT_GT(FetchMinReadPoint(), snapshot);
   });
 }
 

@@ -48,6 +48,17 @@ std::string RepeatText(std::string_view text, size_t count) {
   return result;
 }
 
+TEST(DeposedWriter, CompletesAResetQueryUnderRepeatableReadButNoRead) {
+  RunScenario([](Scenario& scenario) {
+    scenario.client->RunQuery("SET default_transaction_isolation = 'repeatable read'");
+    EXPECT_EQ(scenario.client->RunQuery(kInsertPayment), "C:INSERT 0 1 Z:I");
+    scenario.storage.CrashWriter();
+    EXPECT_THAT(scenario.client->RunQuery("SELECT pg_advisory_unlock_all()"), EndsWith("C:SELECT 1 Z:I"));
+    EXPECT_EQ(scenario.client->RunQuery("SELECT id FROM payments FOR UPDATE").find("D:"), std::string::npos);
+    EXPECT_EQ(scenario.client->RunQuery(kSelectPayments).find("D:"), std::string::npos);
+  });
+}
+
 TEST(DeposedWriter, CompletesThePoolsResetQueries) {
   RunScenario([](Scenario& scenario) {
     EXPECT_EQ(scenario.client->RunQuery(kInsertPayment), "C:INSERT 0 1 Z:I");

@@ -108,18 +108,22 @@ TEST(SessionTest, UsersSeeWhoBlocksWhomAndCanSignalSessions) {
     TestClient waiter(server);
     TestClient observer(server);
     CreateNumberedTable(holder, 1);
-    EXPECT_EQ(holder.Query("SET application_name = 'holder'; BEGIN; SELECT pg_backend_pid() FROM t FOR UPDATE"), "1");
+    const int pid =
+        std::stoi(holder.Query("SET application_name = 'holder'; BEGIN; SELECT pg_backend_pid() FROM t FOR UPDATE"));
     std::string response;
     waiter.StartQuery("DELETE FROM t", response);
-    EXPECT_EQ(observer.Query("SELECT pid, application_name, state, blocking_pid FROM pg_stat_activity"),
-              "1,holder,idle in transaction,NULL;2,,active,1;3,,active,NULL");
-    EXPECT_EQ(observer.Query("SELECT query, pg_cancel_backend(pid) FROM pg_stat_activity WHERE blocking_pid = 1"),
+    EXPECT_EQ(
+        observer.Query("SELECT pid, application_name, state, blocking_pid FROM pg_stat_activity"),
+        fmt::format("{0},holder,idle in transaction,NULL;{1},,active,{0};{2},,active,NULL", pid, pid + 1, pid + 2));
+    EXPECT_EQ(observer.Query(fmt::format(
+                  "SELECT query, pg_cancel_backend(pid) FROM pg_stat_activity WHERE blocking_pid = {}", pid)),
               "DELETE FROM t,t");
     Sleep(100ms);
     EXPECT_EQ(response, "57014");
     EXPECT_EQ(waiter.Query("SELECT count(*) FROM t"), "1");
     EXPECT_FALSE(is_terminated);
-    EXPECT_EQ(observer.Query("SELECT pg_terminate_backend(1), pg_terminate_backend(99)"), "t,f");
+    EXPECT_EQ(observer.Query(fmt::format("SELECT pg_terminate_backend({}), pg_terminate_backend({})", pid, pid + 98)),
+              "t,f");
     EXPECT_TRUE(is_terminated);
   });
 }
@@ -134,11 +138,13 @@ TEST(SessionTest, ReadOnlyUserCannotWriteOrAffectOthers) {
                               "SELECT * FROM t FOR UPDATE", "COPY (SELECT * FROM t FOR UPDATE) TO STDOUT"}) {
       EXPECT_EQ(reader.Query(query), "25006") << query;
     }
-    for (const char* query : {"BEGIN READ WRITE", "SET transaction_read_only = off", "RESET transaction_read_only",
-                              "SELECT pg_terminate_backend(1)", "SELECT pg_cancel_backend(1)"}) {
+    const std::string pid = admin.Query("SELECT pg_backend_pid()");
+    for (const std::string& query : std::vector<std::string>{
+             "BEGIN READ WRITE", "SET transaction_read_only = off", "RESET transaction_read_only",
+             "SELECT pg_terminate_backend(" + pid + ")", "SELECT pg_cancel_backend(" + pid + ")"}) {
       EXPECT_EQ(reader.Query(query), "42501") << query;
     }
-    EXPECT_EQ(reader.Query("SELECT query FROM pg_stat_activity WHERE pid = 1"), "<insufficient privilege>");
+    EXPECT_EQ(reader.Query("SELECT query FROM pg_stat_activity WHERE pid = " + pid), "<insufficient privilege>");
   });
 }
 

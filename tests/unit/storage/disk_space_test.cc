@@ -160,6 +160,28 @@ TEST_F(DiskSpaceTest, RewritesMorePagesThanTheFreeSpaceHolds) {
   });
 }
 
+TEST_F(DiskSpaceTest, NodeThatIsLowWithoutItsHeldRedoKeepsSnapshots) {
+  GetOptions().redo_memory_bytes = size_t{64} << 20;
+  RunTest([&] {
+    // The reserve is at most a quarter of the disk.
+    GetModel().SetMaxWriteBytes(2000);
+    CommitChunks({0}, 150);
+    GetModel().SetMaxWriteBytes(16);
+    WaitUntilMaterialized(0);
+    HoldReadPoint(true);
+    CommitChunks({0}, 3);
+    // Reclaiming first, so that the free space cannot grow during the test.
+    SetAvailableBytes(kReserveBytes);
+    Sleep(10s);
+    SetAvailableBytes(kReserveBytes * 3 / 4);
+    ASSERT_TRUE(WaitForLevel(pb::SPACE_LOW));
+    SendChunks({0}, "");
+    Sleep(1s);
+    EXPECT_EQ(GetLastReply(0).space_level(), pb::SPACE_LOW);
+    EXPECT_EQ(GetLastReply(0).held_percent(), 0);
+  });
+}
+
 TEST_F(DiskSpaceTest, InitializingPagesReturnsTheirSpace) {
   RunTest([&] {
     GetModel().SetMaxWriteBytes(2000);

@@ -1,0 +1,13 @@
+# A stall of the writer ended active proxied transactions as idle
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** After a pause longer than `idle_in_transaction_session_timeout`, sessions that had sent their next statement got FATAL 25P03.
+
+**Cause.** The session's timer ran before the link's fiber delivered the waiting frames.
+
+**Fix.** An overdue session waits 20 ms more for input.
+
+**Test.** The script of this name, which failed before.
+
+**Cost.** The timeout fires 20 ms later.
