@@ -1,15 +1,14 @@
-# A cancel request was lost if its statement had not been read yet
+# A cancel request is lost if its statement has not been read yet
 
 **Found by** an independent, model-run test of the clients.
 
-**Symptom.** While another session's large INSERT occupied the thread, an UPDATE was sent and cancelled. It later committed.
+**Symptom.** While another session's large INSERT occupied the thread, an UPDATE was sent and cancelled. It later committed, and its client
+was told so.
 
-**Cause.** The cancellation ran before the session read the query, and a new request clears earlier cancellations.
+**Cause.** The cancellation runs before the session reads the query, and a new request clears earlier cancellations.
 
-**Fix.** A cancellation applies to input that has already arrived, whether it is buffered or still in the socket.
+**Fix.** Tried and undone: applying a cancellation to input that has arrived. That covered only direct cancel requests, and also ended
+statements that were sent after the cancel request, since a busy thread cannot tell which came first. A fix needs both arrival times, also
+through a proxy.
 
-`pg_cancel_backend` is unchanged: it acts on a statement that `pg_stat_activity` shows.
-
-**Test.** The script of this name, which failed before.
-
-**Cost.** One system call for each cancel request.
+**Test.** The script of this name, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** The script of this name, which failed before.
 
-**Cost.** A statement with several hundred thousand keys may be planned for each execution.
+**Cost.** None. Counting short keys too made a statement with 300,000 of them be planned for each execution, so they are exempt.

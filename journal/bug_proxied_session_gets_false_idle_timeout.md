@@ -6,8 +6,9 @@
 
 **Cause.** The session's timer ran before the link's fiber delivered the waiting frames.
 
-**Fix.** An overdue session waits 20 ms more for input.
+**Fix.** An overdue session waits 20 ms more, and again after each stall, up to 20 times. With 100 sessions, neither a single wait nor
+waiting while the link had unread input was enough.
 
 **Test.** The script of this name, which failed before.
 
-**Cost.** The timeout fires 20 ms later.
+**Cost.** The timeout fires 20 ms late, and later on a thread that keeps stalling.

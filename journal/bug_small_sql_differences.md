@@ -11,6 +11,9 @@ ATOMIC`.
 **Fix.** Both features, and `pg_terminate_backend` with a timeout, give 0A000. Ties take the later value. `atomic` counts only after
 `BEGIN`.
 
+That tie rule is for numerics only: `min_max_of_bpchar_returns_last_equal` failed on a first version that applied it to all types.
+A `min` that reads an index still returns the first.
+
 **Test.** The script of this name, which failed before.
 
 **Cost.** None measured.

@@ -17,7 +17,9 @@ constexpr size_t kMaxQueryMessageBytes = sql::kMaxQueryBytes + (size_t{1} << 20)
 // As in PostgreSQL, a greater length is a framing error.
 constexpr size_t kMaxDiscardedMessageBytes = size_t{1} << 30;
 // After a stall of the server, a timer can run before a proxy's link has delivered the input that arrived meanwhile.
-constexpr Duration kInputDeliveryTimeout = 20ms;
+// So the timeout is extended until one extension has passed without a stall.
+constexpr Duration kIdleExtension = 20ms;
+constexpr int kMaxIdleExtensionCount = 20;
 
 // Zero unless `input` starts with the header of a message that has query text.
 size_t PeekQueryMessageLength(std::string_view input) {
@@ -34,11 +36,6 @@ Message ClientChannel::ReceiveMessage() {
   const Message message = ReadMessage(/*is_between_statements=*/true);
   if (std::exchange(is_between_requests_, false)) session_->ClearCancellation();
   return message;
-}
-
-void ClientChannel::CancelRequest() {
-  if (!GetBufferedInput().empty() || stream_.CountUnreadBytes() > 0) is_between_requests_ = false;
-  session_->Cancel();
 }
 
 void ClientChannel::WaitForInput() {
@@ -111,16 +108,17 @@ void ClientChannel::ReadFromStream() {
   const Duration timeout = has_timeout ? session_->GetIdleInTransactionTimeout() : Duration::zero();
   TimePoint deadline = timeout == Duration::zero() ? kNoDeadline : GetTime() + timeout;
   absl::Status status;
-  bool is_overdue = false;
+  int extension_count = 0;
   while (absl::IsDeadlineExceeded(status = reader_.Fill(deadline)) && deadline != kNoDeadline) {
+    const bool is_timer_late = GetTime() - deadline > kIdleExtension;
     // A client that waits for held output is not idle.
     deadline = output_.GetLastReleaseTime().value_or(GetTime()) + timeout;
     if (deadline > GetTime()) continue;
-    if (std::exchange(is_overdue, true)) {
+    if ((extension_count > 0 && !is_timer_late) || ++extension_count > kMaxIdleExtensionCount) {
       throw engine::Error(sql_state::kIdleInTransactionSessionTimeout,
                           "terminating connection due to idle-in-transaction timeout");
     }
-    deadline = GetTime() + kInputDeliveryTimeout;
+    deadline = GetTime() + kIdleExtension;
   }
   if (!status.ok()) Close(std::nullopt);
 }

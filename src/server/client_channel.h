@@ -49,8 +49,6 @@ class ClientChannel final : public sql::Client {
   // Call after a message at which the client may stop and wait, and before its reply is sent. Unless more input has
   // already arrived, the next message begins a new request, to which no earlier cancellation applies.
   void MarkEndOfRequest() { is_between_requests_ = GetBufferedInput().empty(); }
-  // Cancels the current request, or one that has arrived and that the session has had no turn to read.
-  void CancelRequest();
   // True while ReceiveMessage waits for the client between statements.
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }

@@ -172,7 +172,7 @@ void Connection::RunOnOwningLoop(void (Connection::*action)()) {
 }
 
 void Connection::CancelStatement() {
-  if (session_ != nullptr) channel_.CancelRequest();
+  if (session_ != nullptr) session_->Cancel();
 }
 
 void Connection::AbandonSession() {

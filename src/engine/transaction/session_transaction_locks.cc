@@ -65,7 +65,7 @@ bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, Isolation required_is
   const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
   const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
   if (is_present) value = entry.value;
-  if (required_isolation == Isolation::kRepeatableRead && MayHaveChangedSince(row, transaction_snapshot_.GetLsn())) {
+  if (required_isolation == Isolation::kRepeatableRead && MayHaveChangedSince(row, GetStatementSnapshot().GetLsn())) {
     const std::string latest_cell(cell);
     leaf.Release();
     CheckUnchangedSinceSnapshot(row, latest_cell);
@@ -88,7 +88,7 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
     if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
     if (row.hint.position.is_match) return false;
     // The new entry would hide an erased one that the snapshot has to keep showing.
-    if (isolation_ == Isolation::kRepeatableRead && MayHaveChangedSince(row, transaction_snapshot_.GetLsn())) {
+    if (isolation_ == Isolation::kRepeatableRead && MayHaveChangedSince(row, GetStatementSnapshot().GetLsn())) {
       leaf.Release();
       CheckUnchangedSinceSnapshot(row, "");
     }
@@ -276,7 +276,7 @@ bool SessionTransaction::WasDeletedSinceSnapshot(const WriteSet::Row& row) {
 
 void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell) {
   bool is_unchanged = latest_cell.empty();
-  if (const std::optional<TreeVersion> version = FindTreeVersion(row.tree, transaction_snapshot_)) {
+  if (const std::optional<TreeVersion> version = FindTreeVersion(row.tree, GetStatementSnapshot())) {
     const PageView leaf = reader_.ReadLeaf(version->root, row.key, version->lsn);
     const CellPosition position = SearchCells(leaf.page, row.key);
     if (position.is_match) {

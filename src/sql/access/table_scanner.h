@@ -12,6 +12,7 @@
 #include "sql/access/access_path.h"
 #include "sql/access/row_requester.h"
 #include "sql/access/table_codec.h"
+#include "sql/limits.h"
 
 namespace hexad::sql {
 
@@ -77,8 +78,11 @@ class TableScanner {
   [[nodiscard]] size_t GetAllocatedBytes() const;
   // A locked row is held encoded twice, and decoded.
   [[nodiscard]] size_t GetBufferBytes() const {
+    // The plan's own estimate covers these.
+    const size_t short_key_bytes = prefixes_.size() * kLiteralBytesPerNode;
     return 2 * locked_row_buffer_.capacity() + row_buffer_.capacity() + entry_buffer_.capacity() +
-           start_suffix_.capacity() + end_suffix_.capacity() + GetElementBytes();
+           start_suffix_.capacity() + end_suffix_.capacity() + std::max(GetElementBytes(), short_key_bytes) -
+           short_key_bytes;
   }
   // As Plan::RequestReads, for a scanner that is not open.
   void RequestReads(std::optional<uint64_t> row_limit = std::nullopt);

@@ -51,10 +51,11 @@ class Accumulator {
     return seen_values_->AddKey(key_);
   }
 
-  // As in PostgreSQL, the last of equal values is the result. They may differ in scale.
   [[nodiscard]] bool IsNewExtreme(const Value& value) const {
     const std::strong_ordering order = CompareNonNull(aggregate_.result_type, value, result_);
-    return aggregate_.kind == Aggregate::Kind::kMin ? std::is_lteq(order) : std::is_gteq(order);
+    // PostgreSQL returns the last of equal numerics, which may differ in scale, but the first of equal bpchar values.
+    if (std::is_eq(order)) return aggregate_.result_type == TypeId::kNumeric;
+    return aggregate_.kind == Aggregate::Kind::kMin ? std::is_lt(order) : std::is_gt(order);
   }
 
   const Aggregate& aggregate_;
