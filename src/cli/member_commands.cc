@@ -50,6 +50,8 @@ std::string DescribeReplacementProblem(ClusterClient& client, const ProcessConfi
 
 void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& member) {
   CheckSiteNames(cluster, client);
+  // Concurrent commands would each count the members that the others remove.
+  std::optional<DirectoryLock> lock(std::in_place, cluster.GetAdminDirectory().path);
   WaitForPrecondition([&] { return DescribeReplacementProblem(client, member); });
   const auto records = LoadMemberRecords(client.GetEtcd(), GetTime() + kRequestTimeout);
   const bool may_move = !records.ok() || !HasRecordedAddress(*records, member);
@@ -61,6 +63,8 @@ void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const
                                                std::bind_front(&ClusterClient::IsEtcdMemberHealthy, &client));
     return status.ok() ? "" : fmt::format("cannot remove the etcd member {}: {}", member.name, GetMessage(status));
   });
+  // EditAndInitialize takes the same lock.
+  lock.reset();
   // No process file may list fewer members than etcd has voters, so the excess voters have been removed first.
   cluster.EditAndInitialize();
   RemoveFileDurably(cluster.GetProcessDirectory(member).GetBootstrapFile());

@@ -101,17 +101,29 @@ ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client,
 std::string DescribeDrainProblem(ClusterClient& client, const ProcessConfig& node) {
   const std::optional<pb::ClusterStatus> status = client.FetchControllerStatus(/*include_segments=*/false);
   if (!status) return "no controller replies; see `hexad status`";
-  const auto remaining_count = std::ranges::count_if(status->nodes(), [&node](const Node& other) {
-    return other.site() == node.site && other.name() != node.name && other.state() == "up" && !other.is_draining();
-  });
-  if (remaining_count >= 2) return "";
+  size_t remaining_count = 0;
+  for (const Node& other : status->nodes()) {
+    if (other.site() != node.site || other.name() == node.name || other.state() != "up") continue;
+    // The controller may not have read the drain that the previous command began.
+    const auto registration = client.GetStore().ReadNodeRegistration(other.name(), GetTime() + kRequestTimeout);
+    if (!registration.ok()) return fmt::format("cannot drain {}: {}", node.name, GetMessage(registration.status()));
+    if (registration->node && !registration->node->is_draining() && !registration->node->is_removed())
+      ++remaining_count;
+    if (remaining_count >= 2) return "";
+  }
   return fmt::format("draining {} needs 2 other live nodes in site {}, which has {}: add a node first", node.name,
                      node.site, remaining_count);
 }
 
-void DrainNode(ClusterClient& client, const ProcessConfig& node) {
+absl::Status BeginDrain(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
+  // Concurrent commands would each count the nodes that the others drain.
+  const DirectoryLock lock(cluster.GetAdminDirectory().path);
   WaitForPrecondition([&] { return DescribeDrainProblem(client, node); });
-  const absl::Status result = client.GetStore().SetNodeDraining(node.name, true, GetTime() + kRequestTimeout);
+  return client.GetStore().SetNodeDraining(node.name, true, GetTime() + kRequestTimeout);
+}
+
+void DrainNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
+  const absl::Status result = BeginDrain(cluster, client, node);
   // It has never started, or an interrupted command has removed it from etcd already.
   if (absl::IsNotFound(result)) return fmt::print("{} is not registered, and has no copies\n", node.name);
   ThrowIfError(result, "drain " + node.name);
@@ -182,7 +194,7 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
     const Node* state = FindNode(status, new_node.name);
     return state != nullptr && state->state() == "up" ? "" : fmt::format("waiting for {} to start", new_node.name);
   });
-  DrainNode(client, old_node);
+  DrainNode(cluster, client, old_node);
   RemoveNode(extended_cluster, client, old_node);
 }
 
@@ -232,7 +244,7 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
   CLI::App& drain = AddClientCommand(
       group, "drain", "Move every copy off a node", [=](const ClusterDirectory& cluster, ClusterClient& client) {
         const ProcessConfig& node = get_node(cluster);
-        if (!options->cancel_drain) return DrainNode(client, node);
+        if (!options->cancel_drain) return DrainNode(cluster, client, node);
         ThrowIfError(client.GetStore().SetNodeDraining(node.name, false, GetTime() + kRequestTimeout),
                      "cancel the drain");
       });

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 #include <openssl/rand.h>
-#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
@@ -44,8 +43,7 @@ void ForEachProcessInParallel(const ClusterConfig& config, const std::function<v
 bool HasSuitableCertificate(const Path& file, HolderKind kind, const std::string& host) {
   const std::vector<OpenSslPointer<X509>> chain = ParseCertificates(TryReadFile(file).value_or(""));
   return !chain.empty() && ReadCertificateHolder(*chain.front()).kind == kind &&
-         (host.empty() || X509_check_ip_asc(chain.front().get(), host.c_str(), 0) == 1 ||
-          X509_check_host(chain.front().get(), host.data(), host.size(), 0, nullptr) == 1);
+         (host.empty() || MatchesHost(*chain.front(), host));
 }
 
 // Whether the process file of an `owner` has the tables of all processes of `kind`. Only controllers list the storage

@@ -2,6 +2,7 @@ hexad_add_library(daemon
   SOURCES
     access_control.cc
     daemon.cc
+    host_monitor.cc
     peer_monitor.cc
     admin/cluster_client.cc
     admin/layout_check.cc

@@ -13,6 +13,7 @@
 #include "daemon/admin/switchover.h"
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/supervisor.h"
+#include "daemon/host_monitor.h"
 #include "daemon/peer_monitor.h"
 #include "proxy/proxy.h"
 #include "runtime/fiber.h"
@@ -109,10 +110,17 @@ class Daemon {
   std::unique_ptr<ClusterClient> client_;
 };
 
-[[noreturn]] void RunStorageNode(Daemon& daemon, const ProcessConfig& process) {
-  auto& node = daemon.CreateComponent<storage::StorageNode>(process.storage);
+[[noreturn]] void RunStorageNode(Daemon& daemon, const ProcessDirectory& directory, const ProcessConfig& process) {
+  storage::StorageOptions options = process.storage;
+  options.host = process.host;
+  auto& node = daemon.CreateComponent<storage::StorageNode>(std::move(options));
   node.SetMemoryCheck(IsMemoryLow);
-  daemon.Run([&node] { return node.Start(); }, [&node] { node.Shutdown(); });
+  const auto start = [&] {
+    HEXAD_RETURN_IF_ERROR(node.Start());
+    StartHostMonitor(daemon.GetEnvironment(), daemon.GetClient().GetStore(), directory, process);
+    return absl::OkStatus();
+  };
+  daemon.Run(start, [&node] { node.Shutdown(); });
 }
 
 // Every controller tries at every start. The creation is conditional, so it never reverts a password change.
@@ -143,6 +151,7 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
   auto& controller = daemon.CreateComponent<controller::Controller>(std::move(options));
   const auto start = [&] {
     HEXAD_RETURN_IF_ERROR(controller.Start());
+    StartHostMonitor(daemon.GetEnvironment(), daemon.GetClient().GetStore(), directory, process);
     Spawn([&] {
       MonitorPeers(daemon.GetEnvironment().GetNetwork(), daemon.GetClient(),
                    std::bind_front(&controller::Controller::SetUnhealthyPeers, &controller));
@@ -194,7 +203,7 @@ std::vector<std::string> ListServerAddresses(const ClusterConfig& config) {
   daemon.Run([proxy] { return proxy->Start(); }, [] {});
 }
 
-[[noreturn]] void RunServer(Daemon& daemon, const ProcessConfig& process) {
+[[noreturn]] void RunServer(Daemon& daemon, const ProcessDirectory& directory, const ProcessConfig& process) {
   server::ServerOptions options = process.server;
   options.volume.is_preferred_writer =
       daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kServer).front()->name == process.name;
@@ -205,7 +214,12 @@ std::vector<std::string> ListServerAddresses(const ClusterConfig& config) {
       CountClientDescriptors(loop_count, daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kStorage).size());
   options.frontend.max_stack_count = GetStackCapacity();
   auto& server = daemon.CreateComponent<server::Server>(std::move(options));
-  daemon.Run([&server] { return server.Start(); }, [&] { HandOverWriterRole(daemon.GetClient(), process); });
+  const auto start = [&] {
+    HEXAD_RETURN_IF_ERROR(server.Start());
+    StartHostMonitor(daemon.GetEnvironment(), daemon.GetClient().GetStore(), directory, process);
+    return absl::OkStatus();
+  };
+  daemon.Run(start, [&] { HandOverWriterRole(daemon.GetClient(), process); });
 }
 
 // Debian maps a machine's own name to 127.0.1.1 in /etc/hosts. The process would listen there, and no peer reach it.
@@ -244,10 +258,10 @@ void RunDaemon(ProcessKind kind, const ProcessDirectory& directory) {
   if (kind == ProcessKind::kEtcd) RunEtcdMember(directory, config, *process);
 
   Daemon daemon(directory, config, *process);
-  if (kind == ProcessKind::kStorage) RunStorageNode(daemon, *process);
+  if (kind == ProcessKind::kStorage) RunStorageNode(daemon, directory, *process);
   if (kind == ProcessKind::kController) RunController(daemon, directory, *process);
   if (kind == ProcessKind::kProxy) RunProxy(daemon, config, *process);
-  RunServer(daemon, *process);
+  RunServer(daemon, directory, *process);
 }
 
 }  // namespace hexad

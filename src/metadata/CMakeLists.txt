@@ -5,6 +5,7 @@ hexad_add_library(metadata
     etcd_client.cc
     etcd_gateway.cc
     history.cc
+    host_records.cc
     node_records.cc
     run_records.cc
     revocations.cc

@@ -126,6 +126,15 @@ class ClusterStore {
   // Aborted unless `previous` is still the node's run.
   absl::Status ReplaceRun(const std::string& node, const RegisteredRun& previous, uint64_t run_id, TimePoint deadline);
 
+  // Returns the current host of process `name` if `deployment` was its current one, and has been replaced.
+  absl::StatusOr<std::optional<std::string>> FindSuccessorHost(const std::string& name,
+                                                               const pb::HostRecord::Deployment& deployment,
+                                                               TimePoint deadline);
+  // Returns the same. Without a successor it makes `deployment` current, unless another host has a newer certificate.
+  absl::StatusOr<std::optional<std::string>> RegisterHost(const std::string& name,
+                                                          const pb::HostRecord::Deployment& deployment,
+                                                          TimePoint deadline);
+
   // For operators. Each is NotFound unless the node has registered.
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);
   // Makes the node's copies lost until it next registers.

@@ -88,14 +88,14 @@ class RequestChecker {
     };
     switch (kind_) {
       case HolderKind::kStorage:
-        return is_one_of({kNodePrefix + name_, kRunPrefix + name_, GetMarkerKey(kNodePrefix)}) ||
+        return is_one_of({kNodePrefix + name_, kRunPrefix + name_, kHostPrefix + name_, GetMarkerKey(kNodePrefix)}) ||
                key.starts_with(kFormerDiskPrefix + name_ + "/");
       case HolderKind::kServer:
-        return is_one_of({kVolumeKey, kLeaseKey, kSwitchoverKey});
+        return is_one_of({kVolumeKey, kLeaseKey, kSwitchoverKey, kHostPrefix + name_});
       case HolderKind::kController:
         return key.starts_with(kSegmentPrefix) || key.starts_with(kIndexPrefix) ||
                key.starts_with(kWalPositionPrefix) || key.starts_with(GetMarkerKey(kSegmentPrefix)) ||
-               is_one_of({kControllerKey, kHistoryKey, kFormatKey}) ||
+               is_one_of({kControllerKey, kHistoryKey, kFormatKey, kHostPrefix + name_}) ||
                // It creates these two, and never changes them.
                (is_one_of({kVolumeKey, kUserPrefix + std::string(kInitialUserName)}) && absent_keys_.contains(key));
       default:

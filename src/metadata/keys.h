@@ -12,6 +12,7 @@
 //   /hexad/wal_positions/NODE              WalPosition, saved by the controller
 //   /hexad/runs/NODE                       RunRecord
 //   /hexad/former_disks/NODE/INCARNATION   WalPosition, of a disk that another has displaced
+//   /hexad/hosts/NAME                      HostRecord, of a server, controller or storage node
 //   /hexad/users/USER                      User
 //   /hexad/revocations/NAME                the Unix time up to which NAME's certificates are revoked, in decimal
 //   /hexad/etcd_members/NAME               EtcdMemberRecord; see daemon/etcd/member_records.h
@@ -50,6 +51,7 @@ inline constexpr const char* kSegmentPrefix = "/hexad/segments/";
 inline constexpr const char* kNodePrefix = "/hexad/nodes/";
 inline constexpr const char* kWalPositionPrefix = "/hexad/wal_positions/";
 inline constexpr const char* kRunPrefix = "/hexad/runs/";
+inline constexpr const char* kHostPrefix = "/hexad/hosts/";
 inline constexpr const char* kUserPrefix = "/hexad/users/";
 inline constexpr const char* kIndexPrefix = "/hexad/node_segments/";
 inline constexpr const char* kFormerDiskPrefix = "/hexad/former_disks/";

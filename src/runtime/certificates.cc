@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 
@@ -120,6 +121,11 @@ CertificateHolder ReadCertificateHolder(const X509& certificate) {
   return {.name = ReadSubjectEntry(certificate, NID_commonName),
           .kind = ParseHolderKind(ReadSubjectEntry(certificate, NID_organizationalUnitName)),
           .issue_unix_seconds = timegm(&validity_start) + kClockSkewAllowance.count()};
+}
+
+bool MatchesHost(X509& certificate, const std::string& host) {
+  return X509_check_ip_asc(&certificate, host.c_str(), 0) == 1 ||
+         X509_check_host(&certificate, host.data(), host.size(), 0, nullptr) == 1;
 }
 
 absl::StatusOr<Credentials> GenerateCertificateAuthority(const std::string& common_name,

@@ -36,6 +36,9 @@ absl::StatusOr<Credentials> IssueCertificate(const Credentials& authority, const
 // Does not verify the certificate.
 CertificateHolder ReadCertificateHolder(const X509& certificate);
 
+// True if `certificate` names `host`, a DNS name or an IP address.
+bool MatchesHost(X509& certificate, const std::string& host);
+
 // Replaces each file atomically and durably. `key_file` gets mode 0600.
 absl::Status WriteCredentials(const Credentials& credentials, const std::string& certificate_file,
                               const std::string& key_file);

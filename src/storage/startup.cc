@@ -7,6 +7,7 @@
 #include "metadata/lost_copies.h"
 #include "protocol/cuts.h"
 #include "rpc/rpc_client.h"
+#include "runtime/authenticator.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -36,6 +37,7 @@ class Startup {
     registration_ = RetryUntilSuccess(
         [&](TimePoint deadline) { return cluster_store_.ReadNodeRegistration(options_.name, deadline); });
     HEXAD_RETURN_IF_ERROR(CheckNameIsFree());
+    HEXAD_RETURN_IF_ERROR(CheckHostIsCurrent());
     absl::StatusOr<RegisteredStore> result = RegisterDirectory();
     if (absl::IsFailedPrecondition(result.status())) ReportRefusal(result.status());
     return result;
@@ -88,6 +90,22 @@ class Startup {
     if (!reply.ok() || reply->incarnation() != record.incarnation()) return absl::OkStatus();
     RecordProbe("storage.name_in_use");
     return MakeRefusal("another process of node {} is running at {}", options_.name, record.address());
+  }
+
+  // Otherwise a former host would displace its successor whenever that restarts.
+  absl::Status CheckHostIsCurrent() {
+    Authenticator* authenticator = environment_.GetNetwork().GetAuthenticator();
+    if (options_.host.empty() || authenticator == nullptr) return absl::OkStatus();
+    pb::HostRecord::Deployment deployment;
+    deployment.set_host(options_.host);
+    deployment.set_issue_unix_seconds(authenticator->GetOwnHolder().issue_unix_seconds);
+    const std::optional<std::string> successor_host = RetryUntilSuccess(
+        [&](TimePoint deadline) { return cluster_store_.FindSuccessorHost(options_.name, deployment, deadline); });
+    if (!successor_host) return absl::OkStatus();
+    return MakeRefusal(
+        "node {} has moved from host {} to {}. Disable its unit here. To move it back, change its host in the cluster "
+        "file, run `hexad init`, and copy its directory with the new credentials.pem",
+        options_.name, options_.host, *successor_host);
   }
 
   // Fails if this etcd does not describe the directory.

@@ -339,5 +339,52 @@ TEST_F(ClusterStoreTest, NodeUpdateResolvesAnUnknownOutcome) {
   });
 }
 
+class HostRecordTest : public ClusterStoreTest {
+ protected:
+  // Returns the successor's host, an empty string, or the error.
+  std::string RegisterHost(const std::string& host, int64_t issue_unix_seconds) {
+    pb::HostRecord::Deployment deployment;
+    deployment.set_host(host);
+    deployment.set_issue_unix_seconds(issue_unix_seconds);
+    const auto successor_host = reader_.RegisterHost("s1", deployment, kNoDeadline);
+    return successor_host.ok() ? successor_host->value_or("") : successor_host.status().ToString();
+  }
+};
+
+TEST_F(HostRecordTest, EveryFormerHostIsReplacedUntilItHasANewCertificate) {
+  EXPECT_EQ(RegisterHost("a", 10), "");
+  EXPECT_EQ(RegisterHost("b", 20), "");
+  EXPECT_EQ(RegisterHost("c", 20), "");
+  EXPECT_EQ(RegisterHost("a", 10), "c");
+  EXPECT_EQ(RegisterHost("b", 20), "c");
+  EXPECT_EQ(RegisterHost("a", 30), "");
+  EXPECT_EQ(RegisterHost("c", 20), "a");
+  EXPECT_EQ(RegisterHost("b", 40), "");
+  EXPECT_EQ(RegisterHost("a", 30), "b");
+}
+
+TEST_F(HostRecordTest, CurrentHostMayUseAnyCertificate) {
+  for (const int64_t issue_unix_seconds : {10, 20, 10, 30}) EXPECT_EQ(RegisterHost("a", issue_unix_seconds), "");
+  EXPECT_EQ(RegisterHost("b", 40), "");
+  EXPECT_EQ(RegisterHost("a", 30), "b");
+}
+
+TEST_F(HostRecordTest, UnknownOlderCertificateStopsNeitherProcess) {
+  EXPECT_EQ(RegisterHost("a", 10), "");
+  EXPECT_EQ(RegisterHost("b", 20), "");
+  EXPECT_EQ(RegisterHost("c", 5), "");
+  EXPECT_EQ(RegisterHost("a", 5), "");
+  EXPECT_EQ(RegisterHost("b", 20), "");
+}
+
+TEST_F(HostRecordTest, DelayedWriteDoesNotReplaceTheSuccessor) {
+  observed_.before_transaction = [this, call_count = 0]() mutable {
+    if (++call_count != 2) return;
+    EXPECT_EQ(RegisterHost("b", 20), "");
+  };
+  EXPECT_THAT(RegisterHost("a", 10), testing::StartsWith("ABORTED"));
+  EXPECT_EQ(RegisterHost("b", 20), "");
+}
+
 }  // namespace
 }  // namespace hexad::metadata

@@ -50,6 +50,8 @@ TEST(EtcdAuthorizationTest, EachKindWritesOnlyItsOwnKeys) {
       {"/hexad/former_disks/n10/0a", {}},
       {"/hexad/volume", {kServer}},
       {"/hexad/lease", {kServer}},
+      {"/hexad/hosts/n1", {kStorage, kController, kServer}},
+      {"/hexad/hosts/n10", {}},
       {"/hexad/controller", {kController}},
       {"/hexad/segments/0/1", {kController}},
       {"/hexad/node_segments/n1/1", {kController}},

@@ -1,0 +1,66 @@
+#include "daemon/host_monitor.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "runtime/authenticator.h"
+#include "runtime/certificates.h"
+#include "runtime/fiber.h"
+#include "runtime/system/openssl_support.h"
+
+namespace hexad {
+namespace {
+
+constexpr Duration kHostCheckPeriod = 1s;
+// Limits the retries of hundreds of nodes during an upgrade.
+constexpr Duration kNodeHostCheckPeriod = 10s;
+constexpr Duration kHostCheckTimeout = 3s;
+
+// Absent unless the certificate names `host`: a former host that is given its successor's must not replace it.
+std::optional<pb::HostRecord::Deployment> ReadDeployment(const Path& credentials_file, const std::string& host) {
+  const auto chain = ParseCertificates(TryReadFile(credentials_file).value_or(""));
+  if (chain.empty() || !MatchesHost(*chain.front(), host)) return std::nullopt;
+  pb::HostRecord::Deployment deployment;
+  deployment.set_host(host);
+  deployment.set_issue_unix_seconds(ReadCertificateHolder(*chain.front()).issue_unix_seconds);
+  return deployment;
+}
+
+// Returns the successor's host. Errors are retried: an etcd member of an earlier release refuses the write.
+std::string WaitForSuccessor(Authenticator& authenticator, metadata::ClusterStore& store, const Path& credentials_file,
+                             const ProcessConfig& process) {
+  const bool is_storage_node = process.kind == ProcessKind::kStorage;
+  std::optional<pb::HostRecord::Deployment> deployment;
+  for (bool is_registered = false;; Sleep(is_storage_node ? kNodeHostCheckPeriod : kHostCheckPeriod)) {
+    // Reading the file blocks the loop, so it is repeated only after a renewal.
+    if (!deployment || deployment->issue_unix_seconds() != authenticator.GetOwnHolder().issue_unix_seconds) {
+      deployment = ReadDeployment(credentials_file, process.host);
+      is_registered = false;
+    }
+    // A displaced storage node restarts by itself, and reads the record then.
+    if (!deployment || (is_storage_node && is_registered)) continue;
+    const auto successor_host = store.RegisterHost(process.name, *deployment, GetTime() + kHostCheckTimeout);
+    is_registered = successor_host.ok();
+    if (is_registered && successor_host->has_value()) return **successor_host;
+  }
+}
+
+}  // namespace
+
+void StartHostMonitor(Environment& environment, metadata::ClusterStore& store, const ProcessDirectory& directory,
+                      const ProcessConfig& process) {
+  Spawn([&environment, &store, credentials_file = directory.GetCredentialsFile(), &process] {
+    const std::string successor_host =
+        WaitForSuccessor(*environment.GetNetwork().GetAuthenticator(), store, credentials_file, process);
+    spdlog::error(
+        "stopping, because {} has moved from host {} to {}. Disable its unit here. To move it back, change its host "
+        "in the cluster file, run `hexad init`, and copy its directory with the new credentials.pem",
+        process.name, process.host, successor_host);
+    // A writer then hands over its role, and the exit status is 0, after which systemd does not restart the unit.
+    kill(getpid(), SIGTERM);
+  });
+}
+
+}  // namespace hexad
