@@ -22,7 +22,8 @@ the replaced pair. A server or controller that finds its own pair there stops as
 - No commit is at risk. The only effect is that a process stops, which the fault model permits at any time. Claims,
   fences and quorums do not read the record.
 - A server that is added or moved has a new certificate, which is in no replaced pair. The current host is never stopped.
-- A failed read or write stops nothing, and is repeated. An etcd member of 0.2.0 refuses the write until its upgrade.
+- A failed read or write stops nothing, and is repeated. An etcd member of 0.2.0 refuses the write, and logs that,
+  until its upgrade.
 - The volume library does not use the record.
 
 Rejected: a revocation by `hexad init`, which would stop the running server before its successor exists. Also rejected:

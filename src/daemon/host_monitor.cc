@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kHostCheckPeriod = 1s;
 // Limits the retries of hundreds of nodes during an upgrade.
-constexpr Duration kNodeHostCheckPeriod = 10s;
+constexpr Duration kNodeRefusalDelay = 9s;
 constexpr Duration kHostCheckTimeout = 3s;
 
 // Absent unless the certificate names `host`: a former host that is given its successor's must not replace it.
@@ -33,7 +33,7 @@ std::string WaitForSuccessor(Authenticator& authenticator, metadata::ClusterStor
                              const ProcessConfig& process) {
   const bool is_storage_node = process.kind == ProcessKind::kStorage;
   std::optional<pb::HostRecord::Deployment> deployment;
-  for (bool is_registered = false;; Sleep(is_storage_node ? kNodeHostCheckPeriod : kHostCheckPeriod)) {
+  for (bool is_registered = false;; Sleep(kHostCheckPeriod)) {
     // Reading the file blocks the loop, so it is repeated only after a renewal.
     if (!deployment || deployment->issue_unix_seconds() != authenticator.GetOwnHolder().issue_unix_seconds) {
       deployment = ReadDeployment(credentials_file, process.host);
@@ -44,6 +44,7 @@ std::string WaitForSuccessor(Authenticator& authenticator, metadata::ClusterStor
     const auto successor_host = store.RegisterHost(process.name, *deployment, GetTime() + kHostCheckTimeout);
     is_registered = successor_host.ok();
     if (is_registered && successor_host->has_value()) return **successor_host;
+    if (is_storage_node && absl::IsPermissionDenied(successor_host.status())) Sleep(kNodeRefusalDelay);
   }
 }
 
