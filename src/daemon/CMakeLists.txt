@@ -16,6 +16,7 @@ hexad_add_library(daemon
     etcd/member_identity.cc
     etcd/member_records.cc
     etcd/member_survey.cc
+    etcd/mtu_fault_detector.cc
     etcd/raft_log.cc
     etcd/start_rule.cc
     etcd/supervisor.cc

@@ -14,6 +14,9 @@ namespace hexad {
 
 class Authenticator;
 
+// The padding of a message that tests whether a path drops large packets. More than a jumbo frame.
+inline constexpr size_t kMtuProbeBytes = 10'000;
+
 // An ordered byte stream. One fiber may read while another on the same loop writes. It may be handed to another loop
 // while no call is pending. Every error is final, except DeadlineExceeded from Read. Destroying the stream closes it.
 class Stream {

@@ -76,6 +76,10 @@ absl::StatusOr<bool> EtcdClientPort::FetchHasLeader(TimePoint deadline) {
   if (response.status_code != 200 || !reply.is_object()) return absl::UnavailableError("etcd reports no status");
   is_serving_ = true;
   serving_started_.NotifyAll();
+  if (std::string commit_index = reply.value("raftIndex", nlohmann::json()).dump(); commit_index != commit_index_) {
+    commit_index_ = std::move(commit_index);
+    last_commit_time_ = GetTime();
+  }
   // The gateway omits fields whose value is zero.
   return reply.contains("leader");
 }

@@ -29,6 +29,8 @@ class EtcdClientPort {
   // Asks the member's own etcd, which answers only once it has committed a write in this run. Requests are refused
   // until the first answer, and after MarkStopped. Suspends.
   absl::StatusOr<bool> FetchHasLeader(TimePoint deadline);
+  // When FetchHasLeader last saw etcd's commit index change.
+  [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
   [[nodiscard]] bool IsServing() const { return is_serving_; }
   void MarkStopped() { is_serving_ = false; }
 
@@ -42,6 +44,8 @@ class EtcdClientPort {
   UnixSocketNetwork etcd_network_;
   HttpClient etcd_client_;
   bool is_serving_ = false;
+  std::string commit_index_;
+  TimePoint last_commit_time_ = TimePoint::min();
   ConditionVariable serving_started_;
   // A client that retries is logged once.
   absl::Status last_refusal_;

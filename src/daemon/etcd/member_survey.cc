@@ -61,9 +61,11 @@ MemberSurvey::MemberSurvey(Network& network, const ClusterConfig& config) {
   }
 }
 
-std::vector<State> MemberSurvey::FetchStates(Duration timeout, const std::vector<std::string>& lost_names) {
+std::vector<State> MemberSurvey::FetchStates(Duration timeout, const std::vector<std::string>& lost_names,
+                                             size_t padding_bytes) {
   State body;
   body.mutable_declared_lost()->Assign(lost_names.begin(), lost_names.end());
+  body.mutable_padding()->resize(padding_bytes);
   const HttpRequest request{"POST", std::string(kMemberStatePath), "application/x-protobuf", body.SerializeAsString()};
   std::vector<State> states;
   RunConcurrently(members_.size(), members_.size(), [&](size_t index) {

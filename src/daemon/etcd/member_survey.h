@@ -12,8 +12,8 @@
 
 namespace hexad {
 
-// On a member's `port`. The body of a request is an EtcdMemberState, of which only `declared_lost` is used. The reply
-// is the member's EtcdMemberState.
+// On a member's `port`. The body of a request is an EtcdMemberState, of which only `declared_lost` and `padding` are
+// used. The reply is the member's EtcdMemberState.
 inline constexpr std::string_view kMemberStatePath = "/hexad/member_state";
 
 EtcdTopology GetEtcdTopology(const ClusterConfig& config);
@@ -24,8 +24,9 @@ class MemberSurvey {
   MemberSurvey(Network& network, const ClusterConfig& config);
 
   // Returns the states of the members that reply within `timeout`, but not of config.own_name. Those that wait first
-  // add `lost_names` to their declared_lost. Suspends.
-  std::vector<pb::EtcdMemberState> FetchStates(Duration timeout, const std::vector<std::string>& lost_names = {});
+  // add `lost_names` to their declared_lost. Each request and reply carries `padding_bytes`. Suspends.
+  std::vector<pb::EtcdMemberState> FetchStates(Duration timeout, const std::vector<std::string>& lost_names = {},
+                                               size_t padding_bytes = 0);
 
  private:
   ProcessList members_;

@@ -15,6 +15,7 @@
 #include "daemon/etcd/member_identity.h"
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/member_survey.h"
+#include "daemon/etcd/mtu_fault_detector.h"
 #include "daemon/etcd/raft_log.h"
 #include "runtime/authenticator.h"
 #include "runtime/backoff.h"
@@ -42,6 +43,9 @@ constexpr Duration kFirstFounderTimeout = 3s;
 // Bounds how far the marker lags the log.
 constexpr Duration kLogPollPeriod = 50ms;
 constexpr Duration kStatusPeriod = 250ms;
+constexpr Duration kMtuSurveyPeriod = 2s;
+// Half of the large request's timeout, so that a member which is merely slow misses this one first.
+constexpr Duration kSmallRequestTimeout = kMtuSurveyPeriod / 2;
 constexpr Duration kShutdownTimeout = 15s;
 // For a killed etcd, which may be in a slow fsync.
 constexpr std::chrono::seconds kExitTimeout = 60s;
@@ -106,6 +110,7 @@ class Supervisor {
     ThrowIfError(client_port_.ListenForMetrics(member_.GetMetricsAddress(), environment_.GetMetrics()),
                  "serve the metrics");
     SpawnOrExit(environment_, member_, [this] { PollEtcdStatus(); });
+    SpawnOrExit(environment_, member_, [this] { DetectMtuFaults(); });
     SpawnOrExit(environment_, member_, [this] { RegisterAddresses(); });
     for (Backoff backoff(environment_, {.initial_delay = 200ms, .max_delay = 3s});; backoff.SleepBeforeRetry()) {
       HandleExit(RunEtcd(WaitForLaunch()));
@@ -176,7 +181,9 @@ class Supervisor {
       spdlog::warn("an operator has declared {} lost", name);
       state_.add_declared_lost(name);
     }
-    return GetState();
+    State reply = GetState();
+    reply.set_padding(request.padding());
+    return reply;
   }
 
   const State& GetState() {
@@ -328,11 +335,23 @@ class Supervisor {
     if (state_.phase() == State::VERIFIED) state_.clear_declared_lost();
     while (true) {
       if (const std::optional<int> wait_status = RunEtcdOnce(launch)) return *wait_status;
+      if (mtu_fault_detector_.MustStopEtcd()) WaitUntilMtuFaultEnds();
     }
+  }
+
+  // The next start skips the start rule, so it requires what a marker would: the same log files, no shorter than now.
+  void WaitUntilMtuFaultEnds() {
+    const std::string marker = log_.FormatMarker();
+    while (mtu_fault_detector_.MustStopEtcd()) Sleep(kLogPollPeriod);
+    if (RaftLog log(data_directory_); !log.ReadNewRecords().ok() || !log.ReachesMarker(marker)) {
+      throw CommandError("etcd's log in {} was changed while etcd was stopped", data_directory_.string());
+    }
+    spdlog::info("starting etcd again");
   }
 
   // etcd's gateway opens the socket by its name once etcd has a majority. If its directory is removed before that, this
   // kills etcd and returns nothing. To Raft the next start is one after a crash, so the phase stays.
+  // It does the same for an MTU fault.
   std::optional<int> RunEtcdOnce(const EtcdLaunch& launch) {
     RestoreBootDirectory();
     const FileDescriptor working_directory(open(GetSocketDirectory().c_str(), O_PATH | O_CLOEXEC));
@@ -347,6 +366,14 @@ class Supervisor {
       Sleep(kLogPollPeriod);
       if (!is_restarting && !client_port_.IsServing() && IsUnlinked(working_directory)) {
         spdlog::warn("restarting etcd, because {} has been removed", GetSocketDirectory().string());
+        is_restarting = true;
+        kill(etcd_pid_, SIGKILL);
+      }
+      if (!is_restarting && mtu_fault_detector_.MustStopEtcd()) {
+        spdlog::warn(
+            "stopping etcd, because a majority of the members answer small requests but none of {} bytes. Check the "
+            "path MTU between the sites",
+            kMtuProbeBytes);
         is_restarting = true;
         kill(etcd_pid_, SIGKILL);
       }
@@ -422,6 +449,37 @@ class Supervisor {
     }
   }
 
+  [[noreturn]] void DetectMtuFaults() {
+    // Separate connections, because a dropped packet stalls all that follows it.
+    MemberSurvey small_survey(environment_.GetNetwork(), config_);
+    MemberSurvey large_survey(environment_.GetNetwork(), config_);
+    const auto is_stalled = [this] {
+      return state_.phase() == State::VERIFIED && log_.HasState() && join_attempt_count_ == 0 &&
+             client_port_.GetLastCommitTime() < GetTime() - kMtuSurveyPeriod;
+    };
+    for (TimePoint next_survey_time = GetTime() + kMtuSurveyPeriod;;) {
+      SleepUntil(next_survey_time);
+      next_survey_time = GetTime() + kMtuSurveyPeriod;
+      const bool was_stalled = is_stalled();
+      std::vector<State> small_replies;
+      std::vector<State> large_replies;
+      // The small requests are always sent, to keep their connections open: the fault may drop a TLS handshake too.
+      RunConcurrently(was_stalled ? 2 : 1, 2, [&](size_t index) {
+        if (index == 0) {
+          small_replies = small_survey.FetchStates(kSmallRequestTimeout);
+        } else {
+          large_replies = large_survey.FetchStates(kMtuSurveyPeriod, /*lost_names=*/{}, kMtuProbeBytes);
+        }
+      });
+      if (was_stalled && is_stalled()) {
+        mtu_fault_detector_.RecordSurvey(small_replies, large_replies);
+      } else {
+        mtu_fault_detector_.ClearSurveys();
+      }
+      state_.set_suspects_mtu_fault(mtu_fault_detector_.SuspectsFault());
+    }
+  }
+
   SystemEnvironment& environment_;
   const ProcessDirectory& directory_;
   const ClusterConfig& config_;
@@ -438,6 +496,7 @@ class Supervisor {
   metadata::EtcdClient own_etcd_;
   MemberSurvey survey_;
   EtcdClientPort client_port_;
+  MtuFaultDetector mtu_fault_detector_{GetEtcdTopology(config_)};
 
   State state_;
   const TimePoint start_time_ = GetTime();

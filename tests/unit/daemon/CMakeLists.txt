@@ -1,5 +1,6 @@
 hexad_add_test(daemon_test
   SOURCES
+    mtu_fault_detector_test.cc
     start_rule_model_test.cc
     status_report_test.cc
     status_wait_test.cc
