@@ -6,7 +6,7 @@
 
 **Cause.** The proxy closes the cancel connection after 2 s, and the writer runs the request when it resumes.
 
-**Fix.** Tried and undone: a timeout of 7 s only lengthened the pause that is needed. A fix needs the request to name a position in its
+**Fix.** Tried and undone: a timeout of 7 s left the script failing, which was not traced. A fix needs the request to name a position in its
 session's input.
 
 **Test.** The script of this name, which is expected to fail.

@@ -15,14 +15,15 @@ import pytest
 CASE_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = CASE_DIRECTORY.parents[1]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
-SUPPORT_MODULES = {"deployed_cluster", "harness", "isolated_cluster", "local_cluster", "reused_pages", "status_page"}
+SUPPORT_MODULES = {"deployed_cluster", "harness", "isolated_cluster", "local_cluster", "reused_pages", "site_network",
+                   "status_page"}
 CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob("*/*.py")
                if path.stem not in SUPPORT_MODULES)
 KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
 RACE_CASES = {"operator/resumed_verification_loses_damage_report", "sql/cancel_lost_while_thread_is_busy",
-              "sql/completed_proxy_cancel_ends_later_request"}
+              "sql/completed_proxy_cancel_ends_later_request", "core/mtu_fault_hides_switchover_from_writer"}
 TIMEOUT_S = 780
 
 
