@@ -118,7 +118,8 @@ void ClientChannel::ReadFromStream() {
       throw engine::Error(sql_state::kIdleInTransactionSessionTimeout,
                           "terminating connection due to idle-in-transaction timeout");
     }
-    deadline = GetTime() + kIdleExtension;
+    // The stall may also have delayed the last reply, which the client must have time to answer.
+    deadline = GetTime() + (is_timer_late ? std::clamp<Duration>(timeout, kIdleExtension, 1s) : kIdleExtension);
   }
   if (!status.ok()) Close(std::nullopt);
 }
