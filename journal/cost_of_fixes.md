@@ -24,3 +24,15 @@ up to 22 of the 32 cores during two of the three rounds. Those figures, marked w
 | 256 connections, pipelines of 8 | 1,130,000; 168,000\*; 1,270,000 | 266,000\*; 278,000\*; 1,280,000 |
 | Without reads | 868,000; 396,000\*; 1,220,000 | 329,000\*; 1,150,000; 1,410,000 |
 | Data ten times the cache | 27,000\*; 50,000\*; 323,000 | 24,000\*; 314,000; 305,000 |
+
+28a5a58 also counts more of a session's memory. The host took one to three cores during the runs with an asterisk.
+
+| Scenario | 6d5c0c9 | 28a5a58 |
+|---|---|---|
+| Capacity | 689,000; 730,000; 583,000\* | 758,000; 720,000; 667,000 |
+| 256 connections, pipelines of 8 | 1,190,000; 1,330,000; 1,100,000\* | 1,230,000; 1,230,000; 983,000\* |
+| Without reads | 1,550,000; 1,530,000; 1,280,000 | 1,440,000; 1,510,000; 1,410,000 |
+| Data ten times the cache | 328,000; 320,000; 305,000 | 310,000; 258,000\*; 307,000 |
+
+Every median rate is within the range of 6d5c0c9. The writer's median CPU for each row is unchanged at capacity, but 9 to 10% higher
+elsewhere: 7.3 against 6.7 µs with pipelines, and 32 against 29 µs with data ten times the cache.
