@@ -1,4 +1,4 @@
-# A controller behind an MTU fault never finished a repair
+# A controller behind an MTU fault never finishes a repair
 
 **Found by.** An independent, model-run test of the core, on the unchanged programs.
 
@@ -13,28 +13,14 @@ the controller lost its role by chance, and the repair took up to 38 s.
 connection was small, so the node was up again. The controller kept seeing a majority of the sites, and kept its role,
 although it could deliver no membership.
 
-**Fix.** When a poll of a node that is not yet silent times out, the controller probes one node of each site on a separate
-connection: a small request, and then 10,000 bytes each way, with twice `node_timeout`. A site that answers only the small one
-twice in a row no longer counts towards the majority of sites that a controller needs. It is probed every 10 s until it passes.
+**Fix.** Two were tried, and neither was kept.
 
-**Tried first.** Padding every poll of a site until one is answered, so that the site counts as down. That congested a link
-that was merely slow, and three `SlowLinkTest` scenarios failed.
+- Padding every poll of a site until one is answered congested a link that was merely slow, and three `SlowLinkTest` scenarios failed.
+- Probing each site with a small and a large request, and yielding the role without a majority, repaired in 15 to 26 s. But an
+  independent, model-run test showed that no controller stayed active if the fault was on every link, or on one while a site was
+  down. Writes then stayed refused after a node's failure, which is worse. A fix must yield only to a controller that can do better.
 
-**Why no commit is at risk.** The result decides only which controller tries to update etcd. Each update is still a
-compare-and-swap, and no liveness, quorum or step of a membership change (I10) uses the result.
+**Test.** `core/mtu_fault_at_controller_prevents_repair`, which is expected to fail.
 
-**Tests.** `core/mtu_fault_at_controller_prevents_repair` failed 3 of 3 runs before the fix. After it, the repair took 15 to 26 s.
-`ControllerTest.ControllerWhoseLargePacketsAreDroppedYieldsOnce` failed before it for each direction.
-`RepeatedTimeoutsInEverySiteCauseNoTakeover` checks that silent nodes move no role.
-
-The probes shift the simulator's random draws, which exposed two wrong tests. `KeepsCopiesOfNodeThatReturnsDuringRepair` also counted
-a learner of the rebalancing, and failed for 3 of 16 seeds without this fix. It now makes the same assertions for all 16, without rebalancing.
-`CopyReplacementWithoutSpaceIsRefused` sent its request before the nodes had sampled their shrunken disks, and failed for 5 of 16
-seeds without this fix. Its set-up now allows for that, and asserts that they report too little space.
-
-**Cost.** Nothing without timeouts. After one, a handshake and 20 KB for each site, and then a pause of 10 s. A controller
-yields about 10 s after its first large poll, and may need 14 s after the fault's end to be eligible again. Two new protobuf
-fields; a node of 0.2.0 ignores them, so only the direction towards it is tested.
-
-**What remains.** Nodes behind such a fault still alternate between up and down, and the controller may add needless learners
-before it yields. With the fault between all sites, or in one site while another is down, no controller may be active.
+**Also seen.** `KeepsCopiesOfNodeThatReturnsDuringRepair` fails for 3 of 16 other seeds, as it also counts a learner of the rebalancing.
+`CopyReplacementWithoutSpaceIsRefused` fails for 5 of 16, as its request can precede the nodes' sampling of their disks. Both are unchanged.

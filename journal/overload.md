@@ -53,8 +53,7 @@ With only its large packets dropped, a writer committed nothing and looked healt
 4. The successor's recovery then stalled in 2 of 4 seeds, which was unexpected. The old writer's site had the longest tail,
    and its small fence replies arrived but its large ones did not. An attempt after a stalled read now skips that site.
 
-[An etcd leader](bug_mtu_fault_at_etcd_leader_prevents_failover.md) and
-[an active controller](bug_mtu_fault_at_controller_prevents_repair.md) in such a site needed fixes of their own. Not solved: an append stream
+[An etcd leader](bug_mtu_fault_at_etcd_leader_prevents_failover.md) in such a site needed a fix of its own. Not solved: an append stream
 measures progress by whole frames of up to 1 MiB, so a link too slow for one in `silence_timeout` counts as down.
 
 ## Vanished clients

@@ -346,15 +346,6 @@ void ClusterState::RecordFailure(const std::string& node, Liveness liveness, Tim
   SetLiveness(nodes_.at(node), liveness, now);
 }
 
-void ClusterState::SetMtuFault(const std::string& site, bool has_mtu_fault) {
-  if (std::exchange(sites_.at(site).has_mtu_fault, has_mtu_fault) == has_mtu_fault) return;
-  if (has_mtu_fault) {
-    spdlog::warn("site {} answers small requests but no large ones. Check the path MTU between the sites", site);
-  } else {
-    spdlog::info("site {} answers large requests again", site);
-  }
-}
-
 void ClusterState::SetLiveness(Node& node, Liveness liveness, TimePoint now) {
   const bool was_up = node.IsUp();
   const Liveness previous = std::exchange(node.liveness, liveness);

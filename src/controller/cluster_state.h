@@ -87,8 +87,6 @@ struct Site {
   TimePoint last_arrival_time;
   // When one of its nodes last went down.
   TimePoint last_failure_time;
-  // Its nodes answer this controller's small requests, but not its large ones. Only Leadership uses it.
-  bool has_mtu_fault = false;
 };
 
 // What the controller has learned about a membership's change. It holds for one membership epoch and one volume
@@ -138,7 +136,6 @@ class ClusterState {
   // refused connection.
   void RecordReply(const std::string& node, pb::NodeStatus status, TimePoint request_time, TimePoint now);
   void RecordFailure(const std::string& node, Liveness liveness, TimePoint now);
-  void SetMtuFault(const std::string& site, bool has_mtu_fault);
 
   [[nodiscard]] metadata::Revision GetRevision() const { return revision_; }
   // The node's part of etcd's state, at the last revision for which the volume and every membership are known. Nothing

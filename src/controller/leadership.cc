@@ -51,8 +51,7 @@ absl::Status Leadership::ReadRecords() {
 
 bool Leadership::SeesMajorityOfSites() const {
   const auto& sites = state_.GetSites();
-  const auto is_reachable = [](const auto& site) { return site.second.is_up && !site.second.has_mtu_fault; };
-  return std::ranges::count_if(sites, is_reachable) > int{kSiteCount / 2};
+  return std::ranges::count_if(sites, [](const auto& site) { return site.second.is_up; }) > int{kSiteCount / 2};
 }
 
 bool Leadership::MayUpdate() const {

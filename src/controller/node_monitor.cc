@@ -13,12 +13,6 @@ namespace {
 constexpr int kBackoffDivisor = 4;
 // Bounds a request's size. A node with more segments has few peers, and reads etcd itself.
 constexpr size_t kMaxSnapshotSegmentCount = 2048;
-// In units of `node_timeout`: the timeout of a large request, and the pause after a result. A slow link must neither
-// fail the probes nor be congested by them.
-constexpr int kMtuProbeTimeoutFactor = 2;
-constexpr int kMtuProbePauseFactor = 5;
-// Consecutive failures that show an MTU fault. One may be a node that stalls between the two requests.
-constexpr int kRequiredMtuFailureCount = 2;
 
 }  // namespace
 
@@ -30,9 +24,6 @@ void NodeMonitor::MonitorNewNodes() {
     if (const auto [entry, is_new] = links_.try_emplace(name, node); is_new) {
       Spawn([this, &link = entry->second] { RunPeriodicPolls(link); });
       Spawn([this, &link = entry->second] { RunRequestedPolls(link); });
-    }
-    if (const auto [entry, is_new] = poll_timeout_events_.try_emplace(node.record.site()); is_new) {
-      Spawn([this, &site = entry->first, &event = entry->second] { RunMtuProbes(site, event); });
     }
   }
 }
@@ -118,51 +109,11 @@ absl::Status NodeMonitor::PollNode(Link& link, pb::NodeStatusRequest request) {
   }
   const std::shared_ptr<RpcClient> client = link.client;
   const TimePoint request_time = GetTime();
-  absl::StatusOr<pb::NodeStatus> status = client->Call<pb::NodeStatus>(request, request_time + options_.node_timeout);
-  if (absl::IsDeadlineExceeded(status.status()) && link.node.liveness != Liveness::kSilent) {
-    // Every site, because the fault may be in this controller's own.
-    for (auto& [site, event] : poll_timeout_events_) event.Notify();
-  }
-  HEXAD_RETURN_IF_ERROR(status.status());
-  state_.RecordReply(record.name(), *std::move(status), request_time, GetTime());
+  HEXAD_ASSIGN_OR_RETURN(pb::NodeStatus status,
+                         client->Call<pb::NodeStatus>(request, request_time + options_.node_timeout));
+  state_.RecordReply(record.name(), std::move(status), request_time, GetTime());
   reply_observer_(link.node);
   return absl::OkStatus();
-}
-
-void NodeMonitor::RunMtuProbes(const std::string& site, Event& poll_timed_out) {
-  int failure_count = 0;
-  poll_timed_out.Wait();
-  for (size_t probe_index = 0;; ++probe_index) {
-    const std::optional<bool> is_answered = ProbeLargePackets(site, probe_index);
-    if (!is_answered.has_value()) {
-      Sleep(options_.node_poll_period);
-      continue;
-    }
-    failure_count = *is_answered ? 0 : std::min(failure_count + 1, kRequiredMtuFailureCount);
-    if (!*is_answered && failure_count < kRequiredMtuFailureCount) continue;
-    state_.SetMtuFault(site, !*is_answered);
-    Sleep(kMtuProbePauseFactor * options_.node_timeout);
-    if (*is_answered) poll_timed_out.Wait();
-  }
-}
-
-std::optional<bool> NodeMonitor::ProbeLargePackets(const std::string& site, size_t probe_index) {
-  std::vector<const Node*> nodes;
-  for (const auto& [name, node] : state_.GetNodes()) {
-    if (node.IsUp() && node.record.site() == site) nodes.push_back(&node);
-  }
-  if (nodes.empty()) return std::nullopt;
-  // A connection of its own, because a dropped packet stalls all that follows it.
-  RpcClient client(environment_.GetNetwork(), *EventLoop::GetCurrent(),
-                   nodes[probe_index % nodes.size()]->record.address());
-  pb::NodeStatusRequest request;
-  if (!client.Call<pb::NodeStatus>(request, GetTime() + options_.node_timeout).ok()) return std::nullopt;
-  request.mutable_padding()->resize(kMtuProbeBytes);
-  request.set_echoes_padding(true);
-  const TimePoint deadline = GetTime() + kMtuProbeTimeoutFactor * options_.node_timeout;
-  if (client.Call<pb::NodeStatus>(request, deadline).ok()) return true;
-  // A node with a stalled disk replies with DeadlineExceeded itself, so the status does not show a timeout.
-  return GetTime() >= deadline ? std::optional(false) : std::nullopt;
 }
 
 }  // namespace hexad::controller

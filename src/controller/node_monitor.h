@@ -17,9 +17,6 @@ namespace hexad::controller {
 //
 // Each node has two fibers. Only the periodic poll can declare it down: the other one may make it read etcd, so its
 // failure or delay may be etcd's.
-//
-// Behind a path that drops only large packets, a node is up again after each reconnection. So after a timeout, one
-// fiber for each site tests its path, and sets Site::has_mtu_fault.
 class NodeMonitor {
  public:
   // `reply_observer` runs after each reply has been recorded, and must not suspend.
@@ -51,18 +48,12 @@ class NodeMonitor {
   [[noreturn]] void RunPeriodicPolls(Link& link);
   [[noreturn]] void RunRequestedPolls(Link& link);
   absl::Status PollNode(Link& link, pb::NodeStatusRequest request);
-  [[noreturn]] void RunMtuProbes(const std::string& site, Event& poll_timed_out);
-  // Whether a node of `site` answers a large request. Nothing if the probe is inconclusive, as when a small request
-  // fails too. `probe_index` selects among the nodes that are up. Suspends.
-  std::optional<bool> ProbeLargePackets(const std::string& site, size_t probe_index);
 
   Environment& environment_;
   ClusterState& state_;
   const ControllerOptions& options_;
   const std::function<void(const Node&)> reply_observer_;
   std::map<std::string, Link> links_;
-  // By site.
-  std::map<std::string, Event> poll_timeout_events_;
 };
 
 }  // namespace hexad::controller

@@ -114,10 +114,11 @@ void ClientChannel::ReadFromStream() {
     // A client that waits for held output is not idle.
     deadline = output_.GetLastReleaseTime().value_or(GetTime()) + timeout;
     if (deadline > GetTime()) continue;
-    if ((extension_count > 0 && !is_timer_late) || ++extension_count > kMaxIdleExtensionCount) {
+    if ((extension_count > 0 && !is_timer_late) || extension_count == kMaxIdleExtensionCount) {
       throw engine::Error(sql_state::kIdleInTransactionSessionTimeout,
                           "terminating connection due to idle-in-transaction timeout");
     }
+    ++extension_count;
     // The stall may also have delayed the last reply, which the client must have time to answer.
     deadline = GetTime() + (is_timer_late ? std::clamp<Duration>(timeout, kIdleExtension, 1s) : kIdleExtension);
   }

@@ -65,7 +65,7 @@ Path CreateDataDirectory(const ProcessDirectory& directory, const ProcessConfig&
 }
 
 bool IsUnlinked(const FileDescriptor& file) {
-  struct stat attributes {};
+  struct stat attributes{};
   return fstat(file.GetNumber(), &attributes) == 0 && attributes.st_nlink == 0;
 }
 

@@ -303,7 +303,6 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   reply.set_invalid_page_count(store_.GetInvalidPageCount());
 
   store_.GetEpochs().WaitUntilEpochIsDurable();
-  if (request.echoes_padding()) reply.set_padding(request.padding());
   reply.set_node_name(options_.name);
   reply.set_incarnation(store_.GetIncarnation());
   reply.set_run_id(store_.GetManifests().GetManifest().run_id());

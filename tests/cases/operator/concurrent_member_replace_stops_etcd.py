@@ -9,7 +9,7 @@ import shutil
 
 from harness import run_case
 
-ATTEMPT_COUNT = 3
+ATTEMPT_COUNT = 5
 MEMBER_NAMES = ["etcd-a1", "etcd-b1"]
 
 

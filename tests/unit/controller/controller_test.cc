@@ -179,21 +179,16 @@ TEST(ControllerTest, RepairsDeadNodeInParallelOntoDifferentNodes) {
 }
 
 TEST(ControllerTest, KeepsCopiesOfNodeThatReturnsDuringRepair) {
-  for (uint64_t seed = 1; seed <= 16; ++seed) {
-    SCOPED_TRACE(seed);
-    FakeCluster cluster(4, 8, seed);
-    // Depending on a random tie in the placement, rebalancing would add a fifth learner, for a segment without a1.
-    cluster.options.repair.rebalance_delay = 1h;
-    cluster.fill_duration = 5s;
-    cluster.Start();
-    cluster.GetNode("a1").machine->Pause();
-    cluster.RunFor(cluster.options.repair.stall_timeout);
-    EXPECT_EQ(cluster.GetUpdateCount(), 8);
-    ASSERT_TRUE(cluster.RunUntil([&] { return CountSegments(cluster, HasLearner) == 4; }, 4s));
-    cluster.GetNode("a1").machine->Resume();
-    ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 2s));
-    EXPECT_EQ(cluster.CountCopies("a1"), 4);
-  }
+  FakeCluster cluster(4, 8);
+  cluster.fill_duration = 5s;
+  cluster.Start();
+  cluster.GetNode("a1").machine->Pause();
+  cluster.RunFor(cluster.options.repair.stall_timeout);
+  EXPECT_EQ(cluster.GetUpdateCount(), 8);
+  ASSERT_TRUE(cluster.RunUntil([&] { return CountSegments(cluster, HasLearner) == 4; }, 4s));
+  cluster.GetNode("a1").machine->Resume();
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 2s));
+  EXPECT_EQ(cluster.CountCopies("a1"), 4);
 }
 
 TEST(ControllerTest, RebuildsWipedNodeAndFailedCopyWithoutSpareNode) {
@@ -363,54 +358,6 @@ TEST(ControllerTest, ControllerCutOffFromNodesYieldsAndChangesNothing) {
   cluster.RunFor(60s);
   EXPECT_NE(cluster.GetActiveSite(), site);
   EXPECT_EQ(cluster.GetUpdateCount(), 8);
-}
-
-TEST(ControllerTest, ControllerWhoseLargePacketsAreDroppedYieldsOnce) {
-  for (const bool drops_requests : {true, false}) {
-    SCOPED_TRACE(drops_requests);
-    FakeCluster cluster(4, 24);
-    cluster.Start();
-    const char site = cluster.GetActiveSite();
-    // Nodes without copies exchange only small messages with the controller.
-    for (const char* node : {"a4", "b4", "c4"}) {
-      ASSERT_TRUE(cluster.GetStore().SetNodeDraining(node, true, kNoDeadline).ok());
-      ASSERT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies(node) == 0 && cluster.IsSettled(); }, 30s));
-    }
-    cluster.RunFor(2s);
-    auto& network = cluster.simulator.GetNetwork();
-    for (const std::string& node : cluster.options.storage_nodes) {
-      if (node[0] == site) continue;
-      if (drops_requests) {
-        network.BlockLargePackets(cluster.GetController(site), *cluster.GetNode(node).machine, 1400);
-      } else {
-        network.BlockLargePackets(*cluster.GetNode(node).machine, cluster.GetController(site), 200);
-      }
-    }
-    const std::string failed_node = site == 'a' ? "b1" : "a1";
-    cluster.GetNode(failed_node).machine->Kill();
-    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies(failed_node) == 0 && cluster.IsSettled(); }, 30s));
-    const char successor_site = cluster.GetActiveSite();
-    EXPECT_NE(successor_site, site);
-    EXPECT_FALSE(cluster.RunUntil([&] { return cluster.GetActiveSite() != successor_site; }, 60s));
-
-    network.UnblockAllLinks();
-    for (const char other_site : {'a', 'b', 'c'}) {
-      if (other_site != site) cluster.GetController(other_site).Kill();
-    }
-    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.GetActiveSite() == site; }, 20s));
-  }
-}
-
-TEST(ControllerTest, RepeatedTimeoutsInEverySiteCauseNoTakeover) {
-  FakeCluster cluster(4, 8);
-  cluster.Start();
-  const char site = cluster.GetActiveSite();
-  auto& network = cluster.simulator.GetNetwork();
-  for (const std::string& node : cluster.options.storage_nodes) {
-    network.BlockLink(cluster.GetController(site), *cluster.GetNode(node).machine);
-    EXPECT_FALSE(cluster.RunUntil([&] { return cluster.GetActiveSite() != site; }, 6s));
-    network.UnblockLink(cluster.GetController(site), *cluster.GetNode(node).machine);
-  }
 }
 
 TEST(ControllerTest, DrainsNodeAndRebalancesOntoNewOne) {

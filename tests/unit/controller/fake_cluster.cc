@@ -164,7 +164,6 @@ void FakeCluster::RunNode(const std::string& name, Environment& environment) {
           }
         }
         status = BuildNodeStatus(name, *view);
-        if (request.echoes_padding()) status.set_padding(request.padding());
         return absl::OkStatus();
       });
   HEXAD_CHECK(server.Listen(environment.GetNetwork(), record.address()).ok());
