@@ -22,5 +22,7 @@ although it could deliver no membership.
 
 **Test.** `core/mtu_fault_at_controller_prevents_repair`, which is expected to fail.
 
-**Also seen.** `KeepsCopiesOfNodeThatReturnsDuringRepair` fails for 3 of 16 other seeds, as it also counts a learner of the rebalancing.
+**Also seen.** A fault on only one of the controller's links has the same effect. With the second fix, `hexad status` named a controller
+although all had yielded; that was not tried without it.
+`KeepsCopiesOfNodeThatReturnsDuringRepair` fails for 3 of 16 other seeds, as it also counts a learner of the rebalancing.
 `CopyReplacementWithoutSpaceIsRefused` fails for 5 of 16, as its request can precede the nodes' sampling of their disks. Both are unchanged.
