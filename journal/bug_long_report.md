@@ -4,9 +4,12 @@
 
 **What remains.** Old versions are now read ahead. On a busy machine, a scan of a million rows at a snapshot of 30 to 110 s took 0.5 to 3.5 s,
 which was 4 to 35 times as long as at a new one. It reads 10,000 pages from storage, and the other scan reads none. 72000 came at
-118 s, after the documented `max_snapshot_age` of 60 s. The product was not changed.
+118 s, after the documented `max_snapshot_age` of 60 s.
 
-**Not fixed.** Closing the gap is speed work, and a longer default age would hold more redo on every node.
+**Tried, and not kept.** Before-images were allowed to use the cache's untouched frames. In one run, the writer then read no page from
+storage and finished its 170 s, but rolling back the long chains still made a scan up to 22 times slower (24 without the change). The replica
+still read some 400 pages for each scan, and got 72000 at 118 s (111 s without). A full cache would gain nothing. A longer default age would
+hold more redo on every node, which worsens `disks/old_snapshot_fills_disks_and_refuses_writes`.
 
 **Test.** `tests/cases/standalone/long_report.py` is expected to fail. It fails on 72000 at any age, and on a tenfold ratio of the two durations.
 `OldSnapshotTakesOneMoreRoundOnce` bounds the scan's rounds of reads in simulated time.

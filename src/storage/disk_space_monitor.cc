@@ -23,6 +23,8 @@ constexpr uint64_t kMinPageFileBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxPageFileCount = 16384;
 // A low node keeps at most this fraction of its reserve in dead images, which is well below the margin of its level.
 constexpr int64_t kLowSpaceGarbageDivisor = 64;
+// A reclaiming node keeps at most this fraction of its reserve in WAL files that it does not need.
+constexpr uint64_t kSpareWalDivisor = 16;
 
 uint64_t ComputeReserveBytes(const StorageOptions& options, uint64_t capacity_bytes) {
   return std::min(options.disk_reserve_bytes, capacity_bytes / kCapacityDivisor);
@@ -61,6 +63,8 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
               "the disk's level is now {}: available_bytes={} backlog_bytes={} reserve_bytes={}",
               pb::SpaceLevel_Name(level), space->available_bytes, backlog_bytes, reserve_bytes);
 }
+
+uint64_t DiskSpaceMonitor::GetReclaimingWalBytes() const { return GetReserveBytes() / kSpareWalDivisor; }
 
 int64_t DiskSpaceMonitor::GetUsableBytes(SpaceUse use) const {
   if (is_wal_full_ && (use == SpaceUse::kGossip || use == SpaceUse::kAppend)) return 0;

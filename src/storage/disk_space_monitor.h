@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/storage.pb.h"
 #include "runtime/disk.h"
@@ -45,6 +46,13 @@ class DiskSpaceMonitor {
   [[nodiscard]] uint64_t GetReserveBytes() const { return reserve_bytes_; }
   // True within twice the reserve, where the node gives up speed to keep its WAL and its dead images small.
   [[nodiscard]] bool IsReclaiming() const { return is_reclaiming_; }
+
+  // What the node keeps of the WAL for peers and for detached chunks, once it is reclaiming.
+  [[nodiscard]] uint64_t GetReclaimingWalBytes() const;
+  // The same, but nothing unless it is reclaiming.
+  [[nodiscard]] std::optional<uint64_t> GetSpareWalLimit() const {
+    return is_reclaiming_ ? std::optional(GetReclaimingWalBytes()) : std::nullopt;
+  }
 
   // The dead images that the node can keep without becoming low on space because of them.
   [[nodiscard]] uint64_t GetAffordableGarbageBytes() const { return affordable_garbage_bytes_; }

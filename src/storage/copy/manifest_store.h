@@ -51,6 +51,10 @@ class ManifestStore {
   void ReleaseFiles();
   // While `max_wal_bytes` is set, at most that much of the WAL is kept for peers, and unused files are freed at once.
   void LimitSpareSpace(std::optional<uint64_t> max_wal_bytes);
+  // The WAL files that the node frees once it is reclaiming.
+  [[nodiscard]] uint64_t ComputeReclaimableWalBytes() const {
+    return wal_.ComputeReclaimableBytes(durable_first_wal_file_, copies_.GetDiskSpace().GetReclaimingWalBytes());
+  }
 
   [[nodiscard]] uint64_t GetPageWriteCount() const { return page_write_count_; }
 

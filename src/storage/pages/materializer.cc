@@ -51,10 +51,10 @@ constexpr int kIdleSlowdown = 20;
 
 constexpr int kIndexerPollsPerPeriod = 50;
 
-// While the node is reclaiming disk space, the WAL that it keeps for peers is at most this fraction of its reserve, and
-// redo is materialized this many times sooner.
-constexpr uint64_t kSpareWalDivisor = 16;
+// While the node is reclaiming disk space, redo is materialized this many times sooner.
 constexpr int kReclaimingAgeDivisor = 32;
+// Redo leaves the WAL only after all of its pages are written, so the free space should be this multiple of it.
+constexpr uint64_t kBacklogSpaceFactor = 3;
 
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
@@ -151,8 +151,7 @@ void Materializer::MeasureDiskSpace() {
   space.SetWalFull(store_.GetWal().IsFull());
   space.MeasureSpace(backlog_.total_bytes);
   if (space.GetLevel() != old_level) store_.NotifyChange();
-  store_.GetManifests().LimitSpareSpace(space.IsReclaiming() ? std::optional(space.GetReserveBytes() / kSpareWalDivisor)
-                                                             : std::nullopt);
+  store_.GetManifests().LimitSpareSpace(space.GetSpareWalLimit());
 }
 
 void Materializer::MeasureRedoRate() {
@@ -194,6 +193,11 @@ Duration Materializer::GetAcknowledgementDelay() const {
 }
 
 bool Materializer::IsOverloaded() const { return GetPressure() > kOverloadPressure; }
+
+bool Materializer::IsBacklogAtDiskLimit() const {
+  return backlog_.materializable_bytes > 0 &&
+         !store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, kBacklogSpaceFactor * backlog_.materializable_bytes);
+}
 
 void Materializer::RunJobs() {
   while (true) {
@@ -238,7 +242,8 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
     if (oldest_file < first_replay_file && chain.GetOldestFile(target) > oldest_file) return copy;
     const bool is_old = GetTime() - copy->materialization_time > threshold_ratio * max_age;
     const uint64_t bytes = chain.GetRedoBytes(chain.GetBase(), target);
-    if ((needs_memory || is_old) && bytes > selected_bytes) {
+    const bool needs_space = IsBacklogAtDiskLimit() || (space.IsReclaiming() && copy->unfinished_transfer);
+    if ((needs_memory || is_old || needs_space) && bytes > selected_bytes) {
       selected = copy;
       selected_bytes = bytes;
     }

@@ -48,6 +48,8 @@ class Materializer {
   [[nodiscard]] Duration GetAcknowledgementDelay() const;
   // While true, new chunks are to be discarded.
   [[nodiscard]] bool IsOverloaded() const;
+  // While true, the backlog is materialized at once, and no chunks are to be fetched: their pages might not fit.
+  [[nodiscard]] bool IsBacklogAtDiskLimit() const;
 
  private:
   // Changes the images of pages[first_index] and onward. Appends the pages for which that fails to `damaged_pages`,

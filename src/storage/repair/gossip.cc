@@ -434,6 +434,7 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded() &&
+         !materializer_.IsBacklogAtDiskLimit() &&
          store_.GetDiskSpace().HasSpace(copy.IsOptional() ? SpaceUse::kOptionalCopy : SpaceUse::kGossip)) {
     throttle_.WaitForBudget(options_.background_write_bytes);
     // Voters go before learners. After the deadline, the next round shows whether the peer still answers.

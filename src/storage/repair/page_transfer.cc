@@ -21,6 +21,13 @@ SpaceUse GetSpaceUse(const SegmentCopy& copy) {
   return copy.state.IsFilling() ? SpaceUse::kNewCopy : SpaceUse::kPageWrite;
 }
 
+// The copy's oldest redo holds every later WAL file, including those of the live chunks that are logged during a
+// transfer. Only the materializer can release them, and it needs the transfer's lock.
+bool ShouldYieldToMaterializer(CopyStore& store, const SegmentCopy& copy) {
+  return store.GetDiskSpace().IsReclaiming() && copy.damaged_pages.empty() &&
+         std::min(copy.indexed_lsn, store.GetEpochs().GetMaterializableLsn(copy)) > copy.chain.GetBase();
+}
+
 }  // namespace
 
 struct PageTransfer::Job {
@@ -111,6 +118,7 @@ void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
       job.stripe_condition.Wait();
       continue;
     }
+    if (ShouldYieldToMaterializer(store_, job.copy)) return RecordProbe("storage.transfer_yielded");
     const PageIndex first_page = job.plan.stripes.front();
     job.plan.stripes.pop_front();
     ++job.running_count;

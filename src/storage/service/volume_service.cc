@@ -279,7 +279,8 @@ absl::Status VolumeService::DigestBatch(const pb::SegmentVersion& version, PageI
 }
 
 uint64_t VolumeService::ComputeReclaimableBytes() const {
-  uint64_t total_bytes = ComputeReclaimableGarbageBytes(store_) + retired_files_.GetFileBytes();
+  uint64_t total_bytes = ComputeReclaimableGarbageBytes(store_) + retired_files_.GetFileBytes() +
+                         store_.GetManifests().ComputeReclaimableWalBytes();
   for (const CopySet::RemovedCopy& copy : store_.GetRemovedCopies()) {
     for (const pb::PageFileRecord& file : copy.record.page_files()) total_bytes += file.index_offset();
   }

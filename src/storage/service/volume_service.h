@@ -38,7 +38,8 @@ class VolumeService {
   absl::Status DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
                            std::span<std::optional<uint32_t>> digests);
 
-  // What the node frees once it is short of space: dead images, and the files of failed and retired copies.
+  // What the node frees once it is short of space: dead images, spare WAL files, and the files of failed and retired
+  // copies.
   [[nodiscard]] uint64_t ComputeReclaimableBytes() const;
   [[nodiscard]] absl::Status CheckEpoch(Epoch epoch) const;
   absl::StatusOr<CopyPointer> FindUsableCopy(SegmentId segment, uint64_t copy_id);

@@ -454,4 +454,12 @@ uint64_t Wal::GetFileBytes() const {
   return total_bytes;
 }
 
+uint64_t Wal::ComputeReclaimableBytes(WalFileNumber first_needed_file, uint64_t max_spare_bytes) const {
+  const WalFileNumber first_kept_file = std::min(first_needed_file, FindFileWithin(max_spare_bytes));
+  uint64_t total_bytes = 0;
+  for (const auto& [number, file] : files_) total_bytes += number < first_kept_file ? file.size : 0;
+  for (const WalFile& file : released_files_) total_bytes += file.size;
+  return total_bytes;
+}
+
 }  // namespace hexad::storage

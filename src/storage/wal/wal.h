@@ -104,6 +104,8 @@ class Wal {
   // The oldest file from which the WAL is at most `bytes` long, or the newest file.
   [[nodiscard]] WalFileNumber FindFileWithin(uint64_t bytes) const;
   [[nodiscard]] uint64_t GetFileBytes() const;
+  // What SetSpareSpaceLimit(max_spare_bytes) and ReleaseFiles(first_needed_file) would free.
+  [[nodiscard]] uint64_t ComputeReclaimableBytes(WalFileNumber first_needed_file, uint64_t max_spare_bytes) const;
   [[nodiscard]] uint64_t GetSyncCount() const { return sync_count_; }
   // A moving average.
   [[nodiscard]] Duration GetWriteLatency() const { return write_latency_; }
