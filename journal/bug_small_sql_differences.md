@@ -12,7 +12,8 @@ ATOMIC`.
 `BEGIN`.
 
 That tie rule is for numerics only: `min_max_of_bpchar_returns_last_equal` failed on a first version that applied it to all types.
-A `min` that reads an index still returns the first.
+A `min` that reads an index returns the first, as PostgreSQL's does. With an index on the rows 1.0 and 1.00, PostgreSQL 15 returned 1.0 from an
+index-only scan, and after `ANALYZE` 1.00 from a sequential scan. No rule matches both, so docs/sql.md states the dependence on the plan.
 
 **Test.** The script of this name, which failed before.
 
