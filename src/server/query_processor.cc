@@ -245,11 +245,13 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   BoundPortal& bound = BindPortal(portal_name, statement);
   ReadParameters(fields, statement_name, statement->GetParameterTypes(), session_.GetTimeZone(), parameter_formats_,
                  bound.portal->GetParameters());
-  ReadFormats(fields, bound.result_formats);
+  ReadFormats(fields, result_formats_);
   fields.ExpectEnd();
-  if (bound.result_formats.size() > 1 && statement->ReturnsRows()) {
-    CheckFormatCount(bound.result_formats, statement->GetResultColumns().size(), "result columns");
+  if (!statement->ReturnsRows()) result_formats_.clear();
+  if (result_formats_.size() > 1) {
+    CheckFormatCount(result_formats_, statement->GetResultColumns().size(), "result columns");
   }
+  bound.result_formats = result_formats_;
   if (!IsExecuteNext(portal_name)) [[unlikely]] {
     FinishDeferredStatements();
     session_.OpenPortal(*bound.portal);

@@ -40,6 +40,7 @@ class QueryProcessor {
     std::unique_ptr<sql::Portal> portal;
     // Null unless the last Bind succeeded.
     StatementPointer statement;
+    // At most one for each result column, or one for all.
     std::vector<sql::Format> result_formats;
 
     [[nodiscard]] bool IsOpen() const { return statement != nullptr && portal->IsOpen(); }
@@ -81,6 +82,8 @@ class QueryProcessor {
   BoundPortal unnamed_portal_;
   std::map<std::string, BoundPortal, std::less<>> named_portals_;
   std::vector<sql::Format> parameter_formats_;
+  // Those of the last Bind message, whose count may be invalid.
+  std::vector<sql::Format> result_formats_;
   bool is_skipping_to_sync_ = false;
   // The session's last commit before the last ReadyForQuery.
   Lsn previous_commit_lsn_;
