@@ -7,8 +7,20 @@ was told so.
 
 **Cause.** The cancellation runs before the session reads the query, and a new request clears earlier cancellations.
 
-**Fix.** Tried and undone: applying a cancellation to input that has arrived. That covered only direct cancel requests, and also ended
-statements that were sent after the cancel request, since a busy thread cannot tell which came first. A fix needs both arrival times, also
-through a proxy.
+**Fix.** A cancellation is an offset in the session's input: the bytes that had arrived when it did, read or not (`InputOffsets`; with TLS
+they are ciphertext). It applies to a request that starts before that offset, and the first error consumes it. The cancelling thread takes
+the offset itself, and direct handshakes run on a thread that runs no statements. A proxy
+[sends its own offset](bug_completed_proxy_cancel_ends_later_request.md). `pg_cancel_backend` has none for frames that a link has yet to
+read, so it waits for the link and takes the offset again.
 
-**Test.** The script of this name, which is expected to fail.
+An earlier attempt looked for unread input on the session's own thread. It was undone, because that is too late to tell which came first.
+
+A cancellation is still dropped if the unread input begins with the rest of a failed COPY. That gets no reply, so a later request can
+share its read, and offsets within one TLS read are unknown.
+
+**Tests.** The script of this name, `cancel_lost_through_proxy_or_function` and `cancel_races_with_adjacent_request` failed before.
+`cancel_of_idle_session_ends_later_request` guards against the earlier attempt. The simulator's direct connections have no offsets, so only
+real processes test those and the login thread.
+
+**Cost.** An uncontended mutex for each receive and each request; not measured. One more thread, which all direct logins share, except for
+their TLS computations. `pg_cancel_backend` of a proxied session waits while that session's thread is busy.

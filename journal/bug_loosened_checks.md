@@ -53,7 +53,7 @@ slowdown from multiplying the requests. A fix has to tell a silent relay from sl
 
 | Test | Cause | Fix |
 |---|---|---|
-| `test_rolling_restart` | A writer that hands over accepts connections and refuses their writes, so the load returned to it and left again. With a slow etcd it lost 88 connections | The load reaches that server through a port that stops accepting once the load has connected, and abandons no slow connection. With the same slow etcd it lost exactly 16. That hides the cause, which is not fixed: `test_clients_do_not_return_to_a_writer_that_hands_over` keeps the original load as an expected failure |
+| `test_rolling_restart` | A writer that hands over accepts connections and refuses their writes, so the load returned to it and left again. With a slow etcd it lost 88 connections | The load reaches that server through a port that stops accepting once the load has connected, and abandons no slow connection. With the same slow etcd it lost exactly 16. That hid the cause, which [has since been fixed](bug_writer_accepts_logins_during_switchover.md), and the test has its original form again |
 | `test_node_signs_nothing_for_peers_that_have_given_up` | `local up --no-servers` waits only 3 s for the nodes to listen. Inferred from the code | The test waits until the node listens |
 | `test_reference_ledger_passes_its_checks` | pgbench's 3 s include preparing its statements, while the warm-up of 2 s starts with the first commit | None. It failed twice, at load averages above 250. Repeating it with longer durations was tried, and a review rejected that as looser |
 | `quorum/verify_fails_when_a_copy_moves` | It needed five moves within 30 s | It verifies for 30 s, and until five copies have moved |

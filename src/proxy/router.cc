@@ -62,6 +62,14 @@ std::shared_ptr<Link> Router::AcquireLink(pb::ServerRole::Role role) {
   return link;
 }
 
+void Router::CancelStatement(pb::CancelStatementRequest request) {
+  for (const SessionLoop& loop : context_.loops) {
+    RunOnLoop(loop.GetEventLoop(), [&] { request.set_input_offset(loop.FindInputOffset(request)); });
+    if (request.input_offset() > 0) break;
+  }
+  directory_.CancelStatement(request);
+}
+
 LinkPool* Router::ChooseWriterPool() {
   const bool is_writer = writer_pool_ != nullptr && writer_pool_->GetServer().report.role() == pb::ServerRole::WRITER;
   return is_writer ? writer_pool_.get() : nullptr;

@@ -20,7 +20,8 @@ class Router {
   // Returns a link to a server that has reported `role`, or null after a wait that the caller may repeat. See
   // Link::session_count. Suspends for less than a second.
   std::shared_ptr<Link> AcquireLink(pb::ServerRole::Role role);
-  void CancelStatement(const pb::CancelStatementRequest& request) { directory_.CancelStatement(request); }
+  // Sets `request.input_offset`, and sends `request` to every server. Suspends.
+  void CancelStatement(pb::CancelStatementRequest request);
   void CollectMetrics(MetricSink& sink);
 
  private:

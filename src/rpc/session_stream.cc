@@ -6,6 +6,7 @@
 #include "protocol/encoding.h"
 #include "rpc/session_link.h"
 #include "runtime/check.h"
+#include "runtime/fiber.h"
 #include "runtime/probe.h"
 
 namespace hexad {
@@ -14,6 +15,8 @@ namespace {
 constexpr size_t kMinCreditBytes = kSessionWindowBytes / 4;
 // An empty input buffer keeps this capacity.
 constexpr size_t kMaxIdleCapacity = size_t{16} << 10;
+// Ends WaitForLinkInput on a link that is never idle.
+constexpr int kMaxLinkPollCount = 256;
 
 absl::Status MakeClosedError() { return absl::UnavailableError("the proxied session is closed"); }
 
@@ -36,8 +39,19 @@ absl::StatusOr<size_t> SessionStream::Read(std::span<char> buffer, TimePoint dea
     if (is_closed_) return MakeClosedError();
     if (read_bytes == 0 && !is_notified) return absl::DeadlineExceededError("read timed out");
   }
+  last_read_offset_ = std::exchange(next_read_offset_, next_read_offset_ + read_bytes);
   ReturnCredit(read_bytes);
   return read_bytes;
+}
+
+void SessionStream::WaitForLinkInput() const {
+  for (int poll_count = 0; poll_count < kMaxLinkPollCount && link_ != nullptr; ++poll_count) {
+    const uint64_t frame_count = link_->received_frame_count_;
+    // A loop polls before it runs a timer. The Yield lets the link's fiber run if that poll has woken it.
+    Sleep(1us);
+    Yield();
+    if (link_ != nullptr && link_->received_frame_count_ == frame_count) return;
+  }
 }
 
 size_t SessionStream::TakeBufferedInput(std::span<char> buffer) {
@@ -67,6 +81,7 @@ absl::Status SessionStream::HandleData(std::string_view data) {
                      data.size(), receive_window_bytes_);
   }
   receive_window_bytes_ -= data.size();
+  arrived_offset_ += data.size();
   if (!read_buffer_.empty()) {
     const size_t size = data.copy(read_buffer_.data(), read_buffer_.size());
     read_buffer_ = read_buffer_.subspan(size);

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "runtime/input_offsets.h"
 #include "runtime/network.h"
 #include "runtime/synchronization.h"
 
@@ -15,7 +17,7 @@ class SessionLink;
 // One session of a SessionLink. Write returns once its data is queued on the link. After the peer has closed the
 // session, or the link has ended, Read still returns what had arrived.
 // It belongs to its link's loop, and never moves. Once closed, it may be destroyed on any loop.
-class SessionStream final : public Stream {
+class SessionStream final : public Stream, public InputOffsets {
  public:
   ~SessionStream() override { Close(); }
   SessionStream(const SessionStream&) = delete;
@@ -29,6 +31,11 @@ class SessionStream final : public Stream {
   absl::StatusOr<std::string> AcceptTls(TimePoint deadline) override;
   [[nodiscard]] bool IsClosedByPeer() const override { return link_ == nullptr; }
   [[nodiscard]] size_t CountUnreadBytes() const override { return is_closed_ ? 0 : input_.size() - input_offset_; }
+  // Excludes the frames that the link has yet to read.
+  [[nodiscard]] uint64_t GetArrivedOffset() const override { return arrived_offset_; }
+  [[nodiscard]] uint64_t GetLastReadOffset() const override { return last_read_offset_; }
+  // Suspends until the link has delivered the frames that have arrived, or for a bounded number of polls.
+  void WaitForLinkInput() const;
   // The client's.
   [[nodiscard]] std::string GetPeerAddress() const override { return client_address_; }
 
@@ -56,6 +63,9 @@ class SessionStream final : public Stream {
   size_t input_offset_ = 0;
   size_t receive_window_bytes_;
   size_t uncredited_bytes_ = 0;
+  std::atomic<uint64_t> arrived_offset_ = 0;
+  uint64_t last_read_offset_ = 0;
+  uint64_t next_read_offset_ = 0;
   Event readable_;
 
   size_t send_window_bytes_;

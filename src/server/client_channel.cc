@@ -34,8 +34,26 @@ size_t PeekQueryMessageLength(std::string_view input) {
 Message ClientChannel::ReceiveMessage() {
   ApplyBackpressure();
   const Message message = ReadMessage(/*is_between_statements=*/true);
-  if (std::exchange(is_between_requests_, false)) session_->ClearCancellation();
+  if (std::exchange(is_between_requests_, false)) BeginRequest(message.type);
   return message;
+}
+
+void ClientChannel::BeginRequest(FrontendMessage first_type) {
+  // The rest of a failed COPY gets no reply, so a request that followed the cancellation may be buffered behind it.
+  const bool is_ignored = first_type == FrontendMessage::kCopyData || first_type == FrontendMessage::kCopyDone ||
+                          first_type == FrontendMessage::kCopyFail;
+  const std::scoped_lock lock(cancel_mutex_);
+  request_offset_ = reader_.GetStartOffset();
+  request_offset_ < cancel_offset_ && !is_ignored ? session_->Cancel() : session_->ClearCancellation();
+}
+
+void ClientChannel::CancelRequests(uint64_t input_offset) {
+  const InputOffsets* const offsets = FindInputOffsets(stream_);
+  if (offsets == nullptr) return session_->Cancel();
+  const std::scoped_lock lock(cancel_mutex_);
+  if (input_offset == 0) input_offset = offsets->GetArrivedOffset();
+  cancel_offset_ = std::max(cancel_offset_, input_offset);
+  if (request_offset_ < input_offset) session_->Cancel();
 }
 
 void ClientChannel::WaitForInput() {
@@ -139,6 +157,11 @@ void ClientChannel::AppendCommandComplete(const sql::PreparedStatement& statemen
 }
 
 void ClientChannel::AppendError(const engine::Error& error) {
+  {
+    const std::scoped_lock lock(cancel_mutex_);
+    cancel_offset_ = 0;
+    ++error_count_;
+  }
   if (const std::string_view code = error.sql_state;
       code == sql_state::kCannotConnectNow || code == sql_state::kDiskFull) {
     HoldFor({.lsn = pending_catalog_lsn_});

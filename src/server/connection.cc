@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/sql_state.h"
+#include "rpc/session_stream.h"
 #include "runtime/fiber.h"
 
 namespace hexad::server {
@@ -32,16 +33,31 @@ void ConnectionRegistry::Remove(engine::SessionId session_id) {
   entries_.erase(session_id);
 }
 
-std::shared_ptr<Connection> ConnectionRegistry::Find(CancelKey key) {
+bool ConnectionRegistry::CancelStatement(CancelKey key, uint64_t input_offset) {
+  // A session is removed before it is destroyed, so the lock keeps it alive.
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(key.session_id);
-  return found != entries_.end() && found->second.secret == key.secret ? found->second.connection : nullptr;
+  if (found == entries_.end() || found->second.secret != key.secret) return false;
+  found->second.connection->channel_.CancelRequests(input_offset);
+  return true;
 }
 
-bool ConnectionRegistry::CancelStatement(CancelKey key) {
-  const std::shared_ptr<Connection> target = Find(key);
-  if (target != nullptr) target->RunOnOwningLoop(&Connection::CancelStatement);
-  return target != nullptr;
+void ConnectionRegistry::CancelSession(engine::SessionId session_id) {
+  std::unique_lock lock(mutex_);
+  const auto found = entries_.find(session_id);
+  if (found == entries_.end()) return;
+  const std::shared_ptr<Connection> target = found->second.connection;
+  ClientChannel& channel = target->channel_;
+  const uint64_t error_count = channel.GetErrorCount();
+  channel.CancelRequests(/*input_offset=*/0);
+  lock.unlock();
+  if (target->proxied_stream_ == nullptr) return;
+  RunOnLoop(*target->loop_, [&] {
+    target->proxied_stream_->WaitForLinkInput();
+    // One cancellation must not fail two requests.
+    if (target->session_ != nullptr && channel.GetErrorCount() == error_count)
+      channel.CancelRequests(/*input_offset=*/0);
+  });
 }
 
 size_t ConnectionRegistry::GetCount() {
@@ -58,15 +74,15 @@ Connection::Connection(ConnectionContext& context, std::unique_ptr<Stream> strea
 
 bool Connection::Authenticate(const std::optional<ProxiedOrigin>& origin) {
   try {
-    auto result =
-        Handshake(*stream_, reader_, context_.engine, context_.users, context_.login_throttle, context_.options)
-            .Run(origin);
+    auto result = Handshake(*stream_, reader_, context_.engine, context_.users, context_.login_throttle,
+                            context_.options, context_.is_switching_over)
+                      .Run(origin);
     if (auto* login = std::get_if<Login>(&result)) {
       login_ = std::move(*login);
       return true;
     }
-    // A client takes the end of this connection to mean that the request was delivered, so wait for that.
-    context_.registry.CancelStatement(std::get<CancelKey>(result));
+    // A client takes the end of this connection to mean that the request was delivered.
+    context_.registry.CancelStatement(std::get<CancelKey>(result), /*input_offset=*/0);
   } catch (const engine::Error& error) {
     const std::string_view code = error.sql_state;
     if (code == sql_state::kConnectionFailure) return false;
@@ -119,9 +135,10 @@ void Connection::OpenSession() {
     // For a session that waits for its client.
     Spawn(*loop_, [self = shared_from_this()] { self->RunOnOwningLoop(&Connection::Terminate); });
   };
-  session_ = context_.database.CreateSession(
-      {login.user, login.database, stream_->GetPeerAddress(), login.is_read_only, terminate, login.stays_read_only},
-      channel_);
+  const auto cancel_session = [this](engine::SessionId session_id) { context_.registry.CancelSession(session_id); };
+  session_ = context_.database.CreateSession({login.user, login.database, stream_->GetPeerAddress(), login.is_read_only,
+                                              terminate, login.stays_read_only, cancel_session},
+                                             channel_);
   channel_.SetSession(*session_);
   processor_.emplace(*session_, channel_, context_.options);
 
@@ -169,10 +186,6 @@ void Connection::RunOnOwningLoop(void (Connection::*action)()) {
       if (has_run) (this->*action)();
     });
   }
-}
-
-void Connection::CancelStatement() {
-  if (session_ != nullptr) session_->Cancel();
 }
 
 void Connection::AbandonSession() {

@@ -30,8 +30,10 @@ class ConnectionRegistry {
   // Throws 53300 if `limits.session_count` are registered.
   void Add(CancelKey key, const std::shared_ptr<Connection>& connection);
   void Remove(engine::SessionId session_id);
-  // Returns false unless both parts of `key` match. Suspends until the session has seen the request.
-  bool CancelStatement(CancelKey key);
+  // Returns false unless both parts of `key` match. See ClientChannel::CancelRequests for `input_offset`.
+  bool CancelStatement(CancelKey key, uint64_t input_offset);
+  // For pg_cancel_backend. If the session is proxied, this suspends until its loop has read the link's input.
+  void CancelSession(engine::SessionId session_id);
   size_t GetCount();
 
  private:
@@ -39,8 +41,6 @@ class ConnectionRegistry {
     uint32_t secret;
     std::shared_ptr<Connection> connection;
   };
-
-  std::shared_ptr<Connection> Find(CancelKey key);
 
   const ConnectionLimits& limits_;
   std::mutex mutex_;
@@ -57,6 +57,8 @@ struct ConnectionContext {
   ConnectionRegistry registry{limits};
   LoginThrottle login_throttle{options.max_concurrent_logins, options.login_slot_timeout};
   engine::MemoryQuota input_quota{options.total_input_bytes, "total_input_memory"};
+  // See Frontend::RefuseLogins.
+  std::atomic<bool> is_switching_over = false;
   std::atomic<uint64_t> refused_login_count = 0;
   std::atomic<uint64_t> unknown_outcome_count = 0;
 };
@@ -68,7 +70,10 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   Connection(ConnectionContext& context, std::unique_ptr<Stream> stream);
 
   // See OutputQueue::UseLink.
-  void UseLink(SessionStream& stream, CommitReleaser& releaser) { output_.UseLink(stream, releaser); }
+  void UseLink(SessionStream& stream, CommitReleaser& releaser) {
+    proxied_stream_ = &stream;
+    output_.UseLink(stream, releaser);
+  }
   // Runs the handshake. Returns false after serving a cancel request or sending a refusal. Suspends.
   bool Authenticate(const std::optional<ProxiedOrigin>& origin);
   // Serves the session on the current loop. Returns false once the connection has ended, and true if `should_move`
@@ -92,7 +97,6 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   bool PauseSender();
   // Thread-safe. Runs `action` in a fiber on this connection's loop, and suspends until it returns.
   void RunOnOwningLoop(void (Connection::*action)());
-  void CancelStatement();
   // The client gets no further reply, so nothing more may commit, and reads must not overtake what has.
   void AbandonSession();
   void Terminate();
@@ -101,6 +105,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   ConnectionContext& context_;
   std::atomic<EventLoop*> loop_ = EventLoop::GetCurrent();
   const std::unique_ptr<Stream> stream_;
+  // `stream_` if the session is proxied, and otherwise null.
+  const SessionStream* proxied_stream_ = nullptr;
   MessageReader reader_;
   OutputQueue output_;
   ClientChannel channel_;

@@ -30,6 +30,7 @@ absl::Status Frontend::Start() {
     loops.push_back(&added.loop);
     Spawn(added.loop, [this, &added] { CloseDisconnectedSessionsForever(added); });
   }
+  login_loop_ = &environment_.CreateEventLoop("login");
   balancer_.emplace(std::move(loops));
   environment_.GetMetrics().AddCollector([this](MetricSink& sink) { CollectMetrics(sink); });
   Spawn([this] { users_.RefreshForever(); });
@@ -52,8 +53,10 @@ void Frontend::AcceptForever() {
       continue;
     }
     const LoopBalancer::Placement placement = balancer_->AddConnection();
+    // Without input offsets there is nothing to order a cancel request against.
+    EventLoop& loop = FindInputOffsets(**stream) != nullptr ? *login_loop_ : GetSessionLoop(placement.loop_index);
     Spawn(
-        session_loops_[placement.loop_index].loop,
+        loop,
         [this, placement, accepted = *std::move(stream)]() mutable { ServeConnection(std::move(accepted), placement); },
         sql::kSessionStackBytes);
   }
@@ -75,7 +78,7 @@ bool Frontend::ServeOnLoop(size_t loop_index, Connection& connection, absl::Func
 }
 
 bool Frontend::StartProxiedSession(size_t loop_index, std::unique_ptr<SessionStream> stream, ProxiedOrigin origin) {
-  if (!connection_slots_.TryAcquire()) return false;
+  if (context_.is_switching_over || !connection_slots_.TryAcquire()) return false;
   auto serve = [this, loop_index, stream = std::move(stream), origin = std::move(origin)]() mutable {
     SessionStream& session_stream = *stream;
     const std::shared_ptr<Connection> connection = CreateConnection(std::move(stream));
@@ -88,10 +91,12 @@ bool Frontend::StartProxiedSession(size_t loop_index, std::unique_ptr<SessionStr
 
 void Frontend::ServeConnection(std::unique_ptr<Stream> stream, const LoopBalancer::Placement& placement) {
   const std::shared_ptr<Connection> connection = CreateConnection(std::move(stream));
-  if (connection->Authenticate(std::nullopt)) {
-    ServeSession(connection, placement);
-  } else {
+  if (!connection->Authenticate(std::nullopt)) {
     balancer_->RemoveConnection(placement);
+  } else if (EventLoop::GetCurrent() == login_loop_) {
+    MoveSession(connection, placement);
+  } else {
+    ServeSession(connection, placement);
   }
 }
 
@@ -104,6 +109,10 @@ void Frontend::ServeSession(const std::shared_ptr<Connection>& connection, LoopB
     return;
   }
   ++move_count_;
+  MoveSession(connection, placement);
+}
+
+void Frontend::MoveSession(const std::shared_ptr<Connection>& connection, const LoopBalancer::Placement& placement) {
   EventLoop& next_loop = session_loops_[placement.loop_index].loop;
   connection->SetLoop(next_loop);
   Spawn(next_loop, [this, connection, placement] { ServeSession(connection, placement); }, sql::kSessionStackBytes);

@@ -32,7 +32,11 @@ class Frontend {
   // Serves `stream`, which belongs to that loop, and never moves it. Returns false if no connection slot is free.
   bool StartProxiedSession(size_t loop_index, std::unique_ptr<SessionStream> stream, ProxiedOrigin origin);
   // See ConnectionRegistry::CancelStatement.
-  bool CancelStatement(CancelKey key) { return context_.registry.CancelStatement(key); }
+  bool CancelStatement(CancelKey key, uint64_t input_offset) {
+    return context_.registry.CancelStatement(key, input_offset);
+  }
+  // For a writer that has begun a switchover. From now on direct logins get 57P03, and StartProxiedSession fails.
+  void RefuseLogins() { context_.is_switching_over = true; }
 
  private:
   struct SessionLoop {
@@ -50,6 +54,8 @@ class Frontend {
   // Connection::ServeSession, while that loop checks the connection for a disconnection.
   bool ServeOnLoop(size_t loop_index, Connection& connection, absl::FunctionRef<bool()> should_move);
   void ServeConnection(std::unique_ptr<Stream> stream, const LoopBalancer::Placement& placement);
+  // Continues with ServeSession on the loop that `placement` names.
+  void MoveSession(const std::shared_ptr<Connection>& connection, const LoopBalancer::Placement& placement);
   // Runs on the loop that `placement` names, until the session ends or continues on another loop.
   void ServeSession(const std::shared_ptr<Connection>& connection, LoopBalancer::Placement placement);
   [[noreturn]] void CloseDisconnectedSessionsForever(SessionLoop& session_loop) const;
@@ -62,6 +68,8 @@ class Frontend {
   // One for each open connection (ConnectionLimits::connection_count).
   Semaphore connection_slots_;
   std::unique_ptr<Listener> listener_;
+  // Runs handshakes and no statements, so that a cancel request is ordered against its session's input when it arrives.
+  EventLoop* login_loop_ = nullptr;
   std::deque<SessionLoop> session_loops_;
   std::optional<LoopBalancer> balancer_;
   std::atomic<uint64_t> move_count_ = 0;

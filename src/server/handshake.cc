@@ -34,12 +34,14 @@ void CheckDatabaseName(std::string_view name) {
 }  // namespace
 
 Handshake::Handshake(Stream& stream, MessageReader& reader, const engine::Engine& engine, UserCache& users,
-                     LoginThrottle& throttle, const FrontendOptions& options)
+                     LoginThrottle& throttle, const FrontendOptions& options,
+                     const std::atomic<bool>& is_switching_over)
     : stream_(stream),
       reader_(reader),
       engine_(engine),
       users_(users),
       options_(options),
+      is_switching_over_(is_switching_over),
       throttle_(throttle),
       deadline_(GetTime() + options.authentication_timeout) {}
 
@@ -64,7 +66,7 @@ std::variant<Login, CancelKey> Handshake::Run(const std::optional<ProxiedOrigin>
       SendOutput();
     } else {
       Login login = ParseStartupPacket(code, fields);
-      Authenticate(login);
+      Authenticate(login, origin.has_value());
       CheckDatabaseName(login.database);
       login.stays_read_only = origin && origin->stays_read_only;
       return login;
@@ -151,7 +153,7 @@ Login Handshake::ParseStartupPacket(uint32_t version, FieldReader& fields) {
   return login;
 }
 
-void Handshake::Authenticate(Login& login) {
+void Handshake::Authenticate(Login& login, bool is_proxied) {
   if (options_.require_tls && !is_encrypted_) {
     throw engine::Error(sql_state::kInvalidAuthorizationSpecification,
                         "this server requires TLS; connect with sslmode=require or stricter");
@@ -160,6 +162,10 @@ void Handshake::Authenticate(Login& login) {
   if (const engine::Role role = engine_.GetRole(); role == engine::Role::kStarting || role == engine::Role::kDeposed) {
     throw engine::Error(sql_state::kCannotConnectNow, "the database system is {}",
                         role == engine::Role::kStarting ? "starting up" : "restarting");
+  }
+  // A proxy's sessions are refused when they are opened, which it retries. It would pass this error on to its client.
+  if (is_switching_over_ && !is_proxied) {
+    throw engine::Error(sql_state::kCannotConnectNow, "the database system is handing over to another writer");
   }
   UserCredentials credentials = users_.FindUser(login.user);
   login.is_read_only = credentials.is_read_only;

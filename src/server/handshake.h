@@ -1,6 +1,7 @@
 // Everything that happens on a connection before it has a session: TLS, the startup packet and authentication.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -44,7 +45,7 @@ struct ProxiedOrigin {
 class Handshake {
  public:
   Handshake(Stream& stream, MessageReader& reader, const engine::Engine& engine, UserCache& users,
-            LoginThrottle& throttle, const FrontendOptions& options);
+            LoginThrottle& throttle, const FrontendOptions& options, const std::atomic<bool>& is_switching_over);
 
   // Returns an authenticated login, for which AuthenticationOk has been sent, or a request to cancel. Throws
   // engine::Error, which the caller sends; 08006 means that the stream has failed. Suspends.
@@ -56,13 +57,14 @@ class Handshake {
   void WaitForAdmission();
   void StartTls();
   Login ParseStartupPacket(uint32_t version, FieldReader& fields);
-  void Authenticate(Login& login);
+  void Authenticate(Login& login, bool is_proxied);
 
   Stream& stream_;
   MessageReader& reader_;
   const engine::Engine& engine_;
   UserCache& users_;
   const FrontendOptions& options_;
+  const std::atomic<bool>& is_switching_over_;
   LoginThrottle& throttle_;
   std::optional<LoginThrottle::Slot> login_slot_;
   TimePoint deadline_;

@@ -54,6 +54,7 @@ absl::Status MessageReader::Fill(TimePoint deadline) {
   const std::span<char> free_space = std::span(buffer_.get(), capacity_).subspan(buffered_bytes);
   HEXAD_ASSIGN_OR_RETURN(const size_t read_bytes, stream_.Read(free_space, deadline));
   buffered_ = {buffer_.get(), buffered_bytes + read_bytes};
+  if (buffered_bytes == 0 && offsets_ != nullptr) start_offset_ = offsets_->GetLastReadOffset();
   return absl::OkStatus();
 }
 

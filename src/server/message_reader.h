@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "engine/memory_quota.h"
+#include "runtime/input_offsets.h"
 #include "runtime/network.h"
 #include "sql/types/conversion.h"
 
@@ -130,11 +131,16 @@ class MessageReader {
 
   // The bytes after the last message taken.
   [[nodiscard]] std::string_view GetBufferedBytes() const { return buffered_; }
+  // See InputOffsets. The start of the last input that was read into an empty buffer, or 0 if the stream has no
+  // offsets.
+  [[nodiscard]] uint64_t GetStartOffset() const { return start_offset_; }
   // Makes the typed message with `payload`, which was taken since the last Fill, the next one again.
   void Rewind(std::string_view payload) { buffered_ = {payload.begin() - kTypedHeaderBytes, buffered_.end()}; }
 
  private:
   Stream& stream_;
+  const InputOffsets* const offsets_ = FindInputOffsets(stream_);
+  uint64_t start_offset_ = 0;
   engine::MemoryCharge charge_;
   std::unique_ptr<char[]> buffer_;
   size_t capacity_ = 0;

@@ -31,7 +31,8 @@ void ProxyService::AddHandlers(RpcServer& server, volume::ServerViewSource get_v
       });
   server.HandleCalls<pb::CancelStatementRequest, pb::CancelStatementReply>(
       [this](const pb::CancelStatementRequest& request, pb::CancelStatementReply& reply) {
-        reply.set_is_session_found(frontend_->CancelStatement({request.session_id(), request.secret()}));
+        reply.set_is_session_found(
+            frontend_->CancelStatement({request.session_id(), request.secret()}, request.input_offset()));
         return absl::OkStatus();
       });
   server.HandleStreams<pb::OpenProxyLink>(std::bind_front(&ProxyService::ServeLink, this));

@@ -27,6 +27,7 @@ class ProxyService final : public volume::PeerService {
 
   void AddHandlers(RpcServer& server, volume::ServerViewSource get_view) override;
   void FillStatus(pb::ServerStatus& status) const override;
+  void HandleSwitchover() override { frontend_->RefuseLogins(); }
 
  private:
   struct OpenLink {

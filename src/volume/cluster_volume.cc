@@ -248,7 +248,11 @@ class ClusterVolume final : public Volume {
     CheckUnrecordedEngine(state_);
     // Nothing suspends between the view that shows the claim and the start of the term, so the term sees every later
     // view, and the topology never holds a membership from after a deposition.
-    published_term_ = &term_.emplace(state_, *listener_, backlog_, peer_loop, WinElection(state_, *follower_));
+    const auto handle_switchover = [this] {
+      if (peer_service_ != nullptr) peer_service_->HandleSwitchover();
+    };
+    published_term_ =
+        &term_.emplace(state_, *listener_, backlog_, peer_loop, WinElection(state_, *follower_), handle_switchover);
     follower_->Stop();
     term_->Run(*follower_);
   }

@@ -33,6 +33,9 @@ class PeerService {
   // Called once.
   virtual void AddHandlers(RpcServer& server, ServerViewSource get_view) = 0;
   virtual void FillStatus(pb::ServerStatus& status) const = 0;
+  // Called on another loop, before this writer refuses writes for a switchover. Its deposition follows. Must not
+  // suspend.
+  virtual void HandleSwitchover() {}
 };
 
 // Returns the volume of the cluster that `store` describes. It must live until the process ends. Once started, it

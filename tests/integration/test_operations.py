@@ -9,7 +9,6 @@ import psycopg
 import pytest
 
 from harness import DEFAULT_TIMEOUT_S, REPOSITORY, wait_until
-from harness.sockets import forward_connections
 
 ALERT_RULES = REPOSITORY / "packaging/alerts.yml"
 
@@ -98,10 +97,7 @@ def test_rolling_restart(create_cluster, start_load):
             restart_process(name)
     load.finish_without_failures()
 
-    # While it hands over, the writer accepts connections and refuses their writes. The load must not return to it.
-    client_port = cluster.get_process_config("server-a1")["client_port"]
-    with forward_connections(("127.0.0.1", client_port)) as port:
-        load = start_load(cluster.dsn.replace(f"port={client_port},", f"port={port},"), stall_timeout=DEFAULT_TIMEOUT_S)
+    load = start_load(cluster.dsn)
     restart_process("server-a1")
     load.wait_for_commits()
     assert load.finish_and_verify()["lost_connections"] == 16, "each connection should move exactly once"
@@ -109,11 +105,6 @@ def test_rolling_restart(create_cluster, start_load):
     cluster.verify_copies()
 
 
-class ConnectionsMovedAgain(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=ConnectionsMovedAgain, strict=False, reason="a known issue; a fast handover hides it")
 def test_clients_do_not_return_to_a_writer_that_hands_over(create_cluster, start_load):
     cluster = create_cluster()
     load = start_load(cluster.dsn)
@@ -121,10 +112,7 @@ def test_clients_do_not_return_to_a_writer_that_hands_over(create_cluster, start
     cluster.start_processes("server-a1")
     cluster.run_command("status", "--wait", DEFAULT_TIMEOUT_S)
     load.wait_for_commits()
-    lost_connection_count = load.finish_and_verify()["lost_connections"]
-    if lost_connection_count > 16:
-        raise ConnectionsMovedAgain(lost_connection_count)
-    assert lost_connection_count == 16
+    assert load.finish_and_verify()["lost_connections"] == 16
 
 
 def test_status_waits_for_current_reports(create_cluster):

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 #include <cerrno>
 #include <cstring>
@@ -98,7 +99,11 @@ size_t Socket::TryReceive(std::span<char> buffer) {
   if (!MayHaveInput()) {
     return 0;
   }
+  std::unique_lock lock(receive_mutex_);
   const ssize_t size = recv(GetDescriptor(), buffer.data(), buffer.size(), 0);
+  const int error_number = errno;
+  received_bytes_ += size > 0 ? size : 0;
+  lock.unlock();
   if (std::cmp_equal(size, buffer.size())) {
     ++consecutive_full_read_count_;
     return size;
@@ -108,10 +113,10 @@ size_t Socket::TryReceive(std::span<char> buffer) {
     registration_->drained = !registration_->hung_up;
     return size;
   }
-  if (size < 0 && errno == EAGAIN) {
+  if (size < 0 && error_number == EAGAIN) {
     registration_->drained = true;
   } else {
-    FailConnection(size == 0 ? "closed by the peer" : std::strerror(errno)).IgnoreError();
+    FailConnection(size == 0 ? "closed by the peer" : std::strerror(error_number)).IgnoreError();
   }
   return 0;
 }
@@ -140,6 +145,12 @@ bool Socket::IsClosedByPeer() const {
 bool Socket::IsKnownClosedByPeer() const {
   const bool is_polled_here = registration_ != nullptr && &registration_->loop == EventLoop::GetCurrent();
   return is_polled_here ? registration_->hung_up : IsClosedByPeer();
+}
+
+uint64_t Socket::CountArrivedBytes() const {
+  const std::scoped_lock lock(receive_mutex_);
+  int unread_bytes = 0;
+  return received_bytes_ + (ioctl(GetDescriptor(), FIONREAD, &unread_bytes) == 0 ? unread_bytes : 0);
 }
 
 void Socket::YieldIfBusy() {

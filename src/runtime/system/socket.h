@@ -2,7 +2,9 @@
 
 #include <sys/socket.h>
 
+#include <cstdint>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -40,6 +42,10 @@ class Socket {
   [[nodiscard]] bool IsClosedByPeer() const;
   // See Stream::IsKnownClosedByPeer.
   [[nodiscard]] bool IsKnownClosedByPeer() const;
+  // The total that TryReceive has returned.
+  [[nodiscard]] uint64_t GetReceivedBytes() const { return received_bytes_; }
+  // The same, plus the bytes in the kernel's receive buffer. Thread-safe.
+  [[nodiscard]] uint64_t CountArrivedBytes() const;
   // Yields after a run of full reads, so that a fast peer cannot starve the loop.
   void YieldIfBusy();
 
@@ -60,6 +66,9 @@ class Socket {
   std::unique_ptr<Registration> registration_;
   absl::Status status_;
   int consecutive_full_read_count_ = 0;
+  // Makes a receive and its addition to `received_bytes_` atomic for CountArrivedBytes.
+  mutable std::mutex receive_mutex_;
+  uint64_t received_bytes_ = 0;
 };
 
 }  // namespace hexad

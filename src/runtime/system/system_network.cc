@@ -14,6 +14,7 @@
 #include "runtime/check.h"
 #include "runtime/connect_error.h"
 #include "runtime/fiber.h"
+#include "runtime/input_offsets.h"
 #include "runtime/system/socket.h"
 #include "runtime/system/tls_session.h"
 
@@ -55,7 +56,7 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
   return descriptor;
 }
 
-class TcpStream final : public Stream {
+class TcpStream final : public Stream, public InputOffsets {
  public:
   TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context,
             const Authenticator& authenticator)
@@ -87,6 +88,7 @@ class TcpStream final : public Stream {
       HEXAD_RETURN_IF_ERROR(CheckRevocations());
       return size;
     }
+    last_read_offset_ = socket_.GetReceivedBytes();
     return socket_.Receive(buffer, deadline);
   }
 
@@ -121,6 +123,11 @@ class TcpStream final : public Stream {
   [[nodiscard]] size_t CountUnreadBytes() const override {
     int byte_count = 0;
     return ioctl(socket_.GetDescriptor(), FIONREAD, &byte_count) == 0 ? byte_count : 0;
+  }
+
+  [[nodiscard]] uint64_t GetArrivedOffset() const override { return socket_.CountArrivedBytes(); }
+  [[nodiscard]] uint64_t GetLastReadOffset() const override {
+    return tls_.has_value() ? tls_->GetLastReadOffset() : last_read_offset_;
   }
 
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }
@@ -160,6 +167,8 @@ class TcpStream final : public Stream {
   TlsContext& tls_context_;
   const Authenticator& authenticator_;
   std::optional<TlsSession> tls_;
+  // Unused with `tls_`.
+  uint64_t last_read_offset_ = 0;
   // Absent until EnforceRevocations.
   std::optional<uint64_t> checked_revocation_version_;
 };

@@ -166,6 +166,8 @@ size_t TlsSession::TakeInput(std::span<char> buffer) {
 absl::StatusOr<size_t> TlsSession::Read(std::span<char> buffer, TimePoint deadline) {
   HEXAD_RETURN_IF_ERROR(CompleteHandshake(deadline));
   while (true) {
+    const bool has_buffered_input = SSL_has_pending(session_.get()) == 1 || !handshake_input_.empty();
+    last_read_offset_ = socket_.GetReceivedBytes() - (has_buffered_input ? 1 : 0);
     size_t total_size = 0;
     // SSL_read returns one record at a time.
     while (total_size < buffer.size() && (SSL_has_pending(session_.get()) == 1 || !handshake_input_.empty() ||

@@ -29,6 +29,8 @@ class TlsSession {
   absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline);
   absl::Status Write(std::string_view data, TimePoint deadline);
 
+  // See InputOffsets.
+  [[nodiscard]] uint64_t GetLastReadOffset() const { return last_read_offset_; }
   [[nodiscard]] const SSL& GetSession() const { return *session_; }
   [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const;
 
@@ -54,6 +56,7 @@ class TlsSession {
   std::string handshake_input_;
   std::string output_;
   uint64_t record_count_with_key_ = 0;
+  uint64_t last_read_offset_ = 0;
   bool needs_input_ = false;
   bool handshake_running_ = false;
   bool handshake_complete_ = false;

@@ -52,13 +52,18 @@ std::vector<SessionActivity> SessionRegistry::ListSessions(const SessionOptions&
 }
 
 bool SessionRegistry::SendSignal(const SessionOptions& sender, int64_t target_id, Signal signal) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto found = entries_.find(target_id);
   if (found == entries_.end()) return false;
   Entry& target = *found->second;
   if (!HasAccess(sender, target.options_)) {
     throw Error(sql_state::kInsufficientPrivilege, "a read-only user cannot signal another user's session {}",
                 target_id);
+  }
+  if (signal == Signal::kCancel && sender.cancel_session) {
+    lock.unlock();
+    sender.cancel_session(static_cast<engine::SessionId>(target_id));
+    return true;
   }
   if (signal == Signal::kTerminate && target.options_.terminate) target.options_.terminate();
   target.transaction_.Interrupt();

@@ -21,13 +21,14 @@ constexpr uint64_t kReservedLsnCount = uint64_t{1} << 36;
 }  // namespace
 
 WriterTerm::WriterTerm(VolumeState& state, VolumeListener& listener, RedoBacklog& backlog, EventLoop& peer_loop,
-                       pb::VolumeRecord claim)
+                       pb::VolumeRecord claim, std::function<void()> handle_switchover)
     : state_(state),
       listener_(listener),
       backlog_(backlog),
       loop_(*EventLoop::GetCurrent()),
       peer_loop_(peer_loop),
       claim_(std::move(claim)),
+      handle_switchover_(std::move(handle_switchover)),
       lease_(state, claim_.writer_token()),
       recovery_monitor_(state.options, claim_.volume_epoch(),
                         [this](bool is_blocked) { lease_.SetWriteBlocked(is_blocked); }) {}
@@ -161,6 +162,7 @@ void WriterTerm::HandleView(const metadata::VolumeView& view) {
 void WriterTerm::StartSwitchover(const std::string& successor) {
   if (is_stopped_ || std::exchange(is_switching_over_, true)) return;
   RecordProbe("volume.switchover");
+  handle_switchover_();
   Spawn([this, successor] {
     if (log_writer_ != nullptr) {
       log_writer_->StopAdmission("writes are refused: this server is handing over to another writer");

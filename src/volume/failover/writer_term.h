@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -20,9 +21,9 @@ namespace hexad::volume {
 class WriterTerm {
  public:
   // `claim` is the record that won the election. Work that grows with the redo or the cache runs on `peer_loop`, the
-  // follower's, so that it cannot delay the lease.
+  // follower's, so that it cannot delay the lease. `handle_switchover` runs before a switchover stops admission.
   WriterTerm(VolumeState& state, VolumeListener& listener, RedoBacklog& backlog, EventLoop& peer_loop,
-             pb::VolumeRecord claim);
+             pb::VolumeRecord claim, std::function<void()> handle_switchover);
 
   // Recovers the volume, brings the stopped `follower` to the end of the log, promotes the listener, and then
   // supervises the term.
@@ -62,6 +63,7 @@ class WriterTerm {
   EventLoop& loop_;
   EventLoop& peer_loop_;
   const pb::VolumeRecord claim_;
+  const std::function<void()> handle_switchover_;
   LeaseKeeper lease_;
   RecoveryMonitor recovery_monitor_;
   std::unique_ptr<RedoPublisher> publisher_;

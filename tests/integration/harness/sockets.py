@@ -4,8 +4,6 @@ import contextlib
 import socket
 import ssl
 import struct
-import threading
-from collections.abc import Iterator
 
 SSL_REQUEST = struct.pack("!II", 8, 80877103)
 STARTUP_PACKET = struct.pack("!II", 20, 3 << 16) + b"user\0hexad\0\0"
@@ -34,34 +32,6 @@ def is_listening(address: tuple[str, int]) -> bool:
     except ConnectionRefusedError:
         return False
     return True
-
-
-@contextlib.contextmanager
-def forward_connections(address: tuple[str, int]) -> Iterator[int]:
-    """Yields a loopback port that leads to `address`. Afterwards it refuses connections, and keeps the open ones."""
-    def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            while data := source.recv(65536):
-                destination.sendall(data)
-        with contextlib.suppress(OSError):
-            destination.shutdown(socket.SHUT_WR)
-
-    def accept_clients() -> None:
-        with contextlib.suppress(OSError):
-            while True:
-                client, server = listener.accept()[0], socket.create_connection(address)
-                for source, destination in ((client, server), (server, client)):
-                    destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    threading.Thread(target=copy_bytes, args=(source, destination), daemon=True).start()
-
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        thread = threading.Thread(target=accept_clients)
-        thread.start()
-        try:
-            yield listener.getsockname()[1]
-        finally:
-            listener.shutdown(socket.SHUT_RDWR)
-            thread.join()
 
 
 def start_tls_without_certificate(stream: socket.socket) -> ssl.SSLSocket:
