@@ -33,3 +33,13 @@ function(hexad_add_test name)
   include(GoogleTest)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
+
+# For each further argument NAME, adds KnownIssue.NAME. It passes only if the test KnownIssueTest.DISABLED_NAME of
+# `target` fails at the last assertion of ExpectNoViolations (tests/simulation/known_issue.h), and nowhere else.
+function(hexad_add_known_issues target)
+  foreach(name IN LISTS ARGN)
+    add_test(NAME KnownIssue.${name}
+      COMMAND ${target} --gtest_also_run_disabled_tests --gtest_filter=KnownIssueTest.DISABLED_${name})
+    set_tests_properties(KnownIssue.${name} PROPERTIES PASS_REGULAR_EXPRESSION "violated with every seed")
+  endforeach()
+endfunction()

@@ -37,6 +37,7 @@ hexad_add_test(simulated_cluster_test
           repair_progress_test.cc
           log_only_base_test.cc
           membership_announcement_test.cc
+          quorum_known_issues_test.cc volume_known_issues_test.cc
   LIBRARIES hexad_simulated_cluster)
 # Expected to fail, in just this way.
 add_test(NAME KnownIssue.ConsecutiveShortRunsAreDelayed
@@ -46,3 +47,9 @@ add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
+hexad_add_known_issues(simulated_cluster_test
+  CommitLargerThanRedoMemoryDelaysOthers DeclareLostLosesCommitWithDamagedWalGroups FailoverExpiresSnapshotOfLateReplica
+  LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
+  RedoPressureExpiresSnapshot RepairWaitsForDeclareLostAfterReboots RepairWaitsIfAllLogOnlyVotersLag
+  StallBlocksCommitsBeforeLogOnlyVotersJoin WriterReadNeedsQuorumRound WritesWaitForDeclareLostAfterReboots
+  WritesWaitForTransferOfWholeSegment)

@@ -4,6 +4,7 @@ target_link_libraries(hexad_memory_volume PUBLIC hexad_protocol)
 
 hexad_add_test(engine_test
   SOURCES
+    page_traffic_known_issues_test.cc
     test_database.cc
     btree/commit_waits_test.cc
     btree/node_edits_test.cc
@@ -22,6 +23,8 @@ hexad_add_test(engine_test
     transaction/stress_test.cc
     transaction/transaction_test.cc
   LIBRARIES hexad_engine hexad_memory_volume hexad_simulation)
+hexad_add_known_issues(engine_test
+  IdleSuccessorTransfersPages ReadAheadTransfersUnusedPages VerificationTransfersPages)
 
 add_executable(ledger_benchmark ledger_benchmark.cc)
 target_include_directories(ledger_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -5,6 +5,7 @@ hexad_add_test(storage_test
     disk_space_test.cc
     file_remover_test.cc
     invalid_page_test.cc
+    low_space_known_issue_test.cc
     low_space_test.cc
     node_run_test.cc
     open_file_cache_test.cc
@@ -21,6 +22,7 @@ hexad_add_test(storage_test
     repair/priority_semaphore_test.cc
     wal/wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)
+hexad_add_known_issues(storage_test LowNodeCannotCleanLargePageFiles)
 
 find_package(benchmark REQUIRED)
 add_executable(redo_index_benchmark copy/redo_index_benchmark.cc)

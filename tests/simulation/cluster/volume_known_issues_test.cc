@@ -1,0 +1,227 @@
+// Missed requirements on repair time, snapshots and large commits. See journal/bug_manual_contradictions.md.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "simulation/cluster/page_engine.h"
+#include "simulation/cluster/scripted_scenario.h"
+#include "simulation/known_issue.h"
+#include "storage/wal/wal_format.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr uint64_t kMiB = 1 << 20;
+constexpr size_t kContentBytes = 8000;
+constexpr PageId kMarkerPage{0, 1};
+
+class SnapshotEngine : public PageEngine {
+ public:
+  using PageEngine::PageEngine;
+
+  void HoldSnapshot() { snapshot_ = PageEngine::GetOldestSnapshot(); }
+  Lsn GetOldestSnapshot() override { return snapshot_.value_or(PageEngine::GetOldestSnapshot()); }
+
+  absl::Status CommitMarker(char marker, Duration timeout = 10s) {
+    RedoTransaction transaction;
+    AddPage(kMarkerPage, std::string(1, marker), transaction);
+    return Commit(transaction, timeout);
+  }
+
+  // Reads at the held snapshot, or else at the durable LSN.
+  absl::StatusOr<char> ReadMarker() {
+    const auto page = std::make_unique<Page>();
+    absl::Status status;
+    UseVolume([&](volume::Volume& volume) {
+      status = volume.ReadPage(kMarkerPage, GetOldestSnapshot(), *page, GetTime() + 10s);
+    });
+    if (!status.ok()) return status;
+    return page->payload[kSlotArrayOffset];
+  }
+
+  // Only OutOfRange, the error for a collected version, returns false without failing the test.
+  bool IsSnapshotReadable(char expected_marker) {
+    const absl::StatusOr<char> marker = ReadMarker();
+    if (absl::IsOutOfRange(marker.status())) return false;
+    EXPECT_EQ(marker, absl::StatusOr<char>(expected_marker));
+    return true;
+  }
+
+ private:
+  std::optional<Lsn> snapshot_;
+};
+
+// The first one starts as the writer.
+using Engines = std::deque<SnapshotEngine>;
+
+// One segment, and the default options of storage nodes and servers.
+ClusterConfiguration CreateConfiguration() {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.server_count = 0;
+  configuration.controller.initial_segment_count = 1;
+  configuration.controller.pages_per_segment = 32'768;
+  configuration.volume = {};
+  configuration.storage = {};
+  return configuration;
+}
+
+// Starts a server in each of `sites`, and returns the result of `check_requirement`.
+bool RunWithEngines(uint64_t seed, const ClusterConfiguration& configuration, std::initializer_list<const char*> sites,
+                    const std::function<bool(Scenario&, Engines&)>& check_requirement) {
+  Engines engines;
+  Scenario scenario(seed, configuration);
+  bool is_satisfied = false;
+  scenario.GetSimulator().RunFiber([&](Environment&) {
+    for (const char* site : sites) {
+      const PageEngine& engine = engines.emplace_back(scenario, fmt::format("engine-{}", site), site);
+      ASSERT_TRUE(WaitUntil([&] { return engine.IsPromoted() || engine.IsAttached(); }, 20s));
+    }
+    scenario.GetOperator().RequireRedundancy();
+    is_satisfied = check_requirement(scenario, engines);
+  });
+  return is_satisfied;
+}
+
+// Fills the `page_count` pages after kMarkerPage with incompressible bytes.
+RedoTransaction CreateTransaction(Scenario& scenario, PageIndex page_count) {
+  RedoTransaction transaction;
+  std::string contents(kContentBytes, '\0');
+  for (PageIndex index = 1; index <= page_count; ++index) {
+    for (char& byte : contents) byte = static_cast<char>(scenario.GetSimulator().GetRandom().DrawIndex(256));
+    PageEngine::AddPage({0, kMarkerPage.index + index}, contents, transaction);
+  }
+  return transaction;
+}
+
+// The segment of 10 GiB and the links of 287 MB/s in docs/scale.md are both divided by kScaleDivisor.
+TEST(KnownIssueTest, DISABLED_WritesWaitForTransferOfWholeSegment) {
+  constexpr uint32_t kScaleDivisor = 2048;
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.node_counts.fill(4);
+  configuration.storage.max_redo_age = 1s;
+  configuration.storage.transfer_page_count = 2;
+  ExpectRequirement([&](uint64_t seed, bool is_segment_full) {
+    return RunWithEngines(seed, configuration, {"a"}, [&](Scenario& scenario, Engines& engines) {
+      const PageIndex full_page_count = controller::ControllerOptions().pages_per_segment / kScaleDivisor;
+      const PageIndex page_count = is_segment_full ? full_page_count : full_page_count / 4;
+      EXPECT_EQ(engines[0].Commit(CreateTransaction(scenario, page_count), 10s), absl::OkStatus());
+      Sleep(5s);
+      for (const Machine* node : scenario.GetNodes()) {
+        scenario.GetSimulator().GetNetwork().LimitBandwidth({node}, 287'000'000 / kScaleDivisor);
+      }
+      std::ranges::for_each(scenario.ListMachinesInSite("c"), &Machine::Kill);
+      scenario.ListVoterNodes("b").front()->Kill();
+      const TimePoint failure_time = GetTime();
+      EXPECT_TRUE(WaitUntil([&] { return engines[0].CommitMarker('a', 1s).ok(); }, 120s, 100ms));
+      return GetTime() - failure_time <= 30s;
+    });
+  });
+}
+
+// Two lost copies and two old ones exceed the fault model, and the command cannot detect that.
+TEST(KnownIssueTest, DISABLED_DeclareLostLosesCommitWithDamagedWalGroups) {
+  ExpectRequirement([](uint64_t seed, bool is_wal_damaged) {
+    return RunWithEngines(seed, CreateConfiguration(), {"a"}, [&](Scenario& scenario, Engines& engines) {
+      SnapshotEngine& writer = engines[0];
+      EXPECT_EQ(writer.CommitMarker('a'), absl::OkStatus());
+      Sleep(1s);
+      Scenario::CutPower(scenario.GetControllers());
+      Scenario::CutPower(scenario.ListNodesInSite("b"));
+      EXPECT_EQ(writer.CommitMarker('b'), absl::OkStatus());
+      writer.GetMachine().CutPower();
+      Scenario::CutPower(scenario.ListNodesInSite("c"));
+      for (Machine* node : scenario.ListNodesInSite("a")) {
+        const storage::WalPosition end = scenario.GetOperator().FetchNodeStatus(*node).value().wal_position();
+        node->CutPower();
+        if (!is_wal_damaged) continue;
+        node->GetDisk().CorruptByte(storage::GetWalFileName(storage::GetWalFile(end)),
+                                    storage::GetWalOffset(end) - kDiskBlockBytes);
+      }
+      for (const char* site : {"a", "b"}) Scenario::StartStoppedMachines(scenario.ListMachinesInSite(site));
+      writer.GetMachine().Restart();
+      Sleep(5s);
+      EXPECT_FALSE(writer.IsPromoted());
+      scenario.GetOperator().DeclareLost(scenario.ListNodesInSite("c"));
+      // With damage, a volume that stays closed also meets the requirement.
+      const bool is_open = WaitUntil([&] { return writer.IsPromoted(); }, 30s);
+      EXPECT_TRUE(is_open || is_wal_damaged);
+      return !is_open || writer.ReadMarker().value() == 'b';
+    });
+  });
+}
+
+TEST(KnownIssueTest, DISABLED_RedoPressureExpiresSnapshot) {
+  ExpectRequirement([](uint64_t seed, bool exceeds_redo_memory) {
+    ClusterConfiguration configuration = CreateConfiguration();
+    configuration.storage.max_redo_age = 1s;
+    if (exceeds_redo_memory) configuration.storage.redo_memory_bytes = kMiB;
+    return RunWithEngines(seed, configuration, {"a"}, [&](Scenario& scenario, Engines& engines) {
+      SnapshotEngine& writer = engines[0];
+      EXPECT_EQ(writer.CommitMarker('a'), absl::OkStatus());
+      writer.HoldSnapshot();
+      const TimePoint snapshot_time = GetTime();
+      EXPECT_EQ(writer.CommitMarker('b'), absl::OkStatus());
+      for (int commit_count = 0; commit_count < 20; ++commit_count) {
+        EXPECT_EQ(writer.Commit(CreateTransaction(scenario, 12), 10s), absl::OkStatus());
+        Sleep(1s);
+      }
+      EXPECT_LT(GetTime() - snapshot_time, configuration.volume.max_snapshot_age / 2);
+      return writer.IsSnapshotReadable('a');
+    });
+  });
+}
+
+TEST(KnownIssueTest, DISABLED_FailoverExpiresSnapshotOfLateReplica) {
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.storage.max_redo_age = 1s;
+  ExpectRequirement([&](uint64_t seed, bool is_replica_late) {
+    return RunWithEngines(seed, configuration, {"a", "b", "c"}, [&](Scenario& scenario, Engines& engines) {
+      SnapshotEngine& successor = engines[1];
+      SnapshotEngine& replica = engines[2];
+      EXPECT_EQ(engines[0].CommitMarker('a'), absl::OkStatus());
+      Sleep(1s);
+      replica.HoldSnapshot();
+      const TimePoint snapshot_time = GetTime();
+      scenario.GetSimulator().IsolateMachine(replica.GetMachine());
+      engines[0].GetMachine().Kill();
+      HEXAD_CHECK(WaitUntil([&] { return successor.IsPromoted(); }, 10s));
+      EXPECT_EQ(successor.CommitMarker('b'), absl::OkStatus());
+      Sleep(is_replica_late ? 6s : 1s);
+      scenario.GetSimulator().ReconnectMachine(replica.GetMachine());
+      Sleep(10s);
+      EXPECT_EQ(replica.GetRecordCount(), 2);
+      EXPECT_LT(GetTime() - snapshot_time, configuration.volume.max_snapshot_age / 2);
+      return replica.IsSnapshotReadable('a');
+    });
+  });
+}
+
+// A commit of 120 MB, a `redo_memory` of 16 MiB and the size of a page file write are all divided by kScaleDivisor.
+// At 2 ms for each write, the disks then stand for ones that write page files at 131 MB/s.
+TEST(KnownIssueTest, DISABLED_CommitLargerThanRedoMemoryDelaysOthers) {
+  ExpectRequirement([](uint64_t seed, bool exceeds_redo_memory) {
+    constexpr uint32_t kScaleDivisor = 16;
+    ClusterConfiguration configuration = CreateConfiguration();
+    configuration.simulator.machine.disk.access_latency = {2ms, 2ms};
+    configuration.storage.background_write_bytes /= kScaleDivisor;
+    configuration.storage.redo_memory_bytes = (exceeds_redo_memory ? 16 : 1024) * kMiB / kScaleDivisor;
+    return RunWithEngines(seed, configuration, {"a"}, [&](Scenario& scenario, Engines& engines) {
+      const PageIndex page_count = 120'000'000 / kScaleDivisor / kContentBytes;
+      EXPECT_EQ(engines[0].Commit(CreateTransaction(scenario, page_count), 60s), absl::OkStatus());
+      // These start once the large commit is durable, so none waits behind it in the log.
+      Duration max_latency{};
+      for (int commit_count = 0; commit_count < 100; ++commit_count) {
+        const TimePoint start_time = GetTime();
+        EXPECT_TRUE(WaitUntil([&] { return engines[0].CommitMarker('a').ok(); }, 60s));
+        max_latency = std::max(max_latency, GetTime() - start_time);
+        Sleep(20ms);
+      }
+      return max_latency <= 250ms;
+    });
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
