@@ -109,7 +109,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
   });
 
   bool was_blocked = false;
-  TimePoint connected_time = GetTime();
+  TimePoint isolation_deadline = kNoDeadline;
   while (true) {
     const Availability availability = log_writer_->MonitorNodes(period);
     if (is_stopped_) SleepUntil(kNoDeadline);
@@ -127,8 +127,10 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
       AppendEmptyCommit();
     }
     // Cut off from etcd and from storage, it cannot learn of its successor, and its clients must go and look.
-    if (lease_.IsValid() || !availability.is_isolated) connected_time = GetTime();
-    if (GetTime() - connected_time > options.lease_wait / 2) Depose("neither etcd nor a read quorum is reachable");
+    // The time counts from the first observation, because a jump of the clock itself times out the append streams.
+    const bool is_isolated = !lease_.IsValid() && availability.is_isolated;
+    isolation_deadline = is_isolated ? std::min(isolation_deadline, GetTime() + options.lease_wait / 2) : kNoDeadline;
+    if (GetTime() > isolation_deadline) Depose("neither etcd nor a read quorum is reachable");
     if (log_writer_->GetLastLsn().GetCounter() > Lsn::kMaxCounter - kReservedLsnCount) StartSwitchover("");
   }
 }
