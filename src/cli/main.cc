@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <cstdio>
 #include <exception>
 
 #include "cli/bench_command.h"
@@ -34,6 +35,9 @@ int RunCommandLine(int argument_count, char** arguments) {
   try {
     ThrowIfError(ConfigureLogging("error"), "configure logging");
     app.parse(argument_count, arguments);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      throw CommandError("the command has run, but its standard output could not be written");
+    }
     return EXIT_SUCCESS;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

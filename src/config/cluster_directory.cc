@@ -11,6 +11,7 @@
 
 #include "runtime/certificates.h"
 #include "runtime/host/command_error.h"
+#include "runtime/host/subprocess.h"
 #include "runtime/system/openssl_support.h"
 #include "server/scram.h"
 
@@ -99,7 +100,8 @@ ProcessDirectory ClusterDirectory::GetProcessDirectory(const ProcessConfig& proc
 
 ProcessDirectory ClusterDirectory::GetAdminDirectory() const {
   if (!fs::exists(admin_.GetCaFile())) {
-    throw CommandError("{} is missing: run `hexad init {}` first", admin_.GetCaFile().string(), file_.string());
+    throw CommandError("{} is missing: run `hexad init {}` first", admin_.GetCaFile().string(),
+                       QuoteShellArgument(file_));
   }
   return admin_;
 }

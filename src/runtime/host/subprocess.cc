@@ -8,10 +8,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 
 #include "absl/functional/function_ref.h"
+#include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_replace.h"
 #include "runtime/host/command_error.h"
 
 namespace hexad {
@@ -119,6 +123,14 @@ pid_t SpawnChild(const CommandLine& command, const std::vector<std::string>& env
     execvpe(arguments[0], arguments.data(), variables.data());
   }
   _exit(kCannotRunStatus);
+}
+
+std::string QuoteShellArgument(const std::string& argument) {
+  const auto is_literal = [](char character) {
+    return absl::ascii_isalnum(character) || absl::StrContains("_-./", character);
+  };
+  if (!argument.empty() && std::ranges::all_of(argument, is_literal)) return argument;
+  return "'" + absl::StrReplaceAll(argument, {{"'", "'\\''"}}) + "'";
 }
 
 std::string DescribeWaitStatus(int wait_status) {

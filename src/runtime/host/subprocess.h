@@ -27,6 +27,9 @@ pid_t SpawnDetached(const CommandLine& command, const Path& log_file);
 pid_t SpawnChild(const CommandLine& command, const std::vector<std::string>& environment, const Path& working_directory,
                  const FileDescriptor& input);
 
+// Returns `argument` as one word of a POSIX shell, for a command that is printed for the user to run.
+std::string QuoteShellArgument(const std::string& argument);
+
 // For example "exited with status 1", for a status from waitpid.
 std::string DescribeWaitStatus(int wait_status);
 

@@ -9,6 +9,7 @@
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
 #include "runtime/host/sockets.h"
+#include "runtime/host/subprocess.h"
 #include "runtime/system/boot_directory.h"
 
 namespace hexad {
@@ -81,8 +82,8 @@ void LocalCluster::CheckNoCopyIsRunning() const {
   if (const std::optional<Path> copy = FindRunningCopy()) {
     throw CommandError(
         "{0} and {1} are copies of one cluster, with the same ports and certificates, and {1} is running. Use that "
-        "one, or first run `hexad local down --dir {1}`",
-        cluster_.GetFile().parent_path().string(), copy->string());
+        "one, or first run `hexad local down --dir {2}`",
+        cluster_.GetFile().parent_path().string(), copy->string(), QuoteShellArgument(*copy));
   }
 }
 

@@ -11,6 +11,7 @@
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
+#include "runtime/host/subprocess.h"
 #include "runtime/host/units.h"
 #include "tools/local/local_cluster.h"
 #include "tools/local/local_layout.h"
@@ -130,10 +131,10 @@ void WaitUntilReady(const ClusterDirectory& cluster, ClusterClient& client, std:
 void PrintNextSteps(const ClusterDirectory& cluster) {
   const ClusterConfig& config = cluster.GetConfig();
   const std::string& page_address = config.ListProcesses(ProcessKind::kController).front()->controller.http_address;
-  fmt::print("  Connect:      psql \"$(hexad local dsn --dir {})\"\n", cluster.GetFile().parent_path().string());
+  const std::string directory = QuoteShellArgument(cluster.GetFile().parent_path());
+  fmt::print("  Connect:      psql \"$(hexad local dsn --dir {})\"\n", directory);
   if (!config.ListProcesses(ProcessKind::kProxy).empty()) {
-    fmt::print("  One address:  psql \"$(hexad local dsn --dir {} --proxy)\"\n",
-               cluster.GetFile().parent_path().string());
+    fmt::print("  One address:  psql \"$(hexad local dsn --dir {} --proxy)\"\n", directory);
   }
   if (config.subnet_index) {
     fmt::print("  Status page:  https://{}/ (password in {})\n", page_address,
