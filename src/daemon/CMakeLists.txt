@@ -12,6 +12,8 @@ hexad_add_library(daemon
     admin/storage_survey.cc
     admin/switchover.cc
     etcd/client_port.cc
+    etcd/data_check.cc
+    etcd/database_file.cc
     etcd/etcd_process.cc
     etcd/join_lock.cc
     etcd/member_identity.cc

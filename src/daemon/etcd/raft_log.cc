@@ -25,20 +25,6 @@ constexpr uint64_t kPaddingFlag = 0x80;
 constexpr size_t kSectorBytes = 512;
 constexpr size_t kMaxRecordBytes = size_t{64} << 20;
 
-// Returns fewer bytes only at the end of the file.
-std::string ReadBytes(const FileDescriptor& file, const Path& path, uint64_t offset, size_t byte_count) {
-  std::string bytes(byte_count, '\0');
-  size_t size = 0;
-  while (size < byte_count) {
-    const ssize_t result = TEMP_FAILURE_RETRY(pread(file.GetNumber(), &bytes[size], byte_count - size, offset + size));
-    if (result < 0) ThrowSystemError("read " + path.string());
-    if (result == 0) break;
-    size += result;
-  }
-  bytes.resize(size);
-  return bytes;
-}
-
 // etcd's own test for an interrupted write: the part of `frame` in some sector is all zeros.
 bool IsTornFrame(std::string_view frame, uint64_t offset) {
   while (!frame.empty()) {
@@ -66,6 +52,19 @@ Message ParseData(const Record& record) {
 
 }  // namespace
 
+std::string ReadBytes(const FileDescriptor& file, const Path& path, uint64_t offset, size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  size_t size = 0;
+  while (size < byte_count) {
+    const ssize_t result = TEMP_FAILURE_RETRY(pread(file.GetNumber(), &bytes[size], byte_count - size, offset + size));
+    if (result < 0) ThrowSystemError("read " + path.string());
+    if (result == 0) break;
+    size += result;
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
 std::vector<std::string> RaftLog::ListFileNames() const {
   std::vector<std::string> names;
   if (!fs::exists(directory_)) return names;
@@ -85,6 +84,19 @@ absl::Status RaftLog::ReadNewRecords() {
     HEXAD_RETURN_IF_ERROR(ReadFromFile(std::span(names).last(file_count)));
   }
   return absl::OkStatus();
+}
+
+absl::Status RaftLog::ReadAllRecords() { return ReadFromFile(ListFileNames()); }
+
+std::vector<std::pair<uint64_t, uint64_t>> RaftLog::ListCommittedSnapshots() const {
+  auto snapshots = snapshots_;
+  std::erase_if(snapshots, [this](const auto& snapshot) { return snapshot.second > commit_index_; });
+  std::ranges::sort(snapshots);
+  return snapshots;
+}
+
+uint64_t RaftLog::GetLastMissingIndex() const {
+  return last_snapshot_.second > last_entry_.second ? last_snapshot_.second : last_skipped_index_;
 }
 
 absl::Status RaftLog::ReadFromFile(std::span<const std::string> file_names) {
@@ -126,6 +138,7 @@ bool RaftLog::ApplyRecord(std::string_view frame) {
   } else if (record.type() == Record::ENTRY) {
     // An entry replaces those with its index or a higher one.
     const auto entry = ParseData<pb::etcd::Entry>(record);
+    if (entry.index() > last_entry_.second + 1) last_skipped_index_ = entry.index() - 1;
     last_entry_ = {entry.term(), entry.index()};
   } else if (record.type() == Record::HARD_STATE) {
     const auto state = ParseData<pb::etcd::HardState>(record);
@@ -134,6 +147,7 @@ bool RaftLog::ApplyRecord(std::string_view frame) {
   } else if (record.type() == Record::SNAPSHOT) {
     const auto snapshot = ParseData<pb::etcd::Snapshot>(record);
     pending_snapshot_ = {snapshot.term(), snapshot.index()};
+    snapshots_.push_back(pending_snapshot_);
   }
   // etcd ignores a snapshot until a hard state has committed it.
   if (pending_snapshot_.second <= commit_index_) last_snapshot_ = std::max(last_snapshot_, pending_snapshot_);

@@ -10,8 +10,12 @@
 
 #include "absl/status/status.h"
 #include "runtime/host/files.h"
+#include "runtime/system/file_descriptor.h"
 
 namespace hexad {
+
+// Returns fewer than `byte_count` bytes only at the end of `file`. Throws after an I/O error, naming `path`.
+std::string ReadBytes(const FileDescriptor& file, const Path& path, uint64_t offset, size_t byte_count);
 
 // Every method blocks, and throws CommandError after an I/O error. Not thread-safe.
 class RaftLog {
@@ -22,6 +26,12 @@ class RaftLog {
   // Reads the records that are new since the last call; etcd may be running. Stops before a partly written record.
   // DataLoss if a record is damaged.
   absl::Status ReadNewRecords();
+  // An alternative to the first ReadNewRecords, which skips older files. The next two methods require it.
+  absl::Status ReadAllRecords();
+  // The term and the index of each, in ascending order.
+  [[nodiscard]] std::vector<std::pair<uint64_t, uint64_t>> ListCommittedSnapshots() const;
+  // The highest index whose entry the files lack, so that a snapshot must cover it. 0 if they have all entries.
+  [[nodiscard]] uint64_t GetLastMissingIndex() const;
 
   // False if the member has never stored an entry or a vote.
   [[nodiscard]] bool HasState() const { return term_ > 0; }
@@ -56,6 +66,8 @@ class RaftLog {
   std::pair<uint64_t, uint64_t> last_entry_;
   std::pair<uint64_t, uint64_t> last_snapshot_;
   std::pair<uint64_t, uint64_t> pending_snapshot_;
+  std::vector<std::pair<uint64_t, uint64_t>> snapshots_;
+  uint64_t last_skipped_index_ = 0;
 };
 
 }  // namespace hexad

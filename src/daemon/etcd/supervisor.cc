@@ -11,6 +11,7 @@
 #include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/etcd/client_port.h"
+#include "daemon/etcd/data_check.h"
 #include "daemon/etcd/etcd_process.h"
 #include "daemon/etcd/member_identity.h"
 #include "daemon/etcd/member_records.h"
@@ -116,6 +117,7 @@ class Supervisor {
     for (Backoff backoff(environment_, {.initial_delay = 200ms, .max_delay = 3s});; backoff.SleepBeforeRetry()) {
       HandleExit(RunEtcd(WaitForLaunch()));
       state_.set_phase(State::LOST);
+      state_.clear_has_leader();
       state_.clear_waiting_run_ids();
       state_.clear_checks_peer_kind();
       if (boot_directory_) fs::remove(GetMarkerFile());
@@ -139,6 +141,14 @@ class Supervisor {
     // A joining etcd takes the member list from any peer, and exits if that one is still replaying its log.
     if (join_attempt_count_ > 0 && join_attempt_count_ < kMaxJoinAttemptCount) {
       return spdlog::warn("etcd {} before {} had joined; trying again", DescribeWaitStatus(wait_status), member_.name);
+    }
+    // A lost member lowers the number of logs that the start rule requires, so a failure alone must not count as a
+    // loss.
+    if (wait_status != 0 && join_attempt_count_ == 0 && log_.HasState()) {
+      if (const absl::Status status = CheckEtcdData(data_directory_, minor_version_); !status.ok()) {
+        return spdlog::error("etcd {}, and {}, so {} counts as lost", DescribeWaitStatus(wait_status),
+                             GetMessage(status), member_.name);
+      }
     }
     if (wait_status != 0) throw CommandError("etcd {}", DescribeWaitStatus(wait_status));
     // etcd exits with status 0 by itself only if its identity has been removed. A verified member's was removed by
