@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import os
+import shutil
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -86,7 +87,7 @@ def remove_snapshots(directory):
 def snapshot_cluster(create_cluster):
     """Every member has a snapshot. That of etcd-a1 came from the leader, so its log lacks the earlier entries."""
     cluster = create_cluster(**SMALL_FLAGS)
-    cluster.allow_log_pattern("panic|fatal|SIGBUS|SIGSEGV|cannot run etcd-")
+    cluster.allow_log_pattern("^panic:|runtime error:")
     wait_for_members(cluster)
     cluster.kill_processes("storage", "controller")
     create_user(cluster, "committed")
@@ -128,9 +129,21 @@ def test_four_damaged_members_rejoin_after_a_power_loss(snapshot_cluster):
     assert "committed" in list_users(cluster) and len(list_identities(cluster)) == 9
 
 
+def test_member_with_a_complete_log_needs_no_snapshot(snapshot_cluster):
+    cluster = snapshot_cluster
+    cluster.kill_processes("etcd-b1", "etcd-b2")
+    remove_snapshots(get_snapshot_directory(cluster, "etcd-b1"))
+    shutil.rmtree(get_snapshot_directory(cluster, "etcd-b2"))
+    cluster.start_processes("etcd-b1", "etcd-b2")
+    wait_for_members(cluster)
+    assert "committed" in list_users(cluster) and len(list_identities(cluster)) == 9
+
+
 def test_failures_with_intact_files_retire_no_data(snapshot_cluster):
     cluster = snapshot_cluster
     identities = list_identities(cluster)
+    cluster.allow_log_pattern("cannot run etcd-..: etcd (was ended|exited)")
+    cluster.expected_names -= set(ALL_MEMBERS)
     for name in ALL_MEMBERS:
         os.kill(get_etcd_pid(cluster, name), signal.SIGKILL)
     wait_until(lambda: not any(map(cluster.get_pid, ALL_MEMBERS)), "the supervisors have exited")
