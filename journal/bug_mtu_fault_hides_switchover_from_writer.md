@@ -8,9 +8,13 @@ drained. The writer refused writes, both replicas requested a switchover every 2
 **Cause.** From the logs and the code: lease renewals are small, so the writer keeps its lease. Its reads of etcd include the
 changed memberships, so they time out, and only such a read shows the request. A writer with a valid lease does not step down.
 
-**Fix.** None yet, and none was tried. A writer that is blocked, renews its lease and has long read no view could step down in
-`WriterTerm::SuperviseWrites`, or the renewal could read the request. Until then, kill the writer's process.
+**Fix.** After a successful renewal, a writer whose view is older than `lease_wait` reads the switchover key alone, which is
+small, and acts on it as on a view's. It therefore hands over only to a successor that has shown its quorums. Stepping down
+without a request was rejected: in a site outage with no better server, it would cost a recovery that may have to wait.
 
-**Test.** `core/mtu_fault_hides_switchover_from_writer`. It passes if the switchover precedes the membership change.
+**Why no commit is at risk.** The handover is the ordinary one, and its release of the lease still compares the volume record's
+revision. The read adopts no membership (I10). In an etcd outage no renewal succeeds, so nothing changes.
 
-**Cost.** None.
+**Test.** `core/mtu_fault_hides_switchover_from_writer`.
+
+**Cost.** One small read of etcd for each renewal, only while the view is stale.

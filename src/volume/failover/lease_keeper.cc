@@ -5,10 +5,11 @@
 
 namespace hexad::volume {
 
-LeaseKeeper::LeaseKeeper(VolumeState& state, uint64_t writer_token)
+LeaseKeeper::LeaseKeeper(VolumeState& state, uint64_t writer_token, std::function<void()> handle_stale_view)
     : state_(state),
       clock_(state.environment.GetClock()),
       writer_token_(writer_token),
+      handle_stale_view_(std::move(handle_stale_view)),
       start_time_(GetTime()),
       short_term_count_(state.metadata.GetView()->lease.short_term_count()) {
   const std::shared_ptr<const ObservedView> view = state.metadata.GetView();
@@ -43,7 +44,10 @@ void LeaseKeeper::RunRenewals() {
       lease.set_is_write_blocked(is_write_blocked_);
       lease.set_likely_successor(likely_successor_);
       lease.set_requested_segment_count(requested_segment_count_);
-      if (WriteLease(lease).ok()) expiry_time_ = start_time + state_.options.lease_duration;
+      if (WriteLease(lease).ok()) {
+        expiry_time_ = start_time + state_.options.lease_duration;
+        if (start_time - state_.metadata.GetView()->read_time > state_.options.lease_wait) handle_stale_view_();
+      }
     }
     renewal_requested_.Wait(start_time + state_.options.lease_renewal_period);
   }

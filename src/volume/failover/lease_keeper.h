@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -14,7 +15,9 @@ namespace hexad::volume {
 class LeaseKeeper {
  public:
   // Renews, on the current loop, for as long as the volume record carries `writer_token`, as the latest view does.
-  LeaseKeeper(VolumeState& state, uint64_t writer_token);
+  // `handle_stale_view` runs after each successful renewal while that view is older than `lease_wait`. It must not
+  // suspend.
+  LeaseKeeper(VolumeState& state, uint64_t writer_token, std::function<void()> handle_stale_view);
 
   // True if the lease has at least `margin` left.
   [[nodiscard]] bool IsValid(Duration margin = {}) const {
@@ -42,6 +45,7 @@ class LeaseKeeper {
   VolumeState& state_;
   const Clock& clock_;
   const uint64_t writer_token_;
+  const std::function<void()> handle_stale_view_;
   const TimePoint start_time_;
   const uint32_t short_term_count_;
   std::atomic<TimePoint> expiry_time_ = TimePoint::min();

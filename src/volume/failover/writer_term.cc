@@ -28,7 +28,7 @@ WriterTerm::WriterTerm(VolumeState& state, VolumeListener& listener, RedoBacklog
       loop_(*EventLoop::GetCurrent()),
       peer_loop_(peer_loop),
       claim_(std::move(claim)),
-      lease_(state, claim_.writer_token()),
+      lease_(state, claim_.writer_token(), [this] { StartSwitchoverRead(); }),
       recovery_monitor_(state.options, claim_.volume_epoch(),
                         [this](bool is_blocked) { lease_.SetWriteBlocked(is_blocked); }) {}
 
@@ -152,9 +152,26 @@ void WriterTerm::HandleView(const metadata::VolumeView& view) {
   }
   const std::vector<RoutePointer> changed_routes = state_.topology.ApplyView(view);
   if (LogWriter* log_writer = GetLogWriter()) log_writer->AdoptRoutes(changed_routes);
-  if (view.switchover.is_accepted() && view.switchover.epoch() == view.volume->volume_epoch().epoch() &&
-      view.switchover.successor() != state_.options.name) {
-    StartSwitchover(view.switchover.successor());
+  HandleSwitchoverRequest(view.switchover, view.volume->volume_epoch().epoch());
+}
+
+void WriterTerm::StartSwitchoverRead() {
+  if (std::exchange(is_reading_switchover_, true)) return;
+  Spawn([this] {
+    RecordProbe("volume.switchover_read");
+    const absl::StatusOr<pb::SwitchoverRequest> request =
+        state_.store.ReadSwitchover(GetTime() + state_.options.lease_wait);
+    // Unless the term is deposed, the latest view names this writer, so its epoch is one of this term.
+    if (request.ok() && !is_deposed_) {
+      HandleSwitchoverRequest(*request, state_.metadata.GetView()->volume->volume_epoch().epoch());
+    }
+    is_reading_switchover_ = false;
+  });
+}
+
+void WriterTerm::HandleSwitchoverRequest(const pb::SwitchoverRequest& request, Epoch epoch) {
+  if (request.is_accepted() && request.epoch() == epoch && request.successor() != state_.options.name) {
+    StartSwitchover(request.successor());
   }
 }
 

@@ -50,6 +50,11 @@ class WriterTerm {
   void AdvanceReadPoint();
   // Appends a transaction that changes no engine page, unless writes are refused.
   void AppendEmptyCommit();
+  // Reads the switchover request alone, in the background. A path that drops large packets passes that and the lease's
+  // renewals, but no view with changed memberships.
+  void StartSwitchoverRead();
+  // `epoch` is that of a volume record that names this writer.
+  void HandleSwitchoverRequest(const pb::SwitchoverRequest& request, Epoch epoch);
   void StartSwitchover(const std::string& successor);
   // Thread-safe, and does not suspend.
   void Depose(std::string reason);
@@ -70,6 +75,7 @@ class WriterTerm {
   std::atomic<LogWriter*> published_log_writer_ = nullptr;
   // Keeps the calls to the listener from overlapping.
   FiberMutex listener_mutex_;
+  bool is_reading_switchover_ = false;
   bool is_switching_over_ = false;
   bool is_stopped_ = false;
   std::atomic<bool> is_promoted_ = false;
