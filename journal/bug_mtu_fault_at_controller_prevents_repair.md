@@ -11,18 +11,35 @@ the controller lost its role by chance, and the repair took up to 38 s.
 
 **Cause.** A poll with a snapshot stalled its connection, and the node counted as silent. The first poll of the next
 connection was small, so the node was up again. The controller kept seeing a majority of the sites, and kept its role,
-although it could deliver no membership.
+although it could deliver no membership. A fault on one link had the same effect: the other site seemed to go down with each
+snapshot, which dropped its learners. More generally, one answering node in each of two sites let a controller keep its role
+without any read quorum.
 
-**Fix.** Two were tried, and neither was kept.
+**Earlier attempts.** Two were tried, and neither was kept.
 
 - Padding every poll of a site until one is answered congested a link that was merely slow, and three `SlowLinkTest` scenarios failed.
 - Probing each site with a small and a large request, and yielding the role without a majority, repaired in 15 to 26 s. But an
   independent, model-run test showed that no controller stayed active if the fault was on every link, or on one while a site was
   down. Writes then stayed refused after a node's failure, which is worse. A fix must yield only to a controller that can do better.
 
-**Test.** `core/mtu_fault_at_controller_prevents_repair`, which is expected to fail.
+**Fix.** No controller gives up its role for a new reason, so none of this can leave the role vacant.
 
-**Also seen.** A fault on only one of the controller's links has the same effect. With the second fix, `hexad status` named a controller
-although all had yielded; that was not tried without it.
-`KeepsCopiesOfNodeThatReturnsDuringRepair` fails for 3 of 16 other seeds, as it also counts a learner of the rebalancing.
-`CopyReplacementWithoutSpaceIsRefused` fails for 5 of 16, as its request can precede the nodes' sampling of their disks. Both are unchanged.
+- After a snapshot has timed out, that node's snapshots use a separate connection, and no longer stall its polls. If one times out
+  there while the node answers polls, the controller sends only the revision, and the node reads etcd. That also works if every
+  controller has the fault.
+- The controller record says how many segments and nodes its author does not reach. A standby whose own counts have been lower
+  for 10 s takes over. That covers dropped replies, and partitions that affect only some controllers.
+
+**Why no commit is at risk.** A node installs only whole states of etcd in revision order, from either source. A preempted
+controller is in the position of a paused one: its next update fails its comparison.
+
+**Tests.** `core/mtu_fault_at_controller_prevents_repair` and `core/mtu_fault_on_one_link_prevents_repair`. In `ControllerTest`:
+`RepairsIfLargeRequestsOfEveryControllerAreDropped`, `ControllerWithoutReadQuorumsIsReplacedOnce`,
+`ControllerOfThirdSiteRepairsIfTwoSitesAreDisconnected` and, against needless takeovers, `NodeFailuresThatEveryControllerSeesCauseNoTakeover`.
+
+**Cost.** One new protobuf field. A controller of 0.2.0 ignores it and writes none, so it neither preempts nor is preempted.
+One further connection to a node after a snapshot's timeout. Behind the fault, the first snapshot still makes its node silent for
+a few seconds, which can restart a repair, and each later step takes 2 s longer.
+
+**What remains.** A node that gets large packets from neither the controller nor etcd learns of no membership, so no copy is built
+on it until the fault ends.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "metadata/history.h"
 #include "runtime/check.h"
@@ -10,6 +11,31 @@
 #include "runtime/probe.h"
 
 namespace hexad::controller {
+namespace {
+
+// A standby preempts the active controller after reaching more for this many node timeouts. Controllers notice the
+// same failure or return of a node up to two timeouts apart.
+constexpr int kPreemptionTimeoutCount = 5;
+
+pb::ControllerRecord::Reachability ComputeReachability(const ClusterState& state) {
+  pb::ControllerRecord::Reachability reachability;
+  reachability.set_unreachable_node_count(std::ranges::count_if(
+      state.GetNodes(), [](const auto& entry) { return !entry.second.IsUp() && !entry.second.record.is_removed(); }));
+  if (reachability.unreachable_node_count() == 0) return reachability;
+  reachability.set_unreachable_segment_count(std::ranges::count_if(state.GetSegments(), [&](const Segment& segment) {
+    return !segment.rule.IsReadQuorum(segment.rule.SelectMembers(
+        [&](size_t index) { return state.GetNodes().at(segment.rule.GetMembers()[index].node()).IsUp(); }));
+  }));
+  return reachability;
+}
+
+bool IsReachabilityBetter(const pb::ControllerRecord::Reachability& left,
+                          const pb::ControllerRecord::Reachability& right) {
+  return std::pair(left.unreachable_segment_count(), left.unreachable_node_count()) <
+         std::pair(right.unreachable_segment_count(), right.unreachable_node_count());
+}
+
+}  // namespace
 
 absl::Status Leadership::ReadState() {
   // A controller that stops updating lets another one, which may see more, take over.
@@ -20,6 +46,7 @@ absl::Status Leadership::ReadState() {
   }
   if (!status.ok()) {
     is_active_ = may_update_ = false;
+    better_reachability_since_ = kNoDeadline;
   }
   read_status_ = status;
   return status;
@@ -27,6 +54,7 @@ absl::Status Leadership::ReadState() {
 
 absl::Status Leadership::ReadRecords() {
   const TimePoint deadline = GetTime() + options_.etcd_timeout;
+  RefreshReachability();
   if (!is_active_) {
     HEXAD_ASSIGN_OR_RETURN(metadata::ControllerView view, store_.ReadController(deadline));
     if (view.controller_revision != view_.controller_revision) {
@@ -40,6 +68,7 @@ absl::Status Leadership::ReadRecords() {
       HEXAD_RETURN_IF_ERROR(store_.RaiseFormatVersion(view_, deadline));
       spdlog::info("raised the format version in etcd");
     }
+    if (CheckPreemption()) may_update_ = true;
   }
   HEXAD_ASSIGN_OR_RETURN(const metadata::VolumeView volume, store_.ReadVolume(state_.GetRevision(), deadline));
   if (volume.revision < view_.controller_revision) {
@@ -54,6 +83,23 @@ bool Leadership::SeesMajorityOfSites() const {
   return std::ranges::count_if(sites, [](const auto& site) { return site.second.is_up; }) > int{kSiteCount / 2};
 }
 
+void Leadership::RefreshReachability() {
+  if (GetTime() < next_reachability_time_) return;
+  next_reachability_time_ = GetTime() + options_.node_poll_period;
+  reachability_ = ComputeReachability(state_);
+}
+
+bool Leadership::CheckPreemption() {
+  if (!IsReachabilityBetter(reachability_, view_.controller.reachability())) {
+    better_reachability_since_ = kNoDeadline;
+    return false;
+  }
+  better_reachability_since_ = std::min(better_reachability_since_, GetTime());
+  if (GetTime() - better_reachability_since_ < kPreemptionTimeoutCount * options_.node_timeout) return false;
+  RecordProbe("controller.preemption");
+  return true;
+}
+
 bool Leadership::MayUpdate() const {
   return may_update_ && SeesMajorityOfSites() && state_.FindOldEtcdReporter() == nullptr;
 }
@@ -61,6 +107,7 @@ bool Leadership::MayUpdate() const {
 absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
   HEXAD_CHECK(may_update_, "CommitUpdate needs a successful ReadState");
   update.controller.set_name(options_.name);
+  *update.controller.mutable_reachability() = reachability_;
   update.controller_revision = view_.controller_revision;
   if (!is_active_) {
     term_id_ = environment_.DrawRandom();
@@ -80,7 +127,13 @@ absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
   if (GetActiveName() != options_.name) {
     RecordProbe("controller.takeover");
     spdlog::info("{} is now the active controller", options_.name);
+    if (better_reachability_since_ != kNoDeadline) {
+      spdlog::info("{} storage nodes were unreachable from {}, and {} are from this controller",
+                   view_.controller.reachability().unreachable_node_count(), GetActiveName(),
+                   reachability_.unreachable_node_count());
+    }
   }
+  better_reachability_since_ = kNoDeadline;
   is_active_ = true;
   view_ = {update.controller, *revision};
   last_commit_time_ = GetTime();

@@ -35,6 +35,10 @@ class Leadership {
  private:
   absl::Status ReadRecords();
   [[nodiscard]] bool SeesMajorityOfSites() const;
+  // Recomputes `reachability_`, at most once in `node_poll_period`.
+  void RefreshReachability();
+  // Compares `reachability_` with that in `view_`. True once it has been better for long enough to take over.
+  bool CheckPreemption();
 
   Environment& environment_;
   metadata::ClusterStore& store_;
@@ -43,7 +47,12 @@ class Leadership {
 
   metadata::ControllerView view_;
   TimePoint view_unchanged_since_;
-  // The state includes every update up to the one in `view_`, whose author is this controller or has stopped renewing.
+  pb::ControllerRecord::Reachability reachability_;
+  TimePoint next_reachability_time_ = TimePoint::min();
+  // Since when every read has shown an active controller that reaches less than this one.
+  TimePoint better_reachability_since_ = kNoDeadline;
+  // The state includes every update up to the one in `view_`, whose author is this controller, has stopped renewing or
+  // reaches less.
   bool may_update_ = false;
   bool is_active_ = false;
   // Names the current run of consecutive updates (metadata/history.h).

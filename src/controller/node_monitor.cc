@@ -4,6 +4,7 @@
 
 #include "controller/learner_space.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::controller {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr int kBackoffDivisor = 4;
 // Bounds a request's size. A node with more segments has few peers, and reads etcd itself.
 constexpr size_t kMaxSnapshotSegmentCount = 2048;
+// How many nodes may read etcd at once because their snapshots time out. Hundreds would overload it.
+constexpr size_t kMaxEtcdReadCount = 8;
 
 }  // namespace
 
@@ -51,9 +54,10 @@ void NodeMonitor::RunPeriodicPolls(Link& link) {
   while (true) {
     const TimePoint start_time = GetTime();
     if (!link.node.record.is_removed()) {
-      absl::Status status = PollNode(link, {});
+      absl::Status status = PollNode(link, link.client, {});
       if (!status.ok() && !absl::IsDeadlineExceeded(status)) {
-        status = PollNode(link, {});  // A reset connection does not mean that the process is gone.
+        // A reset connection does not mean that the process is gone.
+        status = PollNode(link, link.client, {});
       }
       if (status.ok()) {
         link.wakeup.Notify();
@@ -79,9 +83,15 @@ void NodeMonitor::RunRequestedPolls(Link& link) {
       link.wakeup.Wait(link.next_request_time);
       continue;
     }
+    if (link.omits_next_snapshot && etcd_read_count_ >= kMaxEtcdReadCount) {
+      Sleep(options_.etcd_poll_period);
+      continue;
+    }
+    const bool omits_snapshot = std::exchange(link.omits_next_snapshot, false);
     pb::NodeStatusRequest request;
     request.set_min_revision(std::max(link.announced_revision, state_.GetVolumeRevision()));
-    if (link.node.status.revision() < request.min_revision() && link.node.segments.size() <= kMaxSnapshotSegmentCount) {
+    if (!omits_snapshot && link.node.status.revision() < request.min_revision() &&
+        link.node.segments.size() <= kMaxSnapshotSegmentCount) {
       if (const std::optional<pb::NodeSnapshot> snapshot = state_.BuildSnapshot(link.node)) {
         request.set_snapshot(snapshot->SerializeAsString());
       }
@@ -96,18 +106,40 @@ void NodeMonitor::RunRequestedPolls(Link& link) {
     link.next_request_time =
         GetTime() + std::min(std::max(backoff, options_.fast_poll_period), options_.node_poll_period);
     // After a failure, the request is repeated for as long as it is needed.
-    PollNode(link, std::move(request)).IgnoreError();
+    if (request.snapshot().empty()) {
+      if (omits_snapshot) ++etcd_read_count_;
+      PollNode(link, link.client, std::move(request)).IgnoreError();
+      if (omits_snapshot) --etcd_read_count_;
+    } else {
+      SendSnapshot(link, std::move(request));
+    }
   }
 }
 
-absl::Status NodeMonitor::PollNode(Link& link, pb::NodeStatusRequest request) {
+void NodeMonitor::SendSnapshot(Link& link, pb::NodeStatusRequest request) {
+  const size_t snapshot_bytes = request.snapshot().size();
+  const bool follows_timeout = link.timed_out_snapshot_bytes != 0;
+  const TimePoint request_time = GetTime();
+  const absl::Status status = PollNode(link, follows_timeout ? link.snapshot_client : link.client, std::move(request));
+  if (absl::IsDeadlineExceeded(status)) {
+    link.timed_out_snapshot_bytes = snapshot_bytes;
+    link.omits_next_snapshot = follows_timeout && link.node.status_request_time > request_time;
+    if (link.omits_next_snapshot) RecordProbe("controller.snapshot_omitted");
+  } else if (status.ok() && snapshot_bytes >= link.timed_out_snapshot_bytes) {
+    link.timed_out_snapshot_bytes = 0;
+    link.snapshot_client.reset();
+  }
+}
+
+absl::Status NodeMonitor::PollNode(Link& link, std::shared_ptr<RpcClient>& cached_client,
+                                   pb::NodeStatusRequest request) {
   state_.AddLogOnlyBases(link.node, request);
   AddUrgentSegments(state_, link.node, request);
   const pb::NodeRecord& record = link.node.record;
-  if (link.client == nullptr || link.client->GetAddress() != record.address()) {
-    link.client = std::make_shared<RpcClient>(environment_.GetNetwork(), *EventLoop::GetCurrent(), record.address());
+  if (cached_client == nullptr || cached_client->GetAddress() != record.address()) {
+    cached_client = std::make_shared<RpcClient>(environment_.GetNetwork(), *EventLoop::GetCurrent(), record.address());
   }
-  const std::shared_ptr<RpcClient> client = link.client;
+  const std::shared_ptr<RpcClient> client = cached_client;
   const TimePoint request_time = GetTime();
   HEXAD_ASSIGN_OR_RETURN(pb::NodeStatus status,
                          client->Call<pb::NodeStatus>(request, request_time + options_.node_timeout));

@@ -17,6 +17,10 @@ namespace hexad::controller {
 //
 // Each node has two fibers. Only the periodic poll can declare it down: the other one may make it read etcd, so its
 // failure or delay may be etcd's.
+//
+// On a path that drops large packets, a snapshot stalls its connection. So after one has timed out, the node's
+// snapshots use a separate connection. If one times out there while the node answers polls, the node reads etcd
+// instead.
 class NodeMonitor {
  public:
   // `reply_observer` runs after each reply has been recorded, and must not suspend.
@@ -37,6 +41,10 @@ class NodeMonitor {
 
     const Node& node;
     std::shared_ptr<RpcClient> client;
+    // The size of a snapshot that timed out, or 0 once one as large has arrived. Until then they use `snapshot_client`.
+    size_t timed_out_snapshot_bytes = 0;
+    std::shared_ptr<RpcClient> snapshot_client;
+    bool omits_next_snapshot = false;
     metadata::Revision announced_revision = 0;
     TimePoint announcement_time;
     bool is_awaited = false;
@@ -47,13 +55,17 @@ class NodeMonitor {
 
   [[noreturn]] void RunPeriodicPolls(Link& link);
   [[noreturn]] void RunRequestedPolls(Link& link);
-  absl::Status PollNode(Link& link, pb::NodeStatusRequest request);
+  void SendSnapshot(Link& link, pb::NodeStatusRequest request);
+  // `cached_client` is one of the clients of `link`. It is replaced if it is null or the node's address has changed.
+  absl::Status PollNode(Link& link, std::shared_ptr<RpcClient>& cached_client, pb::NodeStatusRequest request);
 
   Environment& environment_;
   ClusterState& state_;
   const ControllerOptions& options_;
   const std::function<void(const Node&)> reply_observer_;
   std::map<std::string, Link> links_;
+  // Requests in flight for Link::omits_next_snapshot.
+  size_t etcd_read_count_ = 0;
 };
 
 }  // namespace hexad::controller

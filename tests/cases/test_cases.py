@@ -23,8 +23,7 @@ KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issu
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
 RACE_CASES = {"operator/resumed_verification_loses_damage_report", "sql/cancel_lost_while_thread_is_busy",
-              "sql/completed_proxy_cancel_ends_later_request", "core/mtu_fault_hides_switchover_from_writer",
-              "core/mtu_fault_at_controller_prevents_repair",
+              "sql/completed_proxy_cancel_ends_later_request",
               "operator/member_replace_from_two_admin_copies_stops_etcd"}
 TIMEOUT_S = 780
 

@@ -3,23 +3,10 @@
 
 etcd's leader and the writer are in other sites. The control has the active controller in another site too. Needs root.
 """
-import json
-
 import harness
 from site_network import NetworkCluster
 
 TIMEOUT_SECONDS = 90
-
-
-def list_copy_nodes(cluster):
-    """Returns the node of each copy, or an empty list if no controller reports the status."""
-    status = json.loads(cluster.run_command("status", "--json", check=False).stdout or "{}")
-    return [copy["node"] for segment in status.get("segments", []) for copy in segment["copies"]]
-
-
-def is_repaired(cluster, failed_node):
-    nodes = list_copy_nodes(cluster)
-    return nodes and failed_node not in nodes
 
 
 def find_fault(is_control):
@@ -28,12 +15,12 @@ def find_fault(is_control):
         cluster.create_rows(10)
         site = min(set("bc") - {cluster.find_etcd_leader_site()})
         cluster.activate_controller("a" if is_control else site)
-        nodes = harness.require_condition("a status", lambda: list_copy_nodes(cluster))
+        nodes = harness.require_condition("a status", cluster.list_copy_nodes)
         failed_node = min(("storage-a1", "storage-a2", "storage-a3"), key=nodes.count)
         cluster.drop_large_packets(site)
         harness.require_condition(f"a commit without site {site}", cluster.try_commit)
         cluster.run_local("kill", failed_node)
-        if not harness.wait_until(lambda: is_repaired(cluster, failed_node), TIMEOUT_SECONDS):
+        if not harness.wait_until(lambda: cluster.is_repaired(failed_node), TIMEOUT_SECONDS):
             print(cluster.run_command("status", check=False).stdout)
             return f"{failed_node} still has copies {TIMEOUT_SECONDS} s after its failure"
         harness.print_log("repaired by the controller of site", cluster.find_controller_site())

@@ -1,5 +1,6 @@
 """Shared code: a local cluster with a network namespace for each site, and a path MTU black hole around one site."""
 import glob
+import json
 import os
 import re
 import subprocess
@@ -62,18 +63,27 @@ class NetworkCluster(harness.Cluster):
                                                      stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
         time.sleep(1)
 
+    def list_copy_nodes(self):
+        """Returns the node of each copy, or an empty list if no controller reports the status."""
+        status = json.loads(self.run_command("status", "--json", check=False).stdout or "{}")
+        return [copy["node"] for segment in status.get("segments", []) for copy in segment["copies"]]
+
+    def is_repaired(self, failed_node):
+        nodes = self.list_copy_nodes()
+        return nodes and failed_node not in nodes
+
     def run_nft(self, site, commands):
         namespace = os.path.basename(glob.glob(f"/run/netns/hexad-*-{site}")[0])
         subprocess.run(["ip", "netns", "exec", namespace, "nft", commands], check=True)
 
-    def drop_large_packets(self, site, max_bytes=1400):
+    def drop_large_packets(self, site, max_bytes=1400, peer_sites="abc"):
         hosts = {server["site"]: server["host"] for server in self.list_servers()}
-        for other_site in set(hosts) - {site}:
+        for other_site in set(peer_sites) - {site}:
             for source, destination in ((site, other_site), (other_site, site)):
                 self.run_nft(destination, "add table ip mtu_fault; "
                              "add chain ip mtu_fault input { type filter hook input priority 0; }; "
                              f"add rule ip mtu_fault input ip saddr {hosts[source]} meta length gt {max_bytes} drop")
-        harness.print_log(f"packets over {max_bytes} bytes to and from site {site} are dropped")
+        harness.print_log(f"packets over {max_bytes} bytes between site {site} and peer_sites={peer_sites} are dropped")
 
     def restore_links(self):
         for site in "abc":

@@ -179,16 +179,21 @@ TEST(ControllerTest, RepairsDeadNodeInParallelOntoDifferentNodes) {
 }
 
 TEST(ControllerTest, KeepsCopiesOfNodeThatReturnsDuringRepair) {
-  FakeCluster cluster(4, 8);
-  cluster.fill_duration = 5s;
-  cluster.Start();
-  cluster.GetNode("a1").machine->Pause();
-  cluster.RunFor(cluster.options.repair.stall_timeout);
-  EXPECT_EQ(cluster.GetUpdateCount(), 8);
-  ASSERT_TRUE(cluster.RunUntil([&] { return CountSegments(cluster, HasLearner) == 4; }, 4s));
-  cluster.GetNode("a1").machine->Resume();
-  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 2s));
-  EXPECT_EQ(cluster.CountCopies("a1"), 4);
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    FakeCluster cluster(4, 8, seed);
+    // Depending on a random tie in the placement, rebalancing would add a fifth learner, for a segment without a1.
+    cluster.options.repair.rebalance_delay = 1h;
+    cluster.fill_duration = 5s;
+    cluster.Start();
+    cluster.GetNode("a1").machine->Pause();
+    cluster.RunFor(cluster.options.repair.stall_timeout);
+    EXPECT_EQ(cluster.GetUpdateCount(), 8);
+    ASSERT_TRUE(cluster.RunUntil([&] { return CountSegments(cluster, HasLearner) == 4; }, 4s));
+    cluster.GetNode("a1").machine->Resume();
+    ASSERT_TRUE(cluster.RunUntil([&] { return cluster.IsSettled(); }, 2s));
+    EXPECT_EQ(cluster.CountCopies("a1"), 4);
+  }
 }
 
 TEST(ControllerTest, RebuildsWipedNodeAndFailedCopyWithoutSpareNode) {
@@ -358,6 +363,70 @@ TEST(ControllerTest, ControllerCutOffFromNodesYieldsAndChangesNothing) {
   cluster.RunFor(60s);
   EXPECT_NE(cluster.GetActiveSite(), site);
   EXPECT_EQ(cluster.GetUpdateCount(), 8);
+}
+
+TEST(ControllerTest, ControllerWithoutReadQuorumsIsReplacedOnce) {
+  FakeCluster cluster(4, 8);
+  cluster.Start();
+  const char site = cluster.GetActiveSite();
+  // One node of each site answers, so it sees every site as up.
+  for (const std::string& node : cluster.options.storage_nodes) {
+    if (node[1] != '4')
+      cluster.simulator.GetNetwork().BlockLink(cluster.GetController(site), *cluster.GetNode(node).machine);
+  }
+  cluster.GetNode("a1").machine->Kill();
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies("a1") == 0 && cluster.IsSettled(); }, 20s));
+  const char successor_site = cluster.GetActiveSite();
+  EXPECT_NE(successor_site, site);
+  EXPECT_FALSE(cluster.RunUntil([&] { return cluster.GetActiveSite() != successor_site; }, 60s));
+}
+
+TEST(ControllerTest, ControllerOfThirdSiteRepairsIfTwoSitesAreDisconnected) {
+  FakeCluster cluster(4, 8);
+  cluster.Start();
+  const char site = cluster.GetActiveSite();
+  const char other_site = site == 'a' ? 'b' : 'a';
+  for (const auto& [source, destination] : {std::pair(site, other_site), std::pair(other_site, site)}) {
+    for (const std::string& node : cluster.ListNodes(destination)) {
+      cluster.simulator.GetNetwork().BlockLink(cluster.GetController(source), *cluster.GetNode(node).machine);
+    }
+  }
+  const std::string failed_node = cluster.ListNodes(other_site).front();
+  cluster.GetNode(failed_node).machine->Kill();
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies(failed_node) == 0 && cluster.IsSettled(); }, 20s));
+  EXPECT_FALSE(
+      cluster.RunUntil([&] { return cluster.GetActiveSite() == site || cluster.GetActiveSite() == other_site; }, 60s));
+}
+
+TEST(ControllerTest, NodeFailuresThatEveryControllerSeesCauseNoTakeover) {
+  FakeCluster cluster(4, 8);
+  cluster.Start();
+  const char site = cluster.GetActiveSite();
+  const auto has_successor = [&] { return cluster.GetActiveSite() != site; };
+  for (const std::string& node : cluster.options.storage_nodes) {
+    cluster.GetNode(node).machine->Pause();
+    EXPECT_FALSE(cluster.RunUntil(has_successor, 15s));
+    cluster.GetNode(node).machine->Resume();
+  }
+  cluster.CutSitePower(site == 'a' ? 'b' : 'a');
+  cluster.GetNode(cluster.ListNodes(site).front()).machine->Kill();
+  EXPECT_FALSE(cluster.RunUntil(has_successor, 60s));
+}
+
+TEST(ControllerTest, RepairsIfLargeRequestsOfEveryControllerAreDropped) {
+  FakeCluster cluster(4, 24);
+  cluster.Start();
+  cluster.RunFor(2s);
+  for (const char site : {'a', 'b', 'c'}) {
+    for (const std::string& node : cluster.options.storage_nodes) {
+      if (node[0] == site) continue;
+      cluster.simulator.GetNetwork().BlockLargePackets(cluster.GetController(site), *cluster.GetNode(node).machine,
+                                                       1400);
+    }
+  }
+  const std::string failed_node = cluster.GetActiveSite() == 'a' ? "b1" : "a1";
+  cluster.GetNode(failed_node).machine->Kill();
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.CountCopies(failed_node) == 0 && cluster.IsSettled(); }, 45s));
 }
 
 TEST(ControllerTest, DrainsNodeAndRebalancesOntoNewOne) {
