@@ -1,13 +1,17 @@
-# With a site down, overlapping bulk loads can all time out
+# Under overload, commits with a short timeout can all time out
 
 **Found by** the simulator, seed 15029576 (1 of 50,000). Of 50,000 more, at commit d1f7b89, seed 18020745 failed in the same way.
 
-**Symptom.** With site c down, no commit is acknowledged for 30 s. Six clients with timeouts of 200 ms repeat bulk loads in a
-very small cache, and get 57014 or 08007. The durable point keeps advancing, and no commit is lost.
+**Symptom.** With site c down, no commit is acknowledged for 30 s. Six clients, with a commit timeout of 300 ms and a statement
+timeout of 1 s, get 08007 or 57014. The durable point keeps advancing, and no commit is lost.
 
-**Cause.** Not fully traced. The log shows continuous backpressure, a resend every 200 ms, and the discarding of each cancelled load's
-prewritten pages, which is further redo. So each attempt probably queues behind the redo of the others for longer than its timeout.
+**Cause.** The first seed makes storage slower than its clients: the writer has 1 KiB in flight, 5% of syncs take up to 100 ms, and
+a site is down. `LogWriter::AdmitWrite` admits writes until the oldest pending batch is twice `silence_timeout` old, which is 1 s in
+the simulator and 3 s by default. A client that gives up sooner leaves its redo in the queue and adds more. So the queue stays at that
+age, and each commit waits in it for longer than its timeout. Bulk loads are not needed: the directed test shows it with a slow link.
 
-**Fix.** None was tried. Admitting one bulk load at a time under backpressure might end it.
+**Fix.** None. Admission would have to bound the queue's age by the commit's timeout, which the volume does not know. A bound that
+short would also hold back writes during each brief stall of a needed node. The default `commit_timeout` is ten times the present bound.
 
-**Test.** `KnownIssue.OverloadTimesOutEveryCommit` replays the seed, and expects this failure.
+**Tests.** `KnownIssue.OverloadTimesOutEveryCommit` limits the nodes' bandwidth, and fails in this way for each of its four seeds.
+`CommitProgressTest.OverloadAcknowledgesCommitsWithLongTimeout` is the same scenario with a timeout of ten times the bound, and passes.

@@ -18,9 +18,6 @@ add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --faul
 set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULAR_EXPRESSION
   "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
-# Expected to fail, in just this way.
-add_test(NAME KnownIssue.OverloadTimesOutEveryCommit COMMAND hexad_simulate --seed 15029576)
-set_tests_properties(KnownIssue.OverloadTimesOutEveryCommit PROPERTIES PASS_REGULAR_EXPRESSION "no commit is acknowledged")
 
 add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
@@ -46,3 +43,7 @@ add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
+add_test(NAME KnownIssue.OverloadTimesOutEveryCommit
+  COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*OverloadAcknowledgesCommitsWithShortTimeout)
+set_tests_properties(KnownIssue.OverloadTimesOutEveryCommit PROPERTIES
+  PASS_REGULAR_EXPRESSION "no commit is acknowledged under overload")

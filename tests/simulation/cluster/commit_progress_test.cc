@@ -52,6 +52,46 @@ TEST(CommitProgressTest, WritesWaitBehindAnOldBacklogOfAnySize) {
   RunScenario(configuration, script, 2);
 }
 
+// Six clients write more redo than the nodes' links carry, with a site down.
+void ExpectCommitUnderOverload(Duration commit_timeout) {
+  ClusterConfiguration configuration = CreateConfiguration(1);
+  configuration.controller.repair.extra_voters_per_site = 0;
+  configuration.volume.max_batch_bytes = 512;
+  configuration.volume.max_queue_bytes = 2048;
+  configuration.workload.clients_per_server = 6;
+  configuration.workload.group_count = 32;
+  configuration.workload.max_value_bytes = 1500;
+  configuration.workload.max_think_time = 10ms;
+  configuration.workload.commit_timeout = commit_timeout;
+  RunScenario(configuration, [](Scenario& scenario) {
+    const auto limit_links = [&](uint64_t bytes_per_second) {
+      for (const Machine* node : scenario.GetNodes()) {
+        scenario.GetSimulator().GetNetwork().LimitBandwidth({node}, bytes_per_second);
+      }
+    };
+    const Machine& writer = scenario.WaitForWriter();
+    const auto fetch_durable_lsn = [&] {
+      return scenario.GetOperator().FetchServerStatus(writer).value().durable_lsn();
+    };
+    Scenario::CutPower(scenario.ListNodesInSite("c"));
+    limit_links(12'000);
+    // Writes are admitted until the oldest pending batch is 1 s old, which is twice `silence_timeout`.
+    Sleep(5s);
+    const uint64_t durable_lsn = fetch_durable_lsn();
+    const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
+    Sleep(30s);
+    EXPECT_GT(fetch_durable_lsn(), durable_lsn);
+    EXPECT_GT(scenario.GetCounters().acknowledged_count, acknowledged_count)
+        << "no commit is acknowledged under overload";
+    limit_links(0);
+  });
+}
+
+TEST(CommitProgressTest, OverloadAcknowledgesCommitsWithLongTimeout) { ExpectCommitUnderOverload(10s); }
+
+// A known issue: see journal/bug_overload_times_out_every_commit.md.
+TEST(CommitProgressTest, DISABLED_OverloadAcknowledgesCommitsWithShortTimeout) { ExpectCommitUnderOverload(300ms); }
+
 TEST(CommitProgressTest, WriterWhoseLargePacketsAreDroppedYieldsOnceToAnotherSite) {
   // The writer's site has a replica too.
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {

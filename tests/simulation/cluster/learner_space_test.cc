@@ -21,14 +21,14 @@ constexpr uint64_t kInsufficientBytes = kReserveBytes * 17 / 8;
 // Each site has three nodes, and each node two copies of incompressible pages.
 class LearnerSpaceTest : public testing::Test {
  protected:
-  void RunTest(const std::function<void()>& body) {
+  void RunTest(const std::function<void()>& body, uint64_t seed = 1) {
     ClusterConfiguration configuration = CreateSmallConfiguration();
     configuration.server_count = 0;
     configuration.node_counts.fill(3);
     configuration.controller.initial_segment_count = kSegmentCount;
     configuration.controller.pages_per_segment = 512;
     configuration.storage.disk_reserve_bytes = kReserveBytes;
-    cluster_.emplace(1, configuration);
+    cluster_.emplace(seed, configuration);
     operator_.emplace(*cluster_);
     cluster_->GetSimulator().RunFiber([&](Environment&) {
       engine_.emplace(*cluster_, "engine", "a");
@@ -129,16 +129,29 @@ TEST_F(LearnerSpaceTest, DrainWaitsForSpace) {
   });
 }
 
-TEST_F(LearnerSpaceTest, CopyReplacementWithoutSpaceIsRefused) {
-  RunTest([&] {
-    SetAvailableBytes(kInsufficientBytes);
+// The parameter is the seed.
+class SeededLearnerSpaceTest : public LearnerSpaceTest, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seed, SeededLearnerSpaceTest, testing::Range<uint64_t>(1, 17));
+
+TEST_P(SeededLearnerSpaceTest, CopyReplacementWithoutSpaceIsRefused) {
+  const auto request_replacements = [&] {
+    // An idle node samples its disk every 2.1 s. After the first sample it releases WAL files, which frees space again.
+    for (int pass = 0; pass < 2; ++pass) {
+      SetAvailableBytes(kInsufficientBytes);
+      Sleep(3s);
+    }
+    for (const Machine* node : targets_) {
+      ASSERT_LT(operator_->FetchNodeStatus(*node).value().learner_space_bytes(), static_cast<int64_t>(kCopyBytes));
+    }
     const SegmentId segment = operator_->FetchNodeStatus(*source_).value().copies(0).segment();
     const uint64_t epoch_sum = SumMembershipEpochs();
     EXPECT_FALSE(operator_->ReplaceCopy(segment, source_->name).ok());
     EXPECT_EQ(SumMembershipEpochs(), epoch_sum);
     SetAvailableBytes(kCopyBytes + 2 * kReserveBytes);
     EXPECT_TRUE(WaitUntil([&] { return operator_->ReplaceCopy(segment, source_->name).ok(); }, 5s));
-  });
+  };
+  RunTest(request_replacements, GetParam());
 }
 
 TEST_F(LearnerSpaceTest, LearnerIsDroppedIfSpaceShrinksDuringItsTransfer) {
