@@ -136,13 +136,14 @@ INSTANTIATE_TEST_SUITE_P(Seed, SeededLearnerSpaceTest, testing::Range<uint64_t>(
 
 TEST_P(SeededLearnerSpaceTest, CopyReplacementWithoutSpaceIsRefused) {
   const auto request_replacements = [&] {
-    // An idle node samples its disk every 2.1 s. After the first sample it releases WAL files, which frees space again.
-    for (int pass = 0; pass < 2; ++pass) {
+    const auto has_space = [&](const Machine* node) {
+      return operator_->FetchNodeStatus(*node).value().learner_space_bytes() >= static_cast<int64_t>(kCopyBytes);
+    };
+    // An idle node samples its disk every 2.1 s, and then frees space, as by releasing WAL files.
+    for (int pass = 0; pass < 2 || std::ranges::any_of(targets_, has_space); ++pass) {
+      ASSERT_LT(pass, 5);
       SetAvailableBytes(kInsufficientBytes);
       Sleep(3s);
-    }
-    for (const Machine* node : targets_) {
-      ASSERT_LT(operator_->FetchNodeStatus(*node).value().learner_space_bytes(), static_cast<int64_t>(kCopyBytes));
     }
     const SegmentId segment = operator_->FetchNodeStatus(*source_).value().copies(0).segment();
     const uint64_t epoch_sum = SumMembershipEpochs();
