@@ -10,8 +10,15 @@ was told so.
 **Fix.** A cancellation is an offset in the session's input: the bytes that had arrived when it did, read or not (`InputOffsets`; with TLS
 they are ciphertext). It applies to a request that starts before that offset, and the first error consumes it. The cancelling thread takes
 the offset itself, and direct handshakes run on a thread that runs no statements. A proxy
-[sends its own offset](bug_completed_proxy_cancel_ends_later_request.md). `pg_cancel_backend` has none for frames that a link has yet to
-read, so it waits for the link and takes the offset again.
+[sends its own offset](bug_completed_proxy_cancel_ends_later_request.md).
+
+An independent, model-run test of this change found four faults. Each has a script of its name, which failed before the correction.
+
+| Script | Cause | Correction |
+|---|---|---|
+| `cancel_function_delays_other_targets`, `cancel_function_ends_later_proxied_request` | `pg_cancel_backend` has no offset for frames that a link has yet to read, so it waited for the link and took the offset again | The wait was undone. `cancel_function_misses_unread_proxied_request` is expected to fail |
+| `cancel_ends_later_request_in_same_read` | A request that did not consume the cancellation shared its read with a later one | If input followed the cancellation, it ends with the first request |
+| `cancel_after_failed_copy_ends_later_request`, also seen before this change | A read ended inside the leftover COPY data | Every leftover COPY message clears the cancellation |
 
 An earlier attempt looked for unread input on the session's own thread. It was undone, because that is too late to tell which came first.
 

@@ -42,7 +42,6 @@ absl::Status SessionLink::ReceiveFrames() {
     HEXAD_ASSIGN_OR_RETURN(const std::string_view bytes,
                            channel_.HasBufferedFrame() ? channel_.ReceiveFrame(kNoDeadline) : WaitForFrame());
     HEXAD_ASSIGN_OR_RETURN(const SessionFrame frame, ParseSessionFrame(bytes));
-    ++received_frame_count_;
     HEXAD_RETURN_IF_ERROR(HandleFrame(frame));
   }
 }

@@ -84,7 +84,6 @@ class SessionLink {
   std::atomic<size_t> session_count_ = 0;
   size_t lost_session_count_ = 0;
   uint64_t last_session_id_ = 0;
-  uint64_t received_frame_count_ = 0;
   TimePoint next_check_time_;
   bool has_ended_ = false;
 

@@ -6,7 +6,6 @@
 #include "protocol/encoding.h"
 #include "rpc/session_link.h"
 #include "runtime/check.h"
-#include "runtime/fiber.h"
 #include "runtime/probe.h"
 
 namespace hexad {
@@ -15,8 +14,6 @@ namespace {
 constexpr size_t kMinCreditBytes = kSessionWindowBytes / 4;
 // An empty input buffer keeps this capacity.
 constexpr size_t kMaxIdleCapacity = size_t{16} << 10;
-// Ends WaitForLinkInput on a link that is never idle.
-constexpr int kMaxLinkPollCount = 256;
 
 absl::Status MakeClosedError() { return absl::UnavailableError("the proxied session is closed"); }
 
@@ -42,16 +39,6 @@ absl::StatusOr<size_t> SessionStream::Read(std::span<char> buffer, TimePoint dea
   last_read_offset_ = std::exchange(next_read_offset_, next_read_offset_ + read_bytes);
   ReturnCredit(read_bytes);
   return read_bytes;
-}
-
-void SessionStream::WaitForLinkInput() const {
-  for (int poll_count = 0; poll_count < kMaxLinkPollCount && link_ != nullptr; ++poll_count) {
-    const uint64_t frame_count = link_->received_frame_count_;
-    // A loop polls before it runs a timer. The Yield lets the link's fiber run if that poll has woken it.
-    Sleep(1us);
-    Yield();
-    if (link_ != nullptr && link_->received_frame_count_ == frame_count) return;
-  }
 }
 
 size_t SessionStream::TakeBufferedInput(std::span<char> buffer) {

@@ -34,8 +34,6 @@ class SessionStream final : public Stream, public InputOffsets {
   // Excludes the frames that the link has yet to read.
   [[nodiscard]] uint64_t GetArrivedOffset() const override { return arrived_offset_; }
   [[nodiscard]] uint64_t GetLastReadOffset() const override { return last_read_offset_; }
-  // Suspends until the link has delivered the frames that have arrived, or for a bounded number of polls.
-  void WaitForLinkInput() const;
   // The client's.
   [[nodiscard]] std::string GetPeerAddress() const override { return client_address_; }
 

@@ -29,22 +29,36 @@ size_t PeekQueryMessageLength(std::string_view input) {
   return has_query ? sql::LoadBigEndian<uint32_t>(input.substr(1)) : 0;
 }
 
+bool IsCopyMessage(FrontendMessage type) {
+  return type == FrontendMessage::kCopyData || type == FrontendMessage::kCopyDone || type == FrontendMessage::kCopyFail;
+}
+
 }  // namespace
 
 Message ClientChannel::ReceiveMessage() {
   ApplyBackpressure();
   const Message message = ReadMessage(/*is_between_statements=*/true);
-  if (std::exchange(is_between_requests_, false)) BeginRequest(message.type);
+  if (std::exchange(is_between_requests_, false) || IsCopyMessage(message.type)) BeginRequest(message.type);
   return message;
 }
 
 void ClientChannel::BeginRequest(FrontendMessage first_type) {
-  // The rest of a failed COPY gets no reply, so a request that followed the cancellation may be buffered behind it.
-  const bool is_ignored = first_type == FrontendMessage::kCopyData || first_type == FrontendMessage::kCopyDone ||
-                          first_type == FrontendMessage::kCopyFail;
   const std::scoped_lock lock(cancel_mutex_);
   request_offset_ = reader_.GetStartOffset();
-  request_offset_ < cancel_offset_ && !is_ignored ? session_->Cancel() : session_->ClearCancellation();
+  // The rest of a failed COPY gets no reply, so a request that followed the cancellation may be buffered behind it.
+  if (request_offset_ >= cancel_offset_ || IsCopyMessage(first_type)) return session_->ClearCancellation();
+  has_input_after_cancellation_ = FindInputOffsets(stream_)->GetArrivedOffset() > cancel_offset_;
+  session_->Cancel();
+}
+
+void ClientChannel::MarkEndOfRequest() {
+  is_between_requests_ = GetBufferedInput().empty();
+  if (!has_input_after_cancellation_) return;
+  const std::scoped_lock lock(cancel_mutex_);
+  if (!has_input_after_cancellation_.exchange(false)) return;
+  // Offsets within one read are unknown, so the next request may have followed the cancellation.
+  cancel_offset_ = 0;
+  is_between_requests_ = true;
 }
 
 void ClientChannel::CancelRequests(uint64_t input_offset) {
@@ -53,6 +67,7 @@ void ClientChannel::CancelRequests(uint64_t input_offset) {
   const std::scoped_lock lock(cancel_mutex_);
   if (input_offset == 0) input_offset = offsets->GetArrivedOffset();
   cancel_offset_ = std::max(cancel_offset_, input_offset);
+  has_input_after_cancellation_ = false;
   if (request_offset_ < input_offset) session_->Cancel();
 }
 
@@ -160,7 +175,6 @@ void ClientChannel::AppendError(const engine::Error& error) {
   {
     const std::scoped_lock lock(cancel_mutex_);
     cancel_offset_ = 0;
-    ++error_count_;
   }
   if (const std::string_view code = error.sql_state;
       code == sql_state::kCannotConnectNow || code == sql_state::kDiskFull) {

@@ -49,12 +49,10 @@ class ClientChannel final : public sql::Client {
   [[nodiscard]] std::string_view GetBufferedInput() const { return reader_.GetBufferedBytes(); }
   // Call after a message at which the client may stop and wait, and before its reply is sent. Unless more input has
   // already arrived, the next message begins a new request. See CancelRequests.
-  void MarkEndOfRequest() { is_between_requests_ = GetBufferedInput().empty(); }
+  void MarkEndOfRequest();
   // Cancels the requests that start before `input_offset` (see InputOffsets), read or not, until one of them fails.
   // Zero stands for the input that has arrived. Thread-safe, while the session exists.
   void CancelRequests(uint64_t input_offset);
-  // The number of calls to AppendError. Thread-safe.
-  [[nodiscard]] uint64_t GetErrorCount() const { return error_count_; }
   // True while ReceiveMessage waits for the client between statements.
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
@@ -152,7 +150,6 @@ class ClientChannel final : public sql::Client {
   bool is_idle_ = false;
   bool is_between_requests_ = true;
   uint64_t received_message_count_ = 0;
-  std::atomic<uint64_t> error_count_ = 0;
 
   // Guards the two offsets, and orders the changes that they cause to the session's interrupt flag.
   std::mutex cancel_mutex_;
@@ -160,6 +157,8 @@ class ClientChannel final : public sql::Client {
   uint64_t request_offset_ = 0;
   // Requests that start before it are cancelled.
   uint64_t cancel_offset_ = 0;
+  // The current request was cancelled before it was read, and input that followed the cancellation may be buffered.
+  std::atomic<bool> has_input_after_cancellation_ = false;
 
   // The LSN covers all held output so far, and `needs_leadership` that since the last Flush.
   engine::OutputBarrier barrier_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "engine/sql_state.h"
-#include "rpc/session_stream.h"
 #include "runtime/fiber.h"
 
 namespace hexad::server {
@@ -43,21 +42,9 @@ bool ConnectionRegistry::CancelStatement(CancelKey key, uint64_t input_offset) {
 }
 
 void ConnectionRegistry::CancelSession(engine::SessionId session_id) {
-  std::unique_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(session_id);
-  if (found == entries_.end()) return;
-  const std::shared_ptr<Connection> target = found->second.connection;
-  ClientChannel& channel = target->channel_;
-  const uint64_t error_count = channel.GetErrorCount();
-  channel.CancelRequests(/*input_offset=*/0);
-  lock.unlock();
-  if (target->proxied_stream_ == nullptr) return;
-  RunOnLoop(*target->loop_, [&] {
-    target->proxied_stream_->WaitForLinkInput();
-    // One cancellation must not fail two requests.
-    if (target->session_ != nullptr && channel.GetErrorCount() == error_count)
-      channel.CancelRequests(/*input_offset=*/0);
-  });
+  if (found != entries_.end()) found->second.connection->channel_.CancelRequests(/*input_offset=*/0);
 }
 
 size_t ConnectionRegistry::GetCount() {

@@ -32,7 +32,7 @@ class ConnectionRegistry {
   void Remove(engine::SessionId session_id);
   // Returns false unless both parts of `key` match. See ClientChannel::CancelRequests for `input_offset`.
   bool CancelStatement(CancelKey key, uint64_t input_offset);
-  // For pg_cancel_backend. If the session is proxied, this suspends until its loop has read the link's input.
+  // For pg_cancel_backend. It misses a proxied request that the link has yet to read.
   void CancelSession(engine::SessionId session_id);
   size_t GetCount();
 
@@ -70,10 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   Connection(ConnectionContext& context, std::unique_ptr<Stream> stream);
 
   // See OutputQueue::UseLink.
-  void UseLink(SessionStream& stream, CommitReleaser& releaser) {
-    proxied_stream_ = &stream;
-    output_.UseLink(stream, releaser);
-  }
+  void UseLink(SessionStream& stream, CommitReleaser& releaser) { output_.UseLink(stream, releaser); }
   // Runs the handshake. Returns false after serving a cancel request or sending a refusal. Suspends.
   bool Authenticate(const std::optional<ProxiedOrigin>& origin);
   // Serves the session on the current loop. Returns false once the connection has ended, and true if `should_move`
@@ -105,8 +102,6 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   ConnectionContext& context_;
   std::atomic<EventLoop*> loop_ = EventLoop::GetCurrent();
   const std::unique_ptr<Stream> stream_;
-  // `stream_` if the session is proxied, and otherwise null.
-  const SessionStream* proxied_stream_ = nullptr;
   MessageReader reader_;
   OutputQueue output_;
   ClientChannel channel_;

@@ -179,7 +179,7 @@ struct SessionOptions {
   std::function<void()> terminate;
   // The session behaves as on a replica even after its server has been promoted.
   bool stays_read_only = false;
-  // Optional. This session's pg_cancel_backend calls it instead of interrupting the target directly. May suspend.
+  // Optional. This session's pg_cancel_backend calls it instead of interrupting the target directly.
   std::function<void(engine::SessionId)> cancel_session{};
 };
 

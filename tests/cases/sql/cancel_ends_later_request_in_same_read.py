@@ -1,0 +1,43 @@
+#!/usr/bin/python3
+"""A completed cancel request ends a later statement that a busy thread reads together with an earlier request.
+
+Usage: cancel_ends_later_request_in_same_read.py BINARY [control]. The control omits the large INSERT.
+"""
+import time
+
+from psycopg.conninfo import conninfo_to_dict
+
+from harness import SYNC, Cluster, Connection, Fault, encode_message, encode_query, run_case
+
+SETTINGS = ["server.max_spin_duration=0us", "storage.max_spin_duration=0us"]
+SESSION_COUNT = 4
+
+
+def check_cancellation(cluster: Cluster, is_control: bool) -> None:
+    loader = cluster.open_connection()
+    loader.run_query("CREATE TABLE payments (id int); CREATE TABLE imports (id int)")
+    cancelled_count = 0
+    # Each row count is a new query shape, so each INSERT is parsed.
+    for row_count, arguments in enumerate([[], ["--proxy"]] * 3, 240_000):
+        options = conninfo_to_dict(cluster.run_command("local", "dsn", *arguments))
+        sessions = [Connection(options) for _ in range(SESSION_COUNT)]
+        insert = "INSERT INTO imports VALUES " + ",".join(f"({index})" for index in range(row_count))
+        loader.send_messages(encode_query("SELECT 1" if is_control else insert))
+        time.sleep(0.1)
+        for session in sessions:
+            session.send_messages(encode_message(b"C", b"Sstatement\0"), SYNC)
+            session.send_cancel_request()
+        time.sleep(0.1)
+        for session in sessions:
+            session.send_messages(encode_query("INSERT INTO payments VALUES (1)"))
+        for connection in (loader, *sessions):
+            connection.read_result()
+        sqlstates = [session.read_result(check=False).sqlstate for session in sessions]
+        print(f"arguments={arguments} sqlstates={sqlstates}")
+        cancelled_count += sqlstates.count("57014")
+    if cancelled_count:
+        raise Fault("no effect on a request sent after the cancel connection closed",
+                    f"57014 for {cancelled_count} INSERTs")
+
+
+run_case(check_cancellation, settings=SETTINGS, proxy_count=1)
