@@ -10,4 +10,4 @@
 
 **Test.** `operator/init_refuses_damaged_process_file`, which failed before.
 
-**Cost.** If every controller's file is invalid, the layout check is skipped, as it is if they are all missing.
+**Cost.** If every controller's file is invalid, the layout is [checked only if etcd answers](bug_init_skips_layout_check.md).

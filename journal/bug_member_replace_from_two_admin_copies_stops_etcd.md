@@ -6,6 +6,8 @@
 
 **Cause.** The lock is on each copy of the directory.
 
-**Fix.** None was tried. It needs a lock in etcd.
+**Fix.** The command takes the join lock in etcd, checks the majority under it, and renews it before each removal.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, which failed before.
+
+**Cost.** A failed command delays others by 15 s. etcd cannot make a removal conditional, so a pause of over 15 s just after a renewal can still race.

@@ -48,21 +48,43 @@ std::string DescribeReplacementProblem(ClusterClient& client, const ProcessConfi
                      member_count / 2 + 1, healthy_count);
 }
 
+// Returns an empty string if `lock` is held, and the other members had a majority under it. Otherwise the problem.
+std::string LockAndCheckMajority(ClusterClient& client, const ProcessConfig& member, MemberChangeLock& lock) {
+  // Also before the lock, so that a command that is refused does not delay rejoins.
+  if (std::string problem = DescribeReplacementProblem(client, member); !problem.empty()) return problem;
+  if (const absl::Status status = lock.AcquireLock(); !status.ok()) {
+    return fmt::format("cannot lock etcd's members: {}", GetMessage(status));
+  }
+  return DescribeReplacementProblem(client, member);
+}
+
 void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& member) {
   CheckSiteNames(cluster, client);
-  // Concurrent commands would each count the members that the others remove.
+  // Unlike the lock in etcd, this one has no timeout.
   std::optional<DirectoryLock> lock(std::in_place, cluster.GetAdminDirectory().path);
-  WaitForPrecondition([&] { return DescribeReplacementProblem(client, member); });
+  // Concurrent commands would each count the members that the others remove.
+  MemberChangeLock etcd_lock(client.GetEtcd(), member.name, kMemberRequestTimeout);
+  WaitForPrecondition([&] {
+    std::string problem = LockAndCheckMajority(client, member, etcd_lock);
+    if (!problem.empty()) etcd_lock.ReleaseLock();
+    return problem;
+  });
   const auto records = LoadMemberRecords(client.GetEtcd(), GetTime() + kRequestTimeout);
   const bool may_move = !records.ok() || !HasRecordedAddress(*records, member);
   // etcd 3.4 panics if it is asked for its status after its removal.
   if (cluster.GetConfig().is_local) LocalCluster(cluster).KillProcesses({&member});
   // A request is lost if it coincides with an election, which the removal of the leader itself causes.
-  WaitForPrecondition([&] {
-    const absl::Status status = AssignEtcdName(client.GetEtcd(), cluster.GetConfig(), member,
-                                               std::bind_front(&ClusterClient::IsEtcdMemberHealthy, &client));
+  // A failed removal may still take effect, so an error leaves `etcd_lock` to its timeout.
+  WaitForPrecondition([&]() -> std::string {
+    if (!etcd_lock.RenewLock().ok()) {
+      if (std::string problem = LockAndCheckMajority(client, member, etcd_lock); !problem.empty()) return problem;
+    }
+    const absl::Status status =
+        AssignEtcdName(client.GetEtcd(), cluster.GetConfig(), member,
+                       std::bind_front(&ClusterClient::IsEtcdMemberHealthy, &client), etcd_lock);
     return status.ok() ? "" : fmt::format("cannot remove the etcd member {}: {}", member.name, GetMessage(status));
   });
+  etcd_lock.ReleaseLock();
   // EditAndInitialize takes the same lock.
   lock.reset();
   // No process file may list fewer members than etcd has voters, so the excess voters have been removed first.

@@ -21,6 +21,20 @@ bool HasFewerMembers(const ClusterDirectory& cluster, const std::optional<Cluste
   return previous && CountEtcdMembers(cluster.GetConfig()) < CountEtcdMembers(*previous);
 }
 
+// True if process files have been generated, but none shows the previous layout.
+bool IsPreviousLayoutUnknown(const ClusterDirectory& cluster, const std::optional<ClusterConfig>& previous) {
+  const ProcessDirectory admin_directory{cluster.GetFile().parent_path() / kOperatorName};
+  return !previous && std::filesystem::exists(admin_directory.GetCaFile()) &&
+         std::filesystem::exists(admin_directory.GetCredentialsFile());
+}
+
+// The command continues, because etcd may need the regenerated process files to start.
+void WarnOfSkippedCheck(std::string_view subject, const absl::Status& error) {
+  fmt::print(stderr,
+             "warning: cannot check {}, as no controller has a valid process.toml and etcd does not answer: {}\n",
+             subject, GetMessage(error));
+}
+
 [[noreturn]] void RefuseUnconfirmedChange(const std::string& change, const absl::Status& error) {
   throw CommandError(
       "{}, and etcd cannot confirm that this fits the cluster: {}. Nothing was changed. Undo the edit or, for a "
@@ -30,11 +44,12 @@ bool HasFewerMembers(const ClusterDirectory& cluster, const std::optional<Cluste
 
 void CheckMemberCount(const ClusterDirectory& cluster, ClusterClient& client) {
   const std::optional<ClusterConfig> previous = cluster.LoadGeneratedConfig();
-  if (!HasFewerMembers(cluster, previous)) return;
+  if (!HasFewerMembers(cluster, previous) && !IsPreviousLayoutUnknown(cluster, previous)) return;
   const size_t member_count = CountEtcdMembers(cluster.GetConfig());
   const std::string description = fmt::format("{} has {} [[etcd]] tables", cluster.GetFile().string(), member_count);
   const auto voters = client.GetEtcd().ListMembers(GetTime() + kRequestTimeout);
   if (!voters.ok()) {
+    if (!previous) return WarnOfSkippedCheck("the number of etcd members", voters.status());
     RefuseUnconfirmedChange(fmt::format("{} instead of {}", description, CountEtcdMembers(*previous)), voters.status());
   }
   if (voters->size() <= member_count) return;
@@ -48,12 +63,13 @@ void CheckMemberCount(const ClusterDirectory& cluster, ClusterClient& client) {
 
 void CheckSiteNames(const ClusterDirectory& cluster, ClusterClient& client) {
   const std::optional<ClusterConfig> previous = cluster.LoadGeneratedConfig();
-  if (!HasOtherSites(cluster, previous)) return;
+  if (!HasOtherSites(cluster, previous) && !IsPreviousLayoutUnknown(cluster, previous)) return;
   const std::vector<std::string> sites = cluster.GetConfig().ListSites();
   const std::string description =
       fmt::format("{} has the sites {}", cluster.GetFile().string(), fmt::join(sites, ", "));
   const auto view = client.GetStore().ReadVolume(0, GetTime() + kRequestTimeout);
   if (!view.ok()) {
+    if (!previous) return WarnOfSkippedCheck("the site names", view.status());
     RefuseUnconfirmedChange(fmt::format("{} instead of {}", description, fmt::join(previous->ListSites(), ", ")),
                             view.status());
   }
@@ -74,7 +90,8 @@ void CheckLayout(const ClusterDirectory& cluster, ClusterClient& client) {
 
 bool NeedsLayoutCheck(const ClusterDirectory& cluster) {
   const std::optional<ClusterConfig> previous = cluster.LoadGeneratedConfig();
-  return HasOtherSites(cluster, previous) || HasFewerMembers(cluster, previous);
+  return HasOtherSites(cluster, previous) || HasFewerMembers(cluster, previous) ||
+         IsPreviousLayoutUnknown(cluster, previous);
 }
 
 }  // namespace hexad

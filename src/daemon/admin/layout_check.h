@@ -1,6 +1,7 @@
 // Refuses edits of the cluster file that contradict what etcd records: the volume's sites, and the number of voters.
 // Each function asks etcd only if the process files were generated with other sites or more members. It suspends, and
-// throws CommandError unless etcd then answers and agrees.
+// throws CommandError unless etcd then answers and agrees. It also asks if no controller's process file is valid,
+// and then only warns if etcd does not answer.
 #pragma once
 
 #include "config/cluster_directory.h"

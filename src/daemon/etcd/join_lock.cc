@@ -1,6 +1,7 @@
 #include "daemon/etcd/join_lock.h"
 
 #include <algorithm>
+#include <random>
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
@@ -11,13 +12,21 @@ namespace {
 // The value is "NAME ID": the holder, and the identity that it replaces (0 if it had none).
 constexpr const char* kLockKey = "/hexad/etcd_join_lock";
 constexpr Duration kHoldTimeout = 15s;
+constexpr Duration kCommandWaitTimeout = 3 * kHoldTimeout;
 constexpr Duration kPollPeriod = 100ms;
 
 std::string FormatHolder(const std::string& name, uint64_t old_id) { return fmt::format("{} {}", name, old_id); }
 
-}  // namespace
+// No member has such a name.
+std::string GenerateCommandName() {
+  std::random_device random;
+  return fmt::format("command/{:016x}", std::uniform_int_distribution<uint64_t>()(random));
+}
 
-absl::Status AcquireJoinLock(metadata::EtcdClient& etcd, const std::string& member_name, Duration request_timeout) {
+// Returns the lock's new revision. Does not wait for a holder named `member_name` or `preempted_name`.
+absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const std::string& member_name,
+                                             const std::string& preempted_name, Duration request_timeout,
+                                             TimePoint deadline) {
   metadata::Revision seen_revision = 0;
   for (TimePoint seen_time;; Sleep(kPollPeriod)) {
     HEXAD_ASSIGN_OR_RETURN(const auto read, etcd.Execute({.reads = {{.key = kLockKey}}}, GetTime() + request_timeout));
@@ -33,15 +42,52 @@ absl::Status AcquireJoinLock(metadata::EtcdClient& etcd, const std::string& memb
     const std::string holder = lock.value.substr(0, lock.value.find(' '));
     const uint64_t holder_id = find_started_id(holder);
     const bool has_holder_joined = holder_id != 0 && FormatHolder(holder, holder_id) != lock.value;
-    if (!holder.empty() && holder != member_name && !has_holder_joined && GetTime() < seen_time + kHoldTimeout)
-      continue;
+    if (!holder.empty() && holder != member_name && holder != preempted_name && !has_holder_joined &&
+        GetTime() < seen_time + kHoldTimeout) {
+      if (GetTime() < deadline) continue;
+      return MakeError(absl::StatusCode::kDeadlineExceeded, "{} is still changing etcd's members", holder);
+    }
 
     const metadata::KeyValueTransaction claim{
         .comparisons = {{kLockKey, lock.modified_revision}},
         .writes = {{.key = kLockKey, .value = FormatHolder(member_name, find_started_id(member_name))}}};
     HEXAD_ASSIGN_OR_RETURN(const auto result, etcd.Execute(claim, GetTime() + request_timeout));
-    if (result.comparisons_held) return absl::OkStatus();
+    if (result.comparisons_held) return result.revision;
   }
+}
+
+}  // namespace
+
+absl::Status AcquireJoinLock(metadata::EtcdClient& etcd, const std::string& member_name, Duration request_timeout) {
+  return ClaimLock(etcd, member_name, /*preempted_name=*/"", request_timeout, kNoDeadline).status();
+}
+
+MemberChangeLock::MemberChangeLock(metadata::EtcdClient& etcd, std::string replaced_name, Duration request_timeout)
+    : etcd_(etcd),
+      replaced_name_(std::move(replaced_name)),
+      holder_name_(GenerateCommandName()),
+      request_timeout_(request_timeout) {}
+
+absl::Status MemberChangeLock::AcquireLock() {
+  HEXAD_ASSIGN_OR_RETURN(
+      revision_, ClaimLock(etcd_, holder_name_, replaced_name_, request_timeout_, GetTime() + kCommandWaitTimeout));
+  return absl::OkStatus();
+}
+
+absl::Status MemberChangeLock::RenewLock() { return WriteValue(FormatHolder(holder_name_, 0)); }
+
+void MemberChangeLock::ReleaseLock() {
+  if (revision_ != 0) WriteValue("").IgnoreError();
+  revision_ = 0;
+}
+
+absl::Status MemberChangeLock::WriteValue(const std::string& value) {
+  const metadata::KeyValueTransaction update{.comparisons = {{kLockKey, revision_}},
+                                             .writes = {{.key = kLockKey, .value = value}}};
+  HEXAD_ASSIGN_OR_RETURN(const auto result, etcd_.Execute(update, GetTime() + request_timeout_));
+  if (!result.comparisons_held) return absl::AbortedError("another command or member has taken the join lock");
+  revision_ = result.revision;
+  return absl::OkStatus();
 }
 
 }  // namespace hexad

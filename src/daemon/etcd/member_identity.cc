@@ -201,7 +201,7 @@ absl::StatusOr<Peers> ListEtcdVoters(metadata::EtcdClient& etcd) {
 }
 
 absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member,
-                            const std::function<bool(const std::string&)>& is_healthy) {
+                            const std::function<bool(const std::string&)>& is_healthy, MemberChangeLock& lock) {
   HEXAD_ASSIGN_OR_RETURN(Roster roster, LoadRoster(etcd));
   const Peers identities = ListIdentities(member, roster.peers);
   // The members that have been assigned a name, and have not started yet, will be voters too.
@@ -218,8 +218,10 @@ absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& con
   }
   // The records come first, so that no former host can take the name once its identity is gone.
   HEXAD_RETURN_IF_ERROR(SaveRecords(etcd, member, former_members, roster));
-  for (const metadata::EtcdMember& peer : removed_peers)
+  for (const metadata::EtcdMember& peer : removed_peers) {
+    HEXAD_RETURN_IF_ERROR(lock.RenewLock());
     HEXAD_RETURN_IF_ERROR(RemoveVoter(etcd, config, member, peer.id, roster));
+  }
   return absl::OkStatus();
 }
 

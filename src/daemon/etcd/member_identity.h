@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "daemon/etcd/join_lock.h"
 #include "metadata/etcd_client.h"
 #include "runtime/environment.h"
 
@@ -24,8 +25,9 @@ absl::StatusOr<std::vector<metadata::EtcdMember>> ListEtcdVoters(metadata::EtcdC
 // for `member`, and marks the records of unlisted names without an identity as removed. `config` must be the current
 // cluster file, and its other healthy members must be a majority of it.
 // Voters for whose client address `is_healthy` is false go first, and then those in the site of `member`.
+// The caller has checked that majority under `lock`, which is renewed before each removal.
 absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& config, const ProcessConfig& member,
-                            const std::function<bool(const std::string&)>& is_healthy);
+                            const std::function<bool(const std::string&)>& is_healthy, MemberChangeLock& lock);
 
 // For a member that runs as `member_id`: brings its record and etcd's own list up to date with its addresses.
 absl::Status RegisterEtcdAddresses(metadata::EtcdClient& etcd, const ProcessConfig& member, uint64_t member_id);
