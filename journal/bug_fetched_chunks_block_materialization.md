@@ -13,3 +13,8 @@ snapshot holds does not count: a recovery must be able to fetch tails while the 
 **Test.** `disks/fetched_chunks_block_materialization`, which failed before.
 
 **Cost.** On a nearly full disk, fetching and materialization take turns.
+
+**What remains.** An independent, model-run test of the fix reached the same state in two other ways, which are expected failures:
+with an open snapshot (`disks/snapshot_defeats_fetch_limit`), and with detached chunks that attach at once
+(`disks/attached_chunks_block_materialization`). Materializing a prefix of the backlog was examined, and not built: by then only 1/8
+reserve is usable, which with these small reserves is less than one WAL file.

@@ -27,19 +27,24 @@ without any read quorum.
 - After a snapshot has timed out, that node's snapshots use a separate connection, and no longer stall its polls. If one times out
   there while the node answers polls, the controller sends only the revision, and the node reads etcd. That also works if every
   controller has the fault.
-- The controller record says how many segments and nodes its author does not reach. A standby whose own counts have been lower
-  for 10 s takes over. That covers dropped replies, and partitions that affect only some controllers.
+- The controller record says of how many segments its author reaches no read quorum. A standby whose own count has been lower
+  for 10 s takes over.
+
+Comparing the counts of unreachable nodes too was undone. An independent, model-run test showed that it moved the role to a controller
+that reached nodes which the writer did not, so nothing replaced them: `core/preemption_prevents_repair_for_writer` and
+`core/preemption_removes_voters_that_writer_needs`.
 
 **Why no commit is at risk.** A node installs only whole states of etcd in revision order, from either source. A preempted
 controller is in the position of a paused one: its next update fails its comparison.
 
 **Tests.** `core/mtu_fault_at_controller_prevents_repair` and `core/mtu_fault_on_one_link_prevents_repair`. In `ControllerTest`:
-`RepairsIfLargeRequestsOfEveryControllerAreDropped`, `ControllerWithoutReadQuorumsIsReplacedOnce`,
-`ControllerOfThirdSiteRepairsIfTwoSitesAreDisconnected` and, against needless takeovers, `NodeFailuresThatEveryControllerSeesCauseNoTakeover`.
+`RepairsIfLargeRequestsOfEveryControllerAreDropped`, `ControllerWithoutReadQuorumsIsReplacedOnce`
+and, against needless takeovers, `NodeFailuresThatEveryControllerSeesCauseNoTakeover`.
 
 **Cost.** One new protobuf field. A controller of 0.2.0 ignores it and writes none, so it neither preempts nor is preempted.
 One further connection to a node after a snapshot's timeout. Behind the fault, the first snapshot still makes its node silent for
 a few seconds, which can restart a repair, and each later step takes 2 s longer.
 
 **What remains.** A node that gets large packets from neither the controller nor etcd learns of no membership, so no copy is built
-on it until the fault ends.
+on it until the fault ends. While only the link between the active controller's site and another is cut, nothing is repaired in that
+other site (KnownIssue.RepairWaitsWhileTwoSitesAreDisconnected). Planning does not consider which nodes the writer reaches.

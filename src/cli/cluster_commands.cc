@@ -13,6 +13,7 @@
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
+#include "runtime/host/subprocess.h"
 #include "runtime/synchronization.h"
 #include "tools/local/local_cluster.h"
 
@@ -148,9 +149,9 @@ const ProcessConfig& GetProxy(const ClusterDirectory& cluster, const std::string
   if (const ProcessList proxies = config.ListProcesses(ProcessKind::kProxy); !proxies.empty()) return *proxies.front();
   throw CommandError(
       "--proxy: the cluster has no proxy. {}",
-      config.is_local
-          ? fmt::format("`hexad local up --dir {} --proxies 1` adds one", cluster.GetFile().parent_path().string())
-          : fmt::format("Add a [[proxy]] table to {}, and run `hexad init`", cluster.GetFile().string()));
+      config.is_local ? fmt::format("`hexad local up --dir {} --proxies 1` adds one",
+                                    QuoteShellArgument(cluster.GetFile().parent_path()))
+                      : fmt::format("Add a [[proxy]] table to {}, and run `hexad init`", cluster.GetFile().string()));
 }
 
 }  // namespace

@@ -19,20 +19,15 @@ constexpr int kPreemptionTimeoutCount = 5;
 
 pb::ControllerRecord::Reachability ComputeReachability(const ClusterState& state) {
   pb::ControllerRecord::Reachability reachability;
-  reachability.set_unreachable_node_count(std::ranges::count_if(
-      state.GetNodes(), [](const auto& entry) { return !entry.second.IsUp() && !entry.second.record.is_removed(); }));
-  if (reachability.unreachable_node_count() == 0) return reachability;
+  const auto is_unreachable = [](const auto& entry) {
+    return !entry.second.IsUp() && !entry.second.record.is_removed();
+  };
+  if (std::ranges::none_of(state.GetNodes(), is_unreachable)) return reachability;
   reachability.set_unreachable_segment_count(std::ranges::count_if(state.GetSegments(), [&](const Segment& segment) {
     return !segment.rule.IsReadQuorum(segment.rule.SelectMembers(
         [&](size_t index) { return state.GetNodes().at(segment.rule.GetMembers()[index].node()).IsUp(); }));
   }));
   return reachability;
-}
-
-bool IsReachabilityBetter(const pb::ControllerRecord::Reachability& left,
-                          const pb::ControllerRecord::Reachability& right) {
-  return std::pair(left.unreachable_segment_count(), left.unreachable_node_count()) <
-         std::pair(right.unreachable_segment_count(), right.unreachable_node_count());
 }
 
 }  // namespace
@@ -90,7 +85,7 @@ void Leadership::RefreshReachability() {
 }
 
 bool Leadership::CheckPreemption() {
-  if (!IsReachabilityBetter(reachability_, view_.controller.reachability())) {
+  if (reachability_.unreachable_segment_count() >= view_.controller.reachability().unreachable_segment_count()) {
     better_reachability_since_ = kNoDeadline;
     return false;
   }
@@ -128,9 +123,9 @@ absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
     RecordProbe("controller.takeover");
     spdlog::info("{} is now the active controller", options_.name);
     if (better_reachability_since_ != kNoDeadline) {
-      spdlog::info("{} storage nodes were unreachable from {}, and {} are from this controller",
-                   view_.controller.reachability().unreachable_node_count(), GetActiveName(),
-                   reachability_.unreachable_node_count());
+      spdlog::info("{} segments had no read quorum from {}, and {} have none from this controller",
+                   view_.controller.reachability().unreachable_segment_count(), GetActiveName(),
+                   reachability_.unreachable_segment_count());
     }
   }
   better_reachability_since_ = kNoDeadline;

@@ -16,14 +16,15 @@ CASE_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = CASE_DIRECTORY.parents[1]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
 SUPPORT_MODULES = {"deployed_cluster", "harness", "isolated_cluster", "local_cluster", "reused_pages", "site_network",
-                   "status_page", "unread_requests"}
+                   "link_faults", "status_page", "unread_requests"}
 CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob("*/*.py")
                if path.stem not in SUPPORT_MODULES)
 KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
 RACE_CASES = {"operator/resumed_verification_loses_damage_report",
-              "operator/member_replace_from_two_admin_copies_stops_etcd"}
+              "disks/attached_chunks_block_materialization", "sql/cancel_at_sync_breaks_psycopg_connection",
+              "sql/jdbc_batch_loses_cancel_on_busy_thread"}
 TIMEOUT_S = 780
 
 

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <unordered_set>
+#include <utility>
 
 #include "daemon/etcd/raft_log.h"
 #include "daemon/etcd/raft_records.pb.h"
@@ -135,6 +136,9 @@ class DatabaseReader {
     const uint64_t offset = page_id * page_bytes_;
     const auto header = DecodeStructure<PageHeader>(ReadBytes(file_, path_, offset, sizeof(PageHeader)));
     if (!header || header->page_id != page_id || page_id + header->overflow_page_count >= page_count_) return "";
+    for (uint64_t index = 1; index <= header->overflow_page_count; ++index) {
+      if (!visited_page_ids_.insert(page_id + index).second) return "";
+    }
     return ReadBytes(file_, path_, offset, (uint64_t{header->overflow_page_count} + 1) * page_bytes_);
   }
 
@@ -143,26 +147,29 @@ class DatabaseReader {
     const auto header = DecodeStructure<PageHeader>(page);
     if (!header || (header->flags != kBranchPageFlag && header->flags != kLeafPageFlag)) return false;
     static_assert(sizeof(BranchElement) == sizeof(LeafElement));
+    std::string_view previous_key;
     for (size_t index = 0; index < header->element_count; ++index) {
       const size_t offset = sizeof(PageHeader) + index * sizeof(LeafElement);
       if (header->flags == kBranchPageFlag) {
         const auto element = DecodeStructure<BranchElement>(page, offset);
         if (!element || offset + element->key_offset + element->key_bytes > page.size()) return false;
         pending_pages_.emplace_back(element->child_page_id, bucket_name);
-      } else if (!VisitLeafElement(page, offset, bucket_name)) {
+      } else if (!VisitLeafElement(page, offset, bucket_name, previous_key)) {
         return false;
       }
     }
     return true;
   }
 
-  bool VisitLeafElement(std::string_view page, size_t offset, std::string_view bucket_name) {
+  bool VisitLeafElement(std::string_view page, size_t offset, std::string_view bucket_name,
+                        std::string_view& previous_key) {
     const auto element = DecodeStructure<LeafElement>(page, offset);
     if (!element || element->key_bytes == 0) return false;
     const size_t key_offset = offset + element->key_offset;
     if (key_offset + element->key_bytes + element->value_bytes > page.size()) return false;
     const std::string_view key = page.substr(key_offset, element->key_bytes);
     const std::string_view value = page.substr(key_offset + key.size(), element->value_bytes);
+    if (key <= std::exchange(previous_key, key)) return false;
     // etcd has no nested buckets.
     if (!bucket_name.empty()) return VisitValue(bucket_name, key, value);
     const auto bucket = DecodeStructure<BucketHeader>(value);

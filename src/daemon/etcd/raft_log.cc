@@ -86,7 +86,10 @@ absl::Status RaftLog::ReadNewRecords() {
   return absl::OkStatus();
 }
 
-absl::Status RaftLog::ReadAllRecords() { return ReadFromFile(ListFileNames()); }
+absl::Status RaftLog::ReadAllRecords() {
+  verifies_file_chain_ = true;
+  return ReadFromFile(ListFileNames());
+}
 
 std::vector<std::pair<uint64_t, uint64_t>> RaftLog::ListCommittedSnapshots() const {
   auto snapshots = snapshots_;
@@ -103,6 +106,9 @@ absl::Status RaftLog::ReadFromFile(std::span<const std::string> file_names) {
   for (const std::string& name : file_names) {
     if (std::exchange(file_name_, name) != name) offset_ = 0;
     HEXAD_RETURN_IF_ERROR(ReadRecordsOfFile());
+    // etcd syncs a file's first records before it gives the file its name, so no crash leaves one without any.
+    if (offset_ == 0)
+      return MakeError(absl::StatusCode::kDataLoss, "{} has no first record", (directory_ / name).string());
   }
   return absl::OkStatus();
 }
@@ -132,6 +138,10 @@ bool RaftLog::ApplyRecord(std::string_view frame) {
   Record record;
   if (!record.ParseFromArray(frame.data(), static_cast<int>(frame.size())) || !record.has_type()) return false;
   if (record.type() != Record::CHECKSUM && record.checksum() != ComputeChecksum(record.data(), checksum_)) return false;
+  // A file starts with the last checksum of its predecessor. As in etcd, zero means that there is none.
+  if (record.type() == Record::CHECKSUM && verifies_file_chain_ && checksum_ != 0 && record.checksum() != checksum_) {
+    return false;
+  }
   checksum_ = record.checksum();
   if (record.type() == Record::METADATA) {
     member_id_ = ParseData<pb::etcd::Metadata>(record).member_id();

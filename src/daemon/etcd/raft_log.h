@@ -59,6 +59,8 @@ class RaftLog {
   std::string file_name_;
   uint64_t offset_ = 0;
   uint32_t checksum_ = 0;
+  // False for ReadNewRecords, which may read the files out of order.
+  bool verifies_file_chain_ = false;
 
   uint64_t member_id_ = 0;
   uint64_t term_ = 0;

@@ -184,9 +184,10 @@ void ManifestStore::ReleaseFiles() {
   // every commit.
   if (copies_.GetDiskSpace().IsShortOfSpace()) copies_.DeleteRemovedCopies({});
   // Detached chunks were never acknowledged, so a hole that stays open need not hold the WAL.
-  // On a nearly full disk, the transfer that closes the hole needs their space.
+  // On a nearly full disk, the transfer that closes the hole needs their space. Trimming sooner would repeat transfers.
+  const DiskSpaceMonitor& space = copies_.GetDiskSpace();
   const uint64_t max_detached_bytes = std::min(2 * copies_.GetOptions().max_replay_bytes,
-                                               copies_.GetDiskSpace().GetSpareWalLimit().value_or(UINT64_MAX));
+                                               space.IsShortOfSpace() ? space.GetReclaimingWalBytes() : UINT64_MAX);
   const WalFileNumber first_file = std::max(wal_.GetFirstIntactFile(), wal_.FindFileWithin(max_detached_bytes));
   for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimDetached(first_file);
   // The chunk that revealed a divergence may never arrive again.

@@ -242,7 +242,9 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
     if (oldest_file < first_replay_file && chain.GetOldestFile(target) > oldest_file) return copy;
     const bool is_old = GetTime() - copy->materialization_time > threshold_ratio * max_age;
     const uint64_t bytes = chain.GetRedoBytes(chain.GetBase(), target);
-    const bool needs_space = IsBacklogAtDiskLimit() || (space.IsReclaiming() && copy->unfinished_transfer);
+    const bool has_paused_transfer =
+        copy->unfinished_transfer && chain.GetTail() < copy->unfinished_transfer->new_base.lsn;
+    const bool needs_space = IsBacklogAtDiskLimit() || (space.IsReclaiming() && has_paused_transfer);
     if ((needs_memory || is_old || needs_space) && bytes > selected_bytes) {
       selected = copy;
       selected_bytes = bytes;

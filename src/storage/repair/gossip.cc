@@ -296,7 +296,9 @@ bool Gossip::RunRound(SegmentCopy& copy) {
   if (!copy.state.IsFilling()) return copy.chain.GetTail() >= GetHighestScl(peers);
 
   store_.GetWal().WaitUntilDurable(store_.GetWal().GetAppendPosition());
-  if (!is_current() || copy.chain.GetScl() < GetHighestScl(peers)) return false;
+  // Chunks above VDL may be only on peers that cannot deliver them.
+  const Lsn required_lsn = std::min(GetHighestScl(peers), store_.GetEpochs().GetDurableLsn());
+  if (!is_current() || copy.chain.GetScl() < required_lsn) return false;
   // This only decides when a learner is worth promoting. Step 4 of the membership change makes that safe (I10).
   if (rule.IsReadQuorum(SelectCompletePeers(peers))) {
     copy.state.FinishFilling();

@@ -109,8 +109,9 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
   });
 
   bool was_blocked = false;
-  TimePoint isolation_deadline = kNoDeadline;
+  Duration isolation_duration{};
   while (true) {
+    const TimePoint start_time = GetTime();
     const Availability availability = log_writer_->MonitorNodes(period);
     if (is_stopped_) SleepUntil(kNoDeadline);
     const bool is_blocked = availability.IsBlocked();
@@ -127,10 +128,10 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
       AppendEmptyCommit();
     }
     // Cut off from etcd and from storage, it cannot learn of its successor, and its clients must go and look.
-    // The time counts from the first observation, because a jump of the clock itself times out the append streams.
+    // Each check counts as one period at most, because a jump of the clock itself times out the append streams.
     const bool is_isolated = !lease_.IsValid() && availability.is_isolated;
-    isolation_deadline = is_isolated ? std::min(isolation_deadline, GetTime() + options.lease_wait / 2) : kNoDeadline;
-    if (GetTime() > isolation_deadline) Depose("neither etcd nor a read quorum is reachable");
+    isolation_duration = is_isolated ? isolation_duration + std::min<Duration>(GetTime() - start_time, period) : 0ns;
+    if (isolation_duration > options.lease_wait / 2) Depose("neither etcd nor a read quorum is reachable");
     if (log_writer_->GetLastLsn().GetCounter() > Lsn::kMaxCounter - kReservedLsnCount) StartSwitchover("");
   }
 }

@@ -13,7 +13,7 @@ import time
 import harness
 
 JUMP_S = 3
-JUMP_COUNT = 60
+JUMP_COUNT = 90
 CLIENT_COUNT = 4
 LIBRARY_SOURCE = """
 #include <fcntl.h>
@@ -76,6 +76,9 @@ def find_fault(binary: str, is_control: bool) -> str | None:
             raise harness.SetupError("expected server-a1 to commit without etcd")
         for jump_number in range(1, JUMP_COUNT + 1):
             os.pwrite(offset_descriptor, struct.pack("q", 0 if is_control else jump_number * JUMP_S), 0)
+            if jump_number % 3 == 2:  # The next jump follows while the append streams reconnect.
+                time.sleep(0.02)
+                continue
             time.sleep(0.5)
             if not harness.wait_until(lambda: try_commit(dsn), 31, 0.5):
                 print(*(line for line in cluster.read_log("server-a1").splitlines() if "restarting" in line))

@@ -1,0 +1,50 @@
+#!/usr/bin/python3
+"""A cancel request that fails the commit at Sync leaves a psycopg 3.1 connection unusable after executemany.
+
+Usage: cancel_at_sync_breaks_psycopg_connection.py BINARY [control]. The control cancels after executemany returns.
+"""
+import collections
+import logging
+import os
+import random
+import threading
+
+import psycopg
+
+from harness import Cluster, Fault, run_case
+
+SETTINGS = ["server.max_spin_duration=0us", "storage.max_spin_duration=0us"]
+ATTEMPT_COUNT = 2500
+MAX_CANCEL_DELAY_S = 0.004
+
+
+def check_cancellation(cluster: Cluster, is_control: bool) -> None:
+    logging.disable(logging.WARNING)
+    cluster.open_connection().run_query("CREATE TABLE payments (id bigint)")
+    dsn = os.environ.get("REFERENCE_DSN") or cluster.run_command("local", "dsn")
+    connection = psycopg.connect(dsn, autocommit=True)
+    result_counts: collections.Counter[str] = collections.Counter()
+    unusable_count = 0
+    for _ in range(ATTEMPT_COUNT):
+        timer = threading.Timer(random.random() * MAX_CANCEL_DELAY_S, connection.cancel)
+        if not is_control:
+            timer.start()
+        result = "success"
+        try:
+            connection.cursor().executemany("INSERT INTO payments VALUES (%s)", [[1]] * 50)
+        except (psycopg.Error, IndexError) as error:
+            result = getattr(error, "sqlstate", None) or repr(error)
+        if is_control:
+            timer.start()
+        timer.join()
+        result_counts[result] += 1
+        if result not in ("success", "57014"):
+            unusable_count += connection.pgconn.pipeline_status != psycopg.pq.PipelineStatus.OFF
+            connection.close()
+            connection = psycopg.connect(dsn, autocommit=True)
+    print(dict(result_counts))
+    if unusable_count:
+        raise Fault("success or 57014, and a usable connection", f"{unusable_count} connections left in pipeline mode")
+
+
+run_case(check_cancellation, settings=SETTINGS)
