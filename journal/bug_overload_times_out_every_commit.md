@@ -14,4 +14,4 @@ age, and each commit waits in it for longer than its timeout. Bulk loads are not
 short would also hold back writes during each brief stall of a needed node. The default `commit_timeout` is ten times the present bound.
 
 **Tests.** `KnownIssue.OverloadTimesOutEveryCommit` limits the nodes' bandwidth, and fails in this way for each of its four seeds.
-`CommitProgressTest.OverloadAcknowledgesCommitsWithLongTimeout` is the same scenario with a timeout of ten times the bound, and passes.
+Its control is the same scenario with a timeout of ten times the bound, and passes.

@@ -36,3 +36,14 @@ up to 22 of the 32 cores during two of the three rounds. Those figures, marked w
 
 Every median rate is within the range of 6d5c0c9. The writer's median CPU for each row is unchanged at capacity, but 9 to 10% higher
 elsewhere: 7.3 against 6.7 µs with pipelines, and 32 against 29 µs with data ten times the cache.
+
+5f0e08f also takes a mutex for each receive and each request, to order cancellations. The host took under two cores in every run.
+
+| Scenario | 6d5c0c9 | 5f0e08f |
+|---|---|---|
+| Capacity | 674,000; 736,000; 743,000 | 741,000; 734,000; 712,000 |
+| 256 connections, pipelines of 8 | 1,130,000; 1,240,000; 1,260,000 | 1,250,000; 1,230,000; 1,090,000 |
+| Without reads | 1,330,000; 1,440,000; 1,450,000 | 1,450,000; 1,430,000; 1,450,000 |
+| Data ten times the cache | 314,000; 322,000; 311,000 | 315,000; 312,000; 305,000 |
+
+Every median rate is within 1% of that of 6d5c0c9. The writer's median CPU for each row is unchanged at capacity, and 3 to 5% higher elsewhere.

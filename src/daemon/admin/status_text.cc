@@ -111,7 +111,10 @@ void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
 
 std::string DescribeController(const StatusReport& report) {
   if (!report.cluster) return "NONE REPLIES: no repairs run";
-  return report.cluster->active_controller().empty() ? "NONE ACTIVE" : report.cluster->active_controller();
+  const std::string& name = report.cluster->active_controller();
+  if (name.empty()) return "NONE ACTIVE";
+  // A standby knows only which controller last wrote the record in etcd.
+  return report.cluster->controller() == name ? name : "NO ACTIVE ONE REPLIES; the last was " + name;
 }
 
 std::string DescribeEtcd(const StatusReport& report) {

@@ -23,7 +23,8 @@ def find_fault(is_control: bool) -> str | None:
             time.sleep(4)
             harness.print_log(cluster.try_commit(), "controller", cluster.find_controller_site())
         print(cluster.run_command("status", check=False).stdout)
-        cluster.run_local("kill", *(name for name in os.listdir(cluster.directory) if name.partition("-")[2][:1] == "c"))
+        names = [name for name in os.listdir(cluster.directory) if name.partition("-")[2][:1] == "c"]
+        cluster.run_local("kill", *names)
         time.sleep(3)
         if cluster.wait_for_commit(TIMEOUT_SECONDS):
             return None

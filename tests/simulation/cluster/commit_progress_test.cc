@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/cluster/scripted_scenario.h"
+#include "simulation/known_issue.h"
 
 namespace hexad::simulation {
 namespace {
@@ -53,7 +54,7 @@ TEST(CommitProgressTest, WritesWaitBehindAnOldBacklogOfAnySize) {
 }
 
 // Six clients write more redo than the nodes' links carry, with a site down.
-void ExpectCommitUnderOverload(Duration commit_timeout) {
+uint64_t CountOverloadsWithoutCommit(uint64_t seed_count, bool has_short_timeout) {
   ClusterConfiguration configuration = CreateConfiguration(1);
   configuration.controller.repair.extra_voters_per_site = 0;
   configuration.volume.max_batch_bytes = 512;
@@ -62,8 +63,9 @@ void ExpectCommitUnderOverload(Duration commit_timeout) {
   configuration.workload.group_count = 32;
   configuration.workload.max_value_bytes = 1500;
   configuration.workload.max_think_time = 10ms;
-  configuration.workload.commit_timeout = commit_timeout;
-  RunScenario(configuration, [](Scenario& scenario) {
+  configuration.workload.commit_timeout = has_short_timeout ? 300ms : 10s;
+  uint64_t violation_count = 0;
+  const auto script = [&](Scenario& scenario) {
     const auto limit_links = [&](uint64_t bytes_per_second) {
       for (const Machine* node : scenario.GetNodes()) {
         scenario.GetSimulator().GetNetwork().LimitBandwidth({node}, bytes_per_second);
@@ -81,16 +83,15 @@ void ExpectCommitUnderOverload(Duration commit_timeout) {
     const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
     Sleep(30s);
     EXPECT_GT(fetch_durable_lsn(), durable_lsn);
-    EXPECT_GT(scenario.GetCounters().acknowledged_count, acknowledged_count)
-        << "no commit is acknowledged under overload";
+    violation_count += scenario.GetCounters().acknowledged_count == acknowledged_count;
     limit_links(0);
-  });
+  };
+  RunScenario(configuration, script, seed_count);
+  return violation_count;
 }
 
-TEST(CommitProgressTest, OverloadAcknowledgesCommitsWithLongTimeout) { ExpectCommitUnderOverload(10s); }
-
 // A known issue: see journal/bug_overload_times_out_every_commit.md.
-TEST(CommitProgressTest, DISABLED_OverloadAcknowledgesCommitsWithShortTimeout) { ExpectCommitUnderOverload(300ms); }
+TEST(KnownIssueTest, DISABLED_OverloadTimesOutEveryCommit) { ExpectNoViolations(CountOverloadsWithoutCommit); }
 
 TEST(CommitProgressTest, WriterWhoseLargePacketsAreDroppedYieldsOnceToAnotherSite) {
   // The writer's site has a replica too.
