@@ -2,12 +2,16 @@
 
 **Found by** an independent, model-run test of etcd's members with damaged files.
 
-**Symptom.** Four of the five members that had committed a user had a zeroed first block in their newest log file. After a power loss the
-user was gone.
+**Symptom.** Four of the five members that had committed a user had a zeroed block in their newest log file. After a power loss the user was
+gone.
 
-**Cause.** A zero header ends a preallocated file, and was also accepted at offset 0.
+**Cause.** Zeros were taken for the end of a preallocated file, or for a torn write, as etcd itself does.
 
-**Fix.** A file without a first record is damage, because etcd's `WAL.cut` syncs the first records before it renames the file. A zeroed
-block later in the newest file looks like a torn write, as it does to etcd, so such a member counts as one with an old disk.
+**Fix.** A file without a first record is damage, because etcd's `WAL.cut` syncs the first records before it renames the file. A second
+independent test zeroed a later block, so a start now also searches the rest of the file. Entries, a hard state and any further record, with
+chained checksums, prove a completed sync after the gap, which no torn write leaves. A gap in the last batches cannot be told from a torn
+write, so such a member counts as one with an old disk.
 
-**Test.** The script of this name, which failed before.
+**Test.** The script of this name and `disks/zeroed_etcd_log_block_loses_commit`, which failed before.
+
+**Cost.** Each start of a member reads the rest of its newest log file, up to 64 MB.

@@ -149,6 +149,11 @@ void ClusterDirectory::CreateSecrets() const {
   WriteFile(admin_.GetCaFile(), authority.certificate_pem);
 }
 
+bool ClusterDirectory::HasAdminCredentials() const {
+  return fs::exists(admin_.GetCaFile()) &&
+         HasSuitableCertificate(admin_.GetCredentialsFile(), HolderKind::kOperator, "");
+}
+
 void ClusterDirectory::PermitEtcdBootstrap() const {
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) {
     if (process.kind != ProcessKind::kEtcd) return;
@@ -161,7 +166,7 @@ void ClusterDirectory::Initialize() const {
   fs::create_directories(admin_.path);
   const DirectoryLock lock(admin_.path);
   if (!fs::exists(admin_.GetCaFile())) CreateSecrets();
-  if (!HasSuitableCertificate(admin_.GetCredentialsFile(), HolderKind::kOperator, "")) IssueCredentials(nullptr);
+  if (!HasAdminCredentials()) IssueCredentials(nullptr);
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
 }
 

@@ -42,6 +42,8 @@ class ClusterDirectory {
   [[nodiscard]] ProcessDirectory GetProcessDirectory(const ProcessConfig& process) const;
   // Throws unless Initialize has run.
   [[nodiscard]] ProcessDirectory GetAdminDirectory() const;
+  // False if Initialize would create or replace them.
+  [[nodiscard]] bool HasAdminCredentials() const;
   // Holds the password of the user kInitialUserName.
   [[nodiscard]] Path GetPasswordFile() const { return admin_.path / "password"; }
 

@@ -23,9 +23,7 @@ bool HasFewerMembers(const ClusterDirectory& cluster, const std::optional<Cluste
 
 // True if process files have been generated, but none shows the previous layout.
 bool IsPreviousLayoutUnknown(const ClusterDirectory& cluster, const std::optional<ClusterConfig>& previous) {
-  const ProcessDirectory admin_directory{cluster.GetFile().parent_path() / kOperatorName};
-  return !previous && std::filesystem::exists(admin_directory.GetCaFile()) &&
-         std::filesystem::exists(admin_directory.GetCredentialsFile());
+  return !previous && cluster.HasAdminCredentials();
 }
 
 // The command continues, because etcd may need the regenerated process files to start.

@@ -11,6 +11,7 @@ namespace {
 
 // The value is "NAME ID": the holder, and the identity that it replaces (0 if it had none).
 constexpr const char* kLockKey = "/hexad/etcd_join_lock";
+constexpr std::string_view kCommandPrefix = "command/";
 constexpr Duration kHoldTimeout = 15s;
 constexpr Duration kCommandWaitTimeout = 3 * kHoldTimeout;
 constexpr Duration kPollPeriod = 100ms;
@@ -20,7 +21,7 @@ std::string FormatHolder(const std::string& name, uint64_t old_id) { return fmt:
 // No member has such a name.
 std::string GenerateCommandName() {
   std::random_device random;
-  return fmt::format("command/{:016x}", std::uniform_int_distribution<uint64_t>()(random));
+  return fmt::format("{}{:016x}", kCommandPrefix, std::uniform_int_distribution<uint64_t>()(random));
 }
 
 // Returns the lock's new revision. Does not wait for a holder named `member_name` or `preempted_name`.
@@ -28,6 +29,8 @@ absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const s
                                              const std::string& preempted_name, Duration request_timeout,
                                              TimePoint deadline) {
   metadata::Revision seen_revision = 0;
+  std::string seen_holder;
+  TimePoint holder_time;
   for (TimePoint seen_time;; Sleep(kPollPeriod)) {
     HEXAD_ASSIGN_OR_RETURN(const auto read, etcd.Execute({.reads = {{.key = kLockKey}}}, GetTime() + request_timeout));
     HEXAD_ASSIGN_OR_RETURN(const auto members, etcd.ListMembers(GetTime() + request_timeout));
@@ -42,8 +45,12 @@ absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const s
     const std::string holder = lock.value.substr(0, lock.value.find(' '));
     const uint64_t holder_id = find_started_id(holder);
     const bool has_holder_joined = holder_id != 0 && FormatHolder(holder, holder_id) != lock.value;
-    if (!holder.empty() && holder != member_name && holder != preempted_name && !has_holder_joined &&
-        GetTime() < seen_time + kHoldTimeout) {
+    if (std::exchange(seen_holder, holder) != holder) holder_time = GetTime();
+    // A member whose rejoins keep failing renews the lock forever. It is not healthy, so no command counts it.
+    const bool is_rejoin_failing =
+        !preempted_name.empty() && !holder.starts_with(kCommandPrefix) && GetTime() > holder_time + 2 * kHoldTimeout;
+    if (!holder.empty() && holder != member_name && holder != preempted_name && !is_rejoin_failing &&
+        !has_holder_joined && GetTime() < seen_time + kHoldTimeout) {
       if (GetTime() < deadline) continue;
       return MakeError(absl::StatusCode::kDeadlineExceeded, "{} is still changing etcd's members", holder);
     }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <optional>
 #include <sstream>
 
 #include "daemon/etcd/raft_records.pb.h"
@@ -32,6 +33,35 @@ bool IsTornFrame(std::string_view frame, uint64_t offset) {
     if (part.find_first_not_of('\0') == std::string_view::npos) return true;
     frame.remove_prefix(part.size());
     offset += part.size();
+  }
+  return false;
+}
+
+// The sizes of the record and of the record with its padding.
+std::pair<size_t, size_t> DecodeHeader(uint64_t header) {
+  const size_t record_bytes = header & ((uint64_t{1} << kPaddingShift) - 1);
+  return {record_bytes, record_bytes + (header >> kPaddingShift) % kHeaderBytes};
+}
+
+// True if `input` starts with records whose checksums form a chain, and that prove a completed sync: etcd writes a
+// batch's entries and its hard state, and syncs them before it writes anything else.
+bool StartsWithSyncedBatch(std::string_view input) {
+  std::optional<uint32_t> checksum;
+  bool has_entry = false;
+  bool has_batch_end = false;
+  for (uint64_t header = 0; ConsumeFixed(input, header) && header != 0;) {
+    const auto [record_bytes, frame_bytes] = DecodeHeader(header);
+    Record record;
+    if (record_bytes > kMaxRecordBytes || frame_bytes > input.size() ||
+        !record.ParseFromArray(input.data(), static_cast<int>(record_bytes)) || !record.has_type() ||
+        (checksum && record.checksum() != ComputeChecksum(record.data(), *checksum))) {
+      return false;
+    }
+    if (has_batch_end) return true;
+    has_batch_end = has_entry && record.type() == Record::HARD_STATE;
+    has_entry |= record.type() == Record::ENTRY;
+    checksum = record.checksum();
+    input.remove_prefix(frame_bytes);
   }
   return false;
 }
@@ -91,6 +121,21 @@ absl::Status RaftLog::ReadAllRecords() {
   return ReadFromFile(ListFileNames());
 }
 
+absl::Status RaftLog::CheckUnreadTail() const {
+  const Path path = directory_ / file_name_;
+  const FileDescriptor file = AdoptDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string());
+  const std::string tail = ReadBytes(file, path, offset_, fs::file_size(path) - offset_);
+  for (size_t index = tail.find_first_not_of('\0'); index != std::string::npos;) {
+    index -= index % kHeaderBytes;
+    if (StartsWithSyncedBatch(std::string_view(tail).substr(index))) {
+      return MakeError(absl::StatusCode::kDataLoss, "{} is damaged at offset {}, before synced records at offset {}",
+                       path.string(), offset_, offset_ + index);
+    }
+    index = tail.find_first_not_of('\0', index + kHeaderBytes);
+  }
+  return absl::OkStatus();
+}
+
 std::vector<std::pair<uint64_t, uint64_t>> RaftLog::ListCommittedSnapshots() const {
   auto snapshots = snapshots_;
   std::erase_if(snapshots, [this](const auto& snapshot) { return snapshot.second > commit_index_; });
@@ -120,9 +165,8 @@ absl::Status RaftLog::ReadRecordsOfFile() {
     const std::string header_bytes = ReadBytes(file, path, offset_, kHeaderBytes);
     uint64_t header = 0;
     if (std::string_view input = header_bytes; !ConsumeFixed(input, header) || header == 0) return absl::OkStatus();
-    const size_t record_bytes = header & ((uint64_t{1} << kPaddingShift) - 1);
+    const auto [record_bytes, frame_bytes] = DecodeHeader(header);
     if (record_bytes > kMaxRecordBytes) break;
-    const size_t frame_bytes = record_bytes + (header >> kPaddingShift) % kHeaderBytes;
     const std::string frame = ReadBytes(file, path, offset_ + kHeaderBytes, frame_bytes);
     if (frame.size() < frame_bytes) return absl::OkStatus();
     if (!ApplyRecord(std::string_view(frame).substr(0, record_bytes))) {

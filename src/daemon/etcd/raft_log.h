@@ -26,6 +26,9 @@ class RaftLog {
   // Reads the records that are new since the last call; etcd may be running. Stops before a partly written record.
   // DataLoss if a record is damaged.
   absl::Status ReadNewRecords();
+  // DataLoss if synced records follow the last one that was read, so that the gap is no torn write. Requires HasState,
+  // and that etcd is not running.
+  absl::Status CheckUnreadTail() const;
   // An alternative to the first ReadNewRecords, which skips older files. The next two methods require it.
   absl::Status ReadAllRecords();
   // The term and the index of each, in ascending order.

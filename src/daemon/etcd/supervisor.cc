@@ -161,7 +161,8 @@ class Supervisor {
     state_.set_name(member_.name);
     state_.set_run_id(environment_.DrawRandom());
     state_.set_is_announcing_address(true);
-    const absl::Status status = ReadLog();
+    absl::Status status = ReadLog();
+    if (status.ok() && log_.HasState()) status = log_.CheckUnreadTail();
     if (!status.ok()) {
       spdlog::error("{}, so {} counts as lost", GetMessage(status), member_.name);
       RemoveFileDurably(directory_.GetBootstrapFile());

@@ -292,15 +292,15 @@ bool Gossip::RunRound(SegmentCopy& copy) {
   if (!is_current()) return false;
 
   if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
-  CatchUp(copy, rule, peers);
+  const std::vector<PeerCopy> responsive_peers = CatchUp(copy, rule, peers);
   if (!copy.state.IsFilling()) return copy.chain.GetTail() >= GetHighestScl(peers);
 
   store_.GetWal().WaitUntilDurable(store_.GetWal().GetAppendPosition());
-  // Chunks above VDL may be only on peers that cannot deliver them.
-  const Lsn required_lsn = std::min(GetHighestScl(peers), store_.GetEpochs().GetDurableLsn());
-  if (!is_current() || copy.chain.GetScl() < required_lsn) return false;
+  // A chunk without a quorum may be only on peers that answer comparisons, but cannot deliver it.
+  if (!is_current() || copy.chain.GetScl() < GetHighestScl(responsive_peers)) return false;
   // This only decides when a learner is worth promoting. Step 4 of the membership change makes that safe (I10).
-  if (rule.IsReadQuorum(SelectCompletePeers(peers))) {
+  const bool has_all_chunks = copy.chain.GetScl() >= GetHighestScl(peers);
+  if (rule.IsReadQuorum(SelectCompletePeers(has_all_chunks ? peers : responsive_peers))) {
     copy.state.FinishFilling();
     store_.NotifyChange();
   }
@@ -407,7 +407,7 @@ void Gossip::RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base) {
   }
 }
 
-void Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
+std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
   // A peer that offers its log and then times out must not rule out a transfer from the others.
   std::vector<PeerCopy> responsive_peers(peers.begin(), peers.end());
   const auto fetch_chunks = [&] {
@@ -427,6 +427,7 @@ void Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const 
 
   const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
   if (std::ranges::none_of(responsive_peers, has_next_chunk) && transfer_pages()) fetch_chunks();
+  return responsive_peers;
 }
 
 absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {

@@ -64,7 +64,8 @@ class Gossip {
   // Suspends if `base` is beyond the chain. Does nothing while another call is suspended.
   void RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base);
   // Extends the chain from the peers' logs and, where those start too late or the copy is new, from their pages.
-  void CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
+  // Returns `peers`, without those from which a fetch has timed out.
+  std::vector<PeerCopy> CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
   // Fails if a request to `source` does.
   absl::Status FetchChunks(SegmentCopy& copy, const PeerCopy& source);
 

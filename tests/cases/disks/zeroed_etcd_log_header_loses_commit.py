@@ -11,7 +11,7 @@ from damaged_older_etcd_log_blocks_start import MEMBERS, age_members
 from harness import BLOCK_BYTES, Cluster, Fault, check_setup, overwrite_bytes, run_case, wait_until
 
 
-def check_case(cluster: Cluster, is_control: bool) -> None:
+def check_case(cluster: Cluster, is_control: bool, damage_offset: int = 0) -> None:
     cluster.start()
     age_members(cluster)
     cluster.run_command("local", "kill", "--power-loss", *MEMBERS[5:])
@@ -19,7 +19,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
     cluster.run_command("local", "kill", "--power-loss", "all")
     for member in MEMBERS[:4]:
         path = cluster.list_files(member, "member/wal/*.wal")[-1]
-        overwrite_bytes(path, 0, (b"\xa5" if is_control else b"\0") * BLOCK_BYTES)
+        overwrite_bytes(path, damage_offset, (b"\xa5" if is_control else b"\0") * BLOCK_BYTES)
     cluster.run_command("local", "start", *MEMBERS[:4], *MEMBERS[5:], check=False)
     time.sleep(8)
     cluster.run_command("local", "start", "etcd", check=False)
@@ -34,4 +34,5 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
         raise Fault(f"user_names={user_names}, a second creation exited with {result.returncode}, {loss_count=}")
 
 
-run_case(check_case)
+if __name__ == "__main__":
+    run_case(check_case)

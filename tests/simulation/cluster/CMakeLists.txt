@@ -18,6 +18,13 @@ add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --faul
 set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULAR_EXPRESSION
   "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
+# Expected to fail, in just these ways. A change to the random draws needs new seeds.
+add_test(NAME KnownIssue.JointMembershipWaitsForExhaustedNode COMMAND hexad_simulate --seed 20002689)
+set_tests_properties(KnownIssue.JointMembershipWaitsForExhaustedNode PROPERTIES
+  PASS_REGULAR_EXPRESSION "the impaired node still has a full voter")
+add_test(NAME KnownIssue.VerifiedRestoredDiskIsRefusedLater COMMAND hexad_simulate --seed 20012747)
+set_tests_properties(KnownIssue.VerifiedRestoredDiskIsRefusedLater PROPERTIES
+  PASS_REGULAR_EXPRESSION "c1 exited unexpectedly: refusing to start, because the data directory is damaged")
 
 add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
