@@ -1,11 +1,11 @@
-# A member whose rejoins failed kept the lock from `member replace`
+# A member whose rejoins failed kept the join lock
 
 **Found by** an independent, model-run test of the operator's commands.
 
-**Symptom.** With one member's peer port in use, the replacement of another member failed after 45 s.
+**Symptom.** With one member's peer port in use, the replacement of another member failed after 45 s, and no other member rejoined.
 
-**Cause.** Commands had begun to take the join lock, which each attempt to rejoin renews.
+**Cause.** Each attempt to rejoin renews the lock, so it never timed out.
 
-**Fix.** A command takes the lock from a member that has held it for 30 s without joining.
+**Fix.** A command or another member takes the lock from a member that has held it for 30 s without joining.
 
-**Test.** The script of this name, which failed before.
+**Test.** The script of this name and `operator/failing_rejoin_blocks_other_rejoin`, which failed before.

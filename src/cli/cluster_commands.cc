@@ -31,6 +31,7 @@ void AcceptPositionalLocation(CLI::App& command) {
 }
 
 void InitializeCluster(const ClusterDirectory& cluster) {
+  cluster.RepairAdminCredentials();
   if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
   cluster.EditAndInitialize();
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
@@ -123,6 +124,7 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
 void AddCertificateCommands(CLI::App& app) {
   const auto day_count = std::make_shared<int>(kDefaultCertificateValidity.count());
   const auto renew_certificates = [day_count](const ClusterDirectory& cluster) {
+    cluster.RepairAdminCredentials();
     if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
     cluster.RenewCertificates(std::chrono::days(*day_count));
     fmt::print("Renewed {} certificates for {} days. A running process loads its new credentials.pem by itself{}.\n",

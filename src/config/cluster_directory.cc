@@ -40,10 +40,11 @@ void ForEachProcessInParallel(const ClusterConfig& config, const std::function<v
   for (std::future<void>& result : results) result.get();
 }
 
-// False also for a certificate that names no kind. An empty `host` is not checked.
+// False also for a certificate that names no kind, or lacks its key. An empty `host` is not checked.
 bool HasSuitableCertificate(const Path& file, HolderKind kind, const std::string& host) {
-  const std::vector<OpenSslPointer<X509>> chain = ParseCertificates(TryReadFile(file).value_or(""));
-  return !chain.empty() && ReadCertificateHolder(*chain.front()).kind == kind &&
+  const std::string pem = TryReadFile(file).value_or("");
+  const std::vector<OpenSslPointer<X509>> chain = ParseCertificates(pem);
+  return !chain.empty() && ParsePrivateKey(pem) != nullptr && ReadCertificateHolder(*chain.front()).kind == kind &&
          (host.empty() || MatchesHost(*chain.front(), host));
 }
 
@@ -152,6 +153,12 @@ void ClusterDirectory::CreateSecrets() const {
 bool ClusterDirectory::HasAdminCredentials() const {
   return fs::exists(admin_.GetCaFile()) &&
          HasSuitableCertificate(admin_.GetCredentialsFile(), HolderKind::kOperator, "");
+}
+
+void ClusterDirectory::RepairAdminCredentials() const {
+  if (!fs::exists(admin_.GetCaFile()) || !fs::exists(GetAuthorityFile()) || HasAdminCredentials()) return;
+  const DirectoryLock lock(admin_.path);
+  IssueCredentials(nullptr);
 }
 
 void ClusterDirectory::PermitEtcdBootstrap() const {

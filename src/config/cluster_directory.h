@@ -44,6 +44,8 @@ class ClusterDirectory {
   [[nodiscard]] ProcessDirectory GetAdminDirectory() const;
   // False if Initialize would create or replace them.
   [[nodiscard]] bool HasAdminCredentials() const;
+  // Replaces only those, if they are unusable and the cluster has a certificate authority.
+  void RepairAdminCredentials() const;
   // Holds the password of the user kInitialUserName.
   [[nodiscard]] Path GetPasswordFile() const { return admin_.path / "password"; }
 

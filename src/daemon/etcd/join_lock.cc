@@ -46,9 +46,8 @@ absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const s
     const uint64_t holder_id = find_started_id(holder);
     const bool has_holder_joined = holder_id != 0 && FormatHolder(holder, holder_id) != lock.value;
     if (std::exchange(seen_holder, holder) != holder) holder_time = GetTime();
-    // A member whose rejoins keep failing renews the lock forever. It is not healthy, so no command counts it.
-    const bool is_rejoin_failing =
-        !preempted_name.empty() && !holder.starts_with(kCommandPrefix) && GetTime() > holder_time + 2 * kHoldTimeout;
+    // A member whose rejoins keep failing renews the lock forever. It counts as one that has stopped.
+    const bool is_rejoin_failing = !holder.starts_with(kCommandPrefix) && GetTime() > holder_time + 2 * kHoldTimeout;
     if (!holder.empty() && holder != member_name && holder != preempted_name && !is_rejoin_failing &&
         !has_holder_joined && GetTime() < seen_time + kHoldTimeout) {
       if (GetTime() < deadline) continue;
