@@ -25,6 +25,9 @@ set_tests_properties(KnownIssue.JointMembershipWaitsForExhaustedNode PROPERTIES
 add_test(NAME KnownIssue.VerifiedRestoredDiskIsRefusedLater COMMAND hexad_simulate --seed 20012747)
 set_tests_properties(KnownIssue.VerifiedRestoredDiskIsRefusedLater PROPERTIES
   PASS_REGULAR_EXPRESSION "c1 exited unexpectedly: refusing to start, because the data directory is damaged")
+add_test(NAME KnownIssue.OverloadedNodesStallCommits COMMAND hexad_simulate --seed 21017081)
+set_tests_properties(KnownIssue.OverloadedNodesStallCommits PROPERTIES
+  PASS_REGULAR_EXPRESSION "unexpected error 57P03: .* no pending commit has completed")
 
 add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
