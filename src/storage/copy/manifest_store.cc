@@ -186,10 +186,15 @@ void ManifestStore::ReleaseFiles() {
   // Detached chunks were never acknowledged, so a hole that stays open need not hold the WAL.
   // On a nearly full disk, the transfer that closes the hole needs their space. Trimming sooner would repeat transfers.
   const DiskSpaceMonitor& space = copies_.GetDiskSpace();
-  const uint64_t max_detached_bytes = std::min(2 * copies_.GetOptions().max_replay_bytes,
-                                               space.IsShortOfSpace() ? space.GetReclaimingWalBytes() : UINT64_MAX);
-  const WalFileNumber first_file = std::max(wal_.GetFirstIntactFile(), wal_.FindFileWithin(max_detached_bytes));
-  for (const auto& [segment, copy] : copies_.GetCopies()) copy->chain.TrimDetached(first_file);
+  const WalFileNumber first_file =
+      std::max(wal_.GetFirstIntactFile(), wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes));
+  const WalFileNumber first_low_space_file = std::max(first_file, wal_.FindFileWithin(space.GetReclaimingWalBytes()));
+  for (const auto& [segment, copy] : copies_.GetCopies()) {
+    // A learner's transfer stops before its node is low.
+    const bool needs_space =
+        copy->state.IsFilling() ? space.IsShortOfSpace() : space.GetLevel() != pb::SPACE_SUFFICIENT;
+    copy->chain.TrimDetached(needs_space ? first_low_space_file : first_file);
+  }
   // The chunk that revealed a divergence may never arrive again.
   const bool has_unsaved_divergence = std::ranges::count_if(copies_.GetCopies(), [](const auto& entry) {
                                         return entry.second->is_diverged;
