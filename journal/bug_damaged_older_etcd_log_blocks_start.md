@@ -10,3 +10,5 @@ wrong overflow count or keys out of order.
 **Fix.** It does now.
 
 **Test.** The script of this name and `disks/malformed_etcd_database_is_not_detected`, which failed before.
+
+**Cost.** More work in the check before a member starts. It was not measured.

@@ -9,3 +9,5 @@
 **Fix.** A command or another member takes the lock from a member that has held it for 30 s without joining.
 
 **Test.** The script of this name and `operator/failing_rejoin_blocks_other_rejoin`, which failed before.
+
+**Cost.** A member that needs over 30 s to join can lose the lock.

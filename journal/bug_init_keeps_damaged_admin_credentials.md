@@ -12,3 +12,5 @@ pass.
 
 **Test.** The script of this name, `operator/init_keeps_credentials_without_key` and
 `operator/init_skips_layout_check_with_damaged_credentials`, which failed before.
+
+**Cost.** None.

@@ -9,3 +9,5 @@
 **Fix.** `QuoteShellArgument`, in every printed command that has a path.
 
 **Test.** `clients/printed_commands_do_not_quote_directory` and `disks/proxy_hint_does_not_quote_directory`, which failed before.
+
+**Cost.** None.

@@ -10,3 +10,5 @@ that it would free.
 **Fix.** `ComputeReclaimableBytes` includes them.
 
 **Test.** `disks/spare_wal_files_block_rebuild`, which failed before.
+
+**Cost.** None.

@@ -9,3 +9,5 @@
 **Fix.** The row says that no active controller replies. The JSON and the page's footer still give the recorded name.
 
 **Test.** The script of this name, which failed before.
+
+**Cost.** None.

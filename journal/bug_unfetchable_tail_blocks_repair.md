@@ -12,3 +12,5 @@ promotes the copy: steps 3 and 4 of the membership change still require every po
 first, and failed a second independent test with several segments.
 
 **Test.** The script of this name and `core/unfetchable_tail_blocks_repair_of_idle_segment`, which failed before.
+
+**Cost.** No change of a format or of the commit path.

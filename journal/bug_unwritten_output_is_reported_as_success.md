@@ -6,6 +6,8 @@
 
 **Cause.** Standard output was flushed at the exit, without a check.
 
-**Fix.** Every command checks it before it reports success. The error says that the command has run.
+**Fix.** Every command, also `--help` and `--version`, checks it before it reports success. The error says that the command has run.
 
 **Test.** `clients/unwritten_output_is_reported_as_success`, which failed before.
+
+**Cost.** None.

@@ -34,7 +34,12 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddDaemonCommands(app);
   try {
     ThrowIfError(ConfigureLogging("error"), "configure logging");
-    app.parse(argument_count, arguments);
+    try {
+      app.parse(argument_count, arguments);
+    } catch (const CLI::Success& request) {
+      // Prints the help or the version.
+      app.exit(request);
+    }
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
       throw CommandError("the command has run, but its standard output could not be written");
     }

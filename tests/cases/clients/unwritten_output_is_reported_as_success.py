@@ -7,7 +7,8 @@ import subprocess
 
 import harness
 
-COMMANDS = [["user", "create", "analyst"], ["user", "password", "analyst"], ["dsn"], ["status", "--json"]]
+COMMANDS = [["user", "create", "analyst"], ["user", "password", "analyst"], ["dsn"], ["status", "--json"],
+            ["status", "--help"], ["--version"]]
 
 
 def find_fault(binary: str, is_control: bool) -> str | None:
