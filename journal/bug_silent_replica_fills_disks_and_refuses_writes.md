@@ -16,8 +16,15 @@ another independent, model-run test found two faults.
 | With 1,000 single-row commits a second, a paused replica still caused 53100 | A snapshot pins WAL files, whose groups are padded to 4 KiB: 0.39 MB of redo held 50 MB |
 | One node near its reserve ended the snapshots of all servers, although one low node refuses nothing | The writer acts on the highest share of any node |
 
-**Outcome.** That change and the longer hold for a silent replica are both undone, so a paused replica refuses no write again. The open transaction's
-case is **not fixed**. Untried: report the pinned WAL bytes in a field of their own, and act only if those nodes being low would refuse commits.
+That change and the longer hold for a silent replica were both undone.
 
-**Tests.** `disks/old_snapshot_fills_disks_and_refuses_writes` is expected to fail. The script of this name,
+**Fix.** A node reports two further space levels: with half as much held redo again, and with none. Both count the pinned WAL files.
+The writer applies its rule for refusals to each, and gives up the oldest snapshots only if the first refuses more than the second.
+So one low node, or nodes that are low in any case, end no snapshot.
+
+**Why no commit is at risk.** Only the minimum read point rises sooner, as it does under memory pressure. It never exceeds the durable LSN.
+
+**Tests.** `disks/old_snapshot_fills_disks_and_refuses_writes` and `quorum/small_commits_fill_disks_behind_snapshot` failed before. The script of this name,
 `quorum/small_commits_fill_disks_behind_silent_replica` and `quorum/one_low_disk_expires_all_snapshots` each failed with one of the undone changes.
+
+**Cost.** On nearly full disks, a snapshot can end (72000) before `max_snapshot_age`. One new protobuf field, which release 0.2.0 ignores.

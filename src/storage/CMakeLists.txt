@@ -2,6 +2,7 @@ hexad_add_library(storage
   SOURCES
     disk_io.cc
     disk_space_monitor.cc
+    held_space.cc
     etcd_check.cc
     file_remover.cc
     node_run.cc

@@ -51,10 +51,7 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
   is_reclaiming_ = spare_bytes < 2 * reserve_bytes;
   affordable_garbage_bytes_ = std::max(spare_bytes - reserve_bytes, reserve_bytes / kLowSpaceGarbageDivisor);
 
-  // The margin keeps the level from alternating.
-  const int64_t margin_bytes = level_ == pb::SPACE_SUFFICIENT ? 0 : reserve_bytes / kMarginDivisor;
-  pb::SpaceLevel level = spare_bytes < reserve_bytes + margin_bytes ? pb::SPACE_LOW : pb::SPACE_SUFFICIENT;
-  if (!HasSpace(SpaceUse::kAppend) || !HasSpace(SpaceUse::kPageWrite, backlog_bytes)) level = pb::SPACE_EXHAUSTED;
+  const pb::SpaceLevel level = ComputeLevel(0, 0);
   if (level == level_) return;
   level_ = level;
   if (level == pb::SPACE_LOW) RecordProbe("storage.space_low");
@@ -62,6 +59,17 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
   spdlog::log(level == pb::SPACE_SUFFICIENT ? spdlog::level::info : spdlog::level::warn,
               "the disk's level is now {}: available_bytes={} backlog_bytes={} reserve_bytes={}",
               pb::SpaceLevel_Name(level), space->available_bytes, backlog_bytes, reserve_bytes);
+}
+
+pb::SpaceLevel DiskSpaceMonitor::ComputeLevel(int64_t added_disk_bytes, int64_t added_backlog_bytes) const {
+  const int64_t needed_bytes = added_disk_bytes + backlog_bytes_ + added_backlog_bytes;
+  if (is_wal_full_ || GetUsableBytes(SpaceUse::kAppend) <= added_disk_bytes ||
+      GetUsableBytes(SpaceUse::kPageWrite) <= needed_bytes) {
+    return pb::SPACE_EXHAUSTED;
+  }
+  // The margin keeps the level from alternating.
+  const int64_t margin_bytes = level_ == pb::SPACE_SUFFICIENT ? 0 : reserve_bytes_ / kMarginDivisor;
+  return available_bytes_ - reserve_bytes_ - margin_bytes < needed_bytes ? pb::SPACE_LOW : pb::SPACE_SUFFICIENT;
 }
 
 uint64_t DiskSpaceMonitor::GetReclaimingWalBytes() const { return GetReserveBytes() / kSpareWalDivisor; }

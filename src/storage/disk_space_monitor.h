@@ -43,6 +43,8 @@ class DiskSpaceMonitor {
   void SetWalFull(bool is_full) { is_wal_full_ = is_full; }
 
   [[nodiscard]] pb::SpaceLevel GetLevel() const { return level_; }
+  // The level after the disk's use and the backlog have grown by these amounts, which may be negative.
+  [[nodiscard]] pb::SpaceLevel ComputeLevel(int64_t added_disk_bytes, int64_t added_backlog_bytes) const;
   [[nodiscard]] uint64_t GetReserveBytes() const { return reserve_bytes_; }
   // True within twice the reserve, where the node gives up speed to keep its WAL and its dead images small.
   [[nodiscard]] bool IsReclaiming() const { return is_reclaiming_; }

@@ -6,6 +6,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "storage/held_space.h"
 #include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
 
@@ -150,6 +151,7 @@ void Materializer::MeasureDiskSpace() {
   const pb::SpaceLevel old_level = space.GetLevel();
   space.SetWalFull(store_.GetWal().IsFull());
   space.MeasureSpace(backlog_.total_bytes);
+  held_space_levels_ = ComputeHeldSpaceLevels(store_, backlog_.held_bytes);
   if (space.GetLevel() != old_level) store_.NotifyChange();
   store_.GetManifests().LimitSpareSpace(space.GetSpareWalLimit());
 }

@@ -45,6 +45,7 @@ class Materializer {
   // These reflect the last maintenance period.
   [[nodiscard]] const Backlog& GetBacklog() const { return backlog_; }
   [[nodiscard]] uint32_t GetHeldPercent() const;
+  [[nodiscard]] const pb::HeldSpaceLevels& GetHeldSpaceLevels() const { return held_space_levels_; }
   [[nodiscard]] Duration GetAcknowledgementDelay() const;
   // While true, new chunks are to be discarded.
   [[nodiscard]] bool IsOverloaded() const;
@@ -90,6 +91,7 @@ class Materializer {
   const StorageOptions& options_;
   EventLoop& background_loop_;
   Backlog backlog_;
+  pb::HeldSpaceLevels held_space_levels_;
   uint64_t received_redo_bytes_ = 0;
   // No redo arrived in the last maintenance period, so there are no commits to yield to.
   bool is_idle_ = true;

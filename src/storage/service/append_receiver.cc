@@ -159,6 +159,9 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   reply.set_frame_count(frame_count_);
   reply.set_held_percent(materializer_.GetHeldPercent());
   reply.set_space_level(store_.GetDiskSpace().GetLevel());
+  if (const pb::HeldSpaceLevels& levels = materializer_.GetHeldSpaceLevels(); levels.projected() != levels.released()) {
+    *reply.mutable_held_space_levels() = levels;
+  }
 
   reported_copies_.resize(store_.GetCopies().size());
   auto reported = reported_copies_.begin();

@@ -448,9 +448,9 @@ WalFileNumber Wal::FindFileWithin(uint64_t bytes) const {
   return oldest_file;
 }
 
-uint64_t Wal::GetFileBytes() const {
+uint64_t Wal::GetFileBytes(WalFileNumber first_file) const {
   uint64_t total_bytes = 0;
-  for (const auto& [number, file] : files_) total_bytes += file.size;
+  for (auto file = files_.lower_bound(first_file); file != files_.end(); ++file) total_bytes += file->second.size;
   return total_bytes;
 }
 

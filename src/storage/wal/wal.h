@@ -103,7 +103,8 @@ class Wal {
   [[nodiscard]] WalFileNumber GetFirstFile() const { return files_.begin()->first; }
   // The oldest file from which the WAL is at most `bytes` long, or the newest file.
   [[nodiscard]] WalFileNumber FindFileWithin(uint64_t bytes) const;
-  [[nodiscard]] uint64_t GetFileBytes() const;
+  // The size of the files from `first_file` on.
+  [[nodiscard]] uint64_t GetFileBytes(WalFileNumber first_file = 0) const;
   // What SetSpareSpaceLimit(max_spare_bytes) and ReleaseFiles(first_needed_file) would free.
   [[nodiscard]] uint64_t ComputeReclaimableBytes(WalFileNumber first_needed_file, uint64_t max_spare_bytes) const;
   [[nodiscard]] uint64_t GetSyncCount() const { return sync_count_; }

@@ -219,6 +219,11 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     if (answered_frame_count_ >= first_redo_frame_number_ && std::exchange(has_timed_out_, false)) MarkReachable();
   }
   held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
+  const bool has_levels = reply_.has_held_space_levels();
+  projected_space_level_.store(has_levels ? reply_.held_space_levels().projected() : reply_.space_level(),
+                               std::memory_order_relaxed);
+  released_space_level_.store(has_levels ? reply_.held_space_levels().released() : reply_.space_level(),
+                              std::memory_order_relaxed);
   if (reply_.space_level() != space_level_.load(std::memory_order_relaxed)) {
     space_level_ = reply_.space_level();
     owner_.HandleHealthChange();

@@ -23,6 +23,9 @@ struct NodeHealth {
   uint64_t incarnation = 0;
   uint32_t held_percent = 0;
   pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
+  // As in HeldSpaceLevels.
+  pb::SpaceLevel projected_space_level = pb::SPACE_SUFFICIENT;
+  pb::SpaceLevel released_space_level = pb::SPACE_SUFFICIENT;
 };
 
 // Carries all of one node's chunks, and its acknowledgements. It reconnects until Stop.
@@ -62,7 +65,9 @@ class AppendStream {
   void Stop();
 
   // These are thread-safe.
-  [[nodiscard]] NodeHealth GetHealth() const { return {silent_since_, incarnation_, held_percent_, space_level_}; }
+  [[nodiscard]] NodeHealth GetHealth() const {
+    return {silent_since_, incarnation_, held_percent_, space_level_, projected_space_level_, released_space_level_};
+  }
   [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
@@ -127,6 +132,8 @@ class AppendStream {
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<uint32_t> held_percent_ = 0;
   std::atomic<pb::SpaceLevel> space_level_ = pb::SPACE_SUFFICIENT;
+  std::atomic<pb::SpaceLevel> projected_space_level_ = pb::SPACE_SUFFICIENT;
+  std::atomic<pb::SpaceLevel> released_space_level_ = pb::SPACE_SUFFICIENT;
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> sent_frame_count_ = 0;
 };

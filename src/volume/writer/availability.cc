@@ -23,9 +23,21 @@ MemberSet SelectCoveredMembers(const QuorumRule& rule, MemberSet answering) {
   return covered;
 }
 
+// The members that are short of disk space.
+struct SpaceShortage {
+  void AddMember(const QuorumRule& rule, MemberSet member, pb::SpaceLevel level) {
+    if (level != pb::SPACE_SUFFICIENT) low |= member & rule.GetVoters();
+    if (level == pb::SPACE_EXHAUSTED) exhausted |= member;
+  }
+
+  MemberSet low = 0;
+  MemberSet exhausted = 0;
+};
+
 // One full disk refuses nothing while the other copies can commit, so that no single node can stop the volume. Two do:
 // the volume would otherwise grow on a bare quorum, and leave copies behind that can never catch up.
-pb::SpaceLevel EvaluateSpace(const QuorumRule& rule, MemberSet answering, MemberSet low, MemberSet exhausted) {
+pb::SpaceLevel EvaluateSpace(const QuorumRule& rule, MemberSet answering, SpaceShortage shortage) {
+  const auto [low, exhausted] = shortage;
   if (exhausted != 0 && !IsCommitQuorum(rule, answering & ~exhausted)) return pb::SPACE_EXHAUSTED;
   const MemberSet low_full_copies = low & rule.GetFullCopies();
   const bool has_space = low_full_copies == 0 || (std::has_single_bit(low_full_copies) &&
@@ -81,12 +93,15 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
   Availability availability;
   std::vector<const Node*> unreachable_nodes(health.size());
   std::vector<const Node*> full_nodes(health.size());
+  pb::SpaceLevel projected_level = pb::SPACE_SUFFICIENT;
+  pb::SpaceLevel released_level = pb::SPACE_SUFFICIENT;
   for (const RoutePointer& route : routes) {
     const QuorumRule& rule = route->rule;
     MemberSet answering = 0;
     MemberSet stalled = 0;
-    MemberSet low = 0;
-    MemberSet exhausted = 0;
+    SpaceShortage shortage;
+    SpaceShortage projected_shortage;
+    SpaceShortage released_shortage;
     for (size_t index = 0; index < route->nodes.size(); ++index) {
       const MemberSet member = GetMemberBit(index);
       const pb::Copy& copy = rule.GetMembers()[index];
@@ -96,20 +111,22 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
                           (unusable_members[route->segment] & member) == 0;
       if (exists && node_health.silent_since == kNoDeadline) {
         answering |= member;
-        if (node_health.space_level != pb::SPACE_SUFFICIENT) low |= member & rule.GetVoters();
-        if (node_health.space_level == pb::SPACE_EXHAUSTED) exhausted |= member;
+        shortage.AddMember(rule, member, node_health.space_level);
+        projected_shortage.AddMember(rule, member, node_health.projected_space_level);
+        released_shortage.AddMember(rule, member, node_health.released_space_level);
       } else if ((rule.GetVoters() & member) != 0) {
         unreachable_nodes[node->index] = node;
         if (exists && node_health.silent_since > extended_silence_start) stalled |= member;
       }
     }
+    projected_level = std::max(projected_level, EvaluateSpace(rule, answering, projected_shortage));
+    released_level = std::max(released_level, EvaluateSpace(rule, answering, released_shortage));
     if (!CanAcceptWrites(rule, answering, stalled)) {
       availability.blocked_segments.push_back(route->segment);
       availability.is_isolated |= !rule.IsReadQuorum(answering);
-    } else if (const pb::SpaceLevel level = EvaluateSpace(rule, answering, low, exhausted);
-               level != pb::SPACE_SUFFICIENT) {
+    } else if (const pb::SpaceLevel level = EvaluateSpace(rule, answering, shortage); level != pb::SPACE_SUFFICIENT) {
       availability.space_level = std::max(availability.space_level, level);
-      for (; low != 0; low &= low - 1) {
+      for (MemberSet low = shortage.low; low != 0; low &= low - 1) {
         const Node* node = route->nodes[std::countr_zero(low)];
         full_nodes[node->index] = node;
       }
@@ -119,6 +136,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     if (node != nullptr) availability.site_silence.RecordSilence(node->site, health[node->index].silent_since);
   }
   availability.unreachable_nodes = ListNames(unreachable_nodes);
+  availability.needs_held_space = projected_level > released_level && availability.blocked_segments.empty();
   availability.full_nodes = ListNames(full_nodes);
   return availability;
 }

@@ -25,6 +25,8 @@ struct Availability {
   pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
   // The nodes that cause it.
   std::vector<std::string> full_nodes;
+  // The redo that snapshots hold causes a refusal for lack of disk space, or soon will.
+  bool needs_held_space = false;
 
   [[nodiscard]] bool IsBlocked() const { return is_stalled || !blocked_segments.empty(); }
   // Why all writes are refused, or an empty string.

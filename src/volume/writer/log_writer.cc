@@ -352,6 +352,7 @@ MemberSet LogWriter::GetMembersAt(const Route& route, Lsn lsn) const {
 
 uint32_t LogWriter::GetHeldPercent() const {
   const std::scoped_lock lock(mutex_);
+  if (availability_.needs_held_space) return 100;
   uint32_t held_percent = 0;
   for (const auto& stream : streams_) held_percent = std::max(held_percent, stream->GetHealth().held_percent);
   return held_percent;

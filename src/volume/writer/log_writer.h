@@ -59,7 +59,7 @@ class LogWriter final : private AppendStream::Owner {
   [[nodiscard]] Lsn GetLastLsn() const { return buffer_.GetLastLsn(); }
   [[nodiscard]] bool HasUnsealedRecords() const { return sealed_lsn_.load() < GetLastLsn(); }
   [[nodiscard]] MemberSet GetMembersAt(const Route& route, Lsn lsn) const;
-  // The highest AppendReply.held_percent of any reachable node.
+  // The highest AppendReply.held_percent of any reachable node, or 100 with Availability::needs_held_space.
   [[nodiscard]] uint32_t GetHeldPercent() const;
   void FillStatus(pb::ServerStatus& status);
 

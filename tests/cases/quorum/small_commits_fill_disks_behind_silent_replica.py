@@ -19,7 +19,12 @@ ROW_COUNT = 1000
 SETTINGS = ("server.max_spin_duration=0us", "storage.max_spin_duration=0us")
 
 
-def find_fault(is_control):
+def pause_replica(cluster):
+    cluster.run_local("pause", next(server["name"] for server in cluster.get_status()["servers"]
+                                    if server["role"] == "replica"))
+
+
+def find_fault(is_control, hold_read_point=pause_replica):
     with Cluster(nodes_per_site=2, replica_count=1, settings=SETTINGS) as cluster:
         nodes = cluster.list_processes("storage")
         cluster.mount_small_disks(nodes, DISK_MIB)
@@ -28,9 +33,8 @@ def find_fault(is_control):
         connection.execute("INSERT INTO accounts VALUES " + ",".join(f"({index}, 0)" for index in range(ROW_COUNT)))
         for node in nodes:
             cluster.fill_disk(node, DISK_MIB // 4 + HEADROOM_MIB)
-        replica = next(server["name"] for server in cluster.get_status()["servers"] if server["role"] == "replica")
         if not is_control:
-            cluster.run_local("pause", replica)
+            hold_read_point(cluster)
         commit_count, refusal_seconds, start_time = 0, set(), time.monotonic()
         while (elapsed_seconds := time.monotonic() - start_time) < MAX_DURATION_SECONDS:
             if elapsed_seconds >= DURATION_SECONDS and (refusal_seconds or commit_count >= MIN_COMMIT_COUNT):
@@ -53,4 +57,5 @@ def find_fault(is_control):
         return None
 
 
-run_case(find_fault)
+if __name__ == "__main__":
+    run_case(find_fault)

@@ -53,6 +53,19 @@ TEST_F(AvailabilityTest, TwoFullDisksRefuseGrowthAndThreeRefuseEverything) {
   EXPECT_TRUE(Evaluate(kSixCopies).blocked_segments.empty());
 }
 
+TEST_F(AvailabilityTest, NeedsHeldSpaceOnlyIfReleasingItAvertsARefusal) {
+  health_[0].projected_space_level = pb::SPACE_LOW;
+  EXPECT_FALSE(Evaluate(kSixCopies).needs_held_space);
+  health_[4].projected_space_level = pb::SPACE_LOW;
+  EXPECT_TRUE(Evaluate(kSixCopies).needs_held_space);
+  health_[0].released_space_level = pb::SPACE_LOW;
+  EXPECT_TRUE(Evaluate(kSixCopies).needs_held_space);
+  health_[4].released_space_level = pb::SPACE_LOW;
+  EXPECT_FALSE(Evaluate(kSixCopies).needs_held_space);
+  for (const size_t node : {0, 4, 8}) health_[node].projected_space_level = pb::SPACE_EXHAUSTED;
+  EXPECT_TRUE(Evaluate(kSixCopies).needs_held_space);
+}
+
 TEST_F(AvailabilityTest, LogOnlyVotersHideAStallButNotADeadNode) {
   health_[8].silent_since = health_[9].silent_since = kRecently;
   health_[4].silent_since = kRecently;
