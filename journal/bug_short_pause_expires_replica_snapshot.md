@@ -6,9 +6,11 @@
 
 **Cause.** The writer ignores the oldest snapshot of a replica that has not reported for 3 s, and the minimum read point never falls.
 
-**Not fixed. Tried, in 2b73126:** a silent replica's last report counted for `max_snapshot_age`, unless its address refused connections. The script
-passed. But storage then held redo for 60 s after any replica's machine failed, and on nearly full disks
-[that refused writes](bug_silent_replica_fills_disks_and_refuses_writes.md). That is worse than a read's 72000, so the change is undone. It can return
-once held redo cannot make a node low.
+**Fix.** A silent replica's last report counts for `max_snapshot_age`, unless its address refuses connections. This depends on
+[the limit on held redo's disk space](bug_silent_replica_fills_disks_and_refuses_writes.md). Without that, the first attempt (2b73126) made
+nearly full disks refuse writes, and was undone.
 
-**Test.** The script of this name in `tests/cases/replicas` is expected to fail.
+**Tests.** The script of this name, which failed before, and `PausedReplicaHoldsTheReadPointForMaxSnapshotAge` and
+`ExitedReplicaReleasesTheReadPointEarly` in `ReplicaProgressTest`.
+
+**Cost.** After a replica's machine fails, storage holds redo for up to 60 s, as it does for an open transaction.

@@ -1,5 +1,5 @@
-// A replica behind a slow link keeps advancing, and the writer reports its lag meanwhile. A silent one releases its
-// read point.
+// A replica behind a slow link keeps advancing, and the writer reports its lag meanwhile. A silent one keeps its
+// snapshots.
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -91,14 +91,14 @@ TEST_F(ReplicaProgressTest, SlowLinkOfAnyOfTwoReplicasStopsNeither) {
   });
 }
 
-TEST_F(ReplicaProgressTest, PausedReplicaReleasesTheReadPointWithinMaxSnapshotAge) {
+TEST_F(ReplicaProgressTest, PausedReplicaHoldsTheReadPointForMaxSnapshotAge) {
   RunTest({"b"}, [&] {
     Sleep(1s);
     engines_.back().GetMachine().Pause();
     const Lsn snapshot = CommitAfterSnapshot();
-    Sleep(100ms);
+    Sleep(kMaxSnapshotAge - 1s);
     EXPECT_LE(FetchMinReadPoint(), snapshot);
-    Sleep(kMaxSnapshotAge);
+    Sleep(2s);
     EXPECT_GT(FetchMinReadPoint(), snapshot);
   });
 }
