@@ -1,5 +1,6 @@
 #include "rpc/relay_client.h"
 
+#include "protocol/encoding.h"
 #include "protocol/storage.pb.h"
 #include "rpc/rpc_client.h"
 #include "runtime/fiber.h"
@@ -13,8 +14,8 @@ constexpr int kHeartbeatsPerTimeout = 4;
 
 class RelayClient::RelayedStream final : public Stream {
  public:
-  RelayedStream(std::shared_ptr<RelayClient> client, uint64_t id, std::string address)
-      : client_(std::move(client)), id_(id), address_(std::move(address)), status_(client_->status_) {
+  RelayedStream(std::shared_ptr<RelayClient> client, uint64_t id, std::string address, Duration transit_timeout)
+      : client_(std::move(client)), id_(id), address_(std::move(address)), transit_timeout_(transit_timeout), status_(client_->status_) {
     if (!status_.ok()) return;
     client_->streams_[id_] = this;
     client_->QueueFrame({id_, RelayFrame::Kind::kOpen, address_});
@@ -24,7 +25,8 @@ class RelayClient::RelayedStream final : public Stream {
   absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline) override {
     while (input_.empty()) {
       HEXAD_RETURN_IF_ERROR(status_);
-      if (!input_changed_.Wait(deadline)) {
+      deadline = std::max(deadline, transit_deadline_);
+      if (!input_changed_.Wait(deadline) && deadline >= transit_deadline_) {
         return MakeError(absl::StatusCode::kDeadlineExceeded, "timed out reading from {} through a relay", address_);
       }
     }
@@ -35,6 +37,7 @@ class RelayClient::RelayedStream final : public Stream {
 
   absl::Status Write(std::string_view data, TimePoint /*deadline*/) override {
     if (status_.ok()) client_->QueueFrame({id_, RelayFrame::Kind::kData, data});
+    last_frame_number_ = client_->queued_frame_count_;
     return status_;
   }
 
@@ -56,6 +59,13 @@ class RelayClient::RelayedStream final : public Stream {
     input_changed_.Notify();
   }
 
+  // Output counts as delayed if it was already queued at the previous report.
+  void HandleArrivalReport(uint64_t received_frame_count) {
+    if (std::exchange(expected_frame_count_, last_frame_number_) > received_frame_count) {
+      transit_deadline_ = GetTime() + transit_timeout_;
+    }
+  }
+
   // Reads return `status` after the buffered input.
   void End(absl::Status status) {
     status_ = std::move(status);
@@ -67,6 +77,11 @@ class RelayClient::RelayedStream final : public Stream {
   const std::shared_ptr<RelayClient> client_;
   const uint64_t id_;
   const std::string address_;
+  const Duration transit_timeout_;
+  TimePoint transit_deadline_ = TimePoint::min();
+  // Among the frames of all streams: this stream's last one, now and as of the previous arrival report.
+  uint64_t last_frame_number_ = 0;
+  uint64_t expected_frame_count_ = 0;
   absl::Status status_;
   std::string input_;
   Event input_changed_;
@@ -84,13 +99,14 @@ absl::StatusOr<std::shared_ptr<RelayClient>> RelayClient::Connect(Network& netwo
   return client;
 }
 
-std::unique_ptr<Stream> RelayClient::OpenStream(const std::string& address) {
-  return std::make_unique<RelayedStream>(shared_from_this(), ++last_stream_id_, address);
+std::unique_ptr<Stream> RelayClient::OpenStream(const std::string& address, Duration transit_timeout) {
+  return std::make_unique<RelayedStream>(shared_from_this(), ++last_stream_id_, address, transit_timeout);
 }
 
 absl::Status RelayClient::ReceiveFrames(Duration timeout) {
   while (true) {
     HEXAD_ASSIGN_OR_RETURN(const RelayFrame frame, ReceiveRelayFrame(*channel_, GetTime() + timeout));
+    if (frame.kind == RelayFrame::Kind::kHeartbeat) HandleArrivalReport(frame.payload);
     const auto entry = streams_.find(frame.stream_id);
     if (entry == streams_.end()) continue;
     if (frame.kind == RelayFrame::Kind::kData) {
@@ -99,6 +115,12 @@ absl::Status RelayClient::ReceiveFrames(Duration timeout) {
       entry->second->End(MakeError(absl::StatusCode::kUnavailable, "the relay reported: {}", frame.payload));
     }
   }
+}
+
+void RelayClient::HandleArrivalReport(std::string_view payload) {
+  uint64_t received_frame_count = 0;
+  if (!ConsumeVarint(payload, received_frame_count)) return;
+  for (const auto& [id, stream] : streams_) stream->HandleArrivalReport(received_frame_count);
 }
 
 void RelayClient::SendFrames() {
@@ -110,6 +132,7 @@ void RelayClient::SendFrames() {
 
 void RelayClient::QueueFrame(const RelayFrame& frame) {
   QueueRelayFrame(frame, *channel_);
+  ++queued_frame_count_;
   frame_queued_.Notify();
 }
 

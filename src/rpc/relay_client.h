@@ -21,8 +21,8 @@ class RelayClient : public std::enable_shared_from_this<RelayClient> {
 
   // Does not wait for the relay to connect. The stream fails with Unavailable if the relay's connection to `address`
   // does, and with Aborted if the connection to the relay does. Its Write never suspends, so the protocol on the
-  // stream must bound the unanswered bytes.
-  std::unique_ptr<Stream> OpenStream(const std::string& address);
+  // stream must bound the unanswered bytes. If its output is delayed on a slow link to the relay, a Read does not time out until `transit_timeout` after that.
+  std::unique_ptr<Stream> OpenStream(const std::string& address, Duration transit_timeout);
 
   // OK until the connection fails.
   [[nodiscard]] const absl::Status& GetStatus() const { return status_; }
@@ -31,6 +31,7 @@ class RelayClient : public std::enable_shared_from_this<RelayClient> {
   class RelayedStream;
 
   absl::Status ReceiveFrames(Duration timeout);
+  void HandleArrivalReport(std::string_view payload);
   void SendFrames();
   void QueueFrame(const RelayFrame& frame);
   void Fail(const absl::Status& cause);
@@ -41,6 +42,7 @@ class RelayClient : public std::enable_shared_from_this<RelayClient> {
   // The streams that have not ended, by id.
   std::map<uint64_t, RelayedStream*> streams_;
   uint64_t last_stream_id_ = 0;
+  uint64_t queued_frame_count_ = 0;
 };
 
 }  // namespace hexad

@@ -21,7 +21,7 @@ struct RelayFrame {
     kOpen,       // To the relay, with a new stream id. The payload is the destination's address.
     kData,       // Either way. Ignored if the stream has been closed.
     kClose,      // Either way. From the relay, the payload is the error's text.
-    kHeartbeat,  // From the relay, for no stream.
+    kHeartbeat,  // From the relay, for no stream. While frames arrive, the payload is the varint count of whole ones.
   };
 
   uint64_t stream_id = 0;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/encoding.h"
 #include "rpc/relay_format.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
@@ -65,6 +66,7 @@ class RelaySession : public std::enable_shared_from_this<RelaySession> {
     while (true) {
       const bool starts_message = !channel_.HasBufferedFrame();
       HEXAD_ASSIGN_OR_RETURN(const RelayFrame frame, ReceiveRelayFrame(channel_, kNoDeadline));
+      ++received_frame_count_;
       if (starts_message) message_time = GetTime();
       const auto entry = destinations_.find(frame.stream_id);
       if (entry == destinations_.end()) {
@@ -139,11 +141,24 @@ class RelaySession : public std::enable_shared_from_this<RelaySession> {
     flush_time_changed_.Notify();
   }
 
+  void QueueArrivalReport() {
+    const uint64_t progress = received_frame_count_ + channel_.GetLargeFrameBytes();
+    if (std::exchange(reported_progress_, progress) == progress) return;
+    std::string payload;
+    AppendVarint(received_frame_count_, payload);
+    QueueRelayFrame({.kind = RelayFrame::Kind::kHeartbeat, .payload = payload}, channel_);
+  }
+
   void SendFrames(Duration heartbeat_period) {
+    TimePoint report_time = GetTime();
     while (is_serving_) {
       if (GetTime() < flush_time_) {
         flush_time_changed_.Wait(flush_time_);
         continue;
+      }
+      if (GetTime() >= report_time) {
+        report_time = GetTime() + heartbeat_period;
+        QueueArrivalReport();
       }
       if (channel_.GetQueuedBytes() == 0) QueueRelayFrame({.kind = RelayFrame::Kind::kHeartbeat}, channel_);
       flush_time_ = GetTime() + heartbeat_period;
@@ -154,6 +169,8 @@ class RelaySession : public std::enable_shared_from_this<RelaySession> {
   Network& network_;
   Channel& channel_;
   bool is_serving_ = true;
+  uint64_t received_frame_count_ = 0;
+  uint64_t reported_progress_ = 0;
   // The open ones, by stream id.
   std::map<uint64_t, std::shared_ptr<Destination>> destinations_;
   TimePoint flush_time_ = TimePoint::min();

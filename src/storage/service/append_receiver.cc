@@ -11,6 +11,8 @@ namespace hexad::storage {
 namespace {
 
 constexpr int kOverloadPollsPerPeriod = 50;
+// Longer than the period of heartbeats, so that an idle node has no further wake-ups.
+constexpr Duration kArrivalCheckPeriod = 250ms;
 
 }  // namespace
 
@@ -51,6 +53,7 @@ absl::Status AppendReceiver::ReceiveFrames() {
   while (true) {
     store_.GetWal().WaitForBufferSpace();
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
+    reported_frame_bytes_ = channel_.GetLargeFrameBytes();
     WaitForOverloadToEnd();
     // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
     if (store_.GetEpochs().GetEpoch() != epoch_) {
@@ -133,7 +136,7 @@ absl::Status AppendReceiver::SendReplies() {
       reply.set_incarnation(store_.GetIncarnation());
     }
     if (!BuildReply(reply) && !is_first) {
-      if (is_receiving_) store_.WaitForChange();
+      if (is_receiving_) store_.WaitForChange(arrival_check_time_);
       continue;
     }
     if (const Duration delay = materializer_.GetAcknowledgementDelay(); delay > 0ns && !is_first) {
@@ -157,6 +160,13 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
     ++frame_count_;
   }
   reply.set_frame_count(frame_count_);
+  if (const TimePoint now = GetTime(); frame_count_ > old_frame_count || now >= arrival_check_time_) {
+    arrival_check_time_ = now + kArrivalCheckPeriod;
+    const uint64_t frame_bytes = channel_.GetLargeFrameBytes();
+    // A node whose disk is stalled must stay silent (I12).
+    reply.set_is_frame_arriving(std::exchange(reported_frame_bytes_, frame_bytes) != frame_bytes &&
+                                frame_positions_.empty());
+  }
   reply.set_held_percent(materializer_.GetHeldPercent());
   reply.set_space_level(store_.GetDiskSpace().GetLevel());
   if (const pb::HeldSpaceLevels& levels = materializer_.GetHeldSpaceLevels(); levels.projected() != levels.released()) {
@@ -170,7 +180,7 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
     if (std::exchange(*reported++, summary) != summary) copy->GetStatus(*reply.add_copies());
     if (copy->state.NeedsTarget()) reply.set_needs_targets(true);
   }
-  return frame_count_ > old_frame_count || !reply.copies().empty();
+  return frame_count_ > old_frame_count || !reply.copies().empty() || reply.is_frame_arriving();
 }
 
 }  // namespace hexad::storage

@@ -130,7 +130,7 @@ void AppendStream::StartSilenceTimer() {
 }
 
 absl::StatusOr<std::unique_ptr<Channel>> AppendStream::OpenRelayedChannel() {
-  HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, relay_group_.Connect(node_));
+  HEXAD_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, relay_group_.Connect(node_, options_.silence_timeout));
   return OpenStream(std::move(stream),
                     DelegateAppendStream(network_, request_, relay_group_.GetRelayName(), node_.name),
                     GetTime() + options_.silence_timeout);
@@ -189,7 +189,7 @@ absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply
 
 absl::Status AppendStream::ReceiveReplies(Channel& channel) {
   while (true) {
-    // The node is silent once it has answered no frame for a whole timeout while one was outstanding.
+    // The node is silent once it has neither answered nor received part of an outstanding frame for a whole timeout.
     if (!send_times_.empty()) last_answer_time_ = std::max(last_answer_time_, send_times_.front());
     const bool is_answer_due = !send_times_.empty();
     const absl::Status status =
@@ -218,6 +218,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     last_answer_time_ = GetTime();
     if (answered_frame_count_ >= first_redo_frame_number_ && std::exchange(has_timed_out_, false)) MarkReachable();
   }
+  if (reply_.is_frame_arriving()) last_answer_time_ = GetTime();
   held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
   const bool has_levels = reply_.has_held_space_levels();
   projected_space_level_.store(has_levels ? reply_.held_space_levels().projected() : reply_.space_level(),

@@ -18,7 +18,7 @@ constexpr int kRelayTimeoutDivisor = 3;
 RelayGroup::RelayGroup(Network& network, Duration silence_timeout)
     : network_(network), timeout_(silence_timeout / kRelayTimeoutDivisor) {}
 
-absl::StatusOr<std::unique_ptr<Stream>> RelayGroup::Connect(const Node& node) {
+absl::StatusOr<std::unique_ptr<Stream>> RelayGroup::Connect(const Node& node, Duration transit_timeout) {
   if (is_connecting_) {
     connecting_finished_.Wait();
   } else if (!HasRelay() && GetTime() >= retry_time_) {
@@ -28,7 +28,7 @@ absl::StatusOr<std::unique_ptr<Stream>> RelayGroup::Connect(const Node& node) {
     connecting_finished_.NotifyAll();
   }
   if (!HasRelay()) return absl::UnavailableError("no relay of its group is reachable");
-  return client_->OpenStream(node.GetClient()->GetAddress());
+  return client_->OpenStream(node.GetClient()->GetAddress(), transit_timeout);
 }
 
 void RelayGroup::ConnectToNextRelay() {

@@ -23,7 +23,7 @@ class RelayGroup {
   [[nodiscard]] bool IsEnabled() const { return is_enabled_ && nodes_.size() > 1; }
 
   // Returns a stream as RelayClient::OpenStream does. Suspends while it looks for a relay, and fails if it finds none.
-  absl::StatusOr<std::unique_ptr<Stream>> Connect(const Node& node);
+  absl::StatusOr<std::unique_ptr<Stream>> Connect(const Node& node, Duration transit_timeout = {});
   // The relay of the stream that Connect has just returned.
   [[nodiscard]] const std::string& GetRelayName() const { return relay_name_; }
 

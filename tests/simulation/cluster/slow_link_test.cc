@@ -106,6 +106,20 @@ class SlowLinkTest : public testing::Test {
     EXPECT_GT(cluster_->GetSimulator().GetProbeCount("recovery.kept_tail"), 0);
   }
 
+  void ExpectCommitOnSlowLinks() {
+    configuration_.volume.silence_timeout = VolumeOptions().silence_timeout;
+    configuration_.volume.max_batch_bytes = VolumeOptions().max_batch_bytes;
+    RunTest([&] {
+      const Epoch old_epoch = GetEpoch();
+      for (const Machines& nodes : {GetNodes({"a0", "a1"}), GetNodes({"c0", "c1"})}) {
+        GetNetwork().LimitBandwidth({nodes[0], nodes[1]}, 500 * kKiB);
+      }
+      EXPECT_EQ(engines_.front().Commit(CreateTransaction(kPagesPerSegment), 30s), absl::OkStatus());
+      EXPECT_EQ(engines_.front().Commit(CreateTransaction(1), 10s), absl::OkStatus());
+      EXPECT_EQ(GetEpoch(), old_epoch);
+    });
+  }
+
   bool HasSiteCaughtUp() {
     const auto list_scls = [&](const Machine* node) {
       const pb::NodeStatus status = operator_->FetchNodeStatus(*node).value_or(pb::NodeStatus());
@@ -189,6 +203,15 @@ TEST_F(SlowLinkTest, RecoveryKeepsChunksWhenItsConnectionsAreReset) {
     EXPECT_GT(cluster_->GetSimulator().GetProbeCount("recovery.retry"), 2);
     EXPECT_NE(WaitForWriter(5s), nullptr);
   });
+}
+
+TEST_F(SlowLinkTest, FrameThatTakesSeveralSilenceTimeoutsIsAcknowledged) { ExpectCommitOnSlowLinks(); }
+
+TEST_F(SlowLinkTest, RelayedFrameThatWaitsBehindOthersIsAcknowledged) {
+  configuration_.volume.min_relayed_node_count = 0;
+  configuration_.volume.relay_groups_per_site = 1;
+  ExpectCommitOnSlowLinks();
+  EXPECT_GT(cluster_->GetSimulator().GetProbeCount("volume.relayed_connection"), 0);
 }
 
 TEST_F(SlowLinkTest, ReturningSiteTransfersPagesOnce) {
