@@ -15,7 +15,11 @@ constexpr int kHeartbeatsPerTimeout = 4;
 class RelayClient::RelayedStream final : public Stream {
  public:
   RelayedStream(std::shared_ptr<RelayClient> client, uint64_t id, std::string address, Duration transit_timeout)
-      : client_(std::move(client)), id_(id), address_(std::move(address)), transit_timeout_(transit_timeout), status_(client_->status_) {
+      : client_(std::move(client)),
+        id_(id),
+        address_(std::move(address)),
+        transit_timeout_(transit_timeout),
+        status_(client_->status_) {
     if (!status_.ok()) return;
     client_->streams_[id_] = this;
     client_->QueueFrame({id_, RelayFrame::Kind::kOpen, address_});

@@ -21,7 +21,8 @@ class RelayClient : public std::enable_shared_from_this<RelayClient> {
 
   // Does not wait for the relay to connect. The stream fails with Unavailable if the relay's connection to `address`
   // does, and with Aborted if the connection to the relay does. Its Write never suspends, so the protocol on the
-  // stream must bound the unanswered bytes. If its output is delayed on a slow link to the relay, a Read does not time out until `transit_timeout` after that.
+  // stream must bound the unanswered bytes. If its output is delayed on a slow link to the relay, a Read does not time
+  // out until `transit_timeout` after that.
   std::unique_ptr<Stream> OpenStream(const std::string& address, Duration transit_timeout);
 
   // OK until the connection fails.

@@ -18,6 +18,7 @@ hexad_add_library(sql
     expression/coercion.cc
     expression/expression.cc
     expression/functions.cc
+    parser/identifier.cc
     parser/parser.cc
     parser/query_shape.cc
     parser/syntax.cc

@@ -44,6 +44,10 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
     : table(table), filter(std::move(request.filter)), locks_rows(request.locks_rows) {
   FoldConstants(filter, context);
+  if (filter) {
+    PrioritizeSimpleConditions(*filter);
+    preconditions = ListRowIndependentConditions(*filter);
+  }
   has_volatile_filter = filter && CallsVolatileFunction(*filter);
   const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
   path = ChooseAccessPath(table, indexes, filter, request.order, request.is_limited);
@@ -103,7 +107,9 @@ void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {
   const AccessPath& path = plan_.path;
   next_prefix_ = prefix_count_ = 0;
   batch_row_limit_ = row_limit;
-  if (plan_.filter && plan_.filter->kind == ExpressionKind::kConstant && !IsTrue(plan_.filter->value)) return;
+  for (const Expression& condition : plan_.preconditions) {
+    if (!IsSatisfied(condition, {}, context_)) return;
+  }
   if (path.has_range &&
       !(EncodeBound(path.lower_bound, /*is_upper=*/false, start_suffix_) &&
         EncodeBound(path.upper_bound, /*is_upper=*/true, end_suffix_) && start_suffix_ < end_suffix_)) {

@@ -45,6 +45,8 @@ struct ScanPlan {
 
   const Table& table;
   std::optional<Expression> filter;
+  // The filter's conditions that depend on no row. No index key is computed unless they hold.
+  std::vector<Expression> preconditions;
   AccessPath path;
   RowCodec codec;
   // The index entries hold every needed column.

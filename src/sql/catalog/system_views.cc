@@ -6,6 +6,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/expression/coercion.h"
+#include "sql/parser/identifier.h"
 #include "sql/session/session_registry.h"
 
 namespace hexad::sql {
@@ -63,7 +64,8 @@ std::vector<Row> ListIndexes(ExecutionContext& context) {
     for (const Index* index : table.ListIndexes()) {
       rows.push_back({std::string(kUserSchema), name, index->name,
                       fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",
-                                  index->name, kUserSchema, name, table.FormatColumnNames(*index, ", "))});
+                                  QuoteIdentifier(index->name), kUserSchema, QuoteIdentifier(name),
+                                  table.FormatColumnNames(*index, ", "))});
     }
   }
   return rows;

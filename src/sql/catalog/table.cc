@@ -5,6 +5,7 @@
 #include "protocol/format_version.h"
 #include "sql/catalog.pb.h"
 #include "sql/expression/functions.h"
+#include "sql/parser/identifier.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
 
@@ -96,7 +97,7 @@ std::string Table::FormatColumnNames(const Index& index, std::string_view separa
   std::string names;
   for (const size_t column : index.columns) {
     if (!names.empty()) names += separator;
-    names += columns[column].name;
+    names += QuoteIdentifier(columns[column].name);
   }
   return names;
 }

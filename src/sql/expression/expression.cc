@@ -222,6 +222,19 @@ void FoldShortCircuit(Expression& expression, ExecutionContext& context) {
   }
 }
 
+bool IsSimpleCondition(const Expression& expression) {
+  switch (expression.kind) {
+    case kFunction:
+    case kArithmetic:
+    case kDateArithmetic:
+    case kConcatenation:
+      return false;
+    default:
+      return (expression.kind != kCast || CastContext{expression.detail} == CastContext::kImplicit) &&
+             std::ranges::all_of(expression.operands, IsSimpleCondition);
+  }
+}
+
 void MoveConjuncts(Expression& conjunction, std::vector<Expression>& conditions) {
   for (Expression& operand : conjunction.operands) {
     operand.kind == kAnd ? MoveConjuncts(operand, conditions) : conditions.push_back(std::move(operand));
@@ -323,6 +336,24 @@ void PostponeVolatileConditions(Expression& filter) {
   MoveConjuncts(filter, conditions);
   std::ranges::stable_partition(conditions, std::not_fn(CallsVolatileFunction));
   filter.operands = std::move(conditions);
+}
+
+void PrioritizeSimpleConditions(Expression& filter) {
+  if (filter.kind != kAnd || IsSimpleCondition(filter)) return;
+  std::vector<Expression> conditions;
+  MoveConjuncts(filter, conditions);
+  std::ranges::stable_partition(conditions, IsSimpleCondition);
+  filter.operands = std::move(conditions);
+}
+
+std::vector<Expression> ListRowIndependentConditions(const Expression& filter) {
+  if (IsRowIndependent(filter)) return {filter};
+  std::vector<Expression> conditions;
+  if (filter.kind != kAnd) return conditions;
+  for (const Expression& operand : filter.operands) {
+    std::ranges::move(ListRowIndependentConditions(operand), std::back_inserter(conditions));
+  }
+  return conditions;
 }
 
 bool ContainsKind(const Expression& expression, ExpressionKind kind) {

@@ -124,6 +124,10 @@ void FoldConstants(std::optional<Expression>& expression, ExecutionContext& cont
 
 // Orders the conditions that `filter` joins with AND so that volatile functions run only for rows that pass the others.
 void PostponeVolatileConditions(Expression& filter);
+// Likewise puts the conditions that only compare values first, so that they guard those that can fail.
+void PrioritizeSimpleConditions(Expression& filter);
+// The conditions of `filter` that depend on no row.
+std::vector<Expression> ListRowIndependentConditions(const Expression& filter);
 
 bool ContainsKind(const Expression& expression, ExpressionKind kind);
 bool CallsVolatileFunction(const Expression& expression);

@@ -107,8 +107,8 @@ class SlowLinkTest : public testing::Test {
   }
 
   void ExpectCommitOnSlowLinks() {
-    configuration_.volume.silence_timeout = VolumeOptions().silence_timeout;
-    configuration_.volume.max_batch_bytes = VolumeOptions().max_batch_bytes;
+    configuration_.volume.silence_timeout = volume::VolumeOptions().silence_timeout;
+    configuration_.volume.max_batch_bytes = volume::VolumeOptions().max_batch_bytes;
     RunTest([&] {
       const Epoch old_epoch = GetEpoch();
       for (const Machines& nodes : {GetNodes({"a0", "a1"}), GetNodes({"c0", "c1"})}) {
