@@ -8,11 +8,11 @@ writer.
 **Cause.** A node had to answer a whole frame of 1 MiB within `silence_timeout`, and a timeout discarded the part that had arrived. A
 relayed frame also waited behind those of the group's other nodes.
 
-**Fix.** While part of a frame arrives, and every whole one is durable, a node says so every 0.25 s. A relay reports how many frames it has
+**Fix.** While part of a frame arrives, and every whole one is durable, a node says so every 0.1 s. A relay reports how many frames it has
 received. The writer counts neither state as silence. No commit is at risk, since these reports acknowledge nothing. A writer that completes
 no batch for 6 s still yields, so its links must carry about 1 MiB for each remote node in that time.
 
 **Test.** The script of this name, which failed before, and two `SlowLinkTest` scenarios.
 
-**Cost.** A timer for each wait of a node's reply fiber, and one new field in each of two messages, which release 0.2.0 ignores. If a commit
+**Cost.** One new field in each of two messages, which release 0.2.0 ignores. If a commit
 needs a node whose link only trickles, writes are refused after 6 s instead of 1.5 s.

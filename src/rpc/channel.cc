@@ -39,18 +39,21 @@ void Channel::ReserveInput(size_t frame_bytes) {
   input_.resize(std::max({input_.size(), frame_bytes, read_ahead_bytes}));
 }
 
-absl::StatusOr<std::string_view> Channel::ReceiveFrame(TimePoint deadline) {
-  while (!HasBufferedFrame()) {
-    const size_t frame_bytes = GetNextFrameBytes();
-    if (frame_bytes > kFrameHeaderBytes + kMaxFrameBytes) {
-      return MakeError(absl::StatusCode::kInvalidArgument, "a frame of {} bytes exceeds the limit of {} bytes",
-                       frame_bytes - kFrameHeaderBytes, kMaxFrameBytes);
-    }
-    ReserveInput(frame_bytes);
-    HEXAD_ASSIGN_OR_RETURN(const size_t read_bytes, stream_->Read(std::span(input_).subspan(input_end_), deadline));
-    input_end_ += read_bytes;
-    if (frame_bytes >= kMinLargeFrameBytes) large_frame_bytes_ += read_bytes;
+absl::Status Channel::ReceiveBytes(TimePoint deadline) {
+  const size_t frame_bytes = GetNextFrameBytes();
+  if (frame_bytes > kFrameHeaderBytes + kMaxFrameBytes) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "a frame of {} bytes exceeds the limit of {} bytes",
+                     frame_bytes - kFrameHeaderBytes, kMaxFrameBytes);
   }
+  ReserveInput(frame_bytes);
+  HEXAD_ASSIGN_OR_RETURN(const size_t read_bytes, stream_->Read(std::span(input_).subspan(input_end_), deadline));
+  input_end_ += read_bytes;
+  if (frame_bytes >= kMinLargeFrameBytes) large_frame_bytes_ += read_bytes;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string_view> Channel::ReceiveFrame(TimePoint deadline) {
+  while (!HasBufferedFrame()) HEXAD_RETURN_IF_ERROR(ReceiveBytes(deadline));
   const size_t frame_bytes = GetNextFrameBytes();
   const std::string_view payload(input_.data() + input_begin_ + kFrameHeaderBytes, frame_bytes - kFrameHeaderBytes);
   input_begin_ += frame_bytes;

@@ -29,6 +29,8 @@ class Channel {
   absl::Status ReceiveMessage(google::protobuf::MessageLite& message, TimePoint deadline);
   // True if ReceiveFrame would return without suspending.
   [[nodiscard]] bool HasBufferedFrame() const;
+  // Suspends until more of the next frame has arrived. Requires that it is not yet whole.
+  absl::Status ReceiveBytes(TimePoint deadline);
   // Rises while a large frame arrives in several reads, and so tells a slow link from a silent peer.
   [[nodiscard]] uint64_t GetLargeFrameBytes() const { return large_frame_bytes_; }
 

@@ -59,7 +59,7 @@ class CopySet {
   void AdvanceScls(WalPosition durable_position);
 
   // Suspends until the WAL's durable position or a copy's status may have changed.
-  void WaitForChange(TimePoint deadline = kNoDeadline) { change_condition_.Wait(deadline); }
+  void WaitForChange() { change_condition_.Wait(); }
   void NotifyChange() { change_condition_.NotifyAll(); }
 
   [[nodiscard]] uint64_t GetIndexedBytes() const;

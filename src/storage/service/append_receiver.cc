@@ -11,8 +11,7 @@ namespace hexad::storage {
 namespace {
 
 constexpr int kOverloadPollsPerPeriod = 50;
-// Longer than the period of heartbeats, so that an idle node has no further wake-ups.
-constexpr Duration kArrivalCheckPeriod = 250ms;
+constexpr Duration kArrivalReportPeriod = 100ms;
 
 }  // namespace
 
@@ -52,8 +51,8 @@ absl::Status AppendReceiver::Serve(const pb::OpenAppendStream& request) {
 absl::Status AppendReceiver::ReceiveFrames() {
   while (true) {
     store_.GetWal().WaitForBufferSpace();
+    HEXAD_RETURN_IF_ERROR(WaitForFrame());
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
-    reported_frame_bytes_ = channel_.GetLargeFrameBytes();
     WaitForOverloadToEnd();
     // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
     if (store_.GetEpochs().GetEpoch() != epoch_) {
@@ -62,6 +61,22 @@ absl::Status AppendReceiver::ReceiveFrames() {
     }
     HEXAD_RETURN_IF_ERROR(ProcessFrame(payload));
   }
+}
+
+absl::Status AppendReceiver::WaitForFrame() {
+  TimePoint report_time = kNoDeadline;
+  while (!channel_.HasBufferedFrame()) {
+    HEXAD_RETURN_IF_ERROR(channel_.ReceiveBytes(kNoDeadline));
+    if (channel_.HasBufferedFrame()) break;
+    const TimePoint now = GetTime();
+    report_time = std::min(report_time, now + kArrivalReportPeriod);
+    // A node whose disk is stalled must stay silent (I12).
+    if (now < report_time || !frame_positions_.empty()) continue;
+    report_time = now + kArrivalReportPeriod;
+    is_frame_arriving_ = true;
+    store_.NotifyChange();
+  }
+  return absl::OkStatus();
 }
 
 // A jump of the minimum read point can overload the node for a few milliseconds. A chunk that is discarded then, and
@@ -136,7 +151,7 @@ absl::Status AppendReceiver::SendReplies() {
       reply.set_incarnation(store_.GetIncarnation());
     }
     if (!BuildReply(reply) && !is_first) {
-      if (is_receiving_) store_.WaitForChange(arrival_check_time_);
+      if (is_receiving_) store_.WaitForChange();
       continue;
     }
     if (const Duration delay = materializer_.GetAcknowledgementDelay(); delay > 0ns && !is_first) {
@@ -160,13 +175,7 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
     ++frame_count_;
   }
   reply.set_frame_count(frame_count_);
-  if (const TimePoint now = GetTime(); frame_count_ > old_frame_count || now >= arrival_check_time_) {
-    arrival_check_time_ = now + kArrivalCheckPeriod;
-    const uint64_t frame_bytes = channel_.GetLargeFrameBytes();
-    // A node whose disk is stalled must stay silent (I12).
-    reply.set_is_frame_arriving(std::exchange(reported_frame_bytes_, frame_bytes) != frame_bytes &&
-                                frame_positions_.empty());
-  }
+  reply.set_is_frame_arriving(std::exchange(is_frame_arriving_, false));
   reply.set_held_percent(materializer_.GetHeldPercent());
   reply.set_space_level(store_.GetDiskSpace().GetLevel());
   if (const pb::HeldSpaceLevels& levels = materializer_.GetHeldSpaceLevels(); levels.projected() != levels.released()) {

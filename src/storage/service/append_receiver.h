@@ -32,6 +32,8 @@ class AppendReceiver {
   };
 
   absl::Status ReceiveFrames();
+  // Suspends until a whole frame is buffered, and meanwhile has its arrival reported.
+  absl::Status WaitForFrame();
   void WaitForOverloadToEnd();
   absl::Status ProcessFrame(std::string_view payload);
   absl::Status RequestChunksFromPeers(std::string_view chunks);
@@ -55,9 +57,8 @@ class AppendReceiver {
   // For each frame that is not yet counted, the WAL position that must be durable first.
   std::deque<WalPosition> frame_positions_;
   uint64_t frame_count_ = 0;
-  // Channel::GetLargeFrameBytes as of the last whole frame or arrival check, and the time of the next check.
-  uint64_t reported_frame_bytes_ = 0;
-  TimePoint arrival_check_time_;
+  // For the next reply.
+  bool is_frame_arriving_ = false;
   // What the writer was last told, in the order of CopyStore::GetCopies.
   std::vector<CopySummary> reported_copies_;
 };
