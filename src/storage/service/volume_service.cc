@@ -22,6 +22,7 @@ constexpr size_t kConcurrentDigestBatchCount = 4;
 constexpr Duration kMaxDigestPause = 1s;
 // A request checks files for about this long.
 constexpr Duration kFileCheckDuration = 50ms;
+constexpr size_t kMaxDamageReportCount = 64;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
@@ -199,6 +200,18 @@ absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request,
 }
 
 absl::Status VolumeService::HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply) {
+  absl::Status status = ExecuteDigestRequest(request, reply);
+  const auto report = std::ranges::find(damage_reports_, request.run_id(), &DamageReport::run_id);
+  if (report != damage_reports_.end()) {
+    if (request.has_file_check_position()) reply.set_damage_report(report->description);
+  } else if (request.run_id() != 0 && !reply.damage_report().empty()) {
+    if (damage_reports_.size() == kMaxDamageReportCount) damage_reports_.pop_front();
+    damage_reports_.push_back({request.run_id(), reply.damage_report()});
+  }
+  return status;
+}
+
+absl::Status VolumeService::ExecuteDigestRequest(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply) {
   if (request.has_file_check_position()) {
     return RunVerificationStep([&] { return CheckFiles(request.file_check_position(), reply); });
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "rpc/rpc_server.h"
 #include "storage/copy/copy_store.h"
 #include "storage/copy/membership_follower.h"
@@ -22,6 +24,11 @@ class VolumeService {
   [[nodiscard]] uint64_t GetPageReadCount() const { return page_read_count_; }
 
  private:
+  struct DamageReport {
+    uint64_t run_id = 0;
+    std::string description;
+  };
+
   absl::Status HandleFence(const pb::FenceRequest& request, pb::FenceReply& reply);
   absl::Status HandleReadTail(const pb::ReadTailRequest& request, pb::ReadTailReply& reply);
   absl::Status HandleEnterEpoch(const pb::EnterEpochRequest& request, pb::EnterEpochReply& reply);
@@ -30,6 +37,7 @@ class VolumeService {
   absl::Status HandleDigestPages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply);
   absl::Status HandleNodeStatus(const pb::NodeStatusRequest& request, pb::NodeStatus& reply);
 
+  absl::Status ExecuteDigestRequest(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply);
   // Runs `work` after the verification's earlier requests, and a pause. Suspends.
   absl::Status RunVerificationStep(absl::FunctionRef<absl::Status()> work);
   absl::Status CheckFiles(pb::FileCheckPosition position, pb::DigestPagesReply& reply);
@@ -61,6 +69,8 @@ class VolumeService {
   uint64_t page_read_count_ = 0;
   FiberMutex digest_mutex_;
   TimePoint next_digest_time_;
+  // The first report to each of the last verifications that found damage, oldest first.
+  std::deque<DamageReport> damage_reports_;
 };
 
 }  // namespace hexad::storage

@@ -40,9 +40,10 @@ std::vector<size_t> ListFullVoters(const Route& route) {
 // Its fibers share one event loop.
 class CopyVerifier {
  public:
-  CopyVerifier(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
+  CopyVerifier(VolumeState& state, uint64_t run_id, const std::function<Lsn()>& acquire_snapshot,
                const std::function<bool()>& is_interrupted, pb::VerifyReply& reply, DamageReports& damage_reports)
       : state_(state),
+        run_id_(run_id),
         acquire_snapshot_(acquire_snapshot),
         is_interrupted_(is_interrupted),
         reply_(reply),
@@ -125,6 +126,7 @@ class CopyVerifier {
     pb::DigestPagesRequest request;
     request.set_first_page_index(kEndOfSegment);
     request.mutable_file_check_position();
+    request.set_run_id(run_id_);
     while (SelectAnyFullVoter(node, *request.mutable_version())) {
       const auto is_needed = [&] { return IsFullVoter(request.version().segment(), request.version().copy_id()); };
       const auto reply = CallNode(node, request, is_needed);
@@ -194,6 +196,7 @@ class CopyVerifier {
       pb::DigestPagesRequest request;
       request.set_first_page_index(begin);
       request.set_accepts_damage_report(true);
+      request.set_run_id(run_id_);
       pb::SegmentVersion& version = *request.mutable_version();
       version.set_segment(route.segment);
       version.set_copy_id(route.rule.GetMembers()[members[index]].id());
@@ -225,6 +228,7 @@ class CopyVerifier {
   }
 
   VolumeState& state_;
+  const uint64_t run_id_;
   const std::function<Lsn()>& acquire_snapshot_;
   const std::function<bool()>& is_interrupted_;
   pb::VerifyReply& reply_;
@@ -239,10 +243,10 @@ class CopyVerifier {
 
 }  // namespace
 
-absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
+absl::Status CompareCopies(VolumeState& state, uint64_t run_id, const std::function<Lsn()>& acquire_snapshot,
                            const std::function<bool()>& is_interrupted, pb::VerifyReply& progress,
                            DamageReports& damage_reports) {
-  return CopyVerifier(state, acquire_snapshot, is_interrupted, progress, damage_reports).CompareAllSegments();
+  return CopyVerifier(state, run_id, acquire_snapshot, is_interrupted, progress, damage_reports).CompareAllSegments();
 }
 
 absl::Status SummarizeDamage(const DamageReports& damage_reports) {

@@ -22,11 +22,12 @@ inline constexpr absl::StatusCode kDamagedFilesCode = absl::StatusCode::kInterna
 // DataLoss naming the first difference, or Cancelled once `is_interrupted` returns true. Suspends.
 //
 // `progress` is empty, or else was left by an earlier call, on any server, whose pages are then skipped. It describes
-// the pages compared so far at every suspension.
+// the pages compared so far at every suspension. The nodes repeat the damage that they reported to earlier calls with
+// the same nonzero `run_id`.
 //
 // `acquire_snapshot` returns the durable LSN, and holds it in place of its previous result. It is called once, and
 // again whenever the snapshot expires. All copies of one page are always compared at the same snapshot.
-absl::Status CompareCopies(VolumeState& state, const std::function<Lsn()>& acquire_snapshot,
+absl::Status CompareCopies(VolumeState& state, uint64_t run_id, const std::function<Lsn()>& acquire_snapshot,
                            const std::function<bool()>& is_interrupted, pb::VerifyReply& progress,
                            DamageReports& damage_reports);
 

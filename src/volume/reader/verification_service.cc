@@ -35,6 +35,7 @@ class VerificationService::Run final : public CheckMonitor {
     return !is_abandoned;
   }
 
+  uint64_t id = 0;
   pb::VerifyReply progress;
   DamageReports damage_reports;
   std::optional<absl::Status> result;
@@ -66,6 +67,7 @@ absl::Status VerificationService::PollRun(const pb::VerifyRequest& request, pb::
       return run.is_abandoned;
     });
     const std::shared_ptr<Run> run = runs_[request.run_id()] = std::make_shared<Run>();
+    run->id = request.run_id();
     run->progress = request.checkpoint();
     run->progress.clear_checked_page_count();
     run->progress.clear_damage_reports();
@@ -117,8 +119,8 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
     hold_snapshot(state_.durable_lsn.GetLsn());
     return *held_snapshot;
   };
-  absl::Status status =
-      CompareCopies(state_, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress, run.damage_reports);
+  absl::Status status = CompareCopies(
+      state_, run.id, acquire_snapshot, [&] { return run.IsInterrupted(); }, run.progress, run.damage_reports);
   hold_snapshot(std::nullopt);
   return status;
 }

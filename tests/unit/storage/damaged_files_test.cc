@@ -133,8 +133,9 @@ class DamagedFilesTest : public testing::Test, protected TestCluster {
   }
 
   // Returns the reports of one pass, as for `hexad verify`.
-  std::string CheckFiles() {
+  std::string CheckFiles(uint64_t run_id = 0) {
     pb::DigestPagesRequest request;
+    request.set_run_id(run_id);
     request.mutable_file_check_position();
     for (std::string reports;;) {
       const pb::DigestPagesReply reply = Call<pb::DigestPagesReply>(0, request).value();
@@ -171,6 +172,23 @@ TEST_F(UnscrubbedFilesTest, StaleImageIsNotServedInABatch) {
     EXPECT_TRUE(Call<pb::ReadBatchReply>(0, request).value().results().empty());
     *request.mutable_versions(0) = GetVersion(1, GetModel().GetTail());
     EXPECT_FALSE(Call<pb::ReadBatchReply>(1, request).value().results().empty());
+  });
+}
+
+TEST_F(UnscrubbedFilesTest, FileCheckRepeatsDamageReportOnlyToTheSameVerification) {
+  RunTest([&] {
+    StoreStaleImage();
+    pb::DigestPagesRequest request;
+    *request.mutable_version() = GetVersion(0, GetModel().GetTail());
+    request.set_first_page_index(kPage);
+    request.set_accepts_damage_report(true);
+    for (const uint64_t run_id : {0, 7}) {
+      request.set_run_id(run_id);
+      ASSERT_THAT(Call<pb::DigestPagesReply>(0, request).value().damage_report(), HasSubstr("is damaged"));
+    }
+    EXPECT_THAT(CheckFiles(7), HasSubstr("is damaged"));
+    EXPECT_EQ(CheckFiles(8), "");
+    EXPECT_EQ(CheckFiles(0), "");
   });
 }
 
