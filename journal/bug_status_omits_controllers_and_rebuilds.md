@@ -9,5 +9,5 @@
 
 **Tests.** `operator/healthy_while_controllers_crash` and `StatusWaitTest.RebuildThatWaitsForDiskSpaceIsNamed`, which failed before.
 
-**Cost.** `status --wait` fails while any controller is down. One that works between its crashes can still pass;
-`HexadProcessFlapping` reports that. A rebuild is named from the moment that its node is low, slightly before it stops.
+**Cost.** `status --wait` fails while any controller is down. One that works between its crashes is
+[another bug](bug_healthy_while_controller_crashes.md). A rebuild is named from the moment that its node is low, slightly before it stops.

@@ -1,5 +1,6 @@
 #include "controller/controller.h"
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 
@@ -60,6 +61,8 @@ class Controller::Components {
     unhealthy_peers_ = std::move(names);
   }
 
+  void SetRecentCrashCount(uint32_t crash_count) { recent_crash_count_ = crash_count; }
+
  private:
   absl::Status ServeRequests() {
     rpc_server_.HandleCalls<pb::ClusterStatusRequest, pb::ClusterStatus>(
@@ -82,6 +85,7 @@ class Controller::Components {
 
   pb::ClusterStatus GetStatus(const pb::ClusterStatusRequest& request) {
     pb::ClusterStatus status = BuildClusterStatus({options_, state_, leadership_, server_monitor_}, request, GetTime());
+    status.set_recent_crash_count(recent_crash_count_);
     const std::scoped_lock lock(peers_mutex_);
     status.mutable_unhealthy_peers()->Add(unhealthy_peers_.begin(), unhealthy_peers_.end());
     return status;
@@ -106,6 +110,7 @@ class Controller::Components {
   RpcServer rpc_server_;
   std::mutex peers_mutex_;
   std::vector<std::string> unhealthy_peers_;
+  std::atomic<uint32_t> recent_crash_count_ = 0;
 };
 
 Controller::Controller(Environment& environment, metadata::ClusterStore& store, ControllerOptions options)
@@ -116,5 +121,7 @@ Controller::~Controller() = default;
 absl::Status Controller::Start() { return components_->Start(); }
 
 void Controller::SetUnhealthyPeers(std::vector<std::string> names) { components_->SetUnhealthyPeers(std::move(names)); }
+
+void Controller::SetRecentCrashCount(uint32_t crash_count) { components_->SetRecentCrashCount(crash_count); }
 
 }  // namespace hexad::controller

@@ -23,6 +23,8 @@ class Controller {
   absl::Status Start();
   // Thread-safe. For ClusterStatus.unhealthy_peers only.
   void SetUnhealthyPeers(std::vector<std::string> names);
+  // Thread-safe. For ClusterStatus.recent_crash_count only.
+  void SetRecentCrashCount(uint32_t crash_count);
 
  private:
   class Components;

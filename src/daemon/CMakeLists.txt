@@ -1,6 +1,7 @@
 hexad_add_library(daemon
   SOURCES
     access_control.cc
+    crash_counter.cc
     daemon.cc
     host_monitor.cc
     peer_monitor.cc

@@ -11,6 +11,7 @@
 #include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/switchover.h"
+#include "daemon/crash_counter.h"
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/supervisor.h"
 #include "daemon/host_monitor.h"
@@ -149,8 +150,18 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
   const std::string scram_verifier = ReadFirstLine(directory.GetInitialVerifierFile());
 
   auto& controller = daemon.CreateComponent<controller::Controller>(std::move(options));
+  const CrashCounter crash_counter(directory);
+  const uint32_t crash_count = crash_counter.ReadCount();
+  controller.SetRecentCrashCount(crash_count);
   const auto start = [&] {
     HEXAD_RETURN_IF_ERROR(controller.Start());
+    // This run counts as a crash unless it ends with a shutdown.
+    crash_counter.WriteCount(crash_count + 1);
+    Spawn([&controller, &crash_counter] {
+      Sleep(kStableRunDuration);
+      crash_counter.WriteCount(1);
+      controller.SetRecentCrashCount(0);
+    });
     StartHostMonitor(daemon.GetEnvironment(), daemon.GetClient().GetStore(), directory, process);
     Spawn([&] {
       MonitorPeers(daemon.GetEnvironment().GetNetwork(), daemon.GetClient(),
@@ -159,7 +170,7 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
     CreateInitialUser(daemon.GetClient().GetStore(), scram_verifier);
     return absl::OkStatus();
   };
-  daemon.Run(start, [] {});
+  daemon.Run(start, [&crash_counter] { crash_counter.WriteCount(0); });
 }
 
 // Without a switchover, the commits in progress would have an unknown outcome.

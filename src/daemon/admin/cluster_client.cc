@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "daemon/crash_counter.h"
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/member_survey.h"
 #include "protocol/storage.pb.h"
@@ -98,7 +99,7 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
   return replies->best;
 }
 
-std::vector<std::string> ClusterClient::ListUnhealthyControllers() {
+std::vector<std::string> ClusterClient::ListUnhealthyControllers(std::vector<std::string>& crashing_names) {
   const ProcessList controllers = config_.ListProcesses(ProcessKind::kController);
   pb::ClusterStatusRequest request;
   request.set_omit_segments(true);
@@ -107,6 +108,8 @@ std::vector<std::string> ClusterClient::ListUnhealthyControllers() {
     const auto status = GetRpcClient(*controllers[index]).Call<pb::ClusterStatus>(request, GetTime() + kStatusTimeout);
     if (!status.ok() || !status->etcd_error().empty() || status->active_controller().empty()) {
       names.push_back(controllers[index]->name);
+    } else if (status->recent_crash_count() >= kCrashLoopCount) {
+      crashing_names.push_back(controllers[index]->name);
     }
   });
   std::ranges::sort(names);

@@ -46,7 +46,8 @@ class ClusterClient {
   std::optional<pb::ClusterStatus> FetchControllerStatus(bool include_segments);
 
   // The names of the controllers that do not reply, or that have not read the active one's name from etcd.
-  std::vector<std::string> ListUnhealthyControllers();
+  // Appends the other controllers to `crashing_names` if they are in a crash loop.
+  std::vector<std::string> ListUnhealthyControllers(std::vector<std::string>& crashing_names);
 
   // True if the etcd member at `address` replies, and has a leader.
   bool IsEtcdMemberHealthy(const std::string& address);

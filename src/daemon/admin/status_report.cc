@@ -8,6 +8,7 @@
 
 #include "controller/cluster_state.h"
 #include "daemon/admin/storage_survey.h"
+#include "daemon/crash_counter.h"
 #include "daemon/etcd/member_identity.h"
 #include "protocol/server_role.h"
 #include "runtime/fiber.h"
@@ -104,8 +105,13 @@ void FetchUnlistedEtcdVoters(ClusterClient& client, StatusReport& report) {
 
 // A StatusReport does not wait for the standby controllers, as a silent one would delay every status.
 std::string DescribeUnhealthyControllers(ClusterClient& client) {
-  const std::vector<std::string> names = client.ListUnhealthyControllers();
-  return names.empty() ? "" : "these controllers do not reply, or cannot read etcd: " + FormatShortList(names);
+  std::vector<std::string> crashing_names;
+  const std::vector<std::string> names = client.ListUnhealthyControllers(crashing_names);
+  if (!names.empty()) return "these controllers do not reply, or cannot read etcd: " + FormatShortList(names);
+  if (crashing_names.empty()) return "";
+  std::ranges::sort(crashing_names);
+  return fmt::format("these controllers have crashed repeatedly, and have not run for {} s since: {}",
+                     kStableRunDuration / 1s, FormatShortList(crashing_names));
 }
 
 // A process that misses the moves of all members has no address left from which to learn the new ones.
