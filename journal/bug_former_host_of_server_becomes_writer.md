@@ -29,8 +29,8 @@ the replaced pair. A server or controller that finds its own pair there stops as
 Rejected: a revocation by `hexad init`, which would stop the running server before its successor exists. Also rejected:
 stopping every process with an older certificate, as a clock that was set back would then stop the legitimate one.
 
-A former host is therefore not recognized if it never wrote its record, if its certificate has changed since, or if its
-successor's is older. The runbook says so. The check does not delay a claim, so a former server can be the writer until
+A former host that never wrote its record, or whose certificate has changed since, is
+[recognized by its successor's file](bug_unstarted_former_host_becomes_writer.md). The check does not delay a claim, so a former server can be the writer until
 its next read of the record.
 
 ## Tests

@@ -1,8 +1,12 @@
 // Commands that concern the cluster as a whole.
+#include <fmt/ranges.h>
+
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "cli/commands.h"
+#include "config/certificate_history.h"
 #include "daemon/access_control.h"
 #include "daemon/admin/layout_check.h"
 #include "daemon/admin/status_report.h"
@@ -30,10 +34,45 @@ void AcceptPositionalLocation(CLI::App& command) {
   command.add_option_function<std::string>("CLUSTER_FILE", forward_location, "The same as --dir");
 }
 
+// After a reverted move, the listed process may still run with a certificate that the move's target supersedes. Only
+// this command can tell etcd that the target must not replace it. Without such a move, etcd is not contacted.
+void RecordRevertedMoves(const ClusterDirectory& cluster) {
+  static constexpr Duration kRecordTimeout = 3s;
+  static constexpr size_t kMaxConcurrency = 16;
+  std::vector<std::pair<std::string, CertificateHistory>> histories;
+  for (const ProcessConfig& process : cluster.GetConfig().processes) {
+    auto history = ReadCertificateHistory(cluster.GetProcessDirectory(process).GetCredentialsFile());
+    if (history && history->HasRevertedMove()) histories.emplace_back(process.name, *std::move(history));
+  }
+  if (histories.empty()) return;
+  const auto record_moves = [&histories](const ClusterDirectory&, ClusterClient& client) {
+    absl::Status first_error;
+    RunConcurrently(histories.size(), kMaxConcurrency, [&](size_t index) {
+      const auto& [name, history] = histories[index];
+      for (const TimePoint deadline = GetTime() + kRecordTimeout; first_error.ok(); Sleep(kPollPeriod)) {
+        const absl::Status status =
+            client.GetStore().SetUnlistedDeployments(name, history.ListFormerDeployments(), deadline);
+        if (status.ok()) return;
+        if (GetTime() + kPollPeriod >= deadline) first_error.Update(status);
+      }
+    });
+    if (!first_error.ok()) throw CommandError("{}", GetMessage(first_error));
+  };
+  try {
+    RunClientAction(cluster, record_moves);
+  } catch (const CommandError& error) {
+    fmt::print(
+        stderr,
+        "warning: cannot record the reverted move of {} in etcd: {}. If the move's target starts, it may stop the "
+        "listed process. Copy the new credentials.pem to the listed host, or repeat `hexad init` once etcd answers\n",
+        fmt::join(std::views::keys(histories), ", "), error.what());
+  }
+}
+
 void InitializeCluster(const ClusterDirectory& cluster) {
   cluster.RepairAdminCredentials();
   if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
-  cluster.EditAndInitialize();
+  RecordRevertedMoves(cluster.EditAndInitialize());
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
     fmt::print(stderr, "warning: {}\n", warning);
   }

@@ -2,6 +2,7 @@ find_package(tomlplusplus REQUIRED)
 
 hexad_add_library(config
   SOURCES
+    certificate_history.cc
     cluster_config.cc
     cluster_directory.cc
     process_config_reader.cc

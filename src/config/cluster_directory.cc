@@ -9,6 +9,7 @@
 #include <set>
 #include <tuple>
 
+#include "config/certificate_history.h"
 #include "runtime/certificates.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/subprocess.h"
@@ -208,8 +209,10 @@ void ClusterDirectory::IssueCredentials(const ProcessConfig* process, std::chron
           ? IssueCertificate(authority, std::string(kOperatorName), {}, validity, HolderKind::kOperator)
           : IssueCertificate(authority, process->name, {process->host}, validity, GetHolderKind(process->kind)),
       "issue a certificate");
-  WriteFile((process == nullptr ? admin_ : GetProcessDirectory(*process)).GetCredentialsFile(),
-            credentials.certificate_pem + credentials.key_pem, kSecretFileMode);
+  const Path file = (process == nullptr ? admin_ : GetProcessDirectory(*process)).GetCredentialsFile();
+  const std::string history =
+      process != nullptr && HasHostRecord(process->kind) ? FormatSupersededCertificates(file) : "";
+  WriteFile(file, history + credentials.certificate_pem + credentials.key_pem, kSecretFileMode);
 }
 
 void ClusterDirectory::RenewCertificates(std::chrono::seconds validity) const {

@@ -5,10 +5,10 @@
 
 #include <csignal>
 
+#include "config/certificate_history.h"
 #include "runtime/authenticator.h"
 #include "runtime/certificates.h"
 #include "runtime/fiber.h"
-#include "runtime/system/openssl_support.h"
 
 namespace hexad {
 namespace {
@@ -19,29 +19,27 @@ constexpr Duration kNodeRefusalDelay = 9s;
 constexpr Duration kHostCheckTimeout = 3s;
 
 // Absent unless the certificate names `host`: a former host that is given its successor's must not replace it.
-std::optional<pb::HostRecord::Deployment> ReadDeployment(const Path& credentials_file, const std::string& host) {
-  const auto chain = ParseCertificates(TryReadFile(credentials_file).value_or(""));
-  if (chain.empty() || !MatchesHost(*chain.front(), host)) return std::nullopt;
-  pb::HostRecord::Deployment deployment;
-  deployment.set_host(host);
-  deployment.set_issue_unix_seconds(ReadCertificateHolder(*chain.front()).issue_unix_seconds);
-  return deployment;
+std::optional<CertificateHistory> ReadOwnHistory(const Path& credentials_file, const std::string& host) {
+  std::optional<CertificateHistory> history = ReadCertificateHistory(credentials_file);
+  if (!history || !IsSameHost(history->current.host(), host)) return std::nullopt;
+  return history;
 }
 
 // Returns the successor's host. Errors are retried: an etcd member of an earlier release refuses the write.
 std::string WaitForSuccessor(Authenticator& authenticator, metadata::ClusterStore& store, const Path& credentials_file,
                              const ProcessConfig& process) {
   const bool is_storage_node = process.kind == ProcessKind::kStorage;
-  std::optional<pb::HostRecord::Deployment> deployment;
+  std::optional<CertificateHistory> history;
   for (bool is_registered = false;; Sleep(kHostCheckPeriod)) {
     // Reading the file blocks the loop, so it is repeated only after a renewal.
-    if (!deployment || deployment->issue_unix_seconds() != authenticator.GetOwnHolder().issue_unix_seconds) {
-      deployment = ReadDeployment(credentials_file, process.host);
+    if (!history || history->current.issue_unix_seconds() != authenticator.GetOwnHolder().issue_unix_seconds) {
+      history = ReadOwnHistory(credentials_file, process.host);
       is_registered = false;
     }
     // A displaced storage node restarts by itself, and reads the record then.
-    if (!deployment || (is_storage_node && is_registered)) continue;
-    const auto successor_host = store.RegisterHost(process.name, *deployment, GetTime() + kHostCheckTimeout);
+    if (!history || (is_storage_node && is_registered)) continue;
+    const auto successor_host = store.RegisterHost(process.name, history->current, history->ListFormerDeployments(),
+                                                   GetTime() + kHostCheckTimeout);
     is_registered = successor_host.ok();
     if (is_registered && successor_host->has_value()) return **successor_host;
     if (is_storage_node && absl::IsPermissionDenied(successor_host.status())) Sleep(kNodeRefusalDelay);

@@ -126,14 +126,18 @@ class ClusterStore {
   // Aborted unless `previous` is still the node's run.
   absl::Status ReplaceRun(const std::string& node, const RegisteredRun& previous, uint64_t run_id, TimePoint deadline);
 
-  // Returns the current host of process `name` if `deployment` was its current one, and has been replaced.
+  // Returns the current host of process `name` if it is another one, and `deployment` is replaced or unlisted.
   absl::StatusOr<std::optional<std::string>> FindSuccessorHost(const std::string& name,
                                                                const pb::HostRecord::Deployment& deployment,
                                                                TimePoint deadline);
-  // Returns the same. Without a successor it makes `deployment` current, unless another host has a newer certificate.
-  absl::StatusOr<std::optional<std::string>> RegisterHost(const std::string& name,
-                                                          const pb::HostRecord::Deployment& deployment,
-                                                          TimePoint deadline);
+  // Returns the same. Without a successor it makes `deployment` current and `former_deployments` replaced, unless
+  // `deployment` is unlisted, or another host is current with a newer certificate that is not in `former_deployments`.
+  absl::StatusOr<std::optional<std::string>> RegisterHost(
+      const std::string& name, const pb::HostRecord::Deployment& deployment,
+      const std::vector<pb::HostRecord::Deployment>& former_deployments, TimePoint deadline);
+  // Sets HostRecord.unlisted. Aborted if the record changes concurrently.
+  absl::Status SetUnlistedDeployments(const std::string& name,
+                                      const std::vector<pb::HostRecord::Deployment>& deployments, TimePoint deadline);
 
   // For operators. Each is NotFound unless the node has registered.
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);

@@ -5,8 +5,10 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "runtime/check.h"
 #include "runtime/system/file_descriptor.h"
 #include "runtime/system/openssl_support.h"
@@ -126,6 +128,32 @@ CertificateHolder ReadCertificateHolder(const X509& certificate) {
 bool MatchesHost(X509& certificate, const std::string& host) {
   return X509_check_ip_asc(&certificate, host.c_str(), 0) == 1 ||
          X509_check_host(&certificate, host.data(), host.size(), 0, nullptr) == 1;
+}
+
+std::string ReadCertificateHost(const X509& certificate) {
+  const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)),
+      &GENERAL_NAMES_free);
+  if (names == nullptr || sk_GENERAL_NAME_num(names.get()) == 0) return "";
+  int type = 0;
+  const auto* value =
+      static_cast<const ASN1_STRING*>(GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), 0), &type));
+  if (type != GEN_DNS && type != GEN_IPADD) return "";
+  const unsigned char* data = ASN1_STRING_get0_data(value);
+  const auto size = static_cast<size_t>(ASN1_STRING_length(value));
+  if (type == GEN_DNS) return {reinterpret_cast<const char*>(data), size};
+  if (size != sizeof(in_addr) && size != sizeof(in6_addr)) return "";
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  inet_ntop(size == sizeof(in_addr) ? AF_INET : AF_INET6, data, text.data(), text.size());
+  return text.data();
+}
+
+bool IsSameHost(const std::string& left, const std::string& right) {
+  std::array<unsigned char, sizeof(in6_addr)> left_address{};
+  std::array<unsigned char, sizeof(in6_addr)> right_address{};
+  return absl::EqualsIgnoreCase(left, right) ||
+         (inet_pton(AF_INET6, left.c_str(), left_address.data()) == 1 &&
+          inet_pton(AF_INET6, right.c_str(), right_address.data()) == 1 && left_address == right_address);
 }
 
 absl::StatusOr<Credentials> GenerateCertificateAuthority(const std::string& common_name,

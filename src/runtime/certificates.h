@@ -39,6 +39,12 @@ CertificateHolder ReadCertificateHolder(const X509& certificate);
 // True if `certificate` names `host`, a DNS name or an IP address.
 bool MatchesHost(X509& certificate, const std::string& host);
 
+// Returns the first DNS name or IP address that `certificate` names, or an empty string.
+std::string ReadCertificateHost(const X509& certificate);
+
+// True if one certificate matches both hosts: they differ at most in case, or in the notation of an IPv6 address.
+bool IsSameHost(const std::string& left, const std::string& right);
+
 // Replaces each file atomically and durably. `key_file` gets mode 0600.
 absl::Status WriteCredentials(const Credentials& credentials, const std::string& certificate_file,
                               const std::string& key_file);

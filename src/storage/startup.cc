@@ -37,7 +37,11 @@ class Startup {
     registration_ = RetryUntilSuccess(
         [&](TimePoint deadline) { return cluster_store_.ReadNodeRegistration(options_.name, deadline); });
     HEXAD_RETURN_IF_ERROR(CheckNameIsFree());
-    HEXAD_RETURN_IF_ERROR(CheckHostIsCurrent());
+    if (absl::Status status = CheckHostIsCurrent(); !status.ok()) {
+      // A former host that restarts in a loop must not overwrite its successor's refusal.
+      if (registration_.node && registration_.node->refusal().empty()) ReportRefusal(status);
+      return status;
+    }
     absl::StatusOr<RegisteredStore> result = RegisterDirectory();
     if (absl::IsFailedPrecondition(result.status())) ReportRefusal(result.status());
     return result;
@@ -103,8 +107,8 @@ class Startup {
         [&](TimePoint deadline) { return cluster_store_.FindSuccessorHost(options_.name, deployment, deadline); });
     if (!successor_host) return absl::OkStatus();
     return MakeRefusal(
-        "node {} has moved from host {} to {}. Disable its unit here. To move it back, change its host in the cluster "
-        "file, run `hexad init`, and copy its directory with the new credentials.pem",
+        "node {0} has moved from host {1} to {2}. Disable its unit on {1}. To move it back, change its host in the "
+        "cluster file, run `hexad init`, and copy its directory with the new credentials.pem",
         options_.name, options_.host, *successor_host);
   }
 

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "config/certificate_history.h"
 #include "unit/config/test_support.h"
 
 namespace hexad {
@@ -48,6 +49,28 @@ TEST_F(ClusterDirectoryTest, RepeatedInitializationKeepsSecretsAndNeverPermitsSe
   EXPECT_EQ(ReadFile(directory / "storage-c1/credentials.pem"), unmoved_credentials);
   EXPECT_NE(ReadFile(directory / "storage-c2/credentials.pem"), moved_credentials);
   EXPECT_FALSE(fs::exists(directory / "etcd-a1/bootstrap"));
+}
+
+TEST_F(ClusterDirectoryTest, CredentialsListSupersededCertificates) {
+  const Path file = directory / "storage-c2/credentials.pem";
+  const auto move_node = [&](const std::string& host) {
+    InitializeCluster(boost::replace_last_copy(CreateMinimalClusterText(), "192.0.2.9", host));
+    return ReadCertificateHistory(file).value_or(CertificateHistory());
+  };
+  InitializeCluster().RenewCertificates(kDefaultCertificateValidity);
+  for (const char* host : {"192.0.2.9", "fd00:0::01", "node.test"}) EXPECT_FALSE(move_node(host).HasRevertedMove());
+  WriteFile(file, "Supersedes: \xff 1\nSupersedes: a\nSupersedes: a b\n" + ReadFile(file));
+  const CertificateHistory history = move_node("192.0.2.9");
+  EXPECT_TRUE(history.HasRevertedMove());
+  EXPECT_EQ(history.superseded.size(), 4);
+  const auto has_host = [](const char* host) { return testing::Property(&pb::HostRecord::Deployment::host, host); };
+  EXPECT_THAT(history.ListFormerDeployments(), testing::ElementsAre(has_host("fd00::1"), has_host("node.test")));
+
+  const ClusterDirectory cluster = InitializeCluster();
+  for (size_t index = 0; index < kMaxSupersededCertificateCount; ++index) {
+    cluster.IssueCredentials(cluster.GetConfig().FindProcess("storage-c2"));
+  }
+  EXPECT_EQ(move_node("192.0.2.9").superseded.size(), kMaxSupersededCertificateCount);
 }
 
 TEST_F(ClusterDirectoryTest, DoesNotReplaceLostAuthority) {

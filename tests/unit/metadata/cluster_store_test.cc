@@ -341,12 +341,25 @@ TEST_F(ClusterStoreTest, NodeUpdateResolvesAnUnknownOutcome) {
 
 class HostRecordTest : public ClusterStoreTest {
  protected:
+  using Certificates = std::vector<std::pair<std::string, int64_t>>;
+
+  static std::vector<pb::HostRecord::Deployment> CreateDeployments(const Certificates& certificates) {
+    std::vector<pb::HostRecord::Deployment> deployments;
+    for (const auto& [host, issue_unix_seconds] : certificates) {
+      deployments.emplace_back().set_host(host);
+      deployments.back().set_issue_unix_seconds(issue_unix_seconds);
+    }
+    return deployments;
+  }
+
+  void SetUnlisted(const Certificates& certificates) {
+    EXPECT_TRUE(reader_.SetUnlistedDeployments("s1", CreateDeployments(certificates), kNoDeadline).ok());
+  }
+
   // Returns the successor's host, an empty string, or the error.
-  std::string RegisterHost(const std::string& host, int64_t issue_unix_seconds) {
-    pb::HostRecord::Deployment deployment;
-    deployment.set_host(host);
-    deployment.set_issue_unix_seconds(issue_unix_seconds);
-    const auto successor_host = reader_.RegisterHost("s1", deployment, kNoDeadline);
+  std::string RegisterHost(const std::string& host, int64_t issue_unix_seconds, const Certificates& superseded = {}) {
+    const auto successor_host = reader_.RegisterHost("s1", CreateDeployments({{host, issue_unix_seconds}}).front(),
+                                                     CreateDeployments(superseded), kNoDeadline);
     return successor_host.ok() ? successor_host->value_or("") : successor_host.status().ToString();
   }
 };
@@ -375,6 +388,54 @@ TEST_F(HostRecordTest, UnknownOlderCertificateStopsNeitherProcess) {
   EXPECT_EQ(RegisterHost("c", 5), "");
   EXPECT_EQ(RegisterHost("a", 5), "");
   EXPECT_EQ(RegisterHost("b", 20), "");
+}
+
+TEST_F(HostRecordTest, SupersededCertificatesAreReplacedWhateverTheirIssueTimes) {
+  EXPECT_EQ(RegisterHost("a", 10), "");
+  EXPECT_EQ(RegisterHost("c", 5, {{"a", 10}, {"a", 15}, {"b", 20}}), "");
+  EXPECT_EQ(RegisterHost("a", 10), "c");
+  EXPECT_EQ(RegisterHost("a", 15), "c");
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}, {"a", 15}}), "c");
+  EXPECT_EQ(RegisterHost("b", 1, {{"a", 10}, {"a", 15}, {"c", 5}}), "");
+  EXPECT_EQ(RegisterHost("c", 5, {{"a", 10}, {"a", 15}, {"b", 20}}), "b");
+}
+
+TEST_F(HostRecordTest, UnlistedDeploymentReplacesNothingUntilItIsListedAgain) {
+  EXPECT_EQ(RegisterHost("a", 10), "");
+  SetUnlisted({{"b", 20}});
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "a");
+  EXPECT_EQ(RegisterHost("a", 10), "");
+  SetUnlisted({{"a", 10}, {"a", 30}});
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  EXPECT_EQ(RegisterHost("a", 10), "b");
+}
+
+TEST_F(HostRecordTest, OutdatedClusterFileStopsNeitherCurrentHostNorNewCertificate) {
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  SetUnlisted({{"b", 20}, {"c", 15}});
+  EXPECT_EQ(RegisterHost("a", 10), "b");
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  EXPECT_EQ(RegisterHost("c", 40), "");
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "c");
+}
+
+TEST_F(HostRecordTest, UnlistedDeploymentDoesNotReplaceHostThatRegistersLater) {
+  SetUnlisted({{"b", 20}});
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  EXPECT_EQ(RegisterHost("a", 10), "");
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "a");
+}
+
+TEST_F(HostRecordTest, NotationsOfIpv6AddressAreOneHost) {
+  for (const char* host : {"fd00::1", "fd00:0::01", "fd00::1"}) EXPECT_EQ(RegisterHost(host, 10), "");
+}
+
+TEST_F(HostRecordTest, RepeatedRegistrationOnlyReads) {
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  const auto transaction_count = std::make_shared<int>(0);
+  observed_.before_transaction = [transaction_count] { ++*transaction_count; };
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  EXPECT_EQ(*transaction_count, 1);
 }
 
 TEST_F(HostRecordTest, DelayedWriteDoesNotReplaceTheSuccessor) {
