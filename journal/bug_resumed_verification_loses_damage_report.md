@@ -17,3 +17,4 @@ fail between a report and the next reply.
 
 **Cost.** A new request field, which release 0.2.0 ignores. The reports are in memory. One is still only in the log if, besides the
 interruption and the change of writer, its node restarts or loses its last copy before the resumption.
+`operator/restarted_node_loses_damage_report` shows that, and is expected to fail.

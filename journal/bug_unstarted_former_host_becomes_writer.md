@@ -22,3 +22,4 @@ every host but one that `init` records in etcd, which stops the successor of a m
 
 **Cost.** Text lines before the PEM blocks, which OpenSSL skips, and a larger host record. A host that is listed again needs its new
 `credentials.pem`, even if it never started. The lines are lost with the file beside the cluster file; the runbook says what to do then.
+`deleted_credentials_hide_former_host` shows that, and is expected to fail.

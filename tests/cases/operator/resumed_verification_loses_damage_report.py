@@ -25,7 +25,7 @@ def invert_byte(path, offset):
         os.fsync(file.fileno())
 
 
-def find_fault(cluster, is_control):
+def find_fault(cluster, is_control, restarts_node=False):
     # With a short scrub_period, the scrubber may find and repair the page before the verification reads it.
     cluster.create_cluster(volume_settings="initial_segment_count = 1",
                            storage_settings='max_redo_age = "1s"\nscrub_period = "30s"')
@@ -47,6 +47,10 @@ def find_fault(cluster, is_control):
     for text, timeout in (("is damaged", 5), ("repaired 1 pages", 70)):
         if not wait_until(lambda: any(text in line for line in cluster.read_log_lines(NODE)), timeout):
             raise RuntimeError(f"expected {text!r} in the log of {NODE} within {timeout} s")
+    if restarts_node:
+        cluster.stop_processes(NODE)
+        cluster.start_process(NODE)
+        cluster.check_command("status", "--wait", "60")
     if not is_control:
         successor = "server-b1" if cluster.get_status()["writer"] != "server-b1" else "server-a1"
         cluster.check_command("switchover", "--to", successor)

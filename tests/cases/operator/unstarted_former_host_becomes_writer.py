@@ -16,7 +16,7 @@ FORMER = SERVER + "_former"
 REGISTRATION_DELAY_S = 3
 
 
-def find_fault(cluster, is_control):
+def find_fault(cluster, is_control, deletes_credentials=False):
     cluster.create_cluster()
     with cluster.open_connection() as connection:
         insert_rows(connection, 0, ROW_COUNT)
@@ -25,6 +25,8 @@ def find_fault(cluster, is_control):
     cluster.define_process(SERVER)
     check_result(cluster.write_cluster_file())
     shutil.copytree(os.path.join(cluster.admin_directory, SERVER), cluster.get_directory(FORMER))
+    if deletes_credentials:
+        os.remove(os.path.join(cluster.admin_directory, SERVER, "credentials.pem"))
     if is_control:
         cluster.start_process(FORMER)
     time.sleep(REGISTRATION_DELAY_S)
