@@ -25,6 +25,9 @@ struct SharedState {
   engine::MemoryQuota work_memory_quota{options.total_work_memory_bytes, "total_work_memory"};
   // Separate, so that cached trees never make a statement fail.
   engine::MemoryQuota parse_cache_quota{options.total_work_memory_bytes / 8, "an eighth of total_work_memory"};
+  // Separate, so that a large statement leaves `work_memory_quota` to sorts, including its own.
+  engine::MemoryQuota unnamed_statement_quota{options.total_work_memory_bytes,
+                                              "the limit for unnamed statements, total_work_memory,"};
   CatalogCache catalog_cache;
   SessionRegistry sessions{environment.DrawRandom()};
 };
@@ -76,6 +79,7 @@ class SqlSession final : public Session {
                  .portals = portals_},
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
+        unnamed_statement_charge_(shared.unnamed_statement_quota),
         registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {}
 
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
@@ -116,6 +120,16 @@ class SqlSession final : public Session {
     auto statement = std::make_shared<SessionStatement>(retained_memory_);
     statement->syntax = std::move(syntax);
     statement->parameter_types.assign(parameter_types.begin(), parameter_types.end());
+    absl::Cleanup release_charge = [&] {
+      if (name.empty()) SetUnnamedStatementBytes(0);
+    };
+    // Planning may wait for a table lock, so the tree is charged first.
+    const size_t syntax_bytes = statement->syntax == nullptr ? 0 : statement->syntax->GetMemoryBytes();
+    if (name.empty()) {
+      SetUnnamedStatementBytes(syntax_bytes);
+    } else if (syntax_bytes > RetainedMemory::kExemptBytes) {
+      statement->memory_share.SetBytes(syntax_bytes);
+    }
     if (statement->syntax != nullptr) {
       RunPreparationStep([&] { PlanNewStatement(*statement); });
       const Duration timeout = settings_.GetValues().statement_timeout;
@@ -124,12 +138,14 @@ class SqlSession final : public Session {
       }
     }
     if (name.empty()) {
+      ChargeUnnamedStatement(*statement);
       trimmer_.RecordUnnamedStatement(statement);
     } else {
       statement->memory_share.SetBytes(name.size() + statement->GetMemoryBytes(), statement->IsTransactionExit());
       if (statement->plan != nullptr) statement->charged_plan_bytes = statement->plan->memory_bytes;
       named_statements_.emplace(std::string(name), statement);
     }
+    std::move(release_charge).Cancel();
     return statement;
   }
 
@@ -157,6 +173,7 @@ class SqlSession final : public Session {
     if (!session_statement.discarded_text.empty()) [[unlikely]] {
       session_statement.syntax = parser_.ParseQuery(session_statement.discarded_text).front();
       session_statement.discarded_text = std::string();
+      ChargeUnnamedStatement(session_statement);
     }
     static_cast<SessionPortal&>(portal).BindStatement(statement);
     // A session that is at its limit can still end its transaction.
@@ -258,14 +275,14 @@ class SqlSession final : public Session {
   void CommitImplicitTransaction() override {
     preparation_duration_ = {};
     block_.CommitImplicit();
-    if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
+    TrimUnnamedStatementIfIdle();
     PublishActivity(nullptr);
   }
 
   void AbortStatement() override {
     preparation_duration_ = {};
     block_.AbortStatement();
-    if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
+    TrimUnnamedStatementIfIdle();
     ClearCancellation();
     PublishActivity(nullptr);
   }
@@ -288,6 +305,25 @@ class SqlSession final : public Session {
   static bool CanDeferLocks(const SessionPortal& portal) {
     const Plan* plan = portal.GetStatement()->plan.get();
     return plan != nullptr && plan->can_defer_locks;
+  }
+
+  // Throws 53200. The charge is at most the whole quota, so a statement of any size can run while no other is charged.
+  void SetUnnamedStatementBytes(size_t byte_count) {
+    const size_t excess_bytes = byte_count - std::min(byte_count, RetainedMemory::kExemptBytes);
+    unnamed_statement_charge_.SetBytes(std::min(excess_bytes, context_.database_options.total_work_memory_bytes));
+    unnamed_statement_bytes_ = byte_count;
+  }
+
+  // Raises the charge to cover `statement`, unless that is named. Throws 53200.
+  void ChargeUnnamedStatement(const SessionStatement& statement) {
+    if (statement.memory_share.GetBytes() > 0) return;
+    SetUnnamedStatementBytes(std::max(unnamed_statement_bytes_, statement.GetMemoryBytes()));
+  }
+
+  void TrimUnnamedStatementIfIdle() {
+    if (block_.GetStatus() != TransactionStatus::kIdle) return;
+    trimmer_.TrimUnnamedStatement();
+    SetUnnamedStatementBytes(0);
   }
 
   bool PrefetchKey(const Plan& plan, const Index& index) {
@@ -483,6 +519,7 @@ class SqlSession final : public Session {
     if (statement.plan->is_discarded) [[unlikely]] {
       RebuildDiscardedPlan(statement);
     }
+    ChargeUnnamedStatement(statement);
     BeginEngineStatement(*statement.plan);
     context_.has_restored_view = false;
     if (statement.plan->table == nullptr) return;
@@ -603,6 +640,9 @@ class SqlSession final : public Session {
   ExecutionContext context_;
   Parser parser_;
   RetainedMemory retained_memory_;
+  // For the tree and plan of the unnamed statement, until it is replaced or its transaction ends.
+  engine::MemoryCharge unnamed_statement_charge_;
+  size_t unnamed_statement_bytes_ = 0;
   StatementTrimmer trimmer_;
   TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;
