@@ -47,6 +47,7 @@ class Channel {
   void Close() { stream_->Close(); }
   [[nodiscard]] std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
   [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const { return stream_->GetPeerHolder(); }
+  [[nodiscard]] Duration GetUnacknowledgedDuration() const { return stream_->GetUnacknowledgedDuration(); }
   void EnforceRevocations() { stream_->EnforceRevocations(); }
 
  private:

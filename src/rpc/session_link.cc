@@ -55,7 +55,9 @@ absl::StatusOr<std::string_view> SessionLink::WaitForFrame() {
   for (Duration timeout = kSilenceTimeout;; timeout += kHeartbeatPeriod) {
     absl::StatusOr<std::string_view> bytes = channel_.ReceiveFrame(start_time + timeout);
     if (!absl::IsDeadlineExceeded(bytes.status())) return bytes;
-    if (timeout >= kExtendedSilenceTimeout || !options_.is_peer_alive || !options_.is_peer_alive()) {
+    // The last acknowledgement, of this end's heartbeat, may have followed the last frame by one period.
+    const bool is_path_lost = channel_.GetUnacknowledgedDuration() >= kSilenceTimeout - kHeartbeatPeriod;
+    if (is_path_lost || timeout >= kExtendedSilenceTimeout || !options_.is_peer_alive || !options_.is_peer_alive()) {
       RecordProbe("session_link.silent");
       return MakeError(absl::StatusCode::kDeadlineExceeded, "the peer has been silent for {} s", timeout / 1s);
     }

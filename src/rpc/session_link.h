@@ -23,7 +23,7 @@ class SessionLink {
   // An idle link sends a frame this often.
   static constexpr Duration kHeartbeatPeriod = 1s;
   static constexpr Duration kSilenceTimeout = 5s;
-  // Applies instead while `is_peer_alive` returns true.
+  // Applies instead while `is_peer_alive` returns true and the peer's host acknowledges this link's packets.
   static constexpr Duration kExtendedSilenceTimeout = 60s;
 
   // What the links of one loop have sent. Any thread may read them.

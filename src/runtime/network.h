@@ -41,6 +41,9 @@ class Stream {
   // True if the peer's host has long acknowledged neither data nor probes. A peer that merely does not read is
   // reachable. Only a stream accepted with Security::kNone needs this, as the others fail by themselves. A system call.
   [[nodiscard]] virtual bool IsPeerUnreachable() const { return false; }
+  // The time since the last acknowledgement from the peer's host, if retransmissions or probes are unanswered, and
+  // otherwise zero. A host acknowledges even while the peer's thread is busy. A system call.
+  [[nodiscard]] virtual Duration GetUnacknowledgedDuration() const { return Duration::zero(); }
   // A lower bound on the bytes that have arrived and have not been read. A system call.
   [[nodiscard]] virtual size_t CountUnreadBytes() const { return 0; }
   [[nodiscard]] virtual std::string GetPeerAddress() const = 0;

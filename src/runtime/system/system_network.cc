@@ -110,14 +110,17 @@ class TcpStream final : public Stream, public InputOffsets {
 
   // The kernel sends no keepalive probe while data is unacknowledged, and retransmits it for 15 minutes.
   [[nodiscard]] bool IsPeerUnreachable() const override {
+    // A sixth of the timeout is left for the caller's polling.
+    return GetUnacknowledgedDuration() >= options_.tcp_user_timeout * 5 / 6;
+  }
+
+  [[nodiscard]] Duration GetUnacknowledgedDuration() const override {
     tcp_info info{};
     socklen_t size = sizeof(info);
     if (getsockopt(socket_.GetDescriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
-      return false;
+      return Duration::zero();
     }
-    // A sixth of the timeout is left for the caller's polling.
-    return (info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2) &&
-           info.tcpi_last_ack_recv * 1ms >= options_.tcp_user_timeout * 5 / 6;
+    return info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2 ? info.tcpi_last_ack_recv * 1ms : 0ms;
   }
 
   [[nodiscard]] size_t CountUnreadBytes() const override {
