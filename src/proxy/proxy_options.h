@@ -26,7 +26,7 @@ struct ProxyOptions {
   size_t client_descriptor_count = SIZE_MAX;
   size_t max_stack_count = SIZE_MAX;
 
-  // See server::LoginThrottle. Here a slot covers only the TLS handshake.
+  // See server::LoginThrottle::PendingStartup. These only extend `startup_timeout`: the server admits the logins.
   size_t max_concurrent_logins = 256;
   Duration login_slot_timeout = 500ms;
   // Bounds the time from accepting a connection to its request for TLS, and from its admission to its startup packet.

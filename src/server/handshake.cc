@@ -66,6 +66,7 @@ std::variant<Login, CancelKey> Handshake::Run(const std::optional<ProxiedOrigin>
       SendOutput();
     } else {
       Login login = ParseStartupPacket(code, fields);
+      if (pending_startup_) WaitForAdmission();
       Authenticate(login, origin.has_value());
       CheckDatabaseName(login.database);
       login.stays_read_only = origin && origin->stays_read_only;
@@ -96,6 +97,7 @@ std::string_view Handshake::ReadMessage(Framing framing) {
 void Handshake::SendOutput() { ThrowIfFailed(stream_.Write(std::exchange(output_, {}), deadline_)); }
 
 void Handshake::WaitForAdmission() {
+  pending_startup_.reset();
   login_slot_.emplace(throttle_);
   deadline_ = GetTime() + options_.authentication_timeout;
 }
@@ -105,7 +107,7 @@ void Handshake::StartTls() {
   if (!reader_.GetBufferedBytes().empty()) {
     throw engine::Error(sql_state::kProtocolViolation, "received unencrypted data after the SSL request");
   }
-  WaitForAdmission();
+  deadline_ = GetTime() + options_.authentication_timeout + pending_startup_.emplace(throttle_).GetTimeoutExtension();
   output_ = "S";
   SendOutput();
   absl::StatusOr<std::string> channel_binding = stream_.AcceptTls(deadline_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 
 #include "runtime/event_loop.h"
@@ -12,7 +13,8 @@ namespace hexad::server {
 class LoginThrottle {
  public:
   // A login that makes no progress for `slot_timeout` continues, but no longer holds back the next.
-  LoginThrottle(size_t slot_count, Duration slot_timeout) : slots_(slot_count), slot_timeout_(slot_timeout) {}
+  LoginThrottle(size_t slot_count, Duration slot_timeout)
+      : slots_(slot_count), slot_count_(slot_count), slot_timeout_(slot_timeout) {}
 
   // It belongs to the loop that constructs it.
   class Slot {
@@ -50,8 +52,29 @@ class LoginThrottle {
     bool is_held_ = true;
   };
 
+  // A connection from its SSLRequest to its first encrypted packet. That may be a cancel request, so it takes no slot.
+  // Instead its timeout is extended by `slot_timeout` for each `slot_count` such connections that precede it.
+  class PendingStartup {
+   public:
+    explicit PendingStartup(LoginThrottle& throttle)
+        : throttle_(throttle), preceding_count_(throttle.pending_startup_count_++) {}
+    ~PendingStartup() { --throttle_.pending_startup_count_; }
+    PendingStartup(const PendingStartup&) = delete;
+    PendingStartup& operator=(const PendingStartup&) = delete;
+
+    [[nodiscard]] Duration GetTimeoutExtension() const {
+      return throttle_.slot_timeout_ * static_cast<Duration::rep>(preceding_count_ / throttle_.slot_count_);
+    }
+
+   private:
+    LoginThrottle& throttle_;
+    const size_t preceding_count_;
+  };
+
  private:
   Semaphore slots_;
+  std::atomic<size_t> pending_startup_count_ = 0;
+  const size_t slot_count_;
   const Duration slot_timeout_;
 };
 
