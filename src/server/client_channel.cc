@@ -45,13 +45,28 @@ Message ClientChannel::ReceiveMessage() {
 void ClientChannel::BeginRequest(FrontendMessage first_type) {
   const std::scoped_lock lock(cancel_mutex_);
   request_offset_ = reader_.GetStartOffset();
+  defers_cancellation_ = first_type == FrontendMessage::kSync;
+  if (defers_cancellation_) session_->ClearCancellation();
   // The rest of a failed COPY gets no reply, so a request that followed the cancellation may be buffered behind it.
   if (request_offset_ >= cancel_offset_ || IsCopyMessage(first_type)) return session_->ClearCancellation();
   has_input_after_cancellation_ = FindInputOffsets(stream_)->GetArrivedOffset() > cancel_offset_;
-  session_->Cancel();
+  DeliverCancellation();
+}
+
+void ClientChannel::DeliverCancellation() {
+  has_deferred_cancellation_ = defers_cancellation_;
+  if (!defers_cancellation_) session_->Cancel();
+}
+
+void ClientChannel::StopDeferringCancellation() {
+  if (!defers_cancellation_) return;
+  const std::scoped_lock lock(cancel_mutex_);
+  defers_cancellation_ = false;
+  if (std::exchange(has_deferred_cancellation_, false)) session_->Cancel();
 }
 
 void ClientChannel::MarkEndOfRequest() {
+  StopDeferringCancellation();
   is_between_requests_ = GetBufferedInput().empty();
   if (!has_input_after_cancellation_) return;
   const std::scoped_lock lock(cancel_mutex_);
@@ -63,12 +78,12 @@ void ClientChannel::MarkEndOfRequest() {
 
 void ClientChannel::CancelRequests(uint64_t input_offset) {
   const InputOffsets* const offsets = FindInputOffsets(stream_);
-  if (offsets == nullptr) return session_->Cancel();
   const std::scoped_lock lock(cancel_mutex_);
+  if (offsets == nullptr) return DeliverCancellation();
   if (input_offset == 0) input_offset = offsets->GetArrivedOffset();
   cancel_offset_ = std::max(cancel_offset_, input_offset);
   has_input_after_cancellation_ = false;
-  if (request_offset_ < input_offset) session_->Cancel();
+  if (request_offset_ < input_offset) DeliverCancellation();
 }
 
 void ClientChannel::WaitForInput() {
@@ -86,6 +101,7 @@ std::optional<Message> ClientChannel::PeekMessage() const {
 void ClientChannel::Rewind(const Checkpoint& checkpoint) {
   reader_.Rewind(checkpoint.payload);
   output_.TruncateUnsealed(checkpoint.unsealed_bytes);
+  completion_begin_ = completion_end_ = 0;
   barrier_ = checkpoint.barrier;
   pending_statement_ = checkpoint.pending_statement;
   pending_catalog_lsn_ = checkpoint.pending_catalog_lsn;
@@ -162,6 +178,7 @@ void ClientChannel::AppendCommandComplete(const sql::PreparedStatement& statemen
   std::string& output = result.is_bare_write || result.is_rollback ? GetStatementOutput(statement) : GetHeldOutput();
   ClearPendingStatement();
   if (result.is_rollback) session_->DiscardObservations(barrier_);
+  completion_begin_ = output_.GetUnsealedBytes();
   if (result.is_suspended) {
     AppendMessage(BackendMessage::kPortalSuspended, output);
   } else if (result.command_tag.empty()) {
@@ -169,12 +186,27 @@ void ClientChannel::AppendCommandComplete(const sql::PreparedStatement& statemen
   } else {
     MessageWriter(BackendMessage::kCommandComplete, output).AddString(result.command_tag);
   }
+  completion_end_ = output_.GetUnsealedBytes();
 }
+
+void ClientChannel::AppendCloseComplete() {
+  completion_begin_ = output_.GetUnsealedBytes();
+  AppendMessage(BackendMessage::kCloseComplete, GetHeldOutput());
+  completion_end_ = output_.GetUnsealedBytes();
+}
+
+size_t ClientChannel::CountBytesBeforeTrailingCompletion() const {
+  const size_t unsealed_bytes = output_.GetUnsealedBytes();
+  return unsealed_bytes == completion_end_ ? completion_begin_ : unsealed_bytes;
+}
+
+void ClientChannel::DiscardTrailingCompletion() { output_.TruncateUnsealed(CountBytesBeforeTrailingCompletion()); }
 
 void ClientChannel::AppendError(const engine::Error& error) {
   {
     const std::scoped_lock lock(cancel_mutex_);
     cancel_offset_ = 0;
+    has_deferred_cancellation_ = false;
   }
   if (const std::string_view code = error.sql_state;
       code == sql_state::kCannotConnectNow || code == sql_state::kDiskFull) {
@@ -214,6 +246,7 @@ void ClientChannel::Flush() {
   // A commit since the reads proves leadership once it is durable, and saves a round.
   if (barrier_.needs_leadership) barrier_.needs_leadership = session_->TakeOutputBarrier().needs_leadership;
   output_.Seal(barrier_);
+  completion_begin_ = completion_end_ = 0;
   barrier_.needs_leadership = false;
 }
 
@@ -241,7 +274,8 @@ void ClientChannel::PrepareToCommit() {
 }
 
 bool ClientChannel::IsFlushDue() const {
-  return output_.GetUnsealedBytes() >= options_.max_buffered_output_bytes / 16 ||
+  // A completion does not cause a flush by itself, so that a failed commit can still discard it.
+  return CountBytesBeforeTrailingCompletion() >= options_.max_buffered_output_bytes / 16 ||
          output_.GetUnsentBytes() > options_.max_buffered_output_bytes;
 }
 

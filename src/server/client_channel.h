@@ -53,6 +53,9 @@ class ClientChannel final : public sql::Client {
   // Cancels the requests that start before `input_offset` (see InputOffsets), read or not, until one of them fails.
   // Zero stands for the input that has arrived. Thread-safe, while the session exists.
   void CancelRequests(uint64_t input_offset);
+  // A Sync that begins a request follows completions that were all sent, so no error can replace one. A cancellation is
+  // then deferred until the end of the request, or until this call, which lets it end a commit that waits.
+  void StopDeferringCancellation();
   // True while ReceiveMessage waits for the client between statements.
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
@@ -89,6 +92,9 @@ class ClientChannel final : public sql::Client {
   // A bare write's tag needs no barrier: its transaction's commit follows whatever it observed in the log.
   // Nor does a rollback's, after which the observations that no output carries are discarded.
   void AppendCommandComplete(const sql::PreparedStatement& statement, const sql::ExecutionResult& result);
+  void AppendCloseComplete();
+  // Discards the message of either of those two methods, if the unflushed output ends with it.
+  void DiscardTrailingCompletion();
   // Follows Session::AbortStatement. A refusal (57P03, 53100) is treated like a rollback: it describes the volume, not
   // data.
   void AppendError(const engine::Error& error);
@@ -129,6 +135,10 @@ class ClientChannel final : public sql::Client {
 
  private:
   void BeginRequest(FrontendMessage first_type);
+  // Requires `cancel_mutex_`.
+  void DeliverCancellation();
+  // The unflushed bytes that DiscardTrailingCompletion would leave.
+  [[nodiscard]] size_t CountBytesBeforeTrailingCompletion() const;
   void HoldFor(const engine::OutputBarrier& barrier);
   void ClearPendingStatement();
   [[nodiscard]] bool IsFlushDue() const;
@@ -159,6 +169,13 @@ class ClientChannel final : public sql::Client {
   uint64_t cancel_offset_ = 0;
   // The current request was cancelled before it was read, and input that followed the cancellation may be buffered.
   std::atomic<bool> has_input_after_cancellation_ = false;
+  // See StopDeferringCancellation. Both are written under `cancel_mutex_`, the first only by the owning loop.
+  bool defers_cancellation_ = false;
+  bool has_deferred_cancellation_ = false;
+
+  // The range of the last completion message in the unflushed output.
+  size_t completion_begin_ = 0;
+  size_t completion_end_ = 0;
 
   // The LSN covers all held output so far, and `needs_leadership` that since the last Flush.
   engine::OutputBarrier barrier_;

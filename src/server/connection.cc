@@ -98,6 +98,7 @@ bool Connection::ServeSession(absl::FunctionRef<bool()> should_move) {
 }
 
 void Connection::CloseIfDisconnected() {
+  channel_.StopDeferringCancellation();
   const uint64_t message_count = channel_.GetReceivedMessageCount();
   const bool has_progressed = std::exchange(checked_message_count_, message_count) != message_count;
   // A busy session's progress proves nothing: its messages may have arrived long ago.

@@ -82,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   void SetLoop(EventLoop& loop) { loop_ = &loop; }
   // A session does not read while it runs a statement, so it would keep its locks until the statement ends. This ends
   // a busy session whose client has disconnected, and a session in any state whose client's host has vanished.
+  // It also delivers a deferred cancellation to a commit that waits.
   void CloseIfDisconnected();
 
  private:

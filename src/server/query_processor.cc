@@ -129,8 +129,7 @@ void QueryProcessor::DispatchMessage(const Message& message) {
     case FrontendMessage::kExecute:
       return HandleExecute(fields);
     case FrontendMessage::kSync:
-      fields.ExpectEnd();
-      return session_.CommitImplicitTransaction();
+      return HandleSync(fields);
     case FrontendMessage::kParse:
       return HandleParse(fields);
     case FrontendMessage::kQuery:
@@ -322,6 +321,18 @@ void QueryProcessor::HandleExecute(FieldReader& fields) {
   channel_.AppendCommandComplete(*bound.statement, session_.Execute(*bound.portal, std::max(row_limit, 0)));
 }
 
+void QueryProcessor::HandleSync(FieldReader& fields) {
+  fields.ExpectEnd();
+  try {
+    session_.CommitImplicitTransaction();
+  } catch (const engine::Error&) {
+    // As in a simple query, the error replaces the last tag. psycopg 3 cannot leave pipeline mode after an error that
+    // answers Sync itself.
+    channel_.DiscardTrailingCompletion();
+    throw;
+  }
+}
+
 bool QueryProcessor::IsNextMessageRewindable() const {
   const std::optional<Message> message = channel_.PeekMessage();
   if (!message) return false;
@@ -369,7 +380,7 @@ void QueryProcessor::HandleClose(FieldReader& fields) {
   } else {
     named_portals_.erase(std::string(name));
   }
-  AppendMessage(BackendMessage::kCloseComplete, channel_.GetHeldOutput());
+  channel_.AppendCloseComplete();
 }
 
 const QueryProcessor::StatementPointer& QueryProcessor::FindStatement(std::string_view name) {

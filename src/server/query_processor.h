@@ -56,6 +56,7 @@ class QueryProcessor {
   void HandleBind(FieldReader& fields);
   void HandleDescribe(FieldReader& fields);
   void HandleExecute(FieldReader& fields);
+  void HandleSync(FieldReader& fields);
   void HandleClose(FieldReader& fields);
   void FinishQueryCycle();
 
