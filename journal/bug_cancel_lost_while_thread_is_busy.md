@@ -16,7 +16,7 @@ An independent, model-run test of this change found four faults. Each has a scri
 
 | Script | Cause | Correction |
 |---|---|---|
-| `cancel_function_delays_other_targets`, `cancel_function_ends_later_proxied_request` | `pg_cancel_backend` has no offset for frames that a link has yet to read, so it waited for the link and took the offset again | The wait was undone. `cancel_function_misses_unread_proxied_request` is expected to fail |
+| `cancel_function_delays_other_targets`, `cancel_function_ends_later_proxied_request` | `pg_cancel_backend` has no offset for frames that a link has yet to read, so it waited for the link and took the offset again | The wait was replaced by [an offset in the link](bug_cancel_function_misses_unread_proxied_request.md) |
 | `cancel_ends_later_request_in_same_read` | A request that did not consume the cancellation shared its read with a later one | If input followed the cancellation, it ends with the first request |
 | `cancel_after_failed_copy_ends_later_request`, also seen before this change | A read ended inside the leftover COPY data | Every leftover COPY message clears the cancellation |
 
@@ -30,4 +30,4 @@ share its read, and offsets within one TLS read are unknown.
 real processes test those and the login thread.
 
 **Cost.** An uncontended mutex for each receive and each request; not measured. One more thread, which all direct logins share, except for
-their TLS computations. `pg_cancel_backend` of a proxied session waits while that session's thread is busy.
+their TLS computations.

@@ -6,6 +6,10 @@
 
 **Cause.** A link's heartbeats come from its session thread, so the proxy cannot tell a lost path from a long parse while the server reports its role.
 
-**Fix.** None tried. A timeout of 5 s would end healthy sessions. A fix needs the role reply to say which links' threads are busy.
+**Fix.** The server's kernel acknowledges the proxy's heartbeats and window probes while the thread is busy. So the proxy extends the timeout
+only while `TCP_INFO` shows no retransmissions or probes that have gone unanswered for 4 s. A `TCP_USER_TIMEOUT` of 5 s would also end a link
+whose busy thread has a full receive buffer. A TCP relay that acknowledges data and forwards none still looks like a busy thread.
 
-**Test.** The script of this name, which is expected to fail.
+**Tests.** The script of this name, which failed before. `busy_thread_ends_proxied_session` requires that a stalled thread keeps its sessions.
+
+**Cost.** One system call a second for a silent link. A loss of only the link's packets for 5 s now ends its sessions, as documented.

@@ -48,6 +48,7 @@ class Channel {
   [[nodiscard]] std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
   [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const { return stream_->GetPeerHolder(); }
   [[nodiscard]] Duration GetUnacknowledgedDuration() const { return stream_->GetUnacknowledgedDuration(); }
+  [[nodiscard]] Stream& GetStream() { return *stream_; }
   void EnforceRevocations() { stream_->EnforceRevocations(); }
 
  private:

@@ -23,6 +23,7 @@ SessionStream::SessionStream(SessionLink& link, uint64_t id, std::string client_
     : link_(&link),
       id_(id),
       receive_window_bytes_(kSessionWindowBytes),
+      link_input_(dynamic_cast<ReadBoundaries*>(&link.channel_.GetStream())),
       send_window_bytes_(kSessionWindowBytes),
       client_address_(std::move(client_address)) {}
 
@@ -68,7 +69,11 @@ absl::Status SessionStream::HandleData(std::string_view data) {
                      data.size(), receive_window_bytes_);
   }
   receive_window_bytes_ -= data.size();
+  // In this order, GetArrivedOffset after a concurrent MarkLinkInput covers the data that the mark misses.
   arrived_offset_ += data.size();
+  if (link_input_ != nullptr && link_input_->GetReceivedOffset() <= marked_link_offset_) {
+    marked_offset_ = arrived_offset_;
+  }
   if (!read_buffer_.empty()) {
     const size_t size = data.copy(read_buffer_.data(), read_buffer_.size());
     read_buffer_ = read_buffer_.subspan(size);
@@ -79,6 +84,11 @@ absl::Status SessionStream::HandleData(std::string_view data) {
   if (input_.size() + data.size() > input_.capacity()) input_.erase(0, std::exchange(input_offset_, 0));
   input_.append(data);
   return absl::OkStatus();
+}
+
+void SessionStream::MarkLinkInput() const {
+  const std::scoped_lock lock(link_input_mutex_);
+  if (link_input_ != nullptr) marked_link_offset_ = link_input_->AddReadBoundary();
 }
 
 absl::Status SessionStream::HandleCredit(std::string_view payload) {
@@ -136,6 +146,10 @@ void SessionStream::Close() {
 }
 
 void SessionStream::DetachFromLink() {
+  {
+    const std::scoped_lock lock(link_input_mutex_);
+    link_input_ = nullptr;
+  }
   std::exchange(link_, nullptr)->RemoveSession(id_);
   readable_.Notify();
   writable_.Notify();

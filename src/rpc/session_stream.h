@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -34,6 +35,10 @@ class SessionStream final : public Stream, public InputOffsets {
   // Excludes the frames that the link has yet to read.
   [[nodiscard]] uint64_t GetArrivedOffset() const override { return arrived_offset_; }
   [[nodiscard]] uint64_t GetLastReadOffset() const override { return last_read_offset_; }
+  // Marks the data that has reached this host, even in frames that the link has yet to read. Thread-safe.
+  void MarkLinkInput() const;
+  // The end of the marked data that the link has delivered after it was marked. It never covers later data.
+  [[nodiscard]] uint64_t GetMarkedOffset() const { return marked_offset_; }
   // The client's.
   [[nodiscard]] std::string GetPeerAddress() const override { return client_address_; }
 
@@ -65,6 +70,14 @@ class SessionStream final : public Stream, public InputOffsets {
   uint64_t last_read_offset_ = 0;
   uint64_t next_read_offset_ = 0;
   Event readable_;
+
+  // Other threads use `link_input_` under this mutex.
+  mutable std::mutex link_input_mutex_;
+  // Null without `link_`, or if its stream has no boundaries.
+  ReadBoundaries* link_input_;
+  // An offset in `link_input_`.
+  mutable std::atomic<uint64_t> marked_link_offset_ = 0;
+  uint64_t marked_offset_ = 0;
 
   size_t send_window_bytes_;
   // What the session has queued in the link's batch `batch_number_`.

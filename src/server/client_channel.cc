@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "engine/sql_state.h"
+#include "rpc/session_stream.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -45,6 +46,7 @@ Message ClientChannel::ReceiveMessage() {
 void ClientChannel::BeginRequest(FrontendMessage first_type) {
   const std::scoped_lock lock(cancel_mutex_);
   request_offset_ = reader_.GetStartOffset();
+  if (marked_stream_ != nullptr) cancel_offset_ = std::max(cancel_offset_, marked_stream_->GetMarkedOffset());
   defers_cancellation_ = first_type == FrontendMessage::kSync;
   if (defers_cancellation_) session_->ClearCancellation();
   // The rest of a failed COPY gets no reply, so a request that followed the cancellation may be buffered behind it.
@@ -73,12 +75,24 @@ void ClientChannel::MarkEndOfRequest() {
   if (!has_input_after_cancellation_.exchange(false)) return;
   // Offsets within one read are unknown, so the next request may have followed the cancellation.
   cancel_offset_ = 0;
+  marked_stream_ = nullptr;
   is_between_requests_ = true;
 }
 
 void ClientChannel::CancelRequests(uint64_t input_offset) {
-  const InputOffsets* const offsets = FindInputOffsets(stream_);
   const std::scoped_lock lock(cancel_mutex_);
+  CancelRequestsLocked(input_offset);
+}
+
+void ClientChannel::CancelArrivedRequests() {
+  const std::scoped_lock lock(cancel_mutex_);
+  marked_stream_ = dynamic_cast<const SessionStream*>(&stream_);
+  if (marked_stream_ != nullptr) marked_stream_->MarkLinkInput();
+  CancelRequestsLocked(/*input_offset=*/0);
+}
+
+void ClientChannel::CancelRequestsLocked(uint64_t input_offset) {
+  const InputOffsets* const offsets = FindInputOffsets(stream_);
   if (offsets == nullptr) return DeliverCancellation();
   if (input_offset == 0) input_offset = offsets->GetArrivedOffset();
   cancel_offset_ = std::max(cancel_offset_, input_offset);
@@ -206,6 +220,7 @@ void ClientChannel::AppendError(const engine::Error& error) {
   {
     const std::scoped_lock lock(cancel_mutex_);
     cancel_offset_ = 0;
+    marked_stream_ = nullptr;
     has_deferred_cancellation_ = false;
   }
   if (const std::string_view code = error.sql_state;

@@ -53,6 +53,8 @@ class ClientChannel final : public sql::Client {
   // Cancels the requests that start before `input_offset` (see InputOffsets), read or not, until one of them fails.
   // Zero stands for the input that has arrived. Thread-safe, while the session exists.
   void CancelRequests(uint64_t input_offset);
+  // As CancelRequests(0), but also covers the requests in frames that a proxy's link has yet to read.
+  void CancelArrivedRequests();
   // A Sync that begins a request follows completions that were all sent, so no error can replace one. A cancellation is
   // then deferred until the end of the request, or until this call, which lets it end a commit that waits.
   void StopDeferringCancellation();
@@ -135,7 +137,8 @@ class ClientChannel final : public sql::Client {
 
  private:
   void BeginRequest(FrontendMessage first_type);
-  // Requires `cancel_mutex_`.
+  // These two require `cancel_mutex_`.
+  void CancelRequestsLocked(uint64_t input_offset);
   void DeliverCancellation();
   // The unflushed bytes that DiscardTrailingCompletion would leave.
   [[nodiscard]] size_t CountBytesBeforeTrailingCompletion() const;
@@ -161,12 +164,15 @@ class ClientChannel final : public sql::Client {
   bool is_between_requests_ = true;
   uint64_t received_message_count_ = 0;
 
-  // Guards the two offsets, and orders the changes that they cause to the session's interrupt flag.
+  // Guards the two offsets and `marked_stream_`, and orders the changes that they cause to the session's interrupt
+  // flag.
   std::mutex cancel_mutex_;
   // The start of the current or last request.
   uint64_t request_offset_ = 0;
   // Requests that start before it are cancelled.
   uint64_t cancel_offset_ = 0;
+  // While it is set, its marked offset raises `cancel_offset_`.
+  const SessionStream* marked_stream_ = nullptr;
   // The current request was cancelled before it was read, and input that followed the cancellation may be buffered.
   std::atomic<bool> has_input_after_cancellation_ = false;
   // See StopDeferringCancellation. Both are written under `cancel_mutex_`, the first only by the owning loop.

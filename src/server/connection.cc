@@ -44,7 +44,7 @@ bool ConnectionRegistry::CancelStatement(CancelKey key, uint64_t input_offset) {
 void ConnectionRegistry::CancelSession(engine::SessionId session_id) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(session_id);
-  if (found != entries_.end()) found->second.connection->channel_.CancelRequests(/*input_offset=*/0);
+  if (found != entries_.end()) found->second.connection->channel_.CancelArrivedRequests();
 }
 
 size_t ConnectionRegistry::GetCount() {

@@ -32,7 +32,7 @@ class ConnectionRegistry {
   void Remove(engine::SessionId session_id);
   // Returns false unless both parts of `key` match. See ClientChannel::CancelRequests for `input_offset`.
   bool CancelStatement(CancelKey key, uint64_t input_offset);
-  // For pg_cancel_backend. It misses a proxied request that the link has yet to read.
+  // For pg_cancel_backend.
   void CancelSession(engine::SessionId session_id);
   size_t GetCount();
 

@@ -100,9 +100,15 @@ size_t Socket::TryReceive(std::span<char> buffer) {
     return 0;
   }
   std::unique_lock lock(receive_mutex_);
+  if (!read_boundaries_.empty()) [[unlikely]] {
+    buffer = buffer.first(std::min<uint64_t>(buffer.size(), read_boundaries_.front() - received_bytes_));
+  }
   const ssize_t size = recv(GetDescriptor(), buffer.data(), buffer.size(), 0);
   const int error_number = errno;
   received_bytes_ += size > 0 ? size : 0;
+  if (!read_boundaries_.empty() && read_boundaries_.front() == received_bytes_) [[unlikely]] {
+    read_boundaries_.erase(read_boundaries_.begin());
+  }
   lock.unlock();
   if (std::cmp_equal(size, buffer.size())) {
     ++consecutive_full_read_count_;
@@ -147,10 +153,23 @@ bool Socket::IsKnownClosedByPeer() const {
   return is_polled_here ? registration_->hung_up : IsClosedByPeer();
 }
 
+size_t Socket::CountUnreadBytes() const {
+  int unread_bytes = 0;
+  return ioctl(GetDescriptor(), FIONREAD, &unread_bytes) == 0 ? unread_bytes : 0;
+}
+
 uint64_t Socket::CountArrivedBytes() const {
   const std::scoped_lock lock(receive_mutex_);
-  int unread_bytes = 0;
-  return received_bytes_ + (ioctl(GetDescriptor(), FIONREAD, &unread_bytes) == 0 ? unread_bytes : 0);
+  return received_bytes_ + CountUnreadBytes();
+}
+
+uint64_t Socket::AddReadBoundary() {
+  const std::scoped_lock lock(receive_mutex_);
+  const uint64_t offset = received_bytes_ + CountUnreadBytes();
+  if (offset > (read_boundaries_.empty() ? received_bytes_ : read_boundaries_.back())) {
+    read_boundaries_.push_back(offset);
+  }
+  return offset;
 }
 
 void Socket::YieldIfBusy() {

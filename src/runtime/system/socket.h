@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "runtime/clock.h"
@@ -46,6 +47,8 @@ class Socket {
   [[nodiscard]] uint64_t GetReceivedBytes() const { return received_bytes_; }
   // The same, plus the bytes in the kernel's receive buffer. Thread-safe.
   [[nodiscard]] uint64_t CountArrivedBytes() const;
+  // Returns CountArrivedBytes, and makes no receive cross that offset. Thread-safe.
+  uint64_t AddReadBoundary();
   // Yields after a run of full reads, so that a fast peer cannot starve the loop.
   void YieldIfBusy();
 
@@ -60,6 +63,7 @@ class Socket {
 
   Registration& GetRegistration();
   void RemoveRegistration();
+  [[nodiscard]] size_t CountUnreadBytes() const;
 
   FileDescriptor descriptor_;
   std::string peer_address_;
@@ -69,6 +73,8 @@ class Socket {
   // Makes a receive and its addition to `received_bytes_` atomic for CountArrivedBytes.
   mutable std::mutex receive_mutex_;
   uint64_t received_bytes_ = 0;
+  // Ascending, above `received_bytes_`, and guarded by the same mutex.
+  std::vector<uint64_t> read_boundaries_;
 };
 
 }  // namespace hexad

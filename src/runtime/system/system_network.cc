@@ -56,7 +56,7 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
   return descriptor;
 }
 
-class TcpStream final : public Stream, public InputOffsets {
+class TcpStream final : public Stream, public InputOffsets, public ReadBoundaries {
  public:
   TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context,
             const Authenticator& authenticator)
@@ -132,6 +132,9 @@ class TcpStream final : public Stream, public InputOffsets {
   [[nodiscard]] uint64_t GetLastReadOffset() const override {
     return tls_.has_value() ? tls_->GetLastReadOffset() : last_read_offset_;
   }
+
+  uint64_t AddReadBoundary() override { return socket_.AddReadBoundary(); }
+  [[nodiscard]] uint64_t GetReceivedOffset() const override { return socket_.GetReceivedBytes(); }
 
   [[nodiscard]] std::string GetPeerAddress() const override { return socket_.GetPeerAddress(); }
 

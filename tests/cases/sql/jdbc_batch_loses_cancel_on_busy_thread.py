@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Statement.cancel has no effect on a JDBC batch whose Parse, Describe and Sync wait for a busy thread.
+"""Statement.cancel must end a JDBC batch while large INSERTs occupy the session's thread.
+
+The driver sends no cancel request during the Parse, Describe and Sync that precede the batch. So each attempt calls
+cancel once, when the driver waits for the batch's own results.
 
 Usage: jdbc_batch_loses_cancel_on_busy_thread.py BINARY [control]. The control omits the large INSERTs.
 """
@@ -14,6 +17,10 @@ SETTINGS = ["server.max_spin_duration=0us", "storage.max_spin_duration=0us"]
 SOURCE = """
 import java.sql.*;
 public class CancelBatch {
+  static boolean isReadingBatchResults(Thread thread) {
+    String stack = java.util.Arrays.toString(thread.getStackTrace());
+    return stack.contains(".flushIfDeadlockRisk(") && stack.contains(".processResults(");
+  }
   public static void main(String[] arguments) throws Exception {
     Connection connection = DriverManager.getConnection(arguments[0], arguments[1], arguments[2]);
     connection.createStatement().execute("SET lock_timeout = 1000");
@@ -21,8 +28,13 @@ public class CancelBatch {
       PreparedStatement batch = connection.prepareStatement("UPDATE accounts SET balance = balance + 1 WHERE id = ?");
       for (int index = 0; index < 300; index++) { batch.setInt(1, 1); batch.addBatch(); }
       Thread.sleep(100);
+      Thread batchThread = Thread.currentThread();
       Thread canceller = new Thread(() -> {
-        try { Thread.sleep(80); batch.cancel(); } catch (Exception error) { System.exit(2); }
+        try {
+          Thread.sleep(80);
+          while (!isReadingBatchResults(batchThread)) Thread.sleep(1);
+          batch.cancel();
+        } catch (Exception error) { System.exit(2); }
       });
       canceller.start();
       try { batch.executeBatch(); } catch (SQLException error) {

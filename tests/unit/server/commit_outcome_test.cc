@@ -292,7 +292,23 @@ TEST(Cancel, EndsAPipelineThatWaitsForItsNextMessage) {
     RunScenario([&](Scenario& scenario) {
       EXPECT_EQ(scenario.client->Exchange(EncodeStatement(kInsertPayment)), "");
       cancel_statement(scenario);
-      EXPECT_EQ(scenario.client->Exchange(EncodeSync()), "1 2 C:INSERT 0 1 E:57014 Z:I");
+      EXPECT_EQ(scenario.client->Exchange(EncodeSync()), "1 2 E:57014 Z:I");
+      EXPECT_EQ(scenario.client->RunQuery(kSelectPayments), kNoPayment);
+    });
+  }
+}
+
+TEST(Cancel, OfACommitAtSyncReplacesOnlyTheLastCompletion) {
+  const std::pair<std::string, std::string> cases[] = {
+      {EncodeStatement("SELECT 7"), "1 2 D:7 E:57014 Z:I"},
+      {EncodeMessage('C', std::string("Ss\0", 3)), "E:57014 Z:I"},
+  };
+  for (const auto& test_case : cases) {
+    RunScenario([&](Scenario& scenario) {
+      const auto& [last_message, expected_reply] = test_case;
+      EXPECT_EQ(scenario.client->Exchange(EncodeStatement(kInsertPayment) + last_message), "");
+      kCancelMethods[0](scenario);
+      EXPECT_EQ(scenario.client->Exchange(EncodeSync()), "1 2 C:INSERT 0 1 " + expected_reply);
       EXPECT_EQ(scenario.client->RunQuery(kSelectPayments), kNoPayment);
     });
   }
