@@ -14,7 +14,7 @@ alone causes no flush. With `returning=True` the driver has read all completions
 as in PostgreSQL, unless it is waiting at one of the disconnection checks, which run twice a second.
 
 **Tests.** The script, which failed before, now also covers `returning=True` and counts the committed rows.
-`Cancel.OfACommitAtSyncReplacesOnlyTheLastCompletion`.
+`Cancel.OfACommitAtSyncReplacesOnlyTheLastCompletion` and `Cancel.EndsAWaitingCommitAfterFlushedResults`.
 
 **Cost.** A client that has flushed its results can no longer cancel a commit that does not wait. If such a commit fails, the error still answers Sync.
 

@@ -314,6 +314,21 @@ TEST(Cancel, OfACommitAtSyncReplacesOnlyTheLastCompletion) {
   }
 }
 
+TEST(Cancel, EndsAWaitingCommitAfterFlushedResults) {
+  for (const auto& cancel_statement : kCancelMethods) {
+    RunScenario([&](Scenario& scenario) {
+      EXPECT_EQ(scenario.client->Exchange(EncodeStatement(kInsertPayment) + EncodeMessage('H')), "1 2 C:INSERT 0 1");
+      scenario.storage.SetAdmissionPaused(true);
+      scenario.client->Send(EncodeSync());
+      Sleep(10ms);
+      cancel_statement(scenario);
+      EXPECT_EQ(scenario.client->ReadReply(2s), "E:57014 Z:I");
+      scenario.storage.SetAdmissionPaused(false);
+      EXPECT_EQ(scenario.client->RunQuery(kSelectPayments), kNoPayment);
+    });
+  }
+}
+
 TEST(Cancel, DoesNotAffectTheRequestAfterAReply) {
   const std::string requests[] = {
       EncodeQuery("BEGIN"),
