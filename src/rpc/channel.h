@@ -49,6 +49,8 @@ class Channel {
   void Close() { stream_->Close(); }
   [[nodiscard]] std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
   [[nodiscard]] std::optional<CertificateHolder> GetPeerHolder() const { return stream_->GetPeerHolder(); }
+  [[nodiscard]] Duration GetUnacknowledgedDuration() const { return stream_->GetUnacknowledgedDuration(); }
+  [[nodiscard]] Stream& GetStream() { return *stream_; }
   void EnforceRevocations() { stream_->EnforceRevocations(); }
 
  private:

@@ -44,7 +44,7 @@ bool ConnectionRegistry::CancelStatement(CancelKey key, uint64_t input_offset) {
 void ConnectionRegistry::CancelSession(engine::SessionId session_id) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(session_id);
-  if (found != entries_.end()) found->second.connection->channel_.CancelRequests(/*input_offset=*/0);
+  if (found != entries_.end()) found->second.connection->channel_.CancelArrivedRequests();
 }
 
 size_t ConnectionRegistry::GetCount() {
@@ -98,6 +98,7 @@ bool Connection::ServeSession(absl::FunctionRef<bool()> should_move) {
 }
 
 void Connection::CloseIfDisconnected() {
+  channel_.StopDeferringCancellation();
   const uint64_t message_count = channel_.GetReceivedMessageCount();
   const bool has_progressed = std::exchange(checked_message_count_, message_count) != message_count;
   // A busy session's progress proves nothing: its messages may have arrived long ago.
