@@ -10,7 +10,8 @@ relayed frame also waited behind those of the group's other nodes.
 
 **Fix.** While part of a frame arrives, and every whole one is durable, a node says so every 0.1 s. A relay reports how many frames it has
 received. The writer counts neither state as silence. No commit is at risk, since these reports acknowledge nothing. A writer that completes
-no batch for 6 s still yields, so its links must carry about 1 MiB for each remote node in that time.
+no batch for 6 s still yields, so its links must carry a frame for each remote node in that time, and the chunks that
+those nodes fetch from their peers meanwhile. In the simulator, 450 KiB/s for each node was enough, and 250 KiB/s was not.
 
 **Test.** The script of this name, which failed before, and two `SlowLinkTest` scenarios.
 

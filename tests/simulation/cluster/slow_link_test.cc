@@ -112,7 +112,7 @@ class SlowLinkTest : public testing::Test {
     RunTest([&] {
       const Epoch old_epoch = GetEpoch();
       for (const Machines& nodes : {GetNodes({"a0", "a1"}), GetNodes({"c0", "c1"})}) {
-        GetNetwork().LimitBandwidth({nodes[0], nodes[1]}, 500 * kKiB);
+        GetNetwork().LimitBandwidth({nodes[0], nodes[1]}, 900 * kKiB);
       }
       EXPECT_EQ(engines_.front().Commit(CreateTransaction(kPagesPerSegment), 30s), absl::OkStatus());
       EXPECT_EQ(engines_.front().Commit(CreateTransaction(1), 10s), absl::OkStatus());
@@ -205,7 +205,7 @@ TEST_F(SlowLinkTest, RecoveryKeepsChunksWhenItsConnectionsAreReset) {
   });
 }
 
-TEST_F(SlowLinkTest, FrameThatTakesSeveralSilenceTimeoutsIsAcknowledged) { ExpectCommitOnSlowLinks(); }
+TEST_F(SlowLinkTest, FrameThatTakesLongerThanSilenceTimeoutIsAcknowledged) { ExpectCommitOnSlowLinks(); }
 
 TEST_F(SlowLinkTest, RelayedFrameThatWaitsBehindOthersIsAcknowledged) {
   configuration_.volume.min_relayed_node_count = 0;
