@@ -103,5 +103,5 @@ which nodes did not survive at that commit.
 
 In simulator seed 1090543 a node restarted on an old disk, and the controller saved the previous run's WAL position just
 after the node had checked it. The writer then verified the disk. At the next start that position made the disk look
-damaged, so an intact disk counted as lost. A position now names its run, and is ignored if it was saved after another run
-had replaced that one.
+damaged, so an intact disk counted as lost. A position now names its run, and counts only
+[up to where the disk's latest run started](bug_verified_restored_disk_is_refused_later.md).

@@ -54,6 +54,8 @@ struct RegisteredRun {
   // Both are 0 before the node's first run.
   uint64_t run_id = 0;
   Revision revision = 0;
+  // See RunRecord.start_positions.
+  std::vector<pb::WalPosition> start_positions;
 };
 
 struct ControllerView {
@@ -123,8 +125,10 @@ class ClusterStore {
   absl::Status SaveRefusal(const std::string& node, std::string_view refusal, bool is_etcd_behind, TimePoint deadline);
   absl::StatusOr<NodeView> ReadNodeView(const std::string& node, TimePoint deadline);
   absl::StatusOr<RegisteredRun> ReadRun(const std::string& node, TimePoint deadline);
-  // Aborted unless `previous` is still the node's run.
-  absl::Status ReplaceRun(const std::string& node, const RegisteredRun& previous, uint64_t run_id, TimePoint deadline);
+  // Registers the run of `start_position`, whose disk has reached ReadKnownWalPosition. Aborted unless `previous` is
+  // still the node's run.
+  absl::Status ReplaceRun(const std::string& node, const RegisteredRun& previous, const pb::WalPosition& start_position,
+                          TimePoint deadline);
 
   // Returns the current host of process `name` if `deployment` was its current one, and has been replaced.
   absl::StatusOr<std::optional<std::string>> FindSuccessorHost(const std::string& name,

@@ -67,6 +67,19 @@ absl::Status CheckRegistered(const std::string& name, const NodeRegistration& re
   return absl::OkStatus();
 }
 
+// A controller may save one run's position after the next run has checked its disk. If that disk was old, the position
+// belongs to a WAL that no longer exists, and would make the disk look damaged even after a writer has verified it. An
+// intact disk starts at or above every position of its earlier runs, so for it the result is `saved.position()`.
+uint64_t GetRequiredWalPosition(const pb::WalPosition& saved, const pb::RunRecord& run) {
+  const auto start = std::ranges::find(run.start_positions(), saved.incarnation(), &pb::WalPosition::incarnation);
+  if (start == run.start_positions().end() || saved.run_id() == 0 || saved.run_id() == start->run_id() ||
+      saved.position() <= start->position()) {
+    return saved.position();
+  }
+  RecordProbe("metadata.late_wal_position");
+  return start->position();
+}
+
 }  // namespace
 
 absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, const pb::NodeRecord& node) {
@@ -100,17 +113,13 @@ absl::StatusOr<ClusterStore::StoredNode> ClusterStore::ReadNode(const std::strin
   pb::NodeRecord& record = stored.registration.node.emplace();
   pb::WalPosition reported;
   HEXAD_ASSIGN_OR_RETURN(stored.revision, ParseOptionalRecord(result.reads[0], record));
-  HEXAD_ASSIGN_OR_RETURN(const Revision position_revision, ParseOptionalRecord(result.reads[1], reported));
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[1], reported).status());
   pb::RunRecord run;
-  HEXAD_ASSIGN_OR_RETURN(const Revision run_revision, ParseOptionalRecord(result.reads[3], run));
-  // A controller may save one run's position after the next run has started. If that one started on an old disk, which
-  // a writer has verified since, the position would make an intact disk look damaged.
-  const bool is_superseded =
-      reported.run_id() != 0 && reported.run_id() != run.run_id() && position_revision > run_revision;
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[3], run).status());
   pb::WalPosition& position = stored.registration.wal_position;
   position.set_incarnation(record.incarnation());
-  if (reported.incarnation() == record.incarnation() && !is_superseded) {
-    position.set_position(reported.position());
+  if (reported.incarnation() == record.incarnation()) {
+    position.set_position(GetRequiredWalPosition(reported, run));
   }
   return stored;
 }
@@ -168,14 +177,17 @@ absl::StatusOr<Revision> ClusterStore::RegisterNode(const pb::NodeRecord& node, 
 
 absl::StatusOr<uint64_t> ClusterStore::ReadKnownWalPosition(const std::string& node, uint64_t incarnation,
                                                             TimePoint deadline) {
-  const KeyValueTransaction read{.reads = {{kWalPositionPrefix + node}, {GetFormerDiskKey(node, incarnation)}}};
+  const KeyValueTransaction read{
+      .reads = {{kRunPrefix + node}, {kWalPositionPrefix + node}, {GetFormerDiskKey(node, incarnation)}}};
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(read, deadline));
+  pb::RunRecord run;
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[0], run).status());
   uint64_t known_position = 0;
-  for (const std::vector<KeyValue>& entries : result.reads) {
+  for (const std::vector<KeyValue>& entries : std::span(result.reads).subspan(1)) {
     pb::WalPosition position;
     HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(entries, position).status());
     if (position.incarnation() == incarnation) {
-      known_position = std::max(known_position, position.position());
+      known_position = std::max(known_position, GetRequiredWalPosition(position, run));
     }
   }
   return known_position;

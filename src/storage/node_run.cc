@@ -41,6 +41,10 @@ bool NodeRun::ReplaceRunInEtcd() {
   const uint64_t incarnation = store_.GetIncarnation();
   // A WAL that ends below the marker's position has failed to recover.
   bool is_verified = marker_.NamesRun(incarnation, store_.GetManifests().GetManifest().run_id());
+  pb::WalPosition start_position;
+  start_position.set_incarnation(incarnation);
+  start_position.set_position(store_.GetWal().GetDurablePosition());
+  start_position.set_run_id(run_id_);
   Backoff backoff(store_.GetEnvironment(), {options.metadata_retry_delay, options.metadata_timeout});
   for (bool is_first = true;; is_first = false) {
     const TimePoint deadline = GetTime() + options.metadata_timeout;
@@ -51,7 +55,7 @@ bool NodeRun::ReplaceRunInEtcd() {
       is_verified = is_verified && marker_.NamesRun(incarnation, previous->run_id);
       is_verified ? marker_.AddStartingRun(run_id_) : marker_.Clear();
       if (previous->run_id == run_id_) return is_verified;
-      status = cluster_store_.ReplaceRun(options.name, *previous, run_id_, deadline);
+      status = cluster_store_.ReplaceRun(options.name, *previous, start_position, deadline);
     }
     if (status.ok()) return is_verified;
     if (is_first) spdlog::warn("waiting for etcd to register the run: {}", GetMessage(status));

@@ -60,8 +60,9 @@ class ClusterStoreTest : public testing::Test {
     return node;
   }
 
-  static pb::WalPosition MakePosition(uint64_t incarnation, uint64_t position) {
+  static pb::WalPosition MakePosition(uint64_t incarnation, uint64_t position, uint64_t run_id = 0) {
     pb::WalPosition result;
+    result.set_run_id(run_id);
     result.set_incarnation(incarnation);
     result.set_position(position);
     return result;
@@ -225,31 +226,58 @@ TEST_F(ClusterStoreTest, WalPositionBelongsToOneIncarnation) {
   EXPECT_EQ(ReadPosition("x").position(), 0);
 }
 
-TEST_F(ClusterStoreTest, WalPositionSavedAfterItsRunWasReplacedIsIgnored) {
-  const auto start_run = [&](uint64_t run_id) {
-    ASSERT_THAT(writer_.ReplaceRun("x", GetValue(reader_.ReadRun("x", kNoDeadline)), run_id, kNoDeadline), IsOk());
-  };
-  const auto save_position = [&](uint64_t run_id, uint64_t value) {
-    pb::WalPosition position = MakePosition(1, value);
-    position.set_run_id(run_id);
-    Commit({.wal_positions = {{"x", position}}});
-  };
-  Register(MakeNode("x"));
-  start_run(7);
-  save_position(7, 60);
-  start_run(8);
+class LateWalPositionTest : public ClusterStoreTest {
+ protected:
+  void StartRun(uint64_t incarnation, uint64_t position, uint64_t run_id) {
+    Register(MakeNode("x", incarnation));
+    const RegisteredRun previous = GetValue(reader_.ReadRun("x", kNoDeadline));
+    ASSERT_THAT(writer_.ReplaceRun("x", previous, MakePosition(incarnation, position, run_id), kNoDeadline), IsOk());
+  }
+  // These two are for incarnation 1.
+  void SavePosition(uint64_t position, uint64_t run_id) {
+    Commit({.wal_positions = {{"x", MakePosition(1, position, run_id)}}});
+  }
+  uint64_t ReadKnownPosition() { return GetValue(reader_.ReadKnownWalPosition("x", 1, kNoDeadline)); }
+};
+
+TEST_F(LateWalPositionTest, PositionOfIntactDiskIsRequiredInFull) {
+  StartRun(1, 10, /*run_id=*/7);
+  SavePosition(60, /*run_id=*/7);
+  EXPECT_EQ(ReadKnownPosition(), 60);
+  StartRun(1, 80, /*run_id=*/8);
   EXPECT_EQ(ReadPosition("x").position(), 60);
-  save_position(7, 70);
-  EXPECT_EQ(ReadPosition("x").position(), 0);
-  save_position(8, 65);
+  SavePosition(70, /*run_id=*/7);
+  EXPECT_EQ(ReadKnownPosition(), 70);
+  EXPECT_EQ(ReadPosition("x").position(), 70);
+}
+
+TEST_F(LateWalPositionTest, PositionOfEarlierRunIsLimitedToStartPosition) {
+  StartRun(1, 10, /*run_id=*/7);
+  StartRun(1, 62, /*run_id=*/8);
+  SavePosition(70, /*run_id=*/7);
+  EXPECT_EQ(ReadKnownPosition(), 62);
+  StartRun(1, 64, /*run_id=*/9);
+  EXPECT_EQ(ReadKnownPosition(), 64);
+  SavePosition(65, /*run_id=*/9);
+  EXPECT_EQ(ReadKnownPosition(), 65);
   EXPECT_EQ(ReadPosition("x").position(), 65);
+}
+
+TEST_F(LateWalPositionTest, RunOnAnotherDiskLimitsNoPosition) {
+  StartRun(1, 10, /*run_id=*/7);
+  StartRun(2, 5, /*run_id=*/8);
+  SavePosition(70, /*run_id=*/7);
+  EXPECT_EQ(ReadKnownPosition(), 70);
+  for (uint64_t incarnation = 3; incarnation < 20; ++incarnation) StartRun(incarnation, 5, 100 + incarnation);
+  EXPECT_EQ(GetValue(reader_.ReadRun("x", kNoDeadline)).start_positions.size(), 8);
+  EXPECT_EQ(ReadKnownPosition(), 70);
 }
 
 TEST_F(ClusterStoreTest, RunIsReplacedOnlyByItsDirectSuccessor) {
   const RegisteredRun no_run = GetValue(reader_.ReadRun("x", kNoDeadline));
   EXPECT_EQ(no_run.run_id, 0);
-  ASSERT_THAT(writer_.ReplaceRun("x", no_run, 7, kNoDeadline), IsOk());
-  EXPECT_TRUE(absl::IsAborted(writer_.ReplaceRun("x", no_run, 8, kNoDeadline)));
+  ASSERT_THAT(writer_.ReplaceRun("x", no_run, MakePosition(1, 0, 7), kNoDeadline), IsOk());
+  EXPECT_TRUE(absl::IsAborted(writer_.ReplaceRun("x", no_run, MakePosition(1, 0, 8), kNoDeadline)));
   EXPECT_EQ(GetValue(reader_.ReadRun("x", kNoDeadline)).run_id, 7);
 }
 

@@ -23,6 +23,20 @@ class NodeRunTest : public testing::Test, protected TestCluster {
     ASSERT_TRUE(WaitUntil([&] { return GetCopyStatus(node).state() == pb::COPY_READY; }, 1s));
   }
 
+  // Node 0 starts on an old disk. Only then is its previous run's WAL position saved, which the disk stays behind.
+  void StartOldDiskBeforePositionIsSaved() {
+    CommitChunks(kVoters, 1);
+    const auto snapshot = GetMachine(0).GetDisk().TakeSnapshot();
+    CommitChunks(kVoters, 1);
+    // Restarts lengthen the WAL without adding a record.
+    for (int count = 0; count < 20; ++count) ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    const pb::NodeStatus previous_status = GetNodeStatus(0);
+    GetMachine(0).CutPower();
+    GetMachine(0).GetDisk().RestoreSnapshot(snapshot);
+    ASSERT_EQ(RestartAndGetState(0), pb::COPY_UNVERIFIED);
+    SaveWalPosition(0, previous_status);
+  }
+
   MemoryImage SaveBootMemory(size_t node) {
     const BootMemory& memory = GetMachine(node).GetEnvironment().GetBootMemory();
     return {memory.begin(), memory.end()};
@@ -141,6 +155,48 @@ TEST_F(NodeRunTest, DiskBehindItsMarkerIsLost) {
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     EXPECT_NE(GetNodeStatus(0).incarnation(), incarnation);
     EXPECT_EQ(GetNodeStatus(0).copies_size(), 0);
+  });
+}
+
+TEST_F(NodeRunTest, LateWalPositionDoesNotDiscardVerifiedDisk) {
+  RunTest([&] {
+    StartOldDiskBeforePositionIsSaved();
+    VerifyCopy(0);
+    const uint64_t incarnation = GetNodeStatus(0).incarnation();
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_EQ(RestartNode(0), absl::OkStatus());
+      ASSERT_EQ(GetNodeStatus(0).incarnation(), incarnation) << count;
+    }
+
+    // The same after a run on an empty directory.
+    GetMachine(0).CutPower();
+    const auto verified_disk = GetMachine(0).GetDisk().TakeSnapshot();
+    GetMachine(0).GetDisk().Wipe();
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    GetMachine(0).CutPower();
+    GetMachine(0).GetDisk().RestoreSnapshot(verified_disk);
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    ASSERT_EQ(GetNodeStatus(0).incarnation(), incarnation);
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(NodeRunTest, OldDiskBehindLateWalPositionStaysUnverified) {
+  RunTest([&] {
+    StartOldDiskBeforePositionIsSaved();
+    EXPECT_EQ(RestartAndGetState(0), pb::COPY_UNVERIFIED);
+  });
+}
+
+TEST_F(NodeRunTest, SecondRollbackAfterLateWalPositionIsDetected) {
+  RunTest([&] {
+    const uint64_t incarnation = GetNodeStatus(0).incarnation();
+    const auto oldest_snapshot = GetMachine(0).GetDisk().TakeSnapshot();
+    StartOldDiskBeforePositionIsSaved();
+    GetMachine(0).CutPower();
+    GetMachine(0).GetDisk().RestoreSnapshot(oldest_snapshot);
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_NE(GetNodeStatus(0).incarnation(), incarnation);
   });
 }
 

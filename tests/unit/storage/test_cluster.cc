@@ -106,9 +106,9 @@ void TestCluster::RemoveLearners() {
   SaveMembership(membership);
 }
 
-void TestCluster::SaveWalPosition(size_t node) {
-  const pb::NodeStatus status = GetNodeStatus(node);
+void TestCluster::SaveWalPosition(size_t node, const pb::NodeStatus& status) {
   pb::WalPosition position;
+  position.set_run_id(status.run_id());
   position.set_incarnation(status.incarnation());
   position.set_position(status.wal_position());
   ApplyUpdate({.wal_positions = {{GetNodeName(node), position}}});

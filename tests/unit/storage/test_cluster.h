@@ -47,7 +47,8 @@ class TestCluster {
   void AddLearner(size_t node, bool is_log_only);
   void RemoveLearners();
   void RaiseMembershipEpoch() { SaveMembership(membership_); }
-  void SaveWalPosition(size_t node);
+  void SaveWalPosition(size_t node) { SaveWalPosition(node, GetNodeStatus(node)); }
+  void SaveWalPosition(size_t node, const pb::NodeStatus& status);
   void SetVolumeId(uint64_t volume_id);
   void RaiseEpoch();
   // Raises the epoch with a cut at `model`'s tail, and continues the log from there.
