@@ -17,6 +17,9 @@ namespace {
 constexpr uint64_t kLearnerMarginDivisor = 8;
 // NodeStatus.learner_space_bytes is 0 at this fraction of the reserve above the reserve.
 constexpr uint64_t kLearnerLimitDivisor = 4;
+// As storage::SpaceUse: a node fetches chunks, and takes the writer's, only above these shares of its reserve.
+constexpr double kFetchReserveShare = 3.0 / 8;
+constexpr double kAppendReserveShare = 1.0 / 2;
 constexpr int kMaxSpaceFailureCount = 20;
 // Learners that a node loses within this time count as one failure.
 constexpr Duration kSpaceFailureWindow = 1s;
@@ -36,6 +39,13 @@ MemberSet SelectCopies(const QuorumRule& rule, const google::protobuf::RepeatedP
 }
 
 }  // namespace
+
+bool Node::LacksFetchSpace() const {
+  // Above kAppendReserveShare, it is exhausted by its backlog or by a full WAL, which stop fetches too.
+  return status.space_level() == pb::SPACE_EXHAUSTED &&
+         (status.available_bytes() <= kFetchReserveShare * status.reserve_bytes() ||
+          status.available_bytes() > kAppendReserveShare * status.reserve_bytes());
+}
 
 std::optional<int64_t> Node::GetLearnerSpaceBytes() const {
   if (status.has_learner_space_bytes()) return status.learner_space_bytes();

@@ -42,6 +42,8 @@ struct Node {
   [[nodiscard]] bool IsLowOnSpace() const { return IsServing() && status.space_level() != pb::SPACE_SUFFICIENT; }
   // Its copies should move to other nodes, although it answers at times or always. It still counts in every quorum.
   [[nodiscard]] bool IsImpaired() const { return IsLowOnSpace() || failures.IsCrashLoop(); }
+  // It is exhausted, and fetches no chunks from its peers either, so its SCLs cannot rise.
+  [[nodiscard]] bool LacksFetchSpace() const;
   // See NodeStatus.learner_space_bytes. Nothing if its file system reports no size.
   [[nodiscard]] std::optional<int64_t> GetLearnerSpaceBytes() const;
   // GetLearnerSpaceBytes, but counted from the reserve itself.

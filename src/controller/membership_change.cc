@@ -64,11 +64,35 @@ bool WouldStopCommits(const Segment& segment, const SegmentHealth& health) {
          is_old_write_quorum(acknowledging) && !segment.rule.IsNextWriteQuorum(acknowledging | joining);
 }
 
+// At or above the start point of every joining log-only copy. Nothing until they are all current.
+std::optional<Lsn> FindJoinLsn(const Segment& segment, const SegmentHealth& health) {
+  if (segment.progress.join_lsn) return segment.progress.join_lsn;
+  MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.rule.GetFullCopies();
+  if ((joining_log_only & ~health.GetCurrentMembers()) != 0) return std::nullopt;
+  Lsn join_lsn;
+  for (; joining_log_only != 0; joining_log_only &= joining_log_only - 1) {
+    join_lsn =
+        std::max(join_lsn, Lsn::FromValue(health.GetMembers()[std::countr_zero(joining_log_only)].status->scl()));
+  }
+  return join_lsn;
+}
+
+// The members that are below the lowest target that step 3 could give now, and have no disk space to reach it.
+MemberSet SelectBlockedByDiskSpace(const Segment& segment, const SegmentHealth& health) {
+  const MemberSet current = health.GetCurrentMembers();
+  const MemberSet without_space =
+      health.SelectMembers(current, [](const Member& member) { return member.node->LacksFetchSpace(); });
+  if (without_space == 0) return 0;
+  const Lsn quorum_lsn = health.FindTrustedReadQuorumLsn(current & segment.voters).value_or(Lsn());
+  const Lsn target_lsn = std::min(quorum_lsn, segment.progress.target_lsn.value_or(quorum_lsn));
+  return without_space & ~health.SelectReached(std::max(target_lsn, FindJoinLsn(segment, health).value_or(Lsn())));
+}
+
 bool CanReachNextQuorum(const Segment& segment, const SegmentHealth& health) {
   const MemberSet live = health.GetLiveMembers();
   const MemberSet joining = segment.next_voters & ~segment.voters;
-  return (joining & ~live) == 0 && segment.rule.IsNextWriteQuorum(live & SelectCountedCopies(segment, health)) &&
-         !WouldStopCommits(segment, health);
+  const MemberSet counted = live & SelectCountedCopies(segment, health) & ~SelectBlockedByDiskSpace(segment, health);
+  return (joining & ~live) == 0 && segment.rule.IsNextWriteQuorum(counted) && !WouldStopCommits(segment, health);
 }
 
 void AwaitReplies(const SegmentHealth& health, MemberSet members, AwaitedNodes& awaited) {
@@ -99,14 +123,7 @@ std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, 
 
   // A log-only copy acknowledges its SCL without holding the records below its start point, so full copies must.
   const MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.rule.GetFullCopies();
-  if (!progress.join_lsn && (joining_log_only & ~health.GetCurrentMembers()) == 0) {
-    progress.join_lsn = Lsn();
-    for (size_t index = 0; index < health.GetMembers().size(); ++index) {
-      if ((joining_log_only & GetMemberBit(index)) != 0) {
-        progress.join_lsn = std::max(*progress.join_lsn, Lsn::FromValue(health.GetMembers()[index].status->scl()));
-      }
-    }
-  }
+  progress.join_lsn = FindJoinLsn(segment, health);
 
   if (!progress.target_lsn || !progress.join_lsn) {
     AwaitReplies(health, (segment.voters & ~witnesses) | (joining_log_only & ~health.GetCurrentMembers()), awaited);

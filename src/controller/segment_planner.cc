@@ -143,9 +143,14 @@ MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const 
 
 // Among equals it selects the members that joined last.
 MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
+  if (count <= 0) return 0;
+  const MemberSet urgent = SelectUrgentMoves(members & segment_.voters & segment_.rule.GetFullCopies());
+  // A change that keeps one of these may be unable to finish.
+  const MemberSet exhausted = SelectOnExhaustedNodes(urgent);
   const auto get_rank = [&](size_t index) {
     const Member& member = health_.GetMembers()[index];
-    return std::tuple(member.health > CopyHealth::kUnreachable, !IsRetiring(member), !member.node->IsImpaired(),
+    return std::tuple(member.health > CopyHealth::kUnreachable, (exhausted & GetMemberBit(index)) == 0,
+                      (urgent & GetMemberBit(index)) == 0, !IsRetiring(member), !member.node->IsImpaired(),
                       member.health);
   };
   MemberSet selected = 0;
@@ -224,20 +229,25 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
       AddLearners(site, GetMovePurpose(voters & retiring), missing_count - std::max(repair_count, 0));
   const int unplaced_count = unplaced_repair_count + unplaced_move_count;
   if (unplaced_repair_count > 0) DiscardFailedVoters(voters);
-  if (unplaced_move_count > 0) RetainVotersWithoutSpace(site, voters & retiring);
+  // `unplaced_move_count` may include these moves although they have a learner, which stays only while they continue.
+  const MemberSet urgent = learners != 0 ? SelectUrgentMoves(voters & retiring & ~expired) : 0;
+  if (unplaced_move_count > 0) RetainVotersWithoutSpace(site, voters & retiring & ~urgent);
 
   const MemberSet promoted = learners & caught_up_;
   edit_.promoted_learners |= promoted;
   // No set of voters names a node twice, or the failure of that one node would cost its site both votes.
   const MemberSet superseded = voters & SelectMembersOnSameNodes(promoted);
   const MemberSet others = voters & ~superseded;
-  edit_.removed_voters |= superseded | SelectWorst(others, CountMembers(others | promoted) - desired_count);
+  const int excess_count = CountMembers(others | promoted) - desired_count;
+  const MemberSet moved =
+      urgent != 0 && ShouldMovePrecedeRepair(promoted) ? SelectWorst(others & urgent, excess_count) : 0;
+  edit_.removed_voters |= superseded | moved | SelectWorst(others & ~moved, excess_count - CountMembers(moved));
   if (unplaced_count > 0 && CountFreeNodes(site) == 0) {
     DiscardFailedVoters(voters);
     // A drain has taken the destination of a move, and no other can appear until a node is added.
     if ((voters & retiring) != 0 && CountUndrainedNodes(context_.state, site) <= kCopiesPerSite) {
       edit_.retained_voters |= health_.SelectMembers(
-          voters & retiring, [](const Member& member) { return !member.node->record.is_draining(); });
+          voters & retiring & ~urgent, [](const Member& member) { return !member.node->record.is_draining(); });
     }
   }
   if (const MemberSet impaired = SelectOnImpairedNodes(learners & ~promoted); impaired != 0) {
@@ -246,6 +256,9 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
     // Learners beyond the missing copies belong to voters that are down, and have not expired.
     const MemberSet with_learner = missing_count < 0 ? down : 0;
     RelocateCopy(site, SelectOnImpairedNodes(voters & ~expired & ~retiring & ~with_learner & ~edit_.removed_voters));
+  } else if (unplaced_repair_count > 0 && !HasIncomingFullCopy(site) && !IsRepairUrgent(segment_, health_)) {
+    // An urgent move needs less space than the repair that is waiting.
+    if (CountFreeNodes(site) > 0) RelocateCopy(site, SelectUrgentMoves(voters & ~expired & ~retiring));
   }
   return unplaced_count;
 }
@@ -304,6 +317,21 @@ Placement::Purpose SegmentPlanner::GetMovePurpose(MemberSet voters) const {
   }
   return SelectOnExhaustedNodes(voters) != 0 && IsRepairUrgent(segment_, health_) ? Placement::Purpose::kUrgentRepair
                                                                                   : Placement::Purpose::kUrgentMove;
+}
+
+MemberSet SegmentPlanner::SelectUrgentMoves(MemberSet voters) const {
+  const MemberSet low_voters = health_.SelectMembers(voters & health_.GetLiveMembers(),
+                                                     [](const Member& member) { return member.node->IsLowOnSpace(); });
+  return low_voters != 0 && IsGrowthBlocked(segment_, health_) ? low_voters : 0;
+}
+
+bool SegmentPlanner::ShouldMovePrecedeRepair(MemberSet learners) const {
+  const MemberSet with_repair_space = health_.SelectMembers(learners, [&](const Member& member) {
+    const std::optional<int64_t> space_bytes = member.node->GetLearnerSpaceBytes();
+    return !space_bytes || std::cmp_greater(*space_bytes, member.node->GetLearnerMarginBytes(context_.now));
+  });
+  return with_repair_space == 0 && !IsRepairUrgent(segment_, health_) &&
+         CountMembers(SelectUrgentMoves(segment_.voters & segment_.rule.GetFullCopies())) > 1;
 }
 
 MemberSet SegmentPlanner::SelectLearnersWithoutSpace(MemberSet learners) const {

@@ -62,6 +62,11 @@ class SegmentPlanner {
   [[nodiscard]] Placement::Purpose GetRepairPurpose() const;
   // The move of `voters` is urgent if their lack of space makes the writer refuse commits.
   [[nodiscard]] Placement::Purpose GetMovePurpose(MemberSet voters) const;
+  // Those of `voters`, which are full copies, whose moves are urgent in that sense.
+  [[nodiscard]] MemberSet SelectUrgentMoves(MemberSet voters) const;
+  // True if `learners`, which have caught up, should replace a low voter before any other: their nodes lack
+  // the space that a repair needs, and two low voters would still refuse commits after it.
+  [[nodiscard]] bool ShouldMovePrecedeRepair(MemberSet learners) const;
   // Those of `learners`, which are full copies, that must give their disk space back to keep their nodes from being
   // low.
   [[nodiscard]] MemberSet SelectLearnersWithoutSpace(MemberSet learners) const;

@@ -19,12 +19,6 @@ set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULA
   "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
 # Expected to fail, in just these ways. A change to the random draws needs new seeds.
-add_test(NAME KnownIssue.JointMembershipWaitsForExhaustedNode COMMAND hexad_simulate --seed 20002689)
-set_tests_properties(KnownIssue.JointMembershipWaitsForExhaustedNode PROPERTIES
-  PASS_REGULAR_EXPRESSION "the impaired node still has a full voter")
-add_test(NAME KnownIssue.VerifiedRestoredDiskIsRefusedLater COMMAND hexad_simulate --seed 20012747)
-set_tests_properties(KnownIssue.VerifiedRestoredDiskIsRefusedLater PROPERTIES
-  PASS_REGULAR_EXPRESSION "c1 exited unexpectedly: refusing to start, because the data directory is damaged")
 add_test(NAME KnownIssue.OverloadedNodesStallCommits COMMAND hexad_simulate --seed 21017081)
 set_tests_properties(KnownIssue.OverloadedNodesStallCommits PROPERTIES
   PASS_REGULAR_EXPRESSION "unexpected error 57P03: .* no pending commit has completed")

@@ -127,6 +127,64 @@ class PlanningTest : public testing::Test {
     now_ += options_.repair.rebalance_delay;
   }
 
+  // With a reserve of 800 bytes, a node fetches chunks only above 300.
+  void ReportExhausted(const std::string& node, uint64_t scl, uint64_t available_bytes) {
+    Report({node}, {.scl = scl});
+    ReportLearnerSpace({node}, static_cast<int64_t>(available_bytes) - 1600);
+    ReportSpaceLevel(node, pb::SPACE_EXHAUSTED);
+  }
+
+  // Applies the next membership. Every live node installs it, and reports its new copies as ready at SCL 100.
+  pb::Membership ApplyNextMembership() {
+    const std::optional<pb::Membership> membership = Plan();
+    if (!membership) return {};
+    ApplyView({.memberships = {*membership}});
+    for (const pb::Copy& copy : state_.GetSegment(0).rule.GetMembers()) {
+      const Node& node = state_.GetNodes().at(copy.node());
+      if (!node.IsUp()) continue;
+      pb::NodeStatus status = node.status;
+      if (node.FindCopy(0, copy.id()) == nullptr) {
+        status.set_epoch(1);
+        status.set_learner_space_bytes(status.learner_space_bytes() - 1000);
+        status.clear_copies();
+        pb::CopyStatus& new_copy = *status.add_copies();
+        new_copy.set_copy_id(copy.id());
+        new_copy.set_scl(100);
+        new_copy.set_state(pb::COPY_READY);
+        new_copy.set_size_bytes(1000);
+      }
+      status.mutable_copies(0)->set_membership_epoch(membership->epoch());
+      state_.RecordReply(copy.node(), status, now_, now_);
+    }
+    return *membership;
+  }
+
+  // Returns the voters once no step is left.
+  Names FinishChanges() {
+    int step_count = 0;
+    while (step_count < 20 && ApplyNextMembership().epoch() != 0) ++step_count;
+    EXPECT_LT(step_count, 20);
+    return ListNodes(state_.GetSegment(0).membership.voters());
+  }
+
+  // a1 and b1 are low, and a2 is dead. With 1000 bytes, a3 has space for an urgent move, but not for a repair.
+  void SetUpTwoLowVotersAndDeadVoter(int64_t spare_node_bytes) {
+    const Names live_nodes = {"a1", "b1", "b2", "c1", "c2"};
+    SetMembership(kOldSet, {});
+    Report(live_nodes, {.scl = 100});
+    ReportLearnerSpace(live_nodes, 5000);
+    ReportLearnerSpace({"a3"}, spare_node_bytes);
+    ReportSpaceLevel("a1", pb::SPACE_LOW);
+    ReportSpaceLevel("b1", pb::SPACE_LOW);
+    now_ += options_.repair.stall_timeout;
+  }
+
+  void StartDrain(const std::string& node) {
+    pb::NodeRecord record = state_.GetNodes().at(node).record;
+    record.set_is_draining(true);
+    ApplyView({.nodes = {record}});
+  }
+
   uint32_t CountUnplacedCopies(const std::string& node) {
     const pb::ClusterStatus status = BuildStorageStatus(state_, {}, now_);
     return std::ranges::find(status.nodes(), node, &pb::ClusterStatus::Node::name)->unplaced_copy_count();
@@ -429,6 +487,78 @@ TEST_F(PlanningTest, OneOfTwoLowVotersMovesUnlessTargetBecomesLow) {
   ReportSpaceLevel("a2", pb::SPACE_LOW);
   ReportSpaceLevel("b2", pb::SPACE_LOW);
   EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
+TEST_F(PlanningTest, LearnerReplacesExhaustedVoterBeforeRetiringVoter) {
+  StartDrain("b2");
+  SetMembership(kOldSet, kNewSet);
+  Report({"a1", "a2", "b2", "b3"}, {.scl = 100});
+  ReportExhausted("b1", /*scl=*/90, /*available_bytes=*/300);
+  EXPECT_THAT(FinishChanges(), ElementsAre("a1", "a2", "b2", "c1", "c2", "b3"));
+}
+
+TEST_F(PlanningTest, LearnerReplacesLowVoterBeforeRetiringVoterOnlyIfGrowthIsBlocked) {
+  StartDrain("b2");
+  SetMembership(kOldSet, {}, {"b3"});
+  Report({"a1", "a2", "b1", "b2", "b3", "c1", "c2"}, {.scl = 100});
+  ReportSpaceLevel("b1", pb::SPACE_LOW);
+  EXPECT_EQ(ListNodes(Plan().value().next_voters()), kNewSet);
+  Kill("c1");
+  Kill("c2");
+  EXPECT_THAT(FinishChanges(), ElementsAre("a1", "a2", "b2", "c1", "c2", "b3"));
+}
+
+TEST_F(PlanningTest, ChangeInOtherSiteDoesNotDelayMoveOfExhaustedVoter) {
+  options_.repair.extra_voters_per_site = 0;
+  StartDrain("b2");
+  SetMembership(kOldSet, kNewSet);
+  Report({"a2", "b1", "b2", "b3"}, {.scl = 100});
+  ReportExhausted("a1", /*scl=*/90, /*available_bytes=*/300);
+  EXPECT_EQ(FinishChanges(), kOldSet);
+  EXPECT_FALSE(state_.GetSegment(0).IsJoint());
+  ReportLearnerSpace({"a3"}, 5000);
+  EXPECT_THAT(FinishChanges(), testing::UnorderedElementsAre("a2", "a3", "b1", "b3", "c1", "c2"));
+}
+
+TEST_F(PlanningTest, JointMembershipWaitsForExhaustedVoterThatFetchesChunks) {
+  SetMembership(kOldSet, kNewSet);
+  Report({"a2", "b1", "b2", "b3"}, {.scl = 100});
+  ReportExhausted("a1", /*scl=*/90, /*available_bytes=*/301);
+  EXPECT_FALSE(Plan());
+  // Once it has the target, it needs no space.
+  ReportExhausted("a1", /*scl=*/100, /*available_bytes=*/0);
+  EXPECT_EQ(PlanVoters(), kNewSet);
+}
+
+TEST_F(PlanningTest, RepairWithoutSpaceDoesNotBlockUrgentMove) {
+  SetUpTwoLowVotersAndDeadVoter(1000);
+  EXPECT_THAT(FinishChanges(), ElementsAre("a2", "b1", "b2", "c1", "c2", "a3"));
+}
+
+TEST_F(PlanningTest, UrgentMoveBesideWaitingRepairIsNotAbandoned) {
+  SetUpTwoLowVotersAndDeadVoter(1000);
+  ReportLearnerSpace({"a4"}, 0);
+  now_ += options_.repair.site_return_delay;
+  const pb::Membership membership = Plan().value_or(pb::Membership());
+  ASSERT_THAT(ListNodes(membership.learners()), ElementsAre("a3"));
+  ApplyView({.memberships = {membership}});
+  ReportLearnerSpace({"a3"}, 0);
+  EXPECT_FALSE(Plan());
+  StartDrain("a2");
+  StartDrain("a4");
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(PlanningTest, RepairWithSpacePrecedesUrgentMove) {
+  SetUpTwoLowVotersAndDeadVoter(1101);
+  StartDrain("a1");
+  EXPECT_THAT(FinishChanges(), ElementsAre("a1", "b1", "b2", "c1", "c2", "a3"));
+}
+
+TEST_F(PlanningTest, LearnerOfUrgentMoveReplacesDeadVoterIfOnlyOneVoterIsLow) {
+  SetUpTwoLowVotersAndDeadVoter(1000);
+  Kill("b1");
+  EXPECT_THAT(FinishChanges(), ElementsAre("a1", "b1", "b2", "c1", "c2", "a3"));
 }
 
 TEST_F(PlanningTest, UrgentMoveUsesLargeDiskWithSmallAvailableShare) {
