@@ -18,9 +18,10 @@ so the site's only spare node never became b2's replacement.
 
 **Why no commit is at risk.** The conditions of steps 3 to 5 are unchanged, and hold whichever voter leaves. Reverting is always safe (I10).
 
-**Tests.** `quorum/drain_waits_for_exhausted_voter` and, in `PlanningTest`, `LearnerReplacesExhaustedVoterBeforeRetiringVoter`,
+**Tests.** `quorum/drain_blocks_urgent_move` and, in `PlanningTest`, `LearnerReplacesExhaustedVoterBeforeRetiringVoter`,
 `LearnerReplacesLowVoterBeforeRetiringVoterOnlyIfGrowthIsBlocked` and
 `ChangeInOtherSiteDoesNotDelayMoveOfExhaustedVoter` failed before. `JointMembershipWaitsForExhaustedVoterThatFetchesChunks` guards against needless reverts.
+The script shows the second cause only; the endless joint membership was seen only in the simulator and in `PlanningTest`.
 
 **Cost.** The drain or move whose learner was taken needs another node with space. The controller repeats two of the node's space thresholds,
 so that it also judges nodes of older releases.

@@ -1,11 +1,10 @@
 #!/usr/bin/python3
-"""With a site down, a drain takes the only spare node, and its joint membership waits for an exhausted voter.
+"""With a site down, a drain takes the only spare node from a voter without space, so writes stay refused.
 
-Usage: drain_waits_for_exhausted_voter.py BINARY [control]     (needs root, for tmpfs mounts)
-The control drains no node.
+Usage: drain_blocks_urgent_move.py BINARY [control]     (needs root, for tmpfs mounts)
+The exhausted node may free its WAL, and is then only low. The control drains no node.
 """
 import subprocess
-import time
 
 from harness import Cluster, CommitClient, require_condition, run_case
 
@@ -30,9 +29,6 @@ def find_fault(is_control):
         cluster.load_rows(60)
         cluster.wait_for_materialization()
         client = CommitClient(cluster)
-        # Just above its reserve, a node frees its old WAL. Later, that would end the exhausted level.
-        cluster.fill_disk(full_node, available_mebibytes=108)
-        time.sleep(5)
         if not is_control:
             start_drain(cluster, drained_node)
         cluster.fill_disk(full_node, available_mebibytes=10)  # The reserve is 100 MiB.
