@@ -114,6 +114,8 @@ Expression Binder::BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& 
     aggregate.argument = MakeConstant(TypeId::kBoolean, int64_t{1});
   } else if (call.n_args == 1) {
     aggregate.argument = BindExpression(*call.args[0]);
+  } else if (kind == Aggregate::Kind::kCount && call.n_args == 0) {
+    throw Error(sql_state::kWrongObjectType, "count without an argument must be written as count(*)");
   } else {
     throw Error(sql_state::kUndefinedFunction, "function {} takes one argument", name);
   }

@@ -33,6 +33,9 @@ std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferC
   if (IsPresent(target->conname)) {
     std::erase_if(indexes, [&](const Index* index) { return !index->is_constraint || index->name != target->conname; });
     if (!indexes.empty()) return indexes;
+    if (std::ranges::count(table.checks, std::string_view(target->conname), &Check::name) > 0) {
+      throw Error(sql_state::kWrongObjectType, R"(conflict target "{}" is a check constraint)", target->conname);
+    }
     throw Error(sql_state::kUndefinedObject, R"(unique constraint "{}" for table "{}" does not exist)", target->conname,
                 table.name);
   }
@@ -41,6 +44,10 @@ std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferC
     const ast::IndexElement& element = *node->index_elem;
     RejectFeatureIf(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
                     "a conflict target other than a list of columns");
+    if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
+        element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
+      throw Error(sql_state::kInvalidColumnReference, "a conflict target cannot have ASC, DESC or NULLS");
+    }
     columns.insert(table.GetColumnIndex(element.name));
   }
   std::erase_if(indexes, [&columns](const Index* index) {
