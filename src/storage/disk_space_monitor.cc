@@ -25,6 +25,11 @@ constexpr uint64_t kMaxPageFileCount = 16384;
 constexpr int64_t kLowSpaceGarbageDivisor = 64;
 // A reclaiming node keeps at most this fraction of its reserve in WAL files that it does not need.
 constexpr uint64_t kSpareWalDivisor = 16;
+// A WAL file is at most this fraction of the reserve, which is a quarter of the space between kAppend and kPageWrite.
+constexpr uint64_t kWalFileDivisor = 16;
+// These bound the number of WAL files, which are all open, if the reserve is tiny.
+constexpr uint64_t kMinWalFileSizeLimit = uint64_t{2} << 20;
+constexpr uint64_t kMaxWalFileCount = 256;
 
 uint64_t ComputeReserveBytes(const StorageOptions& options, uint64_t capacity_bytes) {
   return std::min(options.disk_reserve_bytes, capacity_bytes / kCapacityDivisor);
@@ -47,6 +52,9 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
   reserve_bytes_ = reserve_bytes;
   available_bytes_ = std::min<uint64_t>(space->available_bytes, INT64_MAX);
   backlog_bytes_ = static_cast<int64_t>(backlog_bytes);
+  const uint64_t max_wal_bytes = std::min(space->capacity_bytes, 2 * options_.max_replay_bytes);
+  wal_file_size_limit_ =
+      std::max({GetReserveBytes() / kWalFileDivisor, max_wal_bytes / kMaxWalFileCount, kMinWalFileSizeLimit});
   const int64_t spare_bytes = available_bytes_ - backlog_bytes_;
   is_reclaiming_ = spare_bytes < 2 * reserve_bytes;
   affordable_garbage_bytes_ = std::max(spare_bytes - reserve_bytes, reserve_bytes / kLowSpaceGarbageDivisor);
@@ -70,6 +78,10 @@ int64_t DiskSpaceMonitor::GetUsableBytes(SpaceUse use) const {
   if (is_wal_full_ && (use == SpaceUse::kGossip || use == SpaceUse::kAppend)) return 0;
   const int64_t backlog_bytes = use == SpaceUse::kOptionalCopy ? backlog_bytes_.load() : 0;
   return available_bytes_ - backlog_bytes - reserve_bytes_ / kReservePartCount * static_cast<int>(use);
+}
+
+SpaceUse DiskSpaceMonitor::GetCatchUpUse(SpaceUse use) const {
+  return backlog_bytes_ > reserve_bytes_ ? std::max(use, SpaceUse::kAppend) : use;
 }
 
 int64_t DiskSpaceMonitor::GetLearnerBytes() const {

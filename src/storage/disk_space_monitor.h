@@ -54,6 +54,9 @@ class DiskSpaceMonitor {
     return is_reclaiming_ ? std::optional(GetReclaimingWalBytes()) : std::nullopt;
   }
 
+  // The largest WAL file whose pages fit in the space that catching up leaves for materialization.
+  [[nodiscard]] uint64_t GetWalFileSizeLimit() const { return wal_file_size_limit_; }
+
   // The dead images that the node can keep without becoming low on space because of them.
   [[nodiscard]] uint64_t GetAffordableGarbageBytes() const { return affordable_garbage_bytes_; }
 
@@ -62,11 +65,15 @@ class DiskSpaceMonitor {
   // True if the node is low, or has no space for a learner.
   [[nodiscard]] bool IsShortOfSpace() const { return level_ != pb::SPACE_SUFFICIENT || GetLearnerBytes() <= 0; }
 
+  // Returns `use`, or at least kAppend if the backlog exceeds the reserve: its first step of materialization must fit.
+  [[nodiscard]] SpaceUse GetCatchUpUse(SpaceUse use) const;
   // What `use` may still take. It is negative once other uses have taken more.
   [[nodiscard]] int64_t GetUsableBytes(SpaceUse use) const;
   [[nodiscard]] bool HasSpace(SpaceUse use, uint64_t bytes = 0) const;
   // Counts `bytes` as used until the next measurement, if there is space for them.
   [[nodiscard]] bool TryConsume(SpaceUse use, uint64_t bytes);
+  // The same for `bytes` that have been written regardless.
+  void ConsumeSpace(uint64_t bytes) { available_bytes_ -= static_cast<int64_t>(bytes); }
 
  private:
   Disk& disk_;
@@ -76,6 +83,7 @@ class DiskSpaceMonitor {
   std::atomic<int64_t> backlog_bytes_ = 0;
   std::atomic<bool> is_wal_full_ = false;
   uint64_t affordable_garbage_bytes_ = UINT64_MAX;
+  uint64_t wal_file_size_limit_ = UINT64_MAX;
   pb::SpaceLevel level_ = pb::SPACE_SUFFICIENT;
   bool is_reclaiming_ = false;
 };

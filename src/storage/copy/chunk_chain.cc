@@ -78,6 +78,11 @@ void ChunkChain::TrimDetached(WalFileNumber first_file) {
   RemoveDetached([&](const ChunkLocation& chunk) { return GetWalFile(chunk.position) < first_file; });
 }
 
+void ChunkChain::TrimDetachedUpTo(Lsn lsn) {
+  if (detached_.empty() || detached_.begin()->second.end > lsn) return;
+  RemoveDetached([&](const ChunkLocation& chunk) { return chunk.end <= lsn; });
+}
+
 void ChunkChain::RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> should_remove) {
   std::erase_if(detached_, [&](const auto& entry) { return should_remove(entry.second); });
   oldest_detached_position_ = UINT64_MAX;
@@ -96,6 +101,16 @@ uint64_t ChunkChain::GetRedoBytes(Lsn after, Lsn last) const {
   const size_t end = CountChunksUpTo(last);
   if (begin >= end) return 0;
   return links_[end - 1].total_redo_bytes - links_[begin].total_redo_bytes + links_[begin].chunk.redo_bytes;
+}
+
+Lsn ChunkChain::FindPrefixEnd(uint64_t min_redo_bytes) const {
+  const auto first = links_.begin() + static_cast<ptrdiff_t>(CountChunksUpTo(base_));
+  const auto get_preceding_bytes = [](const Link& link) { return link.total_redo_bytes - link.chunk.redo_bytes; };
+  const auto end = std::partition_point(first, links_.end(), [&](const Link& link) {
+    return get_preceding_bytes(link) - get_preceding_bytes(*first) < min_redo_bytes ||
+           GetWalFile(link.oldest_position) == GetWalFile(first->oldest_position);
+  });
+  return GetEndOfFirst(end - links_.begin());
 }
 
 void ChunkChain::VisitChunks(Lsn after, absl::FunctionRef<bool(const ChunkLocation&)> visit) const {

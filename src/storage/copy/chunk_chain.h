@@ -64,6 +64,8 @@ class ChunkChain {
   // Each forgets chunks that lie in WAL files below `first_file`: materialized ones, or detached ones.
   void TrimStart(WalFileNumber first_file);
   void TrimDetached(WalFileNumber first_file);
+  // Forgets the detached chunks that end at or below `lsn`.
+  void TrimDetachedUpTo(Lsn lsn);
 
   // The last chunk end at or below `lsn`, or the start.
   [[nodiscard]] Lsn FindChunkEnd(Lsn lsn) const { return GetEndOfFirst(CountChunksUpTo(lsn)); }
@@ -71,6 +73,9 @@ class ChunkChain {
   [[nodiscard]] ChainPoint FindPoint(Lsn lsn) const { return GetPointOfFirst(CountChunksUpTo(lsn)); }
   // The sum of `redo_bytes` over the chain's chunks with after < end <= last.
   [[nodiscard]] uint64_t GetRedoBytes(Lsn after, Lsn last) const;
+  // The end of the shortest prefix of the chunks above the base that has at least `min_redo_bytes`, and after which no
+  // chunk is in their oldest WAL file. The tail if there is none.
+  [[nodiscard]] Lsn FindPrefixEnd(uint64_t min_redo_bytes) const;
   // Visits the chain's chunks above `after`, in order, until `visit` returns false.
   void VisitChunks(Lsn after, absl::FunctionRef<bool(const ChunkLocation&)> visit) const;
   // The first of the chain's chunks with after < end <= last, within the limits but at least one if there is any.

@@ -18,6 +18,19 @@ namespace {
 constexpr size_t kConcurrentCopyLoadCount = 4;
 // For each of those copies.
 constexpr size_t kConcurrentIndexReadCount = 8;
+// A repeated transfer is expected to start within this many gossip periods. PageTransfer waits fewer for cleaning.
+constexpr int kRepeatedTransferPeriodCount = 5;
+
+bool ShouldTrimForSpace(const SegmentCopy& copy, const DiskSpaceMonitor& space, const StorageOptions& options) {
+  // A learner's transfer stops before its node is low.
+  if (copy.state.IsFilling()) return space.IsShortOfSpace();
+  // A repeated transfer is the last one only if the chunks that arrive during it are kept.
+  const bool is_repeating_transfer =
+      copy.transfer_completion_time &&
+      (copy.transfer ||
+       GetTime() < *copy.transfer_completion_time + kRepeatedTransferPeriodCount * options.gossip_period);
+  return is_repeating_transfer ? space.GetLevel() == pb::SPACE_EXHAUSTED : space.GetLevel() != pb::SPACE_SUFFICIENT;
+}
 
 }  // namespace
 
@@ -190,9 +203,8 @@ void ManifestStore::ReleaseFiles() {
       std::max(wal_.GetFirstIntactFile(), wal_.FindFileWithin(2 * copies_.GetOptions().max_replay_bytes));
   const WalFileNumber first_low_space_file = std::max(first_file, wal_.FindFileWithin(space.GetReclaimingWalBytes()));
   for (const auto& [segment, copy] : copies_.GetCopies()) {
-    // A learner's transfer stops before its node is low.
-    const bool needs_space =
-        copy->state.IsFilling() ? space.IsShortOfSpace() : space.GetLevel() != pb::SPACE_SUFFICIENT;
+    if (!copy->chain.GetHoleEnd() && !copy->transfer) copy->transfer_completion_time.reset();
+    const bool needs_space = ShouldTrimForSpace(*copy, space, copies_.GetOptions());
     copy->chain.TrimDetached(needs_space ? first_low_space_file : first_file);
   }
   // The chunk that revealed a divergence may never arrive again.

@@ -109,6 +109,8 @@ struct SegmentCopy {
   std::optional<pb::NodeStatus::Transfer> transfer;
   // What a failed transfer left to do. Reset when a page is damaged, as its repair may fetch an older image.
   std::optional<TransferPlan> unfinished_transfer;
+  // When a transfer last completed, while the hole that it left is open. The next transfer is then a repeated one.
+  std::optional<TimePoint> transfer_completion_time;
 
  private:
   friend class PageWriteLock;

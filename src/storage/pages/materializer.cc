@@ -55,6 +55,8 @@ constexpr int kIndexerPollsPerPeriod = 50;
 constexpr int kReclaimingAgeDivisor = 32;
 // Redo leaves the WAL only after all of its pages are written, so the free space should be this multiple of it.
 constexpr uint64_t kBacklogSpaceFactor = 3;
+// A backlog of over this fraction of that space is materialized in steps of that size, each of which frees WAL files.
+constexpr uint64_t kStepSpaceDivisor = 2;
 
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
@@ -151,6 +153,7 @@ void Materializer::MeasureDiskSpace() {
   space.SetWalFull(store_.GetWal().IsFull());
   space.MeasureSpace(backlog_.total_bytes);
   if (space.GetLevel() != old_level) store_.NotifyChange();
+  store_.GetWal().SetFileSizeLimit(space.GetWalFileSizeLimit());
   store_.GetManifests().LimitSpareSpace(space.GetSpareWalLimit());
 }
 
@@ -221,9 +224,39 @@ Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
   return std::min(copy.indexed_lsn, store_.GetEpochs().GetMaterializableLsn(copy));
 }
 
+bool Materializer::ShouldMaterializeInSteps() const {
+  return !store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, kStepSpaceDivisor * backlog_.materializable_bytes);
+}
+
+Lsn Materializer::SelectJobTarget(const SegmentCopy& copy) const {
+  const Lsn target = GetTargetLsn(copy);
+  if (!ShouldMaterializeInSteps()) return target;
+  // The copies share the WAL files, so a file may be freed only after each has had its share of the step.
+  const double share = static_cast<double>(copy.chain.GetRedoBytes(copy.chain.GetBase(), target)) /
+                       static_cast<double>(std::max<uint64_t>(backlog_.materializable_bytes, 1));
+  const uint64_t step_bytes =
+      std::max<int64_t>(store_.GetDiskSpace().GetUsableBytes(SpaceUse::kPageWrite), 0) / kStepSpaceDivisor;
+  return std::min(target, copy.chain.FindPrefixEnd(static_cast<uint64_t>(share * static_cast<double>(step_bytes))));
+}
+
+CopyPointer Materializer::SelectCopyWithOldestRedo() const {
+  CopyPointer selected;
+  WalPosition selected_position = UINT64_MAX;
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    const Lsn base = copy->chain.GetBase();
+    const WalPosition position = copy->chain.GetOldestPosition(base);
+    if (copy->CanWritePages() && GetTargetLsn(*copy) > base && position < selected_position) {
+      selected = copy;
+      selected_position = position;
+    }
+  }
+  return selected;
+}
+
 CopyPointer Materializer::SelectCopyToMaterialize() const {
   const DiskSpaceMonitor& space = store_.GetDiskSpace();
   if (!space.HasSpace(SpaceUse::kPageWrite, kMaxPageImageBytes)) return nullptr;
+  if (ShouldMaterializeInSteps()) return SelectCopyWithOldestRedo();
   const Duration max_age = options_.max_redo_age / (space.IsReclaiming() ? kReclaimingAgeDivisor : 1);
   const bool is_memory_full = backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
   const double threshold_ratio = 1 - kMaxThresholdJitter * static_cast<uint8_t>(store_.GetIncarnation()) / UINT8_MAX;
@@ -256,7 +289,8 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
 size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
   const PageWriteLock lock(copy);
   const Lsn base = copy.chain.GetBase();
-  const Lsn target = GetTargetLsn(copy);
+  const Lsn target = SelectJobTarget(copy);
+  if (target < GetTargetLsn(copy)) RecordProbe("storage.prefix_materialized");
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   const RedoAddress end = copy.redo.FindEnd(target);
   const auto redo_bytes = static_cast<double>(copy.chain.GetRedoBytes(base, target));

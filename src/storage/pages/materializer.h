@@ -65,6 +65,11 @@ class Materializer {
 
   void RunJobs();
   [[nodiscard]] Lsn GetTargetLsn(const SegmentCopy& copy) const;
+  // True if the pages of the whole backlog might not fit beside its WAL files.
+  [[nodiscard]] bool ShouldMaterializeInSteps() const;
+  // GetTargetLsn, or the end of the copy's next step.
+  [[nodiscard]] Lsn SelectJobTarget(const SegmentCopy& copy) const;
+  [[nodiscard]] CopyPointer SelectCopyWithOldestRedo() const;
   [[nodiscard]] CopyPointer SelectCopyToMaterialize() const;
   // These three return the number of pages that they have handled, which is 0 if they have committed nothing.
   size_t MaterializeCopy(SegmentCopy& copy);

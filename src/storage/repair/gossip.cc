@@ -436,9 +436,10 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   pb::ReadTailRequest::Range& range = *request.add_ranges();
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
+  DiskSpaceMonitor& space = store_.GetDiskSpace();
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded() &&
          !materializer_.IsBacklogAtDiskLimit() &&
-         store_.GetDiskSpace().HasSpace(copy.IsOptional() ? SpaceUse::kOptionalCopy : SpaceUse::kGossip)) {
+         space.HasSpace(space.GetCatchUpUse(copy.IsOptional() ? SpaceUse::kOptionalCopy : SpaceUse::kGossip))) {
     throttle_.WaitForBudget(options_.background_write_bytes);
     // Voters go before learners. After the deadline, the next round shows whether the peer still answers.
     if (!source.peer->chunk_requests.Acquire(copy.state.GetReportedState() == pb::COPY_FILLING,
@@ -457,6 +458,7 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
     if (!reply.ok() || store_.GetEpochs().GetEpoch() != request.epoch()) return reply.status();
     RecordProbe("storage.chunks_gossiped");
     fetched_bytes_ += reply->chunks().size();
+    space.ConsumeSpace(reply->chunks().size());
     if (const auto result = store_.GetChunkLog().AppendChunks(reply->chunks()); !result.ok()) {
       spdlog::warn("segment {}: rejected chunks from {}: {}", copy.segment, source.peer->gossip_client.GetAddress(),
                    result.status().ToString());

@@ -7,18 +7,22 @@
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "storage/pages/cleaning_policy.h"
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
 namespace {
 
+// A repeated transfer waits for cleaning for at most this many gossip periods.
+constexpr int kMaxCleaningPeriodCount = 3;
+
 ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
   return std::ranges::min_element(sources, {}, &PeerCopy::GetBase)->GetBasePoint();
 }
 
-SpaceUse GetSpaceUse(const SegmentCopy& copy) {
+SpaceUse GetSpaceUse(const DiskSpaceMonitor& space, const SegmentCopy& copy) {
   if (copy.IsOptional()) return SpaceUse::kOptionalCopy;
-  return copy.state.IsFilling() ? SpaceUse::kNewCopy : SpaceUse::kPageWrite;
+  return copy.state.IsFilling() ? SpaceUse::kNewCopy : space.GetCatchUpUse(SpaceUse::kPageWrite);
 }
 
 // The copy's oldest redo holds every later WAL file, including those of the live chunks that are logged during a
@@ -26,6 +30,13 @@ SpaceUse GetSpaceUse(const SegmentCopy& copy) {
 bool ShouldYieldToMaterializer(CopyStore& store, const SegmentCopy& copy) {
   return store.GetDiskSpace().IsReclaiming() && copy.damaged_pages.empty() &&
          std::min(copy.indexed_lsn, store.GetEpochs().GetMaterializableLsn(copy)) > copy.chain.GetBase();
+}
+
+// Cleaning also needs that lock, so consecutive transfers would keep each other's dead images.
+bool ShouldWaitForCleaning(CopyStore& store, const SegmentCopy& copy) {
+  return store.GetDiskSpace().IsReclaiming() && copy.transfer_completion_time &&
+         GetTime() < *copy.transfer_completion_time + kMaxCleaningPeriodCount * store.GetOptions().gossip_period &&
+         PlanCleaningStep(store, store.GetDiskSpace(), nullptr).has_value();
 }
 
 }  // namespace
@@ -51,8 +62,9 @@ PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, Even
       transfer_slots_(options.max_transfer_count) {}
 
 bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
-  if (!store_.GetDiskSpace().HasSpace(GetSpaceUse(copy), kMaxPageImageBytes * options_.transfer_page_count))
-    return false;
+  const DiskSpaceMonitor& space = store_.GetDiskSpace();
+  if (!space.HasSpace(GetSpaceUse(space, copy), kMaxPageImageBytes * options_.transfer_page_count)) return false;
+  if (ShouldWaitForCleaning(store_, copy)) return false;
   if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return false;
   // The chain may have grown during the wait.
   const bool is_needed = copy.HasPages() && copy.chain.GetTail() < GetLowestBase(sources).lsn;
@@ -82,7 +94,9 @@ TransferPlan PageTransfer::PlanTransfer(SegmentCopy& copy, std::span<const PeerC
 bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) {
   const PageWriteLock lock(copy);
   const TimePoint start_time = GetTime();
-  Job job{copy, PlanTransfer(copy, sources), store_.CreatePageWriter(copy, GetSpaceUse(copy))};
+  Job job{copy, PlanTransfer(copy, sources), store_.CreatePageWriter(copy, GetSpaceUse(store_.GetDiskSpace(), copy))};
+  // The pages supersede these chunks.
+  if (store_.GetDiskSpace().IsReclaiming()) copy.chain.TrimDetachedUpTo(job.plan.new_base.lsn);
   const uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
   copy.transfer.emplace().set_segment(copy.segment);
   copy.transfer->set_total_bytes(job.plan.total_stripe_count * stripe_bytes);
@@ -99,6 +113,7 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
     store_.GetManifests().CommitPages(copy, *files, is_complete ? job.plan.new_base : copy.manifest_base);
   }
   if (is_complete) {
+    copy.transfer_completion_time = GetTime();
     spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment,
                  job.plan.new_base.lsn, sources.size(), (GetTime() - start_time) / 1ms);
   } else {

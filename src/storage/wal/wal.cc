@@ -296,27 +296,32 @@ void Wal::PrepareFiles() {
       next_file_ = PrepareNextFile();
       was_next_file_refused_ = !next_file_;
     }
-    const auto unused = released_files_.size() > (spare_space_limit_ ? 0 : options_.max_recycled_wal_files)
-                            ? released_files_.begin()
-                            : std::ranges::find_if_not(released_files_, std::bind_front(&Wal::IsRecyclable, this));
-    if (unused != released_files_.end()) {
-      WalFile file = std::move(*unused);
-      released_files_.erase(unused);
-      file_remover_.RemoveFile({GetWalFileName(file.number), std::move(file.file)});
-    } else {
+    if (!RemoveUnusedFile()) {
       file_work_event_.Wait(next_file_ ? kNoDeadline : GetTime() + kFileRetryPeriodCount * options_.maintenance_period);
     }
   }
 }
 
+bool Wal::RemoveUnusedFile() {
+  const auto unused = released_files_.size() > (spare_space_limit_ ? 0 : options_.max_recycled_wal_files)
+                          ? released_files_.begin()
+                          : std::ranges::find_if_not(released_files_, std::bind_front(&Wal::IsRecyclable, this));
+  if (unused == released_files_.end()) return false;
+  WalFile file = std::move(*unused);
+  released_files_.erase(unused);
+  file_remover_.RemoveFile({GetWalFileName(file.number), std::move(file.file)});
+  return true;
+}
+
 std::optional<Wal::WalFile> Wal::PrepareNextFile() {
   const WalFileNumber number = files_.rbegin()->first + 1;
   const uint64_t max_size = std::max<uint64_t>(options_.min_wal_file_bytes, spare_space_limit_.value_or(UINT64_MAX));
-  const uint64_t size = std::clamp<uint64_t>(std::min(GetFileBytes() / kFileSizeDivisor, max_size),
+  const uint64_t size = std::clamp<uint64_t>(std::min({GetFileBytes() / kFileSizeDivisor, max_size, file_size_limit_}),
                                              options_.min_wal_file_bytes, options_.max_wal_file_bytes);
   WalFile file;
   const auto recyclable = std::ranges::find_if(released_files_, [&](const WalFile& released) {
-    return IsRecyclable(released) && 2 * released.size >= size && released.size <= max_size;
+    return IsRecyclable(released) && 2 * released.size >= size && released.size <= max_size &&
+           released.size / kMaxGrowthFactor <= file_size_limit_;
   });
   if (recyclable == released_files_.end()) {
     absl::StatusOr<WalFile> new_file =
@@ -344,6 +349,8 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
 bool Wal::WaitForFillBudget(uint64_t bytes) {
   const TimePoint deadline = GetTime() + Duration(1s) * bytes / options_.wal_fill_bytes_per_second;
   while (!is_file_nearly_full_) {
+    // Filling a file can take half a minute, and a reclaiming node needs the space of its released files now.
+    if (spare_space_limit_ && RemoveUnusedFile()) continue;
     if (!file_work_event_.Wait(deadline)) return true;
   }
   return false;

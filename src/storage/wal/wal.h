@@ -98,6 +98,8 @@ class Wal {
 
   // While `max_bytes` is set, at most that much is kept for peers, files are no larger, and none is kept for recycling.
   void SetSpareSpaceLimit(std::optional<uint64_t> max_bytes);
+  // New files are at most `max_bytes` long, or `min_wal_file_bytes` if that is more.
+  void SetFileSizeLimit(uint64_t max_bytes) { file_size_limit_ = max_bytes; }
   // Recycles the files below `first_needed_file`, except those kept for `retained_wal_bytes`.
   void ReleaseFiles(WalFileNumber first_needed_file);
   [[nodiscard]] WalFileNumber GetFirstFile() const { return files_.begin()->first; }
@@ -131,6 +133,8 @@ class Wal {
   void OpenGroup();
   void WriteGroups();
   void PrepareFiles();
+  // Removes one released file that is not kept for recycling. Returns false if there is none.
+  bool RemoveUnusedFile();
   [[nodiscard]] bool IsRecyclable(const WalFile& file) const;
   absl::Status WriteGroup(File& file, const WalGroupBuilder& group);
   // Returns nothing if the disk is full.
@@ -151,6 +155,7 @@ class Wal {
   std::vector<WalGap> skipped_gaps_;
   std::deque<WalFile> released_files_;
   std::optional<uint64_t> spare_space_limit_;
+  uint64_t file_size_limit_ = UINT64_MAX;
   Event file_work_event_;
 
   // The groups that are not yet durable. The first may be in flight; only the last takes entries.

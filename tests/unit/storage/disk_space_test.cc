@@ -146,6 +146,9 @@ TEST_F(DiskSpaceTest, RewritesMorePagesThanTheFreeSpaceHolds) {
     // Reclaiming first, so that the free space cannot grow during the test.
     SetAvailableBytes(kReserveBytes);
     Sleep(10s);
+    // The WAL leaves the large files that predate the shortage only as it grows.
+    CommitChunks({0}, 80, 1);
+    Sleep(10s);
     ASSERT_GT(GetFileBytes(0, "pages-"), 2 * kReserveBytes);
     SetAvailableBytes(kReserveBytes * 7 / 8);
     ASSERT_TRUE(WaitForLevel(pb::SPACE_LOW));

@@ -146,6 +146,52 @@ TEST_F(LowSpaceTest, ExhaustedNodeFreesPagesAlthoughMoreAreDamagedThanItCanRepai
   });
 }
 
+TEST_F(LowSpaceTest, FetchedRedoThatFillsTheDiskIsMaterializedAfterTheSnapshot) {
+  RunTest([&] {
+    const NodeList peers = {1, 2, 3, 4, 5};
+    CommitChunks(kVoters, 1);
+    GetMachine(0).Kill();
+    SetAvailableBytes(9 * kReserveBytes);
+    HoldReadPoint(true);
+    // 20 MB of redo for 12 MiB of pages.
+    GetModel().SetMaxWriteBytes(8000);
+    for (int count = 0; count < 500; ++count) CommitEncodedChunks(peers, GetModel().CreateChunk(10, kStoredPageCount));
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    Sleep(20s);
+    ASSERT_EQ(GetLevel(), pb::SPACE_EXHAUSTED);
+    HoldReadPoint(false);
+    CommitChunks(peers, 1, /*record_count=*/1);
+    ASSERT_TRUE(WaitUntilLevel(0, 60s));
+    EXPECT_TRUE(WaitUntil([&] { return GetLevel() == pb::SPACE_SUFFICIENT; }, 30s));
+    GetMachine(0).CutPower();
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(LowSpaceTest, RepeatedTransferEndsUnderLoadAlthoughItMakesTheNodeLow) {
+  GetOptions().max_redo_age = 100ms;
+  GetOptions().max_replay_bytes = 8 * kReserveBytes;
+  GetOptions().loaded_transfer_bytes_per_second = 400'000;
+  RunTest([&] {
+    const auto commit_chunk = [&] {
+      SendChunks(kVoters, LogModel(GetModel()).CreateChunk(10, kPageCount));
+      CommitChunks({1, 2, 3, 4, 5}, 1, /*record_count=*/10);
+      Sleep(100ms);
+    };
+    LoadPages(kVoters);
+    // A transfer and the chunks that arrive during it take about 9/8 reserves.
+    ReduceSpace(kReserveBytes * 15 / 8, pb::SPACE_SUFFICIENT);
+    GetMachine(0).Kill();
+    GetModel().SetMaxWriteBytes(8000);
+    for (int count = 0; count < 50; ++count) commit_chunk();
+    ASSERT_EQ(RestartNode(0), absl::OkStatus());
+    for (int count = 0; count < 200; ++count) commit_chunk();
+    ASSERT_EQ(GetCopyStatus(0).scl(), GetModel().GetTail().GetValue());
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
 TEST_F(LowSpaceTest, FilesOfAnEarlierSizeLimitAreSplitWhileThereIsSpace) {
   const size_t max_file_bytes = std::exchange(GetOptions().max_page_file_bytes, 2 * kReserveBytes);
   RunTest([&] {
