@@ -186,7 +186,10 @@ TEST_F(LowSpaceTest, RepeatedTransferEndsUnderLoadAlthoughItMakesTheNodeLow) {
     GetModel().SetMaxWriteBytes(8000);
     for (int count = 0; count < 50; ++count) commit_chunk();
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    for (int count = 0; count < 200; ++count) commit_chunk();
+    commit_chunk();
+    // The first transfer has begun, and ends below these chunks, which the peers will have released by then.
+    CommitChunks({1, 2, 3, 4, 5}, 1, /*record_count=*/10);
+    for (int count = 0; count < 150; ++count) commit_chunk();
     ASSERT_EQ(GetCopyStatus(0).scl(), GetModel().GetTail().GetValue());
     EXPECT_TRUE(HasPages(0));
   });
