@@ -19,6 +19,9 @@ constexpr double kUrgentPressure = 0.7;
 constexpr double kMinDelayPressure = 0.75;
 // No higher, because a read must scan the WAL for chunks that do not fit in memory.
 constexpr double kOverloadPressure = 1;
+// While commits are blocked, an overloaded node admits this fraction of the redo that it materializes, and saves up at
+// most this fraction of the redo memory.
+constexpr uint64_t kAdmissionDivisor = 4;
 // When other redo fills most of the memory, materialization starts at a lower pressure.
 constexpr double kFullMemoryRatio = 0.75;
 constexpr double kFullMemoryStartPressure = 0.05;
@@ -130,6 +133,7 @@ void Materializer::RunMaintenance() {
 }
 
 void Materializer::MeasureBacklog() {
+  const bool was_overloaded = GetPressure() > kOverloadPressure;
   backlog_ = {};
   for (const auto& [segment, copy] : store_.GetCopies()) {
     if (!copy->HasPages()) continue;
@@ -144,6 +148,7 @@ void Materializer::MeasureBacklog() {
       backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
     }
   }
+  if (!was_overloaded) admitted_redo_limit_ = store_.GetChunkLog().GetReceivedRedoBytes();
   UpdatePace();
 }
 
@@ -195,7 +200,11 @@ Duration Materializer::GetAcknowledgementDelay() const {
   return std::chrono::duration_cast<Duration>(options_.max_acknowledgement_delay * ratio * ratio);
 }
 
-bool Materializer::IsOverloaded() const { return GetPressure() > kOverloadPressure; }
+bool Materializer::IsOverloaded() const {
+  if (GetPressure() <= kOverloadPressure) return false;
+  // The end of a snapshot can overload all nodes at once, for longer than the writer waits before it refuses writes.
+  return store_.GetEpochs().IsVolumeCommitting() || store_.GetChunkLog().GetReceivedRedoBytes() >= admitted_redo_limit_;
+}
 
 bool Materializer::IsBacklogAtDiskLimit() const {
   return backlog_.materializable_bytes > 0 &&
@@ -316,6 +325,12 @@ size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
           }
         });
     done_count += result.page_count;
+    if (result.page_count > 0) {
+      const auto done_bytes = static_cast<uint64_t>(redo_bytes_per_page_ * static_cast<double>(result.page_count));
+      admitted_redo_limit_ =
+          std::min(admitted_redo_limit_ + done_bytes / kAdmissionDivisor,
+                   store_.GetChunkLog().GetReceivedRedoBytes() + options_.redo_memory_bytes / kAdmissionDivisor);
+    }
     if (result.page_count == 0 || !result.has_space || done_count == grouped.pages.size() || !copy.IsUsable()) {
       return done_count;
     }

@@ -96,6 +96,8 @@ class Materializer {
   EventLoop& background_loop_;
   Backlog backlog_;
   uint64_t received_redo_bytes_ = 0;
+  // The value of ChunkLog::GetReceivedRedoBytes up to which an overloaded node admits chunks.
+  uint64_t admitted_redo_limit_ = 0;
   // No redo arrived in the last maintenance period, so there are no commits to yield to.
   bool is_idle_ = true;
   // A moving average.

@@ -22,6 +22,7 @@ class SnapshotEngine : public PageEngine {
   using PageEngine::PageEngine;
 
   void HoldSnapshot() { snapshot_ = PageEngine::GetOldestSnapshot(); }
+  void ReleaseSnapshot() { snapshot_.reset(); }
   Lsn GetOldestSnapshot() override { return snapshot_.value_or(PageEngine::GetOldestSnapshot()); }
 
   absl::Status CommitMarker(char marker, Duration timeout = 10s) {
@@ -221,6 +222,37 @@ TEST(KnownIssueTest, DISABLED_CommitLargerThanRedoMemoryDelaysOthers) {
       return max_latency <= 250ms;
     });
   });
+}
+
+// See journal/bug_overloaded_nodes_stall_commits.md.
+TEST(HeldBacklogTest, CommitsCompleteWhileAllNodesMaterializeIt) {
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.storage.redo_memory_bytes = kMiB / 4;
+  configuration.storage.background_write_bytes = configuration.storage.max_fetch_bytes = kMiB / 64;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    EXPECT_TRUE(RunWithEngines(seed, configuration, {"a"}, [&](Scenario& scenario, Engines& engines) {
+      SnapshotEngine& writer = engines[0];
+      const auto get_backlog_bytes = [&] {
+        return scenario.GetOperator().FetchNodeStatus(scenario.GetMachine("a0"))->backlog_bytes();
+      };
+      writer.HoldSnapshot();
+      for (int commit_count = 0; commit_count < 64; ++commit_count) {
+        EXPECT_EQ(writer.Commit(CreateTransaction(scenario, 16), 10s), absl::OkStatus());
+      }
+      Sleep(3 * configuration.storage.maintenance_period);
+      EXPECT_GT(get_backlog_bytes(), 24 * configuration.storage.redo_memory_bytes);
+      for (Machine* node : scenario.GetNodes()) node->GetDisk().GetOptions().access_latency = {30ms, 30ms};
+      writer.ReleaseSnapshot();
+      const TimePoint release_time = GetTime();
+      while (get_backlog_bytes() > configuration.storage.redo_memory_bytes) {
+        if (!writer.Commit(CreateTransaction(scenario, 4), 3s).ok() || GetTime() > release_time + 60s) return false;
+      }
+      // Without commits for this long, writes would have been refused.
+      EXPECT_GT(GetTime() - release_time, 4 * configuration.volume.silence_timeout);
+      return true;
+    }));
+  }
 }
 
 }  // namespace
