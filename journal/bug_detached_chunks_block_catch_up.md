@@ -20,5 +20,4 @@ reporter's, whose script could pass on a busy machine. `disks/trimmed_chunks_rep
 
 A new copy's chunks are trimmed under 5/4 reserves, where its transfer stops. `disks/spare_wal_files_block_rebuild` failed without that.
 
-**What remains.** `disks/trimmed_chunks_repeat_transfer` still failed one of three runs, for an untraced reason, and is a non-strict expected
-failure. It passed two of two before the fix. The fix stays, because nodes that are exhausted for good are worse.
+The trimming still made transfers repeat on nodes that became low during one. [That has its own fix](bug_trimmed_chunks_repeat_transfer.md).

@@ -11,4 +11,4 @@ WAL position from before the rollback is above its WAL's end, so the directory c
 position late. Other nodes had just run on empty directories, so c1 refused to start. KnownIssue.VerifiedRestoredDiskIsRefusedLater replays it.
 
 **21017081.** Just after the faults have ended, nodes read redo from their WAL and discard the writer's chunks, as overloaded ones do.
-No commit completes for 2 s, and writes get 57P03. It was not traced further. KnownIssue.OverloadedNodesStallCommits replays it.
+No commit completes for 2 s, and writes get 57P03. It has since been [traced and fixed](bug_overloaded_nodes_stall_commits.md).

@@ -14,7 +14,4 @@ snapshot holds does not count: a recovery must be able to fetch tails while the 
 
 **Cost.** On a nearly full disk, fetching and materialization take turns.
 
-**What remains.** An independent, model-run test of the fix reached the same state in two other ways, which are expected failures:
-with an open snapshot (`disks/snapshot_defeats_fetch_limit`), and with detached chunks that attach at once
-(`disks/attached_chunks_block_materialization`). Materializing a prefix of the backlog was examined, and not built: by then only 1/8
-reserve is usable, which with these small reserves is less than one WAL file.
+An open snapshot, or detached chunks that attach at once, reached the same state. [That has its own fix](bug_backlog_exceeds_space_for_pages.md).

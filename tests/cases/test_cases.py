@@ -23,8 +23,8 @@ KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issu
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
 RACE_CASES = {"operator/resumed_verification_loses_damage_report",
-              "disks/attached_chunks_block_materialization", "sql/cancel_at_sync_breaks_psycopg_connection",
-              "sql/jdbc_batch_loses_cancel_on_busy_thread", "disks/trimmed_chunks_repeat_transfer"}
+              "sql/cancel_at_sync_breaks_psycopg_connection",
+              "sql/jdbc_batch_loses_cancel_on_busy_thread"}
 TIMEOUT_S = 780
 
 

@@ -35,6 +35,7 @@ struct MaterializerCounters {
 // copies therefore fall out of phase, and each accumulates about twice its share of the memory between writes.
 // Pages are written only a little faster than the arriving redo and the cleaning that it causes require, because a
 // burst delays the WAL's writes and the servers' reads. See journal/materialization.md.
+// On a nearly full disk it instead materializes the oldest redo first, in steps that each free WAL files.
 class Materializer {
  public:
   Materializer(CopyStore& store, PageCache& cache, const StorageOptions& options, EventLoop& background_loop);

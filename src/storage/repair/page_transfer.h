@@ -13,7 +13,8 @@ namespace hexad::storage {
 //
 // The copy keeps its chain, its SCL and its state until the new base is durable, and meanwhile logs live chunks as
 // detached ones. If the peers collect the log between the new base and those chunks, a second, shorter transfer
-// ends at a base that they reach. Catching up therefore converges under any load.
+// ends at a base that they reach. Catching up therefore converges under any load, if the disk can keep those
+// chunks.
 //
 // Only `max_transfer_count` copies transfer at a time, so each finishes early and a slow link stays usable. A transfer
 // whose sources all fail stores the pages that it has, and the next one resumes there. See journal/slow_links.md.
