@@ -29,7 +29,11 @@ bool ShouldTrimForSpace(const SegmentCopy& copy, const DiskSpaceMonitor& space, 
       copy.transfer_completion_time &&
       (copy.transfer ||
        GetTime() < *copy.transfer_completion_time + kRepeatedTransferPeriodCount * options.gossip_period);
-  return is_repeating_transfer ? space.GetLevel() == pb::SPACE_EXHAUSTED : space.GetLevel() != pb::SPACE_SUFFICIENT;
+  // Once attached, they would hold the WAL files of all redo fetched after them, so no step could free any of that.
+  const bool has_small_backlog =
+      copy.chain.GetRedoBytes(copy.chain.GetBase(), copy.chain.GetTail()) <= space.GetReclaimingWalBytes();
+  return is_repeating_transfer && has_small_backlog ? space.GetLevel() == pb::SPACE_EXHAUSTED
+                                                    : space.GetLevel() != pb::SPACE_SUFFICIENT;
 }
 
 }  // namespace
