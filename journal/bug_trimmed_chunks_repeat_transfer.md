@@ -15,7 +15,7 @@ three avoidable uses of it, with a reserve of 100 MiB:
 | Released WAL files, which were removed only after the next file had been zero-filled | Over 20 MiB, for 2 s |
 
 Passing runs came within 7 MiB of the low level. The traced failure had 1.5 reserves, because on a busy machine the script's own 1.95 passed
-16 runs of 16.
+17 runs of 17.
 
 **Fix.** Under two reserves, a transfer drops the chunks that it supersedes, a repeated one waits up to 3 s for cleaning, and released WAL files
 are removed at once. During a voter's repeated transfer, its chunks are trimmed only once the node is exhausted. Detached chunks were never
