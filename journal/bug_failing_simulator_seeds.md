@@ -7,4 +7,4 @@
 **20012747.** Fixed: [a restored disk counted as damaged after it was verified](bug_verified_restored_disk_is_refused_later.md).
 
 **21017081.** Just after the faults have ended, nodes read redo from their WAL and discard the writer's chunks, as overloaded ones do.
-No commit completes for 2 s, and writes get 57P03. It was not traced further. KnownIssue.OverloadedNodesStallCommits replays it.
+No commit completes for 2 s, and writes get 57P03. It has since been [traced and fixed](bug_overloaded_nodes_stall_commits.md).

@@ -20,6 +20,9 @@ constexpr double kUrgentPressure = 0.7;
 constexpr double kMinDelayPressure = 0.75;
 // No higher, because a read must scan the WAL for chunks that do not fit in memory.
 constexpr double kOverloadPressure = 1;
+// While commits are blocked, an overloaded node admits this fraction of the redo that it materializes, and saves up at
+// most this fraction of the redo memory.
+constexpr uint64_t kAdmissionDivisor = 4;
 // When other redo fills most of the memory, materialization starts at a lower pressure.
 constexpr double kFullMemoryRatio = 0.75;
 constexpr double kFullMemoryStartPressure = 0.05;
@@ -56,6 +59,8 @@ constexpr int kIndexerPollsPerPeriod = 50;
 constexpr int kReclaimingAgeDivisor = 32;
 // Redo leaves the WAL only after all of its pages are written, so the free space should be this multiple of it.
 constexpr uint64_t kBacklogSpaceFactor = 3;
+// A backlog of over this fraction of that space is materialized in steps of that size, each of which frees WAL files.
+constexpr uint64_t kStepSpaceDivisor = 2;
 
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
@@ -129,6 +134,7 @@ void Materializer::RunMaintenance() {
 }
 
 void Materializer::MeasureBacklog() {
+  const bool was_overloaded = GetPressure() > kOverloadPressure;
   backlog_ = {};
   for (const auto& [segment, copy] : store_.GetCopies()) {
     if (!copy->HasPages()) continue;
@@ -143,6 +149,7 @@ void Materializer::MeasureBacklog() {
       backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
     }
   }
+  if (!was_overloaded) admitted_redo_limit_ = store_.GetChunkLog().GetReceivedRedoBytes();
   UpdatePace();
 }
 
@@ -153,6 +160,7 @@ void Materializer::MeasureDiskSpace() {
   space.MeasureSpace(backlog_.total_bytes);
   held_space_levels_ = ComputeHeldSpaceLevels(store_, backlog_.held_bytes);
   if (space.GetLevel() != old_level) store_.NotifyChange();
+  store_.GetWal().SetFileSizeLimit(space.GetWalFileSizeLimit());
   store_.GetManifests().LimitSpareSpace(space.GetSpareWalLimit());
 }
 
@@ -194,7 +202,11 @@ Duration Materializer::GetAcknowledgementDelay() const {
   return std::chrono::duration_cast<Duration>(options_.max_acknowledgement_delay * ratio * ratio);
 }
 
-bool Materializer::IsOverloaded() const { return GetPressure() > kOverloadPressure; }
+bool Materializer::IsOverloaded() const {
+  if (GetPressure() <= kOverloadPressure) return false;
+  // The end of a snapshot can overload all nodes at once, for longer than the writer waits before it refuses writes.
+  return store_.GetEpochs().IsVolumeCommitting() || store_.GetChunkLog().GetReceivedRedoBytes() >= admitted_redo_limit_;
+}
 
 bool Materializer::IsBacklogAtDiskLimit() const {
   return backlog_.materializable_bytes > 0 &&
@@ -223,9 +235,39 @@ Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
   return std::min(copy.indexed_lsn, store_.GetEpochs().GetMaterializableLsn(copy));
 }
 
+bool Materializer::ShouldMaterializeInSteps() const {
+  return !store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, kStepSpaceDivisor * backlog_.materializable_bytes);
+}
+
+Lsn Materializer::SelectJobTarget(const SegmentCopy& copy) const {
+  const Lsn target = GetTargetLsn(copy);
+  if (!ShouldMaterializeInSteps()) return target;
+  // The copies share the WAL files, so a file may be freed only after each has had its share of the step.
+  const double share = static_cast<double>(copy.chain.GetRedoBytes(copy.chain.GetBase(), target)) /
+                       static_cast<double>(std::max<uint64_t>(backlog_.materializable_bytes, 1));
+  const uint64_t step_bytes =
+      std::max<int64_t>(store_.GetDiskSpace().GetUsableBytes(SpaceUse::kPageWrite), 0) / kStepSpaceDivisor;
+  return std::min(target, copy.chain.FindPrefixEnd(static_cast<uint64_t>(share * static_cast<double>(step_bytes))));
+}
+
+CopyPointer Materializer::SelectCopyWithOldestRedo() const {
+  CopyPointer selected;
+  WalPosition selected_position = UINT64_MAX;
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    const Lsn base = copy->chain.GetBase();
+    const WalPosition position = copy->chain.GetOldestPosition(base);
+    if (copy->CanWritePages() && GetTargetLsn(*copy) > base && position < selected_position) {
+      selected = copy;
+      selected_position = position;
+    }
+  }
+  return selected;
+}
+
 CopyPointer Materializer::SelectCopyToMaterialize() const {
   const DiskSpaceMonitor& space = store_.GetDiskSpace();
   if (!space.HasSpace(SpaceUse::kPageWrite, kMaxPageImageBytes)) return nullptr;
+  if (ShouldMaterializeInSteps()) return SelectCopyWithOldestRedo();
   const Duration max_age = options_.max_redo_age / (space.IsReclaiming() ? kReclaimingAgeDivisor : 1);
   const bool is_memory_full = backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
   const double threshold_ratio = 1 - kMaxThresholdJitter * static_cast<uint8_t>(store_.GetIncarnation()) / UINT8_MAX;
@@ -258,7 +300,8 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
 size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
   const PageWriteLock lock(copy);
   const Lsn base = copy.chain.GetBase();
-  const Lsn target = GetTargetLsn(copy);
+  const Lsn target = SelectJobTarget(copy);
+  if (target < GetTargetLsn(copy)) RecordProbe("storage.prefix_materialized");
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   const RedoAddress end = copy.redo.FindEnd(target);
   const auto redo_bytes = static_cast<double>(copy.chain.GetRedoBytes(base, target));
@@ -284,6 +327,12 @@ size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
           }
         });
     done_count += result.page_count;
+    if (result.page_count > 0) {
+      const auto done_bytes = static_cast<uint64_t>(redo_bytes_per_page_ * static_cast<double>(result.page_count));
+      admitted_redo_limit_ =
+          std::min(admitted_redo_limit_ + done_bytes / kAdmissionDivisor,
+                   store_.GetChunkLog().GetReceivedRedoBytes() + options_.redo_memory_bytes / kAdmissionDivisor);
+    }
     if (result.page_count == 0 || !result.has_space || done_count == grouped.pages.size() || !copy.IsUsable()) {
       return done_count;
     }

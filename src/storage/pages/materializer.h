@@ -35,6 +35,7 @@ struct MaterializerCounters {
 // copies therefore fall out of phase, and each accumulates about twice its share of the memory between writes.
 // Pages are written only a little faster than the arriving redo and the cleaning that it causes require, because a
 // burst delays the WAL's writes and the servers' reads. See journal/materialization.md.
+// On a nearly full disk it instead materializes the oldest redo first, in steps that each free WAL files.
 class Materializer {
  public:
   Materializer(CopyStore& store, PageCache& cache, const StorageOptions& options, EventLoop& background_loop);
@@ -66,6 +67,11 @@ class Materializer {
 
   void RunJobs();
   [[nodiscard]] Lsn GetTargetLsn(const SegmentCopy& copy) const;
+  // True if the pages of the whole backlog might not fit beside its WAL files.
+  [[nodiscard]] bool ShouldMaterializeInSteps() const;
+  // GetTargetLsn, or the end of the copy's next step.
+  [[nodiscard]] Lsn SelectJobTarget(const SegmentCopy& copy) const;
+  [[nodiscard]] CopyPointer SelectCopyWithOldestRedo() const;
   [[nodiscard]] CopyPointer SelectCopyToMaterialize() const;
   // These three return the number of pages that they have handled, which is 0 if they have committed nothing.
   size_t MaterializeCopy(SegmentCopy& copy);
@@ -93,6 +99,8 @@ class Materializer {
   Backlog backlog_;
   pb::HeldSpaceLevels held_space_levels_;
   uint64_t received_redo_bytes_ = 0;
+  // The value of ChunkLog::GetReceivedRedoBytes up to which an overloaded node admits chunks.
+  uint64_t admitted_redo_limit_ = 0;
   // No redo arrived in the last maintenance period, so there are no commits to yield to.
   bool is_idle_ = true;
   // A moving average.

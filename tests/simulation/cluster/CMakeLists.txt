@@ -19,9 +19,7 @@ set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULA
   "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
 # Expected to fail, in just these ways. A change to the random draws needs new seeds.
-add_test(NAME KnownIssue.OverloadedNodesStallCommits COMMAND hexad_simulate --seed 21017081)
-set_tests_properties(KnownIssue.OverloadedNodesStallCommits PROPERTIES
-  PASS_REGULAR_EXPRESSION "unexpected error 57P03: .* no pending commit has completed")
+add_test(NAME Simulation.OverloadedNodesKeepCommitting COMMAND hexad_simulate --seed 21017081)
 
 add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
