@@ -410,6 +410,7 @@ void Gossip::RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base) {
 std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
   // A peer that offers its log and then times out must not rule out a transfer from the others.
   std::vector<PeerCopy> responsive_peers(peers.begin(), peers.end());
+  std::ranges::stable_partition(responsive_peers, [](const PeerCopy& source) { return !source.peer->IsSlow(); });
   const auto fetch_chunks = [&] {
     for (auto peer = responsive_peers.begin(); peer != responsive_peers.end();) {
       const bool has_timed_out =
@@ -450,6 +451,7 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
     const Lsn tail = copy.chain.GetTail();
     range.set_after_lsn(tail.GetValue());
     range.set_last_lsn(std::min(source.GetScl(), copy.chain.GetHoleEnd().value_or(Lsn::GetMax())).GetValue());
+    const TimePoint request_time = GetTime();
     const auto reply = source.peer->gossip_client.CallWithProgressTimeout<pb::ReadTailReply>(
         request, options_.fetch_timeout, [&copy] { ++copy.fetch_progress_count; });
     source.peer->chunk_requests.Release();
@@ -465,6 +467,10 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
     }
     if (copy.chain.GetTail() == tail) break;
     ++copy.fetch_progress_count;
+    if (GetTime() - request_time > options_.fetch_timeout) {
+      source.peer->MarkSlow();
+      break;
+    }
   }
   return absl::OkStatus();
 }

@@ -15,6 +15,9 @@ namespace {
 
 // A repeated transfer waits for cleaning for at most this many gossip periods.
 constexpr int kMaxCleaningPeriodCount = 3;
+// A request is abandoned once it has taken this many times as long as another source needs for a full stripe.
+constexpr int kSlowSourceFactor = 16;
+constexpr Duration kSlowSourceCheckPeriod = 500ms;
 
 ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
   return std::ranges::min_element(sources, {}, &PeerCopy::GetBase)->GetBasePoint();
@@ -51,6 +54,9 @@ struct PageTransfer::Job {
   // Once false, no stripe succeeds, because one may have been written in part.
   bool has_space = true;
   ConditionVariable stripe_condition;
+  // The source of the fastest reply, unless it has failed since, and the time that a full stripe takes at that rate.
+  const Peer* fastest_peer = nullptr;
+  std::chrono::duration<double> fastest_stripe_duration{};
 };
 
 PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop,
@@ -102,8 +108,14 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   copy.transfer->set_total_bytes(job.plan.total_stripe_count * stripe_bytes);
   copy.transfer->set_copied_bytes((job.plan.total_stripe_count - job.plan.stripes.size()) * stripe_bytes);
 
-  const size_t fiber_count = sources.size() * options_.transfer_requests_per_peer;
-  RunConcurrently(fiber_count, fiber_count, [&](size_t index) { FetchStripes(job, sources[index % sources.size()]); });
+  std::vector<const PeerCopy*> fast_sources;
+  std::vector<const PeerCopy*> slow_sources;
+  for (const PeerCopy& source : sources) (source.peer->IsSlow() ? slow_sources : fast_sources).push_back(&source);
+  for (const auto& group : {fast_sources, slow_sources}) {
+    if (group.empty()) continue;
+    const size_t fiber_count = group.size() * options_.transfer_requests_per_peer;
+    RunConcurrently(fiber_count, fiber_count, [&](size_t index) { FetchStripes(job, *group[index % group.size()]); });
+  }
 
   // Pages that are newer than the base are valid, so an incomplete transfer stores them too.
   absl::StatusOr<std::vector<PageFile>> files;
@@ -145,6 +157,7 @@ void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
       spdlog::debug("segment {}: fetching pages from {} failed: {}", job.copy.segment,
                     source.peer->page_client.GetAddress(), received_bytes.status().ToString());
       job.plan.stripes.push_back(first_page);
+      if (job.fastest_peer == source.peer.get()) job.fastest_peer = nullptr;
       return;
     }
     stripe_bytes = *received_bytes;
@@ -152,6 +165,39 @@ void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
     pb::NodeStatus::Transfer& transfer = *job.copy.transfer;
     transfer.set_copied_bytes(transfer.copied_bytes() + options_.transfer_page_count * kPageBytes);
   }
+}
+
+absl::StatusOr<pb::FetchPagesReply> PageTransfer::RequestStripe(Job& job, const PeerCopy& source,
+                                                                const pb::FetchPagesRequest& request) {
+  struct PendingCall {
+    absl::StatusOr<pb::FetchPagesReply> reply;
+    Event finished;
+  };
+  const auto call = std::make_shared<PendingCall>();
+  const TimePoint start_time = GetTime();
+  Spawn(background_loop_, [call, peer = source.peer, request, timeout = options_.fetch_timeout] {
+    call->reply = peer->page_client.CallWithProgressTimeout<pb::FetchPagesReply>(request, timeout);
+    call->finished.Notify();
+  });
+  while (!call->finished.Wait(GetTime() + kSlowSourceCheckPeriod)) {
+    if (job.fastest_peer == nullptr || job.fastest_peer == source.peer.get() ||
+        GetTime() - start_time < kSlowSourceFactor * job.fastest_stripe_duration) {
+      continue;
+    }
+    RecordProbe("storage.slow_source_abandoned");
+    source.peer->MarkSlow();
+    return absl::DeadlineExceededError("another source is much faster");
+  }
+  if (call->reply.ok() && !call->reply->images().empty()) {
+    const double stripe_fraction =
+        static_cast<double>(call->reply->ByteSizeLong()) / static_cast<double>(request.page_count() * kPageBytes);
+    const std::chrono::duration<double> stripe_duration = (GetTime() - start_time) / stripe_fraction;
+    if (job.fastest_peer == nullptr || stripe_duration < job.fastest_stripe_duration) {
+      job.fastest_peer = source.peer.get();
+      job.fastest_stripe_duration = stripe_duration;
+    }
+  }
+  return std::move(call->reply);
 }
 
 absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page) {
@@ -162,27 +208,26 @@ absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& sou
   request.set_first_page_index(first_page);
   request.set_page_count(options_.transfer_page_count);
 
-  pb::VolumeProgress progress;
+  HEXAD_ASSIGN_OR_RETURN(pb::FetchPagesReply reply, RequestStripe(job, source, request));
   uint64_t received_bytes = 0;
-  const auto fetch_and_write = [&]() -> absl::Status {
-    HEXAD_ASSIGN_OR_RETURN(const auto reply, source.peer->page_client.CallWithProgressTimeout<pb::FetchPagesReply>(
-                                                 request, options_.fetch_timeout));
-    for (const std::string& image : reply.images()) {
+  const auto write_images = [&]() -> absl::Status {
+    // Freed on this loop too.
+    const auto images = std::move(*reply.mutable_images());
+    for (const std::string& image : images) {
       if (!IsValidPageImage(job.copy.segment, image)) return absl::DataLossError("a page image has a wrong checksum");
       received_bytes += image.size();
     }
-    progress = reply.progress();
-    for (const std::string& image : reply.images()) {
+    for (const std::string& image : images) {
       if (job.has_space && !job.writer.AddImage(image)) job.has_space = false;
       if (!job.has_space) return absl::ResourceExhaustedError("the disk has no space for the pages");
     }
     return absl::OkStatus();
   };
   absl::Status status;
-  RunOnLoop(background_loop_, [&] { status = fetch_and_write(); });
+  RunOnLoop(background_loop_, [&] { status = write_images(); });
   // The images may be newer than this node's minimum read point, but not than the source's. A stripe that
   // found no space has stored some of them.
-  store_.GetEpochs().AdoptProgress(progress);
+  store_.GetEpochs().AdoptProgress(reply.progress());
   HEXAD_RETURN_IF_ERROR(status);
   return received_bytes;
 }

@@ -35,6 +35,9 @@ class PageTransfer {
   [[nodiscard]] TransferPlan PlanTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) const;
   bool RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources);
   void FetchStripes(Job& job, const PeerCopy& source);
+  // Also fails if another source of the job is much faster.
+  absl::StatusOr<pb::FetchPagesReply> RequestStripe(Job& job, const PeerCopy& source,
+                                                    const pb::FetchPagesRequest& request);
   // Returns the size of the images.
   absl::StatusOr<uint64_t> FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page);
 

@@ -19,6 +19,10 @@ struct Peer {
   Peer(Network& network, EventLoop& main_loop, EventLoop& background_loop, const std::string& address)
       : gossip_client(network, main_loop, address), page_client(network, background_loop, address) {}
 
+  // One of its recent replies was slow, so other sources should be asked first.
+  [[nodiscard]] bool IsSlow() const { return GetTime() < slow_until; }
+  void MarkSlow() { slow_until = GetTime() + 30s; }
+
   RpcClient gossip_client;
   // Separate, so that decrypting pages takes no time from commits, and gossip does not queue behind them.
   RpcClient page_client;
@@ -28,6 +32,7 @@ struct Peer {
   TimePoint answer_time = TimePoint::min();
   // A comparison that may have to open the connection is running.
   bool is_connecting = false;
+  TimePoint slow_until = TimePoint::min();
 };
 
 // Another node's copy of a segment, as that node has just described it.

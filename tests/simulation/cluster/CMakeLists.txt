@@ -18,7 +18,6 @@ add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --faul
 set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULAR_EXPRESSION
   "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
-# Expected to fail, in just these ways. A change to the random draws needs new seeds.
 add_test(NAME Simulation.OverloadedNodesKeepCommitting COMMAND hexad_simulate --seed 21017081)
 
 add_executable(hexad_site_outage site_outage_main.cc)
