@@ -18,6 +18,15 @@ class DiskSpaceTest : public testing::Test, protected TestCluster {
     simulation::SimulatedDisk& disk = GetMachine(0).GetDisk();
     disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + bytes;
   }
+  // Also takes the space that the node frees in response, so that the free space cannot grow during the test.
+  void SetAvailableBytesAfterReclaiming(uint64_t bytes) {
+    uint64_t used_bytes = 0;
+    while (used_bytes != GetMachine(0).GetDisk().GetUsedBytes()) {
+      used_bytes = GetMachine(0).GetDisk().GetUsedBytes();
+      SetAvailableBytes(bytes);
+      Sleep(10s);
+    }
+  }
   bool WaitForLevel(pb::SpaceLevel level) {
     return WaitUntil([&] { return GetNodeStatus(0).space_level() == level; }, 10s);
   }
@@ -150,7 +159,7 @@ TEST_F(DiskSpaceTest, RewritesMorePagesThanTheFreeSpaceHolds) {
     CommitChunks({0}, 80, 1);
     Sleep(10s);
     ASSERT_GT(GetFileBytes(0, "pages-"), 2 * kReserveBytes);
-    SetAvailableBytes(kReserveBytes * 7 / 8);
+    SetAvailableBytesAfterReclaiming(kReserveBytes * 5 / 8);
     ASSERT_TRUE(WaitForLevel(pb::SPACE_LOW));
     CommitChunks({0}, 1, 500);
     WaitUntilMaterialized(0);
@@ -173,15 +182,13 @@ TEST_F(DiskSpaceTest, NodeThatIsLowWithoutItsHeldRedoKeepsSnapshots) {
     WaitUntilMaterialized(0);
     HoldReadPoint(true);
     CommitChunks({0}, 3);
-    // Reclaiming first, so that the free space cannot grow during the test.
-    SetAvailableBytes(kReserveBytes);
-    Sleep(10s);
-    SetAvailableBytes(kReserveBytes * 3 / 4);
+    SetAvailableBytesAfterReclaiming(kReserveBytes * 3 / 4);
     ASSERT_TRUE(WaitForLevel(pb::SPACE_LOW));
     SendChunks({0}, "");
     Sleep(1s);
     EXPECT_EQ(GetLastReply(0).space_level(), pb::SPACE_LOW);
     EXPECT_EQ(GetLastReply(0).held_percent(), 0);
+    EXPECT_FALSE(GetLastReply(0).has_held_space_levels());
   });
 }
 
@@ -191,9 +198,7 @@ TEST_F(DiskSpaceTest, InitializingPagesReturnsTheirSpace) {
     CommitChunks({0}, 150);
     GetModel().SetMaxWriteBytes(16);
     WaitUntilMaterialized(0);
-    SetAvailableBytes(kReserveBytes);
-    Sleep(10s);
-    SetAvailableBytes(kReserveBytes * 7 / 8);
+    SetAvailableBytesAfterReclaiming(kReserveBytes * 7 / 8);
     ASSERT_TRUE(WaitForLevel(pb::SPACE_LOW));
     std::string operations;
     AppendInitialize(operations);
