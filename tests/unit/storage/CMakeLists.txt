@@ -2,6 +2,7 @@ hexad_add_test(storage_test
   SOURCES
     damaged_files_test.cc
     disk_errors_test.cc
+    catch_up_known_issue_test.cc
     disk_space_test.cc
     file_remover_test.cc
     invalid_page_test.cc
@@ -22,7 +23,7 @@ hexad_add_test(storage_test
     repair/priority_semaphore_test.cc
     wal/wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)
-hexad_add_known_issues(storage_test LowNodeCannotCleanLargePageFiles)
+hexad_add_known_issues(storage_test CatchUpUnderLoadExceedsTwoMinutes LowNodeCannotCleanLargePageFiles)
 
 find_package(benchmark REQUIRED)
 add_executable(redo_index_benchmark copy/redo_index_benchmark.cc)

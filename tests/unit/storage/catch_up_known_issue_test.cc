@@ -1,0 +1,30 @@
+// The README's known issue about the duration of a catch-up under load.
+#include "simulation/known_issue.h"
+#include "unit/storage/test_cluster.h"
+
+namespace hexad::storage {
+namespace {
+
+TEST(KnownIssueTest, DISABLED_CatchUpUnderLoadExceedsTwoMinutes) {
+  simulation::ExpectRequirement([](uint64_t seed, bool has_load) {
+    const NodeList live_nodes = {1, 2, 3, 4, 5};
+    TestCluster cluster(seed);
+    bool has_caught_up = false;
+    cluster.RunTest([&] {
+      cluster.ShutDownNode(0);
+      cluster.CommitChunks(live_nodes, 12'000, 1);
+      const Lsn missed_lsn = cluster.GetModel().GetTail();
+      for (const size_t node : live_nodes)
+        cluster.GetMachine(node).GetDisk().GetOptions().access_latency = {50ms, 60ms};
+      ASSERT_EQ(cluster.RestartNode(0), absl::OkStatus());
+      for (const TimePoint deadline = GetTime() + 120s; !has_caught_up && GetTime() < deadline; Sleep(100ms)) {
+        if (has_load) cluster.CommitChunks(live_nodes, 1, 1);
+        has_caught_up = cluster.GetCopyStatus(0).scl() >= missed_lsn.GetValue();
+      }
+    });
+    return has_caught_up;
+  });
+}
+
+}  // namespace
+}  // namespace hexad::storage
