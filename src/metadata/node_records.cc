@@ -231,14 +231,18 @@ absl::Status ClusterStore::DeclareNodeLost(const std::string& node, TimePoint de
 }
 
 absl::Status ClusterStore::RemoveNode(const std::string& node, TimePoint deadline) {
-  // A copy that the controller assigns concurrently is replaced like that of any dead node.
-  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
+  // A copy that the controller assigns before it has read the removal is replaced like that of any dead node.
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
     HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
-    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult index, Execute({.reads = {{GetIndexPrefix(node), true}}}, deadline));
+    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult index,
+                           Execute({.reads = {{GetIndexPrefix(node), true}, {kHistoryKey}}}, deadline));
     if (!index.reads[0].empty()) {
       return MakeError(absl::StatusCode::kFailedPrecondition, "node {} holds copies of {} segments; drain it first",
                        node, index.reads[0].size());
     }
+    // An urgent repair may use a drained node at any time. Every membership update rewrites the history.
+    transaction.comparisons.push_back(
+        {kHistoryKey, index.reads[1].empty() ? 0 : index.reads[1].front().modified_revision});
     registration.node->set_is_removed(true);
     return absl::OkStatus();
   };

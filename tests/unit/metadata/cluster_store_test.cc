@@ -281,6 +281,19 @@ TEST_F(ClusterStoreTest, RunIsReplacedOnlyByItsDirectSuccessor) {
   EXPECT_EQ(GetValue(reader_.ReadRun("x", kNoDeadline)).run_id, 7);
 }
 
+TEST_F(ClusterStoreTest, RefusesRemovalOfNodeThatGetsCopyConcurrently) {
+  Register(MakeNode("x"));
+  observed_.before_transaction = [&] {
+    // The first two transactions read the node's record and its index.
+    if (observed_.transaction_count != 2) return;
+    pb::Membership membership;
+    membership.set_epoch(1);
+    membership.add_voters()->set_node("x");
+    Commit({.memberships = {{pb::Membership(), membership}}, .history = pb::MetadataHistory()});
+  };
+  EXPECT_THAT(reader_.RemoveNode("x", kNoDeadline), HasError(StatusCode::kFailedPrecondition, "drain it first"));
+}
+
 TEST_F(ClusterStoreTest, RemovesOnlyNodeWithoutCopies) {
   const auto read_node = [&] { return *GetValue(reader_.ReadNodeRegistration("x", kNoDeadline)).node; };
   Register(MakeNode("x"));
