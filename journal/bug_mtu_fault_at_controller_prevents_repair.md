@@ -45,8 +45,9 @@ and, against needless takeovers, `NodeFailuresThatEveryControllerSeesCauseNoTake
 One further connection to a node after a snapshot's timeout. Behind the fault, the first snapshot still makes its node silent for
 a few seconds, which can restart a repair, and each later step takes 2 s longer.
 
-**What remains.** A node that gets large packets from neither the controller nor etcd learns of no membership, so no copy is built
-on it until the fault ends. While only the link between the active controller's site and another is cut, nothing is repaired in that
-other site (KnownIssue.RepairWaitsWhileTwoSitesAreDisconnected). Planning does not consider which nodes the writer reaches.
+**What remains.** A node that gets large packets from neither the controller nor etcd learns of no membership, so its copies are
+[built on other nodes](bug_node_with_mtu_fault_is_never_replaced.md).
+While only the link between the active controller's site and another is cut, nothing is repaired in that
+other site (KnownIssue.RepairWaitsWhileTwoSitesAreDisconnected). Planning does not consider which sites the writer reaches.
 Preempting only while the writer reaches that site too was examined, and not built. It would not help a writer on the cut link, and
 a failover to such a writer would bring back the faults of the undone attempt.

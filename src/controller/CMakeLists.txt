@@ -7,6 +7,7 @@ hexad_add_library(controller
     cluster_state.cc
     cluster_status.cc
     controller.cc
+    delivery_history.cc
     failure_history.cc
     lag_tracker.cc
     leadership.cc

@@ -7,6 +7,7 @@
 
 #include "controller/learner_space.h"
 #include "metadata/history.h"
+#include "protocol/cuts.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
 
@@ -36,6 +37,27 @@ MemberSet SelectCopies(const QuorumRule& rule, const google::protobuf::RepeatedP
     members |= GetMemberBit(*rule.FindMember(copy.id()));
   }
   return members;
+}
+
+bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY || state == pb::COPY_UNVERIFIED; }
+
+// Changes whenever a copy's SCL or a transfer advances.
+uint64_t SumProgress(const pb::NodeStatus& status) {
+  uint64_t sum = 0;
+  for (const pb::CopyStatus& copy : status.copies()) sum += copy.scl();
+  for (const pb::NodeStatus::Transfer& transfer : status.transfers()) sum += transfer.copied_bytes();
+  return sum;
+}
+
+void RecordDelivery(Node& node, DeliveryHistory::Payload payload, bool has_failed, TimePoint now) {
+  if (!has_failed) return node.deliveries.ClearFailures(payload);
+  const bool had_fault = node.deliveries.HasFault();
+  node.deliveries.RecordFailure(payload, now);
+  if (had_fault || !node.deliveries.HasFault()) return;
+  RecordProbe("controller.delivery_fault");
+  constexpr std::array kCauses = {"the writer cannot reach it", "does not catch up", "installs no membership"};
+  spdlog::warn("storage node {} answers polls, but {}: its copies are replaced like those of a silent node",
+               node.record.name(), kCauses.at(static_cast<size_t>(payload)));
 }
 
 }  // namespace
@@ -279,6 +301,9 @@ void ClusterState::ApplyVolume(const pb::VolumeRecord& volume, metadata::Revisio
   if (revision <= volume_revision_) {
     return;
   }
+  if (volume.volume_epoch().epoch() != GetVolumeEpoch()) {
+    for (auto& [name, node] : nodes_) node.deliveries.ClearFailures(DeliveryHistory::Payload::kRedo);
+  }
   volume_ = volume;
   volume_revision_ = revision;
   // A recovery may have cut the LSNs that were sampled.
@@ -300,6 +325,9 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   }
   // It has restarted between two polls.
   if (node.IsUp() && status.run_id() != node.status.run_id()) RecordNodeFailure(node, Liveness::kRefusing, now);
+  if (status.run_id() != node.status.run_id()) node.deliveries = {};
+  node.deliveries.ClearStaleFailures(now);
+  const bool has_progress = SumProgress(status) != SumProgress(node.status);
   node.status_request_time = request_time;
   node.status = std::move(status);
   std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),
@@ -330,6 +358,30 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   }
   SetLiveness(node, Liveness::kUp, now);
   ClearFailuresIfStable(node, now);
+
+  // A node that lacks disk space has rules of its own.
+  const bool is_stuck = !has_progress && node.IsServing() && !node.LacksLearnerSpace() &&
+                        std::ranges::any_of(node.status.copies(),
+                                            [&](const pb::CopyStatus& copy) { return IsCopyBehindSite(node, copy); });
+  RecordDelivery(node, DeliveryHistory::Payload::kGossip, is_stuck, now);
+}
+
+bool ClusterState::IsCopyBehindSite(const Node& node, const pb::CopyStatus& status) const {
+  if (!volume_ || status.segment() >= segments_.size() || !HasKnownScl(status.state())) return false;
+  const bool may_lack_tail = is_recovery_waiting_ && status.state() == pb::COPY_READY;
+  if (!may_lack_tail && !lag_tracker_.IsLagging(status, node.status_request_time)) return false;
+  bool is_full_voter = false;
+  bool has_current_peer = false;
+  for (const pb::Copy& voter : segments_[status.segment()].membership.voters()) {
+    if (voter.log_only() || voter.site() != node.record.site()) continue;
+    is_full_voter |= voter.id() == status.copy_id();
+    const Node& peer = nodes_.at(voter.node());
+    const pb::CopyStatus* other = peer.IsServing() ? peer.FindCopy(status.segment(), voter.id()) : nullptr;
+    has_current_peer |= other != nullptr && other->state() == pb::COPY_READY && other->scl() > status.scl() &&
+                        !IsVoid(volume_->volume_epoch(), Lsn::FromValue(other->scl())) &&
+                        !lag_tracker_.IsLagging(*other, peer.status_request_time);
+  }
+  return is_full_voter && has_current_peer;
 }
 
 void ClusterState::RecordNodeFailure(Node& node, Liveness liveness, TimePoint now) {
@@ -354,6 +406,54 @@ void ClusterState::ClearFailuresIfStable(Node& node, TimePoint now) {
 
 void ClusterState::RecordFailure(const std::string& node, Liveness liveness, TimePoint now) {
   SetLiveness(nodes_.at(node), liveness, now);
+}
+
+bool ClusterState::HasOnlyIntactVoters(const Node& node) const {
+  bool has_voter = false;
+  for (const SegmentId id : node.segments) {
+    const QuorumRule& rule = segments_[id].rule;
+    for (MemberSet voters = rule.GetVoters(); voters != 0; voters &= voters - 1) {
+      const pb::Copy& copy = rule.GetMembers()[std::countr_zero(voters)];
+      if (copy.node() != node.record.name()) continue;
+      const pb::CopyStatus* status = node.FindCopy(id, copy.id());
+      if (metadata::IsCopyLost(copy, node.record) || (status != nullptr && !HasKnownScl(status->state()))) {
+        return false;
+      }
+      has_voter = true;
+    }
+  }
+  return has_voter;
+}
+
+void ClusterState::RecordWriterStatus(const pb::ServerStatus& writer, TimePoint now) {
+  if (writer.epoch() != GetVolumeEpoch()) return;
+  const std::set<std::string_view> unreachable(writer.unreachable_nodes().begin(), writer.unreachable_nodes().end());
+  std::set<std::string_view> failed_nodes;
+  // For each site with such nodes: their count, minus that of the nodes which the writer reaches.
+  std::map<std::string_view, int> excess_counts;
+  for (const auto& [name, node] : nodes_) {
+    if (unreachable.contains(name) && node.IsServing() && HasOnlyIntactVoters(node)) {
+      failed_nodes.insert(name);
+      ++excess_counts[node.record.site()];
+    }
+  }
+  for (const auto& [name, node] : nodes_) {
+    int& excess_count = excess_counts[node.record.site()];
+    if (excess_count > 0 && !unreachable.contains(name) && node.IsServing() && HasOnlyIntactVoters(node)) {
+      --excess_count;
+    }
+  }
+  for (auto& [name, node] : nodes_) {
+    // A snapshot can stall the polls of such a node briefly, which must not restart the interval.
+    if (!node.IsUp() && unreachable.contains(name)) continue;
+    // If the writer misses most of a site, the fault is its own or the link's, and other nodes would do no better.
+    const bool has_failed = failed_nodes.contains(name) && excess_counts[node.record.site()] == 0;
+    RecordDelivery(node, DeliveryHistory::Payload::kRedo, has_failed, now);
+  }
+}
+
+void ClusterState::RecordMembershipDelivery(const std::string& node, bool has_failed, TimePoint now) {
+  RecordDelivery(nodes_.at(node), DeliveryHistory::Payload::kMembership, has_failed, now);
 }
 
 void ClusterState::SetLiveness(Node& node, Liveness liveness, TimePoint now) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/delivery_history.h"
 #include "controller/failure_history.h"
 #include "controller/lag_tracker.h"
 #include "metadata/cluster_store.h"
@@ -14,6 +15,7 @@
 #include "protocol/page.h"
 #include "protocol/quorum.h"
 #include "protocol/record_count.h"
+#include "protocol/server.pb.h"
 #include "protocol/storage.pb.h"
 
 namespace hexad::controller {
@@ -42,6 +44,8 @@ struct Node {
   [[nodiscard]] bool IsLowOnSpace() const { return IsServing() && status.space_level() != pb::SPACE_SUFFICIENT; }
   // Its copies should move to other nodes, although it answers at times or always. It still counts in every quorum.
   [[nodiscard]] bool IsImpaired() const { return IsLowOnSpace() || failures.IsCrashLoop(); }
+  // It answers polls, but is replaced like a silent node. It still counts in every quorum.
+  [[nodiscard]] bool HasDeliveryFault() const { return deliveries.HasFault() && IsUp(); }
   // It is exhausted, and fetches no chunks from its peers either, so its SCLs cannot rise.
   [[nodiscard]] bool LacksFetchSpace() const;
   // See NodeStatus.learner_space_bytes. Nothing if its file system reports no size.
@@ -68,6 +72,8 @@ struct Node {
   TimePoint liveness_since;
   // Since it last stayed up for `replacement_delay` with no copy lagging, or its whole site was down.
   FailureHistory failures;
+  // Since its process started.
+  DeliveryHistory deliveries;
   // It has not replied since its whole site was down, or since this controller started.
   bool is_awaited_with_site = true;
   // Its latest reply, with the copies in segment order.
@@ -138,6 +144,12 @@ class ClusterState {
   // refused connection.
   void RecordReply(const std::string& node, pb::NodeStatus status, TimePoint request_time, TimePoint now);
   void RecordFailure(const std::string& node, Liveness liveness, TimePoint now);
+  // Updates Node::deliveries from `writer.unreachable_nodes`. Ignores a writer of another volume epoch.
+  void RecordWriterStatus(const pb::ServerStatus& writer, TimePoint now);
+  // While a recovery waits, a copy must also catch up with records that are not durable.
+  void SetRecoveryWaiting(bool is_waiting) { is_recovery_waiting_ = is_waiting; }
+  // Updates Node::deliveries after a poll. `has_failed`: the node has made no progress towards an announced revision.
+  void RecordMembershipDelivery(const std::string& node, bool has_failed, TimePoint now);
 
   [[nodiscard]] metadata::Revision GetRevision() const { return revision_; }
   // The node's part of etcd's state, at the last revision for which the volume and every membership are known. Nothing
@@ -176,6 +188,10 @@ class ClusterState {
   void ApplyVolume(const pb::VolumeRecord& volume, metadata::Revision revision);
   void SetLiveness(Node& node, Liveness liveness, TimePoint now);
   void RecordNodeFailure(Node& node, Liveness liveness, TimePoint now);
+  // True if `node` has voters, and none is lost, failed or filling. The writer lists those as unreachable too.
+  [[nodiscard]] bool HasOnlyIntactVoters(const Node& node) const;
+  // True if `status` is of a full voter on `node` that must catch up, and another full voter of its site has done so.
+  [[nodiscard]] bool IsCopyBehindSite(const Node& node, const pb::CopyStatus& status) const;
   void ClearFailuresIfStable(Node& node, TimePoint now);
   void UpdateSiteLiveness(const std::string& name, TimePoint now);
 
@@ -194,6 +210,7 @@ class ClusterState {
   std::map<std::string, Site> sites_;
   std::vector<std::string> volume_sites_;
   LagTracker lag_tracker_;
+  bool is_recovery_waiting_ = false;
 };
 
 }  // namespace hexad::controller

@@ -71,6 +71,7 @@ class StorageStatusBuilder {
       entry.set_address(node.record.address());
       entry.set_state(GetLivenessName(node.liveness));
       entry.set_is_draining(node.record.is_draining());
+      if (node.record.is_draining()) draining_sites_.insert(node.record.site());
       entry.set_refusal(node.record.refusal());
       entry.set_reports_old_etcd(metadata::ReportsOldEtcd(node.record));
       entry.set_is_declared_lost(node.record.is_declared_lost());
@@ -162,6 +163,7 @@ class StorageStatusBuilder {
       if (member.health != CopyHealth::kLost) occupied.push_back(member.node);
     }
     const uint64_t copy_bytes = EstimateCopyBytes(segment, health);
+    if (status_.drain_wait().empty()) status_.set_drain_wait(DescribeDrainWait(segment, health, missing, leaving));
     // Those that will still be full copies once the changes have finished.
     MemberSet covered = full_copies & ~leaving;
     for (MemberSet rest = leaving; rest != 0; rest &= rest - 1) {
@@ -178,6 +180,43 @@ class StorageStatusBuilder {
       node->second->set_unplaced_copy_count(node->second->unplaced_copy_count() + 1);
       covered |= bit;
     }
+  }
+
+  // `leaving` has the full voters that need a replacement, and `missing` those of them that are down or lost.
+  [[nodiscard]] std::string DescribeDrainWait(const Segment& segment, const SegmentHealth& health, MemberSet missing,
+                                              MemberSet leaving) const {
+    using Member = SegmentHealth::Member;
+    // A log-only copy would make way.
+    std::vector<const Node*> occupied;
+    for (const Member& member : health.GetMembers()) {
+      if (member.health > CopyHealth::kFailed && !member.copy->log_only()) occupied.push_back(member.node);
+    }
+    for (MemberSet rest = leaving; rest != 0; rest &= rest - 1) {
+      const Member& voter = health.GetMembers()[std::countr_zero(rest)];
+      const std::string& site = voter.copy->site();
+      if (!draining_sites_.contains(site)) continue;
+      const MemberSet copies = health.SelectMembers(segment.rule.GetFullCopies(),
+                                                    [&](const Member& member) { return member.copy->site() == site; });
+      if ((copies & ~segment.voters) != 0 || CountMembers(copies & ~leaving) >= kCopiesPerSite ||
+          placement_->CountFreeNodes(site, occupied) > 0) {
+        continue;
+      }
+      const bool is_missing = (missing & GetMemberBit(std::countr_zero(rest))) != 0;
+      const Node* node = is_missing
+                             ? placement_->FindDrainingSpareNode(site, occupied, EstimateCopyBytes(segment, health))
+                             : voter.node;
+      if (node == nullptr || !node->record.is_draining()) continue;
+      const std::string cause =
+          is_missing
+              ? fmt::format("the rebuild of the copies of {} waits, because the spare node {} is draining",
+                            voter.copy->node(), node->record.name())
+              : fmt::format("the drain of {} waits, because no other node can take its copies", voter.copy->node());
+      return fmt::format(
+          "{}. Restart the failed nodes of site {}, or run `hexad node add` or `hexad node drain {} --cancel` (no "
+          "risk)",
+          cause, site, node->record.name());
+    }
+    return "";
   }
 
   void AddReadQuorumWait(const Segment& segment, const SegmentHealth& health) {
@@ -287,6 +326,8 @@ class StorageStatusBuilder {
   std::map<std::string, pb::ClusterStatus::Node*> nodes_;
   // Built when a segment first needs it.
   std::optional<Placement> placement_;
+  // The sites that have a draining node.
+  std::set<std::string> draining_sites_;
   std::set<std::string> blocking_nodes_;
   std::set<std::string> awaited_nodes_;
   std::set<std::string> lost_nodes_;

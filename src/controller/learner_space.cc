@@ -38,7 +38,7 @@ uint64_t EstimateRemainingBytes(const Segment& segment, const Member& learner, u
 
 bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health) {
   const MemberSet writable = health.SelectMembers(health.GetLiveMembers(), [](const Member& member) {
-    return member.node->status.space_level() != pb::SPACE_EXHAUSTED;
+    return member.node->status.space_level() != pb::SPACE_EXHAUSTED && !member.node->HasDeliveryFault();
   });
   return !segment.rule.IsWriteQuorum(writable & segment.rule.GetFullCopies());
 }

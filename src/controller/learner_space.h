@@ -11,8 +11,8 @@ uint64_t EstimateCopyBytes(const Segment& segment, const SegmentHealth& health);
 // The part of `copy_bytes` that `learner` has yet to store.
 uint64_t EstimateRemainingBytes(const Segment& segment, const SegmentHealth::Member& learner, uint64_t copy_bytes);
 
-// True if the live full voters whose disks are not exhausted are no write quorum. Only then may a learner keep its node
-// low on space, because the writer refuses writes without it too.
+// True if the live full voters without an exhausted disk or a delivery fault are no write quorum. Only then may a
+// learner keep its node low on space, or be on a draining node, because the writer refuses writes without it too.
 bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health);
 // Two full voters are low on space, or the live ones that are not are no write quorum, so commits that add data fail.
 [[nodiscard]] bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health);

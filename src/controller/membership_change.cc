@@ -77,21 +77,22 @@ std::optional<Lsn> FindJoinLsn(const Segment& segment, const SegmentHealth& heal
   return join_lsn;
 }
 
-// The members that are below the lowest target that step 3 could give now, and have no disk space to reach it.
-MemberSet SelectBlockedByDiskSpace(const Segment& segment, const SegmentHealth& health) {
+// The members that are below the lowest target that step 3 could give now, and may never reach it, for lack of disk
+// space or because of a delivery fault.
+MemberSet SelectUnableToCatchUp(const Segment& segment, const SegmentHealth& health) {
   const MemberSet current = health.GetCurrentMembers();
-  const MemberSet without_space =
-      health.SelectMembers(current, [](const Member& member) { return member.node->LacksFetchSpace(); });
-  if (without_space == 0) return 0;
+  const MemberSet blocked = health.SelectMembers(
+      current, [](const Member& member) { return member.node->LacksFetchSpace() || member.node->HasDeliveryFault(); });
+  if (blocked == 0) return 0;
   const Lsn quorum_lsn = health.FindTrustedReadQuorumLsn(current & segment.voters).value_or(Lsn());
   const Lsn target_lsn = std::min(quorum_lsn, segment.progress.target_lsn.value_or(quorum_lsn));
-  return without_space & ~health.SelectReached(std::max(target_lsn, FindJoinLsn(segment, health).value_or(Lsn())));
+  return blocked & ~health.SelectReached(std::max(target_lsn, FindJoinLsn(segment, health).value_or(Lsn())));
 }
 
 bool CanReachNextQuorum(const Segment& segment, const SegmentHealth& health) {
   const MemberSet live = health.GetLiveMembers();
   const MemberSet joining = segment.next_voters & ~segment.voters;
-  const MemberSet counted = live & SelectCountedCopies(segment, health) & ~SelectBlockedByDiskSpace(segment, health);
+  const MemberSet counted = live & SelectCountedCopies(segment, health) & ~SelectUnableToCatchUp(segment, health);
   return (joining & ~live) == 0 && segment.rule.IsNextWriteQuorum(counted) && !WouldStopCommits(segment, health);
 }
 

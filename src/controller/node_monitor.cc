@@ -51,6 +51,7 @@ void NodeMonitor::PollAwaitedNodes(AwaitedNodes awaited) {
 }
 
 void NodeMonitor::RunPeriodicPolls(Link& link) {
+  metadata::Revision previous_revision = 0;
   while (true) {
     const TimePoint start_time = GetTime();
     if (!link.node.record.is_removed()) {
@@ -60,6 +61,9 @@ void NodeMonitor::RunPeriodicPolls(Link& link) {
         status = PollNode(link, link.client, {});
       }
       if (status.ok()) {
+        const metadata::Revision revision = link.node.status.revision();
+        const bool is_unchanged = std::exchange(previous_revision, revision) == revision;
+        state_.RecordMembershipDelivery(link.node.record.name(), is_unchanged && IsRevisionBehindSite(link), GetTime());
         link.wakeup.Notify();
       } else {
         state_.RecordFailure(link.node.record.name(), ClassifyFailure(status), GetTime());
@@ -67,6 +71,18 @@ void NodeMonitor::RunPeriodicPolls(Link& link) {
     }
     SleepUntil(start_time + options_.node_poll_period);
   }
+}
+
+bool NodeMonitor::IsRevisionBehindSite(const Link& link) const {
+  const auto is_behind = [](const Link& other) { return other.node.status.revision() < other.announced_revision; };
+  if (!link.node.IsServing() || !is_behind(link)) return false;
+  int excess_count = 0;
+  for (const auto& [name, other] : links_) {
+    if (other.node.record.site() == link.node.record.site() && other.node.IsServing()) {
+      excess_count += is_behind(other) ? 1 : -1;
+    }
+  }
+  return excess_count <= 0;
 }
 
 void NodeMonitor::RunRequestedPolls(Link& link) {

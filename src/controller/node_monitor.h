@@ -55,6 +55,8 @@ class NodeMonitor {
 
   [[noreturn]] void RunPeriodicPolls(Link& link);
   [[noreturn]] void RunRequestedPolls(Link& link);
+  // True if the node lacks its announced revision, and at least half of the serving nodes of its site have theirs.
+  [[nodiscard]] bool IsRevisionBehindSite(const Link& link) const;
   void SendSnapshot(Link& link, pb::NodeStatusRequest request);
   // `cached_client` is one of the clients of `link`. It is replaced if it is null or the node's address has changed.
   absl::Status PollNode(Link& link, std::shared_ptr<RpcClient>& cached_client, pb::NodeStatusRequest request);

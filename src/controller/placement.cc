@@ -39,6 +39,8 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
       tier = Tier::kDraining;
     } else if (!node.IsServing()) {
       tier = Tier::kDown;
+    } else if (node.deliveries.IsInBackoff(now)) {
+      tier = Tier::kDeliveryBackoff;
     } else if (node.failures.IsCrashLoop()) {
       tier = Tier::kCrashLooping;
     } else if (node.status.available_bytes() < options.min_available_share * node.status.capacity_bytes() ||
@@ -46,10 +48,15 @@ Placement::Placement(const ClusterState& state, const RepairOptions& options, ui
       tier = Tier::kLowOnSpace;
     }
     const bool is_stable = tier <= Tier::kLowOnSpace && now - node.liveness_since >= options.rebalance_delay;
+    const bool is_urgent_fallback = tier > Tier::kCrashLooping && node.IsServing() &&
+                                    node.status.space_level() != pb::SPACE_EXHAUSTED &&
+                                    node.deliveries.AllowsUrgentRepair(now);
     SiteCandidates& site = sites_[node.record.site()];
     site.candidates.push_back({.node = &node,
                                .tier = tier,
                                .is_stable = is_stable,
+                               .is_in_backoff = node.deliveries.IsInBackoff(now),
+                               .is_urgent_fallback = is_urgent_fallback,
                                .relay_group = GetRelayGroup(name),
                                .margin_bytes = node.GetLearnerMarginBytes(now)});
     site.usable_count += tier <= Tier::kLowOnSpace ? 1 : 0;
@@ -171,7 +178,7 @@ bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, uint64_t
   if (IsMove(purpose)) {
     return CanReceiveMove(candidate, purpose);
   }
-  return purpose == Purpose::kNewSegment ||
+  return purpose == Purpose::kNewSegment || (purpose == Purpose::kUrgentRepair && candidate.is_urgent_fallback) ||
          candidate.tier <= (IsRepair(purpose) ? Tier::kCrashLooping : Tier::kLowOnSpace);
 }
 
@@ -188,8 +195,11 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
   const auto get_rank = [&](const Candidate& candidate) {
     const bool is_unsuitable = NeedsTransfer(purpose) && !candidate.CanHoldCopy(purpose, copy_bytes);
     const bool lacks_margin = purpose == Purpose::kUrgentRepair && !candidate.HasSpace(Purpose::kRepair, copy_bytes);
-    return std::tuple(is_unsuitable, lacks_margin, candidate.tier, occupied_groups.test(candidate.relay_group),
-                      IsRepair(purpose) ? candidate.incoming_count : 0,
+    const bool is_fallback = purpose == Purpose::kUrgentRepair && candidate.is_urgent_fallback;
+    // Its delivery fault may persist, so it must not be chosen repeatedly instead of a draining node.
+    const bool may_be_unreachable = is_fallback && candidate.is_in_backoff;
+    return std::tuple(is_unsuitable, may_be_unreachable, is_fallback, lacks_margin, candidate.tier,
+                      occupied_groups.test(candidate.relay_group), IsRepair(purpose) ? candidate.incoming_count : 0,
                       purpose == Purpose::kLogOnly ? candidate.log_only_count : candidate.GetLoad(1));
   };
   Candidate* best = nullptr;
@@ -296,6 +306,18 @@ bool Placement::LacksSpace(const std::string& site, Purpose purpose, NodeList oc
 bool Placement::HasNodeWithSpace(const std::string& site) const {
   const auto entry = sites_.find(site);
   return entry != sites_.end() && entry->second.has_node_with_space;
+}
+
+const Node* Placement::FindDrainingSpareNode(const std::string& site, NodeList occupied, uint64_t copy_bytes) const {
+  const auto entry = sites_.find(site);
+  if (entry == sites_.end()) return nullptr;
+  for (const Candidate& candidate : entry->second.candidates) {
+    if (candidate.tier == Tier::kDraining && candidate.is_urgent_fallback &&
+        candidate.HasSpace(Purpose::kRepair, copy_bytes) && std::ranges::count(occupied, candidate.node) == 0) {
+      return candidate.node;
+    }
+  }
+  return nullptr;
 }
 
 int Placement::CountFreeNodes(const std::string& site, NodeList occupied) const {

@@ -30,7 +30,7 @@ class Placement {
   enum class Purpose {
     kNewSegment,    // Falls back on nodes that are down or draining, so that the volume grows during an outage.
     kRepair,        // Spreads over as many nodes as possible, among those that have space for the copy.
-    kUrgentRepair,  // Like kRepair, but falls back on the other nodes. See IsRepairUrgent.
+    kUrgentRepair,  // Like kRepair, but falls back on the other nodes, even draining ones. See IsRepairUrgent.
     kMove,          // Like kRepair, within `max_moves_per_node` and not to a node that is nearly low on space.
     kUrgentMove,    // Like kMove, but to any node that keeps a margin above its reserve. See HasUrgentMove.
     kLogOnly,
@@ -54,13 +54,25 @@ class Placement {
   [[nodiscard]] int CountFreeNodes(const std::string& site, NodeList occupied) const;
   // True if a node of `site` is serving, and neither draining nor low on space.
   [[nodiscard]] bool HasNodeWithSpace(const std::string& site) const;
+  // A free, draining node of `site` that could take a repair of `copy_bytes` if its drain were cancelled, or null.
+  [[nodiscard]] const Node* FindDrainingSpareNode(const std::string& site, NodeList occupied,
+                                                  uint64_t copy_bytes) const;
   // Requires a node that is not removed.
   [[nodiscard]] bool HasProvenDisk(const Node& node) const { return candidates_.at(&node)->HasProvenDisk(); }
 
  private:
   // From the most preferred to the least. Those up to kCrashLooping are serving, and that one takes a copy only if
   // the segment would otherwise lack one.
-  enum class Tier { kUsable, kUnproven, kLowOnSpace, kCrashLooping, kDown, kDraining, kDownAndUnproven };
+  enum class Tier {
+    kUsable,
+    kUnproven,
+    kLowOnSpace,
+    kCrashLooping,
+    kDeliveryBackoff,
+    kDown,
+    kDraining,
+    kDownAndUnproven
+  };
 
   struct Candidate {
     [[nodiscard]] double GetLoad(int added_count = 0) const { return (full_count + added_count) / relative_capacity; }
@@ -77,6 +89,10 @@ class Placement {
     Tier tier;
     // Usable, and up for `rebalance_delay`.
     bool is_stable;
+    // See DeliveryHistory::IsInBackoff.
+    bool is_in_backoff;
+    // Serving, but draining or in kDeliveryBackoff, and eligible for kUrgentRepair all the same.
+    bool is_urgent_fallback;
     size_t relay_group;
     uint64_t margin_bytes;
     double relative_capacity = 1;

@@ -216,6 +216,10 @@ absl::Status Reconciler::CommitMemberships(std::vector<pb::Membership> membershi
     for (const pb::Membership& membership : batch) {
       LogMembership(is_large_round ? spdlog::level::debug : spdlog::level::info, membership);
       pending_segments_.insert(membership.segment());
+      // Its node may have been removed since the last read, which must be known before the learner is promoted.
+      for (const pb::Copy& learner : membership.learners()) {
+        if (state_.GetNodes().at(learner.node()).record.is_draining()) next_read_time_ = TimePoint();
+      }
     }
     // Otherwise the nodes would get chunks for copies that they do not know of, and all read etcd.
     if (GetTime() >= announcement_time) {

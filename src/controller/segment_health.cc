@@ -47,7 +47,7 @@ MemberSet SegmentHealth::SelectReached(Lsn lsn) const {
 
 MemberSet SegmentHealth::SelectAcknowledging() const {
   return SelectMembers(live_, [this](const Member& member) {
-    return member.node->status.space_level() != pb::SPACE_EXHAUSTED &&
+    return member.node->status.space_level() != pb::SPACE_EXHAUSTED && !member.node->HasDeliveryFault() &&
            !lag_tracker_.IsLagging(*member.status, member.node->status_request_time);
   });
 }

@@ -58,8 +58,8 @@ class SegmentHealth {
   [[nodiscard]] MemberSet GetCurrentMembers() const { return current_; }
   // The current members whose SCL is at least `lsn`.
   [[nodiscard]] MemberSet SelectReached(Lsn lsn) const;
-  // The live members that would acknowledge a new chunk without delay: they do not lag, and their disks are not
-  // exhausted. It guides planning only, and no quorum that safety needs.
+  // The live members that would acknowledge a new chunk without delay: they do not lag, their disks are not
+  // exhausted, and their nodes have no delivery fault. It guides planning only, and no quorum that safety needs.
   [[nodiscard]] MemberSet SelectAcknowledging() const;
   // The live full voters; under a joint membership, of the old set.
   [[nodiscard]] int CountLiveCopies() const;

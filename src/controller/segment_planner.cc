@@ -43,6 +43,7 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
 
   if (CountMembers(health_.GetAllMembers()) > kCopiesPerSegment || segment_.learners != 0) {
     caught_up_ = SelectCaughtUp(segment_, health_, options_, context_.now);
+    caught_up_ &= ~SelectWithDeliveryFault(caught_up_);
   }
   // With no verified copy there is no writer yet, as after a power loss, and the joins would only delay its recovery.
   if ((context_.may_start_extra_voter_change && health_.GetReadyMembers() != 0) || segment_.IsChanging()) {
@@ -97,13 +98,19 @@ MemberSet SegmentPlanner::SelectOnExhaustedNodes(MemberSet members) const {
   });
 }
 
+MemberSet SegmentPlanner::SelectWithDeliveryFault(MemberSet members) const {
+  return health_.SelectMembers(members, [](const Member& member) { return member.node->HasDeliveryFault(); });
+}
+
 bool SegmentPlanner::IsRetiring(const Member& member) const { return controller::IsRetiring(segment_, member); }
 
 bool SegmentPlanner::IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const {
-  if (member.health != CopyHealth::kUnreachable) {
-    return member.health < CopyHealth::kUnreachable;
-  }
+  if (member.health < CopyHealth::kUnreachable) return true;
   const Node& node = *member.node;
+  if (member.health > CopyHealth::kUnreachable) {
+    const std::optional<TimePoint> fault_start_time = node.deliveries.GetFaultStartTime();
+    return fault_start_time && context_.now - *fault_start_time >= silent_timeout;
+  }
   // The nodes of a site return one by one, and the first must not be given the copies of all the others.
   if (node.is_awaited_with_site &&
       context_.now - context_.state.GetSites().at(node.record.site()).last_arrival_time < options_.site_return_delay) {
@@ -122,7 +129,9 @@ bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
 
 MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const {
   const MemberSet acknowledging = health_.SelectAcknowledging();
-  const bool has_spare_copy = CountLiveCopies() > kWriteQuorumSize && segment_.rule.IsWriteQuorum(acknowledging);
+  const MemberSet live_voters = health_.GetLiveMembers() & segment_.voters & segment_.rule.GetFullCopies();
+  const int usable_count = CountMembers(live_voters & ~SelectWithDeliveryFault(live_voters));
+  const bool has_spare_copy = usable_count > kWriteQuorumSize && segment_.rule.IsWriteQuorum(acknowledging);
   // Both missing copies are in this site, which may be failing as a whole, and writes continue without them.
   const bool may_be_site_outage =
       CountLiveCopies() == kWriteQuorumSize && (site_members & health_.GetLiveMembers()) == 0;
@@ -149,9 +158,9 @@ MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
   const MemberSet exhausted = SelectOnExhaustedNodes(urgent);
   const auto get_rank = [&](size_t index) {
     const Member& member = health_.GetMembers()[index];
-    return std::tuple(member.health > CopyHealth::kUnreachable, (exhausted & GetMemberBit(index)) == 0,
-                      (urgent & GetMemberBit(index)) == 0, !IsRetiring(member), !member.node->IsImpaired(),
-                      member.health);
+    return std::tuple(member.health > CopyHealth::kUnreachable, !member.node->HasDeliveryFault(),
+                      (exhausted & GetMemberBit(index)) == 0, (urgent & GetMemberBit(index)) == 0, !IsRetiring(member),
+                      !member.node->IsImpaired(), member.health);
   };
   MemberSet selected = 0;
   for (; count > 0 && selected != members; --count) {
@@ -209,14 +218,17 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   const MemberSet expired = SelectExpiredFullCopies(site_members);
   const MemberSet retiring = health_.SelectMembers(copies, [&](const Member& member) { return IsRetiring(member); });
   const MemberSet down = health_.SelectMembers(copies, [](const Member& member) {
-    return member.health <= CopyHealth::kUnreachable || member.node->failures.IsCrashLoop();
+    return member.health <= CopyHealth::kUnreachable || member.node->failures.IsCrashLoop() ||
+           member.node->HasDeliveryFault();
   });
   const int staying_count = CountMembers(voters & ~expired & ~retiring);
   const int desired_count = kCopiesPerSite + GetExtraVoterCount(false, staying_count - kCopiesPerSite);
 
   // Creating a learner takes an expired voter, but keeping one takes only a voter that is still down. A learner whose
   // voter has returned is dropped, unless that voter is in a crash loop.
-  MemberSet learners = copies & segment_.learners & ~expired & ~retiring;
+  MemberSet learners = copies & segment_.learners & ~expired;
+  // A learner on a draining node stays while writes need it. Once it is a voter, the drain moves it again.
+  if ((learners & retiring) != 0 && !IsRepairUrgent(segment_, health_)) learners &= ~retiring;
   learners &= ~SelectLearnersWithoutSpace(learners);
   const int useful_count = desired_count - CountMembers(voters & ~down & ~retiring);
   learners &= ~SelectWorst(learners, CountMembers(learners) - useful_count);
@@ -371,7 +383,7 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
            !member.node->failures.IsCrashLoop();
   });
   MemberSet learners = health_.SelectMembers(copies & segment_.learners & ~evicted_, [&](const Member& member) {
-    return !IsRetiring(member) && member.health > CopyHealth::kUnreachable;
+    return !IsRetiring(member) && member.health > CopyHealth::kUnreachable && !member.node->HasDeliveryFault();
   });
 
   // Full copies have priority for nodes. The only spare node stays free: with three full copies left, a log-only

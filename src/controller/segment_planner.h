@@ -40,6 +40,7 @@ class SegmentPlanner {
   [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnImpairedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
+  [[nodiscard]] MemberSet SelectWithDeliveryFault(MemberSet members) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
   [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
   // True while nodes of its site keep failing, for at most `replacement_delay`.

@@ -6,7 +6,7 @@
 
 namespace hexad::controller {
 
-ServerMonitor::ServerMonitor(Environment& environment, const ClusterState& state, const ControllerOptions& options)
+ServerMonitor::ServerMonitor(Environment& environment, ClusterState& state, const ControllerOptions& options)
     : environment_(environment), state_(state), options_(options) {
   for (const ServerEndpoint& endpoint : options.servers) {
     servers_.push_back({.endpoint = endpoint});
@@ -17,6 +17,11 @@ void ServerMonitor::Run() {
   while (true) {
     const TimePoint start_time = GetTime();
     PollServers();
+    if (const Server* writer = FindWriter()) state_.RecordWriterStatus(*writer->status, writer->status_time);
+    state_.SetRecoveryWaiting(FindWriter() == nullptr && std::ranges::any_of(servers_, [](const Server& server) {
+                                return server.status && server.status->role() == pb::ServerStatus::RECOVERING &&
+                                       !server.status->recovery_wait_reason().empty();
+                              }));
     RecordSample();
     SleepUntil(start_time + options_.server_poll_period);
   }

@@ -13,8 +13,8 @@
 
 namespace hexad::controller {
 
-// Polls the servers, for the cluster's status, and tells the writer of new memberships. Nothing depends on either
-// succeeding. Used on the controller's loop only.
+// Polls the servers, for the cluster's status and for the nodes that the writer cannot reach, and tells the writer of
+// new memberships. Safety depends on neither. Used on the controller's loop only.
 class ServerMonitor {
  public:
   struct Server {
@@ -31,7 +31,7 @@ class ServerMonitor {
     double commit_p99_ms = 0;
   };
 
-  ServerMonitor(Environment& environment, const ClusterState& state, const ControllerOptions& options);
+  ServerMonitor(Environment& environment, ClusterState& state, const ControllerOptions& options);
 
   [[noreturn]] void Run();
   // Has the writer read etcd's `revision`. Returns false if there may be a writer that has not. Suspends, for at most
@@ -50,7 +50,7 @@ class ServerMonitor {
   void RecordSample();
 
   Environment& environment_;
-  const ClusterState& state_;
+  ClusterState& state_;
   const ControllerOptions& options_;
   std::vector<Server> servers_;
   std::map<std::string, RpcClient> clients_;

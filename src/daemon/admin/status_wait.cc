@@ -262,7 +262,7 @@ std::string DescribeUnplacedCopies(const pb::ClusterStatus& cluster) {
     sites.insert(node.site());
     if (node.is_draining()) cancellation += fmt::format(". `hexad node drain {} --cancel` ends its drain", node.name());
   }
-  if (copy_count == 0) return "";
+  if (copy_count == 0) return cluster.drain_wait();
   return fmt::format(
       "the rebuild of {} {} of {} waits for disk space in site {}. Run `hexad node add`, enlarge the file systems "
       "there (no risk), or delete data{}",

@@ -185,6 +185,14 @@ class PlanningTest : public testing::Test {
     ApplyView({.nodes = {record}});
   }
 
+  // Advances the time by `duration`, with one status of the writer each second.
+  void ReportUnreachable(const Names& nodes, Duration duration, Epoch writer_epoch = 1) {
+    pb::ServerStatus writer;
+    writer.set_epoch(writer_epoch);
+    writer.mutable_unreachable_nodes()->Add(nodes.begin(), nodes.end());
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) state_.RecordWriterStatus(writer, now_ += 1s);
+  }
+
   uint32_t CountUnplacedCopies(const std::string& node) {
     const pb::ClusterStatus status = BuildStorageStatus(state_, {}, now_);
     return std::ranges::find(status.nodes(), node, &pb::ClusterStatus::Node::name)->unplaced_copy_count();
@@ -194,7 +202,7 @@ class PlanningTest : public testing::Test {
 
   std::optional<pb::Membership> Plan() {
     awaited_.clear();
-    Placement placement(state_, options_.repair, 1, now_);
+    Placement placement(state_, options_.repair, placement_seed_, now_);
     const PlanningContext context{state_, options_, placement, awaited_, now_};
     return SegmentPlanner(context, state_.GetSegment(0)).PlanNextMembership();
   }
@@ -205,6 +213,8 @@ class PlanningTest : public testing::Test {
   ClusterState state_;
   TimePoint now_;
   AwaitedNodes awaited_;
+  // It also determines the ids of new copies.
+  uint64_t placement_seed_ = 1;
 };
 
 TEST_F(PlanningTest, LearnerBecomesJointOnlyOnceCaughtUp) {
@@ -230,6 +240,115 @@ TEST_F(PlanningTest, LogOnlyVotersJoinOnlyOnceAWriterHasVerifiedACopy) {
   EXPECT_FALSE(Plan());
   Report(nodes, {.scl = 100});
   EXPECT_EQ(Plan().value().learners_size(), 4);
+}
+
+TEST_F(PlanningTest, DrainingNodeTakesOnlyUrgentRepairAndIsDrainedAgain) {
+  StartDrain("b3");
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "b1", "b3", "c1", "c2"}, {.scl = 100});
+  now_ += options_.repair.stall_timeout;
+  EXPECT_FALSE(Plan());
+  EXPECT_THAT(BuildStorageStatus(state_, {}, now_).drain_wait(), testing::HasSubstr("spare node b3 is draining"));
+
+  Kill("c1");
+  Kill("c2");
+  EXPECT_EQ(FinishChanges(), kNewSet);
+  EXPECT_THAT(BuildStorageStatus(state_, {}, now_).drain_wait(), testing::HasSubstr("the drain of b3 waits"));
+
+  ++placement_seed_;
+  ReportLearnerSpace({"b4"}, 5000);
+  EXPECT_THAT(FinishChanges(), ElementsAre("a1", "a2", "b1", "c1", "c2", "b4"));
+  EXPECT_THAT(BuildStorageStatus(state_, {}, now_).drain_wait(), IsEmpty());
+}
+
+TEST_F(PlanningTest, UrgentRepairPrefersNodeThatIsNotDraining) {
+  StartDrain("b3");
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "b1", "b3", "b4"}, {.scl = 100});
+  now_ += options_.repair.stall_timeout;
+  EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("b4"));
+  Kill("b3");
+  Kill("b4");
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(PlanningTest, VoterUnreachableFromWriterIsReplacedAfterStallTimeout) {
+  SetMembership(kOldSet, {});
+  Report(kOldSet, {.scl = 100});
+  ReportLearnerSpace({"b3"}, 5000);
+  ReportUnreachable({"b2"}, 25s);
+  ReportUnreachable({}, 1s);
+  ReportUnreachable({"b2"}, 25s);
+  EXPECT_FALSE(Plan());
+  ReportUnreachable({"b2"}, 6s);
+  EXPECT_EQ(FinishChanges(), kNewSet);
+
+  // The writer lists only voters. b2 takes no move during its backoff, which its second fault has doubled.
+  StartDrain("b3");
+  ReportUnreachable({}, 59s);
+  EXPECT_FALSE(Plan());
+  ReportUnreachable({}, 1s);
+  EXPECT_THAT(ListNodes(Plan().value().learners()), ElementsAre("b2"));
+}
+
+TEST_F(PlanningTest, VoterUnreachableFromWriterIsReplacedSoonerWithSiteDown) {
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "b1"}, {.scl = 100});
+  Report({"b2"}, {.scl = 50});
+  ReportLearnerSpace({"b3"}, 5000);
+  ReportUnreachable({"b2", "c1", "c2"}, 10s);
+  EXPECT_FALSE(Plan());
+  ReportUnreachable({"b2", "c1", "c2"}, 1s);
+  EXPECT_EQ(FinishChanges(), kNewSet);
+}
+
+TEST_F(PlanningTest, FaultAtWriterReplacesNoVoter) {
+  SetMembership(kOldSet, {});
+  Report(kOldSet, {.scl = 100});
+  ReportLearnerSpace({"a3", "b3", "c3"}, 5000);
+  for (const Names& nodes : {kOldSet, Names{"b1", "b2", "c1", "c2"}, Names{"b1", "b2"}}) {
+    ReportUnreachable(nodes, 60s);
+    EXPECT_FALSE(Plan());
+  }
+  for (int round = 0; round < 20; ++round) {
+    ReportUnreachable(round % 2 == 0 ? Names{"b2"} : Names{"b1", "b2"}, 5s);
+    EXPECT_FALSE(Plan());
+  }
+}
+
+TEST_F(PlanningTest, StatusOfFormerWriterReplacesNoVoter) {
+  SetMembership(kOldSet, {});
+  Report(kOldSet, {.scl = 100});
+  ReportLearnerSpace({"b3"}, 5000);
+  ReportUnreachable({"b2"}, 25s);
+  now_ += 10s;
+  Report(kOldSet, {.scl = 100});
+  EXPECT_FALSE(Plan());
+  ReportUnreachable({"b2"}, 25s);
+  SetVolumeEpoch(2);
+  ReportUnreachable({"b2"}, 60s, /*writer_epoch=*/1);
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(PlanningTest, VoterThatBlocksRecoveryIsReplacedUnlessItAdvances) {
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "b1"}, {.scl = 100});
+  ReportLearnerSpace({"b3"}, 5000);
+  for (int second = 0; second < 40; ++second, now_ += 1s) Report({"b2"}, {.scl = 10});
+  EXPECT_FALSE(Plan());
+  state_.SetRecoveryWaiting(true);
+  for (uint64_t second = 0; second < 40; ++second, now_ += 1s) Report({"b2"}, {.scl = 10 + second / 5});
+  EXPECT_FALSE(Plan());
+  for (int second = 0; second < 12; ++second, now_ += 1s) Report({"b2"}, {.scl = 50});
+  EXPECT_EQ(FinishChanges(), kNewSet);
+}
+
+TEST_F(PlanningTest, FailedCopyIsNoDeliveryFault) {
+  SetMembership(kOldSet, {});
+  Report(kOldSet, {.scl = 100});
+  Report({"b2"}, {.state = pb::COPY_FAILED});
+  ReportUnreachable({"b2"}, 60s);
+  EXPECT_FALSE(state_.GetNodes().at("b2").HasDeliveryFault());
 }
 
 TEST_F(PlanningTest, LogOnlyVotersCoverSiteWhoseOnlyLiveNodeIsDraining) {
