@@ -20,6 +20,17 @@ def try_commit(cluster: Cluster) -> bool:
     return True
 
 
+def find_drain_fault(cluster: Cluster) -> str | None:
+    """storage-b1 has copies again. It must be removable only once they have moved to the restarted storage-b2."""
+    result = cluster.run_command("node", "remove", "storage-b1")
+    if result.returncode == 0 or "holds copies" not in f"{result.stdout}{result.stderr}":
+        return f"expected `node remove` to refuse storage-b1 because of its copies, got {result}"
+    cluster.start_process("storage-b2")
+    cluster.check_command("node", "drain", "storage-b1")
+    cluster.check_command("node", "remove", "storage-b1")
+    return None if wait_until(lambda: try_commit(cluster), 10) else "no commit after the removal of storage-b1"
+
+
 def find_fault(cluster: Cluster, is_control: bool) -> str | None:
     cluster.create_cluster(nodes_per_site=3, members_per_site=3)
     insert_rows(cluster.open_connection(), 0, 2000)
@@ -28,7 +39,7 @@ def find_fault(cluster: Cluster, is_control: bool) -> str | None:
     cluster.kill_processes("storage-b2", *(name for name in cluster.tables if "-c" in name))
     time.sleep(3)
     if wait_until(lambda: try_commit(cluster), TIMEOUT_SECONDS):
-        return None
+        return None if is_control else find_drain_fault(cluster)
     print(cluster.check_command("status"))
     cluster.check_command("node", "drain", "storage-b1", "--cancel")
     start_time = time.monotonic()
