@@ -1,6 +1,7 @@
 #include "config/cluster_directory.h"
 
 #include <fmt/ranges.h>
+#include <openssl/err.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 #include "runtime/certificates.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/subprocess.h"
+#include "runtime/system/file_descriptor.h"
 #include "runtime/system/openssl_support.h"
 #include "server/scram.h"
 
@@ -41,12 +43,43 @@ void ForEachProcessInParallel(const ClusterConfig& config, const std::function<v
   for (std::future<void>& result : results) result.get();
 }
 
-// False also for a certificate that names no kind, or lacks its key. An empty `host` is not checked.
-bool HasSuitableCertificate(const Path& file, HolderKind kind, const std::string& host) {
-  const std::string pem = TryReadFile(file).value_or("");
+// Compares the first certificate of each argument. Does not depend on the clock.
+bool IsSignedBy(std::string_view certificate_pem, std::string_view authority_pem) {
+  const auto chain = ParseCertificates(certificate_pem);
+  const auto authorities = ParseCertificates(authority_pem);
+  if (chain.empty() || authorities.empty()) return false;
+  EVP_PKEY* authority_key = X509_get0_pubkey(authorities.front().get());
+  const bool is_signed = authority_key != nullptr && X509_verify(chain.front().get(), authority_key) == 1;
+  ERR_clear_error();
+  return is_signed;
+}
+
+bool MatchesPrivateKey(const X509& certificate, std::string_view key_pem) {
+  const OpenSslPointer<EVP_PKEY> key = ParsePrivateKey(key_pem);
+  if (key == nullptr) return false;
+  const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> context(EVP_PKEY_CTX_new(key.get(), nullptr),
+                                                                            &EVP_PKEY_CTX_free);
+  // X509_check_private_key compares only the public key that is stored beside the private one.
+  const bool is_match = context != nullptr && X509_check_private_key(&certificate, key.get()) == 1 &&
+                        EVP_PKEY_pairwise_check(context.get()) == 1;
+  ERR_clear_error();
+  return is_match;
+}
+
+// False also for a certificate that names no kind, has expired, or lacks its key. An empty `host` is not checked.
+bool HasSuitableCertificate(const ProcessDirectory& directory, HolderKind kind, const std::string& host) {
+  const std::string pem = TryReadFile(directory.GetCredentialsFile()).value_or("");
   const std::vector<OpenSslPointer<X509>> chain = ParseCertificates(pem);
-  return !chain.empty() && ParsePrivateKey(pem) != nullptr && ReadCertificateHolder(*chain.front()).kind == kind &&
-         (host.empty() || MatchesHost(*chain.front(), host));
+  if (chain.empty() || !IsSignedBy(pem, ReadFile(directory.GetCaFile()))) return false;
+  X509& certificate = *chain.front();
+  return MatchesPrivateKey(certificate, pem) && X509_cmp_current_time(X509_get0_notAfter(&certificate)) > 0 &&
+         ReadCertificateHolder(certificate).kind == kind && (host.empty() || MatchesHost(certificate, host));
+}
+
+void CheckPasswordFile(const Path& file) {
+  if (ReadFirstLine(file).empty()) {
+    throw CommandError("{} has no password in its first line: restore it from a backup, or write one", file.string());
+  }
 }
 
 // Whether the process file of an `owner` has the tables of all processes of `kind`. Only controllers list the storage
@@ -92,7 +125,12 @@ ClusterDirectory ClusterDirectory::Load(const Path& location) {
 
 ClusterDirectory ClusterDirectory::Save(const Path& file, std::string text) {
   ClusterDirectory cluster(file, std::move(text));
-  WriteFile(file, cluster.text_);
+  if (fs::exists(file)) {
+    // The file is the operator's, so a symbolic link and the mode are kept.
+    WriteFile(fs::canonical(file), cluster.text_, static_cast<mode_t>(fs::status(file).permissions()));
+  } else {
+    WriteFile(file, cluster.text_);
+  }
   return cluster;
 }
 
@@ -141,24 +179,63 @@ void ClusterDirectory::CreateSecrets() const {
                          admin_.GetCaFile().string());
     }
   }
+  // Exists only from the start of this function to its end, so it identifies the secrets of an interrupted run.
+  const Path pending_ca_file = admin_.path / "ca.crt.pending";
+  for (const Path& file :
+       {GetAuthorityFile(), GetPasswordFile(), admin_.GetStatusPasswordFile(), admin_.GetCredentialsFile()}) {
+    if (fs::exists(file) && (!fs::exists(pending_ca_file) || file == admin_.GetCredentialsFile())) {
+      throw CommandError(
+          "{} exists but {} does not: copy ca.crt from a backup or from the directory of any process. For a new "
+          "cluster, run `hexad init` in a new directory",
+          file.string(), admin_.GetCaFile().string());
+    }
+  }
   const Credentials authority =
       GetValueOrThrow(GenerateCertificateAuthority("Hexad cluster CA"), "generate the certificate authority");
+  WriteFile(pending_ca_file, authority.certificate_pem);
   WriteFile(GetAuthorityFile(), authority.key_pem, kSecretFileMode);
   WriteFile(GetPasswordFile(), GeneratePassword() + "\n", kSecretFileMode);
   WriteFile(admin_.GetStatusPasswordFile(), GeneratePassword() + "\n", kSecretFileMode);
   PermitEtcdBootstrap();
   // Last, because it marks the secrets as complete.
-  WriteFile(admin_.GetCaFile(), authority.certificate_pem);
+  fs::rename(pending_ca_file, admin_.GetCaFile());
+  ThrowIfError(SyncDirectoryAt(admin_.path), "save the certificate authority");
+}
+
+void ClusterDirectory::CheckAuthorityCertificate() const {
+  const Path file = GetAdminDirectory().GetCaFile();
+  const std::string pem = ReadFile(file);
+  if (!IsSignedBy(pem, pem)) {
+    throw CommandError("{} is damaged: copy ca.crt from a backup or from the directory of any process", file.string());
+  }
+  // The cluster ID is a checksum of the file, so the bytes must be equal, not only the certificates.
+  std::optional<Path> differing_file;
+  for (const ProcessConfig& process : config_.processes) {
+    const Path copy_file = GetProcessDirectory(process).GetCaFile();
+    const std::string copy_pem = TryReadFile(copy_file).value_or("");
+    if (copy_pem == pem) return;
+    if (!differing_file && IsSignedBy(copy_pem, copy_pem)) differing_file = copy_file;
+  }
+  if (differing_file) {
+    throw CommandError("{} differs from {}: restore the admin directory of this cluster", file.string(),
+                       differing_file->string());
+  }
+}
+
+void ClusterDirectory::CheckSecrets() const {
+  CheckAuthorityCertificate();
+  CheckPasswordFile(GetPasswordFile());
+  CheckPasswordFile(admin_.GetStatusPasswordFile());
 }
 
 bool ClusterDirectory::HasAdminCredentials() const {
-  return fs::exists(admin_.GetCaFile()) &&
-         HasSuitableCertificate(admin_.GetCredentialsFile(), HolderKind::kOperator, "");
+  return fs::exists(admin_.GetCaFile()) && HasSuitableCertificate(admin_, HolderKind::kOperator, "");
 }
 
 void ClusterDirectory::RepairAdminCredentials() const {
   if (!fs::exists(admin_.GetCaFile()) || !fs::exists(GetAuthorityFile()) || HasAdminCredentials()) return;
   const DirectoryLock lock(admin_.path);
+  CheckAuthorityCertificate();
   IssueCredentials(nullptr);
 }
 
@@ -174,6 +251,7 @@ void ClusterDirectory::Initialize() const {
   fs::create_directories(admin_.path);
   const DirectoryLock lock(admin_.path);
   if (!fs::exists(admin_.GetCaFile())) CreateSecrets();
+  CheckSecrets();
   if (!HasAdminCredentials()) IssueCredentials(nullptr);
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
 }
@@ -182,7 +260,10 @@ ClusterDirectory ClusterDirectory::EditAndInitialize(
     const std::function<ClusterDirectory(const ClusterDirectory&)>& edit) const {
   const DirectoryLock lock(file_.parent_path());
   ClusterDirectory cluster = Load(file_);
-  if (edit) cluster = edit(cluster);
+  if (edit) {
+    cluster.CheckSecrets();
+    cluster = edit(cluster);
+  }
   cluster.Initialize();
   return cluster;
 }
@@ -192,7 +273,7 @@ void ClusterDirectory::InitializeProcess(const ProcessConfig& process) const {
   fs::create_directories(directory.path);
   WriteFile(directory.GetConfigFile(), FormatProcessFile(process));
   WriteFile(directory.GetCaFile(), ReadFile(admin_.GetCaFile()));
-  if (!HasSuitableCertificate(directory.GetCredentialsFile(), GetHolderKind(process.kind), process.host)) {
+  if (!HasSuitableCertificate(directory, GetHolderKind(process.kind), process.host)) {
     IssueCredentials(&process);
   }
   if (process.kind == ProcessKind::kController) {
@@ -209,6 +290,9 @@ void ClusterDirectory::IssueCredentials(const ProcessConfig* process, std::chron
           ? IssueCertificate(authority, std::string(kOperatorName), {}, validity, HolderKind::kOperator)
           : IssueCertificate(authority, process->name, {process->host}, validity, GetHolderKind(process->kind)),
       "issue a certificate");
+  if (!IsSignedBy(credentials.certificate_pem, authority.certificate_pem)) {
+    throw CommandError("{} is damaged: restore it from a backup", GetAuthorityFile().string());
+  }
   const Path file = (process == nullptr ? admin_ : GetProcessDirectory(*process)).GetCredentialsFile();
   const std::string history =
       process != nullptr && HasHostRecord(process->kind) ? FormatSupersededCertificates(file) : "";
@@ -216,9 +300,13 @@ void ClusterDirectory::IssueCredentials(const ProcessConfig* process, std::chron
 }
 
 void ClusterDirectory::RenewCertificates(std::chrono::seconds validity) const {
+  CheckAuthorityCertificate();
   IssueCredentials(nullptr, validity);
   ForEachProcessInParallel(config_, [&](const ProcessConfig& process) {
-    if (!fs::exists(GetProcessDirectory(process).GetConfigFile())) InitializeProcess(process);
+    if (!fs::exists(GetProcessDirectory(process).GetConfigFile())) {
+      CheckSecrets();
+      InitializeProcess(process);
+    }
     IssueCredentials(&process, validity);
   });
 }
@@ -242,6 +330,10 @@ std::string ClusterDirectory::FormatProcessFile(const ProcessConfig& process) co
 }
 
 ClusterDirectory ClusterDirectory::AddProcess(ProcessKind kind, const toml::table& table) const {
+  if (const toml::table* sibling = document_[GetKindName(kind)][0].as_table(); sibling && sibling->is_inline()) {
+    throw CommandError("{}:{}: cannot append a table to the inline array `{}`; add it by hand, and run `hexad init`",
+                       file_.string(), sibling->source().begin.line, GetKindName(kind));
+  }
   return Save(file_, fmt::format("{}\n[[{}]]\n{}", text_, GetKindName(kind), FormatToml(table)));
 }
 

@@ -81,6 +81,10 @@ class ClusterDirectory {
 
   [[nodiscard]] Path GetAuthorityFile() const { return admin_.path / "ca.key"; }
   void CreateSecrets() const;
+  // Throws if admin/ca.crt is damaged, or is not the file that the process directories were generated with.
+  void CheckAuthorityCertificate() const;
+  // Also throws if a password is empty.
+  void CheckSecrets() const;
   [[nodiscard]] std::string FormatLoginParameters(std::chrono::seconds connect_timeout) const;
   [[nodiscard]] const toml::table& GetTable(const ProcessConfig& process) const;
   [[nodiscard]] std::string FormatProcessFile(const ProcessConfig& process) const;

@@ -79,6 +79,82 @@ TEST_F(ClusterDirectoryTest, DoesNotReplaceLostAuthority) {
   EXPECT_THAT([&] { InitializeCluster(); }, ThrowsCommandError("restore the admin directory"));
 }
 
+TEST_F(ClusterDirectoryTest, ReplacesSecretsOnlyAfterInterruptedFirstRun) {
+  const ClusterDirectory cluster = InitializeCluster();
+  for (const ProcessConfig& process : cluster.GetConfig().processes) fs::remove_all(directory / process.name);
+  fs::remove(directory / "admin/credentials.pem");
+  fs::remove(directory / "admin/ca.crt");
+  const std::string key = ReadFile(directory / "admin/ca.key");
+  EXPECT_THAT([&] { InitializeCluster(); }, ThrowsCommandError("copy ca.crt from a backup"));
+  EXPECT_EQ(ReadFile(directory / "admin/ca.key"), key);
+
+  // A regular file at a member's path fails the first run after it has written the secrets.
+  fs::remove_all(directory / "admin");
+  WriteFile(directory / "etcd-a1", "");
+  EXPECT_ANY_THROW(InitializeCluster());
+  ASSERT_TRUE(fs::exists(directory / "admin/ca.key"));
+  ASSERT_FALSE(fs::exists(directory / "admin/ca.crt"));
+  fs::remove(directory / "etcd-a1");
+  EXPECT_TRUE(InitializeCluster().HasAdminCredentials());
+}
+
+TEST_F(ClusterDirectoryTest, DoesNotCopyDamagedSecrets) {
+  InitializeCluster();
+  const std::string certificate = ReadFile(directory / "admin/ca.crt");
+  const std::vector<std::pair<std::string, std::string>> damaged_files = {
+      {"admin/password", "\n"},
+      {"admin/status_password", ""},
+      {"admin/ca.crt", certificate.substr(0, certificate.size() / 2)},
+      {"admin/ca.crt", certificate.substr(0, certificate.size() - 1)},
+      {"admin/ca.crt", GenerateCertificateAuthority("Other CA")->certificate_pem}};
+  for (const auto& [name, contents] : damaged_files) {
+    const std::string original = ReadFile(directory / name);
+    WriteFile(directory / name, contents);
+    EXPECT_THAT([&] { InitializeCluster(); }, ThrowsCommandError(name));
+    EXPECT_EQ(ReadFile(directory / "storage-a1/ca.crt"), certificate);
+    EXPECT_NE(ReadFile(directory / "controller-a1/status_password"), "");
+    WriteFile(directory / name, original);
+  }
+  WriteFile(directory / "etcd-a1/ca.crt", certificate + "\n");
+  InitializeCluster();
+  EXPECT_EQ(ReadFile(directory / "etcd-a1/ca.crt"), certificate);
+}
+
+TEST_F(ClusterDirectoryTest, DamagedAuthorityKeyReplacesNoCredentials) {
+  const ClusterDirectory cluster = InitializeCluster();
+  const std::string credentials = ReadFile(directory / "admin/credentials.pem");
+  std::string key = ReadFile(directory / "admin/ca.key");
+  char& scalar_digit = key[key.find('\n') + 60];
+  scalar_digit = scalar_digit == 'A' ? 'B' : 'A';
+  WriteFile(directory / "admin/ca.key", key);
+  EXPECT_THAT([&] { cluster.RenewCertificates(kDefaultCertificateValidity); }, ThrowsCommandError("ca.key is damaged"));
+  EXPECT_EQ(ReadFile(directory / "admin/credentials.pem"), credentials);
+}
+
+TEST_F(ClusterDirectoryTest, ReplacesExpiredCredentials) {
+  const ClusterDirectory cluster = InitializeCluster();
+  cluster.RenewCertificates(-std::chrono::hours(1));
+  const std::string expired_credentials = ReadFile(directory / "storage-a1/credentials.pem");
+  EXPECT_FALSE(cluster.HasAdminCredentials());
+  EXPECT_TRUE(InitializeCluster().HasAdminCredentials());
+  EXPECT_NE(ReadFile(directory / "storage-a1/credentials.pem"), expired_credentials);
+}
+
+TEST_F(ClusterDirectoryTest, SaveKeepsSymbolicLinkAndMode) {
+  WriteFile(directory / "versioned.toml", CreateMinimalClusterText(), kSecretFileMode);
+  fs::create_symlink("versioned.toml", directory / kClusterFileName);
+  InitializeCluster("# Rack 7\n" + CreateMinimalClusterText());
+  EXPECT_THAT(ReadFile(directory / "versioned.toml"), testing::StartsWith("# Rack 7\n"));
+  EXPECT_EQ(fs::status(directory / kClusterFileName).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(ClusterDirectoryTest, AdditionToInlineArrayNamesRemedy) {
+  const ClusterDirectory cluster =
+      InitializeCluster("proxy = [{name = 'proxy-a', site = 'a', host = '192.0.2.20'}]\n" + CreateMinimalClusterText());
+  const toml::table table{{"name", "proxy-b"}, {"site", "b"}, {"host", "192.0.2.21"}};
+  EXPECT_THAT([&] { return cluster.AddProcess(ProcessKind::kProxy, table); }, ThrowsCommandError("add it by hand"));
+}
+
 TEST_F(ClusterDirectoryTest, AddingAndRemovingNodeKeepsComments) {
   const std::string text = "# Rack 7\n" + CreateMinimalClusterText();
   const ClusterDirectory extended = InitializeCluster(text).AddProcess(
