@@ -21,6 +21,20 @@ bool HasFewerMembers(const ClusterDirectory& cluster, const std::optional<Cluste
   return previous && CountEtcdMembers(cluster.GetConfig()) < CountEtcdMembers(*previous);
 }
 
+bool HasBootstrapMajority(const ClusterDirectory& cluster, const ClusterConfig& config) {
+  const size_t founder_count =
+      std::ranges::count_if(config.ListProcesses(ProcessKind::kEtcd), [&cluster](const ProcessConfig* member) {
+        return std::filesystem::exists(cluster.GetProcessDirectory(*member).GetBootstrapFile());
+      });
+  return 2 * founder_count > CountEtcdMembers(config);
+}
+
+// `hexad local` writes the bootstrap files of an empty cluster itself.
+bool LosesBootstrapMajority(const ClusterDirectory& cluster, const std::optional<ClusterConfig>& previous) {
+  return previous && !cluster.GetConfig().is_local && HasBootstrapMajority(cluster, *previous) &&
+         !HasBootstrapMajority(cluster, cluster.GetConfig());
+}
+
 // True if process files have been generated, but none shows the previous layout.
 bool IsPreviousLayoutUnknown(const ClusterDirectory& cluster, const std::optional<ClusterConfig>& previous) {
   return !previous && cluster.HasAdminCredentials();
@@ -57,6 +71,21 @@ void CheckMemberCount(const ClusterDirectory& cluster, ClusterClient& client) {
       description, voters->size());
 }
 
+// New members get no bootstrap file: the cluster may have run, and a majority of them could found a second etcd.
+void CheckFoundingMembers(const ClusterDirectory& cluster, ClusterClient& client) {
+  if (!LosesBootstrapMajority(cluster, cluster.LoadGeneratedConfig())) return;
+  const absl::Status status = client.GetEtcd().ListMembers(GetTime() + kRequestTimeout).status();
+  if (status.ok()) return;
+  throw CommandError(
+      "only the members of the first `hexad init` may found etcd, and they are no majority of the {} [[etcd]] tables "
+      "in "
+      "{}. etcd cannot confirm that it has been founded: {}. Nothing was changed. For a cluster that has never "
+      "started, "
+      "run `hexad init` with this file in a new directory. For one that has, run `rm */bootstrap` beside the file, and "
+      "repeat the command",
+      CountEtcdMembers(cluster.GetConfig()), cluster.GetFile().string(), GetMessage(status));
+}
+
 }  // namespace
 
 void CheckSiteNames(const ClusterDirectory& cluster, ClusterClient& client) {
@@ -84,12 +113,13 @@ void CheckSiteNames(const ClusterDirectory& cluster, ClusterClient& client) {
 void CheckLayout(const ClusterDirectory& cluster, ClusterClient& client) {
   CheckSiteNames(cluster, client);
   CheckMemberCount(cluster, client);
+  CheckFoundingMembers(cluster, client);
 }
 
 bool NeedsLayoutCheck(const ClusterDirectory& cluster) {
   const std::optional<ClusterConfig> previous = cluster.LoadGeneratedConfig();
   return HasOtherSites(cluster, previous) || HasFewerMembers(cluster, previous) ||
-         IsPreviousLayoutUnknown(cluster, previous);
+         LosesBootstrapMajority(cluster, previous) || IsPreviousLayoutUnknown(cluster, previous);
 }
 
 }  // namespace hexad

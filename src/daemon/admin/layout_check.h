@@ -13,7 +13,7 @@ namespace hexad {
 void CheckSiteNames(const ClusterDirectory& cluster, ClusterClient& client);
 
 // Also checks the number of etcd members. The start rule admits a majority of those in the file, which must be able to
-// elect a leader.
+// elect a leader. If the edit leaves the members with a bootstrap file without a majority, etcd must answer.
 void CheckLayout(const ClusterDirectory& cluster, ClusterClient& client);
 
 // False if CheckLayout would ask nothing, and so needs no client.
