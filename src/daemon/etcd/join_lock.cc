@@ -13,7 +13,8 @@ namespace {
 constexpr const char* kLockKey = "/hexad/etcd_join_lock";
 constexpr std::string_view kCommandPrefix = "command/";
 constexpr Duration kHoldTimeout = 15s;
-constexpr Duration kCommandWaitTimeout = 3 * kHoldTimeout;
+// Failing rejoins delay a command by at most 3 * kHoldTimeout.
+constexpr Duration kCommandWaitTimeout = 4 * kHoldTimeout;
 constexpr Duration kPollPeriod = 100ms;
 
 std::string FormatHolder(const std::string& name, uint64_t old_id) { return fmt::format("{} {}", name, old_id); }
@@ -31,6 +32,9 @@ absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const s
   metadata::Revision seen_revision = 0;
   std::string seen_holder;
   TimePoint holder_time;
+  const TimePoint min_preemption_time = GetTime() + 2 * kHoldTimeout;
+  // Failing members take the lock from each other, which restarts `holder_time`. So a command preempts before they do.
+  const Duration max_hold_duration = member_name.starts_with(kCommandPrefix) ? kHoldTimeout : 2 * kHoldTimeout;
   for (TimePoint seen_time;; Sleep(kPollPeriod)) {
     HEXAD_ASSIGN_OR_RETURN(const auto read, etcd.Execute({.reads = {{.key = kLockKey}}}, GetTime() + request_timeout));
     HEXAD_ASSIGN_OR_RETURN(const auto members, etcd.ListMembers(GetTime() + request_timeout));
@@ -47,7 +51,8 @@ absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const s
     const bool has_holder_joined = holder_id != 0 && FormatHolder(holder, holder_id) != lock.value;
     if (std::exchange(seen_holder, holder) != holder) holder_time = GetTime();
     // A member whose rejoins keep failing renews the lock forever. It counts as one that has stopped.
-    const bool is_rejoin_failing = !holder.starts_with(kCommandPrefix) && GetTime() > holder_time + 2 * kHoldTimeout;
+    const bool is_rejoin_failing = !holder.starts_with(kCommandPrefix) &&
+                                   GetTime() > std::max(min_preemption_time, holder_time + max_hold_duration);
     if (!holder.empty() && holder != member_name && holder != preempted_name && !is_rejoin_failing &&
         !has_holder_joined && GetTime() < seen_time + kHoldTimeout) {
       if (GetTime() < deadline) continue;
