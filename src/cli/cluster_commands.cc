@@ -85,6 +85,19 @@ void InitializeCluster(const ClusterDirectory& cluster) {
              kInitialUserName);
 }
 
+// A process with a certificate error runs, but `report` lists it as down.
+void ReportCertificateErrors(const ClusterClient& client, const StatusReport& report) {
+  client.CheckOperatorIsAccepted();
+  const std::string description = client.DescribeCertificateErrors();
+  if (description.empty()) return;
+  const auto is_down = [](const pb::ServerStatus& server) { return server.role() == pb::ServerStatus::DOWN; };
+  if (!report.cluster && std::ranges::all_of(report.servers, is_down) && report.running_etcd_members.empty() &&
+      report.etcd_wait.empty() && report.unhealthy_etcd_members.size() == report.etcd_member_count) {
+    throw CommandError("the cluster's state is unknown: {}", description);
+  }
+  fmt::print(stderr, "warning: running processes are reported as down: {}\n", description);
+}
+
 void AddStatusCommand(CLI::App& app) {
   struct Options {
     bool print_json = false;
@@ -94,8 +107,11 @@ void AddStatusCommand(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   const auto print_status = [options](const ClusterDirectory& cluster, ClusterClient& client) {
     const std::chrono::seconds timeout(options->wait_seconds);
-    const std::string problem = timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout) : "";
+    const auto check_access = [&client] { client.CheckOperatorIsAccepted(); };
+    const std::string problem =
+        timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout, check_access) : "";
     StatusReport report = FetchStatusReport(client, /*include_segments=*/options->print_json);
+    ReportCertificateErrors(client, report);
     report.are_servers_omitted = report.is_local && LocalCluster(cluster).AreServersOmitted();
     fmt::print("{}", options->print_json ? ConvertStatusToJson(report).dump(2) + "\n"
                                          : FormatStatusText(report, options->list_all_nodes));
@@ -149,7 +165,7 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
   fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
   const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
   if (process != nullptr || name == kOperatorName) {
-    cluster.IssueCredentials(process);
+    if (process != nullptr) cluster.IssueCredentials(process);
     fmt::print("Its new certificate is {}.\n", directory.GetCredentialsFile().string());
   } else {
     // `hexad init` would keep it, if the name were used again.

@@ -53,13 +53,21 @@ void RevokeCertificates(const ClusterDirectory& cluster, ClusterClient& client, 
         "only earlier ones. Correct the clock, or repeat the command after that time",
         holder_name, skew.count());
   }
+  const auto wait_for_next_second = [unix_seconds] {
+    // Certificates record their time in seconds, from the coarse clock that time() reads.
+    while (std::time(nullptr) <= unix_seconds) Sleep(kPollPeriod);
+  };
+  // An interrupted command can be repeated only with a certificate that its revocation does not cover.
+  if (holder_name == kOperatorName) {
+    wait_for_next_second();
+    cluster.IssueCredentials(nullptr);
+  }
   WaitForPrecondition([&] {
     const absl::Status status =
         metadata::SaveRevocation(client.GetEtcd(), holder_name, unix_seconds, GetTime() + kRequestTimeout);
     return status.ok() ? "" : fmt::format("cannot revoke the certificate of {}: {}", holder_name, GetMessage(status));
   });
-  // Certificates record their time in seconds, from the coarse clock that time() reads.
-  while (std::time(nullptr) <= unix_seconds) Sleep(kPollPeriod);
+  wait_for_next_second();
 }
 
 }  // namespace hexad

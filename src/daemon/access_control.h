@@ -12,6 +12,7 @@ void StartAccessControl(Environment& environment, const ClusterConfig& config, m
                         Duration period);
 
 // Revokes the certificates that `holder_name` has now. Returns once a new one would be valid. Suspends.
+// For kOperatorName, it first issues the new one.
 void RevokeCertificates(const ClusterDirectory& cluster, ClusterClient& client, const std::string& holder_name);
 
 }  // namespace hexad

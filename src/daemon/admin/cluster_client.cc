@@ -1,9 +1,12 @@
 #include "daemon/admin/cluster_client.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "absl/strings/match.h"
 #include "daemon/crash_counter.h"
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/member_survey.h"
@@ -50,9 +53,10 @@ pb::ServerStatus ClusterClient::FetchServerStatus(const ProcessConfig& server) {
   down.set_name(server.name);
   down.set_site(server.site);
   down.set_role(pb::ServerStatus::DOWN);
-  return GetRpcClient(server)
-      .Call<pb::ServerStatus>(pb::ServerStatusRequest(), GetTime() + kStatusTimeout)
-      .value_or(down);
+  const auto status =
+      GetRpcClient(server).Call<pb::ServerStatus>(pb::ServerStatusRequest(), GetTime() + kStatusTimeout);
+  RecordRequestStatus(server.GetAddress(), status.status());
+  return status.value_or(down);
 }
 
 std::vector<pb::ServerStatus> ClusterClient::FetchServerStatuses() {
@@ -65,9 +69,12 @@ std::vector<pb::ServerStatus> ClusterClient::FetchServerStatuses() {
 
 pb::ServerStatus ClusterClient::FetchWriterStatus() {
   std::vector<pb::ServerStatus> statuses;
-  WaitForPrecondition([&] {
+  WaitForPrecondition([&]() -> std::string {
     statuses = FetchServerStatuses();
-    return FindWriter(statuses) == nullptr ? "no server is the writer; see `hexad status`" : "";
+    if (FindWriter(statuses) != nullptr) return "";
+    CheckOperatorIsAccepted();
+    const std::string errors = DescribeCertificateErrors();
+    return errors.empty() ? "no server is the writer; see `hexad status`" : "cannot find the writer: " + errors;
   });
   return *FindWriter(statuses);
 }
@@ -84,8 +91,9 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
   request.set_omit_segments(!include_segments);
   const ProcessList controllers = config_.ListProcesses(ProcessKind::kController);
   for (const ProcessConfig* controller : controllers) {
-    Spawn([&client = GetRpcClient(*controller), request, replies] {
+    Spawn([this, controller, &client = GetRpcClient(*controller), request, replies] {
       absl::StatusOr<pb::ClusterStatus> status = client.Call<pb::ClusterStatus>(request, GetTime() + kStatusTimeout);
+      RecordRequestStatus(controller->GetAddress(), status.status());
       if (status.ok() && (!replies->best || RankStatus(*status) > RankStatus(*replies->best))) {
         replies->best = *std::move(status);
       }
@@ -120,8 +128,14 @@ bool ClusterClient::IsEtcdMemberHealthy(const std::string& address) {
   HttpClient client(environment_.GetNetwork(), address);
   const absl::StatusOr<HttpResponse> response =
       client.SendRequest({"POST", "/v3/maintenance/status", "application/json", "{}"}, GetTime() + kStatusTimeout);
+  RecordRequestStatus(address, response.status());
+  if (!response.ok()) return false;
+  const auto body = nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  if (body.contains("code") && body["code"] == static_cast<int>(absl::StatusCode::kPermissionDenied)) {
+    RecordRequestStatus(address, absl::PermissionDeniedError(body.value("message", "")));
+  }
   // The gateway omits fields whose value is zero.
-  return response.ok() && nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false).contains("leader");
+  return body.contains("leader");
 }
 
 std::vector<std::string> ClusterClient::ListUnhealthyEtcdMembers() {
@@ -158,6 +172,41 @@ std::vector<std::string> ClusterClient::ListRunningStorageNodes(const ProcessLis
   });
   std::ranges::sort(names);
   return names;
+}
+
+void ClusterClient::RecordRequestStatus(const std::string& address, const absl::Status& status) {
+  // A failed handshake has the status code of any other connection error.
+  if (absl::IsPermissionDenied(status) ||
+      (absl::StrContains(status.message(), "TLS failed") && absl::StrContains(status.message(), "certificate"))) {
+    certificate_errors_[address] = status;
+  } else {
+    certificate_errors_.erase(address);
+  }
+}
+
+void ClusterClient::CheckOperatorIsAccepted() const {
+  for (const auto& [address, error] : certificate_errors_) {
+    if (!absl::IsPermissionDenied(error)) continue;
+    throw CommandError(
+        "{} refuses admin/credentials.pem: {}. To replace only that file, delete it and run `hexad init`", address,
+        GetMessage(error));
+  }
+}
+
+std::string ClusterClient::DescribeCertificateErrors() const {
+  std::vector<std::string> names;
+  absl::Status first_error;
+  for (const ProcessConfig& process : config_.processes) {
+    const auto entry = certificate_errors_.find(process.GetAddress());
+    if (entry == certificate_errors_.end()) continue;
+    names.push_back(process.name);
+    first_error.Update(entry->second);
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "certificate verification fails with {}: {}. Check the clocks, and copy each current credentials.pem to its "
+      "host. `hexad certificates renew` issues new ones",
+      fmt::join(names, ", "), GetMessage(first_error));
 }
 
 void WaitForPrecondition(const std::function<std::string()>& describe_problem) {

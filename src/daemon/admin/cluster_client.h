@@ -61,12 +61,23 @@ class ClusterClient {
   // The names of those of `nodes` that reply, sorted.
   std::vector<std::string> ListRunningStorageNodes(const ProcessList& nodes);
 
+  // These two use the last status request to each server, controller and etcd member, and do not suspend.
+
+  // Throws if a process has denied it, as for a revoked certificate.
+  void CheckOperatorIsAccepted() const;
+  // The processes with which certificate verification failed, one error, and the remedy. Empty if there are none.
+  [[nodiscard]] std::string DescribeCertificateErrors() const;
+
  private:
+  void RecordRequestStatus(const std::string& address, const absl::Status& status);
+
   SystemEnvironment& environment_;
   const ClusterConfig config_;
   metadata::EtcdClient etcd_;
   metadata::ClusterStore store_;
   std::map<std::string, std::unique_ptr<RpcClient>> rpc_clients_;
+  // By address.
+  std::map<std::string, absl::Status> certificate_errors_;
 };
 
 // Suspends until `describe_problem` returns an empty string, and throws its result if that takes over kRequestTimeout.

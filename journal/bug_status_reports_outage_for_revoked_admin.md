@@ -1,0 +1,15 @@
+# `hexad status` reported an outage when a certificate was refused
+
+**Found by** an independent, model-run test of the operator's commands.
+
+**Symptom.** With a revoked admin certificate, `status` showed refused writes and every process down, while commits
+succeeded.
+
+**Cause.** Every failed status request counted as a stopped process.
+
+**Fix.** The client records denials and failed certificate verifications. `status` fails with that cause after a denial,
+or if nothing else replies, and otherwise warns. Commands that look for the writer name the cause too.
+
+**Test.** The script of this name and `operator/status_reports_outage_for_unverified_peers`, which failed before.
+
+**Cost.** In those cases `status --json` prints no document, and exits with 1.
