@@ -3,7 +3,9 @@ include(CMakePackageConfigHelpers)
 
 install(TARGETS hexad COMPONENT hexad)
 install(FILES packaging/cluster.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/hexad COMPONENT hexad)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT hexad)
+# The layout is the repository's, so that the links between these files resolve.
+install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT hexad)
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT hexad)
 install(FILES packaging/systemd/hexad.sysusers DESTINATION lib/sysusers.d RENAME hexad.conf COMPONENT hexad)
 set(unit_template packaging/systemd/hexad.service.in)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${unit_template})

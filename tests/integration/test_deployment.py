@@ -121,6 +121,16 @@ def test_installed_units_are_valid(tmp_path):
     shutil.rmtree(tmp_path / "usr")
 
 
+def test_installed_manual_includes_upgrade_steps(tmp_path):
+    subprocess.run(["cmake", "--install", BINARY.parent, "--component", "hexad", "--prefix", tmp_path / "usr"],
+                   stdout=subprocess.PIPE, check=True)
+    unit = (tmp_path / "usr/lib/systemd/system/hexad-server@.service").read_text()
+    manual_file = tmp_path / re.search(r"Documentation=file:/(.*)", unit)[1]
+    for link in ("../CHANGELOG.md", "../README.md"):
+        assert link in manual_file.read_text() and (manual_file.parent / link).is_file()
+    shutil.rmtree(tmp_path / "usr")
+
+
 def test_installed_library_stores_pages_without_engine(create_cluster, tmp_path):
     prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
     cache = (BINARY.parent / "CMakeCache.txt").read_text()
