@@ -6,8 +6,8 @@
 
 **Cause.** `hexad init` keeps a certificate that differs only in case, but the host record compared names exactly.
 
-**Fix.** The record ignores case.
+**Fix.** The record ignores case, and the notation of an IPv6 address.
 
-**Test.** The script of this name, which failed before.
+**Test.** The script of this name, which failed before, and `operator/respelled_ipv6_host_stops_process`.
 
 **Cost.** None.
