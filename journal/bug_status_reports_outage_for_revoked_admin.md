@@ -12,4 +12,5 @@ or if nothing else replies, and otherwise warns. Commands that look for the writ
 
 **Test.** The script of this name and `operator/status_reports_outage_for_unverified_peers`, which failed before.
 
-**Cost.** In those cases `status --json` prints no document, and exits with 1.
+**Cost.** In those cases `status` exits with 1, and `--json` gives the cause in `wait` and `write_refusal`. In a local cluster
+a failed verification still counts as a stopped process, because another local cluster can take its address.

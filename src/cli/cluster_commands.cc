@@ -85,17 +85,16 @@ void InitializeCluster(const ClusterDirectory& cluster) {
              kInitialUserName);
 }
 
-// A process with a certificate error runs, but `report` lists it as down.
-void ReportCertificateErrors(const ClusterClient& client, const StatusReport& report) {
-  client.CheckOperatorIsAccepted();
-  const std::string description = client.DescribeCertificateErrors();
-  if (description.empty()) return;
+// Why `report` is meaningless: it lists each process with a certificate error as down. Usually empty.
+std::string DescribeUnknownState(const ClusterClient& client, const StatusReport& report) {
+  std::string cause = client.DescribeAccessDenial();
   const auto is_down = [](const pb::ServerStatus& server) { return server.role() == pb::ServerStatus::DOWN; };
-  if (!report.cluster && std::ranges::all_of(report.servers, is_down) && report.running_etcd_members.empty() &&
-      report.etcd_wait.empty() && report.unhealthy_etcd_members.size() == report.etcd_member_count) {
-    throw CommandError("the cluster's state is unknown: {}", description);
+  if (cause.empty() && !report.cluster && std::ranges::all_of(report.servers, is_down) &&
+      report.running_etcd_members.empty() && report.etcd_wait.empty() &&
+      report.unhealthy_etcd_members.size() == report.etcd_member_count) {
+    cause = client.DescribeCertificateErrors();
   }
-  fmt::print(stderr, "warning: running processes are reported as down: {}\n", description);
+  return cause.empty() ? "" : "the cluster's state is unknown: " + cause;
 }
 
 void AddStatusCommand(CLI::App& app) {
@@ -107,11 +106,24 @@ void AddStatusCommand(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   const auto print_status = [options](const ClusterDirectory& cluster, ClusterClient& client) {
     const std::chrono::seconds timeout(options->wait_seconds);
-    const auto check_access = [&client] { client.CheckOperatorIsAccepted(); };
+    const auto check_access = [&client] {
+      if (const std::string denial = client.DescribeAccessDenial(); !denial.empty()) throw CommandError("{}", denial);
+    };
     const std::string problem =
         timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout, check_access) : "";
     StatusReport report = FetchStatusReport(client, /*include_segments=*/options->print_json);
-    ReportCertificateErrors(client, report);
+    if (const std::string error = DescribeUnknownState(client, report); !error.empty()) {
+      if (options->print_json) {
+        nlohmann::json json = ConvertStatusToJson(report);
+        json["wait"] = error;
+        json["write_refusal"] = error;
+        fmt::print("{}\n", json.dump(2));
+      }
+      throw CommandError("{}", error);
+    }
+    if (const std::string errors = client.DescribeCertificateErrors(); !errors.empty()) {
+      fmt::print(stderr, "warning: running processes are reported as down: {}\n", errors);
+    }
     report.are_servers_omitted = report.is_local && LocalCluster(cluster).AreServersOmitted();
     fmt::print("{}", options->print_json ? ConvertStatusToJson(report).dump(2) + "\n"
                                          : FormatStatusText(report, options->list_all_nodes));

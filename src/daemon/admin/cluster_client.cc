@@ -72,7 +72,7 @@ pb::ServerStatus ClusterClient::FetchWriterStatus() {
   WaitForPrecondition([&]() -> std::string {
     statuses = FetchServerStatuses();
     if (FindWriter(statuses) != nullptr) return "";
-    CheckOperatorIsAccepted();
+    if (const std::string denial = DescribeAccessDenial(); !denial.empty()) throw CommandError("{}", denial);
     const std::string errors = DescribeCertificateErrors();
     return errors.empty() ? "no server is the writer; see `hexad status`" : "cannot find the writer: " + errors;
   });
@@ -175,22 +175,25 @@ std::vector<std::string> ClusterClient::ListRunningStorageNodes(const ProcessLis
 }
 
 void ClusterClient::RecordRequestStatus(const std::string& address, const absl::Status& status) {
-  // A failed handshake has the status code of any other connection error.
-  if (absl::IsPermissionDenied(status) ||
-      (absl::StrContains(status.message(), "TLS failed") && absl::StrContains(status.message(), "certificate"))) {
+  // A failed handshake has the status code of any other connection error. A local cluster's processes share the
+  // command's files, so there it means that the process is down, and another cluster has taken its address.
+  const bool is_verification_error = !config_.is_local && absl::StrContains(status.message(), "TLS failed") &&
+                                     absl::StrContains(status.message(), "certificate");
+  if (absl::IsPermissionDenied(status) || is_verification_error) {
     certificate_errors_[address] = status;
   } else {
     certificate_errors_.erase(address);
   }
 }
 
-void ClusterClient::CheckOperatorIsAccepted() const {
+std::string ClusterClient::DescribeAccessDenial() const {
   for (const auto& [address, error] : certificate_errors_) {
     if (!absl::IsPermissionDenied(error)) continue;
-    throw CommandError(
+    return fmt::format(
         "{} refuses admin/credentials.pem: {}. To replace only that file, delete it and run `hexad init`", address,
         GetMessage(error));
   }
+  return "";
 }
 
 std::string ClusterClient::DescribeCertificateErrors() const {

@@ -63,8 +63,8 @@ class ClusterClient {
 
   // These two use the last status request to each server, controller and etcd member, and do not suspend.
 
-  // Throws if a process has denied it, as for a revoked certificate.
-  void CheckOperatorIsAccepted() const;
+  // Why a process has denied it, as for a revoked certificate, and the remedy. Empty if none has.
+  [[nodiscard]] std::string DescribeAccessDenial() const;
   // The processes with which certificate verification failed, one error, and the remedy. Empty if there are none.
   [[nodiscard]] std::string DescribeCertificateErrors() const;
 
