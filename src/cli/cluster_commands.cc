@@ -85,6 +85,18 @@ void InitializeCluster(const ClusterDirectory& cluster) {
              kInitialUserName);
 }
 
+// Why `report` is meaningless: it lists each process with a certificate error as down. Usually empty.
+std::string DescribeUnknownState(const ClusterClient& client, const StatusReport& report) {
+  std::string cause = client.DescribeAccessDenial();
+  const auto is_down = [](const pb::ServerStatus& server) { return server.role() == pb::ServerStatus::DOWN; };
+  if (cause.empty() && !report.cluster && std::ranges::all_of(report.servers, is_down) &&
+      report.running_etcd_members.empty() && report.etcd_wait.empty() &&
+      report.unhealthy_etcd_members.size() == report.etcd_member_count) {
+    cause = client.DescribeCertificateErrors();
+  }
+  return cause.empty() ? "" : "the cluster's state is unknown: " + cause;
+}
+
 void AddStatusCommand(CLI::App& app) {
   struct Options {
     bool print_json = false;
@@ -94,8 +106,24 @@ void AddStatusCommand(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   const auto print_status = [options](const ClusterDirectory& cluster, ClusterClient& client) {
     const std::chrono::seconds timeout(options->wait_seconds);
-    const std::string problem = timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout) : "";
+    const auto check_access = [&client] {
+      if (const std::string denial = client.DescribeAccessDenial(); !denial.empty()) throw CommandError("{}", denial);
+    };
+    const std::string problem =
+        timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout, check_access) : "";
     StatusReport report = FetchStatusReport(client, /*include_segments=*/options->print_json);
+    if (const std::string error = DescribeUnknownState(client, report); !error.empty()) {
+      if (options->print_json) {
+        nlohmann::json json = ConvertStatusToJson(report);
+        json["wait"] = error;
+        json["write_refusal"] = error;
+        fmt::print("{}\n", json.dump(2));
+      }
+      throw CommandError("{}", error);
+    }
+    if (const std::string errors = client.DescribeCertificateErrors(); !errors.empty()) {
+      fmt::print(stderr, "warning: running processes are reported as down: {}\n", errors);
+    }
     report.are_servers_omitted = report.is_local && LocalCluster(cluster).AreServersOmitted();
     fmt::print("{}", options->print_json ? ConvertStatusToJson(report).dump(2) + "\n"
                                          : FormatStatusText(report, options->list_all_nodes));
@@ -149,7 +177,7 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
   fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
   const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
   if (process != nullptr || name == kOperatorName) {
-    cluster.IssueCredentials(process);
+    if (process != nullptr) cluster.IssueCredentials(process);
     fmt::print("Its new certificate is {}.\n", directory.GetCredentialsFile().string());
   } else {
     // `hexad init` would keep it, if the name were used again.
