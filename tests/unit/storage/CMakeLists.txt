@@ -24,6 +24,9 @@ hexad_add_test(storage_test
     wal/wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)
 hexad_add_known_issues(storage_test CatchUpUnderLoadExceedsTwoMinutes LowNodeCannotCleanLargePageFiles)
+add_test(NAME KnownIssue.TransfersRepeatOnSmallDisk
+  COMMAND storage_test --gtest_also_run_disabled_tests --gtest_filter=*AlthoughItExhaustsTheNode)
+set_tests_properties(KnownIssue.TransfersRepeatOnSmallDisk PROPERTIES PASS_REGULAR_EXPRESSION "the copy has not caught up")
 
 find_package(benchmark REQUIRED)
 add_executable(redo_index_benchmark copy/redo_index_benchmark.cc)

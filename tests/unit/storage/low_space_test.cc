@@ -40,6 +40,32 @@ class LowSpaceTest : public testing::Test, protected TestCluster {
     for (const size_t node : nodes) WaitUntilMaterialized(node);
   }
 
+  void ExpectRepeatedTransferToEnd(uint64_t available_bytes) {
+    GetOptions().max_redo_age = 100ms;
+    GetOptions().max_replay_bytes = 8 * kReserveBytes;
+    GetOptions().loaded_transfer_bytes_per_second = 400'000;
+    RunTest([&] {
+      const auto commit_chunk = [&] {
+        SendChunks(kVoters, LogModel(GetModel()).CreateChunk(10, kPageCount));
+        CommitChunks({1, 2, 3, 4, 5}, 1, /*record_count=*/10);
+        Sleep(100ms);
+      };
+      LoadPages(kVoters);
+      // A transfer and the chunks that arrive during it take about 9/8 reserves.
+      ReduceSpace(available_bytes, pb::SPACE_SUFFICIENT);
+      GetMachine(0).Kill();
+      GetModel().SetMaxWriteBytes(8000);
+      for (int count = 0; count < 50; ++count) commit_chunk();
+      ASSERT_EQ(RestartNode(0), absl::OkStatus());
+      commit_chunk();
+      // The first transfer has begun, and ends below these chunks, which the peers will have released by then.
+      CommitChunks({1, 2, 3, 4, 5}, 1, /*record_count=*/10);
+      for (int count = 0; count < 150; ++count) commit_chunk();
+      ASSERT_EQ(GetCopyStatus(0).scl(), GetModel().GetTail().GetValue()) << "the copy has not caught up";
+      EXPECT_TRUE(HasPages(0));
+    });
+  }
+
   // Lets node 0 reclaim what it can first, so that its free space cannot grow by itself.
   void ReduceSpace(uint64_t available_bytes, pb::SpaceLevel expected_level) {
     for (int count = 0; count < 3; ++count) {
@@ -170,29 +196,11 @@ TEST_F(LowSpaceTest, FetchedRedoThatFillsTheDiskIsMaterializedAfterTheSnapshot) 
 }
 
 TEST_F(LowSpaceTest, RepeatedTransferEndsUnderLoadAlthoughItMakesTheNodeLow) {
-  GetOptions().max_redo_age = 100ms;
-  GetOptions().max_replay_bytes = 8 * kReserveBytes;
-  GetOptions().loaded_transfer_bytes_per_second = 400'000;
-  RunTest([&] {
-    const auto commit_chunk = [&] {
-      SendChunks(kVoters, LogModel(GetModel()).CreateChunk(10, kPageCount));
-      CommitChunks({1, 2, 3, 4, 5}, 1, /*record_count=*/10);
-      Sleep(100ms);
-    };
-    LoadPages(kVoters);
-    // A transfer and the chunks that arrive during it take about 9/8 reserves.
-    ReduceSpace(kReserveBytes * 15 / 8, pb::SPACE_SUFFICIENT);
-    GetMachine(0).Kill();
-    GetModel().SetMaxWriteBytes(8000);
-    for (int count = 0; count < 50; ++count) commit_chunk();
-    ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    commit_chunk();
-    // The first transfer has begun, and ends below these chunks, which the peers will have released by then.
-    CommitChunks({1, 2, 3, 4, 5}, 1, /*record_count=*/10);
-    for (int count = 0; count < 150; ++count) commit_chunk();
-    ASSERT_EQ(GetCopyStatus(0).scl(), GetModel().GetTail().GetValue());
-    EXPECT_TRUE(HasPages(0));
-  });
+  ExpectRepeatedTransferToEnd(kReserveBytes * 15 / 8);
+}
+
+TEST_F(LowSpaceTest, DISABLED_RepeatedTransferEndsUnderLoadAlthoughItExhaustsTheNode) {
+  ExpectRepeatedTransferToEnd(kReserveBytes * 5 / 4);
 }
 
 TEST_F(LowSpaceTest, FilesOfAnEarlierSizeLimitAreSplitWhileThereIsSpace) {
