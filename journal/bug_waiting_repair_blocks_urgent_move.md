@@ -9,6 +9,7 @@ reserves) but not for a repair (11/8). No copy was placed, and INSERT got 53100.
 
 **Fix.** An urgent move starts although a repair waits for space, and is not abandoned while the site has a learner. That learner replaces the
 low voter if two voters are low, the repair is not urgent, and the learner's node lacks the space that a repair needs. Otherwise it replaces the dead one.
+The move must also end the refusal. Without that condition, an independent, model-run test lost a copy for nothing: `quorum/ineffective_move_displaces_repair`.
 
 **Why no commit is at risk.** It is an ordinary membership change (I10), and the segment has as many live copies afterwards as before.
 

@@ -252,7 +252,7 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   const MemberSet others = voters & ~superseded;
   const int excess_count = CountMembers(others | promoted) - desired_count;
   const MemberSet moved =
-      urgent != 0 && ShouldMovePrecedeRepair(promoted) ? SelectWorst(others & urgent, excess_count) : 0;
+      urgent != 0 && ShouldMovePrecedeRepair(urgent, promoted) ? SelectWorst(others & urgent, excess_count) : 0;
   edit_.removed_voters |= superseded | moved | SelectWorst(others & ~moved, excess_count - CountMembers(moved));
   if (unplaced_count > 0 && CountFreeNodes(site) == 0) {
     DiscardFailedVoters(voters);
@@ -337,13 +337,16 @@ MemberSet SegmentPlanner::SelectUrgentMoves(MemberSet voters) const {
   return low_voters != 0 && IsGrowthBlocked(segment_, health_) ? low_voters : 0;
 }
 
-bool SegmentPlanner::ShouldMovePrecedeRepair(MemberSet learners) const {
+bool SegmentPlanner::ShouldMovePrecedeRepair(MemberSet moving_voters, MemberSet learners) const {
   const MemberSet with_repair_space = health_.SelectMembers(learners, [&](const Member& member) {
     const std::optional<int64_t> space_bytes = member.node->GetLearnerSpaceBytes();
     return !space_bytes || std::cmp_greater(*space_bytes, member.node->GetLearnerMarginBytes(context_.now));
   });
-  return with_repair_space == 0 && !IsRepairUrgent(segment_, health_) &&
-         CountMembers(SelectUrgentMoves(segment_.voters & segment_.rule.GetFullCopies())) > 1;
+  const MemberSet live_voters = segment_.voters & segment_.rule.GetFullCopies() & health_.GetLiveMembers();
+  const MemberSet low_voters = SelectUrgentMoves(live_voters);
+  const bool ends_refusal =
+      CountMembers(low_voters) == 2 && segment_.rule.IsWriteQuorum((live_voters & ~low_voters) | moving_voters);
+  return with_repair_space == 0 && !IsRepairUrgent(segment_, health_) && ends_refusal;
 }
 
 MemberSet SegmentPlanner::SelectLearnersWithoutSpace(MemberSet learners) const {

@@ -67,7 +67,7 @@ class SegmentPlanner {
   [[nodiscard]] MemberSet SelectUrgentMoves(MemberSet voters) const;
   // True if `learners`, which have caught up, should replace a low voter before any other: their nodes lack
   // the space that a repair needs, and two low voters would still refuse commits after it.
-  [[nodiscard]] bool ShouldMovePrecedeRepair(MemberSet learners) const;
+  [[nodiscard]] bool ShouldMovePrecedeRepair(MemberSet moving_voters, MemberSet learners) const;
   // Those of `learners`, which are full copies, that must give their disk space back to keep their nodes from being
   // low.
   [[nodiscard]] MemberSet SelectLearnersWithoutSpace(MemberSet learners) const;

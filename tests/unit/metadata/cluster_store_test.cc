@@ -256,6 +256,7 @@ TEST_F(LateWalPositionTest, PositionOfEarlierRunIsLimitedToStartPosition) {
   StartRun(1, 62, /*run_id=*/8);
   SavePosition(70, /*run_id=*/7);
   EXPECT_EQ(ReadKnownPosition(), 62);
+  EXPECT_EQ(ReadPosition("x").position(), 62);
   StartRun(1, 64, /*run_id=*/9);
   EXPECT_EQ(ReadKnownPosition(), 64);
   SavePosition(65, /*run_id=*/9);
