@@ -73,6 +73,17 @@ absl::StatusOr<pb::VerifyReply> PollVerification(ClusterClient& client, const Pr
   }
 }
 
+// Adds the damage reports of `checkpoint` to `reply`, and returns all of them. A writer of release 0.2.0 ignores them,
+// and so does one that still has the run from an earlier resumption.
+volume::DamageReports MergeDamageReports(const pb::VerifyReply& checkpoint, pb::VerifyReply& reply) {
+  volume::DamageReports reports;
+  for (const auto& report : reply.damage_reports()) reports.emplace(report.node(), report.description());
+  for (const auto& report : checkpoint.damage_reports()) {
+    if (reports.emplace(report.node(), report.description()).second) *reply.add_damage_reports() = report;
+  }
+  return reports;
+}
+
 void VerifyCluster(const ClusterDirectory& cluster, ClusterClient& client, bool should_resume) {
   const Path checkpoint_file = cluster.GetAdminDirectory().path / "verify_checkpoint";
   pb::VerifyRequest request;
@@ -89,6 +100,10 @@ void VerifyCluster(const ClusterDirectory& cluster, ClusterClient& client, bool 
     if (!reply.ok() && !absl::IsDataLoss(reply.status()) && reply.status().code() != volume::kDamagedFilesCode) {
       throw CommandError("cannot complete the verification: {}{}", GetMessage(reply.status()),
                          is_resumable ? ". To continue it, run hexad verify --resume" : "");
+    }
+    if (reply.ok()) {
+      const absl::Status damage_status = volume::SummarizeDamage(MergeDamageReports(request.checkpoint(), *reply));
+      if (!reply->is_running() && !damage_status.ok()) reply = damage_status;
     }
     if (!reply.ok() || !reply->is_running()) {
       std::error_code ignored_error;
