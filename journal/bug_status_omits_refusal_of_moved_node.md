@@ -11,4 +11,4 @@ its successor refuses to start. A running successor clears it. The message names
 
 **Test.** The script of this name, which failed before.
 
-**Cost.** While the successor is down, status shows the refusal of a former host that keeps starting.
+**Cost.** Status has to [omit the refusal of an unlisted host](bug_former_host_refusal_blames_successor.md).

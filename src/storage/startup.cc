@@ -106,6 +106,7 @@ class Startup {
     const std::optional<std::string> successor_host = RetryUntilSuccess(
         [&](TimePoint deadline) { return cluster_store_.FindSuccessorHost(options_.name, deployment, deadline); });
     if (!successor_host) return absl::OkStatus();
+    // ClearFormerHostRefusals (daemon/admin/status_report.cc) parses this message up to the first host.
     return MakeRefusal(
         "node {0} has moved from host {1} to {2}. Disable its unit on {1}. To move it back, change its host in the "
         "cluster file, run `hexad init`, and copy its directory with the new credentials.pem",

@@ -11,6 +11,7 @@
 #include "daemon/crash_counter.h"
 #include "daemon/etcd/member_identity.h"
 #include "protocol/server_role.h"
+#include "runtime/certificates.h"
 #include "runtime/fiber.h"
 #include "runtime/host/progress.h"
 
@@ -92,6 +93,18 @@ void AddUnregisteredNodes(const ClusterConfig& config, pb::ClusterStatus& cluste
     for (pb::ClusterStatus::Site& site : *cluster.mutable_sites()) {
       if (site.name() == process->site) site.set_node_count(site.node_count() + 1);
     }
+  }
+}
+
+// All hosts of a node save their refusals in one record. Keeps the refusal of Startup::CheckHostIsCurrent only if it
+// comes from the host in `config`.
+void ClearFormerHostRefusals(const ClusterConfig& config, pb::ClusterStatus& cluster) {
+  for (pb::ClusterStatus::Node& node : *cluster.mutable_nodes()) {
+    const std::string prefix = fmt::format("node {} has moved from host ", node.name());
+    if (!node.refusal().starts_with(prefix)) continue;
+    const std::string suffix = node.refusal().substr(prefix.size());
+    const ProcessConfig* process = config.FindProcess(node.name());
+    if (process != nullptr && !IsSameHost(suffix.substr(0, suffix.find(' ')), process->host)) node.clear_refusal();
   }
 }
 
@@ -220,6 +233,8 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
     for (const auto& member : client.FetchEtcdMemberStates()) report.running_etcd_members.insert(member.name());
   }
   if (!report.IsStorageKnown() && report.HasEtcdLeader()) report.surveyed_storage = SurveyStorageNodes(client);
+  if (report.cluster) ClearFormerHostRefusals(client.GetConfig(), *report.cluster);
+  if (report.surveyed_storage) ClearFormerHostRefusals(client.GetConfig(), *report.surveyed_storage);
   return report;
 }
 
