@@ -8,7 +8,8 @@ been observed.
 **Cause.** `CountClientDescriptors` counts the nodes in the server's `process.toml`, which lists none.
 
 **Fix.** Open. Release 0.2.0 would refuse a new key for the count, and listing the nodes would make every server's file
-grow with the fleet. The fixed reserve is 256 to 2,048 descriptors.
+grow with the fleet. The fixed reserve is 256 to 2,048 descriptors. etcd knows only the nodes that have registered, and
+the limit is computed before the server reads it.
 
 **Test.** The script of this name, which is expected to fail.
 

@@ -1,6 +1,7 @@
 // Commands that concern the cluster as a whole.
 #include <fmt/ranges.h>
 
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -34,11 +35,25 @@ void AcceptPositionalLocation(CLI::App& command) {
   command.add_option_function<std::string>("CLUSTER_FILE", forward_location, "The same as --dir");
 }
 
+constexpr Duration kRecordTimeout = 3s;
+constexpr size_t kMaxConcurrency = 16;
+
+// True if the server, controller or storage node `process` replies at its address in the cluster file. Suspends.
+bool IsProcessRunning(ClusterClient& client, const ProcessConfig& process) {
+  if (process.kind == ProcessKind::kStorage) return !client.ListRunningStorageNodes({&process}).empty();
+  if (process.kind == ProcessKind::kServer) {
+    const pb::ServerStatus status = client.FetchServerStatus(process);
+    return status.role() != pb::ServerStatus::DOWN && status.name() == process.name;
+  }
+  pb::ClusterStatusRequest request;
+  request.set_omit_segments(true);
+  const auto status = client.GetRpcClient(process).Call<pb::ClusterStatus>(request, GetTime() + kRecordTimeout);
+  return status.ok() && status->controller() == process.name;
+}
+
 // After a reverted move, the listed process may still run with a certificate that the move's target supersedes. Only
 // this command can tell etcd that the target must not replace it. Without such a move, etcd is not contacted.
 void RecordRevertedMoves(const ClusterDirectory& cluster) {
-  static constexpr Duration kRecordTimeout = 3s;
-  static constexpr size_t kMaxConcurrency = 16;
   std::vector<std::pair<std::string, CertificateHistory>> histories;
   for (const ProcessConfig& process : cluster.GetConfig().processes) {
     auto history = ReadCertificateHistory(cluster.GetProcessDirectory(process).GetCredentialsFile());
@@ -49,9 +64,13 @@ void RecordRevertedMoves(const ClusterDirectory& cluster) {
     absl::Status first_error;
     RunConcurrently(histories.size(), kMaxConcurrency, [&](size_t index) {
       const auto& [name, history] = histories[index];
+      // Release 0.2.0 does not register its host, and the move's target stops only if another host is current.
+      std::optional<pb::HostRecord::Deployment> running_deployment;
+      if (first_error.ok() && IsProcessRunning(client, *client.GetConfig().FindProcess(name)))
+        running_deployment = history.current;
       for (const TimePoint deadline = GetTime() + kRecordTimeout; first_error.ok(); Sleep(kPollPeriod)) {
-        const absl::Status status =
-            client.GetStore().SetUnlistedDeployments(name, history.ListFormerDeployments(), deadline);
+        const absl::Status status = client.GetStore().SetUnlistedDeployments(name, history.ListFormerDeployments(),
+                                                                             running_deployment, deadline);
         if (status.ok()) return;
         if (GetTime() + kPollPeriod >= deadline) first_error.Update(status);
       }
@@ -69,10 +88,61 @@ void RecordRevertedMoves(const ClusterDirectory& cluster) {
   }
 }
 
+// Returns the histories of the processes whose move an earlier command has prepared, except for reverted moves.
+std::map<std::string, CertificateHistory> ReadMovedHistories(const ClusterDirectory& cluster) {
+  std::map<std::string, CertificateHistory> histories;
+  for (const ProcessConfig& process : cluster.GetConfig().processes) {
+    auto history = ReadCertificateHistory(cluster.GetProcessDirectory(process).GetCredentialsFile());
+    if (history && IsSameHost(history->current.host(), process.host) && !history->ListFormerDeployments().empty() &&
+        !history->HasRevertedMove()) {
+      histories.emplace(process.name, *std::move(history));
+    }
+  }
+  return histories;
+}
+
+// A copy of the cluster directory may have recorded a move as reverted. Either directory may be the outdated one, so
+// the entry in HostRecord.unlisted stays, and the move proceeds only once the operator deploys a new certificate.
+void ReissueUnlistedCertificates(const ClusterDirectory& cluster,
+                                 const std::map<std::string, CertificateHistory>& histories) {
+  if (histories.empty()) return;
+  ProcessList unlisted_processes;
+  const auto find_unlisted_processes = [&](const ClusterDirectory&, ClusterClient& client) {
+    const TimePoint deadline = GetTime() + kRecordTimeout;
+    RunConcurrently(cluster.GetConfig().processes.size(), kMaxConcurrency, [&](size_t index) {
+      const ProcessConfig& process = cluster.GetConfig().processes[index];
+      const auto entry = histories.find(process.name);
+      // Errors are ignored, because etcd may need this command's files to start.
+      if (entry != histories.end() &&
+          client.GetStore().IsAbandonedTarget(process.name, entry->second.current, deadline).value_or(false)) {
+        unlisted_processes.push_back(&process);
+      }
+    });
+    // The issue time, in seconds, distinguishes the certificates of one host.
+    if (!unlisted_processes.empty()) Sleep(1100ms);
+  };
+  try {
+    RunClientAction(cluster, find_unlisted_processes);
+  } catch (const CommandError& error) {
+    fmt::print(stderr, "warning: cannot check etcd for abandoned moves: {}\n", error.what());
+  }
+  for (const ProcessConfig* process : unlisted_processes) {
+    const DirectoryLock lock(cluster.GetFile().parent_path());
+    cluster.IssueCredentials(process);
+    fmt::print(stderr,
+               "warning: another `hexad init` has recorded the move of {0} to {1} as abandoned. If this cluster file "
+               "is current, copy the new credentials.pem of {0} to {1}\n",
+               process->name, process->host);
+  }
+}
+
 void InitializeCluster(const ClusterDirectory& cluster) {
   cluster.RepairAdminCredentials();
   if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
-  RecordRevertedMoves(cluster.EditAndInitialize());
+  const auto moved_histories = ReadMovedHistories(cluster);
+  const ClusterDirectory initialized_cluster = cluster.EditAndInitialize();
+  RecordRevertedMoves(initialized_cluster);
+  ReissueUnlistedCertificates(initialized_cluster, moved_histories);
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
     fmt::print(stderr, "warning: {}\n", warning);
   }

@@ -135,9 +135,15 @@ class ClusterStore {
   absl::StatusOr<std::optional<std::string>> RegisterHost(
       const std::string& name, const pb::HostRecord::Deployment& deployment,
       const std::vector<pb::HostRecord::Deployment>& former_deployments, TimePoint deadline);
-  // Sets HostRecord.unlisted. Aborted if the record changes concurrently.
+  // True if `deployment` is unlisted, but is not on the current host and has not been replaced.
+  absl::StatusOr<bool> IsAbandonedTarget(const std::string& name, const pb::HostRecord::Deployment& deployment,
+                                         TimePoint deadline);
+  // Sets HostRecord.unlisted, and makes `running_deployment` current if no deployment is. Aborted if the record changes
+  // concurrently.
   absl::Status SetUnlistedDeployments(const std::string& name,
-                                      const std::vector<pb::HostRecord::Deployment>& deployments, TimePoint deadline);
+                                      const std::vector<pb::HostRecord::Deployment>& deployments,
+                                      const std::optional<pb::HostRecord::Deployment>& running_deployment,
+                                      TimePoint deadline);
 
   // For operators. Each is NotFound unless the node has registered.
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);

@@ -69,8 +69,18 @@ absl::StatusOr<std::optional<std::string>> ClusterStore::RegisterHost(
   return std::nullopt;
 }
 
+absl::StatusOr<bool> ClusterStore::IsAbandonedTarget(const std::string& name,
+                                                     const pb::HostRecord::Deployment& deployment, TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kHostPrefix + name}}}, deadline));
+  pb::HostRecord record;
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[0], record).status());
+  return ContainsDeployment(record.unlisted(), deployment) && !HasSameHost(record.current(), deployment) &&
+         !ContainsDeployment(record.replaced(), deployment);
+}
+
 absl::Status ClusterStore::SetUnlistedDeployments(const std::string& name,
                                                   const std::vector<pb::HostRecord::Deployment>& deployments,
+                                                  const std::optional<pb::HostRecord::Deployment>& running_deployment,
                                                   TimePoint deadline) {
   const std::string key = kHostPrefix + name;
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{key}}}, deadline));
@@ -78,6 +88,7 @@ absl::Status ClusterStore::SetUnlistedDeployments(const std::string& name,
   HEXAD_ASSIGN_OR_RETURN(const Revision revision, ParseOptionalRecord(result.reads[0], record));
   const std::string previous_value = record.SerializeAsString();
   record.mutable_unlisted()->Assign(deployments.begin(), deployments.end());
+  if (running_deployment && !record.has_current()) *record.mutable_current() = *running_deployment;
   const std::string value = record.SerializeAsString();
   if (value == previous_value) return absl::OkStatus();
   return Execute({.comparisons = {{key, revision}}, .writes = {{key, value}}}, deadline).status();

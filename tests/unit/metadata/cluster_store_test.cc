@@ -352,8 +352,10 @@ class HostRecordTest : public ClusterStoreTest {
     return deployments;
   }
 
-  void SetUnlisted(const Certificates& certificates) {
-    EXPECT_TRUE(reader_.SetUnlistedDeployments("s1", CreateDeployments(certificates), kNoDeadline).ok());
+  void SetUnlisted(const Certificates& certificates,
+                   const std::optional<pb::HostRecord::Deployment>& running_deployment = std::nullopt) {
+    EXPECT_TRUE(
+        reader_.SetUnlistedDeployments("s1", CreateDeployments(certificates), running_deployment, kNoDeadline).ok());
   }
 
   // Returns the successor's host, an empty string, or the error.
@@ -424,6 +426,30 @@ TEST_F(HostRecordTest, UnlistedDeploymentDoesNotReplaceHostThatRegistersLater) {
   EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
   EXPECT_EQ(RegisterHost("a", 10), "");
   EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "a");
+}
+
+TEST_F(HostRecordTest, RunningHostThatNeverRegisteredStopsUnlistedDeployment) {
+  SetUnlisted({{"b", 20}}, CreateDeployments({{"a", 30}}).front());
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "a");
+  EXPECT_EQ(RegisterHost("a", 10), "");
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "a");
+}
+
+TEST_F(HostRecordTest, RunningHostOfOutdatedClusterFileDoesNotReplaceCurrentHost) {
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  SetUnlisted({{"b", 20}}, CreateDeployments({{"a", 30}}).front());
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  EXPECT_EQ(RegisterHost("a", 10), "b");
+}
+
+TEST_F(HostRecordTest, AbandonedTargetIsUnlistedButNeitherCurrentNorReplaced) {
+  EXPECT_EQ(RegisterHost("b", 20, {{"a", 10}}), "");
+  SetUnlisted({{"a", 10}, {"b", 20}, {"c", 30}});
+  for (const auto& deployment : CreateDeployments({{"a", 10}, {"b", 20}, {"c", 30}, {"c", 40}})) {
+    const auto is_abandoned = reader_.IsAbandonedTarget("s1", deployment, kNoDeadline);
+    ASSERT_TRUE(is_abandoned.ok());
+    EXPECT_EQ(*is_abandoned, deployment.issue_unix_seconds() == 30);
+  }
 }
 
 TEST_F(HostRecordTest, NotationsOfIpv6AddressAreOneHost) {
