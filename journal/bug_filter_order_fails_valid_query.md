@@ -10,6 +10,7 @@
 in PostgreSQL, would fail queries that 0.2.0 answered, because their guard comes first but costs more. PostgreSQL's manual guarantees no
 order.
 
-**Test.** The script of this name, which failed before.
+**Test.** The script of this name, which failed before. `sql/date_comparison_precedes_guard` failed with a first version, which took
+every implicit cast for safe.
 
 **Cost.** A failing condition that depends on no row now fails on an empty table too, as in PostgreSQL.

@@ -16,11 +16,12 @@ another independent, model-run test found two faults.
 | With 1,000 single-row commits a second, a paused replica still caused 53100 | A snapshot pins WAL files, whose groups are padded to 4 KiB: 0.39 MB of redo held 50 MB |
 | One node near its reserve ended the snapshots of all servers, although one low node refuses nothing | The writer acts on the highest share of any node |
 
-That change and the longer hold for a silent replica were both undone. The hold returned with the fix below.
+That change and the longer hold for a silent replica were both undone.
 
 **Fix.** A node reports two further space levels: with half as much held redo again, and with none. Both count the pinned WAL files.
 The writer applies its rule for refusals to each, and gives up the oldest snapshots only if the first refuses more than the second.
-So one low node, or nodes that are low in any case, end no snapshot.
+So one low node, or nodes that are low in any case, end no snapshot. While a segment lacks its write quorum, any one of its members does, since
+the repair may need that space (`quorum/snapshot_blocks_urgent_repair`).
 
 **Why no commit is at risk.** Only the minimum read point rises sooner, as it does under memory pressure. It never exceeds the durable LSN.
 

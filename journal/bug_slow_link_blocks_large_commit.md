@@ -17,3 +17,6 @@ those nodes fetch from their peers meanwhile. In the simulator, 450 KiB/s for ea
 
 **Cost.** One new field in each of two messages, which release 0.2.0 ignores. If a commit
 needs a node whose link only trickles, writes are refused after 6 s instead of 1.5 s.
+
+**What remains.** In an independent, model-run test of the fix, 5 of 9 commits failed at about 5 Mbit/s for each node, and none of 9 at 5.6 or more.
+Three followed a node's timeout, after which it is unreachable until it answers a whole frame. `core/large_commit_fails_above_stated_bandwidth` shows that.

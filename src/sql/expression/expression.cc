@@ -229,9 +229,12 @@ bool IsSimpleCondition(const Expression& expression) {
     case kDateArithmetic:
     case kConcatenation:
       return false;
+    case kCast:
+      // A date can exceed the range of a timestamp.
+      return CastContext{expression.detail} == CastContext::kImplicit &&
+             expression.operands[0].type.id != TypeId::kDate && IsSimpleCondition(expression.operands[0]);
     default:
-      return (expression.kind != kCast || CastContext{expression.detail} == CastContext::kImplicit) &&
-             std::ranges::all_of(expression.operands, IsSimpleCondition);
+      return std::ranges::all_of(expression.operands, IsSimpleCondition);
   }
 }
 

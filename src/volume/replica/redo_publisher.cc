@@ -5,8 +5,6 @@
 #include <algorithm>
 
 #include "protocol/append_frame.h"
-#include "rpc/rpc_client.h"
-#include "runtime/connect_error.h"
 #include "runtime/fiber.h"
 
 namespace hexad::volume {
@@ -43,22 +41,7 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
     tree_.RemoveMember(member, GetTime());
   }
   spdlog::warn("replica {:?} detached: {}", request.replica(), GetMessage(status));
-  CheckForReplicaExit(request);
   return absl::OkStatus();
-}
-
-void RedoPublisher::CheckForReplicaExit(const pb::OpenRedoStream& request) {
-  if (request.forwarder_address().empty()) return;
-  // An exiting process closes its connections and its listener one after another.
-  Sleep(state_.options.heartbeat_period);
-  const TimePoint check_time = GetTime();
-  RpcClient client(state_.environment.GetNetwork(), *EventLoop::GetCurrent(), request.forwarder_address());
-  const absl::StatusOr<pb::ServerStatus> status =
-      client.Call<pb::ServerStatus>(pb::ServerStatusRequest(), check_time + state_.options.heartbeat_period);
-  if (!HasConnectError(status.status(), ConnectError::kRefused)) return;
-  const std::scoped_lock lock(mutex_);
-  Replica& replica = replicas_[request.replica()];
-  replica.has_exited = replica.report_time < check_time;
 }
 
 pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& request) {
@@ -69,7 +52,6 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
   replica.site = request.site();
   replica.oldest_snapshot = Lsn();
   replica.report_time = GetTime();
-  replica.has_exited = false;
   backlog_.SetIsNeeded(true);
   const Lsn durable_lsn = state_.durable_lsn.GetLsn();
   const Lsn position = Lsn::FromValue(request.position());
@@ -127,7 +109,6 @@ absl::Status RedoPublisher::ReceiveReports(Channel& channel, ForwardingTree::Mem
     replica.position = member.position;
     replica.oldest_snapshot = Lsn::FromValue(report.oldest_snapshot());
     replica.report_time = now;
-    replica.has_exited = false;
     replica.forwarder = member.source == nullptr ? "" : member.source->request.replica();
     if (report.previous_position() == report.position()) continue;
     if (const auto complete_time = backlog_.FindArrivalTime(Lsn::FromValue(report.previous_position()))) {
@@ -145,10 +126,7 @@ Lsn RedoPublisher::GetOldestSnapshot() const {
   const std::scoped_lock lock(mutex_);
   Lsn oldest_snapshot = Lsn::GetMax();
   for (const auto& [name, replica] : replicas_) {
-    if (IsRecent(replica, now) ||
-        (!replica.has_exited && now - replica.report_time < state_.options.max_snapshot_age)) {
-      oldest_snapshot = std::min(oldest_snapshot, replica.oldest_snapshot);
-    }
+    if (IsRecent(replica, now)) oldest_snapshot = std::min(oldest_snapshot, replica.oldest_snapshot);
   }
   return oldest_snapshot;
 }

@@ -26,8 +26,7 @@ class RedoPublisher {
   // Ends each replica's stream at its next report.
   void StopStreams() { is_stopped_ = true; }
 
-  // The oldest snapshot of any replica that may still use it, or Lsn::GetMax(). A silent replica keeps its snapshots
-  // for `max_snapshot_age`, unless its process has evidently ended.
+  // The oldest snapshot of any replica heard from recently, or Lsn::GetMax().
   [[nodiscard]] Lsn GetOldestSnapshot() const;
   // A recent replica, if possible one that survives the loss of this site, and the same one for as long as it
   // qualifies. Empty if there is none.
@@ -40,8 +39,6 @@ class RedoPublisher {
     Lsn position;
     Lsn oldest_snapshot;
     TimePoint report_time;
-    // Its address has refused a connection since `report_time`.
-    bool has_exited = false;
     LatencyWindow lags;
     std::string forwarder;
   };
@@ -50,8 +47,6 @@ class RedoPublisher {
   // Sends redo or names a forwarder, as `member.source` says, until the stream fails.
   absl::Status SendFrames(Channel& channel, const ForwardingTree::Member& member, Event& source_changed);
   absl::Status ReceiveReports(Channel& channel, ForwardingTree::Member& member);
-  // Follows the end of the replica's stream. Suspends.
-  void CheckForReplicaExit(const pb::OpenRedoStream& request);
   [[nodiscard]] Duration ComputeLag(Lsn position) const;
   [[nodiscard]] bool IsRecent(const Replica& replica, TimePoint now) const;
 

@@ -99,6 +99,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     const QuorumRule& rule = route->rule;
     MemberSet answering = 0;
     MemberSet stalled = 0;
+    bool has_held_space_pressure = false;
     SpaceShortage shortage;
     SpaceShortage projected_shortage;
     SpaceShortage released_shortage;
@@ -114,6 +115,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
         shortage.AddMember(rule, member, node_health.space_level);
         projected_shortage.AddMember(rule, member, node_health.projected_space_level);
         released_shortage.AddMember(rule, member, node_health.released_space_level);
+        has_held_space_pressure |= node_health.projected_space_level > node_health.released_space_level;
       } else if ((rule.GetVoters() & member) != 0) {
         unreachable_nodes[node->index] = node;
         if (exists && node_health.silent_since > extended_silence_start) stalled |= member;
@@ -123,6 +125,8 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     released_level = std::max(released_level, EvaluateSpace(rule, answering, released_shortage));
     if (!CanAcceptWrites(rule, answering, stalled)) {
       availability.blocked_segments.push_back(route->segment);
+      // The repair may need the space of any member, also of a learner.
+      availability.needs_held_space |= has_held_space_pressure;
       availability.is_isolated |= !rule.IsReadQuorum(answering);
     } else if (const pb::SpaceLevel level = EvaluateSpace(rule, answering, shortage); level != pb::SPACE_SUFFICIENT) {
       availability.space_level = std::max(availability.space_level, level);
@@ -136,7 +140,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     if (node != nullptr) availability.site_silence.RecordSilence(node->site, health[node->index].silent_since);
   }
   availability.unreachable_nodes = ListNames(unreachable_nodes);
-  availability.needs_held_space = projected_level > released_level && availability.blocked_segments.empty();
+  availability.needs_held_space |= projected_level > released_level && availability.blocked_segments.empty();
   availability.full_nodes = ListNames(full_nodes);
   return availability;
 }

@@ -1,5 +1,5 @@
-// A replica behind a slow link keeps advancing, and the writer reports its lag meanwhile. A silent one keeps its
-// snapshots.
+// A replica behind a slow link keeps advancing, and the writer reports its lag meanwhile. A silent one releases its
+// read point.
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -91,14 +91,14 @@ TEST_F(ReplicaProgressTest, SlowLinkOfAnyOfTwoReplicasStopsNeither) {
   });
 }
 
-TEST_F(ReplicaProgressTest, PausedReplicaHoldsTheReadPointForMaxSnapshotAge) {
+TEST_F(ReplicaProgressTest, PausedReplicaReleasesTheReadPointWithinMaxSnapshotAge) {
   RunTest({"b"}, [&] {
     Sleep(1s);
     engines_.back().GetMachine().Pause();
     const Lsn snapshot = CommitAfterSnapshot();
-    Sleep(kMaxSnapshotAge - 1s);
+    Sleep(100ms);
     EXPECT_LE(FetchMinReadPoint(), snapshot);
-    Sleep(2s);
+    Sleep(kMaxSnapshotAge);
     EXPECT_GT(FetchMinReadPoint(), snapshot);
   });
 }

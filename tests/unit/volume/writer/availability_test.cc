@@ -66,6 +66,13 @@ TEST_F(AvailabilityTest, NeedsHeldSpaceOnlyIfReleasingItAvertsARefusal) {
   EXPECT_TRUE(Evaluate(kSixCopies).needs_held_space);
 }
 
+TEST_F(AvailabilityTest, BlockedSegmentNeedsHeldSpaceOfOneMember) {
+  health_[4].silent_since = health_[8].silent_since = health_[9].silent_since = kRefused;
+  EXPECT_FALSE(Evaluate(kSixCopies).needs_held_space);
+  health_[0].projected_space_level = pb::SPACE_LOW;
+  EXPECT_TRUE(Evaluate(kSixCopies).needs_held_space);
+}
+
 TEST_F(AvailabilityTest, LogOnlyVotersHideAStallButNotADeadNode) {
   health_[8].silent_since = health_[9].silent_since = kRecently;
   health_[4].silent_since = kRecently;
