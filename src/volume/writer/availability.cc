@@ -110,12 +110,13 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
       const NodeHealth& node_health = health[node->index];
       const bool exists = (node_health.incarnation == 0 || node_health.incarnation == copy.incarnation()) &&
                           (unusable_members[route->segment] & member) == 0;
+      has_held_space_pressure |= node_health.silent_since == kNoDeadline &&
+                                 node_health.projected_space_level > node_health.released_space_level;
       if (exists && node_health.silent_since == kNoDeadline) {
         answering |= member;
         shortage.AddMember(rule, member, node_health.space_level);
         projected_shortage.AddMember(rule, member, node_health.projected_space_level);
         released_shortage.AddMember(rule, member, node_health.released_space_level);
-        has_held_space_pressure |= node_health.projected_space_level > node_health.released_space_level;
       } else if ((rule.GetVoters() & member) != 0) {
         unreachable_nodes[node->index] = node;
         if (exists && node_health.silent_since > extended_silence_start) stalled |= member;
