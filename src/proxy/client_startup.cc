@@ -1,6 +1,5 @@
 #include "proxy/client_startup.h"
 
-#include <optional>
 #include <utility>
 
 #include "runtime/check.h"
@@ -46,13 +45,13 @@ absl::StatusOr<ClientStartup> ReadClientStartup(Stream& stream, server::LoginThr
   ClientStartup startup;
   startup.client.set_address(stream.GetPeerAddress());
   TimePoint deadline = GetTime() + options.startup_timeout;
-  std::optional<server::LoginThrottle::PendingStartup> pending_startup;
   bool has_refused_gss = false;
   while (true) {
     HEXAD_ASSIGN_OR_RETURN(startup.packet, ReadPacket(stream, deadline));
     const uint32_t code = GetField(startup.packet, 1);
     if (code == server::kSslRequestCode && !startup.client.is_encrypted()) {
-      deadline = GetTime() + options.startup_timeout + pending_startup.emplace(throttle).GetTimeoutExtension();
+      const server::LoginThrottle::Slot login_slot(throttle);
+      deadline += login_slot.GetWaitDuration();
       HEXAD_RETURN_IF_ERROR(stream.Write("S", deadline));
       HEXAD_ASSIGN_OR_RETURN(*startup.client.mutable_channel_binding(), stream.AcceptTls(deadline));
       startup.client.set_is_encrypted(true);

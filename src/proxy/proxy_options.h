@@ -26,10 +26,10 @@ struct ProxyOptions {
   size_t client_descriptor_count = SIZE_MAX;
   size_t max_stack_count = SIZE_MAX;
 
-  // See server::LoginThrottle::PendingStartup. These only extend `startup_timeout`: the server admits the logins.
+  // See server::LoginThrottle. Here a slot covers only the TLS handshake.
   size_t max_concurrent_logins = 256;
   Duration login_slot_timeout = 500ms;
-  // Bounds the time from accepting a connection to its request for TLS, and from its admission to its startup packet.
+  // Bounds the time from accepting a connection to its startup packet, excluding its wait for a login slot.
   Duration startup_timeout = 10s;
   // How long a login waits for a server with the role that it needs, before it gets 57P03.
   Duration server_wait_timeout = 30s;

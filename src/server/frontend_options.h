@@ -28,8 +28,7 @@ struct FrontendOptions {
   // See LoginThrottle.
   size_t max_concurrent_logins = 256;
   Duration login_slot_timeout = 2s;
-  // Bounds the time from accepting a connection to its request for TLS, from that to its startup packet, and from its
-  // admission to the end of its login.
+  // Bounds the time from accepting a connection to the end of its login, excluding its wait for a login slot.
   Duration authentication_timeout = 10s;
   // How long a closing connection waits for its client to read the last messages.
   Duration close_timeout = 2s;

@@ -66,7 +66,6 @@ std::variant<Login, CancelKey> Handshake::Run(const std::optional<ProxiedOrigin>
       SendOutput();
     } else {
       Login login = ParseStartupPacket(code, fields);
-      if (pending_startup_) WaitForAdmission();
       Authenticate(login, origin.has_value());
       CheckDatabaseName(login.database);
       login.stays_read_only = origin && origin->stays_read_only;
@@ -96,18 +95,14 @@ std::string_view Handshake::ReadMessage(Framing framing) {
 
 void Handshake::SendOutput() { ThrowIfFailed(stream_.Write(std::exchange(output_, {}), deadline_)); }
 
-void Handshake::WaitForAdmission() {
-  pending_startup_.reset();
-  login_slot_.emplace(throttle_);
-  deadline_ = GetTime() + options_.authentication_timeout;
-}
+void Handshake::WaitForAdmission() { deadline_ += login_slot_.emplace(throttle_).GetWaitDuration(); }
 
 void Handshake::StartTls() {
   // Bytes that arrived before the handshake would otherwise be read as if TLS had protected them.
   if (!reader_.GetBufferedBytes().empty()) {
     throw engine::Error(sql_state::kProtocolViolation, "received unencrypted data after the SSL request");
   }
-  deadline_ = GetTime() + options_.authentication_timeout + pending_startup_.emplace(throttle_).GetTimeoutExtension();
+  WaitForAdmission();
   output_ = "S";
   SendOutput();
   absl::StatusOr<std::string> channel_binding = stream_.AcceptTls(deadline_);

@@ -66,7 +66,6 @@ class Handshake {
   const FrontendOptions& options_;
   const std::atomic<bool>& is_switching_over_;
   LoginThrottle& throttle_;
-  std::optional<LoginThrottle::PendingStartup> pending_startup_;
   std::optional<LoginThrottle::Slot> login_slot_;
   TimePoint deadline_;
 

@@ -1,27 +1,30 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
+#include <deque>
+#include <mutex>
 
 #include "runtime/event_loop.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::server {
 
-// Admits TLS logins a few at a time, in order of arrival. Thousands that ran at once would all advance at the same slow
-// pace, and miss their deadline together. Thread-safe.
+// Admits TLS logins a few at a time. Thousands that ran at once would all advance at the same slow pace, and miss their
+// deadline together. Released slots go alternately to the oldest waiter, so that none starves, and to the newest, so
+// that a backlog of stalled clients delays a cancel request over TLS by only one slot timeout. Thread-safe.
 class LoginThrottle {
  public:
   // A login that makes no progress for `slot_timeout` continues, but no longer holds back the next.
-  LoginThrottle(size_t slot_count, Duration slot_timeout)
-      : slots_(slot_count), slot_count_(slot_count), slot_timeout_(slot_timeout) {}
+  LoginThrottle(size_t slot_count, Duration slot_timeout) : free_slot_count_(slot_count), slot_timeout_(slot_timeout) {}
 
   // It belongs to the loop that constructs it.
   class Slot {
    public:
     // Suspends.
     explicit Slot(LoginThrottle& throttle) : throttle_(throttle) {
-      throttle_.slots_.Acquire();
+      const TimePoint start_time = loop_.GetClock().GetTime();
+      throttle_.AcquireSlot();
+      wait_duration_ = loop_.GetClock().GetTime() - start_time;
       StartTimer();
     }
     ~Slot() {
@@ -30,6 +33,9 @@ class LoginThrottle {
     }
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;
+
+    // The time in the queue, which does not count towards the login's timeout.
+    [[nodiscard]] Duration GetWaitDuration() const { return wait_duration_; }
 
     void RecordProgress() {
       loop_.CancelTimer(timer_);
@@ -42,39 +48,50 @@ class LoginThrottle {
     }
 
     void Release() {
-      if (is_held_) throttle_.slots_.Release();
+      if (is_held_) throttle_.ReleaseSlot();
       is_held_ = false;
     }
 
     LoginThrottle& throttle_;
     EventLoop& loop_ = *EventLoop::GetCurrent();
     EventLoop::TimerId timer_ = 0;
+    Duration wait_duration_{};
     bool is_held_ = true;
   };
 
-  // A connection from its SSLRequest to its first encrypted packet. That may be a cancel request, so it takes no slot.
-  // Instead its timeout is extended by `slot_timeout` for each `slot_count` such connections that precede it.
-  class PendingStartup {
-   public:
-    explicit PendingStartup(LoginThrottle& throttle)
-        : throttle_(throttle), preceding_count_(throttle.pending_startup_count_++) {}
-    ~PendingStartup() { --throttle_.pending_startup_count_; }
-    PendingStartup(const PendingStartup&) = delete;
-    PendingStartup& operator=(const PendingStartup&) = delete;
-
-    [[nodiscard]] Duration GetTimeoutExtension() const {
-      return throttle_.slot_timeout_ * static_cast<Duration::rep>(preceding_count_ / throttle_.slot_count_);
-    }
-
-   private:
-    LoginThrottle& throttle_;
-    const size_t preceding_count_;
-  };
-
  private:
-  Semaphore slots_;
-  std::atomic<size_t> pending_startup_count_ = 0;
-  const size_t slot_count_;
+  // Suspends.
+  void AcquireSlot() {
+    Event granted;
+    {
+      const std::scoped_lock lock(mutex_);
+      if (free_slot_count_ > 0) {
+        --free_slot_count_;
+        return;
+      }
+      waiters_.push_back(&granted);
+    }
+    granted.Wait();
+  }
+
+  void ReleaseSlot() {
+    std::unique_lock lock(mutex_);
+    if (waiters_.empty()) {
+      ++free_slot_count_;
+      return;
+    }
+    Event* const granted = is_newest_next_ ? waiters_.back() : waiters_.front();
+    is_newest_next_ ? waiters_.pop_back() : waiters_.pop_front();
+    is_newest_next_ = !is_newest_next_;
+    lock.unlock();
+    granted->Notify();
+  }
+
+  std::mutex mutex_;
+  size_t free_slot_count_;
+  // In order of arrival. Empty unless `free_slot_count_` is zero.
+  std::deque<Event*> waiters_;
+  bool is_newest_next_ = false;
   const Duration slot_timeout_;
 };
 
