@@ -7,7 +7,7 @@
 **Cause.** Only named statements and portals were charged.
 
 **Fix.** A session charges its unnamed statement's tree before planning, which may wait for a table lock, and its plan afterwards, also when
-either is rebuilt. The charge ends with the next unnamed statement or with the transaction. A large named statement's tree is likewise charged
+either is rebuilt. The charge [ends with the statement](bug_unnamed_charge_outlives_statement.md). A large named statement's tree is likewise charged
 before planning. `work_memory` would refuse large INSERTs, so the quota is a separate one of `total_work_memory` bytes, and one statement is
 charged at most all of it. The parser still allocates before the size is known, for one statement on each thread.
 

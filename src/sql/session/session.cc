@@ -79,7 +79,7 @@ class SqlSession final : public Session {
                  .portals = portals_},
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
-        unnamed_statement_charge_(shared.unnamed_statement_quota),
+        unnamed_statement_memory_(shared.options.total_work_memory_bytes, shared.unnamed_statement_quota),
         registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {}
 
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
@@ -117,16 +117,13 @@ class SqlSession final : public Session {
   std::shared_ptr<PreparedStatement> Prepare(std::string_view name, std::shared_ptr<const ParsedStatement> syntax,
                                              std::span<const TypeId> parameter_types) override {
     if (!name.empty()) CheckNewStatementName(name);
-    auto statement = std::make_shared<SessionStatement>(retained_memory_);
+    auto statement = std::make_shared<SessionStatement>(retained_memory_, unnamed_statement_memory_);
     statement->syntax = std::move(syntax);
     statement->parameter_types.assign(parameter_types.begin(), parameter_types.end());
-    absl::Cleanup release_charge = [&] {
-      if (name.empty()) SetUnnamedStatementBytes(0);
-    };
     // Planning may wait for a table lock, so the tree is charged first.
     const size_t syntax_bytes = statement->syntax == nullptr ? 0 : statement->syntax->GetMemoryBytes();
     if (name.empty()) {
-      SetUnnamedStatementBytes(syntax_bytes);
+      statement->unnamed_share.SetBytes(syntax_bytes);
     } else if (syntax_bytes > RetainedMemory::kExemptBytes) {
       statement->memory_share.SetBytes(syntax_bytes);
     }
@@ -145,7 +142,6 @@ class SqlSession final : public Session {
       if (statement->plan != nullptr) statement->charged_plan_bytes = statement->plan->memory_bytes;
       named_statements_.emplace(std::string(name), statement);
     }
-    std::move(release_charge).Cancel();
     return statement;
   }
 
@@ -307,23 +303,13 @@ class SqlSession final : public Session {
     return plan != nullptr && plan->can_defer_locks;
   }
 
-  // Throws 53200. The charge is at most the whole quota, so a statement of any size can run while no other is charged.
-  void SetUnnamedStatementBytes(size_t byte_count) {
-    const size_t excess_bytes = byte_count - std::min(byte_count, RetainedMemory::kExemptBytes);
-    unnamed_statement_charge_.SetBytes(std::min(excess_bytes, context_.database_options.total_work_memory_bytes));
-    unnamed_statement_bytes_ = byte_count;
-  }
-
-  // Raises the charge to cover `statement`, unless that is named. Throws 53200.
-  void ChargeUnnamedStatement(const SessionStatement& statement) {
-    if (statement.memory_share.GetBytes() > 0) return;
-    SetUnnamedStatementBytes(std::max(unnamed_statement_bytes_, statement.GetMemoryBytes()));
+  // Does nothing if `statement` is named. Throws 53200.
+  static void ChargeUnnamedStatement(SessionStatement& statement) {
+    if (statement.memory_share.GetBytes() == 0) statement.unnamed_share.SetBytes(statement.GetMemoryBytes());
   }
 
   void TrimUnnamedStatementIfIdle() {
-    if (block_.GetStatus() != TransactionStatus::kIdle) return;
-    trimmer_.TrimUnnamedStatement();
-    SetUnnamedStatementBytes(0);
+    if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
   }
 
   bool PrefetchKey(const Plan& plan, const Index& index) {
@@ -640,9 +626,7 @@ class SqlSession final : public Session {
   ExecutionContext context_;
   Parser parser_;
   RetainedMemory retained_memory_;
-  // For the tree and plan of the unnamed statement, until it is replaced or its transaction ends.
-  engine::MemoryCharge unnamed_statement_charge_;
-  size_t unnamed_statement_bytes_ = 0;
+  UnnamedStatementMemory unnamed_statement_memory_;
   StatementTrimmer trimmer_;
   TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;

@@ -51,8 +51,7 @@ void StatementTrimmer::CountScratch(const std::shared_ptr<SessionStatement>& sta
 }
 
 void StatementTrimmer::RecordUnnamedStatement(const std::shared_ptr<SessionStatement>& statement) {
-  if (statement->syntax != nullptr && statement->GetMemoryBytes() > kMaxIdleUnnamedBytes &&
-      IsDataStatement(*statement->syntax)) {
+  if (statement->syntax != nullptr && statement->GetMemoryBytes() > kMaxIdleUnnamedBytes) {
     large_unnamed_statement_ = statement;
   }
 }
@@ -60,6 +59,8 @@ void StatementTrimmer::RecordUnnamedStatement(const std::shared_ptr<SessionState
 void StatementTrimmer::TrimUnnamedStatement() {
   const std::shared_ptr<SessionStatement> statement = large_unnamed_statement_.lock();
   if (statement == nullptr || statement->syntax == nullptr) return;
+  statement->unnamed_share.SetBytes(0);
+  if (!IsDataStatement(*statement->syntax)) return;
   DiscardPlan(*statement);
   statement->discarded_text = statement->syntax->GetQueryText();
   statement->syntax.reset();

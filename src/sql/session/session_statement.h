@@ -8,12 +8,14 @@
 
 #include "sql/session.h"
 #include "sql/session/retained_memory.h"
+#include "sql/session/unnamed_statement_memory.h"
 #include "sql/statements/plan.h"
 
 namespace hexad::sql {
 
 struct SessionStatement final : PreparedStatement {
-  explicit SessionStatement(RetainedMemory& memory) : memory_share(memory) {}
+  SessionStatement(RetainedMemory& memory, UnnamedStatementMemory& unnamed_memory)
+      : memory_share(memory), unnamed_share(unnamed_memory) {}
 
   [[nodiscard]] std::span<const TypeId> GetParameterTypes() const override { return parameter_types; }
   [[nodiscard]] bool ReturnsRows() const override { return returns_rows; }
@@ -39,6 +41,8 @@ struct SessionStatement final : PreparedStatement {
   // Empty for the unnamed statement. `charged_plan_bytes` of it are for the plan, even while that is discarded.
   RetainedMemory::Share memory_share;
   size_t charged_plan_bytes = 0;
+  // Empty for a named statement.
+  UnnamedStatementMemory::Share unnamed_share;
 
   // These stay the same when the statement is planned again.
   std::vector<TypeId> parameter_types;
@@ -58,7 +62,7 @@ class StatementTrimmer {
     if (scratch_bytes > statement->counted_scratch_bytes + kUncountedBytes) CountScratch(statement, scratch_bytes);
   }
   void RecordUnnamedStatement(const std::shared_ptr<SessionStatement>& statement);
-  // No portal is open. Leaves only the text of a large unnamed statement.
+  // No portal is open. Releases the charge of a large unnamed statement, and leaves only the text of a data statement.
   void TrimUnnamedStatement();
 
  private:
