@@ -7,6 +7,7 @@
 #include "runtime/fiber.h"
 #include "runtime/poll_delay.h"
 #include "runtime/probe.h"
+#include "runtime/tcp_options.h"
 
 namespace hexad {
 namespace {
@@ -18,6 +19,11 @@ constexpr size_t kFramesPerYield = 32;
 }  // namespace
 
 absl::Status SessionLink::Run() {
+  // The receive window of a busy peer may stay closed for as long as that peer may be silent.
+  if (auto* const tcp_options = dynamic_cast<TcpOptions*>(&channel_.GetStream());
+      tcp_options != nullptr && options_.is_peer_alive) {
+    tcp_options->SetUserTimeout(kExtendedSilenceTimeout);
+  }
   Event sender_finished;
   Spawn([&] {
     SendBatches();

@@ -17,6 +17,7 @@
 #include "runtime/input_offsets.h"
 #include "runtime/system/socket.h"
 #include "runtime/system/tls_session.h"
+#include "runtime/tcp_options.h"
 
 namespace hexad {
 namespace {
@@ -56,7 +57,7 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
   return descriptor;
 }
 
-class TcpStream final : public Stream, public InputOffsets, public ReadBoundaries {
+class TcpStream final : public Stream, public InputOffsets, public ReadBoundaries, public TcpOptions {
  public:
   TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context,
             const Authenticator& authenticator)
@@ -121,6 +122,11 @@ class TcpStream final : public Stream, public InputOffsets, public ReadBoundarie
       return Duration::zero();
     }
     return info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2 ? info.tcpi_last_ack_recv * 1ms : 0ms;
+  }
+
+  void SetUserTimeout(Duration timeout) override {
+    const auto timeout_ms = static_cast<int>(timeout / 1ms);
+    setsockopt(socket_.GetDescriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
   }
 
   [[nodiscard]] size_t CountUnreadBytes() const override {

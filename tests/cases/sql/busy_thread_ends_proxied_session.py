@@ -15,10 +15,9 @@ from psycopg.conninfo import conninfo_to_dict
 from harness import Connection, Fault, run_case
 
 SETTINGS = ["server.max_spin_duration=0us", "storage.max_spin_duration=0us"]
-STALL_DURATION_S = 16
 SESSION_COUNT = 40
-# The second size fills the links' receive buffers.
-PADDING_SIZES = (0, 250_000)
+# The second padding size fills the links' receive buffers, for longer than the default TCP_USER_TIMEOUT of 30 s.
+STALL_DURATION_S_BY_PADDING_SIZE = {0: 16, 250_000: 40}
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_ALL = 0x40000000
 
@@ -46,11 +45,11 @@ def stall_session_threads(pid):
 def check_sessions_survive(cluster, is_control):
     options = conninfo_to_dict(cluster.run_command("local", "dsn", "--proxy"))
     sessions = [Connection(options) for _ in range(SESSION_COUNT)]
-    for padding_size in PADDING_SIZES:
+    for padding_size, stall_duration_s in STALL_DURATION_S_BY_PADDING_SIZE.items():
         with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as executor:
             with contextlib.nullcontext() if is_control else stall_session_threads(cluster.get_pid()):
                 results = [executor.submit(session.run_query, "SELECT 1" + " " * padding_size) for session in sessions]
-                time.sleep(STALL_DURATION_S)
+                time.sleep(stall_duration_s)
         if failed_count := sum(result.exception() is not None for result in results):
             raise Fault("a reply in every session", f"failed_count={failed_count} with padding_size={padding_size}")
 
