@@ -16,6 +16,10 @@ constexpr uint64_t kReachabilityCheckInterval = 4;
 constexpr size_t kMinBlockingInputBytes = size_t{4} << 10;
 // A client is probed once this many consecutive checks have found such input.
 constexpr uint64_t kBlockedChecksBeforeProbe = 3;
+// If a loop has been idle more recently than this, its unfinished commits are considered to be waiting.
+constexpr Duration kMinComputingBusyPeriod = 10ms;
+// The disconnection checks for which a commit on a continuously busy loop defers a cancellation.
+constexpr size_t kMaxDeferringCheckCount = 10;
 
 }  // namespace
 
@@ -97,10 +101,20 @@ bool Connection::ServeSession(absl::FunctionRef<bool()> should_move) {
   return false;
 }
 
+void Connection::StopDeferringCancellationIfWaiting(bool has_progressed) {
+  same_message_check_count_ = has_progressed ? 0 : same_message_check_count_ + 1;
+  if (has_progressed || channel_.IsIdle()) return;
+  // A commit that only yields keeps its loop busy. So may other sessions, while the commit waits.
+  if (EventLoop::GetCurrent()->GetLoad(GetTime()).busy_period < kMinComputingBusyPeriod ||
+      same_message_check_count_ >= kMaxDeferringCheckCount) {
+    channel_.StopDeferringCancellation();
+  }
+}
+
 void Connection::CloseIfDisconnected() {
-  channel_.StopDeferringCancellation();
   const uint64_t message_count = channel_.GetReceivedMessageCount();
   const bool has_progressed = std::exchange(checked_message_count_, message_count) != message_count;
+  StopDeferringCancellationIfWaiting(has_progressed);
   // A busy session's progress proves nothing: its messages may have arrived long ago.
   if (has_progressed && channel_.IsIdle()) {
     unchanged_check_count_ = 0;

@@ -89,6 +89,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   friend class ConnectionRegistry;
 
   void OpenSession();
+  // `has_progressed` is true if a message was received since the previous disconnection check.
+  void StopDeferringCancellationIfWaiting(bool has_progressed);
   void CloseSession();
   void StartSender();
   // Returns false if the connection was closed meanwhile. Suspends.
@@ -118,6 +120,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   uint64_t unchanged_check_count_ = 0;
   // The latest consecutive calls at which the session was busy and its input was backed up.
   uint64_t blocked_check_count_ = 0;
+  // Consecutive checks since the last one that found a newly received message.
+  size_t same_message_check_count_ = 0;
   ConditionVariable sender_finished_;
 };
 
