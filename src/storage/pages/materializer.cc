@@ -209,8 +209,10 @@ bool Materializer::IsOverloaded() const {
 }
 
 bool Materializer::IsBacklogAtDiskLimit() const {
-  return backlog_.materializable_bytes > 0 &&
-         !store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, kBacklogSpaceFactor * backlog_.materializable_bytes);
+  // Held redo needs that space later. But blocked commits or a recovery may be waiting for this node's chunks.
+  const uint64_t bytes =
+      backlog_.materializable_bytes + (store_.GetEpochs().IsVolumeCommitting() ? backlog_.held_bytes : 0);
+  return bytes > 0 && !store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, kBacklogSpaceFactor * bytes);
 }
 
 void Materializer::RunJobs() {

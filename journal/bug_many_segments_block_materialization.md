@@ -1,0 +1,14 @@
+# A returning node with several segments stayed exhausted
+
+**Found by** an independent, model-run test of the fixes for small disks.
+
+**Symptom.** A node that caught up under load, while a snapshot was open, kept 370 MiB of WAL on a disk of 400 MiB after both had ended.
+
+**Cause.** It fetched held redo down to half a reserve. Live chunks of every segment were in the oldest WAL file, so no step could free it.
+
+**Fix.** While commits run, held redo counts toward the limit at which fetching stops. Nothing is dropped, and a node for which commits or a
+recovery wait fetches as before.
+
+**Test.** The script of this name, which failed before.
+
+**Cost.** Such a node catches up only after the snapshot has ended.
