@@ -167,6 +167,18 @@ std::string DescribeUnknownState(const ClusterClient& client, const StatusReport
   return cause.empty() ? "" : "the cluster's state is unknown: " + cause;
 }
 
+// The nodes in the state "refusing", which includes those whose TLS handshake fails.
+ProcessList ListRefusingNodes(const ClusterConfig& config, const StatusReport& report) {
+  const auto& storage = report.surveyed_storage ? report.surveyed_storage : report.cluster;
+  ProcessList nodes;
+  if (!storage) return nodes;
+  for (const pb::ClusterStatus::Node& node : storage->nodes()) {
+    const ProcessConfig* process = node.state() == "refusing" ? config.FindProcess(node.name()) : nullptr;
+    if (process != nullptr) nodes.push_back(process);
+  }
+  return nodes;
+}
+
 void AddStatusCommand(CLI::App& app) {
   struct Options {
     bool print_json = false;
@@ -191,6 +203,7 @@ void AddStatusCommand(CLI::App& app) {
       }
       throw CommandError("{}", error);
     }
+    client.ProbeNodeCertificates(ListRefusingNodes(client.GetConfig(), report));
     if (const std::string errors = client.DescribeCertificateErrors(); !errors.empty()) {
       fmt::print(stderr, "warning: running processes are reported as down: {}\n", errors);
     }

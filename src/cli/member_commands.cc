@@ -59,6 +59,7 @@ std::string LockAndCheckMajority(ClusterClient& client, const ProcessConfig& mem
 }
 
 void ReplaceMember(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& member) {
+  cluster.CheckRequiredSecrets();
   CheckSiteNames(cluster, client);
   // Unlike the lock in etcd, this one has no timeout.
   std::optional<DirectoryLock> lock(std::in_place, cluster.GetAdminDirectory().path);

@@ -89,6 +89,7 @@ void FinishNodeAddition(const ClusterDirectory& cluster, ClusterClient& client, 
 
 ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
                          const std::string& site, const NodeOptions& options) {
+  cluster.CheckAuthorityKey();
   CheckLayout(cluster, client);
   ClusterDirectory extended_cluster = cluster.EditAndInitialize([&](const ClusterDirectory& current) {
     return current.AddProcess(ProcessKind::kStorage, CreateNodeTable(current.GetConfig(), name, site, options));
@@ -146,6 +147,7 @@ void WaitForNodeExit(ClusterClient& client, const ProcessConfig& node) {
 }
 
 void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
+  cluster.CheckRequiredSecrets();
   CheckLayout(cluster, client);
   const absl::Status status = client.GetStore().RemoveNode(node.name, GetTime() + kRequestTimeout);
   if (!absl::IsNotFound(status)) ThrowIfError(status, "remove " + node.name);
@@ -171,6 +173,7 @@ bool MatchesOptions(const ProcessConfig& node, const NodeOptions& options) {
 
 void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const NodeOptions& options) {
   const ProcessConfig& old_node = cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.name);
+  cluster.CheckRequiredSecrets();
   // An interrupted replacement has already added the new node.
   const bool is_resumed = cluster.GetConfig().FindProcess(options.new_name) != nullptr;
   const ClusterDirectory extended_cluster = is_resumed
@@ -187,6 +190,7 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
         new_node.name);
   }
   if (is_resumed && client.ListRunningStorageNodes({&new_node}).empty()) {
+    cluster.CheckAuthorityKey();
     CheckLayout(cluster, client);
     FinishNodeAddition(cluster.EditAndInitialize(), client, new_node.name);
   }

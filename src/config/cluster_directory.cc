@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 #include <openssl/err.h>
+#include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
@@ -66,14 +69,54 @@ bool MatchesPrivateKey(const X509& certificate, std::string_view key_pem) {
   return is_match;
 }
 
-// False also for a certificate that names no kind, has expired, or lacks its key. An empty `host` is not checked.
-bool HasSuitableCertificate(const ProcessDirectory& directory, HolderKind kind, const std::string& host) {
+// Returns the certificates of `pem` in the encoding in which they were generated.
+std::string NormalizeCertificates(std::string_view pem) {
+  const OpenSslPointer<BIO> output(BIO_new(BIO_s_mem()));
+  for (const auto& certificate : ParseCertificates(pem)) {
+    if (PEM_write_bio_X509(output.get(), certificate.get()) != 1) {
+      throw CommandError("cannot encode a certificate: {}", TakeOpenSslError());
+    }
+  }
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), &data);
+  return {data, size};
+}
+
+bool IsPostdated(std::string_view pem) {
+  const auto chain = ParseCertificates(pem);
+  return !chain.empty() && X509_cmp_current_time(X509_get0_notBefore(chain.front().get())) > 0;
+}
+
+// False also for a certificate that names no kind, is not valid now, or lacks its key. An empty `host` is not checked.
+bool HasSuitableCertificate(const ProcessDirectory& directory, std::string_view authority_pem, HolderKind kind,
+                            const std::string& host) {
   const std::string pem = TryReadFile(directory.GetCredentialsFile()).value_or("");
   const std::vector<OpenSslPointer<X509>> chain = ParseCertificates(pem);
-  if (chain.empty() || !IsSignedBy(pem, ReadFile(directory.GetCaFile()))) return false;
+  if (chain.empty() || !IsSignedBy(pem, authority_pem)) return false;
+  // If the authority is postdated too, the clock is behind, and a new certificate would not verify either.
+  if (IsPostdated(pem) && !IsPostdated(authority_pem)) return false;
   X509& certificate = *chain.front();
   return MatchesPrivateKey(certificate, pem) && X509_cmp_current_time(X509_get0_notAfter(&certificate)) > 0 &&
          ReadCertificateHolder(certificate).kind == kind && (host.empty() || MatchesHost(certificate, host));
+}
+
+// Replaces `file` atomically. Keeps its mode and, as far as this user may assign them, its owner and group.
+void RewriteFile(const Path& file, std::string_view contents) {
+  if (TryReadFile(file) == contents) return;
+  struct stat attributes{};
+  if (stat(file.c_str(), &attributes) != 0) ThrowIfError(MakeFileError(errno, "stat", file.string()), "save the file");
+  const Path pending_file = fmt::format("{}.pending.{}", file.string(), getpid());
+  WriteFile(pending_file, contents, attributes.st_mode & ALLPERMS);
+  if (lchown(pending_file.c_str(), attributes.st_uid, attributes.st_gid) != 0) {
+    std::ignore = lchown(pending_file.c_str(), geteuid(), attributes.st_gid);
+  }
+  std::error_code error;
+  fs::rename(pending_file, file, error);
+  if (error) {
+    fs::remove(pending_file);
+    throw CommandError("cannot write {}: {}", file.string(), error.message());
+  }
+  ThrowIfError(SyncDirectoryAt(file.parent_path()), "save " + file.string());
 }
 
 void CheckPasswordFile(const Path& file) {
@@ -126,8 +169,8 @@ ClusterDirectory ClusterDirectory::Load(const Path& location) {
 ClusterDirectory ClusterDirectory::Save(const Path& file, std::string text) {
   ClusterDirectory cluster(file, std::move(text));
   if (fs::exists(file)) {
-    // The file is the operator's, so a symbolic link and the mode are kept.
-    WriteFile(fs::canonical(file), cluster.text_, static_cast<mode_t>(fs::status(file).permissions()));
+    // The file is the operator's, so a symbolic link is kept.
+    RewriteFile(fs::canonical(file), cluster.text_);
   } else {
     WriteFile(file, cluster.text_);
   }
@@ -214,7 +257,10 @@ void ClusterDirectory::CheckAuthorityCertificate() const {
     const Path copy_file = GetProcessDirectory(process).GetCaFile();
     const std::string copy_pem = TryReadFile(copy_file).value_or("");
     if (copy_pem == pem) return;
-    if (!differing_file && IsSignedBy(copy_pem, copy_pem)) differing_file = copy_file;
+    if (!IsSignedBy(copy_pem, copy_pem)) continue;
+    // `pem` is the original, and the copy is a reformatted version of it.
+    if (NormalizeCertificates(copy_pem) == pem) return;
+    if (!differing_file) differing_file = copy_file;
   }
   if (differing_file) {
     throw CommandError("{} differs from {}: restore the admin directory of this cluster", file.string(),
@@ -228,8 +274,27 @@ void ClusterDirectory::CheckSecrets() const {
   CheckPasswordFile(admin_.GetStatusPasswordFile());
 }
 
+void ClusterDirectory::CheckAuthorityKey() const {
+  CheckAuthorityCertificate();
+  const auto authorities = ParseCertificates(ReadFile(admin_.GetCaFile()));
+  if (authorities.empty() || !MatchesPrivateKey(*authorities.front(), ReadFile(GetAuthorityFile()))) {
+    throw CommandError("{} is damaged: restore it from a backup", GetAuthorityFile().string());
+  }
+}
+
+void ClusterDirectory::CheckRequiredSecrets() const {
+  CheckSecrets();
+  const std::string authority_pem = ReadFile(admin_.GetCaFile());
+  const auto has_credentials = [&](const ProcessConfig& process) {
+    return HasSuitableCertificate(GetProcessDirectory(process), authority_pem, GetHolderKind(process.kind),
+                                  process.host);
+  };
+  if (!HasAdminCredentials() || !std::ranges::all_of(config_.processes, has_credentials)) CheckAuthorityKey();
+}
+
 bool ClusterDirectory::HasAdminCredentials() const {
-  return fs::exists(admin_.GetCaFile()) && HasSuitableCertificate(admin_, HolderKind::kOperator, "");
+  return fs::exists(admin_.GetCaFile()) &&
+         HasSuitableCertificate(admin_, ReadFile(admin_.GetCaFile()), HolderKind::kOperator, "");
 }
 
 void ClusterDirectory::RepairAdminCredentials() const {
@@ -261,7 +326,7 @@ ClusterDirectory ClusterDirectory::EditAndInitialize(
   const DirectoryLock lock(file_.parent_path());
   ClusterDirectory cluster = Load(file_);
   if (edit) {
-    cluster.CheckSecrets();
+    cluster.CheckRequiredSecrets();
     cluster = edit(cluster);
   }
   cluster.Initialize();
@@ -272,8 +337,9 @@ void ClusterDirectory::InitializeProcess(const ProcessConfig& process) const {
   const ProcessDirectory directory = GetProcessDirectory(process);
   fs::create_directories(directory.path);
   WriteFile(directory.GetConfigFile(), FormatProcessFile(process));
-  WriteFile(directory.GetCaFile(), ReadFile(admin_.GetCaFile()));
-  if (!HasSuitableCertificate(directory, GetHolderKind(process.kind), process.host)) {
+  const std::string authority_pem = ReadFile(admin_.GetCaFile());
+  WriteFile(directory.GetCaFile(), authority_pem);
+  if (!HasSuitableCertificate(directory, authority_pem, GetHolderKind(process.kind), process.host)) {
     IssueCredentials(&process);
   }
   if (process.kind == ProcessKind::kController) {

@@ -53,6 +53,11 @@ class ClusterDirectory {
   // controller's process file is valid.
   [[nodiscard]] std::optional<ClusterConfig> LoadGeneratedConfig() const;
 
+  // Throws unless admin/ca.key is the key of admin/ca.crt.
+  void CheckAuthorityKey() const;
+  // Throws if Initialize would refuse a file in admin/. Commands call it before they change etcd or the cluster file.
+  void CheckRequiredSecrets() const;
+
   // Creates what is missing and updates every process file. Keeps existing secrets, so it is safe to repeat.
   void Initialize() const;
   void InitializeProcess(const ProcessConfig& process) const;

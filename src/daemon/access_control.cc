@@ -6,7 +6,6 @@
 #include "metadata/revocations.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
-#include "runtime/system/openssl_support.h"
 
 namespace hexad {
 namespace {
@@ -15,13 +14,6 @@ namespace {
 constexpr std::chrono::seconds kMaxClockWait = 10s;
 
 int64_t GetUnixSeconds() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
-
-// Of the newest certificate of `holder_name`, in Unix seconds. 0 if its directory has none.
-int64_t ReadIssueTime(const ClusterDirectory& cluster, const std::string& holder_name) {
-  const ProcessDirectory directory{cluster.GetFile().parent_path() / holder_name};
-  const auto chain = ParseCertificates(TryReadFile(directory.GetCredentialsFile()).value_or(""));
-  return chain.empty() ? 0 : ReadCertificateHolder(*chain.front()).issue_unix_seconds;
-}
 
 }  // namespace
 
@@ -46,7 +38,8 @@ void StartAccessControl(Environment& environment, const ClusterConfig& config, m
 }
 
 void RevokeCertificates(const ClusterDirectory& cluster, ClusterClient& client, const std::string& holder_name) {
-  const int64_t unix_seconds = std::max(GetUnixSeconds(), ReadIssueTime(cluster, holder_name));
+  const ProcessDirectory directory{cluster.GetFile().parent_path() / holder_name};
+  const int64_t unix_seconds = std::max(GetUnixSeconds(), ReadIssueTime(directory.GetCredentialsFile()));
   if (const std::chrono::seconds skew(unix_seconds - GetUnixSeconds()); skew > kMaxClockWait) {
     throw CommandError(
         "cannot revoke the certificate of {}: it was issued {} s ahead of this host's clock, and a revocation covers "

@@ -16,6 +16,7 @@
 #include "runtime/host/progress.h"
 #include "runtime/http.h"
 #include "runtime/synchronization.h"
+#include "runtime/system/openssl_support.h"
 
 namespace hexad {
 namespace {
@@ -174,12 +175,28 @@ std::vector<std::string> ClusterClient::ListRunningStorageNodes(const ProcessLis
   return names;
 }
 
+void ClusterClient::ProbeNodeCertificates(const ProcessList& nodes) {
+  constexpr size_t kMaxConcurrentProbeCount = 64;
+  const TimePoint deadline = GetTime() + kStatusTimeout;
+  RunConcurrently(nodes.size(), kMaxConcurrentProbeCount, [&](size_t index) {
+    const auto status = GetRpcClient(*nodes[index]).Call<pb::NodeStatus>(pb::NodeStatusRequest(), deadline);
+    RecordRequestStatus(nodes[index]->GetAddress(), status.status());
+  });
+}
+
+void ClusterClient::SetInitialCredentials(const Path& file, int64_t issue_unix_seconds) {
+  credentials_file_ = file;
+  initial_issue_unix_seconds_ = issue_unix_seconds;
+}
+
 void ClusterClient::RecordRequestStatus(const std::string& address, const absl::Status& status) {
   // A failed handshake has the status code of any other connection error. A local cluster's processes share the
   // command's files, so there it means that the process is down, and another cluster has taken its address.
   const bool is_verification_error = !config_.is_local && absl::StrContains(status.message(), "TLS failed") &&
                                      absl::StrContains(status.message(), "certificate");
-  if (absl::IsPermissionDenied(status) || is_verification_error) {
+  const bool is_current_denial =
+      absl::IsPermissionDenied(status) && ReadIssueTime(credentials_file_) <= initial_issue_unix_seconds_;
+  if (is_current_denial || is_verification_error) {
     certificate_errors_[address] = status;
   } else {
     certificate_errors_.erase(address);
@@ -212,6 +229,11 @@ std::string ClusterClient::DescribeCertificateErrors() const {
       fmt::join(names, ", "), GetMessage(first_error));
 }
 
+int64_t ReadIssueTime(const Path& credentials_file) {
+  const auto chain = ParseCertificates(TryReadFile(credentials_file).value_or(""));
+  return chain.empty() ? 0 : ReadCertificateHolder(*chain.front()).issue_unix_seconds;
+}
+
 void WaitForPrecondition(const std::function<std::string()>& describe_problem) {
   const TimePoint deadline = GetTime() + kRequestTimeout;
   for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
@@ -232,8 +254,15 @@ const pb::ServerStatus* FindWriter(const std::vector<pb::ServerStatus>& statuses
 }
 
 void RunClientAction(const ClusterDirectory& cluster, const ClientAction& action) {
+  const Path credentials_file = cluster.GetAdminDirectory().GetCredentialsFile();
+  // Read before the environment loads the file, which another command may replace in between.
+  const int64_t issue_unix_seconds = ReadIssueTime(credentials_file);
   SystemEnvironment& environment = cluster.GetAdminDirectory().CreateEnvironment({.max_spin_duration = 0s});
-  environment.RunFiber([&] { action(cluster, *new ClusterClient(environment, cluster.GetConfig(), "")); });
+  environment.RunFiber([&] {
+    ClusterClient& client = *new ClusterClient(environment, cluster.GetConfig(), "");
+    client.SetInitialCredentials(credentials_file, issue_unix_seconds);
+    action(cluster, client);
+  });
 }
 
 }  // namespace hexad

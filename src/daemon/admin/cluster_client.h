@@ -61,7 +61,14 @@ class ClusterClient {
   // The names of those of `nodes` that reply, sorted.
   std::vector<std::string> ListRunningStorageNodes(const ProcessList& nodes);
 
-  // These two use the last status request to each server, controller and etcd member, and do not suspend.
+  // Sends a status request to each of the storage `nodes`, for DescribeCertificateErrors.
+  void ProbeNodeCertificates(const ProcessList& nodes);
+
+  // Denials are not reported while `file` holds a certificate issued after `issue_unix_seconds`: they concern its
+  // predecessor, and end once the environment has reloaded `file`. Does not suspend.
+  void SetInitialCredentials(const Path& file, int64_t issue_unix_seconds);
+
+  // These two use the last status request to each server, controller, etcd member and probed node, and do not suspend.
 
   // Why a process has denied it, as for a revoked certificate, and the remedy. Empty if none has.
   [[nodiscard]] std::string DescribeAccessDenial() const;
@@ -76,9 +83,14 @@ class ClusterClient {
   metadata::EtcdClient etcd_;
   metadata::ClusterStore store_;
   std::map<std::string, std::unique_ptr<RpcClient>> rpc_clients_;
+  Path credentials_file_;
+  int64_t initial_issue_unix_seconds_ = 0;
   // By address.
   std::map<std::string, absl::Status> certificate_errors_;
 };
+
+// Of the certificate in `credentials_file`, in Unix seconds. 0 if it has none.
+int64_t ReadIssueTime(const Path& credentials_file);
 
 // Suspends until `describe_problem` returns an empty string, and throws its result if that takes over kRequestTimeout.
 // For a precondition that an election, a starting process or one slow reply can briefly violate.

@@ -129,6 +129,11 @@ TEST_F(ClusterDirectoryTest, DamagedAuthorityKeyReplacesNoCredentials) {
   WriteFile(directory / "admin/ca.key", key);
   EXPECT_THAT([&] { cluster.RenewCertificates(kDefaultCertificateValidity); }, ThrowsCommandError("ca.key is damaged"));
   EXPECT_EQ(ReadFile(directory / "admin/credentials.pem"), credentials);
+
+  EXPECT_THAT([&] { cluster.CheckAuthorityKey(); }, ThrowsCommandError("ca.key is damaged"));
+  EXPECT_NO_THROW(cluster.CheckRequiredSecrets());
+  fs::remove_all(directory / "storage-a1");
+  EXPECT_THAT([&] { cluster.CheckRequiredSecrets(); }, ThrowsCommandError("ca.key is damaged"));
 }
 
 TEST_F(ClusterDirectoryTest, ReplacesExpiredCredentials) {
