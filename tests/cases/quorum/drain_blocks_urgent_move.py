@@ -5,6 +5,7 @@ Usage: drain_blocks_urgent_move.py BINARY [control]     (needs root, for tmpfs m
 The exhausted node may free its WAL, and is then only low. The control drains no node.
 """
 import subprocess
+import time
 
 from harness import Cluster, CommitClient, require_condition, run_case
 
@@ -28,6 +29,9 @@ def find_fault(is_control):
         cluster.mount_small_disks([full_node])
         cluster.load_rows(60)
         cluster.wait_for_materialization()
+        # Under two reserves, a node frees its spare WAL, which would otherwise end the shortage below.
+        cluster.fill_disk(full_node, available_mebibytes=150)
+        time.sleep(4)
         client = CommitClient(cluster)
         if not is_control:
             start_drain(cluster, drained_node)
