@@ -13,10 +13,12 @@ received. The writer counts neither state as silence. No commit is at risk, sinc
 no batch for 6 s still yields, so its links must carry a frame for each remote node in that time, and the chunks that
 those nodes fetch from their peers meanwhile. In the simulator, 450 KiB/s for each node was enough, and 250 KiB/s was not.
 
-**Test.** The script of this name, which failed before, and two `SlowLinkTest` scenarios.
+**Tests.** Two `SlowLinkTest` scenarios, each of which fails without its part of the fix.
 
 **Cost.** One new field in each of two messages, which release 0.2.0 ignores. If a commit
 needs a node whose link only trickles, writes are refused after 6 s instead of 1.5 s.
 
 **What remains.** In an independent, model-run test of the fix, 5 of 9 commits failed at about 5 Mbit/s for each node, and none of 9 at 5.6 or more.
-Three followed a node's timeout, after which it is unreachable until it answers a whole frame. `core/large_commit_fails_above_stated_bandwidth` shows that.
+TCP starves some connections for over 1.5 s there, and such a node stayed unreachable until it answered a whole frame. Now a report of arrival ends
+that too. The script of this name has 3.75 Mbit/s for each node. It then passed six of six runs, but with refusals of up to 1.4 s, so it is listed as a
+known issue that depends on a race.

@@ -22,7 +22,7 @@ CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob
 KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
-RACE_CASES = {"core/large_commit_fails_above_stated_bandwidth", "operator/restarted_node_loses_damage_report"}
+RACE_CASES = {"core/slow_link_blocks_large_commit", "operator/restarted_node_loses_damage_report"}
 TIMEOUT_S = 780
 
 

@@ -218,7 +218,10 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     last_answer_time_ = GetTime();
     if (answered_frame_count_ >= first_redo_frame_number_ && std::exchange(has_timed_out_, false)) MarkReachable();
   }
-  if (reply_.is_frame_arriving()) last_answer_time_ = GetTime();
+  if (reply_.is_frame_arriving()) {
+    last_answer_time_ = GetTime();
+    if (answered_frame_count_ + 1 >= first_redo_frame_number_ && std::exchange(has_timed_out_, false)) MarkReachable();
+  }
   held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
   const bool has_levels = reply_.has_held_space_levels();
   projected_space_level_.store(has_levels ? reply_.held_space_levels().projected() : reply_.space_level(),

@@ -105,7 +105,8 @@ class AppendStream {
   std::optional<EventLoop::TimerId> silence_timer_;
   bool has_logged_failure_ = false;
   // A frame went unanswered. A new connection proves little then, as its first messages are small, so the node stays
-  // unreachable until it answers the first redo frame, which carries any chunk that still lacks a quorum.
+  // unreachable until it answers, or is receiving, the first redo frame, which carries any chunk that still lacks a
+  // quorum.
   bool has_timed_out_ = false;
   uint64_t first_redo_frame_number_ = 0;
   bool is_connected_ = false;
