@@ -12,3 +12,6 @@ recovery wait fetches as before.
 **Test.** The script of this name, which failed before.
 
 **Cost.** Such a node catches up only after the snapshot has ended.
+
+With this change, `LowSpaceTest.FetchedRedoThatFillsTheDiskIsMaterializedAfterTheSnapshot` failed on 24 of 24 seeds: a quarter of a reserve was too little for
+the first steps. A node with a backlog of over one reserve therefore stops fetching at 7/8 reserve instead of 1/2, and all 24 pass.

@@ -89,7 +89,7 @@ int64_t DiskSpaceMonitor::GetUsableBytes(SpaceUse use) const {
 }
 
 SpaceUse DiskSpaceMonitor::GetCatchUpUse(SpaceUse use) const {
-  return backlog_bytes_ > reserve_bytes_ ? std::max(use, SpaceUse::kAppend) : use;
+  return backlog_bytes_ > reserve_bytes_ ? std::max(use, SpaceUse::kNewCopy) : use;
 }
 
 int64_t DiskSpaceMonitor::GetLearnerBytes() const {

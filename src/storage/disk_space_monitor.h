@@ -67,7 +67,8 @@ class DiskSpaceMonitor {
   // True if the node is low, or has no space for a learner.
   [[nodiscard]] bool IsShortOfSpace() const { return level_ != pb::SPACE_SUFFICIENT || GetLearnerBytes() <= 0; }
 
-  // Returns `use`, or at least kAppend if the backlog exceeds the reserve: its first step of materialization must fit.
+  // Returns `use`, or at least kNewCopy if the backlog exceeds the reserve: its first steps of materialization must
+  // fit.
   [[nodiscard]] SpaceUse GetCatchUpUse(SpaceUse use) const;
   // What `use` may still take. It is negative once other uses have taken more.
   [[nodiscard]] int64_t GetUsableBytes(SpaceUse use) const;

@@ -33,6 +33,7 @@ def find_fault(is_control):
         cluster.fill_disk(full_node, available_mebibytes=150)
         time.sleep(4)
         client = CommitClient(cluster)
+        require_condition("commits, which limit the transfer's rate", lambda: client.wait_for_commits(5))
         if not is_control:
             start_drain(cluster, drained_node)
         cluster.fill_disk(full_node, available_mebibytes=10)  # The reserve is 100 MiB.
