@@ -164,26 +164,34 @@ bool Placement::Candidate::HasSpace(Purpose purpose, uint64_t copy_bytes) const 
          node->status.available_bytes() >= node->status.reserve_bytes() + required_bytes;
 }
 
+int Placement::Candidate::GetFallbackRank() const {
+  if (is_in_backoff) return node->HasDeliveryFault() ? 3 : 2;
+  return node->record.is_draining() ? 1 : 0;
+}
+
 bool Placement::CanReceiveMove(const Candidate& candidate, Purpose purpose) const {
-  const bool is_fallback =
-      purpose == Purpose::kUrgentMove && candidate.tier == Tier::kLowOnSpace && candidate.HasProvenDisk();
+  const bool has_fallback_tier =
+      candidate.tier == Tier::kLowOnSpace || (candidate.tier == Tier::kDeliveryBackoff && candidate.is_urgent_fallback);
+  const bool is_fallback = purpose == Purpose::kUrgentMove && has_fallback_tier && candidate.HasProvenDisk();
   return (candidate.tier == Tier::kUsable || is_fallback) && !candidate.node->IsLowOnSpace() &&
          std::cmp_less(candidate.incoming_count, options_.max_moves_per_node);
 }
 
-bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes) const {
+bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes,
+                           bool allows_backoff) const {
   if ((purpose == Purpose::kRepair || IsMove(purpose)) && !candidate.HasSpace(purpose, copy_bytes)) {
     return false;
   }
   if (IsMove(purpose)) {
     return CanReceiveMove(candidate, purpose);
   }
+  if (allows_backoff && candidate.tier == Tier::kDeliveryBackoff) return true;
   return purpose == Purpose::kNewSegment || (purpose == Purpose::kUrgentRepair && candidate.is_urgent_fallback) ||
          candidate.tier <= (IsRepair(purpose) ? Tier::kCrashLooping : Tier::kLowOnSpace);
 }
 
 Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
-                                                 bool needs_stable_node, uint64_t copy_bytes) {
+                                                 bool needs_stable_node, uint64_t copy_bytes, bool allows_backoff) {
   std::bitset<kRelayGroupsPerSite> occupied_groups;
   if (site.candidates.size() >= kMinRelayedSiteNodeCount) {
     for (const Node* node : occupied) {
@@ -195,17 +203,17 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
   const auto get_rank = [&](const Candidate& candidate) {
     const bool is_unsuitable = NeedsTransfer(purpose) && !candidate.CanHoldCopy(purpose, copy_bytes);
     const bool lacks_margin = purpose == Purpose::kUrgentRepair && !candidate.HasSpace(Purpose::kRepair, copy_bytes);
-    const bool is_fallback = purpose == Purpose::kUrgentRepair && candidate.is_urgent_fallback;
-    // Its delivery fault may persist, so it must not be chosen repeatedly instead of a draining node.
-    const bool may_be_unreachable = is_fallback && candidate.is_in_backoff;
-    return std::tuple(is_unsuitable, may_be_unreachable, is_fallback, lacks_margin, candidate.tier,
+    const int fallback_rank = IsRepair(purpose) ? candidate.GetFallbackRank() : 0;
+    return std::tuple(is_unsuitable, fallback_rank, lacks_margin, candidate.tier,
                       occupied_groups.test(candidate.relay_group), IsRepair(purpose) ? candidate.incoming_count : 0,
                       purpose == Purpose::kLogOnly ? candidate.log_only_count : candidate.GetLoad(1));
   };
   Candidate* best = nullptr;
   uint64_t tie_count = 0;
   for (Candidate& candidate : site.candidates) {
-    if (!IsEligible(candidate, purpose, copy_bytes) || (needs_stable_node && !candidate.is_stable) ||
+    // A restart ends a backoff, so a node in kDeliveryBackoff has not just started.
+    const bool is_stable = candidate.is_stable || candidate.tier == Tier::kDeliveryBackoff;
+    if (!IsEligible(candidate, purpose, copy_bytes, allows_backoff) || (needs_stable_node && !is_stable) ||
         (best != nullptr && get_rank(*best) < get_rank(candidate)) ||
         std::ranges::find(occupied, candidate.node) != occupied.end()) {
       continue;
@@ -239,8 +247,9 @@ pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose, uint64_t c
 }
 
 std::optional<pb::Copy> Placement::PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
-                                             uint64_t copy_bytes) {
-  Candidate* candidate = ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false, copy_bytes);
+                                             uint64_t copy_bytes, bool allows_backoff) {
+  Candidate* candidate =
+      ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false, copy_bytes, allows_backoff);
   return candidate == nullptr ? std::nullopt : std::optional(CreateCopy(*candidate, purpose, copy_bytes));
 }
 
@@ -271,7 +280,7 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
 }
 
 std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, Purpose purpose, NodeList occupied,
-                                                      uint64_t copy_bytes) {
+                                                      uint64_t copy_bytes, bool allows_backoff) {
   const auto source = candidates_.find(&source_node);
   const bool is_move = IsMove(purpose);
   // A node that has just started may be about to free space.
@@ -279,7 +288,8 @@ std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, P
     return std::nullopt;
   }
   SiteCandidates& site = sites_[source_node.record.site()];
-  Candidate* target = ChooseCandidate(site, purpose, occupied, /*needs_stable_node=*/is_move, copy_bytes);
+  Candidate* target =
+      ChooseCandidate(site, purpose, occupied, /*needs_stable_node=*/is_move, copy_bytes, allows_backoff);
   if (target == nullptr || !target->CanHoldCopy(purpose, copy_bytes)) {
     return std::nullopt;
   }
@@ -287,6 +297,17 @@ std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, P
   pb::Copy copy = CreateCopy(*target, purpose, copy_bytes);
   SummarizeSite(site);
   return copy;
+}
+
+bool Placement::HasPreferredNode(const Node& source_node, Purpose purpose, NodeList occupied,
+                                 uint64_t copy_bytes) const {
+  const auto source = candidates_.find(&source_node);
+  if (source == candidates_.end()) return true;
+  return std::ranges::any_of(sites_.at(source_node.record.site()).candidates, [&](const Candidate& candidate) {
+    return candidate.GetFallbackRank() < source->second->GetFallbackRank() &&
+           IsEligible(candidate, purpose, copy_bytes, /*allows_backoff=*/true) &&
+           candidate.CanHoldCopy(purpose, copy_bytes) && std::ranges::count(occupied, candidate.node) == 0;
+  });
 }
 
 bool Placement::LacksSpace(const std::string& site, Purpose purpose, NodeList occupied, uint64_t copy_bytes) const {

@@ -39,13 +39,17 @@ class Placement {
   Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now);
 
   // Returns a copy with a new id, or nothing if no node of `site` is eligible. `copy_bytes` is the size of a full
-  // learner.
+  // learner. With `allows_backoff`, a repair falls back on nodes with a present or past delivery fault.
   std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
-                                    uint64_t copy_bytes = 0);
+                                    uint64_t copy_bytes = 0, bool allows_backoff = false);
   // Returns a replacement for a full copy on `source`, which is impaired, if a node that is not has space for it. The
   // copy counts do not matter. `purpose` is a move or kUrgentRepair for a voter, and a repair for a learner.
   std::optional<pb::Copy> PlaceForRelocation(const Node& source, Purpose purpose, NodeList occupied,
-                                             uint64_t copy_bytes);
+                                             uint64_t copy_bytes, bool allows_backoff = false);
+  // True if a node of `source`'s site outside `occupied` can hold a repair of `copy_bytes`, and has a lower
+  // Candidate::GetFallbackRank than `source`.
+  [[nodiscard]] bool HasPreferredNode(const Node& source, Purpose purpose, NodeList occupied,
+                                      uint64_t copy_bytes) const;
   // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.
   std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied, uint64_t copy_bytes);
   // True if `site` has free nodes, and none of them has the space that kRepair or kMove needs for `copy_bytes`.
@@ -84,6 +88,8 @@ class Placement {
     [[nodiscard]] bool CanHoldCopy(Purpose purpose, uint64_t copy_bytes) const {
       return !node->IsImpaired() && HasSpace(purpose, copy_bytes);
     }
+    // Repairs prefer the lowest: 1 if draining, 2 after a delivery fault, which may persist, 3 during one, else 0.
+    [[nodiscard]] int GetFallbackRank() const;
 
     const Node* node;
     Tier tier;
@@ -123,9 +129,10 @@ class Placement {
   static void DemoteUnprovenDisks(SiteCandidates& site);
   void SummarizeSite(SiteCandidates& site) const;
   [[nodiscard]] bool CanReceiveMove(const Candidate& candidate, Purpose purpose) const;
-  [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes) const;
+  [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes,
+                                bool allows_backoff) const;
   Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node,
-                             uint64_t copy_bytes);
+                             uint64_t copy_bytes, bool allows_backoff = false);
   pb::Copy CreateCopy(Candidate& candidate, Purpose purpose, uint64_t copy_bytes);
 
   const RepairOptions& options_;

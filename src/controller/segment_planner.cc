@@ -43,7 +43,8 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
 
   if (CountMembers(health_.GetAllMembers()) > kCopiesPerSegment || segment_.learners != 0) {
     caught_up_ = SelectCaughtUp(segment_, health_, options_, context_.now);
-    caught_up_ &= ~SelectWithDeliveryFault(caught_up_);
+    caught_up_with_fault_ = SelectWithDeliveryFault(caught_up_);
+    caught_up_ &= ~caught_up_with_fault_;
   }
   // With no verified copy there is no writer yet, as after a power loss, and the joins would only delay its recovery.
   if ((context_.may_start_extra_voter_change && health_.GetReadyMembers() != 0) || segment_.IsChanging()) {
@@ -227,20 +228,35 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   // Creating a learner takes an expired voter, but keeping one takes only a voter that is still down. A learner whose
   // voter has returned is dropped, unless that voter is in a crash loop.
   MemberSet learners = copies & segment_.learners & ~expired;
+  // A copy with a delivery fault is better than none, but no better than another such copy.
+  const int vacancy_count =
+      kCopiesPerSite - CountMembers(voters & (~down | SelectWithDeliveryFault(voters & health_.GetLiveMembers())));
+  const MemberSet faulty = health_.SelectMembers(copies & segment_.learners, [](const Member& member) {
+    return member.health > CopyHealth::kUnreachable && member.node->HasDeliveryFault();
+  });
+  if (CountMembers(learners & ~faulty) < vacancy_count) {
+    learners |= faulty;
+    caught_up_ |= faulty & caught_up_with_fault_;
+  }
   // A learner on a draining node stays while writes need it. Once it is a voter, the drain moves it again.
   if ((learners & retiring) != 0 && !IsRepairUrgent(segment_, health_)) learners &= ~retiring;
   learners &= ~SelectLearnersWithoutSpace(learners);
   const int useful_count = desired_count - CountMembers(voters & ~down & ~retiring);
   learners &= ~SelectWorst(learners, CountMembers(learners) - useful_count);
+  const MemberSet fallback_copies = (retiring | expired) & ~caught_up_;
+  learners &= ~PlanFallbackReplacement(site, learners & fallback_copies);
   edit_.dropped_learners |= copies & segment_.learners & ~learners;
 
   const int missing_count = desired_count - staying_count - CountMembers(learners);
   const int repair_count = desired_count - CountMembers(voters & ~expired) - CountMembers(learners);
-  const int unplaced_repair_count = repair_count > 0 ? AddLearners(site, GetRepairPurpose(), repair_count) : 0;
+  const int unplaced_repair_count =
+      repair_count > 0 ? AddLearners(site, GetRepairPurpose(), repair_count, vacancy_count - CountMembers(learners))
+                       : 0;
   const int unplaced_move_count =
       AddLearners(site, GetMovePurpose(voters & retiring), missing_count - std::max(repair_count, 0));
   const int unplaced_count = unplaced_repair_count + unplaced_move_count;
-  if (unplaced_repair_count > 0) DiscardFailedVoters(voters);
+  // The node of a failed voter is a better target than that of a fallback learner.
+  if (unplaced_repair_count > 0 || (learners & fallback_copies) != 0) DiscardFailedVoters(voters);
   // `unplaced_move_count` may include these moves although they have a learner, which stays only while they continue.
   const MemberSet urgent = learners != 0 ? SelectUrgentMoves(voters & retiring & ~expired) : 0;
   if (unplaced_move_count > 0) RetainVotersWithoutSpace(site, voters & retiring & ~urgent);
@@ -263,7 +279,8 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
     }
   }
   if (const MemberSet impaired = SelectOnImpairedNodes(learners & ~promoted); impaired != 0) {
-    if (!RelocateCopy(site, impaired)) DiscardFailedVoters(voters);
+    if (!RelocateCopy(site, impaired, /*allows_backoff=*/CountMembers(learners) <= vacancy_count))
+      DiscardFailedVoters(voters);
   } else if (unplaced_count == 0) {
     // Learners beyond the missing copies belong to voters that are down, and have not expired.
     const MemberSet with_learner = missing_count < 0 ? down : 0;
@@ -275,7 +292,31 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   return unplaced_count;
 }
 
-bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies) {
+MemberSet SegmentPlanner::PlanFallbackReplacement(const std::string& site, MemberSet learners) {
+  if (learners == 0) return 0;
+  const MemberSet learner = SelectWorst(learners, 1);
+  const auto has_preferred_node = [&](Placement::NodeList occupied) {
+    return context_.placement.HasPreferredNode(*health_.GetMembers()[std::countr_zero(learner)].node,
+                                               GetRepairPurpose(), occupied, EstimateCopyBytes(segment_, health_));
+  };
+  if (has_preferred_node(occupied_)) return learner;
+  for (MemberSet log_only = SelectSite(site) & ~segment_.rule.GetFullCopies(); log_only != 0;
+       log_only &= log_only - 1) {
+    const size_t index = std::countr_zero(log_only);
+    std::vector<const Node*> other_nodes(occupied_.begin(), occupied_.end());
+    std::erase(other_nodes, health_.GetMembers()[index].node);
+    MembershipEdit removal;
+    removal.removed_voters = segment_.voters & GetMemberBit(index);
+    if (has_preferred_node(other_nodes) &&
+        (!removal.ChangesVoters() || CanFinishJoint(context_.state, ApplyEdit(segment_, removal)))) {
+      evicted_ |= GetMemberBit(index);
+      break;
+    }
+  }
+  return 0;
+}
+
+bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies, bool allows_backoff) {
   if (copies == 0 || health_.GetMembers().size() + edit_.new_learners.size() >= kMaxMemberCount) {
     return false;
   }
@@ -289,7 +330,8 @@ bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies) {
     const Node& source = *health_.GetMembers()[index].node;
     const bool is_voter = (segment_.voters & GetMemberBit(index)) != 0;
     const Placement::Purpose purpose = is_voter ? GetMovePurpose(GetMemberBit(index)) : GetRepairPurpose();
-    if (std::optional<pb::Copy> copy = context_.placement.PlaceForRelocation(source, purpose, occupied_, copy_bytes)) {
+    if (std::optional<pb::Copy> copy =
+            context_.placement.PlaceForRelocation(source, purpose, occupied_, copy_bytes, allows_backoff)) {
       RecordProbe(is_voter ? "controller.relocate_voter" : "controller.relocate_learner");
       (is_voter ? edit_.retiring_voters : edit_.dropped_learners) |= GetMemberBit(index);
       AddLearner(*std::move(copy));
@@ -300,7 +342,8 @@ bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies) {
     std::erase_if(other_nodes, select_log_only_on);
     // The copy is placed in a later step. This one reserves the node, so that it loses only as many log-only copies as
     // it can take full ones.
-    if (const auto copy = context_.placement.PlaceForRelocation(source, purpose, other_nodes, copy_bytes)) {
+    if (const auto copy =
+            context_.placement.PlaceForRelocation(source, purpose, other_nodes, copy_bytes, allows_backoff)) {
       RecordProbe("controller.evict_log_only");
       evicted_ |= select_log_only_on(&context_.state.GetNodes().at(copy->node()));
       return true;
@@ -430,10 +473,11 @@ void SegmentPlanner::PlanRebalancing() {
   }
 }
 
-int SegmentPlanner::AddLearners(const std::string& site, Placement::Purpose purpose, int count) {
+int SegmentPlanner::AddLearners(const std::string& site, Placement::Purpose purpose, int count, int backoff_count) {
   for (; count > 0 && health_.GetMembers().size() + edit_.new_learners.size() < kMaxMemberCount; --count) {
-    std::optional<pb::Copy> copy =
-        context_.placement.PlaceCopy(site, purpose, occupied_, EstimateCopyBytes(segment_, health_));
+    std::optional<pb::Copy> copy = context_.placement.PlaceCopy(
+        site, purpose, occupied_, EstimateCopyBytes(segment_, health_), /*allows_backoff=*/backoff_count > 0);
+    --backoff_count;
     if (!copy) {
       break;
     }

@@ -57,7 +57,11 @@ class SegmentPlanner {
   int PlanFullCopies(const std::string& site);
   // Starts to replace one of `copies`, which are full copies in `site`, if its node is impaired and a better node
   // exists. A log-only copy on that node leaves first. Returns false if no copy can be replaced.
-  bool RelocateCopy(const std::string& site, MemberSet copies);
+  // `allows_backoff`: see Placement::PlaceCopy.
+  bool RelocateCopy(const std::string& site, MemberSet copies, bool allows_backoff = false);
+  // `learners` are full copies in `site` whose nodes are draining or have a delivery fault. Returns one to drop, if a
+  // preferred node is free. Otherwise returns 0, and evicts a removable log-only copy from a preferred node.
+  MemberSet PlanFallbackReplacement(const std::string& site, MemberSet learners);
   // Frees the nodes of the failed ones of `voters` for their replacements.
   void DiscardFailedVoters(MemberSet voters);
   [[nodiscard]] Placement::Purpose GetRepairPurpose() const;
@@ -77,8 +81,8 @@ class SegmentPlanner {
   // Whether `site` has a full learner after this edit, or a log-only copy is evicted for one.
   [[nodiscard]] bool HasIncomingFullCopy(const std::string& site) const;
   void PlanRebalancing();
-  // Returns how many of the `count` learners found no node.
-  int AddLearners(const std::string& site, Placement::Purpose purpose, int count);
+  // Returns how many of the `count` learners found no node. The first `backoff_count` may use nodes in backoff.
+  int AddLearners(const std::string& site, Placement::Purpose purpose, int count, int backoff_count = 0);
   void AddLearner(pb::Copy copy);
   [[nodiscard]] std::optional<pb::Membership> BuildFeasibleJoint() const;
   std::optional<pb::Membership> BuildFeasibleMembership();
@@ -90,6 +94,8 @@ class SegmentPlanner {
   // The nodes that hold a copy, or are about to.
   absl::InlinedVector<const Node*, 16> occupied_;
   MemberSet caught_up_ = 0;
+  // Members that have caught up, but are excluded from `caught_up_` by a delivery fault.
+  MemberSet caught_up_with_fault_ = 0;
   // Log-only copies whose nodes a full copy needs.
   MemberSet evicted_ = 0;
   ExtraVoterPolicy extra_voter_policy_ = ExtraVoterPolicy::kKeep;

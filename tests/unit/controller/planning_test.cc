@@ -272,6 +272,73 @@ TEST_F(PlanningTest, UrgentRepairPrefersNodeThatIsNotDraining) {
   EXPECT_FALSE(Plan());
 }
 
+TEST_F(PlanningTest, UrgentLearnerLeavesDrainingNodeOnceAnotherNodeIsFree) {
+  StartDrain("b3");
+  SetMembership(kOldSet, {}, {"b3"});
+  Report({"a1", "a2", "b1"}, {.scl = 100});
+  Report({"b3"}, {.scl = 10});
+  now_ += options_.repair.stall_timeout;
+  EXPECT_FALSE(Plan());
+  ReportLearnerSpace({"b4"}, 5000);
+  now_ += options_.repair.site_return_delay;
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b4"));
+}
+
+TEST_F(PlanningTest, FailedVoterIsDiscardedDespiteLearnerOnDrainingNode) {
+  StartDrain("b3");
+  SetMembership(kOldSet, {}, {"b3"});
+  Report({"a1", "a2", "b1"}, {.scl = 100});
+  Report({"b2"}, {.state = pb::COPY_FAILED});
+  Report({"b3"}, {.scl = 10});
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
+TEST_F(PlanningTest, UrgentLearnerStaysOnDrainingNodeIfLogOnlyVoterIsNotRemovable) {
+  StartDrain("b3");
+  SetMembership({"a1", "a2", "b1", "b2", "c1", "c2", "b4L"}, {}, {"b3"});
+  Report({"a1", "a2", "b1", "b4"}, {.scl = 100});
+  Report({"b3"}, {.scl = 10});
+  now_ += options_.repair.stall_timeout;
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(PlanningTest, NodeWithDeliveryFaultReplacesDeadVoterUnlessAnotherNodeIsFree) {
+  SetMembership(kOldSet, {});
+  Report({"a1", "a2", "b1"}, {.scl = 100});
+  ReportLearnerSpace({"b3"}, 5000);
+  for (int second = 0; second < 40; ++second) state_.RecordMembershipDelivery("b3", true, now_ += 1s);
+  const pb::Membership membership = Plan().value_or(pb::Membership());
+  ASSERT_THAT(ListNodes(membership.learners()), ElementsAre("b3"));
+  ApplyView({.memberships = {membership}});
+  EXPECT_FALSE(Plan());
+  ++placement_seed_;
+  ReportLearnerSpace({"b4"}, 5000);
+  now_ += options_.repair.site_return_delay;
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b4"));
+}
+
+TEST_F(PlanningTest, NodeWithDeliveryFaultReplacesOnlyMissingVoter) {
+  SetMembership(kOldSet, {});
+  Report(kOldSet, {.scl = 100});
+  ReportLearnerSpace({"b3"}, 5000);
+  for (int second = 0; second < 40; ++second) {
+    ReportUnreachable({"b2"}, 1s);
+    state_.RecordMembershipDelivery("b3", true, now_);
+  }
+  EXPECT_FALSE(Plan());
+  Kill("b2");
+  for (int second = 0; second < 40; ++second) state_.RecordMembershipDelivery("b3", true, now_ += 1s);
+  EXPECT_EQ(FinishChanges(), kNewSet);
+}
+
+TEST_F(PlanningTest, UrgentMoveUsesNodeInDeliveryBackoff) {
+  SetUpOutageWithSmallSpareNode();
+  ReportSpaceLevel("b2", pb::SPACE_LOW);
+  for (int second = 0; second < 12; ++second) state_.RecordMembershipDelivery("b3", true, now_ += 1s);
+  state_.RecordMembershipDelivery("b3", false, now_ += 10s);
+  EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
 TEST_F(PlanningTest, VoterUnreachableFromWriterIsReplacedAfterStallTimeout) {
   SetMembership(kOldSet, {});
   Report(kOldSet, {.scl = 100});
