@@ -12,7 +12,7 @@ copy only by a lack of disk space.
 **Fix.**
 
 - A segment without a write quorum of full copies uses a live draining node if no other node of the site is free and has space. The
-  learner stays while that holds. The node remains draining, so the copy moves again once another node can take it.
+  learner stays [while that holds](bug_drain_does_not_move_urgent_learner.md). The node remains draining, so the copy moves again once another node can take it.
 - A repair that writes do not need still waits. The controller reports that, and a drain without a destination, in
   `ClusterStatus.drain_wait`. `hexad status` and a running `hexad node drain` print it.
 - `RemoveNode` read the node's index and then wrote its record, so a copy that was assigned in between was lost. It now also

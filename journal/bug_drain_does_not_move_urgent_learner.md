@@ -9,7 +9,7 @@
 
 **Fix.** `PlanFallbackReplacement` drops it if it has not caught up, and a preferred node is free and has space.
 
-**Tests.** `core/drain_does_not_move_urgent_learner` and `PlanningTest.UrgentLearnerLeavesDrainingNodeOnceAnotherNodeIsFree`.
+**Tests.** `PlanningTest.UrgentLearnerLeavesDrainingNodeOnceAnotherNodeIsFree`.
 
 **Cost.** The transfer restarts. The learner does not move to a node in delivery backoff: if that fault persisted, it would move back
 and forth and never finish. Restarting that node, or stopping the draining one, moves it.

@@ -31,5 +31,6 @@ changes start, and which joint memberships are reverted, which is always safe.
 replacements, `FaultAtWriterReplacesNoVoter`, `StatusOfFormerWriterReplacesNoVoter` and `FailedCopyIsNoDeliveryFault`.
 
 **Cost.** With a site down, writes resume at least 10 s later than for a silent node. A node whose fault has ended takes no ordinary
-copy for 30 s to 8 min, unless it is restarted, and only the controller's log names the fault. While a fault lasts, rebalancing tries
+copy, [except a repair](bug_delivery_backoff_delays_repair.md),
+for 30 s to 8 min, unless it is restarted, and only the controller's log names the fault. While a fault lasts, rebalancing tries
 the node again after each backoff. The history is in each controller's memory. No format changes.

@@ -12,7 +12,7 @@ log-only copies.
 learner. A failed voter is discarded for the same purpose. The learner stays until the node is free, so an eviction that cannot finish
 does not leave the repair without a node.
 
-**Tests.** `core/urgent_repair_prefers_drained_node`, and in `PlanningTest`, `UrgentLearnerStaysOnDrainingNodeIfLogOnlyVoterIsNotRemovable`
+**Tests.** In `PlanningTest`: `LogOnlyVoterIsEvictedForUrgentLearnerOnDrainingNode`, `UrgentLearnerStaysOnDrainingNodeIfLogOnlyVoterIsNotRemovable`
 and `FailedVoterIsDiscardedDespiteLearnerOnDrainingNode`.
 
 **Cost.** One more membership, and a partial transfer to the drained node.

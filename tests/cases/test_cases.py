@@ -16,7 +16,7 @@ CASE_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = CASE_DIRECTORY.parents[1]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
 SUPPORT_MODULES = {"deployed_cluster", "harness", "isolated_cluster", "local_cluster", "reused_pages", "site_network",
-                   "link_faults", "link_rates", "slow_node", "status_page", "unread_requests"}
+                   "link_faults", "link_rates", "status_page", "unread_requests"}
 CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob("*/*.py")
                if path.stem not in SUPPORT_MODULES)
 KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]

@@ -293,6 +293,21 @@ TEST_F(PlanningTest, FailedVoterIsDiscardedDespiteLearnerOnDrainingNode) {
   EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
 }
 
+TEST_F(PlanningTest, LogOnlyVoterIsEvictedForUrgentLearnerOnDrainingNode) {
+  pb::NodeRecord record;
+  record.set_name("b5");
+  record.set_site("b");
+  ApplyView({.nodes = {record}});
+  StartDrain("b3");
+  SetMembership({"a1", "a2", "b1", "b2", "c1", "c2", "b4L", "b5L"}, {}, {"b3"});
+  Report({"a1", "a2", "b1", "b4", "b5"}, {.scl = 100});
+  Report({"b3"}, {.scl = 10});
+  now_ += options_.repair.stall_timeout;
+  ASSERT_EQ(ApplyNextMembership().next_voters_size(), 7);
+  ASSERT_EQ(ApplyNextMembership().voters_size(), 7);
+  EXPECT_THAT(ListNodes(ApplyNextMembership().learners()), ElementsAre("b4"));
+}
+
 TEST_F(PlanningTest, UrgentLearnerStaysOnDrainingNodeIfLogOnlyVoterIsNotRemovable) {
   StartDrain("b3");
   SetMembership({"a1", "a2", "b1", "b2", "c1", "c2", "b4L"}, {}, {"b3"});
