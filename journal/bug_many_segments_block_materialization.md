@@ -15,3 +15,7 @@ recovery wait fetches as before.
 
 With this change, `LowSpaceTest.FetchedRedoThatFillsTheDiskIsMaterializedAfterTheSnapshot` failed on 24 of 24 seeds: a quarter of a reserve was too little for
 the first steps. A node with a backlog of over one reserve therefore stops fetching at 7/8 reserve instead of 1/2, and all 24 pass.
+
+**What remains.** An independent, model-run test of the fix got the same state with commits 0.7 s apart, in 4 of 5 runs:
+`disks/sparse_commits_defeat_fetch_limit`, which is expected to fail. The node takes each gap for blocked commits. Untried: lift the limit only while a
+peer has chunks above VDL, or the epoch is not open.

@@ -22,7 +22,8 @@ CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob
 KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
-RACE_CASES = {"core/slow_link_blocks_large_commit", "operator/restarted_node_loses_damage_report"}
+RACE_CASES = {"core/slow_link_blocks_large_commit", "disks/sparse_commits_defeat_fetch_limit",
+              "operator/restarted_node_loses_damage_report"}
 TIMEOUT_S = 780
 
 

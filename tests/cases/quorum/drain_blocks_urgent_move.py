@@ -5,7 +5,6 @@ Usage: drain_blocks_urgent_move.py BINARY [control]     (needs root, for tmpfs m
 The exhausted node may free its WAL, and is then only low. The control drains no node.
 """
 import subprocess
-import time
 
 from harness import Cluster, CommitClient, require_condition, run_case
 
@@ -26,14 +25,11 @@ def start_drain(cluster, node):
 def find_fault(is_control):
     with Cluster(nodes_per_site=3, replica_count=0, settings=SETTINGS) as cluster:
         full_node, drained_node = cluster.list_copy_nodes(site="b")
-        cluster.mount_small_disks([full_node])
+        # With unequal disks, rebalancing would move the copy of `full_node` first.
+        cluster.mount_small_disks(cluster.list_processes("storage-b"))
         cluster.load_rows(60)
         cluster.wait_for_materialization()
-        # Under two reserves, a node frees its spare WAL, which would otherwise end the shortage below.
-        cluster.fill_disk(full_node, available_mebibytes=150)
-        time.sleep(4)
         client = CommitClient(cluster)
-        require_condition("commits, which limit the transfer's rate", lambda: client.wait_for_commits(5))
         if not is_control:
             start_drain(cluster, drained_node)
         cluster.fill_disk(full_node, available_mebibytes=10)  # The reserve is 100 MiB.
