@@ -5,6 +5,7 @@ Usage: drain_blocks_urgent_move.py BINARY [control]     (needs root, for tmpfs m
 The exhausted node may free its WAL, and is then only low. The control drains no node.
 """
 import subprocess
+import time
 
 from harness import Cluster, CommitClient, require_condition, run_case
 
@@ -30,6 +31,9 @@ def find_fault(is_control):
         cluster.load_rows(60)
         cluster.wait_for_materialization()
         client = CommitClient(cluster)
+        # Under two reserves, a node frees its spare WAL, which would otherwise end the shortage below.
+        cluster.fill_disk(full_node, available_mebibytes=130)
+        time.sleep(3)
         if not is_control:
             start_drain(cluster, drained_node)
         cluster.fill_disk(full_node, available_mebibytes=10)  # The reserve is 100 MiB.
