@@ -47,3 +47,15 @@ elsewhere: 7.3 against 6.7 µs with pipelines, and 32 against 29 µs with data t
 | Data ten times the cache | 314,000; 322,000; 311,000 | 315,000; 312,000; 305,000 |
 
 Every median rate is within 1% of that of 6d5c0c9. The writer's median CPU for each row is unchanged at capacity, and 3 to 5% higher elsewhere.
+
+a075e61 also charges unnamed statements, tracks more of each cancellation, and reports the disk space of held redo. The host took under one core in every run.
+
+| Scenario | 6d5c0c9 | a075e61 |
+|---|---|---|
+| Capacity | 692,000; 743,000; 757,000 | 669,000; 709,000; 677,000 |
+| 256 connections, pipelines of 8 | 1,170,000; 1,250,000; 1,380,000 | 1,230,000; 1,220,000; 1,210,000 |
+| Without reads | 999,000; 1,470,000; 1,400,000 | 1,180,000; 1,140,000; 840,000 |
+| Data ten times the cache | 326,000; 309,000; 327,000 | 303,000; 296,000; 312,000 |
+
+The median rates are 9%, 2%, 19% and 7% lower, although the ranges overlap in every row. The writer's median CPU for each row is 4 to 9% higher.
+Which fix causes that was not measured.
