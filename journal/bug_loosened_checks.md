@@ -56,5 +56,7 @@ slowdown from multiplying the requests. A fix has to tell a silent relay from sl
 | `test_rolling_restart` | A writer that hands over accepts connections and refuses their writes, so the load returned to it and left again. With a slow etcd it lost 88 connections | The load reaches that server through a port that stops accepting once the load has connected, and abandons no slow connection. With the same slow etcd it lost exactly 16. That hid the cause, which [has since been fixed](bug_writer_accepts_logins_during_switchover.md), and the test has its original form again |
 | `test_node_signs_nothing_for_peers_that_have_given_up` | `local up --no-servers` waits only 3 s for the nodes to listen. Inferred from the code | The test waits until the node listens |
 | `test_reference_ledger_passes_its_checks` | pgbench's 3 s include preparing its statements, while the warm-up of 2 s starts with the first commit | None. It failed twice, at load averages above 250. Repeating it with longer durations was tried, and a review rejected that as looser |
+| `bench/test_suite.py`, `operator/node_replace_rejects_own_directory` | Their fixed ports lay in the range from which `hexad local up` picks at random for other tests. In CI, another cluster took port 21500 first | They use ports below 10000 |
+| The operator cases | Two that run together could draw the same loopback subnet. Found by reading | A case reserves its subnet with an abstract socket |
 | `quorum/verify_fails_when_a_copy_moves` | It needed five moves within 30 s | It verifies for 30 s, and until five copies have moved |
 | `standalone/container_memory_limit` | Three nodes were silent during its load, which was rightly refused | The load repeats a `COPY` that was rolled back with 57P03 |

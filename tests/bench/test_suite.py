@@ -11,8 +11,9 @@ import pytest
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("HEXAD_BINARY", str(REPOSITORY / "build/release/hexad"))
-# Below the ephemeral range. The tests share these ports, so they run on one worker.
-BASE_PORT = int(os.environ.get("HEXAD_BENCH_BASE_PORT", 21500))
+# Below 10000, where the ports that `hexad local up` chooses for other tests begin. These tests share the ports, so they
+# run on one worker.
+BASE_PORT = int(os.environ.get("HEXAD_BENCH_BASE_PORT", 9000))
 pytestmark = pytest.mark.xdist_group("benchmark_suite")
 
 

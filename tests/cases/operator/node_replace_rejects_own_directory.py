@@ -13,7 +13,7 @@ from harness import run_case, wait_until
 def find_fault(cluster, is_control):
     cluster.create_cluster()
     command = [cluster.binary, "node", "replace", "storage-a1", "storage-a3", "--host", cluster.allocate_host(),
-               "--metrics-port", str(random.randrange(21000, 22000)),
+               "--metrics-port", str(random.randrange(9300, 10000)),
                "--directory", "disk" if is_control else "./disk", "--dir", cluster.admin_directory]
     process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     try:

@@ -20,7 +20,8 @@ class Cluster:
         self.binary = os.path.abspath(binary)
         self.root_directory = tempfile.mkdtemp(prefix="hexad_case_", dir="/var/tmp")
         self.admin_directory = os.path.join(self.root_directory, "admin_host")
-        self.subnet = f"127.{random.randrange(100, 250)}.{random.randrange(1, 250)}"
+        # The operator cases use the subnets from 127.100.
+        self.subnet = f"127.{random.randrange(2, 100)}.{random.randrange(1, 250)}"
         self.address_count = 0
         self.tables = {}
         self.processes = {}
