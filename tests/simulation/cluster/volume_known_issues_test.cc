@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -150,6 +151,90 @@ TEST(KnownIssueTest, DISABLED_DeclareLostLosesCommitWithDamagedWalGroups) {
       EXPECT_TRUE(is_open || is_wal_damaged);
       return !is_open || writer.ReadMarker().value() == 'b';
     });
+  });
+}
+
+void WaitForCopyState(Scenario& scenario, const Machine& node, pb::CopyState expected_state) {
+  scenario.GetOperator().RequireCondition([&]() -> absl::Status {
+    HEXAD_ASSIGN_OR_RETURN(const pb::NodeStatus status, scenario.GetOperator().FetchNodeStatus(node));
+    if (status.copies_size() == 1 && status.copies(0).state() == expected_state) return absl::OkStatus();
+    return MakeError(absl::StatusCode::kUnavailable, "the copy's state is not {}", pb::CopyState_Name(expected_state));
+  });
+}
+
+// `node` starts on a restored disk. Only then is its previous run's WAL position saved, as by a paused controller.
+void RestoreDiskBeforePositionIsSaved(Scenario& scenario, Machine& node) {
+  const SimulatedDisk::Snapshot snapshot = node.GetDisk().TakeSnapshot();
+  // Restarts lengthen the WAL without adding a record.
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    node.Restart();
+    WaitForCopyState(scenario, node, pb::COPY_READY);
+  }
+  const pb::NodeStatus status = scenario.GetOperator().FetchNodeStatus(node).value();
+  node.CutPower();
+  node.GetDisk().RestoreSnapshot(snapshot);
+  node.Restart();
+  WaitForCopyState(scenario, node, pb::COPY_UNVERIFIED);
+  metadata::ControllerUpdate update;
+  update.controller_revision = scenario.GetStore().ReadController(kNoDeadline).value().controller_revision;
+  pb::WalPosition& position = update.wal_positions[node.name];
+  position.set_incarnation(status.incarnation());
+  position.set_run_id(status.run_id());
+  position.set_position(status.wal_position());
+  HEXAD_CHECK(scenario.GetStore().ApplyControllerUpdate(update, kNoDeadline).ok());
+}
+
+// a0's restored disk is verified, so its fault no longer counts. It acknowledges a commit with a1, b0 and b1. Then a1
+// loses its disk and site b is restored, which is within the fault model. Returns true if the commit survives.
+// See journal/bug_verified_restored_disk_counts_as_damaged.md.
+bool CheckCommitOnRestoredDisk(uint64_t seed, bool is_etcd_blocked, int reboot_count) {
+  return RunWithEngines(seed, CreateConfiguration(), {"a"}, [&](Scenario& scenario, Engines& engines) {
+    SnapshotEngine& writer = engines[0];
+    Machine& restored_node = scenario.GetMachine("a0");
+    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
+    EXPECT_EQ(writer.CommitMarker('a'), absl::OkStatus());
+    Sleep(1s);
+    Scenario::CutPower(scenario.GetControllers());
+    scenario.SetLinksBlocked({&writer.GetMachine()}, {&restored_node}, true);
+    RestoreDiskBeforePositionIsSaved(scenario, restored_node);
+    if (is_etcd_blocked) etcd.BlockHost(restored_node);
+    scenario.SetLinksBlocked({&writer.GetMachine()}, {&restored_node}, false);
+    WaitForCopyState(scenario, restored_node, pb::COPY_READY);
+    Sleep(1s);
+
+    const Machines old_nodes = scenario.ListNodesInSite("b");
+    const std::array snapshots = {old_nodes[0]->GetDisk().TakeSnapshot(), old_nodes[1]->GetDisk().TakeSnapshot()};
+    Scenario::CutPower(scenario.ListNodesInSite("c"));
+    EXPECT_EQ(writer.CommitMarker('b'), absl::OkStatus());
+    writer.GetMachine().CutPower();
+    Scenario::CutPower(scenario.GetNodes());
+    if (is_etcd_blocked) etcd.UnblockHost(restored_node);
+    scenario.GetMachine("a1").GetDisk().Wipe();
+    for (size_t index = 0; index < snapshots.size(); ++index) {
+      old_nodes[index]->GetDisk().RestoreSnapshot(snapshots[index]);
+    }
+    for (int count = 0; count < reboot_count; ++count) {
+      restored_node.CutPower();
+      restored_node.Restart();
+      Sleep(1s);
+    }
+    Scenario::StartStoppedMachines(scenario.GetNodes());
+    writer.GetMachine().Restart();
+    Sleep(1s);
+    EXPECT_TRUE(WaitUntil([&] { return writer.IsPromoted(); }, 30s));
+    return writer.IsPromoted() && writer.ReadMarker().value() == 'b';
+  });
+}
+
+TEST(KnownIssueTest, DISABLED_UnsavedVerificationOfRestoredDiskLosesCommit) {
+  ExpectRequirement([](uint64_t seed, bool is_etcd_blocked) {
+    return CheckCommitOnRestoredDisk(seed, is_etcd_blocked, /*reboot_count=*/1);
+  });
+}
+
+TEST(KnownIssueTest, DISABLED_TwoRebootsOfRestoredDiskLoseCommit) {
+  ExpectRequirement([](uint64_t seed, bool has_second_reboot) {
+    return CheckCommitOnRestoredDisk(seed, /*is_etcd_blocked=*/false, has_second_reboot ? 2 : 1);
   });
 }
 

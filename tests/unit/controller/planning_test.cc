@@ -5,6 +5,7 @@
 #include "controller/cluster_status.h"
 #include "controller/learner_space.h"
 #include "controller/segment_planner.h"
+#include "simulation/known_issue.h"
 
 namespace hexad::controller {
 namespace {
@@ -352,6 +353,42 @@ TEST_F(PlanningTest, UrgentMoveUsesNodeInDeliveryBackoff) {
   for (int second = 0; second < 12; ++second) state_.RecordMembershipDelivery("b3", true, now_ += 1s);
   state_.RecordMembershipDelivery("b3", false, now_ += 10s);
   EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b3"));
+}
+
+class DrainingNodeScenario : public PlanningTest {
+ public:
+  // Writes wait for a fourth copy. b3 is draining, and never fills a learner. b4 is healthy, after `fault_count`
+  // delivery faults. Returns true if b4 gets the learner within `timeout`.
+  bool CheckRepairUsesHealthyNode(uint64_t seed, int fault_count, Duration timeout) {
+    StartDrain("b3");
+    SetMembership(kOldSet, {});
+    Report({"a1", "a2", "b1"}, {.scl = 100});
+    ReportLearnerSpace({"b3", "b4"}, 5000);
+    for (int count = 0; count < fault_count; ++count) {
+      for (int second = 0; second < 12; ++second) state_.RecordMembershipDelivery("b4", true, now_ += 1s);
+      state_.RecordMembershipDelivery("b4", false, now_ += 10s);
+    }
+    now_ += options_.repair.stall_timeout;
+    placement_seed_ = seed;
+    Names learners;
+    for (const TimePoint deadline = now_ + timeout; now_ < deadline; now_ += 1s, ++placement_seed_) {
+      if (const std::optional<pb::Membership> membership = Plan()) ApplyView({.memberships = {*membership}});
+      learners = ListNodes(state_.GetSegment(0).membership.learners());
+      if (std::ranges::count(learners, "b4") > 0) return true;
+    }
+    EXPECT_THAT(learners, ElementsAre("b3"));
+    return false;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// See journal/bug_urgent_repair_prefers_draining_node_to_backoff.md.
+TEST(KnownIssueTest, DISABLED_UrgentRepairPrefersDrainingNodeToBackoff) {
+  simulation::ExpectRequirement([](uint64_t seed, bool is_in_backoff) {
+    return DrainingNodeScenario().CheckRepairUsesHealthyNode(seed, /*fault_count=*/is_in_backoff ? 3 : 0, 60s);
+  });
 }
 
 TEST_F(PlanningTest, VoterUnreachableFromWriterIsReplacedAfterStallTimeout) {

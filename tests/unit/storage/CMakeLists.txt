@@ -23,7 +23,8 @@ hexad_add_test(storage_test
     repair/priority_semaphore_test.cc
     wal/wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)
-hexad_add_known_issues(storage_test CatchUpUnderLoadExceedsTwoMinutes LowNodeCannotCleanLargePageFiles)
+hexad_add_known_issues(storage_test
+  CatchUpUnderLoadExceedsTwoMinutes FilledNodeCannotMaterializeBacklog LowNodeCannotCleanLargePageFiles)
 add_test(NAME KnownIssue.TransfersRepeatOnSmallDisk
   COMMAND storage_test --gtest_also_run_disabled_tests --gtest_filter=*AlthoughItExhaustsTheNode)
 set_tests_properties(KnownIssue.TransfersRepeatOnSmallDisk PROPERTIES PASS_REGULAR_EXPRESSION "the copy has not caught up")

@@ -58,5 +58,46 @@ TEST(KnownIssueTest, DISABLED_LowNodeCannotCleanLargePageFiles) {
   });
 }
 
+// See journal/bug_filled_node_cannot_materialize_backlog.md.
+TEST(KnownIssueTest, DISABLED_FilledNodeCannotMaterializeBacklog) {
+  simulation::ExpectRequirement([](uint64_t seed, bool is_filled) {
+    TestCluster cluster(seed);
+    StorageOptions& options = cluster.GetOptions();
+    options.disk_reserve_bytes = kReserveBytes;
+    options.max_page_file_bytes = kCurrentPageFileBytes;
+    options.redo_memory_bytes = size_t{32} << 20;
+    options.retained_wal_bytes = 0;
+    options.batch_page_count = 2;
+    bool has_freed_space = false;
+    cluster.RunTest([&] {
+      const auto get_space_level = [&] {
+        return cluster.Call<pb::NodeStatus>(0, pb::NodeStatusRequest()).value().space_level();
+      };
+      // 20 MB of redo for 12 MiB of pages, so the node has over two reserves once it is materialized.
+      cluster.HoldReadPoint(true);
+      cluster.GetModel().SetMaxWriteBytes(8000);
+      for (int count = 0; count < 500; ++count) {
+        cluster.SendChunks({0}, cluster.GetModel().CreateChunk(10, kStoredPageCount));
+        cluster.CommitChunks({0}, 1, /*record_count=*/1);
+      }
+      // Release 0.2.0 writes pages until 1/4 reserve is left. This release stops fetching such a backlog at 7/8.
+      simulation::SimulatedDisk& disk = cluster.GetMachine(0).GetDisk();
+      const uint64_t available_bytes = is_filled ? kReserveBytes / 4 : kReserveBytes * 7 / 8;
+      for (int count = 0; count < 3; ++count) {
+        disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + available_bytes;
+        Sleep(10s);
+      }
+      ASSERT_EQ(cluster.RestartNode(0), absl::OkStatus());
+      ASSERT_TRUE(WaitUntil([&] { return get_space_level() == pb::SPACE_EXHAUSTED; }, 10s));
+
+      cluster.HoldReadPoint(false);
+      cluster.CommitChunks({}, 1, /*record_count=*/1);
+      cluster.SendChunks({0}, "");
+      has_freed_space = WaitUntil([&] { return get_space_level() == pb::SPACE_SUFFICIENT; }, 120s, 1s);
+    });
+    return has_freed_space;
+  });
+}
+
 }  // namespace
 }  // namespace hexad::storage
