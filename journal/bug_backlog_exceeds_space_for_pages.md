@@ -22,4 +22,4 @@ LowSpaceTest.FetchedRedoThatFillsTheDiskIsMaterializedAfterTheSnapshot.
 backlog of over one reserve stops fetching 1/8 reserve sooner, also for a recovery.
 
 **Limits.** The node is still low or exhausted [while the snapshot is open](bug_silent_replica_fills_disks_and_refuses_writes.md). A node that an
-earlier release has already filled to 1/4 reserve has no space for a step, and needs some to be freed.
+earlier release has already filled to 1/4 reserve has [no space for a step](bug_filled_node_cannot_materialize_backlog.md), and needs some to be freed.
