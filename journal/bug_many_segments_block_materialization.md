@@ -17,5 +17,8 @@ With this change, `LowSpaceTest.FetchedRedoThatFillsTheDiskIsMaterializedAfterTh
 the first steps. A node with a backlog of over one reserve therefore stops fetching at 7/8 reserve instead of 1/2, and all 24 pass.
 
 **What remains.** An independent, model-run test of the fix got the same state with commits 0.7 s apart, in 4 of 5 runs:
-`disks/sparse_commits_defeat_fetch_limit`, which is expected to fail. The node takes each gap for blocked commits. Untried: lift the limit only while a
-peer has chunks above VDL, or the epoch is not open.
+`disks/sparse_commits_defeat_fetch_limit`, which is expected to fail. The node takes each gap for blocked commits.
+
+**A further attempt** lifted the limit only while the source has chunks above VDL, or the epoch is not open. The case still failed in 1 of 5 runs, and
+in 2 of 3 without the change. In a unit test, the learner of an urgent repair also stopped fetching for as long as the snapshot was open: refused writes
+get no LSN, so no peer has a chunk above VDL. The change was undone.
