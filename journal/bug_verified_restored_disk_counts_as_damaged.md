@@ -1,4 +1,4 @@
-# A verified restored disk can count as damaged (open)
+# A verified restored disk can count as damaged
 
 **Found** as a limit of [the fix for late WAL positions](bug_verified_restored_disk_is_refused_later.md). A scripted simulator test then showed the lost commit.
 
@@ -13,14 +13,14 @@ acknowledges a commit with a1, b0 and b1. Then a1 loses its disk, site b is rest
 a trusted read quorum, and none has the commit. No controller may save a position from the late one until then. a0's files stay as `retired-*`
 until its copies have been replaced.
 
-**Tests.** KnownIssue.UnsavedVerificationOfRestoredDiskLosesCommit and KnownIssue.TwoRebootsOfRestoredDiskLoseCommit lose the commit on 20 of 20 seeds,
+**Tests.** Without the fix, both tests of `RestoredDiskTest` lose the commit on 20 of 20 seeds,
 and on none without the trigger. They write the late position themselves. `quorum/late_position_no_longer_detects_rollback` gets one from a paused controller.
 
 **Attempts.**
 
 | Change | Result |
 |---|---|
-| Limit late positions from the unverified start on, as the first version of that fix did | Tried. Both tests and 2,000 random seeds pass, and it is safe within the fault model, where positions verify nothing. But `NodeRunTest.UnverifiedDiskBehindLateWalPositionIsDetected` fails, and this is the version that lost rows with three restored disks, one more than the model allows. Undone |
+| Limit late positions from the unverified start on, as the first version of that fix did | Tried. Both tests and 2,000 random seeds pass, and it is safe within the fault model, where positions verify nothing. But `NodeRunTest.UnverifiedDiskBehindLateWalPositionIsDetected` fails, and this is the version that lost rows with three restored disks, one more than the model allows. Adopted, as only the other loss breaks a promise. That unit test now expects an unverified copy, and the case is a known issue |
 | Trust the marker instead of the run record | Not built. It covers no reboot, and both tests reboot |
 | Verify a copy only after the save, and keep the start position across unverified runs | Not built. Verification would need etcd, and so would the creation of a copy, which starts verified. The run record would need a list of runs |
 | Record the verification on the disk, before any acknowledgement | Not built. It changes the stored format, and needs that list too |

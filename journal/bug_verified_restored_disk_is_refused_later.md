@@ -12,7 +12,7 @@ it held only until one more run had registered.
 **Fix.** The run record holds, for each of the node's last eight disks, its latest run and the end of its WAL at that run's start. Both
 functions limit a position of any other run of that disk to this start position, once the run is verified. A first version did not wait for
 that. An independent, model-run test showed that it then missed a rollback which the earlier code caught, and lost rows with three restored disks, one more than
-the fault model allows (`quorum/late_position_no_longer_detects_rollback`). A node that restarts before it has saved the position still [counts as damaged](bug_verified_restored_disk_counts_as_damaged.md).
+the fault model allows (`quorum/late_position_no_longer_detects_rollback`). Waiting [could lose a commit within the model](bug_verified_restored_disk_counts_as_damaged.md), so the first version was restored, and `OldDiskBehindLateWalPositionStaysUnverified` replaces the second test below.
 
 **Why no commit is at risk.** An intact disk starts at or above every position of its earlier runs, so the limit changes nothing for it. It
 applies only to a disk that has already started while silently old. That start was unverified, and positions verify nothing: only the marker and the

@@ -41,9 +41,10 @@ bool NodeRun::ReplaceRunInEtcd() {
   const uint64_t incarnation = store_.GetIncarnation();
   // A WAL that ends below the marker's position has failed to recover.
   bool is_verified = marker_.NamesRun(incarnation, store_.GetManifests().GetManifest().run_id());
-  start_position_.set_incarnation(incarnation);
-  start_position_.set_position(store_.GetWal().GetDurablePosition());
-  start_position_.set_run_id(run_id_);
+  pb::WalPosition start_position;
+  start_position.set_incarnation(incarnation);
+  start_position.set_position(store_.GetWal().GetDurablePosition());
+  start_position.set_run_id(run_id_);
   Backoff backoff(store_.GetEnvironment(), {options.metadata_retry_delay, options.metadata_timeout});
   for (bool is_first = true;; is_first = false) {
     const TimePoint deadline = GetTime() + options.metadata_timeout;
@@ -54,25 +55,11 @@ bool NodeRun::ReplaceRunInEtcd() {
       is_verified = is_verified && marker_.NamesRun(incarnation, previous->run_id);
       is_verified ? marker_.AddStartingRun(run_id_) : marker_.Clear();
       if (previous->run_id == run_id_) return is_verified;
-      // An unverified disk may be old, so it must still reach every position of its earlier runs.
-      pb::WalPosition limit = start_position_;
-      if (!is_verified) limit.set_position(UINT64_MAX);
-      status = cluster_store_.ReplaceRun(options.name, *previous, limit, deadline);
+      status = cluster_store_.ReplaceRun(options.name, *previous, start_position, deadline);
     }
     if (status.ok()) return is_verified;
     if (is_first) spdlog::warn("waiting for etcd to register the run: {}", GetMessage(status));
     backoff.SleepBeforeRetry();
-  }
-}
-
-void NodeRun::SaveStartPosition() {
-  const StorageOptions& options = store_.GetOptions();
-  Backoff backoff(store_.GetEnvironment(), {options.metadata_retry_delay, options.metadata_timeout});
-  for (;; backoff.SleepBeforeRetry()) {
-    const TimePoint deadline = GetTime() + options.metadata_timeout;
-    const absl::StatusOr<metadata::RegisteredRun> run = cluster_store_.ReadRun(options.name, deadline);
-    if (!run.ok()) continue;
-    if (run->run_id != run_id_ || cluster_store_.ReplaceRun(options.name, *run, start_position_, deadline).ok()) return;
   }
 }
 
@@ -93,7 +80,6 @@ void NodeRun::StartMarker() {
     while (!MayKeepMarker()) store_.WaitForChange();
     KeepMarker();
     spdlog::info("every copy is verified");
-    SaveStartPosition();
   });
 }
 

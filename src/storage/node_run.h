@@ -27,8 +27,6 @@ class NodeRun {
  private:
   // Returns true if the marker names both the run that this one has replaced and the run in the WAL.
   bool ReplaceRunInEtcd();
-  // Suspends until etcd has it, or another run has registered.
-  void SaveStartPosition();
   [[nodiscard]] bool MayKeepMarker() const;
   void KeepMarker();
 
@@ -38,7 +36,6 @@ class NodeRun {
   const uint64_t run_id_;
   // The manifest listed them as failed, so their WAL may have been released. No marker verifies them.
   std::set<uint64_t> failed_copy_ids_;
-  pb::WalPosition start_position_;
 };
 
 }  // namespace hexad::storage

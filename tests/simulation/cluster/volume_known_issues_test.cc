@@ -226,13 +226,13 @@ bool CheckCommitOnRestoredDisk(uint64_t seed, bool is_etcd_blocked, int reboot_c
   });
 }
 
-TEST(KnownIssueTest, DISABLED_UnsavedVerificationOfRestoredDiskLosesCommit) {
+TEST(RestoredDiskTest, UnsavedVerificationLosesNoCommit) {
   ExpectRequirement([](uint64_t seed, bool is_etcd_blocked) {
     return CheckCommitOnRestoredDisk(seed, is_etcd_blocked, /*reboot_count=*/1);
   });
 }
 
-TEST(KnownIssueTest, DISABLED_TwoRebootsOfRestoredDiskLoseCommit) {
+TEST(RestoredDiskTest, TwoRebootsLoseNoCommit) {
   ExpectRequirement([](uint64_t seed, bool has_second_reboot) {
     return CheckCommitOnRestoredDisk(seed, /*is_etcd_blocked=*/false, has_second_reboot ? 2 : 1);
   });

@@ -162,8 +162,6 @@ TEST_F(NodeRunTest, LateWalPositionDoesNotDiscardVerifiedDisk) {
   RunTest([&] {
     StartOldDiskBeforePositionIsSaved();
     VerifyCopy(0);
-    // The node then saves its start position.
-    Sleep(1s);
     const uint64_t incarnation = GetNodeStatus(0).incarnation();
     for (int count = 0; count < 2; ++count) {
       ASSERT_EQ(RestartNode(0), absl::OkStatus());
@@ -183,12 +181,10 @@ TEST_F(NodeRunTest, LateWalPositionDoesNotDiscardVerifiedDisk) {
   });
 }
 
-TEST_F(NodeRunTest, UnverifiedDiskBehindLateWalPositionIsDetected) {
+TEST_F(NodeRunTest, OldDiskBehindLateWalPositionStaysUnverified) {
   RunTest([&] {
     StartOldDiskBeforePositionIsSaved();
-    const uint64_t incarnation = GetNodeStatus(0).incarnation();
-    ASSERT_EQ(RestartNode(0), absl::OkStatus());
-    EXPECT_NE(GetNodeStatus(0).incarnation(), incarnation);
+    EXPECT_EQ(RestartAndGetState(0), pb::COPY_UNVERIFIED);
   });
 }
 
