@@ -16,11 +16,17 @@ until its copies have been replaced.
 **Tests.** Without the fix, both tests of `RestoredDiskTest` lose the commit on 20 of 20 seeds,
 and on none without the trigger. They write the late position themselves. `quorum/late_position_no_longer_detects_rollback` gets one from a paused controller.
 
-**Attempts.**
+**Fix.** Late positions are limited from the unverified start on, as in the first version of that fix. That is safe within the fault model, where
+positions verify nothing: an old disk stays unverified until a writer has brought it up to date.
+
+**Cost.** A late position no longer exposes an old disk at its next start. With three restored disks, one more than the model allows, that loses rows which
+0.2.0 kept: `quorum/late_position_no_longer_detects_rollback` is a known issue, and its control, with two, passes.
+`NodeRunTest.UnverifiedDiskBehindLateWalPositionIsDetected` became `OldDiskBehindLateWalPositionStaysUnverified`. Of the two losses, only the fixed one broke a promise.
+
+**Alternatives.**
 
 | Change | Result |
 |---|---|
-| Limit late positions from the unverified start on, as the first version of that fix did | Tried. Both tests and 2,000 random seeds pass, and it is safe within the fault model, where positions verify nothing. But `NodeRunTest.UnverifiedDiskBehindLateWalPositionIsDetected` fails, and this is the version that lost rows with three restored disks, one more than the model allows. Adopted, as only the other loss breaks a promise. That unit test now expects an unverified copy, and the case is a known issue |
 | Trust the marker instead of the run record | Not built. It covers no reboot, and both tests reboot |
 | Verify a copy only after the save, and keep the start position across unverified runs | Not built. Verification would need etcd, and so would the creation of a copy, which starts verified. The run record would need a list of runs |
 | Record the verification on the disk, before any acknowledgement | Not built. It changes the stored format, and needs that list too |

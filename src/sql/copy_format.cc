@@ -91,10 +91,9 @@ void AppendTextField(const CopyFormat& format, std::string_view field, std::stri
   }
 }
 
-void AppendCsvField(const CopyFormat& format, std::string_view field, bool is_only_field, std::string& output) {
+void AppendCsvField(const CopyFormat& format, std::string_view field, bool forces_quotes, std::string& output) {
   const bool needs_quotes =
-      field == format.null_text || (is_only_field && field == kEndOfDataMarker) ||
-      std::ranges::any_of(field, [&](char character) {
+      forces_quotes || field == format.null_text || std::ranges::any_of(field, [&](char character) {
         return character == format.delimiter || character == format.quote || character == '\n' || character == '\r';
       });
   if (!needs_quotes) {
@@ -127,7 +126,8 @@ std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header) {
   if (is_header && !has_line_ending && line_.size() == 1) ThrowTruncatedHeader();
   if (is_first_row) PrepareFirstLine(line_);
   if (line_.empty() && !has_line_ending) return std::nullopt;
-  if (line_ == kEndOfDataMarker) {
+  // As in PostgreSQL, CSV has a value there unless a line ending follows.
+  if (line_ == kEndOfDataMarker && (has_line_ending || !format_.is_csv)) {
     SkipInputAfterMarker();
     return std::nullopt;
   }
@@ -251,12 +251,16 @@ void CopyReader::SplitCsvLine() {
 
 void AppendCopyRow(const CopyFormat& format, std::span<const CopyField> fields, std::string& output) {
   for (const CopyField& field : fields) {
-    if (&field != fields.data()) output.push_back(format.delimiter);
+    const bool is_first_field = &field == fields.data();
+    if (!is_first_field) output.push_back(format.delimiter);
+    // CopyReader would skip a bare U+FEFF at the start of its input.
+    const bool has_leading_mark = is_first_field && field && field->starts_with(kByteOrderMark);
     if (!field) {
       output += format.null_text;
     } else if (format.is_csv) {
-      AppendCsvField(format, *field, fields.size() == 1, output);
+      AppendCsvField(format, *field, has_leading_mark || (fields.size() == 1 && field == kEndOfDataMarker), output);
     } else {
+      if (has_leading_mark) output.push_back('\\');
       AppendTextField(format, *field, output);
     }
   }

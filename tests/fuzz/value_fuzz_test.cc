@@ -191,7 +191,7 @@ void FuzzCopyReader(const CopyFormat& format, const std::vector<std::string>& sa
     const std::optional<std::string> output = RewriteCopyData(format, input, SIZE_MAX);
     EXPECT_EQ(RewriteCopyData(format, input, 1), output);
     if (!output) return false;
-    // The empty first row keeps a field that starts with a byte order mark away from the start.
+    // The empty first row exempts the others from the encoding check of a first line.
     EXPECT_EQ(RewriteCopyData(format, '\n' + *output, 7), '\n' + *output);
     return true;
   });

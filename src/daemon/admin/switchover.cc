@@ -10,6 +10,17 @@ namespace {
 
 constexpr Duration kEtcdTimeout = 1s;
 
+// A request applies to one epoch, so it has no effect once a concurrent switchover or a failover has ended that epoch.
+void ThrowIfSuperseded(ClusterClient& client, const pb::SwitchoverRequest& request) {
+  for (const pb::ServerStatus& status : client.FetchServerStatuses()) {
+    if (status.role() == pb::ServerStatus::WRITER && status.epoch() > request.epoch() &&
+        status.name() != request.successor()) {
+      throw CommandError("{} has become the writer instead of {}, by another switchover or a failover", status.name(),
+                         request.successor());
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<std::string> ChooseSuccessor(ClusterClient& client, const pb::ServerStatus& writer) {
@@ -30,16 +41,20 @@ void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const P
   ThrowIfError(client.GetStore().RequestSwitchover(request, deadline), "request the switchover in etcd");
 
   for (ProgressReporter progress;; Sleep(kPollPeriod)) {
-    const pb::ServerStatus::Role role = client.FetchServerStatus(successor).role();
+    const pb::ServerStatus status = client.FetchServerStatus(successor);
+    const pb::ServerStatus::Role role = status.role();
     if (role == pb::ServerStatus::WRITER) return;
     const absl::StatusOr<pb::SwitchoverRequest> answer = client.GetStore().ReadSwitchover(GetTime() + kEtcdTimeout);
     if (answer.ok() && answer->successor() == successor.name && !answer->refusal().empty()) {
       throw CommandError("{} stays the writer, because {} could not take over: {}", writer.name(), successor.name,
                          answer->refusal());
     }
+    if (role == pb::ServerStatus::REPLICA && status.epoch() > writer.epoch()) ThrowIfSuperseded(client, request);
     if (GetTime() >= deadline) {
-      // Otherwise a successor that returns much later would still accept.
-      client.GetStore().RequestSwitchover({}, GetTime() + kEtcdTimeout).IgnoreError();
+      // Otherwise a successor that returns much later would still accept. Another command's request stays.
+      if (!answer.ok() || (answer->successor() == successor.name && answer->epoch() == writer.epoch())) {
+        client.GetStore().RequestSwitchover({}, GetTime() + kEtcdTimeout).IgnoreError();
+      }
       throw CommandError("switchover timed out: the role of {} is {}", successor.name, FormatRole(role));
     }
     progress.Report(fmt::format("the role of {} is {}", successor.name, FormatRole(role)));

@@ -63,9 +63,19 @@ class CopyFromPlan final : public WritePlan {
     }
   }
 
+  [[nodiscard]] bool IsEmptyLine(std::span<const CopyField> fields) const {
+    return fields.size() == 1 && fields[0].value_or(options_.format.null_text).empty();
+  }
+
+  // An empty line has one empty field, or none if the table has no columns.
+  std::optional<std::span<const CopyField>> ReadFields(CopyReader& reader, bool is_header) const {
+    const auto fields = reader.ReadRow(is_header);
+    return fields && columns_.empty() && IsEmptyLine(*fields) ? fields->first(0) : fields;
+  }
+
   void ReadHeader(CopyReader& reader) {
     try {
-      const auto header = reader.ReadRow(/*is_header=*/true);
+      const auto header = ReadFields(reader, /*is_header=*/true);
       if (!options_.checks_header) return;
       if (!header)
         throw Error(sql_state::kBadCopyFileFormat, "HEADER MATCH needs a header line, but the input is empty");
@@ -79,7 +89,7 @@ class CopyFromPlan final : public WritePlan {
   // Reads and validates `row`. Returns false at the end of the input.
   bool ReadRow(CopyReader& reader, Row& row) {
     try {
-      const auto fields = reader.ReadRow();
+      const auto fields = ReadFields(reader, /*is_header=*/false);
       if (!fields) return false;
       DecodeFields(*fields, row);
       writer_.ValidateRow(row);
@@ -147,7 +157,7 @@ class CopyFromPlan final : public WritePlan {
   }
 
   [[nodiscard]] std::string DescribeFieldCount(std::span<const CopyField> fields) const {
-    if (fields.size() == 1 && fields[0].value_or(options_.format.null_text).empty()) return "The line is empty.";
+    if (IsEmptyLine(fields)) return "The line is empty.";
     return fmt::format("Expected {} fields separated by {:?}, got {}.", columns_.size(), options_.format.delimiter,
                        fields.size());
   }

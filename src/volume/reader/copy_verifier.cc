@@ -20,6 +20,8 @@ constexpr size_t kMinConcurrentSegmentCount = 8;
 constexpr size_t kMaxRequestsPerNode = 4;
 // For one request, including the wait for a copy that is catching up.
 constexpr Duration kCopyTimeout = 30s;
+// RpcClient replaces a silent connection only when a call expires, so the first call of a request expires early.
+constexpr Duration kFirstCallTimeout = 10s;
 constexpr Duration kRetryDelay = 100ms;
 // For one range of pages.
 constexpr size_t kMaxExpiredSnapshotCount = 8;
@@ -90,10 +92,12 @@ class CopyVerifier {
     Semaphore& permits = node_permits_.try_emplace(node.name, kMaxRequestsPerNode).first->second;
     permits.Acquire();
     const absl::Cleanup release_permit = [&] { permits.Release(); };
-    for (const TimePoint deadline = GetTime() + kCopyTimeout;; Sleep(kRetryDelay)) {
+    TimePoint deadline = GetTime() + kFirstCallTimeout;
+    for (bool is_first_call = true;; is_first_call = false, Sleep(kRetryDelay)) {
       if (is_interrupted_()) status_.Update(absl::CancelledError("the verification was interrupted"));
       HEXAD_RETURN_IF_ERROR(status_);
       auto reply = node.GetClient()->Call<pb::DigestPagesReply>(request, deadline);
+      if (is_first_call) deadline = GetTime() + kCopyTimeout;
       if (reply.ok() && !reply->damage_report().empty()) {
         damage_reports_.try_emplace(node.name, reply->damage_report());
         // The pages can be compared once the node has repaired them.

@@ -69,7 +69,9 @@ TEST(CopyReader, AcceptsEachLineEndingButNotAMixture) {
 
 TEST(CopyReader, StopsAtTheEndOfDataMarker) {
   EXPECT_EQ(ReadAll(kText, "a\r\n\\.\n"), "[a];");
-  EXPECT_EQ(ReadAll(kCsv, "\"\\.\"\n\\."), "[\\.];");
+  EXPECT_EQ(ReadAll(kText, "a\n\\."), "[a];");
+  EXPECT_EQ(ReadAll(kCsv, "\"\\.\"\n\\.\n"), "[\\.];");
+  EXPECT_EQ(ReadAll(kCsv, "a\n\\."), "[a];[\\.];");
   EXPECT_EQ(ReadAll(kCsv, "a\n\\.\nb\n"), "[a];!22P04");
   EXPECT_EQ(ReadAll(kText, "a\\.b\n"), "!22P04");
 }
