@@ -97,6 +97,19 @@ def test_asynchronous_libpq_receives_large_results(cluster, connection):
             assert row_counts == [row_count]
 
 
+@pytest.mark.parametrize("statement", [
+    "SET LOCAL lock_timeout = 1000", "SET LOCAL lock_timeout TO DEFAULT", "SET TRANSACTION READ ONLY"])
+def test_transaction_scoped_set_warns_only_outside_a_block(connection, statement):
+    """As in PostgreSQL, a query string of several statements counts as a block."""
+    sqlstates = []
+    connection.add_notice_handler(lambda notice: sqlstates.append(notice.sqlstate))
+    for query in (f"{statement}; SELECT 1", f"BEGIN; {statement}; COMMIT", f"BEGIN; COMMIT; {statement}"):
+        connection.execute(query)
+        assert sqlstates == [], query
+    connection.execute(statement)
+    assert sqlstates == ["25P01"]
+
+
 def test_libpq_routes_by_role(cluster, connection):
     cluster.wait_until_healthy()
     assert fetch_value(connection, "SELECT pg_is_in_recovery()") is False

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import os
+import re
 import subprocess
+from pathlib import Path
 
 import asyncpg
 import psycopg
@@ -45,6 +47,30 @@ def run_with_asyncpg_pool(cluster, use_pool):
 def test_asyncpg_pool_inserts_once(cluster, route, connection):
     assert run_with_asyncpg_pool(cluster, lambda pool: pool.execute("INSERT INTO t VALUES ($1)", 1)) == "INSERT 0 1"
     assert connection.execute("SELECT k FROM t").fetchall() == [(1,)]
+
+
+def test_documented_query_finds_the_writer_for_every_user(cluster):
+    manual = (Path(__file__).parents[2] / "docs/clients.md").read_text()
+    query = re.search(r"keep the connection on which `(.*?)`", manual)[1]
+    password = cluster.run_command("user", "create", "reader", "--read-only").stdout.strip()
+    writer = cluster.wait_for_writer()
+
+    async def run_query(server, credentials):
+        parameters = conninfo_to_dict(cluster.get_server_dsn(server)) | credentials
+        options = {name: parameters[name] for name in ("host", "port", "user", "password")}
+        try:
+            client = await asyncpg.connect(database="hexad", ssl="require", **options)
+        except (asyncpg.InvalidPasswordError, asyncpg.CannotConnectNowError):
+            return None
+        try:
+            return await client.fetch(query)
+        finally:
+            await client.close()
+
+    for credentials in ({}, {"user": "reader", "password": password}):
+        for server in cluster.list_names("server"):
+            rows = wait_until(lambda: asyncio.run(run_query(server, credentials)), f"{server} accepts the login")
+            assert (rows[0][0] in (False, "off")) == (server == writer)
 
 
 def test_asyncpg_prepares_again_after_a_schema_change(cluster, route, connection):

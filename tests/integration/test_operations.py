@@ -144,6 +144,22 @@ def test_certificate_renewal(create_cluster, start_load):
     cluster.verify_copies()
 
 
+def test_status_names_growth_that_waits_for_a_controller(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, replicas=0, segments=2, segment_size="4MiB")
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE items (id int PRIMARY KEY, payload text)")
+        cluster.kill_processes("controller")
+        # Each batch has 0.2 MiB, and the writer requests segments several MiB before it needs them.
+        for first_id in range(0, 40_000, 200):
+            rows = ",".join(f"({row_id}, '{'x' * 900}')" for row_id in range(first_id, first_id + 200))
+            connection.execute(f"INSERT INTO items VALUES {rows}")
+            if "growth" in (wait := cluster.get_status()["wait"]):
+                break
+    assert "`hexad local start controller`" in wait
+    cluster.start_processes("controller")
+    cluster.wait_until_healthy()
+
+
 def test_users(cluster):
     cluster.open_connection().execute("CREATE TABLE reports (id int)")
     generated_password = cluster.run_command("user", "create", "analyst", "--read-only").stdout.strip()

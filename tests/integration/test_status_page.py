@@ -115,6 +115,24 @@ def test_page_says_unknown_while_the_controller_cannot_read_etcd(create_cluster,
     assert "Unknown: controller-" in cluster.run_command("status").stdout
 
 
+def test_page_is_not_green_while_lag_is_unknown(cluster, browser):
+    port = get_status_port(cluster, "a")
+    browser.get(f"http://127.0.0.1:{port}/")
+
+    def render_summary(status):
+        script = "renderHealth(arguments[0]); const e = getElement('summary'); return [e.className, e.innerText]"
+        return browser.execute_script(script, status)
+
+    def fetch_healthy_status():
+        status = json.loads(send_request(port, "/status.json")[1]) | {"is_lag_unknown": False}
+        return status if render_summary(status)[0] == "good" else None
+
+    status = wait_until(fetch_healthy_status, "the banner is green")
+    style, text = render_summary(status | {"is_lag_unknown": True})
+    assert style == "degraded"
+    assert "does not know yet whether every copy has caught up" in text
+
+
 def test_page_is_read_only(cluster):
     port = get_status_port(cluster, "a")
     assert send_request(port, "/status.json", "POST")[0] == 405

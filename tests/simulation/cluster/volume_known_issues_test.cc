@@ -26,6 +26,13 @@ class SnapshotEngine : public PageEngine {
   void ReleaseSnapshot() { snapshot_.reset(); }
   Lsn GetOldestSnapshot() override { return snapshot_.value_or(PageEngine::GetOldestSnapshot()); }
 
+  // `hook` runs at the end of each HandleRedo.
+  void SetRedoHook(std::function<void()> hook) { redo_hook_ = std::move(hook); }
+  void HandleRedo(std::span<const RedoRecord> records, Lsn position) override {
+    PageEngine::HandleRedo(records, position);
+    if (redo_hook_) redo_hook_();
+  }
+
   absl::Status CommitMarker(char marker, Duration timeout = 10s) {
     RedoTransaction transaction;
     AddPage(kMarkerPage, std::string(1, marker), transaction);
@@ -53,6 +60,7 @@ class SnapshotEngine : public PageEngine {
 
  private:
   std::optional<Lsn> snapshot_;
+  std::function<void()> redo_hook_;
 };
 
 // The first one starts as the writer.
@@ -280,6 +288,58 @@ TEST(KnownIssueTest, DISABLED_FailoverExpiresSnapshotOfLateReplica) {
       EXPECT_EQ(replica.GetRecordCount(), 2);
       EXPECT_LT(GetTime() - snapshot_time, configuration.volume.max_snapshot_age / 2);
       return replica.IsSnapshotReadable('a');
+    });
+  });
+}
+
+// See journal/bug_paused_replica_cannot_read_delivered_position.md.
+TEST(KnownIssueTest, DISABLED_PausedReplicaCannotReadDeliveredPosition) {
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.storage.max_redo_age = 1s;
+  ExpectRequirement([&](uint64_t seed, bool exceeds_grace_period) {
+    int read_count = 0;
+    int error_count = 0;
+    return RunWithEngines(seed, configuration, {"a", "b"}, [&](Scenario& scenario, Engines& engines) {
+      SnapshotEngine& replica = engines[1];
+      // In HandleRedo, the replica's durable LSN is the delivered position.
+      replica.SetRedoHook([&] {
+        const absl::Status status = replica.ReadMarker().status();
+        EXPECT_TRUE(status.ok() || absl::IsOutOfRange(status)) << status;
+        ++read_count;
+        error_count += !status.ok();
+      });
+      replica.GetMachine().Pause();
+      for (const TimePoint end_time = GetTime() + (exceeds_grace_period ? 10s : 1s); GetTime() < end_time;) {
+        RedoTransaction transaction = CreateTransaction(scenario, 4);
+        PageEngine::AddPage(kMarkerPage, "a", transaction);
+        EXPECT_EQ(engines[0].Commit(transaction, 10s), absl::OkStatus());
+        Sleep(100ms);
+      }
+      replica.GetMachine().Resume();
+      Sleep(10s);
+      EXPECT_GT(read_count, 0);
+      EXPECT_TRUE(replica.IsSnapshotReadable('a'));
+      return error_count == 0;
+    });
+  });
+}
+
+// See journal/bug_growth_waits_for_controller.md.
+TEST(KnownIssueTest, DISABLED_VolumeGrowthWaitsForController) {
+  ExpectRequirement([](uint64_t seed, bool are_controllers_down) {
+    return RunWithEngines(seed, CreateConfiguration(), {"a"}, [&](Scenario& scenario, Engines& engines) {
+      const auto has_grown = [&] {
+        uint32_t segment_count = 0;
+        engines[0].UseVolume([&](volume::Volume& volume) { segment_count = volume.GetSegmentCount(); });
+        return segment_count == 2;
+      };
+      if (are_controllers_down) Scenario::CutPower(scenario.GetControllers());
+      engines[0].UseVolume([](volume::Volume& volume) { volume.RequestSegments(2); });
+      const bool is_satisfied = WaitUntil(has_grown, 30s);
+      EXPECT_EQ(engines[0].CommitMarker('a'), absl::OkStatus());
+      Scenario::StartStoppedMachines(scenario.GetControllers());
+      EXPECT_TRUE(WaitUntil(has_grown, 30s));
+      return is_satisfied;
     });
   });
 }
