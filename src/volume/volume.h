@@ -42,6 +42,10 @@ class VolumeListener {
   // Delivers every record after the previous position and up to `position`: whole, durable transactions. Records of
   // one segment are in LSN order; records of different segments are in any order. Pages can already be read at
   // `position`. The views are valid until the call returns.
+  //
+  // Known issue: after the writer has had no report from this replica for VolumeOptions::replica_grace_period, the
+  // positions of this call and of HandleAttachment can be expired snapshots until the replica has caught up. The
+  // records are still complete. See ReadPage for OutOfRange.
   virtual void HandleRedo(std::span<const RedoRecord> records, Lsn position) = 0;
 
   // This server is now the writer, and the log ends at `position`. `is_contiguous` is as in HandleAttachment.
@@ -108,6 +112,10 @@ class Volume {
   // is durable. Returns OutOfRange if that version has been collected, and never returns another version. A page
   // that has not changed since `snapshot` is always readable. Returns DataLoss if a record did not apply to the page,
   // until a later one initializes it, and InvalidArgument for a page that is outside the volume.
+  //
+  // OutOfRange means that `snapshot` has expired, not that data is lost. Do not retry at `snapshot`: restart the
+  // operation at a later position. In HandleRedo or HandleAttachment, leave the page uncached and return, since the
+  // position advances only after the call. Apply records only to cached pages, and read the others when needed.
   virtual absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) = 0;
 
   // Reads the page, or with `query` one cell of it, as of some durable LSN from `min_snapshot` on. Concurrent reads
@@ -159,7 +167,7 @@ class Volume {
   [[nodiscard]] virtual uint32_t GetSegmentCount() const = 0;
 
   // Asks the controller to grow the volume to `segment_count` segments, which takes up to about a second. Does not
-  // suspend. An allocator calls it well ahead of need.
+  // suspend. An allocator calls it well ahead of need. The request waits while etcd or every controller is down.
   virtual void RequestSegments(uint32_t segment_count) = 0;
 };
 

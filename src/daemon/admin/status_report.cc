@@ -232,7 +232,9 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
   if (!report.HasEtcdLeader() && report.etcd_wait.empty()) {
     for (const auto& member : client.FetchEtcdMemberStates()) report.running_etcd_members.insert(member.name());
   }
-  if (!report.IsStorageKnown() && report.HasEtcdLeader()) report.surveyed_storage = SurveyStorageNodes(client);
+  if (!report.IsStorageKnown() && report.HasEtcdLeader()) {
+    report.surveyed_storage = SurveyStorageNodes(client, report.is_growth_requested);
+  }
   if (report.cluster) ClearFormerHostRefusals(client.GetConfig(), *report.cluster);
   if (report.surveyed_storage) ClearFormerHostRefusals(client.GetConfig(), *report.surveyed_storage);
   return report;

@@ -58,6 +58,8 @@ struct StatusReport {
   std::string etcd_wait;
   // The command's own survey of the nodes, if no controller knows their state.
   std::optional<pb::ClusterStatus> surveyed_storage;
+  // That survey found that the writer has asked for more segments than exist.
+  bool is_growth_requested = false;
   // `hexad local` manages the processes.
   bool is_local = false;
   // The cluster was created with --no-servers.

@@ -22,8 +22,8 @@ class WaitDescriber {
     for (const auto describe :
          {&WaitDescriber::DescribeOldEtcd, &WaitDescriber::DescribeReadQuorum, &WaitDescriber::DescribeIncompleteLog,
           &WaitDescriber::DescribeWriteQuorum, &WaitDescriber::DescribeEtcd, &WaitDescriber::DescribeNoWriter,
-          &WaitDescriber::DescribeRefusedDisk, &WaitDescriber::DescribeRebuildSpace,
-          &WaitDescriber::DescribePlacement}) {
+          &WaitDescriber::DescribeRefusedDisk, &WaitDescriber::DescribeRebuildSpace, &WaitDescriber::DescribePlacement,
+          &WaitDescriber::DescribeGrowth}) {
       if (std::string wait = (this->*describe)(); !wait.empty()) return wait;
     }
     return "";
@@ -211,6 +211,14 @@ class WaitDescriber {
           delay_s);
     }
     return "no server is the writer yet. One takes over by itself within seconds, so no command is needed";
+  }
+
+  [[nodiscard]] std::string DescribeGrowth() const {
+    if (report_.cluster || !report_.is_growth_requested || !AcceptsWrites()) return "";
+    return fmt::format(
+        "the volume's growth waits for a controller, and commits that need a new segment fail with 53100. Run {} (no "
+        "risk)",
+        FormatStartCommand("controller", "controller"));
   }
 
   [[nodiscard]] std::string DescribeRefusedDisk() const {

@@ -13,10 +13,11 @@ constexpr size_t kMaxConcurrentRequestCount = 256;
 
 }  // namespace
 
-std::optional<pb::ClusterStatus> SurveyStorageNodes(ClusterClient& client) {
+std::optional<pb::ClusterStatus> SurveyStorageNodes(ClusterClient& client, bool& is_growth_requested) {
   const absl::StatusOr<metadata::VolumeView> view = client.GetStore().ReadVolume(0, GetTime() + kSurveyTimeout);
   controller::ClusterState state;
   if (!view.ok() || !state.ApplyView(*view, GetTime()).ok()) return std::nullopt;
+  is_growth_requested = state.GetRequestedSegmentCount() > state.GetSegments().size();
   RunConcurrently(view->nodes.size(), kMaxConcurrentRequestCount, [&](size_t index) {
     const std::string& name = view->nodes[index].name();
     const ProcessConfig* process = client.GetConfig().FindProcess(name);

@@ -42,6 +42,7 @@ class TransactionBlock {
 
   // Precedes a query string of several statements. It lasts until CommitImplicit or AbortStatement.
   void BeginImplicitBlock() { is_in_implicit_block_ = true; }
+  [[nodiscard]] bool IsInImplicitBlock() const { return is_in_implicit_block_; }
   // Follows each statement.
   void RecordExecution() { has_executed_statement_ = true; }
   // Throws 25001 inside a block, in a query string of several statements, and after another statement of a pipeline's

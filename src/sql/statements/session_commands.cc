@@ -94,7 +94,7 @@ std::string JoinArguments(const ParsedStatement& statement, std::string_view nam
 }
 
 void WarnIfOutsideBlock(const SessionState& session, std::string_view command) {
-  if (session.block.GetStatus() != TransactionStatus::kIdle) return;
+  if (session.block.GetStatus() != TransactionStatus::kIdle || session.block.IsInImplicitBlock()) return;
   session.context.SendWarning(sql_state::kNoActiveSqlTransaction,
                               fmt::format("{} can only be used in transaction blocks", command));
 }
@@ -165,7 +165,10 @@ std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement
         SetSetting(session, name, text, is_local);
       });
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_DEFAULT:
-      return MakeCommand("SET", [=] { SetSetting(session, name, std::nullopt, is_local); });
+      return MakeCommand("SET", [=] {
+        if (is_local) WarnIfOutsideBlock(session, "SET LOCAL");
+        SetSetting(session, name, std::nullopt, is_local);
+      });
     case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET:
       return MakeCommand("RESET", [=] { SetSetting(session, name, std::nullopt, /*is_local=*/false); });
     case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:

@@ -316,7 +316,9 @@ TEST(KnownIssueTest, DISABLED_PausedReplicaCannotReadDeliveredPosition) {
         Sleep(100ms);
       }
       replica.GetMachine().Resume();
-      Sleep(10s);
+      Sleep(5s);
+      EXPECT_EQ(engines[0].CommitMarker('a'), absl::OkStatus());
+      Sleep(1s);
       EXPECT_GT(read_count, 0);
       EXPECT_TRUE(replica.IsSnapshotReadable('a'));
       return error_count == 0;

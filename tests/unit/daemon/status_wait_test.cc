@@ -88,6 +88,15 @@ TEST(StatusWaitTest, RebuildingWaitsForAController) {
   EXPECT_THAT(GetFirstLine(report), HasSubstr("`hexad local start controller`"));
 }
 
+TEST(StatusWaitTest, GrowthWaitsForAController) {
+  StatusReport report = CreateReport("vvvvvv", pb::ServerStatus::WRITER);
+  report.surveyed_storage = std::exchange(report.cluster, std::nullopt);
+  EXPECT_EQ(DescribeWait(report), "");
+  report.is_growth_requested = true;
+  EXPECT_THAT(GetFirstLine(report), AllOf(HasSubstr("accepted, but the volume's growth waits for a controller"),
+                                          HasSubstr("`hexad local start controller`")));
+}
+
 TEST(StatusWaitTest, NamesARefusedDiskEvenWhileWritesAreAccepted) {
   EXPECT_THAT(GetFirstLine(CreateReport("vvvvvr", pb::ServerStatus::WRITER)),
               AllOf(HasSubstr("accepted, but c2 refuses to start, because of a wrong directory"),
