@@ -1,6 +1,6 @@
 # The status page was green while a copy's lag was unknown
 
-**Found by** an independent, model-run test of the operator's tools, by reading the page's code.
+**Found by** an independent, model-run test, as a lead without a script.
 
 **Symptom.** The banner was green for a status with `is_lag_unknown`, which a controller reports just after its start if a copy is behind
 its peers. `hexad status --wait` fails for it.

@@ -1,6 +1,6 @@
 # `SET LOCAL` warned in a query string of several statements
 
-**Found by** an independent, model-run test of the connectors.
+**Found by** an independent, model-run test.
 
 **Symptom.** `SET LOCAL lock_timeout = 1; SELECT 1` gave the warning 25P01, and so did `SET TRANSACTION`. PostgreSQL 15 gives none.
 `SET LOCAL ... TO DEFAULT` outside a block lacked the warning.
@@ -9,7 +9,7 @@
 
 **Fix.** Both are corrected. Only warnings change. **Test.** `test_transaction_scoped_set_warns_only_outside_a_block`.
 
-Four other reports of that test were compared with PostgreSQL 15, and are now in the manual:
+Four other reported differences were compared with PostgreSQL 15, and are now in the manual:
 
 - `pg_indexes.indexdef` omits `DESC`, `NULLS` and `fillfactor`. The catalog's format has no field for them.
 - `CLOSE ALL` closes its own portal, and an empty statement binds in a failed transaction. Neither affects data.
