@@ -65,7 +65,8 @@ absl::Status Leadership::ReadRecords() {
     }
     if (CheckPreemption()) may_update_ = true;
   }
-  HEXAD_ASSIGN_OR_RETURN(const metadata::VolumeView volume, store_.ReadVolume(state_.GetRevision(), deadline));
+  HEXAD_ASSIGN_OR_RETURN(const metadata::VolumeView volume,
+                         reader_.ReadChanges(state_.GetRevision(), state_.GetHistory(), deadline));
   if (volume.revision < view_.controller_revision) {
     return MakeError(absl::StatusCode::kUnavailable, "etcd returned revision {} after revision {}", volume.revision,
                      view_.controller_revision);

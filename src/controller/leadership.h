@@ -5,6 +5,7 @@
 #include "controller/cluster_state.h"
 #include "controller/controller_options.h"
 #include "metadata/cluster_store.h"
+#include "metadata/volume_reader.h"
 #include "runtime/environment.h"
 
 namespace hexad::controller {
@@ -16,7 +17,7 @@ class Leadership {
  public:
   Leadership(Environment& environment, metadata::ClusterStore& store, ClusterState& state,
              const ControllerOptions& options)
-      : environment_(environment), store_(store), state_(state), options_(options) {}
+      : environment_(environment), store_(store), reader_(store), state_(state), options_(options) {}
 
   // Reads etcd into the state. Suspends.
   absl::Status ReadState();
@@ -42,6 +43,7 @@ class Leadership {
 
   Environment& environment_;
   metadata::ClusterStore& store_;
+  metadata::VolumeReader reader_;
   ClusterState& state_;
   const ControllerOptions& options_;
 

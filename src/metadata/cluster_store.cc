@@ -129,7 +129,9 @@ absl::StatusOr<VolumeView> ClusterStore::ReadVolume(Revision known_revision, Tim
     HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(BuildVolumeRead(known_revision, prefixes), deadline));
     if (result.revision < known_revision) {
       RecordProbe("metadata.stale_read");
-      return MakeError(absl::StatusCode::kUnavailable, "etcd returned revision {}, which is below known_revision {}",
+      return MakeError(absl::StatusCode::kOutOfRange,
+                       "etcd returned revision {}, which is below known_revision {}. If etcd was restored from a "
+                       "backup, restart every server and controller",
                        result.revision, known_revision);
     }
     // The snapshot is atomic only if this same transaction read every prefix whose marker it saw changed.

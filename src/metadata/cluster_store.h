@@ -100,6 +100,7 @@ class ClusterStore {
   explicit ClusterStore(KeyValueStore& store) : store_(store) {}
 
   // The cost is proportional to what has changed since `known_revision`. Pass 0 to read everything.
+  // OutOfRange if etcd is below `known_revision`. To follow the changes, use VolumeReader.
   absl::StatusOr<VolumeView> ReadVolume(Revision known_revision, TimePoint deadline);
 
   // Writes both records, if the volume record is still at `volume_revision` and, where given, the lease at

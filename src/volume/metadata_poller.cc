@@ -23,19 +23,25 @@ constexpr Duration kMinReadInterval = 2ms;
 
 void MetadataPoller::Run() {
   bool has_failed = false;
+  bool is_behind = false;
   Duration timeout = kMinReadTimeout;
   while (true) {
-    const metadata::Revision known_revision = GetView()->revision;
-    absl::StatusOr<metadata::VolumeView> view = store_.ReadVolume(known_revision, GetTime() + timeout);
+    const std::shared_ptr<const ObservedView> known_view = GetView();
+    const metadata::Revision known_revision = known_view->revision;
+    absl::StatusOr<metadata::VolumeView> view =
+        reader_.ReadChanges(known_revision, known_view->history, GetTime() + timeout);
     timeout = absl::IsDeadlineExceeded(view.status()) ? std::min(2 * timeout, kMaxReadTimeout) : kMinReadTimeout;
     if (view.ok() && !metadata::ContainsPosition(view->history, metadata::GetNewestPosition(GetView()->history))) {
       view = absl::DataLossError("it has lost a membership change that this server has seen");
     }
     if (!view.ok()) {
-      if (!std::exchange(has_failed, true)) spdlog::warn("cannot read etcd: {}", GetMessage(view.status()));
+      const bool was_behind = std::exchange(is_behind, is_behind || absl::IsOutOfRange(view.status()));
+      if (!std::exchange(has_failed, true) || is_behind != was_behind)
+        spdlog::warn("cannot read etcd: {}", GetMessage(view.status()));
       Sleep(period_);
       continue;
     }
+    is_behind = false;
     if (view->revision >= known_revision) {
       handle_view_(*view);
       PublishView(*std::move(view), std::exchange(has_failed, false));

@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "metadata/cluster_store.h"
+#include "metadata/volume_reader.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::volume {
@@ -28,7 +28,7 @@ class MetadataPoller {
   // `handle_view` runs in the polling fiber, before the view is published.
   MetadataPoller(metadata::ClusterStore& store, Duration period,
                  std::function<void(const metadata::VolumeView&)> handle_view)
-      : store_(store), period_(period), handle_view_(std::move(handle_view)) {}
+      : reader_(store), period_(period), handle_view_(std::move(handle_view)) {}
 
   [[noreturn]] void Run();
 
@@ -44,7 +44,7 @@ class MetadataPoller {
  private:
   void PublishView(metadata::VolumeView view, bool follows_failure);
 
-  metadata::ClusterStore& store_;
+  metadata::VolumeReader reader_;
   const Duration period_;
   const std::function<void(const metadata::VolumeView&)> handle_view_;
   Event refresh_requested_;

@@ -122,6 +122,25 @@ TEST(KnownIssueTest, DISABLED_WritesWaitForTransferOfWholeSegment) {
   });
 }
 
+// The backup lacks only lease renewals. See journal/bug_restored_etcd_loses_commit.md.
+TEST(KnownIssueTest, DISABLED_RestoredEtcdDelaysFailover) {
+  ExpectRequirement([](uint64_t seed, bool is_restored) {
+    return RunWithEngines(seed, CreateConfiguration(), {"a", "b"}, [&](Scenario& scenario, Engines& engines) {
+      SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
+      Sleep(1s);
+      const SimulatedKeyValueStore::Snapshot backup = etcd.TakeSnapshot();
+      Sleep(60s);
+      if (is_restored) etcd.RestoreSnapshot(backup);
+      Scenario::CutPower(scenario.GetControllers());
+      Scenario::StartStoppedMachines(scenario.GetControllers());
+      Sleep(5s);
+      EXPECT_EQ(engines[0].CommitMarker('a'), absl::OkStatus());
+      engines[0].GetMachine().CutPower();
+      return WaitUntil([&] { return engines[1].IsPromoted(); }, 20s);
+    });
+  });
+}
+
 // Two lost copies and two old ones exceed the fault model, and the command cannot detect that.
 TEST(KnownIssueTest, DISABLED_DeclareLostLosesCommitWithDamagedWalGroups) {
   ExpectRequirement([](uint64_t seed, bool is_wal_damaged) {

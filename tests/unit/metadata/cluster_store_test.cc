@@ -2,8 +2,11 @@
 
 #include <functional>
 
+#include "metadata/history.h"
 #include "metadata/keys.h"
 #include "metadata/lost_copies.h"
+#include "metadata/volume_reader.h"
+#include "runtime/fiber.h"
 #include "simulation/simulator.h"
 #include "unit/runtime/test_support.h"
 
@@ -109,6 +112,83 @@ class ClusterStoreTest : public testing::Test {
   Revision controller_revision_ = 0;
   std::map<SegmentId, pb::Membership> memberships_;
 };
+
+// The reader knows segment 0 and five later revisions, of which a backup has none.
+class VolumeReaderTest : public ClusterStoreTest {
+ protected:
+  void SetUp() override {
+    AddSegment(0, /*term_id=*/1);
+    backup_ = simulator_.GetKeyValueStore().TakeSnapshot();
+    backup_controller_revision_ = controller_revision_;
+    AdvanceRevision();
+  }
+
+  void AddSegment(SegmentId segment, uint64_t term_id) {
+    pb::MetadataHistory history = GetValue(writer_.ReadVolume(0, kNoDeadline)).history;
+    EnterTerm(term_id, history);
+    pb::Membership membership;
+    membership.set_segment(segment);
+    Commit({.memberships = {{{}, membership}}, .history = history});
+  }
+
+  void AdvanceRevision() {
+    for (int count = 0; count < 5; ++count) Commit({});
+  }
+
+  void RestoreBackup() {
+    simulator_.GetKeyValueStore().RestoreSnapshot(*backup_);
+    controller_revision_ = backup_controller_revision_;
+  }
+
+  absl::Status ReadChanges() {
+    HEXAD_ASSIGN_OR_RETURN(view_, volume_reader_.ReadChanges(view_.revision, view_.history, kNoDeadline));
+    return absl::OkStatus();
+  }
+
+  VolumeReader volume_reader_{reader_};
+  VolumeView view_;
+  std::optional<simulation::SimulatedKeyValueStore::Snapshot> backup_;
+  Revision backup_controller_revision_ = 0;
+};
+
+TEST_F(VolumeReaderTest, ReturnsRecordsAtReusedRevisionsAfterSeeingEtcdBehind) {
+  simulator_.RunFiber([&](Environment&) {
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    RestoreBackup();
+    EXPECT_EQ(ReadChanges().code(), StatusCode::kOutOfRange);
+    Register(MakeNode("n0"));
+    AdvanceRevision();
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    EXPECT_EQ(view_.nodes.size(), 1);
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    EXPECT_THAT(view_.nodes, IsEmpty());
+  });
+}
+
+TEST_F(VolumeReaderTest, ReturnsMembershipsAtReusedRevisionsAfterAPause) {
+  simulator_.RunFiber([&](Environment&) {
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    Sleep(2s);
+    RestoreBackup();
+    AddSegment(1, /*term_id=*/2);
+    AdvanceRevision();
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    EXPECT_THAT(ListSegments(view_.memberships), ElementsAre(0, 1));
+  });
+}
+
+TEST_F(VolumeReaderTest, ReturnsOnlyChangesAfterANewTermOrAPauseAlone) {
+  simulator_.RunFiber([&](Environment&) {
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    AddSegment(1, /*term_id=*/2);
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    EXPECT_THAT(ListSegments(view_.memberships), ElementsAre(1));
+    Sleep(2s);
+    AddSegment(2, /*term_id=*/2);
+    ASSERT_EQ(ReadChanges(), absl::OkStatus());
+    EXPECT_THAT(ListSegments(view_.memberships), ElementsAre(2));
+  });
+}
 
 TEST_F(ClusterStoreTest, ReadsOnlyWhatChangedSinceKnownRevision) {
   CreateLargeVolume();
