@@ -12,6 +12,7 @@
 #include "daemon/admin/layout_check.h"
 #include "daemon/admin/status_report.h"
 #include "daemon/admin/switchover.h"
+#include "metadata/revocations.h"
 #include "protocol/lsn.h"
 #include "protocol/server_role.h"
 #include "runtime/certificates.h"
@@ -136,11 +137,48 @@ void ReissueUnlistedCertificates(const ClusterDirectory& cluster,
   }
 }
 
+// A restored backup or an outdated copy of the cluster directory can hold revoked certificates. Only etcd records
+// revocations. Its errors are ignored, because it may need this command's files to start.
+void ReissueRevokedCertificates(const ClusterDirectory& cluster) {
+  absl::StatusOr<Revocations> revocations;
+  const auto read_revocations = [&revocations](const ClusterDirectory&, ClusterClient& client) {
+    revocations = metadata::ReadRevocations(client.GetEtcd(), GetTime() + kRecordTimeout);
+  };
+  RunClientAction(cluster, read_revocations);
+  if (absl::IsPermissionDenied(revocations.status())) {
+    cluster.IssueCredentials(nullptr);
+    fmt::print(stderr, "warning: replaced admin/credentials.pem, which etcd refuses: {}\n",
+               GetMessage(revocations.status()));
+    RunClientAction(cluster, read_revocations);
+  }
+  if (!revocations.ok()) return;
+  const DirectoryLock lock(cluster.GetFile().parent_path());
+  for (const ProcessConfig& process : cluster.GetConfig().processes) {
+    const auto entry = revocations->find(process.name);
+    const Path file = cluster.GetProcessDirectory(process).GetCredentialsFile();
+    if (entry == revocations->end() || ReadIssueTime(file) > entry->second) continue;
+    if (std::time(nullptr) <= entry->second) {
+      fmt::print(stderr,
+                 "warning: the certificate of {} is revoked, and this host's clock is not past the revocation. Correct "
+                 "the clock, and repeat `hexad init`\n",
+                 process.name);
+      continue;
+    }
+    cluster.IssueCredentials(&process);
+    fmt::print(stderr,
+               "warning: replaced the revoked certificate of {}. If this cluster file is current, copy {} to {}\n",
+               process.name, file.string(), process.host);
+  }
+}
+
 void InitializeCluster(const ClusterDirectory& cluster) {
+  cluster.CheckClock();
   cluster.RepairAdminCredentials();
   if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
   const auto moved_histories = ReadMovedHistories(cluster);
+  const bool is_repeated = cluster.HasAdminCredentials();
   const ClusterDirectory initialized_cluster = cluster.EditAndInitialize();
+  if (is_repeated) ReissueRevokedCertificates(initialized_cluster);
   RecordRevertedMoves(initialized_cluster);
   ReissueUnlistedCertificates(initialized_cluster, moved_histories);
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
@@ -256,14 +294,16 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
     throw CommandError("NAME: expected {} or a process that has a directory in {}, got {:?}", kOperatorName,
                        cluster.GetFile().parent_path().string(), name);
   }
+  const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
+  // RemoveRevokedVoter needs them.
+  if (process != nullptr && process->kind == ProcessKind::kEtcd) cluster.CheckRequiredSecrets();
   RevokeCertificates(cluster, client, name);
   fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
-  const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
   if (process != nullptr || name == kOperatorName) {
     if (process != nullptr) cluster.IssueCredentials(process);
     fmt::print("Its new certificate is {}.\n", directory.GetCredentialsFile().string());
   } else {
-    // `hexad init` would keep it, if the name were used again.
+    // While etcd does not answer, `hexad init` would keep it if the name were used again.
     RemoveFileDurably(directory.GetCredentialsFile());
   }
   if (name != kOperatorName && (process == nullptr || process->kind == ProcessKind::kEtcd)) {

@@ -87,14 +87,12 @@ bool IsPostdated(std::string_view pem) {
   return !chain.empty() && X509_cmp_current_time(X509_get0_notBefore(chain.front().get())) > 0;
 }
 
-// False also for a certificate that names no kind, is not valid now, or lacks its key. An empty `host` is not checked.
+// False also for a certificate that names no kind, has expired, or lacks its key. An empty `host` is not checked.
 bool HasSuitableCertificate(const ProcessDirectory& directory, std::string_view authority_pem, HolderKind kind,
                             const std::string& host) {
   const std::string pem = TryReadFile(directory.GetCredentialsFile()).value_or("");
   const std::vector<OpenSslPointer<X509>> chain = ParseCertificates(pem);
   if (chain.empty() || !IsSignedBy(pem, authority_pem)) return false;
-  // If the authority is postdated too, the clock is behind, and a new certificate would not verify either.
-  if (IsPostdated(pem) && !IsPostdated(authority_pem)) return false;
   X509& certificate = *chain.front();
   return MatchesPrivateKey(certificate, pem) && X509_cmp_current_time(X509_get0_notAfter(&certificate)) > 0 &&
          ReadCertificateHolder(certificate).kind == kind && (host.empty() || MatchesHost(certificate, host));
@@ -282,8 +280,23 @@ void ClusterDirectory::CheckAuthorityKey() const {
   }
 }
 
+void ClusterDirectory::CheckClock() const {
+  const std::string authority_pem = TryReadFile(admin_.GetCaFile()).value_or("");
+  const auto check_directory = [&authority_pem](const ProcessDirectory& directory) {
+    const std::string pem = TryReadFile(directory.GetCredentialsFile()).value_or("");
+    if (!IsPostdated(pem) || !IsSignedBy(pem, authority_pem)) return;
+    throw CommandError(
+        "{} is not yet valid by this host's clock. Correct the clock. If it is correct, the certificate was issued "
+        "with a wrong one: run `hexad certificates renew`",
+        directory.GetCredentialsFile().string());
+  };
+  check_directory(admin_);
+  for (const ProcessConfig& process : config_.processes) check_directory(GetProcessDirectory(process));
+}
+
 void ClusterDirectory::CheckRequiredSecrets() const {
   CheckSecrets();
+  CheckClock();
   const std::string authority_pem = ReadFile(admin_.GetCaFile());
   const auto has_credentials = [&](const ProcessConfig& process) {
     return HasSuitableCertificate(GetProcessDirectory(process), authority_pem, GetHolderKind(process.kind),
@@ -317,6 +330,7 @@ void ClusterDirectory::Initialize() const {
   const DirectoryLock lock(admin_.path);
   if (!fs::exists(admin_.GetCaFile())) CreateSecrets();
   CheckSecrets();
+  CheckClock();
   if (!HasAdminCredentials()) IssueCredentials(nullptr);
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
 }

@@ -55,7 +55,10 @@ class ClusterDirectory {
 
   // Throws unless admin/ca.key is the key of admin/ca.crt.
   void CheckAuthorityKey() const;
-  // Throws if Initialize would refuse a file in admin/. Commands call it before they change etcd or the cluster file.
+  // Throws if a certificate is not yet valid. Either this host's clock or the issuer's was wrong, and only the operator
+  // knows which.
+  void CheckClock() const;
+  // Throws if Initialize would refuse a file. Commands call it before they change etcd or the cluster file.
   void CheckRequiredSecrets() const;
 
   // Creates what is missing and updates every process file. Keeps existing secrets, so it is safe to repeat.

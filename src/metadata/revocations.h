@@ -8,11 +8,13 @@
 
 namespace hexad::metadata {
 
-// Both suspend.
+// All suspend.
 
 // Revokes the certificates of `holder_name` that were issued up to `unix_seconds`.
 absl::Status SaveRevocation(KeyValueStore& store, const std::string& holder_name, int64_t unix_seconds,
                             TimePoint deadline);
+
+absl::StatusOr<Revocations> ReadRevocations(KeyValueStore& store, TimePoint deadline);
 
 // Reads all revocations into `authenticator`.
 absl::Status LoadRevocations(KeyValueStore& store, Authenticator& authenticator, TimePoint deadline);

@@ -1,6 +1,7 @@
 """The controllers' status page, in headless Chromium."""
 
 import base64
+import contextlib
 import http.client
 import http.server
 import json
@@ -159,11 +160,11 @@ def enlarge_status(status):
     return status | {"write_refusal": MARKUP, "active_controller": MARKUP}
 
 
-@pytest.fixture
-def large_cluster_url(cluster):
-    """Serves a real controller's page with an enlarged status, and without the Content-Security-Policy header."""
+@contextlib.contextmanager
+def serve_edited_status(cluster, edit_status):
+    """Serves a real controller's page with an edited status, and without the Content-Security-Policy header."""
     port = get_status_port(cluster, "a")
-    status = enlarge_status(json.loads(send_request(port, "/status.json")[1]))
+    status = edit_status(json.loads(send_request(port, "/status.json")[1]))
     bodies = {"/": send_request(port, "/")[1], "/status.json": json.dumps(status).encode()}
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -174,8 +175,38 @@ def large_cluster_url(cluster):
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield f"http://127.0.0.1:{server.server_port}/"
-        server.shutdown()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/"
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def large_cluster_url(cluster):
+    with serve_edited_status(cluster, enlarge_status) as url:
+        yield url
+
+
+def test_page_attributes_refusal_to_former_host(cluster, browser):
+    def add_refusals(status):
+        status["nodes"][0] |= {"name": "storage-a1", "refusal": "node storage-a1 has moved from host old to new"}
+        status["nodes"][1] |= {"name": "storage-a2", "refusal": "its disk is invalid"}
+        return status | {"unknown_reason": "", "write_refusal": "no server is the writer"}
+
+    with serve_edited_status(cluster, add_refusals) as url:
+        browser.get(url)
+        wait_for_text(browser, "#summary", "has moved")
+        summary = read_texts(browser, "#summary")[0]
+    assert "A former host of storage-a1 reports that node storage-a1 has moved" in summary
+    assert "storage-a2 reports that its disk is invalid" in summary
+
+
+def test_page_does_not_name_dead_controller_as_active(cluster, browser):
+    changes = {"active_controller": "controller-b", "unhealthy_peers": ["controller-b"]}
+    with serve_edited_status(cluster, lambda status: status | changes) as url:
+        browser.get(url)
+        wait_for_text(browser, "#source", "Active controller")
+        assert "Active controller: none that answers; the last was controller-b" in read_texts(browser, "#source")[0]
 
 
 def test_page_fits_600_nodes_and_escapes_names(large_cluster_url, browser):

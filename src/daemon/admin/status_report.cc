@@ -254,6 +254,8 @@ std::string WaitUntilHealthy(ClusterClient& client, TimePoint start_time, TimePo
 nlohmann::json ConvertStatusToJson(const StatusReport& report) {
   nlohmann::json json = ConvertMessage(report.cluster.value_or(pb::ClusterStatus()));
   if (!report.cluster) json["controller"] = nullptr;
+  // A standby knows only which controller last wrote the record in etcd.
+  if (json["controller"] != json["active_controller"]) json["active_controller"] = "";
   if (!report.cluster || (!report.cluster->has_volume() && !report.cluster->unknown_reason().empty()))
     json["min_live_copies"] = nullptr;
 

@@ -15,6 +15,11 @@ constexpr std::string_view kCommandPrefix = "command/";
 constexpr Duration kHoldTimeout = 15s;
 // Failing rejoins delay a command by at most 3 * kHoldTimeout.
 constexpr Duration kCommandWaitTimeout = 4 * kHoldTimeout;
+// How long a failing member may keep the lock against each kind of waiter. A change of holder restarts the time for all
+// waiters, so the one with the shortest duration is next.
+constexpr Duration kMaxHoldAgainstCommand = kHoldTimeout;
+constexpr Duration kMaxHoldAgainstFirstRejoin = kHoldTimeout + 5s;
+constexpr Duration kMaxHoldAgainstRepeatedRejoin = 2 * kHoldTimeout;
 constexpr Duration kPollPeriod = 100ms;
 
 std::string FormatHolder(const std::string& name, uint64_t old_id) { return fmt::format("{} {}", name, old_id); }
@@ -26,18 +31,16 @@ std::string GenerateCommandName() {
 }
 
 // Returns the lock's new revision. Does not wait for a holder named `member_name` or `preempted_name`.
-absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const std::string& member_name,
-                                             const std::string& preempted_name, Duration request_timeout,
-                                             TimePoint deadline) {
+absl::StatusOr<metadata::Revision> ClaimLock(metadata::KeyValueStore& store, const MemberLister& list_members,
+                                             const std::string& member_name, const std::string& preempted_name,
+                                             Duration max_hold_duration, Duration request_timeout, TimePoint deadline) {
   metadata::Revision seen_revision = 0;
   std::string seen_holder;
   TimePoint holder_time;
   const TimePoint min_preemption_time = GetTime() + 2 * kHoldTimeout;
-  // Failing members take the lock from each other, which restarts `holder_time`. So a command preempts before they do.
-  const Duration max_hold_duration = member_name.starts_with(kCommandPrefix) ? kHoldTimeout : 2 * kHoldTimeout;
   for (TimePoint seen_time;; Sleep(kPollPeriod)) {
-    HEXAD_ASSIGN_OR_RETURN(const auto read, etcd.Execute({.reads = {{.key = kLockKey}}}, GetTime() + request_timeout));
-    HEXAD_ASSIGN_OR_RETURN(const auto members, etcd.ListMembers(GetTime() + request_timeout));
+    HEXAD_ASSIGN_OR_RETURN(const auto read, store.Execute({.reads = {{.key = kLockKey}}}, GetTime() + request_timeout));
+    HEXAD_ASSIGN_OR_RETURN(const auto members, list_members(GetTime() + request_timeout));
     const metadata::KeyValue lock = read.reads[0].empty() ? metadata::KeyValue() : read.reads[0][0];
     if (std::exchange(seen_revision, lock.modified_revision) != lock.modified_revision) seen_time = GetTime();
 
@@ -62,15 +65,23 @@ absl::StatusOr<metadata::Revision> ClaimLock(metadata::EtcdClient& etcd, const s
     const metadata::KeyValueTransaction claim{
         .comparisons = {{kLockKey, lock.modified_revision}},
         .writes = {{.key = kLockKey, .value = FormatHolder(member_name, find_started_id(member_name))}}};
-    HEXAD_ASSIGN_OR_RETURN(const auto result, etcd.Execute(claim, GetTime() + request_timeout));
+    HEXAD_ASSIGN_OR_RETURN(const auto result, store.Execute(claim, GetTime() + request_timeout));
     if (result.comparisons_held) return result.revision;
   }
 }
 
 }  // namespace
 
-absl::Status AcquireJoinLock(metadata::EtcdClient& etcd, const std::string& member_name, Duration request_timeout) {
-  return ClaimLock(etcd, member_name, /*preempted_name=*/"", request_timeout, kNoDeadline).status();
+absl::Status AcquireJoinLock(metadata::KeyValueStore& store, const MemberLister& list_members,
+                             const std::string& member_name, const std::string& peer_url, Duration request_timeout) {
+  HEXAD_ASSIGN_OR_RETURN(const auto members, list_members(GetTime() + request_timeout));
+  const bool has_failed_rejoin = std::ranges::any_of(members, [&peer_url](const metadata::EtcdMember& member) {
+    return member.name.empty() && std::ranges::count(member.peer_urls, peer_url) > 0;
+  });
+  const Duration max_hold_duration = has_failed_rejoin ? kMaxHoldAgainstRepeatedRejoin : kMaxHoldAgainstFirstRejoin;
+  return ClaimLock(store, list_members, member_name, /*preempted_name=*/"", max_hold_duration, request_timeout,
+                   kNoDeadline)
+      .status();
 }
 
 MemberChangeLock::MemberChangeLock(metadata::EtcdClient& etcd, std::string replaced_name, Duration request_timeout)
@@ -81,7 +92,8 @@ MemberChangeLock::MemberChangeLock(metadata::EtcdClient& etcd, std::string repla
 
 absl::Status MemberChangeLock::AcquireLock() {
   HEXAD_ASSIGN_OR_RETURN(
-      revision_, ClaimLock(etcd_, holder_name_, replaced_name_, request_timeout_, GetTime() + kCommandWaitTimeout));
+      revision_, ClaimLock(etcd_, std::bind_front(&metadata::EtcdClient::ListMembers, &etcd_), holder_name_,
+                           replaced_name_, kMaxHoldAgainstCommand, request_timeout_, GetTime() + kCommandWaitTimeout));
   return absl::OkStatus();
 }
 

@@ -4,15 +4,22 @@
 // changed since its flags were computed. So two members that join together can deadlock.
 #pragma once
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "metadata/etcd_client.h"
 
 namespace hexad {
 
+// As EtcdClient::ListMembers.
+using MemberLister = std::function<absl::StatusOr<std::vector<metadata::EtcdMember>>(TimePoint deadline)>;
+
 // Suspends until `member_name` holds the lock. The lock passes on once that member has started under a new identity,
-// or after a timeout if it never does. `request_timeout` applies to each request.
-absl::Status AcquireJoinLock(metadata::EtcdClient& etcd, const std::string& member_name, Duration request_timeout);
+// or after a timeout if it never does. `request_timeout` applies to each request. Members whose rejoin has failed,
+// which leaves an unstarted identity with their `peer_url`, come last.
+absl::Status AcquireJoinLock(metadata::KeyValueStore& store, const MemberLister& list_members,
+                             const std::string& member_name, const std::string& peer_url, Duration request_timeout);
 
 // The same lock, for a command that removes members. It excludes other commands and rejoins. Every method suspends.
 class MemberChangeLock {

@@ -243,7 +243,9 @@ absl::StatusOr<std::vector<std::string>> ReplaceEtcdIdentity(Environment& enviro
                                                              const std::function<void()>& retire_log) {
   // Also before the lock, which a refused member would otherwise take again at each of its restarts.
   HEXAD_RETURN_IF_ERROR(LoadRosterForJoin(etcd, config, member, member_id).status());
-  HEXAD_RETURN_IF_ERROR(AcquireJoinLock(etcd, member.name, kMemberRequestTimeout));
+  const std::string own_url = GetEtcdPeerUrl(member);
+  HEXAD_RETURN_IF_ERROR(AcquireJoinLock(etcd, std::bind_front(&metadata::EtcdClient::ListMembers, &etcd), member.name,
+                                        own_url, kMemberRequestTimeout));
   HEXAD_ASSIGN_OR_RETURN(Roster roster, LoadRosterForJoin(etcd, config, member, member_id));
   const Peers identities = ListIdentities(member, roster.peers);
   // The record permits the next attempt, if this one ends between the two identities.
@@ -251,7 +253,6 @@ absl::StatusOr<std::vector<std::string>> ReplaceEtcdIdentity(Environment& enviro
   retire_log();
   for (const metadata::EtcdMember& peer : identities)
     HEXAD_RETURN_IF_ERROR(RemoveVoter(etcd, config, member, peer.id, roster));
-  const std::string own_url = GetEtcdPeerUrl(member);
   HEXAD_ASSIGN_OR_RETURN(const auto peers, etcd.AddMember(own_url, GetTime() + kMemberRequestTimeout));
   std::vector<std::string> entries;
   for (const metadata::EtcdMember& peer : peers) {

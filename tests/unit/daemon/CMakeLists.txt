@@ -1,7 +1,8 @@
 hexad_add_test(daemon_test
   SOURCES
+    join_lock_test.cc
     mtu_fault_detector_test.cc
     start_rule_model_test.cc
     status_report_test.cc
     status_wait_test.cc
-  LIBRARIES hexad_daemon)
+  LIBRARIES hexad_daemon hexad_simulation)

@@ -117,5 +117,15 @@ TEST(StatusReportTest, IsHealthyOnlyOnceEveryProcessHasReportedRecently) {
   EXPECT_THAT(report.DescribeHealthProblem(1s), testing::HasSubstr("storage-a1 holds 2 pages to which"));
 }
 
+TEST(StatusReportTest, JsonNamesActiveControllerOnlyIfItReplies) {
+  StatusReport report;
+  pb::ClusterStatus& cluster = report.cluster.emplace();
+  cluster.set_controller("controller-a");
+  cluster.set_active_controller("controller-a");
+  EXPECT_EQ(ConvertStatusToJson(report)["active_controller"], "controller-a");
+  cluster.set_controller("controller-b");
+  EXPECT_EQ(ConvertStatusToJson(report)["active_controller"], "");
+}
+
 }  // namespace
 }  // namespace hexad
