@@ -10,4 +10,8 @@
 
 **Tests.** The script of this name, which failed before, and `status_omits_refusal_of_moved_node`.
 
-**Cost.** Status parses the start of that message. The controller's status page still quotes the message, which names both hosts.
+**Cost.** Status parses the start of that message.
+
+**The status page** had the same fault, and as it shows one refusal, this one could hide another node's. It now attributes the message to
+a former host, and shows the first other refusal too. It does not omit it, because a controller's process file may precede the move.
+`test_page_attributes_refusal_to_former_host` failed before.

@@ -13,3 +13,5 @@ new ones, and `status` failed.
 
 **Cost.** An `init` with a clock over 24 hours behind the issue time replaces valid credentials with backdated ones,
 which an earlier revocation may cover. `certificates renew` repairs that.
+
+**Superseded.** `init` now [refuses such certificates](bug_init_with_slow_clock_replaces_credentials.md).
