@@ -13,3 +13,5 @@ mode, and no row. Cancelling one that waits for a synchronous standby succeeded,
 waits for storage uncancellable, which `Cancel.EndsAWaitingCommitAfterFlushedResults` forbids. The server is unchanged.
 
 **Test.** The script of this name, which is expected to fail. Its control, without flushed results, gets 57014 and a usable connection.
+With two session threads, the commit was once appended instead of waiting. The likely cause is that `LogWriter::Append` counts the blocker's
+bytes before it closes admission. The script now uses one thread, and gave the same result in 40 of 40 runs.

@@ -14,7 +14,9 @@ from harness import Cluster, Fault, encode_query, run_case, wait_until
 
 MAX_UNDURABLE_BYTES = 1 << 20
 # The timeouts keep the writer from refusing writes, or ending connections, while storage is paused.
-SETTINGS = ["server.max_undurable_redo=1MiB", "server.silence_timeout=60s", "server.commit_timeout=120s"]
+# With a second thread, a commit could be admitted while the blocker's append is counted but has yet to return.
+SETTINGS = ["server.max_undurable_redo=1MiB", "server.silence_timeout=60s", "server.commit_timeout=120s",
+            "server.session_thread_count=1"]
 CANCEL_PERIOD_S = 0.2
 
 
