@@ -8,6 +8,7 @@
 #include "rpc/rpc_client.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/cluster/page_engine.h"
+#include "simulation/known_issue.h"
 
 namespace hexad::simulation {
 namespace {
@@ -19,9 +20,8 @@ constexpr PageIndex kPagesPerSegment = 64;
 // What CreateTransaction writes to all segments.
 constexpr uint64_t kVolumeBytes = kSegmentCount * kPagesPerSegment * kContentBytes;
 
-class SlowLinkTest : public testing::Test {
- protected:
-  SlowLinkTest() {
+struct SlowLinkScenario {
+  explicit SlowLinkScenario(uint64_t seed = 1) : seed_(seed) {
     configuration_.server_count = 0;
     configuration_.controller.initial_segment_count = kSegmentCount;
     // Replies have their default sizes, and no copy is replaced.
@@ -37,7 +37,7 @@ class SlowLinkTest : public testing::Test {
   }
 
   void RunTest(const std::function<void()>& body) {
-    cluster_.emplace(1, configuration_);
+    cluster_.emplace(seed_, configuration_);
     operator_.emplace(*cluster_);
     cluster_->GetSimulator().RunFiber([&](Environment&) {
       for (const char* site : {"b", "a", "c"}) {
@@ -106,14 +106,51 @@ class SlowLinkTest : public testing::Test {
     EXPECT_GT(cluster_->GetSimulator().GetProbeCount("recovery.kept_tail"), 0);
   }
 
-  void ExpectCommitOnSlowLinks() {
+  void UseDefaultAppendOptions() {
     configuration_.volume.silence_timeout = volume::VolumeOptions().silence_timeout;
     configuration_.volume.max_batch_bytes = volume::VolumeOptions().max_batch_bytes;
+  }
+
+  // The two nodes of each site other than the writer's share `bytes_per_second`.
+  void LimitRemoteSites(uint64_t bytes_per_second) {
+    for (const Machines& nodes : {GetNodes({"a0", "a1"}), GetNodes({"c0", "c1"})}) {
+      GetNetwork().LimitBandwidth({nodes[0], nodes[1]}, bytes_per_second);
+    }
+  }
+
+  // Appends kVolumeBytes and returns the last LSN. Unlike PageEngine::Commit, it returns if the writer is deposed.
+  Lsn AppendLargeTransaction() {
+    const RedoTransaction transaction = CreateTransaction(kPagesPerSegment);
+    Lsn last_lsn;
+    engines_.front().UseVolume(
+        [&](volume::Volume& volume) { last_lsn = volume.Append(transaction) + (transaction.GetEntries().size() - 1); });
+    return last_lsn;
+  }
+
+  // Returns false if the writer is deposed before `lsn` is durable.
+  bool WaitForDurability(Lsn lsn) {
+    PageEngine& writer = engines_.front();
+    bool is_durable = false;
+    const auto has_outcome = [&] {
+      if (!writer.IsPromoted()) return true;
+      writer.UseVolume([&](volume::Volume& volume) { is_durable = volume.GetDurableLsn() >= lsn; });
+      return is_durable;
+    };
+    EXPECT_TRUE(WaitUntil(has_outcome, 60s));
+    return is_durable;
+  }
+
+  bool IsReachableFromWriter(const Machine& node) {
+    const pb::ServerStatus status = operator_->FetchServerStatus(engines_.front().GetMachine()).value();
+    return std::ranges::count(status.unreachable_nodes(), node.name) == 0;
+  }
+
+  void ExpectCommitOnSlowLinks() {
+    UseDefaultAppendOptions();
     RunTest([&] {
       const Epoch old_epoch = GetEpoch();
-      for (const Machines& nodes : {GetNodes({"a0", "a1"}), GetNodes({"c0", "c1"})}) {
-        GetNetwork().LimitBandwidth({nodes[0], nodes[1]}, 900 * kKiB);
-      }
+      // At 900 KiB/s, a relayed frame arrives in time even without the relay's arrival reports.
+      LimitRemoteSites(600 * kKiB);
       EXPECT_EQ(engines_.front().Commit(CreateTransaction(kPagesPerSegment), 30s), absl::OkStatus());
       EXPECT_EQ(engines_.front().Commit(CreateTransaction(1), 10s), absl::OkStatus());
       EXPECT_EQ(GetEpoch(), old_epoch);
@@ -160,11 +197,14 @@ class SlowLinkTest : public testing::Test {
     EXPECT_EQ(engines_.front().Commit(CreateTransaction(1), 10s), absl::OkStatus());
   }
 
+  const uint64_t seed_;
   ClusterConfiguration configuration_ = CreateSmallConfiguration();
   std::optional<SimulatedCluster> cluster_;
   std::optional<ClusterOperator> operator_;
   std::deque<PageEngine> engines_;
 };
+
+class SlowLinkTest : public testing::Test, public SlowLinkScenario {};
 
 TEST_F(SlowLinkTest, RecoveryThatIsReadingTheTailIsNotPreempted) {
   RunTest([&] {
@@ -212,6 +252,39 @@ TEST_F(SlowLinkTest, RelayedFrameThatWaitsBehindOthersIsAcknowledged) {
   configuration_.volume.relay_groups_per_site = 1;
   ExpectCommitOnSlowLinks();
   EXPECT_GT(cluster_->GetSimulator().GetProbeCount("volume.relayed_connection"), 0);
+}
+
+TEST_F(SlowLinkTest, TimedOutNodeIsReachableWhileItsFirstFrameIsArriving) {
+  UseDefaultAppendOptions();
+  RunTest([&] {
+    const Machines writer = {&engines_.front().GetMachine()};
+    Machine& node = cluster_->GetMachine("c0");
+    // The transaction lacks its quorum for about 10 s, so the first frame after the timeout has 1 MiB of it.
+    for (Machine* peer : GetNodes({"a0", "a1", "c1"})) GetNetwork().LimitBandwidth({peer}, 400 * kKiB);
+    cluster_->SetLinksBlocked(writer, {&node}, true);
+    AppendLargeTransaction();
+    ASSERT_TRUE(WaitUntil([&] { return !IsReachableFromWriter(node); }, 3s));
+    GetNetwork().LimitBandwidth({&node}, 100 * kKiB);
+    cluster_->SetLinksBlocked(writer, {&node}, false);
+    EXPECT_TRUE(WaitUntil([&] { return IsReachableFromWriter(node); }, 4s));
+    // Less than half of that frame has arrived.
+    EXPECT_LT(GetNetwork().GetLimitedBytes(node), 512 * kKiB);
+    EXPECT_TRUE(engines_.front().IsPromoted());
+  });
+}
+
+// No batch completes for four times silence_timeout. At 400 to 600 KiB/s, that depends on the seed.
+TEST(KnownIssueTest, DISABLED_LargeCommitOnSlowLinksDeposesWriter) {
+  ExpectRequirement([](uint64_t seed, bool has_trigger) {
+    SlowLinkScenario scenario(seed);
+    scenario.UseDefaultAppendOptions();
+    bool is_durable = false;
+    scenario.RunTest([&] {
+      scenario.LimitRemoteSites((has_trigger ? 300 : 900) * kKiB);
+      is_durable = scenario.WaitForDurability(scenario.AppendLargeTransaction());
+    });
+    return is_durable;
+  });
 }
 
 TEST_F(SlowLinkTest, ReturningSiteTransfersPagesOnce) {
