@@ -302,6 +302,24 @@ TEST_F(SlowLinkTest, ReturningSiteFetchesChunksOnce) {
   });
 }
 
+// A request for chunks is never abandoned, so one that goes to a slow source would delay the repair.
+TEST_F(SlowLinkTest, NewCopyWaitsForTransferSlotInsteadOfFetchingTheLog) {
+  configuration_.storage.retained_wal_bytes = 4 * kVolumeBytes;
+  RunTest([&] {
+    ASSERT_EQ(engines_.front().Commit(CreateTransaction(kPagesPerSegment), 10s), absl::OkStatus());
+    Sleep(5 * configuration_.storage.max_redo_age);
+    Machine& node = cluster_->GetMachine("c0");
+    node.CutPower();
+    node.GetDisk().Wipe();
+    // Each transfer holds its slot for longer than gossip_period.
+    GetNetwork().LimitBandwidth({&node}, 400 * kKiB);
+    node.Restart();
+    EXPECT_TRUE(WaitUntil([&] { return HasSiteCaughtUp(); }, 30s));
+    EXPECT_EQ(cluster_->GetSimulator().GetProbeCount("storage.full_transfer"), kSegmentCount);
+    EXPECT_EQ(cluster_->GetSimulator().GetProbeCount("storage.chunks_gossiped"), 0);
+  });
+}
+
 TEST_F(SlowLinkTest, ReturningNodeReplacesAllItsPagesInLittleMoreSpace) {
   configuration_.storage.retained_wal_bytes = 0;
   RunTest([&] {
