@@ -24,6 +24,8 @@ OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
 RACE_CASES = {"core/slow_link_blocks_large_commit", "disks/sparse_commits_defeat_fetch_limit",
               "operator/restarted_node_loses_damage_report"}
+# These assert a duration, so scripts/test runs them with no other test beside them.
+SERIAL_CASES = {"core/slow_source_delays_repair"}
 TIMEOUT_S = 780
 
 
@@ -33,7 +35,10 @@ class BugExists(Exception):
 
 def create_parameter(name):
     mark = pytest.mark.xfail(raises=BugExists, strict=name not in RACE_CASES, reason="a known issue")
-    return pytest.param(name, marks=[mark] if name in OPEN_CASES else [])
+    marks = [mark] if name in OPEN_CASES else []
+    if name in SERIAL_CASES:
+        marks.append(pytest.mark.serial)
+    return pytest.param(name, marks=marks)
 
 
 def test_known_issues_name_existing_cases():

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """One node sends only 1 Mbit/s, and a node of another site dies. Each of its segments has four fast sources.
 
-Repair must finish within 30 s, as each has only 7 MB. In the control the slow node is paused instead. Needs root.
+Repair must finish within 10 s, as each has only 7 MB. In the control the slow node is paused instead. Needs root.
 """
 import os
 import time
@@ -36,7 +36,7 @@ def find_fault(is_control: bool) -> str | None:
         for line, site in sorted(cluster.list_log_matches("storage", r"^(.*transferred the pages.*)")):
             print(site, line)
         harness.print_log(f"waited {seconds:.1f} s for the repair")
-        return f"storage-a1 still had copies after {seconds:.0f} s" if seconds > 30 else None
+        return f"storage-a1 still had copies after {seconds:.0f} s" if seconds > 10 else None
 
 
 harness.run_case(find_fault)
