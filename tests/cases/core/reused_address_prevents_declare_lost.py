@@ -4,17 +4,11 @@
 The new node's host is a DNS name that resolves to the dead node's address. The control gives it another port.
 """
 import re
-import socket
 
 from harness import Cluster, print_log, require_condition, run_case
 
 DEAD_NODE = "storage-a1"
 NEW_NODE = "storage-a9"
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def add_node_entry(cluster, keeps_port):
@@ -24,7 +18,7 @@ def add_node_entry(cluster, keeps_port):
     entry = next(entry for entry in contents.split("\n\n") if f'"{DEAD_NODE}"' in entry)
     new_entry = re.sub(r"(?m)^host = .*\n", "", entry.replace(DEAD_NODE, NEW_NODE)) + '\nhost = "localhost"'
     for key in ("metrics_port",) if keeps_port else ("metrics_port", "port"):
-        new_entry = re.sub(rf"(?m)^{key} = \d+", f"{key} = {find_free_port()}", new_entry)
+        new_entry = re.sub(rf"(?m)^{key} = \d+", f"{key} = {cluster.allocate_port()}", new_entry)
     with open(path, "w") as file:
         file.write(contents.replace(entry, f"{entry}\n\n{new_entry}"))
     cluster.run_command("init")
