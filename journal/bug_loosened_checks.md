@@ -16,6 +16,9 @@
 | `fill_disk` in the promise check | An exit of the node | No exit. A run with 14 full disks had none |
 | `recover_from_damage` in the promise check | No `verify` after two scenarios | A `verify` after every recovery from damage |
 | `verify_volume` in the promise check | "snapshot too old" ended its retries under load | A verification that completes, and one that passes after a report of corrupted files |
+| Two `SlowLinkTest` scenarios of a large commit | 900 KiB/s, at which the relayed one passed without its fix | 600 KiB/s, at which [each fails without its fix](bug_slow_link_blocks_large_commit.md) |
+| `cases/core/large_commit_fails_above_stated_bandwidth` | b8464bb deleted it, and had no test for its own change | A commit of 16 MB at 10 Mbit/s for each node. That change has a `SlowLinkTest` scenario, and slower links an expected failure |
+| `cases/core/slow_source_delays_repair` | A repair of 30 s | The original 10 s, in a stage with no other test. Repeating it showed [another bug](bug_slow_source_delays_repair.md#a-new-copy-fetched-the-log-instead) |
 
 ## Errors in the simulator
 
@@ -58,5 +61,6 @@ slowdown from multiplying the requests. A fix has to tell a silent relay from sl
 | `test_reference_ledger_passes_its_checks` | pgbench's 3 s include preparing its statements, while the warm-up of 2 s starts with the first commit | None. It failed twice, at load averages above 250. Repeating it with longer durations was tried, and a review rejected that as looser |
 | `bench/test_suite.py`, `operator/node_replace_rejects_own_directory` | Their fixed ports lay in the range from which `hexad local up` picks at random for other tests. In CI, another cluster took port 21500 first | They use ports below 10000 |
 | The operator cases | Two that run together could draw the same loopback subnet. Found by reading | A case reserves its subnet with an abstract socket |
+| `core/reused_address_prevents_repair`, `core/reused_address_prevents_declare_lost` | They released an ephemeral port before the node bound it. Found by reading | `reserve_port` holds it until the cluster is deleted |
 | `quorum/verify_fails_when_a_copy_moves` | It needed five moves within 30 s | It verifies for 30 s, and until five copies have moved |
 | `standalone/container_memory_limit` | Three nodes were silent during its load, which was rightly refused | The load repeats a `COPY` that was rolled back with 57P03 |
