@@ -64,3 +64,8 @@ slowdown from multiplying the requests. A fix has to tell a silent relay from sl
 | `core/reused_address_prevents_repair`, `core/reused_address_prevents_declare_lost` | They released an ephemeral port before the node bound it. Found by reading | `reserve_port` holds it until the cluster is deleted |
 | `quorum/verify_fails_when_a_copy_moves` | It needed five moves within 30 s | It verifies for 30 s, and until five copies have moved |
 | `standalone/container_memory_limit` | Three nodes were silent during its load, which was rightly refused | The load repeats a `COPY` that was rolled back with 57P03 |
+
+## A planted bug that was reported as missed
+
+`check_mutations.sh` reported `skip_record_count` as not detected in 20,000 seeds. The simulator does detect it, in 101 of 851 seeds beyond the
+fault model, but the comparison with the shadow log fails before any symptom that the patch listed. The patch now lists that message too.
