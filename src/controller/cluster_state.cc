@@ -49,6 +49,26 @@ uint64_t SumProgress(const pb::NodeStatus& status) {
   return sum;
 }
 
+uint64_t SumFetchProgress(const pb::NodeStatus& status) {
+  uint64_t sum = 0;
+  for (const pb::CopyStatus& copy : status.copies()) sum += copy.fetch_progress_count();
+  return sum;
+}
+
+// Returns Node::fill_stall_start_times after `status`, which follows `node.status`.
+std::map<uint64_t, TimePoint> ComputeFillStallStartTimes(const Node& node, const pb::NodeStatus& status,
+                                                         TimePoint request_time) {
+  std::map<uint64_t, TimePoint> start_times;
+  // An empty copy may be queued behind the others, or be waiting for its first pages on a slow link.
+  if (!status.transfers().empty() || SumFetchProgress(status) != SumFetchProgress(node.status)) return start_times;
+  for (const pb::CopyStatus& copy : status.copies()) {
+    if (copy.state() != pb::COPY_FILLING || copy.scl() != 0 || copy.size_bytes() != 0) continue;
+    const auto entry = node.fill_stall_start_times.find(copy.copy_id());
+    start_times[copy.copy_id()] = entry != node.fill_stall_start_times.end() ? entry->second : request_time;
+  }
+  return start_times;
+}
+
 void RecordDelivery(Node& node, DeliveryHistory::Payload payload, bool has_failed, TimePoint now) {
   if (!has_failed) return node.deliveries.ClearFailures(payload);
   const bool had_fault = node.deliveries.HasFault();
@@ -328,6 +348,7 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   if (status.run_id() != node.status.run_id()) node.deliveries = {};
   node.deliveries.ClearStaleFailures(now);
   const bool has_progress = SumProgress(status) != SumProgress(node.status);
+  node.fill_stall_start_times = ComputeFillStallStartTimes(node, status, request_time);
   node.status_request_time = request_time;
   node.status = std::move(status);
   std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),

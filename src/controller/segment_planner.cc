@@ -10,6 +10,9 @@
 namespace hexad::controller {
 namespace {
 
+// With a low `stall_timeout`, a learner still needs the time to connect to its peers.
+constexpr Duration kMinFillStallTimeout = 10s;
+
 ptrdiff_t CountUndrainedNodes(const ClusterState& state, const std::string& site) {
   return std::ranges::count_if(state.GetNodes(), [&site](const auto& entry) {
     const pb::NodeRecord& record = entry.second.record;
@@ -101,6 +104,15 @@ MemberSet SegmentPlanner::SelectOnExhaustedNodes(MemberSet members) const {
 
 MemberSet SegmentPlanner::SelectWithDeliveryFault(MemberSet members) const {
   return health_.SelectMembers(members, [](const Member& member) { return member.node->HasDeliveryFault(); });
+}
+
+MemberSet SegmentPlanner::SelectStalledLearners(MemberSet learners) const {
+  return health_.SelectMembers(learners, [&](const Member& member) {
+    const Node& node = *member.node;
+    const auto entry = node.fill_stall_start_times.find(member.copy->id());
+    return member.health == CopyHealth::kFilling && entry != node.fill_stall_start_times.end() &&
+           node.status_request_time - entry->second >= std::max(options_.stall_timeout, kMinFillStallTimeout);
+  });
 }
 
 bool SegmentPlanner::IsRetiring(const Member& member) const { return controller::IsRetiring(segment_, member); }
@@ -288,6 +300,12 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   } else if (unplaced_repair_count > 0 && !HasIncomingFullCopy(site) && !IsRepairUrgent(segment_, health_)) {
     // An urgent move needs less space than the repair that is waiting.
     if (CountFreeNodes(site) > 0) RelocateCopy(site, SelectUrgentMoves(voters & ~expired & ~retiring));
+  }
+  // Rebalancing is excluded: it would choose the stalled node again, and move copies for as long as the stall lasts.
+  const MemberSet leaving_voters = health_.SelectMembers(
+      voters, [](const Member& member) { return member.node->record.is_draining() || member.node->IsImpaired(); });
+  if (((voters & down) | leaving_voters) != 0) {
+    RelocateCopy(site, SelectStalledLearners(learners & ~promoted & ~SelectOnImpairedNodes(learners)));
   }
   return unplaced_count;
 }

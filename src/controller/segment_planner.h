@@ -41,6 +41,8 @@ class SegmentPlanner {
   [[nodiscard]] MemberSet SelectOnImpairedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectWithDeliveryFault(MemberSet members) const;
+  // Those of `learners` that have been in Node::fill_stall_start_times for `stall_timeout`, and for at least 10 s.
+  [[nodiscard]] MemberSet SelectStalledLearners(MemberSet learners) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
   [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
   // True while nodes of its site keep failing, for at most `replacement_delay`.
@@ -55,8 +57,8 @@ class SegmentPlanner {
 
   // Returns how many full copies the site needs and has no node for.
   int PlanFullCopies(const std::string& site);
-  // Starts to replace one of `copies`, which are full copies in `site`, if its node is impaired and a better node
-  // exists. A log-only copy on that node leaves first. Returns false if no copy can be replaced.
+  // Starts to replace one of `copies`, which are full copies in `site`, if another node can take it.
+  // A log-only copy on that node leaves first. Returns false if no copy can be replaced.
   // `allows_backoff`: see Placement::PlaceCopy.
   bool RelocateCopy(const std::string& site, MemberSet copies, bool allows_backoff = false);
   // `learners` are full copies in `site` whose nodes are draining or have a delivery fault. Returns one to drop, if a

@@ -285,6 +285,76 @@ TEST_F(PlanningTest, UrgentLearnerLeavesDrainingNodeOnceAnotherNodeIsFree) {
   EXPECT_THAT(ListNodes(Plan().value_or(pb::Membership()).learners()), ElementsAre("b4"));
 }
 
+class StalledLearnerTest : public PlanningTest {
+ protected:
+  // b2 is dead, b3 has an empty learner, and b4 is free.
+  StalledLearnerTest() {
+    SetMembership(kOldSet, {}, {"b3"});
+    Report({"a1", "a2", "b1", "c1", "c2"}, {.scl = 100});
+    Report({"b3"}, {.state = pb::COPY_FILLING});
+    ReportLearnerSpace({"b4"}, 5000);
+  }
+
+  // Advances the time by `duration`. Each second, b3 repeats its last reply after `update_status`.
+  void RepeatLearnerReply(Duration duration, const std::function<void(pb::NodeStatus&)>& update_status = nullptr) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += 1s;
+      pb::NodeStatus status = state_.GetNodes().at("b3").status;
+      if (update_status) update_status(status);
+      state_.RecordReply("b3", status, now_, now_);
+    }
+  }
+
+  Names PlanLearners() { return ListNodes(Plan().value_or(state_.GetSegment(0).membership).learners()); }
+};
+
+TEST_F(StalledLearnerTest, MovesAfterStallTimeoutIfAnotherNodeIsFree) {
+  RepeatLearnerReply(options_.repair.stall_timeout - 1s);
+  EXPECT_FALSE(Plan());
+  RepeatLearnerReply(1s);
+  EXPECT_THAT(PlanLearners(), ElementsAre("b4"));
+  Kill("b4");
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(StalledLearnerTest, StaysFor10SecondsWithLowStallTimeout) {
+  options_.repair.stall_timeout = 1s;
+  RepeatLearnerReply(9s);
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(StalledLearnerTest, MovesDuringDrainButNotDuringRebalancing) {
+  pb::Membership membership = state_.GetSegment(0).membership;
+  membership.set_epoch(kMembershipEpoch + 1);
+  membership.add_retiring_copy_ids(GetCopyId("b2"));
+  ApplyView({.memberships = {membership}});
+  Report({"a1", "a2", "b1", "b2", "c1", "c2"}, {.scl = 100, .membership_epoch = membership.epoch()});
+  RepeatLearnerReply(2 * options_.repair.stall_timeout);
+  EXPECT_THAT(PlanLearners(), ElementsAre("b3"));
+  StartDrain("b2");
+  EXPECT_THAT(PlanLearners(), ElementsAre("b4"));
+}
+
+TEST_F(StalledLearnerTest, StaysIfItHasPages) {
+  RepeatLearnerReply(2 * options_.repair.stall_timeout,
+                     [](pb::NodeStatus& status) { status.mutable_copies(0)->set_size_bytes(1); });
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(StalledLearnerTest, StaysWhileItsNodeRunsATransfer) {
+  RepeatLearnerReply(2 * options_.repair.stall_timeout, [](pb::NodeStatus& status) {
+    if (status.transfers().empty()) status.add_transfers()->set_segment(1);
+  });
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(StalledLearnerTest, StaysWhileItsNodeFetchesChunks) {
+  RepeatLearnerReply(2 * options_.repair.stall_timeout, [](pb::NodeStatus& status) {
+    status.mutable_copies(0)->set_fetch_progress_count(status.copies(0).fetch_progress_count() + 1);
+  });
+  EXPECT_FALSE(Plan());
+}
+
 TEST_F(PlanningTest, FailedVoterIsDiscardedDespiteLearnerOnDrainingNode) {
   StartDrain("b3");
   SetMembership(kOldSet, {}, {"b3"});
