@@ -55,18 +55,22 @@ uint64_t SumFetchProgress(const pb::NodeStatus& status) {
   return sum;
 }
 
-// Returns Node::fill_stall_start_times after `status`, which follows `node.status`.
-std::map<uint64_t, TimePoint> ComputeFillStallStartTimes(const Node& node, const pb::NodeStatus& status,
-                                                         TimePoint request_time) {
-  std::map<uint64_t, TimePoint> start_times;
-  // An empty copy may be queued behind the others, or be waiting for its first pages on a slow link.
-  if (!status.transfers().empty() || SumFetchProgress(status) != SumFetchProgress(node.status)) return start_times;
+// Returns Node::fill_stall_durations after `status`, which follows `node.status`.
+std::map<uint64_t, Duration> ComputeFillStallDurations(const Node& node, const pb::NodeStatus& status,
+                                                       TimePoint request_time) {
+  std::map<uint64_t, Duration> durations;
+  if (SumFetchProgress(status) != SumFetchProgress(node.status)) return durations;
+  // An empty copy may be queued behind a transfer, or be waiting for its first pages on a slow link. But a transfer
+  // does not reset the duration, because it may fail each time.
+  const bool is_idle = node.IsUp() && status.transfers().empty();
   for (const pb::CopyStatus& copy : status.copies()) {
     if (copy.state() != pb::COPY_FILLING || copy.scl() != 0 || copy.size_bytes() != 0) continue;
-    const auto entry = node.fill_stall_start_times.find(copy.copy_id());
-    start_times[copy.copy_id()] = entry != node.fill_stall_start_times.end() ? entry->second : request_time;
+    Duration& duration = durations[copy.copy_id()];
+    if (const auto entry = node.fill_stall_durations.find(copy.copy_id()); entry != node.fill_stall_durations.end()) {
+      duration = entry->second + (is_idle ? request_time - node.status_request_time : Duration());
+    }
   }
-  return start_times;
+  return durations;
 }
 
 void RecordDelivery(Node& node, DeliveryHistory::Payload payload, bool has_failed, TimePoint now) {
@@ -348,7 +352,7 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   if (status.run_id() != node.status.run_id()) node.deliveries = {};
   node.deliveries.ClearStaleFailures(now);
   const bool has_progress = SumProgress(status) != SumProgress(node.status);
-  node.fill_stall_start_times = ComputeFillStallStartTimes(node, status, request_time);
+  node.fill_stall_durations = ComputeFillStallDurations(node, status, request_time);
   node.status_request_time = request_time;
   node.status = std::move(status);
   std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),

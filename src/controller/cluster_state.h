@@ -80,8 +80,8 @@ struct Node {
   pb::NodeStatus status;
   TimePoint status_request_time = TimePoint::min();
   std::map<SegmentId, TransferStart> transfer_starts;
-  // By copy id: since when a filling copy has been empty while the node has fetched nothing for any copy.
-  std::map<uint64_t, TimePoint> fill_stall_start_times;
+  // By id, for each empty filling copy: for how long the node has run no transfer since it last fetched chunks.
+  std::map<uint64_t, Duration> fill_stall_durations;
   // Its full learners that were placed with a space check. Only the loss of these shows a wrong size estimate.
   std::set<uint64_t> space_checked_learner_ids;
   // How often it has recently lost such learners for lack of space, and when it last did.

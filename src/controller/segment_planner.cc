@@ -109,9 +109,9 @@ MemberSet SegmentPlanner::SelectWithDeliveryFault(MemberSet members) const {
 MemberSet SegmentPlanner::SelectStalledLearners(MemberSet learners) const {
   return health_.SelectMembers(learners, [&](const Member& member) {
     const Node& node = *member.node;
-    const auto entry = node.fill_stall_start_times.find(member.copy->id());
-    return member.health == CopyHealth::kFilling && entry != node.fill_stall_start_times.end() &&
-           node.status_request_time - entry->second >= std::max(options_.stall_timeout, kMinFillStallTimeout);
+    const auto entry = node.fill_stall_durations.find(member.copy->id());
+    return member.health == CopyHealth::kFilling && entry != node.fill_stall_durations.end() &&
+           node.status.transfers().empty() && entry->second >= std::max(options_.stall_timeout, kMinFillStallTimeout);
   });
 }
 

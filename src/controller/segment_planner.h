@@ -41,7 +41,7 @@ class SegmentPlanner {
   [[nodiscard]] MemberSet SelectOnImpairedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectWithDeliveryFault(MemberSet members) const;
-  // Those of `learners` that have been in Node::fill_stall_start_times for `stall_timeout`, and for at least 10 s.
+  // Those of `learners` whose Node::fill_stall_durations have reached `stall_timeout` and 10 s, unless a transfer runs.
   [[nodiscard]] MemberSet SelectStalledLearners(MemberSet learners) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
   [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;

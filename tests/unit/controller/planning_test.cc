@@ -346,6 +346,19 @@ TEST_F(StalledLearnerTest, StaysWhileItsNodeRunsATransfer) {
     if (status.transfers().empty()) status.add_transfers()->set_segment(1);
   });
   EXPECT_FALSE(Plan());
+  RepeatLearnerReply(1s, [](pb::NodeStatus& status) { status.clear_transfers(); });
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(StalledLearnerTest, MovesBetweenFailingTransfers) {
+  const auto toggle_transfer = [](pb::NodeStatus& status) {
+    if (status.transfers().empty()) return status.add_transfers()->set_segment(0);
+    status.clear_transfers();
+  };
+  RepeatLearnerReply(2 * options_.repair.stall_timeout + 1s, toggle_transfer);
+  EXPECT_FALSE(Plan());
+  RepeatLearnerReply(1s, toggle_transfer);
+  EXPECT_THAT(PlanLearners(), ElementsAre("b4"));
 }
 
 TEST_F(StalledLearnerTest, StaysWhileItsNodeFetchesChunks) {
