@@ -216,6 +216,17 @@ uint64_t RequestCopyReplacement(ClusterClient& client, const pb::ReplaceCopyRequ
   throw CommandError("cannot replace the copy: {}", GetMessage(error));
 }
 
+// The controller abandons a move whose last target is drained. While the move continues, `request` has no effect.
+void RepeatCopyReplacement(ClusterClient& client, const pb::ClusterStatus& status,
+                           const pb::ReplaceCopyRequest& request) {
+  const ProcessConfig* controller = client.GetConfig().FindProcess(status.active_controller());
+  if (controller == nullptr) return;
+  const auto reply = client.GetRpcClient(*controller).Call<pb::ReplaceCopyReply>(request, GetTime() + kRequestTimeout);
+  if (absl::IsFailedPrecondition(reply.status())) {
+    throw CommandError("the controller has abandoned the move: {}", GetMessage(reply.status()));
+  }
+}
+
 void ReplaceCopy(ClusterClient& client, uint32_t segment_id, const std::string& node) {
   pb::ReplaceCopyRequest request;
   request.set_segment(segment_id);
@@ -225,6 +236,10 @@ void ReplaceCopy(ClusterClient& client, uint32_t segment_id, const std::string& 
     const auto segment = std::ranges::find(status.segments(), segment_id, &pb::ClusterStatus::Segment::id);
     const bool is_gone = segment != status.segments().end() &&
                          std::ranges::count(segment->copies(), copy_id, &pb::ClusterStatus::Copy::id) == 0;
+    if (segment != status.segments().end() && !is_gone &&
+        std::ranges::all_of(segment->copies(), [](const auto& copy) { return copy.role() == "voter"; })) {
+      RepeatCopyReplacement(client, status, request);
+    }
     return is_gone ? "" : fmt::format("segment {} still has its copy on {}", segment_id, node);
   });
   fmt::print("Moved the copy of segment {} off {}\n", segment_id, node);

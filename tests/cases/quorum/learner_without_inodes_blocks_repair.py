@@ -10,7 +10,7 @@ import time
 
 from harness import SHORT_LOG_SETTINGS, Cluster, CommitClient, require_condition, run_case
 
-TIMEOUT_SECONDS = 90
+TIMEOUT_SECONDS = 120
 
 
 def find_fault(is_control: bool) -> str | None:

@@ -1,0 +1,21 @@
+# A learner that could not fill was never replaced
+
+**Found by** an independent, model-run test of storage nodes and repair.
+
+**Symptom.** A spare node answered polls and installed its memberships, but could not connect to its peers, dropped their large packets, or had no
+free inodes. Its learners stayed empty although another node of the site was free. After the loss of a site and a node, every write got 57P03.
+
+**Cause.** No timeout applied to a filling learner. A delivery fault for gossip needs a lagging voter.
+
+**Fix.** For each empty learner, the controller adds up the time in which its node runs no transfer, and resets it when the node fetches chunks.
+After `stall_timeout`, and at least 10 s, the learner moves to another node, if there is one. No stored data is discarded, and a learner counts in no
+quorum. A log-only voter makes way under the same checks as for any relocation. A delivery fault was not used, because it would also replace the node's
+healthy voters. A learner that only serves rebalancing stays, because rebalancing would choose the same node again.
+
+**Tests.** `StalledLearnerTest`, `core/learner_without_peers_blocks_repair`, `core/learner_with_mtu_fault_blocks_repair` and
+`quorum/learner_without_inodes_blocks_repair`.
+
+**Cost.** Such a repair takes about 30 s longer than an ordinary one. If no spare node can fetch, an empty learner moves every 30 s.
+
+**What remains**, from reading the code. A learner that stalls after it has stored something stays. The controller does not remember the node, so a learner
+can alternate between two faulty nodes that placement prefers to a third. `hexad node drain` of the faulty node ends both.
