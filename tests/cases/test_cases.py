@@ -23,7 +23,7 @@ KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issu
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
 RACE_CASES = {"core/slow_link_blocks_large_commit", "disks/sparse_commits_defeat_fetch_limit",
-              "operator/restarted_node_loses_damage_report"}
+              "operator/restarted_node_loses_damage_report", "quorum/snapshot_causes_false_delivery_fault"}
 TIMEOUT_S = 780
 
 
