@@ -17,5 +17,5 @@ healthy voters. A learner that only serves rebalancing stays, because rebalancin
 
 **Cost.** Such a repair takes about 30 s longer than an ordinary one. If no spare node can fetch, an empty learner moves every 30 s.
 
-**What remains**, from reading the code. A learner that stalls after it has stored something stays. The controller does not remember the node, so a learner
-can alternate between two faulty nodes that placement prefers to a third. `hexad node drain` of the faulty node ends both.
+**What remains.** A learner that stalls after it has stored something stays (KnownIssue.StalledLearnerWithPagesStays). The controller does not remember the node,
+so by reading, a learner can alternate between two faulty nodes that placement prefers to a third. `hexad node drain` of the faulty node ends both.

@@ -5,4 +5,4 @@ add_test(NAME KnownIssue.RepairWaitsWhileTwoSitesAreDisconnected
   COMMAND controller_test --gtest_also_run_disabled_tests --gtest_filter=*ThirdSiteRepairsIfTwoSitesAreDisconnected)
 set_tests_properties(KnownIssue.RepairWaitsWhileTwoSitesAreDisconnected PROPERTIES
   PASS_REGULAR_EXPRESSION "no repair while two sites are disconnected")
-hexad_add_known_issues(controller_test UrgentRepairPrefersDrainingNodeToBackoff)
+hexad_add_known_issues(controller_test StalledLearnerWithPagesStays UrgentRepairPrefersDrainingNodeToBackoff)

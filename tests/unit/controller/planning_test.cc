@@ -308,6 +308,26 @@ class StalledLearnerTest : public PlanningTest {
   Names PlanLearners() { return ListNodes(Plan().value_or(state_.GetSegment(0).membership).learners()); }
 };
 
+class StalledLearnerScenario : public StalledLearnerTest {
+ public:
+  // The learner stalls for ten minutes with `size_bytes` stored. Returns true if it moves to the free node.
+  bool CheckLearnerMoves(uint64_t seed, uint64_t size_bytes) {
+    placement_seed_ = seed;
+    RepeatLearnerReply(600s, [&](pb::NodeStatus& status) { status.mutable_copies(0)->set_size_bytes(size_bytes); });
+    return PlanLearners() == Names{"b4"};
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// See journal/bug_stalled_learner_blocks_repair.md.
+TEST(KnownIssueTest, DISABLED_StalledLearnerWithPagesStays) {
+  simulation::ExpectRequirement([](uint64_t seed, bool has_pages) {
+    return StalledLearnerScenario().CheckLearnerMoves(seed, /*size_bytes=*/has_pages ? 100 : 0);
+  });
+}
+
 TEST_F(StalledLearnerTest, MovesAfterStallTimeoutIfAnotherNodeIsFree) {
   RepeatLearnerReply(options_.repair.stall_timeout - 1s);
   EXPECT_FALSE(Plan());
