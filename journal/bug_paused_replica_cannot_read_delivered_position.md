@@ -11,7 +11,7 @@ passes a silent replica. `RedoPublisher::AttachReplica` still resumes it at its 
 **Not fixed. Tried:** a replica whose position is below the minimum read point attaches at the durable LSN. That skips redo, so the replica
 must drop its cache, which docs/protocol.md promises to keep. Three `CacheSurvivalTest` cases failed, among them
 `ReplicaPausedForManyTimeoutsKeepsItsCache` and `ConsecutiveFailoversUnderLoadKeepEveryCache`, so it was undone. Holding redo for a silent
-replica had already been undone twice.
+replica had already been undone twice. With the attempt, the test below also still failed for two of its four seeds.
 
 `volume.h` and the manual now say what `OutOfRange` means, and what a listener should do.
 
