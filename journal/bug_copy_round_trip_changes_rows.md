@@ -12,3 +12,4 @@
 
 **Cost.** One prefix comparison for each exported row. A file from PostgreSQL whose first value begins with U+FEFF still loses it: it has the same
 bytes as a file with a byte order mark.
+Nor does a `NULL` text that begins with U+FEFF survive in the first field of a file.

@@ -15,6 +15,10 @@ Once it had passed, they continued from there, and skipped whatever had been wri
 - if it finds a new term after a failed read or a pause of over 1 s. That covers a process that was paused or cut off while etcd was behind, because
   each membership change after a restore is in a new term.
 
+An independent, model-run test of this fix still lost 2,000 rows, with a controller that was paused from before the backup until after the restore. It
+saw no failure, and kept its term. A controller now also starts a term after `takeover_timeout` without an update
+(`RestoredEtcdTest.PausedControllerStartsANewTerm`).
+
 Storage nodes always read their records in full.
 
 **Why no commit is at risk.** A full read is one linearizable transaction, as at a start. It must reach the known revision and contain the known

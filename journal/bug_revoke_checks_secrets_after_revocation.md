@@ -11,3 +11,6 @@
 **Test.** The script of this name, which failed before.
 
 **Cost.** The password must be restored or written before such a revocation.
+
+An independent, model-run test of this fix got the same result with an empty `ca.key`. The command now checks that key too, and the case covers both files.
+For a process other than an etcd member it still revokes first, and the error then names the file.

@@ -6,8 +6,11 @@
 
 **Cause.** `RpcClient` replaces a silent connection only when a call expires, and the verifier gave its first call the whole timeout.
 
-**Fix.** The first call of a request expires after 10 s. The retries then have the full 30 s, so a slow node passes as before.
+**Fix.** After 5 s without a reply, the verifier asks the node for its status, with a timeout of 5 s. If that expires too, the connection is replaced.
 
-**Test.** `operator/verify_fails_after_dropped_connections` fails without the fix.
+A first version let the request itself expire after 10 s. An independent, model-run test showed that a slow node then queued each repetition behind the
+original, and failed a verification that had passed before.
 
-**Cost.** A node that never replies fails the command after 40 s instead of 30 s. A request that takes over 10 s is sent twice.
+**Tests.** `operator/verify_fails_after_dropped_connections` fails without the fix, and `operator/verify_fails_on_slow_disk` with the first version.
+
+**Cost.** One status request for each request that takes over 5 s.

@@ -150,6 +150,9 @@ void ReissueRevokedCertificates(const ClusterDirectory& cluster) {
     fmt::print(stderr, "warning: replaced admin/credentials.pem, which etcd refuses: {}\n",
                GetMessage(revocations.status()));
     RunClientAction(cluster, read_revocations);
+    if (absl::IsPermissionDenied(revocations.status())) {
+      fmt::print(stderr, "warning: etcd refuses the new one too. Check this host's clock, and repeat `hexad init`\n");
+    }
   }
   if (!revocations.ok()) return;
   const DirectoryLock lock(cluster.GetFile().parent_path());
@@ -295,12 +298,18 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
                        cluster.GetFile().parent_path().string(), name);
   }
   const ProcessConfig* process = cluster.GetConfig().FindProcess(name);
-  // RemoveRevokedVoter needs them.
-  if (process != nullptr && process->kind == ProcessKind::kEtcd) cluster.CheckRequiredSecrets();
+  // A failure after the revocation would leave the member its vote.
+  if (process != nullptr && process->kind == ProcessKind::kEtcd) {
+    cluster.CheckRequiredSecrets();
+    cluster.CheckAuthorityKey();
+  }
   RevokeCertificates(cluster, client, name);
   fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
   if (process != nullptr || name == kOperatorName) {
-    if (process != nullptr) cluster.IssueCredentials(process);
+    if (process != nullptr) {
+      cluster.CheckAuthorityKey();
+      cluster.IssueCredentials(process);
+    }
     fmt::print("Its new certificate is {}.\n", directory.GetCredentialsFile().string());
   } else {
     // While etcd does not answer, `hexad init` would keep it if the name were used again.

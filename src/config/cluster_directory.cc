@@ -285,6 +285,12 @@ void ClusterDirectory::CheckClock() const {
   const auto check_directory = [&authority_pem](const ProcessDirectory& directory) {
     const std::string pem = TryReadFile(directory.GetCredentialsFile()).value_or("");
     if (!IsPostdated(pem) || !IsSignedBy(pem, authority_pem)) return;
+    if (IsPostdated(authority_pem)) {
+      throw CommandError(
+          "{} and its ca.crt are not yet valid by this host's clock. Correct the clock. If it is correct, the first "
+          "`hexad init` ran with a wrong one, and no certificate verifies until ca.crt is valid",
+          directory.GetCredentialsFile().string());
+    }
     throw CommandError(
         "{} is not yet valid by this host's clock. Correct the clock. If it is correct, the certificate was issued "
         "with a wrong one: run `hexad certificates renew`",

@@ -37,6 +37,8 @@ class CopyReader {
   std::optional<std::span<const CopyField>> ReadRow(bool is_header = false);
   // For error messages: the one-based number of the line on which the last row ended. Quoted line endings count.
   [[nodiscard]] uint64_t GetLineNumber() const { return line_number_; }
+  // True if the last row's line has no characters.
+  [[nodiscard]] bool IsLineEmpty() const { return line_.empty(); }
 
  private:
   enum class LineEnding { kUnknown, kLineFeed, kCarriageReturn, kBoth };

@@ -63,14 +63,10 @@ class CopyFromPlan final : public WritePlan {
     }
   }
 
-  [[nodiscard]] bool IsEmptyLine(std::span<const CopyField> fields) const {
-    return fields.size() == 1 && fields[0].value_or(options_.format.null_text).empty();
-  }
-
   // An empty line has one empty field, or none if the table has no columns.
   std::optional<std::span<const CopyField>> ReadFields(CopyReader& reader, bool is_header) const {
     const auto fields = reader.ReadRow(is_header);
-    return fields && columns_.empty() && IsEmptyLine(*fields) ? fields->first(0) : fields;
+    return fields && columns_.empty() && reader.IsLineEmpty() ? fields->first(0) : fields;
   }
 
   void ReadHeader(CopyReader& reader) {
@@ -157,7 +153,7 @@ class CopyFromPlan final : public WritePlan {
   }
 
   [[nodiscard]] std::string DescribeFieldCount(std::span<const CopyField> fields) const {
-    if (IsEmptyLine(fields)) return "The line is empty.";
+    if (fields.size() == 1 && fields[0].value_or(options_.format.null_text).empty()) return "The line is empty.";
     return fmt::format("Expected {} fields separated by {:?}, got {}.", columns_.size(), options_.format.delimiter,
                        fields.size());
   }

@@ -20,8 +20,8 @@ constexpr size_t kMinConcurrentSegmentCount = 8;
 constexpr size_t kMaxRequestsPerNode = 4;
 // For one request, including the wait for a copy that is catching up.
 constexpr Duration kCopyTimeout = 30s;
-// RpcClient replaces a silent connection only when a call expires, so the first call of a request expires early.
-constexpr Duration kFirstCallTimeout = 10s;
+// The wait for a reply before the connection is probed, and the timeout of that probe.
+constexpr Duration kProbeDelay = 5s;
 constexpr Duration kRetryDelay = 100ms;
 // For one range of pages.
 constexpr size_t kMaxExpiredSnapshotCount = 8;
@@ -37,6 +37,18 @@ std::vector<size_t> ListFullVoters(const Route& route) {
     members.push_back(static_cast<size_t>(std::countr_zero(rest)));
   }
   return members;
+}
+
+// RpcClient replaces a silent connection only when a call expires. A cheap call with a short timeout does that, and
+// unlike a repetition of `request`, it adds no work for a slow node.
+absl::StatusOr<pb::DigestPagesReply> CallWithProbe(const std::shared_ptr<RpcClient>& client,
+                                                   const pb::DigestPagesRequest& request, TimePoint deadline) {
+  EventLoop& loop = *EventLoop::GetCurrent();
+  const EventLoop::TimerId timer = loop.StartTimer(GetTime() + kProbeDelay, [client] {
+    client->StartCall(pb::NodeStatusRequest(), GetTime() + kProbeDelay, [](const absl::StatusOr<std::string_view>&) {});
+  });
+  const absl::Cleanup cancel_timer = [&] { loop.CancelTimer(timer); };
+  return client->Call<pb::DigestPagesReply>(request, deadline);
 }
 
 // Its fibers share one event loop.
@@ -92,12 +104,10 @@ class CopyVerifier {
     Semaphore& permits = node_permits_.try_emplace(node.name, kMaxRequestsPerNode).first->second;
     permits.Acquire();
     const absl::Cleanup release_permit = [&] { permits.Release(); };
-    TimePoint deadline = GetTime() + kFirstCallTimeout;
-    for (bool is_first_call = true;; is_first_call = false, Sleep(kRetryDelay)) {
+    for (const TimePoint deadline = GetTime() + kCopyTimeout;; Sleep(kRetryDelay)) {
       if (is_interrupted_()) status_.Update(absl::CancelledError("the verification was interrupted"));
       HEXAD_RETURN_IF_ERROR(status_);
-      auto reply = node.GetClient()->Call<pb::DigestPagesReply>(request, deadline);
-      if (is_first_call) deadline = GetTime() + kCopyTimeout;
+      auto reply = CallWithProbe(node.GetClient(), request, deadline);
       if (reply.ok() && !reply->damage_report().empty()) {
         damage_reports_.try_emplace(node.name, reply->damage_report());
         // The pages can be compared once the node has repaired them.

@@ -40,6 +40,9 @@ def find_fault(cluster: Cluster, is_control: bool) -> str | None:
         check_result(result)
     elif result.returncode != 1 or "this host's clock" not in result.stderr:
         return f"expected an error that names the clock, got status {result.returncode}: {result.stderr}"
+    # No renewal helps if the authority is postdated too.
+    if "ca.crt are not yet valid" not in (errors := run_with_clock(cluster, "-40d", "init").stderr):
+        return f"expected an error that names ca.crt, got: {errors}"
     return None
 
 

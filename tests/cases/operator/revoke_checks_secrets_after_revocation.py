@@ -1,22 +1,24 @@
 #!/usr/bin/python3
-"""With an empty admin/password, `certificates revoke` revokes an etcd member's certificate, and leaves it a voter.
+"""With an empty admin/password or ca.key, `certificates revoke` revokes an etcd member, and leaves it a voter.
 
-Usage: NAME.py BINARY [control]. The control keeps the password.
+Usage: NAME.py BINARY [control]. The control keeps both files.
 """
 from pathlib import Path
 
-from harness import Cluster, check_result, run_case
+from harness import Cluster, run_case
 
 
 def find_fault(cluster: Cluster, is_control: bool) -> str | None:
     cluster.create_cluster()
-    if not is_control:
-        Path(cluster.admin_directory, "admin", "password").write_text("")
-    result = cluster.run_command("certificates", "revoke", "etcd-c1")
-    if "has no password" not in result.stderr:
-        check_result(result)
-    elif "Revoked" in result.stdout:
-        return f"the command failed after the revocation: {result.stdout}{result.stderr}"
+    for name, expected_error in [] if is_control else [("password", "has no password"), ("ca.key", "ca.key")]:
+        file = Path(cluster.admin_directory, "admin", name)
+        contents = file.read_text()
+        file.write_text("")
+        result = cluster.run_command("certificates", "revoke", "etcd-c1")
+        if "Revoked" in result.stdout or expected_error not in result.stderr:
+            return f"expected only an error about {name}, got: {result.stdout}{result.stderr}"
+        file.write_text(contents)
+    cluster.check_command("certificates", "revoke", "etcd-c1")
     return None
 
 

@@ -43,6 +43,8 @@ def check_copy(cluster, is_control):
         for body in ("\ufeffname", "\ufeff", "\ufeff\\N"):
             check_round_trip("notes", options, f"VALUES ('{body}', {3 if is_control else 1}), ('other', 2)")
         check_round_trip("flags", options, "DEFAULT VALUES")
+    if not is_control:
+        check_import("flags", "FORMAT csv", b'\n""\n', [])
     last_value = "\\x" if is_control else "\\."
     check_import("patterns", "FORMAT csv", f"a\n{last_value}".encode(), [("a",), (last_value,)])
     if differences:

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "metadata/history.h"
 #include "simulation/cluster/scripted_scenario.h"
 #include "storage/retired_files.h"
 
@@ -109,6 +110,36 @@ void StartOnceOnOldEtcd(Scenario& scenario, const SimulatedKeyValueStore::Snapsh
 
   Scenario::CutPower(machines);
   etcd.RestoreSnapshot(current);
+}
+
+// etcd may have been restored during the pause. The controller's comparisons would still hold.
+TEST(RestoredEtcdTest, PausedControllerStartsANewTerm) {
+  RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
+    const auto get_term_id = [&] { return metadata::GetNewestPosition(scenario.ReadVolume().history).term_id(); };
+    const auto move_copy = [&] {
+      const auto get_epoch = [&] { return scenario.ReadVolume().memberships[0].epoch(); };
+      const uint32_t epoch = get_epoch();
+      ASSERT_EQ(scenario.GetOperator().ReplaceCopy(0, scenario.ListVoterNodes("a").front()->name), absl::OkStatus());
+      WaitUntilTrue(scenario, "the copy has not moved", [&] { return get_epoch() >= epoch + 3; });
+      Sleep(1s);
+    };
+    move_copy();
+    const uint64_t term_id = get_term_id();
+    move_copy();
+    ASSERT_EQ(get_term_id(), term_id);
+
+    Machine& active = scenario.GetMachine(scenario.GetStore().ReadController(kNoDeadline).value().controller.name());
+    for (Machine* controller : scenario.GetControllers()) {
+      if (controller != &active) controller->Kill();
+    }
+    active.Pause();
+    Sleep(10s);
+    active.Resume();
+    Sleep(3s);
+    move_copy();
+    EXPECT_NE(get_term_id(), term_id);
+    Scenario::StartStoppedMachines(scenario.GetControllers());
+  });
 }
 
 TEST(DisplacedDiskTest, TwoSitesStartOnceOnEmptyDirectories) {
