@@ -9,6 +9,9 @@
 **Fix.** While the segment has only voters, the command repeats its request. That has no effect on a move that continues, restarts one that was abandoned,
 and makes the command fail if no node can take the copy.
 
-**Test.** `quorum/abandoned_move_blocks_copy_replace`, which failed before.
+An independent, model-run test showed that a controller can accept and abandon each request, if the only spare node has a delivery fault. That gave 192
+memberships in 20 s, so the command now repeats its request at most every 10 s.
 
-**Cost.** None.
+**Tests.** `quorum/abandoned_move_blocks_copy_replace` failed before the fix, and `core/copy_replace_repeats_abandoned_move` before that limit.
+
+**Cost.** In that state, two memberships every 10 s while the command waits.

@@ -29,6 +29,7 @@ history, and a membership that is not newer than the applied one is ignored.
 **Cost.** One full read for each process if a controller takes over and changes a membership while that process cannot read etcd.
 
 **What remains.** The processes still cannot read etcd until it has passed their revision, so no replica takes over meanwhile:
-KnownIssue.RestoredEtcdDelaysFailover. Their logs now say to restart them. Accepting a lower revision was examined and not built: the election, the wait for
+KnownIssue.RestoredEtcdDelaysFailover. A storage node that restarted after the backup likewise ignores lower revisions: growth waited 57 s, and on an idle
+volume a dead node was not replaced within 150 s. Restarting the nodes ended both, and the test covers only the servers. Their logs now say to restart them. Accepting a lower revision was examined and not built: the election, the wait for
 a membership and the controller's snapshots all compare revisions, and an old etcd that is only briefly in place must stay ignored.
 A process that sees neither condition can still miss a changed node record until its restart.

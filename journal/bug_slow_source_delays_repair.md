@@ -10,11 +10,11 @@
 3 s, is asked last for 30 s. The comparison is relative, so a slow link of the receiver abandons nothing. No commit is at risk: the base
 still rises only with every stripe.
 
-**Test.** The script of this name, which failed before.
+**Tests.** `SlowLinkTest.PageTransferLeavesASlowSource`, and the script of this name, which always failed before.
 
 **Cost.** An abandoned reply still crosses its link.
 
-## A new copy fetched the log instead
+## A new copy fetches the log instead (open)
 
 **Found by** ten runs of the script with its [original limit](bug_loosened_checks.md) of 10 s.
 
@@ -23,12 +23,8 @@ still rises only with every stripe.
 **Cause.** A new copy that waited 1 s for a transfer slot fetched the whole log instead, from the first peer that had answered. A request for chunks
 is never abandoned. That this peer was the slow one is inferred: the run kept no further logs, and the stall did not recur.
 
-**Fix.** Such a copy ends its round and waits for a slot again, as it does when no peer's log reaches back far enough. No commit is at risk: it
-remains a learner until it has caught up.
+**Attempt.** Such a copy ended its round and waited for a slot again. 24 of 25 repairs then took 3.4 to 8.6 s. But an independent, model-run test, with
+one site down, another sending 40 Mbit/s and 144 small segments, saw commits stop for 27 s instead of 4 s: every copy took a transfer, two at a time, and
+each was too short to mark a peer as slow. A stop of commits is worse than a late repair, so the change was undone.
 
-**Test.** `SlowLinkTest.NewCopyWaitsForTransferSlotInsteadOfFetchingTheLog`, in which 6 of 8 copies fetched the log before.
-
-**Cost.** While peers still have the whole log, a node builds only two copies at a time, as it does later.
-
-**What remains.** The factor of 16 also multiplies a delay of the fast sources. With the fix, 24 of 25 repairs took 3.4 to 8.6 s at load averages above
-100 on 32 cores. One took 13.8 s, at about 240. So `scripts/test` runs the script alone.
+**Tests.** KnownIssue.NewCopyFetchesLogAfterWaitingForTransferSlot. The script shows the delay only in a race.

@@ -17,5 +17,15 @@ healthy voters. A learner that only serves rebalancing stays, because rebalancin
 
 **Cost.** Such a repair takes about 30 s longer than an ordinary one. If no spare node can fetch, an empty learner moves every 30 s.
 
-**What remains.** A learner that stalls after it has stored something stays (KnownIssue.StalledLearnerWithPagesStays). The controller does not remember the node,
-so by reading, a learner can alternate between two faulty nodes that placement prefers to a third. `hexad node drain` of the faulty node ends both.
+**What remains.** An independent, model-run test of the fix showed the last four of these on real processes. Each has a
+`KnownIssue` test of the planner. No fix was tried for them.
+
+| The learner stays if | Cause |
+|---|---|
+| It has stored some pages | Only empty learners move, so that no work is discarded |
+| Its node has many empty learners, whose transfers fail | Only polls without a transfer count. With 21 learners, writes were refused for the whole 120 s of the test |
+| The other node holds the site's last log-only voter | The remaining voters cannot complete its removal |
+| The other node is draining | `PlanFallbackReplacement` moves the learner back at once |
+| `hexad copy replace` asked for it | The planner treats that move as rebalancing |
+
+The controller does not remember the node, so by reading, a learner can also alternate between two faulty nodes that placement prefers to a third.

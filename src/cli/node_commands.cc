@@ -232,13 +232,17 @@ void ReplaceCopy(ClusterClient& client, uint32_t segment_id, const std::string& 
   request.set_segment(segment_id);
   request.set_node(node);
   const uint64_t copy_id = RequestCopyReplacement(client, request);
+  // The controller may accept and abandon each request, which costs two memberships.
+  constexpr Duration kRepetitionPeriod = 10s;
+  TimePoint repetition_time = GetTime();
   WaitForController(client, /*include_segments=*/true, [&](const pb::ClusterStatus& status) {
     const auto segment = std::ranges::find(status.segments(), segment_id, &pb::ClusterStatus::Segment::id);
     const bool is_gone = segment != status.segments().end() &&
                          std::ranges::count(segment->copies(), copy_id, &pb::ClusterStatus::Copy::id) == 0;
-    if (segment != status.segments().end() && !is_gone &&
+    if (GetTime() >= repetition_time && segment != status.segments().end() && !is_gone &&
         std::ranges::all_of(segment->copies(), [](const auto& copy) { return copy.role() == "voter"; })) {
       RepeatCopyReplacement(client, status, request);
+      repetition_time = GetTime() + kRepetitionPeriod;
     }
     return is_gone ? "" : fmt::format("segment {} still has its copy on {}", segment_id, node);
   });

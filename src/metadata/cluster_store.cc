@@ -131,7 +131,7 @@ absl::StatusOr<VolumeView> ClusterStore::ReadVolume(Revision known_revision, Tim
       RecordProbe("metadata.stale_read");
       return MakeError(absl::StatusCode::kOutOfRange,
                        "etcd returned revision {}, which is below known_revision {}. If etcd was restored from a "
-                       "backup, restart every server and controller",
+                       "backup, restart every process",
                        result.revision, known_revision);
     }
     // The snapshot is atomic only if this same transaction read every prefix whose marker it saw changed.

@@ -22,10 +22,9 @@ CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob
 KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
 OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
-RACE_CASES = {"core/slow_link_blocks_large_commit", "disks/sparse_commits_defeat_fetch_limit",
-              "operator/restarted_node_loses_damage_report", "quorum/snapshot_causes_false_delivery_fault"}
-# These assert a duration, so scripts/test runs them with no other test beside them.
-SERIAL_CASES = {"core/slow_source_delays_repair"}
+RACE_CASES = {"core/slow_link_blocks_large_commit", "core/slow_source_delays_repair",
+              "disks/sparse_commits_defeat_fetch_limit", "operator/restarted_node_loses_damage_report",
+              "quorum/snapshot_causes_false_delivery_fault"}
 TIMEOUT_S = 780
 
 
@@ -35,21 +34,17 @@ class BugExists(Exception):
 
 def create_parameter(name):
     mark = pytest.mark.xfail(raises=BugExists, strict=name not in RACE_CASES, reason="a known issue")
-    marks = [mark] if name in OPEN_CASES else []
-    if name in SERIAL_CASES:
-        marks.append(pytest.mark.serial)
-    return pytest.param(name, marks=marks)
+    return pytest.param(name, marks=[mark] if name in OPEN_CASES else [])
 
 
 def test_known_issues_name_existing_cases():
     assert RACE_CASES <= OPEN_CASES <= set(CASES)
 
 
-@pytest.mark.parametrize("name", list(map(create_parameter, CASES)))
-def test_case(name):
+def run_case(name, *arguments):
     # SIGINT lets a script stop its cluster.
     command = ["timeout", "--signal=INT", "--kill-after=60", str(TIMEOUT_S), sys.executable,
-               CASE_DIRECTORY / f"{name}.py", BINARY]
+               CASE_DIRECTORY / f"{name}.py", BINARY, *arguments]
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if result.returncode == 2 and subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
         pytest.skip(f"the set-up failed, and namespaces are not permitted: {result.stdout[-200:]}")
@@ -57,3 +52,12 @@ def test_case(name):
     if result.returncode == 1 and "Traceback (most recent call last)" not in result.stdout:
         raise BugExists(result.stdout)
     assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.parametrize("name", list(map(create_parameter, CASES)))
+def test_case(name):
+    run_case(name)
+
+
+def test_late_wal_position_loses_no_commit_within_the_fault_model():
+    run_case("quorum/late_position_no_longer_detects_rollback", "control")

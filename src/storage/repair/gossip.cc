@@ -418,19 +418,16 @@ std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule,
       peer = has_timed_out ? responsive_peers.erase(peer) : std::next(peer);
     }
   };
-  using enum PageTransfer::Result;
   const auto transfer_pages = [&] {
     const std::vector<PeerCopy> sources = SelectPageSources(copy, rule, responsive_peers);
-    return sources.empty() ? kIncomplete : transfer_.TransferPages(copy, sources);
+    return !sources.empty() && transfer_.TransferPages(copy, sources);
   };
   // A new copy needs every page. The log may hold them too, but in far more reads: one for each batch ever committed.
-  // Unlike a transfer, a request for chunks cannot leave a slow source, so the next round waits for a slot again.
-  if (copy.state.IsFilling() && copy.chain.GetBase() == Lsn() && transfer_pages() == kSlotTimeout)
-    return responsive_peers;
+  if (copy.state.IsFilling() && copy.chain.GetBase() == Lsn()) transfer_pages();
   fetch_chunks();
 
   const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
-  if (std::ranges::none_of(responsive_peers, has_next_chunk) && transfer_pages() == kComplete) fetch_chunks();
+  if (std::ranges::none_of(responsive_peers, has_next_chunk) && transfer_pages()) fetch_chunks();
   return responsive_peers;
 }
 

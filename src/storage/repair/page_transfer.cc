@@ -67,18 +67,16 @@ PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, Even
       throttle_(throttle),
       transfer_slots_(options.max_transfer_count) {}
 
-PageTransfer::Result PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
+bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
   const DiskSpaceMonitor& space = store_.GetDiskSpace();
-  if (!space.HasSpace(GetSpaceUse(space, copy), kMaxPageImageBytes * options_.transfer_page_count)) {
-    return Result::kIncomplete;
-  }
-  if (ShouldWaitForCleaning(store_, copy)) return Result::kIncomplete;
-  if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return Result::kSlotTimeout;
+  if (!space.HasSpace(GetSpaceUse(space, copy), kMaxPageImageBytes * options_.transfer_page_count)) return false;
+  if (ShouldWaitForCleaning(store_, copy)) return false;
+  if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return false;
   // The chain may have grown during the wait.
   const bool is_needed = copy.HasPages() && copy.chain.GetTail() < GetLowestBase(sources).lsn;
   const bool is_complete = is_needed && !copy.IsWritingPages() && RunTransfer(copy, sources);
   transfer_slots_.Release();
-  return is_complete ? Result::kComplete : Result::kIncomplete;
+  return is_complete;
 }
 
 TransferPlan PageTransfer::PlanTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) const {

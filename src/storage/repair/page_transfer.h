@@ -21,18 +21,11 @@ namespace hexad::storage {
 // It belongs to the main loop.
 class PageTransfer {
  public:
-  enum class Result {
-    kComplete,
-    // All sources have failed, the disk has no space, or the copy is busy.
-    kIncomplete,
-    // Other transfers took so long that `sources` is outdated.
-    kSlotTimeout,
-  };
-
   PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop, CatchUpThrottle& throttle);
 
-  // Each source's base is above the copy's. Suspends.
-  Result TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
+  // Each source's base is above the copy's. Returns false if they all fail, if the copy is busy, or if other
+  // transfers take so long that `sources` is outdated. Suspends.
+  bool TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
 
   [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
 

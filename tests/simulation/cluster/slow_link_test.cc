@@ -20,6 +20,12 @@ constexpr PageIndex kPagesPerSegment = 64;
 // What CreateTransaction writes to all segments.
 constexpr uint64_t kVolumeBytes = kSegmentCount * kPagesPerSegment * kContentBytes;
 
+void WipeAndRestart(Machine& node) {
+  node.CutPower();
+  node.GetDisk().Wipe();
+  node.Restart();
+}
+
 struct SlowLinkScenario {
   explicit SlowLinkScenario(uint64_t seed = 1) : seed_(seed) {
     configuration_.server_count = 0;
@@ -302,21 +308,36 @@ TEST_F(SlowLinkTest, ReturningSiteFetchesChunksOnce) {
   });
 }
 
-// A request for chunks is never abandoned, so one that goes to a slow source would delay the repair.
-TEST_F(SlowLinkTest, NewCopyWaitsForTransferSlotInsteadOfFetchingTheLog) {
-  configuration_.storage.retained_wal_bytes = 4 * kVolumeBytes;
+TEST_F(SlowLinkTest, PageTransferLeavesASlowSource) {
+  // A segment has a stripe for each source.
+  configuration_.storage.transfer_page_count = 4;
+  configuration_.storage.retained_wal_bytes = 0;
   RunTest([&] {
     ASSERT_EQ(engines_.front().Commit(CreateTransaction(kPagesPerSegment), 10s), absl::OkStatus());
     Sleep(5 * configuration_.storage.max_redo_age);
-    Machine& node = cluster_->GetMachine("c0");
-    node.CutPower();
-    node.GetDisk().Wipe();
-    // Each transfer holds its slot for longer than gossip_period.
-    GetNetwork().LimitBandwidth({&node}, 400 * kKiB);
-    node.Restart();
-    EXPECT_TRUE(WaitUntil([&] { return HasSiteCaughtUp(); }, 30s));
-    EXPECT_EQ(cluster_->GetSimulator().GetProbeCount("storage.full_transfer"), kSegmentCount);
-    EXPECT_EQ(cluster_->GetSimulator().GetProbeCount("storage.chunks_gossiped"), 0);
+    cluster_->GetMachine("a0").GetDisk().GetOptions().access_latency = {1500ms, 1500ms};
+    WipeAndRestart(cluster_->GetMachine("c0"));
+    EXPECT_TRUE(WaitUntil([&] { return HasSiteCaughtUp(); }, 4s));
+    EXPECT_GT(cluster_->GetSimulator().GetProbeCount("storage.slow_source_abandoned"), 0);
+  });
+}
+
+// A request for chunks is never abandoned, so one that goes to a slow source delays the repair. See
+// journal/bug_slow_source_delays_repair.md.
+TEST(KnownIssueTest, DISABLED_NewCopyFetchesLogAfterWaitingForTransferSlot) {
+  ExpectRequirement([](uint64_t seed, bool has_slow_link) {
+    SlowLinkScenario scenario(seed);
+    scenario.configuration_.storage.retained_wal_bytes = 4 * kVolumeBytes;
+    scenario.RunTest([&] {
+      ASSERT_EQ(scenario.engines_.front().Commit(scenario.CreateTransaction(kPagesPerSegment), 10s), absl::OkStatus());
+      Sleep(5 * scenario.configuration_.storage.max_redo_age);
+      Machine& node = scenario.cluster_->GetMachine("c0");
+      // Each transfer then holds its slot for longer than gossip_period.
+      if (has_slow_link) scenario.GetNetwork().LimitBandwidth({&node}, 400 * kKiB);
+      WipeAndRestart(node);
+      EXPECT_TRUE(WaitUntil([&] { return scenario.HasSiteCaughtUp(); }, 30s));
+    });
+    return scenario.cluster_->GetSimulator().GetProbeCount("storage.full_transfer") == kSegmentCount;
   });
 }
 

@@ -308,24 +308,116 @@ class StalledLearnerTest : public PlanningTest {
   Names PlanLearners() { return ListNodes(Plan().value_or(state_.GetSegment(0).membership).learners()); }
 };
 
+// Each check returns true if the learner is on b4 after a stall of ten minutes. Without its argument, nothing hinders
+// that.
 class StalledLearnerScenario : public StalledLearnerTest {
  public:
-  // The learner stalls for ten minutes with `size_bytes` stored. Returns true if it moves to the free node.
-  bool CheckLearnerMoves(uint64_t seed, uint64_t size_bytes) {
-    placement_seed_ = seed;
-    RepeatLearnerReply(600s, [&](pb::NodeStatus& status) { status.mutable_copies(0)->set_size_bytes(size_bytes); });
-    return PlanLearners() == Names{"b4"};
+  bool CheckMoveWithPages(bool has_pages) {
+    return CheckMove([&](pb::NodeStatus& status) { status.mutable_copies(0)->set_size_bytes(has_pages ? 100 : 0); });
   }
+
+  // The node's transfers of other segments fail one after the other.
+  bool CheckMoveWithFailingTransfers(bool has_transfers) {
+    return CheckMove([&, segment = 0](pb::NodeStatus& status) mutable {
+      status.clear_transfers();
+      if (has_transfers) status.add_transfers()->set_segment(++segment);
+    });
+  }
+
+  // Site c is down, and b4 holds the last log-only voter of site b.
+  bool CheckMoveDuringSiteOutage(bool has_log_only_voter) {
+    for (const char* node : {"c1", "c2"}) Kill(node);
+    if (has_log_only_voter) {
+      ChangeMembership(
+          [](pb::Membership& membership) {
+            for (const std::string node : {"a3", "a4", "b4"}) {
+              pb::Copy& copy = *membership.add_voters();
+              copy.set_id(GetCopyId(node));
+              copy.set_node(node);
+              copy.set_site(node.substr(0, 1));
+              copy.set_log_only(true);
+            }
+          },
+          {"a1", "a2", "a3", "a4", "b1", "b4"});
+      ReportLearnerSpace({"b4"}, 5000);
+    }
+    return CheckMove();
+  }
+
+  bool CheckUrgentMoveToDrainingNode(bool is_draining) {
+    for (const char* node : {"c1", "c2"}) Kill(node);
+    if (is_draining) StartDrain("b4");
+    return CheckMove();
+  }
+
+  // b2 is up, and its copy leaves either by `hexad copy replace` or by a drain.
+  bool CheckMoveOfLiveCopy(bool is_copy_replace) {
+    ChangeMembership(
+        [&](pb::Membership& membership) {
+          membership.add_retiring_copy_ids(GetCopyId("b2"));
+          if (is_copy_replace) membership.add_vacated_nodes("b2");
+        },
+        kOldSet);
+    if (!is_copy_replace) StartDrain("b2");
+    return CheckMove();
+  }
+
+  void SetSeed(uint64_t seed) { placement_seed_ = seed; }
 
  private:
   void TestBody() override {}
+
+  void ChangeMembership(const std::function<void(pb::Membership&)>& change, const Names& live_voters) {
+    pb::Membership membership = state_.GetSegment(0).membership;
+    membership.set_epoch(kMembershipEpoch + 1);
+    change(membership);
+    ApplyView({.memberships = {membership}});
+    Report(live_voters, {.scl = 100, .membership_epoch = membership.epoch()});
+  }
+
+  bool CheckMove(const std::function<void(pb::NodeStatus&)>& update_status = nullptr) {
+    RepeatLearnerReply(600s, update_status);
+    // The learner must also stay there in the plans that follow.
+    for (int count = 0; count < 4; ++count) {
+      const std::optional<pb::Membership> membership = Plan();
+      if (!membership) break;
+      ApplyView({.memberships = {*membership}});
+      if (std::ranges::count(ListNodes(membership->learners()), "b3") > 0 && has_moved_) return false;
+      has_moved_ = has_moved_ || std::ranges::count(ListNodes(membership->learners()), "b4") > 0;
+    }
+    return has_moved_;
+  }
+
+  bool has_moved_ = false;
 };
 
 // See journal/bug_stalled_learner_blocks_repair.md.
-TEST(KnownIssueTest, DISABLED_StalledLearnerWithPagesStays) {
-  simulation::ExpectRequirement([](uint64_t seed, bool has_pages) {
-    return StalledLearnerScenario().CheckLearnerMoves(seed, /*size_bytes=*/has_pages ? 100 : 0);
+void ExpectStalledLearnerMoves(bool (StalledLearnerScenario::*check_move)(bool)) {
+  simulation::ExpectRequirement([&](uint64_t seed, bool has_trigger) {
+    StalledLearnerScenario scenario;
+    scenario.SetSeed(seed);
+    return (scenario.*check_move)(has_trigger);
   });
+}
+
+TEST(KnownIssueTest, DISABLED_StalledLearnerWithPagesStays) {
+  ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveWithPages);
+}
+
+TEST(KnownIssueTest, DISABLED_FailingTransfersHideStalledLearner) {
+  ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveWithFailingTransfers);
+}
+
+TEST(KnownIssueTest, DISABLED_LogOnlyVoterBlocksMoveOfStalledLearner) {
+  ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveDuringSiteOutage);
+}
+
+TEST(KnownIssueTest, DISABLED_UrgentRepairReturnsToStalledNode) {
+  ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckUrgentMoveToDrainingNode);
+}
+
+TEST(KnownIssueTest, DISABLED_StalledLearnerBlocksCopyReplace) {
+  ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveOfLiveCopy);
 }
 
 TEST_F(StalledLearnerTest, MovesAfterStallTimeoutIfAnotherNodeIsFree) {
