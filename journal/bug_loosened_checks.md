@@ -69,3 +69,9 @@ slowdown from multiplying the requests. A fix has to tell a silent relay from sl
 
 `check_mutations.sh` reported `skip_record_count` as not detected in 20,000 seeds. The simulator does detect it, in 101 of 851 seeds beyond the
 fault model, but the comparison with the shadow log fails before any symptom that the patch listed. The patch now lists that message too.
+
+## A correct refusal that the promise check rejected
+
+In a check of 30 minutes, one cluster failed with 205 errors 53100 in 1.6 s. One node's disk had been filled while site c was cut off, so three copies
+could take writes, and the manual prescribes that refusal. The check knew no cause for 53100. It now accepts that error only within an episode that has
+filled a disk, and only if the message names that node. `test_accepts_refusal_only_for_a_filled_disk` covers each condition.

@@ -1,6 +1,6 @@
 # Under overload, commits with a short timeout can all time out
 
-**Found by** the simulator, seed 15029576 (1 of 50,000). Of 50,000 more, at commit d1f7b89, seed 18020745 failed in the same way.
+**Found by** the simulator, seed 15029576 (1 of 50,000). Of 50,000 more, at commit d1f7b89, seed 18020745 failed in the same way. So did seed 30001193, of 50,000 at de24d04.
 
 **Symptom.** With site c down, no commit is acknowledged for 30 s. Six clients, with a commit timeout of 300 ms and a statement
 timeout of 1 s, get 08007 or 57014. The durable point keeps advancing, and no commit is lost.

@@ -11,6 +11,7 @@ from promise_check.history import (
     BulkRead,
     Conflict,
     Expectation,
+    FullDisk,
     Head,
     History,
     Outcome,
@@ -385,6 +386,21 @@ def test_checks_availability(builder, requirement, sqlstates, expected_kinds):
     for sqlstate in sqlstates:
         builder.add_write([], Outcome.REFUSED if sqlstate else Outcome.ACKNOWLEDGED, not sqlstate, sqlstate)
     builder.add_expectation(requirement, start)
+    assert builder.find_kinds() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    "time, sqlstate, node, expected_kinds",
+    [
+        (1.5, "53100", "storage-a3", set()),
+        (2.5, "53100", "storage-a3", {"unexpected_error"}),
+        (1.5, "53100", "storage-b1", {"unexpected_error"}),
+        (1.5, "XX000", "storage-a3", {"unexpected_error"}),
+    ],
+)
+def test_accepts_refusal_only_for_a_filled_disk(builder, time, sqlstate, node, expected_kinds):
+    builder.history.full_disks.append(FullDisk("storage-a3", 1, 2))
+    builder.history.errors.append(ServerError("writer", time, sqlstate, f"the disks of {node} are full"))
     assert builder.find_kinds() == expected_kinds
 
 

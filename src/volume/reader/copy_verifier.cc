@@ -20,8 +20,9 @@ constexpr size_t kMinConcurrentSegmentCount = 8;
 constexpr size_t kMaxRequestsPerNode = 4;
 // For one request, including the wait for a copy that is catching up.
 constexpr Duration kCopyTimeout = 30s;
-// The wait for a reply before the connection is probed, and the timeout of that probe.
-constexpr Duration kProbeDelay = 5s;
+// The wait for a reply before the connection is probed, and the timeout of that probe. Much less would replace the
+// connection to a briefly paused node, which then executes each request twice.
+constexpr Duration kProbeDelay = 10s;
 constexpr Duration kRetryDelay = 100ms;
 // For one range of pages.
 constexpr size_t kMaxExpiredSnapshotCount = 8;

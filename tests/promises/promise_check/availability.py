@@ -3,8 +3,9 @@
 import itertools
 from collections.abc import Iterator
 
-from .history import Expectation, History, Outcome, Requirement, Transaction, Violation
+from .history import Expectation, History, Outcome, Requirement, ServerError, Transaction, Violation
 
+DISK_FULL = "53100"
 WRITES_REFUSED = "57P03"
 
 # What a valid statement may get while processes fail. Anything else, such as an internal error, is a violation.
@@ -45,11 +46,18 @@ def check_expectation(history: History, expectation: Expectation) -> Iterator[Vi
         yield Violation(expectation.promise, "interrupted", f"{interval}: refused {refused_ids[:10]}")
 
 
+def is_caused_by_full_disk(history: History, error: ServerError) -> bool:
+    """A full disk and two unreachable copies leave no write quorum. The refusal must name a disk that was filled."""
+    return error.sqlstate == DISK_FULL and any(
+        disk.start <= error.time <= disk.end and disk.node in error.message for disk in history.full_disks
+    )
+
+
 def check_availability(history: History) -> list[Violation]:
     violations = [
         Violation("P2", "unexpected_error", str(error))
         for error in history.errors
-        if error.sqlstate not in EXPECTED_SQLSTATES
+        if error.sqlstate not in EXPECTED_SQLSTATES and not is_caused_by_full_disk(history, error)
     ]
     for expectation in history.expectations:
         violations += check_expectation(history, expectation)

@@ -187,6 +187,7 @@ def fill_disk(episode: Episode, generator: random.Random) -> Steps:
     ]
     with episode.reserve_directories([generator.choice(candidates)]) as names:
         for node in names:
+            episode.full_disk_names.add(node)
             yield from run_on_full_disk(cluster, generator, node)
 
 

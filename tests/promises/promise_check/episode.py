@@ -28,6 +28,7 @@ class Episode:
     expendable_node: str  # A storage node in another site.
     damaged_names: set[str] = field(default_factory=set)
     old_names: set[str] = field(default_factory=set)  # Rolled back or corrupted.
+    full_disk_names: set[str] = field(default_factory=set)
     draining_names: set[str] = field(default_factory=set)
     reserved_names: set[str] = field(default_factory=set)  # A fault is working on their directories.
 

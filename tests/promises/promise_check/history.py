@@ -98,6 +98,14 @@ class Expectation(NamedTuple):
     end: float
 
 
+class FullDisk(NamedTuple):
+    """An episode in which the check filled the disk of `node`."""
+
+    node: str
+    start: float
+    end: float
+
+
 class Violation(NamedTuple):
     promise: str
     kind: str
@@ -112,6 +120,7 @@ class History:
     conflicts: list[Conflict] = field(default_factory=list)
     errors: list[ServerError] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
+    full_disks: list[FullDisk] = field(default_factory=list)
     violations: list[Violation] = field(default_factory=list)  # Those that are evident without the rest of the history.
 
 
@@ -146,6 +155,8 @@ def load_history(path: Path) -> History:
                 case "expectations":
                     fields["requirement"] = Requirement(fields["requirement"])
                     history.expectations.append(Expectation(**fields))
+                case "full_disks":
+                    history.full_disks.append(FullDisk(**fields))
                 case "violations":
                     history.violations.append(Violation(**fields))
                 case section:

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from .cluster import SITES
 from .episode import Episode, Fault, Steps
+from .history import FullDisk
 from .runbook import Operator
 from .scenarios import SCENARIOS, Scenario
 
@@ -64,6 +65,7 @@ class Schedule:
         names = [fault.__name__ for fault in faults]
         logging.info("== faults %s", " ".join(names))
         self.counts.update(names)
+        start = time.monotonic()
         interleave_steps(
             [run_fault(fault, episode, self._random.uniform(0, 4), self._random.random()) for fault in faults]
         )
@@ -73,6 +75,9 @@ class Schedule:
         if episode.damaged_names:
             self._operator.recover_from_damage()
         self._operator.expect_commit("P2", "all faults ended")
+        self._operator.recorder.history.full_disks.extend(
+            FullDisk(node, start, time.monotonic()) for node in sorted(episode.full_disk_names)
+        )
 
 
 def run_fault(fault: Fault, episode: Episode, delay: float, seed: float) -> Steps:
