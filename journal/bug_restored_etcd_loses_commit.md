@@ -16,8 +16,8 @@ Once it had passed, they continued from there, and skipped whatever had been wri
   each membership change after a restore is in a new term.
 
 An independent, model-run test of this fix still lost 2,000 rows, with a controller that was paused from before the backup until after the restore. It
-saw no failure, and kept its term. A controller now also starts a term after `takeover_timeout` without an update
-(`RestoredEtcdTest.PausedControllerStartsANewTerm`).
+saw no failure, and kept its term. A controller now also starts a term after `takeover_timeout` from the start of its last update, which covers a pause
+before that update's reply too (`RestoredEtcdTest`).
 
 Storage nodes always read their records in full.
 

@@ -303,6 +303,7 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
     cluster.CheckRequiredSecrets();
     cluster.CheckAuthorityKey();
   }
+  if (name == kOperatorName) cluster.CheckAuthorityKey();
   RevokeCertificates(cluster, client, name);
   fmt::print("Revoked the certificate of {}. Every process refuses it within 5 s.\n", name);
   if (process != nullptr || name == kOperatorName) {

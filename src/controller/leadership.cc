@@ -106,7 +106,8 @@ absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
   *update.controller.mutable_reachability() = reachability_;
   update.controller_revision = view_.controller_revision;
   // During a pause, etcd may have been restored from a backup that has this controller's last update.
-  if (!is_active_ || GetTime() - last_commit_time_ >= options_.takeover_timeout) {
+  const TimePoint previous_start_time = std::exchange(update_start_time_, GetTime());
+  if (!is_active_ || update_start_time_ - previous_start_time >= options_.takeover_timeout) {
     term_id_ = environment_.DrawRandom();
   }
   // A volume of format version 1 has no history yet.

@@ -59,6 +59,8 @@ class Leadership {
   bool is_active_ = false;
   // Names the current run of consecutive updates (metadata/history.h).
   uint64_t term_id_ = 0;
+  // When the last update began. A pause may have delayed its reply.
+  TimePoint update_start_time_;
   TimePoint last_commit_time_;
   absl::Status read_status_ = absl::UnavailableError("etcd has not been read yet");
 };

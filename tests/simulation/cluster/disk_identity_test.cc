@@ -7,6 +7,7 @@
 #include <map>
 
 #include "metadata/history.h"
+#include "metadata/keys.h"
 #include "simulation/cluster/scripted_scenario.h"
 #include "storage/retired_files.h"
 
@@ -113,8 +114,8 @@ void StartOnceOnOldEtcd(Scenario& scenario, const SimulatedKeyValueStore::Snapsh
 }
 
 // etcd may have been restored during the pause. The controller's comparisons would still hold.
-TEST(RestoredEtcdTest, PausedControllerStartsANewTerm) {
-  RunScenario(CreateConfiguration(3), [](Scenario& scenario) {
+void ExpectNewTermAfterPause(bool is_awaiting_reply) {
+  RunScenario(CreateConfiguration(3), [&](Scenario& scenario) {
     const auto get_term_id = [&] { return metadata::GetNewestPosition(scenario.ReadVolume().history).term_id(); };
     const auto move_copy = [&] {
       const auto get_epoch = [&] { return scenario.ReadVolume().memberships[0].epoch(); };
@@ -132,14 +133,28 @@ TEST(RestoredEtcdTest, PausedControllerStartsANewTerm) {
     for (Machine* controller : scenario.GetControllers()) {
       if (controller != &active) controller->Kill();
     }
-    active.Pause();
+    SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
+    etcd.SetWriteObserver([&](const metadata::KeyValueTransaction& transaction) {
+      if (std::ranges::count(transaction.writes, metadata::kControllerKey, &metadata::KeyValueTransaction::Write::key) >
+          0)
+        active.Pause();
+    });
+    if (!is_awaiting_reply) active.Pause();
     Sleep(10s);
+    etcd.SetWriteObserver(nullptr);
+    ASSERT_TRUE(active.IsPaused());
     active.Resume();
     Sleep(3s);
     move_copy();
     EXPECT_NE(get_term_id(), term_id);
     Scenario::StartStoppedMachines(scenario.GetControllers());
   });
+}
+
+TEST(RestoredEtcdTest, PausedControllerStartsANewTerm) { ExpectNewTermAfterPause(/*is_awaiting_reply=*/false); }
+
+TEST(RestoredEtcdTest, ControllerPausedDuringAnUpdateStartsANewTerm) {
+  ExpectNewTermAfterPause(/*is_awaiting_reply=*/true);
 }
 
 TEST(DisplacedDiskTest, TwoSitesStartOnceOnEmptyDirectories) {
