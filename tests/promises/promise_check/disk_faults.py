@@ -4,10 +4,12 @@ import logging
 import random
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 from .cluster import Cluster
 from .episode import Episode, Steps, draw_crash, draw_duration, interrupt_processes
+from .history import FullDisk
 
 
 def wipe_processes(episode: Episode, generator: random.Random, names: list[str]) -> Steps:
@@ -187,8 +189,10 @@ def fill_disk(episode: Episode, generator: random.Random) -> Steps:
     ]
     with episode.reserve_directories([generator.choice(candidates)]) as names:
         for node in names:
-            episode.full_disk_names.add(node)
+            start = time.monotonic()
             yield from run_on_full_disk(cluster, generator, node)
+            # The writer learns of the free space when the node has reconnected.
+            episode.full_disks.append(FullDisk(node, start, time.monotonic() + 5))
 
 
 def run_on_full_disk(cluster: Cluster, generator: random.Random, node: str) -> Steps:

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from .cluster import Cluster
+from .history import FullDisk
 
 Steps = Generator[float, None, None]
 
@@ -28,7 +29,7 @@ class Episode:
     expendable_node: str  # A storage node in another site.
     damaged_names: set[str] = field(default_factory=set)
     old_names: set[str] = field(default_factory=set)  # Rolled back or corrupted.
-    full_disk_names: set[str] = field(default_factory=set)
+    full_disks: list[FullDisk] = field(default_factory=list)
     draining_names: set[str] = field(default_factory=set)
     reserved_names: set[str] = field(default_factory=set)  # A fault is working on their directories.
 

@@ -99,7 +99,7 @@ class Expectation(NamedTuple):
 
 
 class FullDisk(NamedTuple):
-    """An episode in which the check filled the disk of `node`."""
+    """An interval in which the disk of `node` was full, in an episode whose other faults can remove further copies."""
 
     node: str
     start: float

@@ -10,11 +10,12 @@ from typing import TypeVar
 
 from .cluster import SITES
 from .episode import Episode, Fault, Steps
-from .history import FullDisk
 from .runbook import Operator
 from .scenarios import SCENARIOS, Scenario
 
 Item = TypeVar("Item")
+
+_FAULTS_THAT_REMOVE_NO_FURTHER_COPY = {"drain_node", "fill_disk", "interrupt_controllers", "replace_copies"}
 
 
 def cycle_shuffled(items: list[Item], generator: random.Random) -> Iterator[Item]:
@@ -65,19 +66,18 @@ class Schedule:
         names = [fault.__name__ for fault in faults]
         logging.info("== faults %s", " ".join(names))
         self.counts.update(names)
-        start = time.monotonic()
         interleave_steps(
             [run_fault(fault, episode, self._random.uniform(0, 4), self._random.random()) for fault in faults]
         )
+        # One full disk alone refuses nothing.
+        if set(names) - _FAULTS_THAT_REMOVE_NO_FURTHER_COPY:
+            self._operator.recorder.history.full_disks += episode.full_disks
         self._operator.resume_all()
         for node in sorted(episode.draining_names):
             self._operator.cancel_drain(node)
         if episode.damaged_names:
             self._operator.recover_from_damage()
         self._operator.expect_commit("P2", "all faults ended")
-        self._operator.recorder.history.full_disks.extend(
-            FullDisk(node, start, time.monotonic()) for node in sorted(episode.full_disk_names)
-        )
 
 
 def run_fault(fault: Fault, episode: Episode, delay: float, seed: float) -> Steps:

@@ -318,7 +318,11 @@ TEST_F(SlowLinkTest, PageTransferLeavesASlowSource) {
     cluster_->GetMachine("a0").GetDisk().GetOptions().access_latency = {1500ms, 1500ms};
     WipeAndRestart(cluster_->GetMachine("c0"));
     EXPECT_TRUE(WaitUntil([&] { return HasSiteCaughtUp(); }, 4s));
-    EXPECT_GT(cluster_->GetSimulator().GetProbeCount("storage.slow_source_abandoned"), 0);
+    const uint64_t abandoned_count = cluster_->GetSimulator().GetProbeCount("storage.slow_source_abandoned");
+    EXPECT_GT(abandoned_count, 0);
+    // Only the first transfers ask the slow source.
+    EXPECT_LE(abandoned_count,
+              configuration_.storage.max_transfer_count * configuration_.storage.transfer_requests_per_peer);
   });
 }
 
