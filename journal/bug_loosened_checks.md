@@ -72,7 +72,7 @@ fault model, but the comparison with the shadow log fails before any symptom tha
 
 ## A correct refusal that the promise check rejected
 
-In a check of 30 minutes, one cluster failed with 205 errors 53100 in 1.6 s. One node's disk had been filled while site c was cut off, so three copies
+In a long check, three of twelve clusters failed with 53100, each in an episode that filled a disk beside other faults. The first had 205 errors in 1.6 s. One node's disk had been filled while site c was cut off, so three copies
 could take writes, and the manual prescribes that refusal. The check knew no cause for 53100. It now accepts that error only while a disk is full and for 5 s
 more, only if the message names that node, and only if the episode has another fault that can remove copies. An independent, model-run review asked for the
 short interval and the last condition. That fault need not be active at the same moment, so the check can miss a wrong refusal in such an episode.

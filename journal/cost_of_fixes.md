@@ -59,3 +59,15 @@ a075e61 also charges unnamed statements, tracks more of each cancellation, and r
 
 The median rates are 9%, 2%, 19% and 7% lower, although the ranges overlap in every row. The writer's median CPU for each row is 4 to 9% higher.
 Which fix causes that was not measured.
+
+de24d04 changes no code on the commit or read path since a075e61. The host took one to four cores in the runs with an asterisk, so only the second round is undisturbed.
+
+| Scenario | 6d5c0c9 | de24d04 |
+|---|---|---|
+| Capacity | 463,000\*; 680,000; 718,000 | 619,000; 673,000; 476,000\* |
+| 256 connections, pipelines of 8 | 879,000\*; 1,160,000; 1,080,000\* | 943,000; 1,110,000; 876,000\* |
+| Without reads | 1,370,000; 1,290,000; 1,200,000 | 1,120,000; 1,330,000; 1,110,000\* |
+| Data ten times the cache | 309,000; 305,000; 261,000\* | 314,000; 297,000; 254,000\* |
+
+In that round the rates were 1%, 4% and 3% lower, and 3% higher without reads. The writer's CPU for each row was 3 to 10% higher. With pipelines, at over
+850,000 row changes/s, the replica lag's p99 in the worst second was 147 to 345 ms, against 31 to 153 ms. Which fix causes that was not measured.
