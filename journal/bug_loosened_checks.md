@@ -60,6 +60,7 @@ slowdown from multiplying the requests. A fix has to tell a silent relay from sl
 | `test_node_signs_nothing_for_peers_that_have_given_up` | `local up --no-servers` waits only 3 s for the nodes to listen. Inferred from the code | The test waits until the node listens |
 | `test_reference_ledger_passes_its_checks` | pgbench's 3 s include preparing its statements, while the warm-up of 2 s starts with the first commit | None. It failed twice, at load averages above 250. Repeating it with longer durations was tried, and a review rejected that as looser |
 | `bench/test_suite.py`, `operator/node_replace_rejects_own_directory` | Their fixed ports lay in the range from which `hexad local up` picks at random for other tests. In CI, another cluster took port 21500 first | They use ports below 10000 |
+| `LogSinkTest.StalledReaderBlocksNothingAndLearnsWhatWasDropped` | It read until a report of drops came last. If the sink's thread first ran late, the remaining messages fitted after that report, and the test hung. Delaying the thread reproduces it | It reads whole lines until every message is accounted for, and requires a report |
 | The operator cases | Two that run together could draw the same loopback subnet. Found by reading | A case reserves its subnet with an abstract socket |
 | `core/reused_address_prevents_repair`, `core/reused_address_prevents_declare_lost` | They released an ephemeral port before the node bound it. Found by reading | `reserve_port` holds it until the cluster is deleted |
 | `quorum/verify_fails_when_a_copy_moves` | It needed five moves within 30 s | It verifies for 30 s, and until five copies have moved |

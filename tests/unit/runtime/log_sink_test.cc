@@ -43,15 +43,18 @@ TEST_P(LogSinkTest, StalledReaderBlocksNothingAndLearnsWhatWasDropped) {
   for (size_t index = 0; index < message_count; ++index) logger_.info(message);
   logger_.flush();
 
-  // The thread may have reported a first part of the drops before it blocked.
+  // If the thread first ran late, it has reported drops before it blocked, and ordinary messages may come last.
   size_t accounted_count = 0;
+  size_t report_count = 0;
   while (accounted_count < message_count) {
-    std::istringstream lines(ReadUntil("was not read\n"));
+    std::istringstream lines(ReadUntil("\n"));
     for (std::string line; std::getline(lines, line);) {
       accounted_count += line == message ? 1 : std::stoul(line.substr(line.find(' ')));
+      report_count += line.ends_with("was not read");
     }
   }
   EXPECT_EQ(accounted_count, message_count);
+  EXPECT_GT(report_count, 0);
   logger_.info("resumed");
   EXPECT_EQ(ReadUntil("\n"), "resumed\n");
 }
