@@ -4,14 +4,18 @@
 
 #include "cli/commands.h"
 #include "metadata/utf8.h"
+#include "runtime/connect_error.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "server/scram.h"
+#include "server/users.pb.h"
+#include "sql/types/integer.h"
 
 namespace hexad::cli {
 namespace {
 
 constexpr size_t kMaxUserNameBytes = 63;
+constexpr Duration kEvictionTimeout = 3s;
 
 struct UserOptions {
   std::string name;
@@ -25,14 +29,23 @@ std::string ObtainPassword(const UserOptions& options) {
   std::getline(std::cin, password);
   if (password.ends_with('\r')) password.pop_back();
   if (password.empty()) throw CommandError("--password-stdin: the first line of the input is empty");
+  ThrowIfError(server::CheckNewPassword(password), "use the input of --password-stdin");
   return password;
 }
 
-std::vector<pb::User> ListUsers(ClusterClient& client) {
-  return GetValueOrThrow(client.GetStore().ListUsers(GetTime() + kRequestTimeout), "read the users from etcd");
+void ReportPassword(const ClusterDirectory& cluster, const UserOptions& options, const std::string& password) {
+  if (options.name == kInitialUserName) WriteFile(cluster.GetPasswordFile(), password + "\n", kSecretFileMode);
+  if (!options.read_password_from_stdin) fmt::print("{}\n", password);
 }
 
-void CreateUser(ClusterClient& client, const UserOptions& options) {
+std::vector<pb::User> ListUsers(ClusterClient& client) {
+  std::vector<pb::User> users =
+      GetValueOrThrow(client.GetStore().ListUsers(GetTime() + kRequestTimeout), "read the users from etcd");
+  std::erase_if(users, std::mem_fn(&pb::User::is_removed));
+  return users;
+}
+
+void CreateUser(const ClusterDirectory& cluster, ClusterClient& client, const UserOptions& options) {
   const auto is_control_character = [](unsigned char character) { return std::iscntrl(character) != 0; };
   if (options.name.empty() || options.name.size() > kMaxUserNameBytes || !metadata::IsValidUtf8(options.name) ||
       std::ranges::any_of(options.name, is_control_character)) {
@@ -42,6 +55,7 @@ void CreateUser(ClusterClient& client, const UserOptions& options) {
   const std::string password = ObtainPassword(options);
   pb::User user;
   user.set_name(options.name);
+  user.set_id(sql::LoadBigEndian<uint64_t>(server::GenerateSecret(sizeof(uint64_t))));
   user.set_scram_verifier(server::CreateScramVerifier(password));
   user.set_is_read_only(options.is_read_only);
   WaitForPrecondition([&]() -> std::string {
@@ -56,7 +70,7 @@ void CreateUser(ClusterClient& client, const UserOptions& options) {
     }
     throw CommandError("{}", problem);
   });
-  if (!options.read_password_from_stdin) fmt::print("{}\n", password);
+  ReportPassword(cluster, options, password);
 }
 
 void ChangePassword(const ClusterDirectory& cluster, ClusterClient& client, const UserOptions& options) {
@@ -66,8 +80,39 @@ void ChangePassword(const ClusterDirectory& cluster, ClusterClient& client, cons
   const std::string password = ObtainPassword(options);
   user->set_scram_verifier(server::CreateScramVerifier(password));
   ThrowIfError(client.GetStore().SaveUser(*user, GetTime() + kRequestTimeout), "save the password in etcd");
-  if (options.name == kInitialUserName) WriteFile(cluster.GetPasswordFile(), password + "\n", kSecretFileMode);
-  if (!options.read_password_from_stdin) fmt::print("{}\n", password);
+  ReportPassword(cluster, options, password);
+}
+
+// Servers read the users from etcd by themselves, but only after this command's end, and not while they are cut off.
+void EvictUser(ClusterClient& client, const std::string& name) {
+  pb::EvictUserRequest request;
+  request.set_name(name);
+  const ProcessList servers = client.GetConfig().ListProcesses(ProcessKind::kServer);
+  RunConcurrently(servers.size(), servers.size(), [&](size_t index) {
+    const absl::Status status =
+        client.GetRpcClient(*servers[index]).Call<pb::EvictUserReply>(request, GetTime() + kEvictionTimeout).status();
+    if (status.ok() || HasConnectError(status, ConnectError::kRefused)) return;
+    fmt::print(stderr,
+               "warning: {} has not confirmed the removal: {}. It ends the user's sessions when it next reads etcd, or "
+               "when you repeat this command\n",
+               servers[index]->name, GetMessage(status));
+  });
+}
+
+void RemoveUser(ClusterClient& client, const std::string& name) {
+  bool may_have_removed = false;
+  absl::Status status;
+  WaitForPrecondition([&]() -> std::string {
+    status = client.GetStore().RemoveUser(name, GetTime() + kRequestTimeout);
+    if (status.ok() || absl::IsNotFound(status)) return "";
+    std::string problem = fmt::format("cannot remove the user {}: {}", name, GetMessage(status));
+    if (!absl::IsUnknown(status) && !absl::IsUnavailable(status)) throw CommandError("{}", problem);
+    may_have_removed |= absl::IsUnknown(status);
+    return problem;
+  });
+  // Also if etcd has no such user: an earlier command may not have reached every server.
+  EvictUser(client, name);
+  if (!status.ok() && !may_have_removed) throw CommandError("{}", GetMessage(status));
 }
 
 void PrintUsers(const ClusterDirectory&, ClusterClient& client) {
@@ -81,9 +126,9 @@ void PrintUsers(const ClusterDirectory&, ClusterClient& client) {
 void AddUserCommands(CLI::App& app) {
   const auto options = std::make_shared<UserOptions>();
   CLI::App& group = AddCommandGroup(app, "user", "Manage database users");
-  CLI::App& create =
-      AddClientCommand(group, "create", "Create a user, and print the generated password",
-                       [options](const ClusterDirectory&, ClusterClient& client) { CreateUser(client, *options); });
+  CLI::App& create = AddClientCommand(
+      group, "create", "Create a user, and print the generated password",
+      [options](const ClusterDirectory& cluster, ClusterClient& client) { CreateUser(cluster, client, *options); });
   create.add_flag("--read-only", options->is_read_only, "Refuse the user's writes");
   CLI::App& password = AddClientCommand(
       group, "password", "Change a user's password, and print the generated one",
@@ -91,8 +136,12 @@ void AddUserCommands(CLI::App& app) {
   for (CLI::App* command : {&create, &password}) {
     command->add_option("NAME", options->name, "The user")->required();
     command->add_flag("--password-stdin", options->read_password_from_stdin,
-                      "Read the password instead of generating one");
+                      "Read a password of at least 12 characters instead of generating one");
   }
+  AddClientCommand(group, "remove", "Remove a user, and end that user's sessions on every server",
+                   [options](const ClusterDirectory&, ClusterClient& client) { RemoveUser(client, options->name); })
+      .add_option("NAME", options->name, "The user")
+      ->required();
   AddClientCommand(group, "list", "List the users", PrintUsers);
 }
 

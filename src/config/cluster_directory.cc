@@ -117,10 +117,25 @@ void RewriteFile(const Path& file, std::string_view contents) {
   ThrowIfError(SyncDirectoryAt(file.parent_path()), "save " + file.string());
 }
 
-void CheckPasswordFile(const Path& file) {
-  if (ReadFirstLine(file).empty()) {
+// Exists in `admin` once both of its passwords have passed CheckNewPassword. From then on, one that fails is new. Until
+// then, it may have been set by a release without that check, and keeps working.
+Path GetPasswordCheckMarker(const ProcessDirectory& admin) { return admin.path / "passwords_checked"; }
+
+// Returns whether the password passes CheckNewPassword.
+bool CheckPasswordFile(const ProcessDirectory& admin, const Path& file) {
+  const std::string password = ReadFirstLine(file);
+  if (password.empty()) {
     throw CommandError("{} has no password in its first line: restore it from a backup, or write one", file.string());
   }
+  const absl::Status status = server::CheckNewPassword(password);
+  if (fs::exists(GetPasswordCheckMarker(admin))) ThrowIfError(status, "use " + file.string());
+  return status.ok();
+}
+
+// Returns whether both passwords pass CheckNewPassword.
+bool CheckPasswordFiles(const ProcessDirectory& admin, const Path& user_password_file) {
+  const bool is_user_password_valid = CheckPasswordFile(admin, user_password_file);
+  return CheckPasswordFile(admin, admin.GetStatusPasswordFile()) && is_user_password_valid;
 }
 
 // Whether the process file of an `owner` has the tables of all processes of `kind`. Only controllers list the storage
@@ -268,8 +283,7 @@ void ClusterDirectory::CheckAuthorityCertificate() const {
 
 void ClusterDirectory::CheckSecrets() const {
   CheckAuthorityCertificate();
-  CheckPasswordFile(GetPasswordFile());
-  CheckPasswordFile(admin_.GetStatusPasswordFile());
+  CheckPasswordFiles(admin_, GetPasswordFile());
 }
 
 void ClusterDirectory::CheckAuthorityKey() const {
@@ -337,6 +351,7 @@ void ClusterDirectory::Initialize() const {
   if (!fs::exists(admin_.GetCaFile())) CreateSecrets();
   CheckSecrets();
   CheckClock();
+  if (CheckPasswordFiles(admin_, GetPasswordFile())) WriteFile(GetPasswordCheckMarker(admin_), "");
   if (!HasAdminCredentials()) IssueCredentials(nullptr);
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
 }

@@ -124,16 +124,9 @@ class Daemon {
   daemon.Run(start, [&node] { node.Shutdown(); });
 }
 
-// Every controller tries at every start. The creation is conditional, so it never reverts a password change.
+// Every controller tries at every start. The creation is conditional, so it reverts no password change or removal.
 void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_verifier) {
-  pb::User user;
-  user.set_name(std::string(kInitialUserName));
-  user.set_scram_verifier(scram_verifier);
-  while (true) {
-    const absl::Status status = store.CreateUser(user, GetTime() + kRequestTimeout);
-    if (status.ok() || absl::IsAlreadyExists(status)) return;
-    Sleep(kPollPeriod);
-  }
+  while (!store.CreateInitialUser(scram_verifier, GetTime() + kRequestTimeout).ok()) Sleep(kPollPeriod);
 }
 
 [[noreturn]] void RunController(Daemon& daemon, const ProcessDirectory& directory, const ProcessConfig& process) {

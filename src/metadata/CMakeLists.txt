@@ -9,6 +9,7 @@ hexad_add_library(metadata
     node_records.cc
     run_records.cc
     revocations.cc
+    user_records.cc
     volume_reader.cc
   PROTOS records.proto
   LIBRARIES hexad_rpc)

@@ -1,4 +1,4 @@
-// The format check, and the records of the volume, the controller and users. Those of nodes are in node_records.cc.
+// The format check, and the records of the volume and the controller. Those of nodes are in node_records.cc.
 #include "metadata/cluster_store.h"
 
 #include <algorithm>
@@ -6,7 +6,6 @@
 
 #include "absl/strings/numbers.h"
 #include "metadata/keys.h"
-#include "metadata/utf8.h"
 #include "protocol/format_version.h"
 #include "runtime/probe.h"
 
@@ -230,29 +229,6 @@ absl::StatusOr<Revision> ClusterStore::ApplyControllerUpdate(const ControllerUpd
   }
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute(std::move(transaction), deadline));
   return result.revision;
-}
-
-absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kUserPrefix, true}}}, deadline));
-  std::vector<pb::User> users;
-  for (const KeyValue& entry : result.reads[0]) {
-    // Release 0.2.0 stored such a user, who has never been able to log in.
-    if (!IsValidUtf8(entry.key)) continue;
-    HEXAD_RETURN_IF_ERROR(ParseRecord(entry, users.emplace_back()));
-  }
-  return users;
-}
-
-absl::Status ClusterStore::CreateUser(const pb::User& user, TimePoint deadline) {
-  const std::string key = kUserPrefix + user.name();
-  const absl::Status status =
-      Execute({.comparisons = {{key, 0}}, .writes = {{key, user.SerializeAsString()}}}, deadline).status();
-  return absl::IsAborted(status) ? MakeError(absl::StatusCode::kAlreadyExists, "user {} already exists", user.name())
-                                 : status;
-}
-
-absl::Status ClusterStore::SaveUser(const pb::User& user, TimePoint deadline) {
-  return Execute({.writes = {{kUserPrefix + user.name(), user.SerializeAsString()}}}, deadline).status();
 }
 
 }  // namespace hexad::metadata

@@ -165,11 +165,16 @@ class ClusterStore {
   // Returns the controller record's new revision.
   absl::StatusOr<Revision> ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline);
 
+  // Includes a tombstone, so the result is empty only in a new cluster.
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
+  // For controllers, which may not read users. Does nothing if kInitialUserName exists or has been removed.
+  absl::Status CreateInitialUser(const std::string& scram_verifier, TimePoint deadline);
   // AlreadyExists if there is a user of that name.
   absl::Status CreateUser(const pb::User& user, TimePoint deadline);
-  // Creates the user or replaces it.
+  // Replaces the user with the same name and id. NotFound if there is none.
   absl::Status SaveUser(const pb::User& user, TimePoint deadline);
+  // NotFound if there is no user of that name.
+  absl::Status RemoveUser(const std::string& name, TimePoint deadline);
 
  private:
   // What the last ReadNodeView found, so that the next one usually takes one transaction.
@@ -191,6 +196,9 @@ class ClusterStore {
   // since `edit` saw it. Retries otherwise.
   absl::StatusOr<Revision> UpdateNode(const std::string& node, TimePoint deadline,
                                       absl::FunctionRef<absl::Status(NodeRegistration&, KeyValueTransaction&)> edit);
+  // Stores the user as `edit` leaves it, provided it is unchanged since `edit` saw it. Retries otherwise.
+  absl::Status UpdateUser(const std::string& name, TimePoint deadline,
+                          absl::FunctionRef<absl::Status(std::optional<pb::User>&)> edit);
   absl::Status ReadPeers(const std::string& node, NodeViewCache& cache, NodeView& view, TimePoint deadline);
 
   KeyValueStore& store_;

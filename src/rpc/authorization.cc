@@ -40,6 +40,7 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.CancelStatementRequest", kProxy},
     Permission{"hexad.pb.OpenProxyLink", kProxy},
     Permission{"hexad.pb.VerifyRequest", kOperator},
+    Permission{"hexad.pb.EvictUserRequest", kOperator},
     Permission{"hexad.pb.ClusterStatusRequest", kOperator},
     Permission{"hexad.pb.ReplaceCopyRequest", kOperator},
 };

@@ -19,4 +19,5 @@ hexad_add_library(server
     scram.cc
     server.cc
     user_cache.cc
+  PROTOS users.proto
   LIBRARIES hexad_sql absl::cleanup absl::strings ICU::uc OpenSSL::Crypto)

@@ -23,12 +23,12 @@ constexpr size_t kMaxDeferringCheckCount = 10;
 
 }  // namespace
 
-void ConnectionRegistry::Add(CancelKey key, const std::shared_ptr<Connection>& connection) {
+void ConnectionRegistry::Add(CancelKey key, const Login& login, const std::shared_ptr<Connection>& connection) {
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= limits_.session_count) {
     throw engine::Error(sql_state::kTooManyConnections, "too many clients already: {}", limits_.cause);
   }
-  entries_.emplace(key.session_id, Entry{key.secret, connection});
+  entries_.emplace(key.session_id, Entry{key.secret, login.user, login.user_id, connection});
 }
 
 void ConnectionRegistry::Remove(engine::SessionId session_id) {
@@ -49,6 +49,15 @@ void ConnectionRegistry::CancelSession(engine::SessionId session_id) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(session_id);
   if (found != entries_.end()) found->second.connection->channel_.CancelArrivedRequests();
+}
+
+void ConnectionRegistry::TerminateSessionsOfRemovedUsers(UserCache& users) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [session_id, entry] : entries_) {
+    if (users.HasUser(entry.user, entry.user_id)) continue;
+    entry.connection->RequestTermination();
+    entry.connection->session_->Cancel();
+  }
 }
 
 size_t ConnectionRegistry::GetCount() {
@@ -132,11 +141,7 @@ void Connection::CloseIfDisconnected() {
 
 void Connection::OpenSession() {
   Login login = *std::exchange(login_, std::nullopt);
-  const auto terminate = [this] {
-    channel_.RequestTermination();
-    // For a session that waits for its client.
-    Spawn(*loop_, [self = shared_from_this()] { self->RunOnOwningLoop(&Connection::Terminate); });
-  };
+  const auto terminate = [this] { RequestTermination(); };
   const auto cancel_session = [this](engine::SessionId session_id) { context_.registry.CancelSession(session_id); };
   session_ = context_.database.CreateSession({login.user, login.database, stream_->GetPeerAddress(), login.is_read_only,
                                               terminate, login.stays_read_only, cancel_session},
@@ -145,7 +150,11 @@ void Connection::OpenSession() {
   processor_.emplace(*session_, channel_, context_.options);
 
   const CancelKey key = {session_->GetId(), sql::LoadBigEndian<uint32_t>(GenerateSecret(sizeof(uint32_t)))};
-  context_.registry.Add(key, shared_from_this());
+  context_.registry.Add(key, login, shared_from_this());
+  // A removal during the login did not find this session in the registry.
+  if (!context_.users.HasUser(login.user, login.user_id)) {
+    throw engine::Error(sql_state::kInvalidAuthorizationSpecification, R"(role "{}" does not exist)", login.user);
+  }
   // As in PostgreSQL, a setting's own parameter overrides "options", whatever their order.
   std::ranges::stable_partition(login.parameters, [](const auto& parameter) { return parameter.first == "options"; });
   for (const auto& [name, value] : login.parameters) session_->SetStartupParameter(name, value);
@@ -194,6 +203,12 @@ void Connection::AbandonSession() {
   if (session_ == nullptr) return;
   session_->Cancel();
   context_.engine.MarkOutcomeUnknown(session_->GetLastCommitLsn());
+}
+
+void Connection::RequestTermination() {
+  channel_.RequestTermination();
+  // For a session that waits for its client.
+  Spawn(*loop_, [self = shared_from_this()] { self->RunOnOwningLoop(&Connection::Terminate); });
 }
 
 void Connection::Terminate() {

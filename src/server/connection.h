@@ -28,17 +28,21 @@ class ConnectionRegistry {
   explicit ConnectionRegistry(const ConnectionLimits& limits) : limits_(limits) {}
 
   // Throws 53300 if `limits.session_count` are registered.
-  void Add(CancelKey key, const std::shared_ptr<Connection>& connection);
+  void Add(CancelKey key, const Login& login, const std::shared_ptr<Connection>& connection);
   void Remove(engine::SessionId session_id);
   // Returns false unless both parts of `key` match. See ClientChannel::CancelRequests for `input_offset`.
   bool CancelStatement(CancelKey key, uint64_t input_offset);
   // For pg_cancel_backend.
   void CancelSession(engine::SessionId session_id);
+  // As pg_terminate_backend, for each session whose user is not in `users`. Never suspends.
+  void TerminateSessionsOfRemovedUsers(UserCache& users);
   size_t GetCount();
 
  private:
   struct Entry {
     uint32_t secret;
+    std::string user;
+    uint64_t user_id;
     std::shared_ptr<Connection> connection;
   };
 
@@ -99,6 +103,8 @@ class Connection : public std::enable_shared_from_this<Connection>, public boost
   void RunOnOwningLoop(void (Connection::*action)());
   // The client gets no further reply, so nothing more may commit, and reads must not overtake what has.
   void AbandonSession();
+  // Thread-safe. The caller then interrupts the session.
+  void RequestTermination();
   void Terminate();
   void CloseStreamAfterSending();
 

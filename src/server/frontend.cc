@@ -12,7 +12,7 @@ Frontend::Frontend(Environment& environment, engine::Engine& engine, sql::Databa
                    FrontendOptions options)
     : environment_(environment),
       options_(std::move(options)),
-      users_(std::move(user_source), options_),
+      users_(std::move(user_source), options_, [this] { context_.registry.TerminateSessionsOfRemovedUsers(users_); }),
       context_{options_, engine, database, users_},
       connection_slots_(context_.limits.connection_count) {}
 

@@ -35,6 +35,8 @@ class Frontend {
   bool CancelStatement(CancelKey key, uint64_t input_offset) {
     return context_.registry.CancelStatement(key, input_offset);
   }
+  // See pb::EvictUserRequest.
+  void EvictUser(const std::string& name) { users_.EvictUser(name); }
   // For a writer that has begun a switchover. From now on direct logins get 57P03, and StartProxiedSession fails.
   void RefuseLogins() { context_.is_switching_over = true; }
 

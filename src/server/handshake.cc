@@ -165,6 +165,7 @@ void Handshake::Authenticate(Login& login, bool is_proxied) {
     throw engine::Error(sql_state::kCannotConnectNow, "the database system is handing over to another writer");
   }
   UserCredentials credentials = users_.FindUser(login.user);
+  login.user_id = credentials.id;
   login.is_read_only = credentials.is_read_only;
   ScramExchange exchange(std::move(credentials.verifier), channel_binding_, ScramExchange::GenerateNonce());
   const auto append_request = [this](int32_t code, std::string_view data) {

@@ -25,6 +25,7 @@ struct CancelKey {
 
 struct Login {
   std::string user;
+  uint64_t user_id = 0;
   std::string database;
   bool is_read_only = false;
   // See ProxiedOrigin.

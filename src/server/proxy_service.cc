@@ -7,6 +7,7 @@
 #include "runtime/authenticator.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "server/users.pb.h"
 
 namespace hexad::server {
 namespace {
@@ -33,6 +34,11 @@ void ProxyService::AddHandlers(RpcServer& server, volume::ServerViewSource get_v
       [this](const pb::CancelStatementRequest& request, pb::CancelStatementReply& reply) {
         reply.set_is_session_found(
             frontend_->CancelStatement({request.session_id(), request.secret()}, request.input_offset()));
+        return absl::OkStatus();
+      });
+  server.HandleCalls<pb::EvictUserRequest, pb::EvictUserReply>(
+      [this](const pb::EvictUserRequest& request, pb::EvictUserReply&) {
+        frontend_->EvictUser(request.name());
         return absl::OkStatus();
       });
   server.HandleStreams<pb::OpenProxyLink>(std::bind_front(&ProxyService::ServeLink, this));

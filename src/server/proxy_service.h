@@ -15,8 +15,9 @@
 
 namespace hexad::server {
 
-// Serves the requests of session proxies (protocol/proxy.proto). Each link runs on one of the front end's session
-// loops, with all of its sessions. Never destroyed after AddHandlers.
+// Serves the front end's requests on the peer address: those of session proxies (protocol/proxy.proto), and the
+// operator's (server/users.proto). Each link runs on one of the front end's session loops, with all of its sessions.
+// Never destroyed after AddHandlers.
 // It belongs to the loop of the RpcServer.
 class ProxyService final : public volume::PeerService {
  public:

@@ -25,6 +25,7 @@ namespace {
 constexpr std::string_view kMechanism = "SCRAM-SHA-256";
 constexpr std::string_view kMechanismWithBinding = "SCRAM-SHA-256-PLUS";
 constexpr int kIterationCount = 4096;
+constexpr int32_t kMinPasswordLength = 12;
 constexpr size_t kSaltBytes = 16;
 constexpr size_t kNonceBytes = 18;
 constexpr size_t kKeyBytes = SHA256_DIGEST_LENGTH;
@@ -88,6 +89,19 @@ std::string GenerateSecret(size_t size) {
   std::string secret(size, '\0');
   HEXAD_CHECK(RAND_bytes(GetMutableBytes(secret), size) == 1);
   return secret;
+}
+
+absl::Status CheckNewPassword(std::string_view password) {
+  // No client can send one, and HMAC ignores those at the end of its key.
+  if (password.find('\0') != std::string_view::npos) return absl::InvalidArgumentError("the password has a zero byte");
+  const auto count_characters = [](const std::string& text) {
+    return icu::UnicodeString::fromUTF8(text).countChar32();
+  };
+  const int32_t length =
+      std::min(count_characters(std::string(password)), count_characters(NormalizePassword(password)));
+  if (length >= kMinPasswordLength) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kInvalidArgument,
+                   "a new password needs at least {} characters, and this one has {}", kMinPasswordLength, length);
 }
 
 std::string CreateScramVerifier(std::string_view password) {

@@ -6,11 +6,16 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/status/status.h"
+
 namespace hexad::server {
 
 // Returns "SCRAM-SHA-256$ITERATIONS:SALT$STORED_KEY:SERVER_KEY" with a random salt: the format of pg_authid.
 // Like libpq, it applies SASLprep, and uses the bytes unchanged if they are not UTF-8 or SASLprep prohibits them.
 std::string CreateScramVerifier(std::string_view password);
+
+// Returns InvalidArgument unless `password` has at least 12 characters, before and after SASLprep, and no zero byte.
+absl::Status CheckNewPassword(std::string_view password);
 
 // Returns bytes from a cryptographic generator.
 std::string GenerateSecret(size_t size);

@@ -120,6 +120,19 @@ TEST_F(ClusterDirectoryTest, DoesNotCopyDamagedSecrets) {
   EXPECT_EQ(ReadFile(directory / "etcd-a1/ca.crt"), certificate);
 }
 
+TEST_F(ClusterDirectoryTest, RefusesShortPasswordUnlessAnEarlierReleaseSetIt) {
+  InitializeCluster();
+  for (const char* name : {"admin/password", "admin/status_password"}) {
+    WriteFile(directory / name, "short\n");
+    EXPECT_THAT([&] { InitializeCluster(); }, ThrowsCommandError("at least 12 characters"));
+    fs::remove(directory / "admin/passwords_checked");
+    EXPECT_NO_THROW(InitializeCluster());
+    EXPECT_NO_THROW(InitializeCluster());
+    WriteFile(directory / name, "twelve chars\n");
+    InitializeCluster();
+  }
+}
+
 TEST_F(ClusterDirectoryTest, DamagedAuthorityKeyReplacesNoCredentials) {
   const ClusterDirectory cluster = InitializeCluster();
   const std::string credentials = ReadFile(directory / "admin/credentials.pem");

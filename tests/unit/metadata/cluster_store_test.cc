@@ -434,6 +434,35 @@ TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
   EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
 }
 
+TEST_F(ClusterStoreTest, StaleSaveDoesNotRestoreRemovedUser) {
+  Commit({});
+  pb::User user;
+  user.set_name("ada");
+  ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+  ASSERT_THAT(writer_.RemoveUser("ada", kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.RemoveUser("ada", kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+  EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).empty());
+  pb::User successor = user;
+  successor.set_id(1);
+  ASSERT_THAT(writer_.CreateUser(successor, kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+}
+
+TEST_F(ClusterStoreTest, ControllerDoesNotRestoreRemovedInitialUser) {
+  Commit({});
+  ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
+  const pb::User user = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
+  ASSERT_THAT(writer_.RemoveUser(user.name(), kNoDeadline), IsOk());
+  ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "hexad"));
+  const pb::User tombstone = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
+  EXPECT_TRUE(tombstone.is_removed());
+  EXPECT_EQ(tombstone.scram_verifier(), "");
+  ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+  EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_removed());
+}
+
 TEST_F(ClusterStoreTest, RejectsInvalidRegistration) {
   EXPECT_THAT(writer_.RegisterNode(MakeNode("a/b"), kNoDeadline).status(),
               HasError(StatusCode::kInvalidArgument, "a/b"));

@@ -23,8 +23,15 @@ class MemoryDatabase {
   void StartVolume(engine::Role role = engine::Role::kWriter);
 
   volume::MemoryStorage& GetStorage() { return storage_; }
-  // These two are called on the loop that called StartFrontend.
+  // These are called on the loop that called StartFrontend.
   void SetPassword(const std::string& password);
+  // Replaces the user by its tombstone, or by a new user with the same name and password.
+  void RemoveUser() { user_.set_is_removed(true); }
+  void RecreateUser() {
+    user_.set_is_removed(false);
+    user_.set_id(user_.id() + 1);
+  }
+  void EvictUser(const std::string& name) { frontend_.EvictUser(name); }
   // While unavailable, reading the users times out.
   void SetUsersAvailable(bool are_available) { are_users_available_ = are_available; }
 

@@ -1,0 +1,79 @@
+// ClusterStore's records of database users.
+#include "metadata/cluster_store.h"
+#include "metadata/etcd_authorization.h"
+#include "metadata/keys.h"
+#include "metadata/utf8.h"
+
+namespace hexad::metadata {
+namespace {
+
+absl::Status MakeNoUserError(const std::string& name) {
+  return MakeError(absl::StatusCode::kNotFound, "there is no user {:?}", name);
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kUserPrefix, true}}}, deadline));
+  std::vector<pb::User> users;
+  for (const KeyValue& entry : result.reads[0]) {
+    // Release 0.2.0 stored such a user, who has never been able to log in.
+    if (!IsValidUtf8(entry.key)) continue;
+    HEXAD_RETURN_IF_ERROR(ParseRecord(entry, users.emplace_back()));
+  }
+  return users;
+}
+
+absl::Status ClusterStore::CreateInitialUser(const std::string& scram_verifier, TimePoint deadline) {
+  pb::User user;
+  user.set_name(std::string(kInitialUserName));
+  user.set_scram_verifier(scram_verifier);
+  const std::string key = kUserPrefix + user.name();
+  const absl::Status status =
+      Execute({.comparisons = {{key, 0}}, .writes = {{key, user.SerializeAsString()}}}, deadline).status();
+  return absl::IsAborted(status) ? absl::OkStatus() : status;
+}
+
+absl::Status ClusterStore::CreateUser(const pb::User& user, TimePoint deadline) {
+  return UpdateUser(user.name(), deadline, [&user](std::optional<pb::User>& stored_user) {
+    if (stored_user) return MakeError(absl::StatusCode::kAlreadyExists, "user {} already exists", user.name());
+    stored_user = user;
+    return absl::OkStatus();
+  });
+}
+
+absl::Status ClusterStore::SaveUser(const pb::User& user, TimePoint deadline) {
+  return UpdateUser(user.name(), deadline, [&user](std::optional<pb::User>& stored_user) {
+    if (!stored_user || stored_user->id() != user.id()) return MakeNoUserError(user.name());
+    stored_user = user;
+    return absl::OkStatus();
+  });
+}
+
+absl::Status ClusterStore::RemoveUser(const std::string& name, TimePoint deadline) {
+  if (!IsValidUtf8(name)) return MakeNoUserError(name);
+  return UpdateUser(name, deadline, [&name](std::optional<pb::User>& stored_user) {
+    return std::exchange(stored_user, std::nullopt) ? absl::OkStatus() : MakeNoUserError(name);
+  });
+}
+
+absl::Status ClusterStore::UpdateUser(const std::string& name, TimePoint deadline,
+                                      absl::FunctionRef<absl::Status(std::optional<pb::User>&)> edit) {
+  const std::string key = kUserPrefix + name;
+  while (true) {
+    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{key}}}, deadline));
+    std::optional<pb::User> user;
+    HEXAD_ASSIGN_OR_RETURN(const Revision revision, ParseOptionalRecord(result.reads[0], user.emplace()));
+    if (revision == 0 || user->is_removed()) user.reset();
+    HEXAD_RETURN_IF_ERROR(edit(user));
+    if (!user && name == kInitialUserName) {
+      user.emplace().set_name(name);
+      user->set_is_removed(true);
+    }
+    const KeyValueTransaction::Write write{key, user ? user->SerializeAsString() : "", /*is_deletion=*/!user};
+    absl::Status status = Execute({.comparisons = {{key, revision}}, .writes = {write}}, deadline).status();
+    if (!absl::IsAborted(status)) return status;
+  }
+}
+
+}  // namespace hexad::metadata
