@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(hexad VERSION 0.2.1 LANGUAGES C CXX)
+project(hexad VERSION 0.3.0 LANGUAGES C CXX)
 
 option(HEXAD_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 set(HEXAD_SANITIZER "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")

@@ -1,7 +1,7 @@
 """Archives of a cluster's disks, as earlier builds wrote them. test_upgrade.py opens each with the current build.
 
-0.1.0.tar.xz was written by commit 117c616, and 0.2.0.tar.xz by 6d5c0c9. Never write an archive again. To add that of
-a release:
+0.1.0.tar.xz was written by commit 117c616, 0.2.0.tar.xz by 6d5c0c9, and 0.2.1.tar.xz by 9943ee9. Never write an
+archive again. To add that of a release:
 
     HEXAD_BINARY=PATH /usr/bin/python3 tests/integration/release_archive.py tests/integration/releases/VERSION.tar.xz
 

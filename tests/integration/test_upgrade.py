@@ -33,7 +33,7 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
 
     # An older release refuses a directory only because of this field. It would take a new WAL entry for damage.
     for node in cluster.list_names("storage"):
-        assert int.from_bytes((cluster.directory / node / "data/manifest").read_bytes()[4:8], "little") == 2
+        assert int.from_bytes((cluster.directory / node / "data/manifest").read_bytes()[4:8], "little") == 3
         assert "its copies are unverified" in cluster.read_log(node)
 
     with cluster.open_connection(user=SECOND_USER, password=SECOND_PASSWORD, target_session_attrs="any") as connection:

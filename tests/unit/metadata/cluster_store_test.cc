@@ -290,10 +290,10 @@ TEST_F(ClusterStoreTest, RefusesOlderFormatUntilItIsRaised) {
 
 TEST_F(ClusterStoreTest, RefusesNewerFormatAndWritesNothing) {
   Register(MakeNode("x"));
-  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "3"}}}, kNoDeadline)).revision;
-  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 3"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 3"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 3"));
+  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "4"}}}, kNoDeadline)).revision;
+  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 4"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
+  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 }
 
