@@ -1,5 +1,5 @@
 // Drives one storage node's WAL, page store and read path on a real disk, without a network. It updates and reads
-// uniformly chosen rows at fixed rates, and checks every read. journal/materialization.md has the results.
+// uniformly chosen rows at fixed rates, and checks every read. journal/decisions/materialization.md has the results.
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// Measures the runtime's primitives, one for each subcommand. journal/io_model.md has the results.
+// Measures the runtime's primitives, one for each subcommand. journal/decisions/io_model.md has the results.
 #include <sys/mman.h>
 #include <sys/wait.h>
 

@@ -4,7 +4,7 @@ clang-tidy spends most of its time matching library headers, once for each trans
 compiler flags are therefore concatenated into batches. A source whose file-local names conflict with another's moves
 to a separate batch, and a source with a finding is analyzed again alone, so findings refer to the real file.
 A source that has passed is not analyzed again until it, a header that it includes, its flags or the checks change.
-See journal/test_time.md.
+See journal/decisions/test_time.md.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-// The cluster file, parsed. docs/operations.md describes its keys.
+// The cluster file, parsed. docs/configuration.md describes its keys.
 #pragma once
 
 #include <toml++/toml.h>

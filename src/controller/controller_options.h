@@ -16,7 +16,7 @@ struct ServerEndpoint {
   std::string address;
 };
 
-// When copies are replaced, added and moved. See journal/membership_and_repair.md.
+// When copies are replaced, added and moved. See journal/decisions/membership_and_repair.md.
 struct RepairOptions {
   // A segment with five live full copies waits this long for the sixth to return. One with fewer does not wait,
   // unless it has four and further nodes keep failing in the site of the other two.
@@ -29,7 +29,8 @@ struct RepairOptions {
   // that one stalled node does not block every commit. 0 disables them.
   uint32_t extra_voters_per_site = 2;
   // False makes them full copies, which also survive further disk losses, but take minutes to hours to build and
-  // double the space used in the surviving sites. Only for small volumes; see journal/membership_and_repair.md.
+  // double the space used in the surviving sites. Only for small volumes; see
+  // journal/decisions/membership_and_repair.md.
   bool extra_voters_are_log_only = true;
   Duration site_outage_delay = 5s;
   // The extra voters stay until every site has been up for this long, and the segment's copies have caught up.

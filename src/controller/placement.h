@@ -19,7 +19,7 @@ namespace hexad::controller {
 //
 // A node's registered disk is *unproven* if it holds no voter, and the node is either down or has voters on another
 // disk. It may be a temporary directory, as under a missing mount, whose copies are lost when the real one returns. So
-// it is chosen last. See journal/disk_identity.md.
+// it is chosen last. See journal/decisions/disk_identity.md.
 //
 // It counts a snapshot of the state, plus its own choices. `occupied` lists the nodes that hold a copy of the segment.
 // It belongs to the controller's loop.

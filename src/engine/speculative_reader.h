@@ -5,7 +5,7 @@
 // is unresolved. So a row's index entries are requested in the round after the row, for all rows together.
 //
 // Everything here is a hint. Values may be stale, undurable, or even of another tree, and the session observes nothing
-// by them, so the caller must derive only further requests from them. See journal/read_rounds.md.
+// by them, so the caller must derive only further requests from them. See journal/decisions/read_rounds.md.
 #pragma once
 
 #include <string>

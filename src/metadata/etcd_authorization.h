@@ -1,5 +1,5 @@
 // Which kinds of certificate may read and write which keys. etcd's own roles cannot enforce this through its JSON
-// gateway (journal/authorization.md), so each member's supervisor does, before it passes a request on.
+// gateway (journal/decisions/authorization.md), so each member's supervisor does, before it passes a request on.
 #pragma once
 
 #include <string>

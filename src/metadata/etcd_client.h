@@ -25,7 +25,7 @@ struct EtcdClientOptions {
   Duration hedge_delay = 250ms;
   Duration max_hedge_delay = 1s;
   // Replaces both for a scan or a transaction of many operations. Such a request is slow on a healthy member too, so
-  // early duplicates would overload etcd (journal/scale.md). It starts at a member that has just replied.
+  // early duplicates would overload etcd (journal/decisions/scale.md). It starts at a member that has just replied.
   Duration expensive_hedge_delay = 3s;
   // The pause after every member has failed a request.
   Duration retry_delay = 50ms;

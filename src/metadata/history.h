@@ -1,4 +1,5 @@
-// Tells whether an etcd holds every membership change that a process has seen (journal/disk_identity.md). No I/O.
+// Tells whether an etcd holds every membership change that a process has seen. No I/O.
+// See journal/decisions/disk_identity.md.
 //
 // Revisions cannot: an etcd that was restored from a backup goes on counting, and reuses the revisions that it lost. So
 // membership changes are grouped in terms. A term is a run of consecutive updates by one controller, and has a random

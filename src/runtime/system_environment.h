@@ -29,7 +29,7 @@ struct SystemOptions {
   Duration tcp_user_timeout = 30s;
 
   // The longest that a loop polls before it sleeps. A loop polls only while work keeps arriving within this time,
-  // so an idle process does not. See journal/io_model.md.
+  // so an idle process does not. See journal/decisions/io_model.md.
   Duration max_spin_duration = 50us;
 
   // If false, or if the kernel forbids io_uring, a thread pool does the disk I/O, at about twice the CPU time.

@@ -14,9 +14,9 @@ namespace hexad::server {
 // Decides on which loop a session runs its next transaction. Thread-safe.
 //
 // Waking a thread costs more than a short statement, so sessions with frequent transactions share as few loops as
-// their load needs (journal/session_loops.md): each runs on the loop `slot % active_count`. Other sessions run on
-// their home loop, `slot % loop_count`, because a transaction cannot move and theirs may be long. At full load every
-// loop is active, and the two coincide.
+// their load needs (journal/decisions/session_loops.md): each runs on the loop `slot % active_count`. Other sessions
+// run on their home loop, `slot % loop_count`, because a transaction cannot move and theirs may be long. At full load
+// every loop is active, and the two coincide.
 class LoopBalancer {
  public:
   // A session is frequent after this many consecutive transactions, each within the interval of the one before.

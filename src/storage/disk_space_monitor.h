@@ -11,7 +11,7 @@
 namespace hexad::storage {
 
 // Each use stops when only this many 32nds of the reserve are available. Work that frees space stops last, so that a
-// node can always recover by itself. See journal/disk_faults.md.
+// node can always recover by itself. See journal/decisions/disk_faults.md.
 enum class SpaceUse {
   kCleaning = 4,
   // A damaged page keeps its file from being cleaned. This leaves the space to clean one.

@@ -17,7 +17,7 @@ struct ObsoleteFile {
 };
 
 // Removes files, and frees their blocks a little at a time. Freeing a whole file at once makes a file system that is
-// mounted with `discard` stall the device, and every WAL on it, for milliseconds. See journal/wal_latency.md.
+// mounted with `discard` stall the device, and every WAL on it, for milliseconds. See journal/decisions/wal_latency.md.
 //
 // It belongs to the main loop. Once it has removed a file, it must live as long as the process.
 class FileRemover {

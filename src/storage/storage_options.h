@@ -34,7 +34,8 @@ struct StorageOptions {
   size_t min_wal_file_bytes = size_t{2} << 20;
   size_t max_wal_file_bytes = size_t{64} << 20;
   size_t max_recycled_wal_files = 8;
-  // New WAL files are zero-filled no faster than this, and only until they are needed. See journal/wal_latency.md.
+  // New WAL files are zero-filled no faster than this, and only until they are needed. See
+  // journal/decisions/wal_latency.md.
   uint64_t wal_fill_bytes_per_second = uint64_t{2} << 20;
   // One WAL write takes no further entry beyond this size. Appends wait while four times as much is not durable.
   size_t max_wal_group_bytes = size_t{1} << 20;
@@ -78,7 +79,7 @@ struct StorageOptions {
   // A peer that does not answer a comparison within this time is unreachable (I6).
   Duration comparison_timeout = 1s;
   // Gossip opens at most this many connections to one site at a time. Without a limit, the TLS handshakes of a change
-  // to every segment time out and are repeated indefinitely. See journal/scale.md.
+  // to every segment time out and are repeated indefinitely. See journal/decisions/scale.md.
   size_t max_connection_attempts_per_site = 3;
   // For requests that return chunks or pages, from the last bytes received.
   Duration fetch_timeout = 3s;

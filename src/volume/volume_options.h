@@ -40,7 +40,7 @@ struct VolumeOptions {
   // Lets the writer answer reads while its lease is valid, which saves each a round trip to storage. Off, because a
   // writer whose clock has stopped, as in a suspended virtual machine, then returns stale rows, and because every
   // failover waits for `lease_wait`. Turn it on where read latency matters and no machine is ever suspended or
-  // migrated. See journal/leadership.md.
+  // migrated. See journal/decisions/leadership.md.
   bool uses_lease_reads = false;
   // The lease is valid for `lease_duration` from the start of a renewal. The successor of a writer with lease reads
   // waits for `lease_wait`, which must be longer by more than the clocks' rates can differ. Otherwise the renewals are
@@ -64,7 +64,7 @@ struct VolumeOptions {
   Duration extended_silence_timeout = 30s;
 
   // With this many storage nodes or more, append streams go through one relay for each group of nodes. That adds a hop
-  // within the site, and bounds the writer's message rate. See journal/append_relays.md.
+  // within the site, and bounds the writer's message rate. See journal/decisions/append_relays.md.
   size_t min_relayed_node_count = 100;
   // The controller keeps a segment's copies in different groups only for the default.
   size_t relay_groups_per_site = kRelayGroupsPerSite;

@@ -1,4 +1,4 @@
-"""Expected failures that need real processes. See journal/bug_manual_contradictions.md."""
+"""Expected failures that need real processes. See journal/bugs/manual_contradictions.md."""
 
 import re
 import time

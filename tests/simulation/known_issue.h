@@ -1,4 +1,4 @@
-// Expected failures for the README's known issues. See hexad_add_known_issues in cmake/targets.cmake.
+// Expected failures for docs/known_issues.md. See hexad_add_known_issues in cmake/targets.cmake.
 #pragma once
 
 #include <gtest/gtest.h>

@@ -1,5 +1,5 @@
 // When an etcd member whose log may be old can vote. No I/O. docs/protocol.md states the fault model, and
-// journal/etcd_members.md has the proof.
+// journal/decisions/etcd_members.md has the proof.
 #pragma once
 
 #include <cstdint>

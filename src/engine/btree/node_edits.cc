@@ -24,7 +24,7 @@ size_t CountCommonPrefix(std::string_view left, std::string_view right) {
 
 // How far to fill a node of a bulk insertion that starts with `cells`. Later keys fall between sparse ones, such as
 // UUIDs, so equally full leaves would all split at about the same time. Those leaves get the fill levels of a tree that
-// has grown by random insertions, where splits come at a steady rate: see journal/bulk_load.md.
+// has grown by random insertions, where splits come at a steady rate: see journal/decisions/bulk_load.md.
 size_t ChooseBulkFillBytes(std::span<const EditedCell> cells) {
   // Consecutive integers differ in their last byte, or seldom in one of the few before it.
   constexpr size_t kMinSparseSuffixBytes = 5;
@@ -63,7 +63,7 @@ std::optional<size_t> ChooseSingleSplitPoint(const Page& node, std::span<const E
   }
   if (total_bytes > 2 * kSlottedCapacityBytes) return std::nullopt;
 
-  // In the general case a third moves, on the side of the insertion: see journal/redo_format.md.
+  // In the general case a third moves, on the side of the insertion: see journal/decisions/redo_format.md.
   size_t target_left_bytes = bytes_before_new_cells < total_bytes / 2 ? total_bytes / 3 : total_bytes * 2 / 3;
   if (new_count > 0 && are_new_cells_adjacent && first_new > 0) {
     if (first_new + new_count == cells.size()) {

@@ -2,7 +2,7 @@
 //
 // REPEATABLE READ takes a row to be unchanged if its cell equals the one at the snapshot, and this log has no later
 // reset for it. READ COMMITTED tells a row's new version from another row with the same key by this log alone.
-// Snapshots do not outlive the writer's process, so the log is kept in memory only. See journal/isolation.md.
+// Snapshots do not outlive the writer's process, so the log is kept in memory only. See journal/decisions/isolation.md.
 #pragma once
 
 #include <cstdint>

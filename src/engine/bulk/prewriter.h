@@ -4,7 +4,7 @@
 // to a private tree, batch by batch. The commit then grafts that tree's leaves into the real one, instead of logging
 // the entries itself. The write set keeps every entry, so reads, locks and savepoints are as without this, and a run
 // can be discarded at any time. Insertions in any other order become a run at the commit, once they are sorted. See
-// journal/bulk_load.md.
+// journal/decisions/bulk_load.md.
 #pragma once
 
 #include <algorithm>

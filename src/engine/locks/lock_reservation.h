@@ -2,7 +2,7 @@
 //
 // A transaction that waits for one hot lock while it holds another keeps that other one idle, and these chains limit
 // a skewed workload long before any single lock is saturated. With its keys announced, a transaction instead waits
-// until none of them is locked, and keeps only the lock that it waited for last. See journal/commit_path.md.
+// until none of them is locked, and keeps only the lock that it waited for last. See journal/decisions/commit_path.md.
 //
 // A reservation is taken out of statement order, so it must never be held while waiting for anything. It is given up
 // before another lock is awaited, and as soon as the fiber suspends for any other reason.

@@ -5,7 +5,7 @@
 // first waiters, which compete with running transactions. Only a waiter that keeps losing is handed the lock.
 // A waiter that others are waiting for goes to the front of the queue, or its lock would be held for as long as
 // this queue takes to drain. For the same reason, new transactions on a loop let its woken waiters run first.
-// See journal/commit_path.md.
+// See journal/decisions/commit_path.md.
 #pragma once
 
 #include <array>

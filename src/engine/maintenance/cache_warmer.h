@@ -9,7 +9,7 @@
 namespace hexad::engine {
 
 // Loads into the likely successor's cache what it will need as the writer, at a limited rate: every inner node, and
-// each page that the redo changes twice within a few seconds. See journal/warm_failover.md.
+// each page that the redo changes twice within a few seconds. See journal/decisions/warm_failover.md.
 //
 // SetEnabled is thread-safe. ObserveRedo belongs to the loop that delivers the redo, and the inner nodes are loaded on
 // `background_loop`.

@@ -1,5 +1,5 @@
 // What a transaction's deferred statements have read without locks. See Transaction::TryDeferStatement and
-// journal/row_locks.md.
+// journal/decisions/row_locks.md.
 #pragma once
 
 #include <cstdint>

@@ -18,7 +18,8 @@ std::string RunProgram(const CommandLine& command);
 
 // Starts the program in a process group of its own, so that no signal from the terminal reaches it. Its output is
 // appended to `log_file`. It stays in the caller's session: Linux shares the processor equally among sessions, which
-// would give each of the writer's many threads a fraction of an idle replica's weight (journal/session_loops.md).
+// would give each of the writer's many threads a fraction of an idle replica's weight.
+// See journal/decisions/session_loops.md.
 // It is not the caller's child, whose exit would orphan the group, and so send it SIGHUP and SIGCONT if it is stopped.
 pid_t SpawnDetached(const CommandLine& command, const Path& log_file);
 

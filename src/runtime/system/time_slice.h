@@ -6,7 +6,7 @@ namespace hexad {
 //
 // Linux 6.12 and later run the thread with the earliest virtual deadline, so a short slice preempts a busy thread at
 // once, instead of after that thread's slice of about 3 ms. It needs no privilege, and older kernels ignore it. See
-// journal/wal_latency.md.
+// journal/decisions/wal_latency.md.
 void RequestShortTimeSlice();
 
 }  // namespace hexad

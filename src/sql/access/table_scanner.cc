@@ -15,7 +15,7 @@ namespace {
 
 // Sorts after the encoding of any column.
 constexpr char kAfterAllColumns = '\xff';
-// A lookup through an index costs about as much as scanning this many rows (journal/sql_execution.md).
+// A lookup through an index costs about as much as scanning this many rows (journal/decisions/sql_execution.md).
 constexpr double kScannedRowsPerLookup = 12;
 // While the rows are cached, each batch of prefetched ones is twice the previous one, so a LIMIT wastes at most as many
 // lookups as it uses.

@@ -1,4 +1,4 @@
-// Decides which page files to free by writing their live images again. See journal/materialization.md.
+// Decides which page files to free by writing their live images again. See journal/decisions/materialization.md.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,6 @@
 // LZ4 compression of data that differs little from data that is already compressed. Searching for matches is most of
-// the cost of compression, and checking the known ones is several times faster. See journal/materialization.md.
+// the cost of compression, and checking the known ones is several times faster. See
+// journal/decisions/materialization.md.
 #pragma once
 
 #include <cstddef>

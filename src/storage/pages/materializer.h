@@ -34,7 +34,7 @@ struct MaterializerCounters {
 // It materializes one whole copy at a time, the one with the largest backlog, and as late as memory allows. The
 // copies therefore fall out of phase, and each accumulates about twice its share of the memory between writes.
 // Pages are written only a little faster than the arriving redo and the cleaning that it causes require, because a
-// burst delays the WAL's writes and the servers' reads. See journal/materialization.md.
+// burst delays the WAL's writes and the servers' reads. See journal/decisions/materialization.md.
 // On a nearly full disk it instead materializes the oldest redo first, in steps that each free WAL files.
 class Materializer {
  public:

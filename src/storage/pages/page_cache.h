@@ -24,7 +24,7 @@ struct CachedPage {
 };
 
 // The pages that servers have read, uncompressed. A hit applies only the records since the previous one, in place. It
-// belongs to the main loop. See journal/node_reads.md.
+// belongs to the main loop. See journal/decisions/node_reads.md.
 class PageCache {
  public:
   // While `is_memory_low`, which may be null, returns true, insertions shrink the cache. Several nodes on one machine

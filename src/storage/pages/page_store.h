@@ -39,7 +39,7 @@ struct FileUsage {
 };
 
 // One copy's stored pages, log-structured: a write adds files, and a table of 12.5 bytes for each page locates its
-// newest image. No stored byte is overwritten, so a crash tears no page. See journal/page_store.md.
+// newest image. No stored byte is overwritten, so a crash tears no page. See journal/decisions/page_store.md.
 //
 // Only the node's main loop changes it. Another loop may call const methods while nothing does.
 class PageStore {

@@ -10,7 +10,7 @@ namespace hexad::storage {
 // Makes catching up yield to commits. While VDL advances, it admits requests one at a time and evenly spaced: one
 // `background_write_bytes` in the time of two WAL writes. Catching up therefore slows down as it, or anything else,
 // congests the disk. When VDL stands still, commits may be waiting for this very node, and there is no limit.
-// Use it on the main loop. See journal/wal_latency.md.
+// Use it on the main loop. See journal/decisions/wal_latency.md.
 class CatchUpThrottle {
  public:
   CatchUpThrottle(const CopyStore& store, const StorageOptions& options, uint64_t max_bytes_per_second = UINT64_MAX);

@@ -22,7 +22,7 @@ namespace hexad::storage {
 // each gossip period.
 //
 // Log-only copies ask their peers only if no controller supplies their bases. In a site outage each node gets dozens at
-// once, and the handshakes with all their peers would stop commits. See journal/storms.md.
+// once, and the handshakes with all their peers would stop commits. See journal/decisions/storms.md.
 class Gossip {
  public:
   Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,

@@ -9,7 +9,7 @@ namespace hexad::storage {
 
 // Limits the share of its time that a node spends reading its WAL for peers that are far behind. Each chunk is a read
 // of its own, so the cost falls on the source, where the receivers' throttles cannot see it. Reads that congest the
-// node take longer, and so become rarer. It belongs to the main loop. See journal/storms.md.
+// node take longer, and so become rarer. It belongs to the main loop. See journal/decisions/storms.md.
 class LogReadThrottle {
  public:
   // Suspends until the read may start. Returns false at once if that would take over `max_wait`.

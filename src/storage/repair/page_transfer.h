@@ -17,8 +17,8 @@ namespace hexad::storage {
 // chunks.
 //
 // Only `max_transfer_count` copies transfer at a time, so each finishes early and a slow link stays usable. A transfer
-// whose sources all fail stores the pages that it has, and the next one resumes there. See journal/slow_links.md.
-// It belongs to the main loop.
+// whose sources all fail stores the pages that it has, and the next one resumes there. See
+// journal/decisions/slow_links.md. It belongs to the main loop.
 class PageTransfer {
  public:
   PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop, CatchUpThrottle& throttle);

@@ -20,7 +20,7 @@ struct ReadableVersion {
 };
 
 // Answers batches of reads. Hits in the page cache are answered at once. All misses of a batch then go to the disk in
-// one submission, on a reader loop if they are many. It belongs to the main loop. See journal/node_reads.md.
+// one submission, on a reader loop if they are many. It belongs to the main loop. See journal/decisions/node_reads.md.
 class BatchReadExecutor {
  public:
   BatchReadExecutor(CopyStore& store, PageCache& cache);

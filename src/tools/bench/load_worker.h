@@ -23,7 +23,7 @@ struct LoadWorkerOptions {
   // Otherwise the intervals are exponentially distributed.
   bool has_fixed_intervals = false;
   // If positive, requests wait in the socket and leave this often. That helps where the network limits the packet
-  // rate, and elsewhere only adds latency, so it is off by default (journal/scale.md).
+  // rate, and elsewhere only adds latency, so it is off by default (journal/decisions/scale.md).
   Duration send_interval{};
   // A connection is abandoned when it and its host have been silent for this long.
   Duration stall_timeout;

@@ -22,7 +22,7 @@ namespace hexad::volume {
 //
 // Thread-safe. A request starts its own probe, and the reply that completes a quorum wakes it, so the loop of this
 // class, which runs the timers, is not on a read's path. Probes use the connections for page reads, which are already
-// open at a promotion. See journal/leadership.md.
+// open at a promotion. See journal/decisions/leadership.md.
 class LeadershipRounds {
  public:
   struct Callbacks {

@@ -1,5 +1,5 @@
 // The redo between a successor's own position and the cut. With it the successor keeps its cache, and its backlog lets
-// the other replicas keep theirs. A recovery never depends on it. See journal/warm_failover.md.
+// the other replicas keep theirs. A recovery never depends on it. See journal/decisions/warm_failover.md.
 #pragma once
 
 #include <map>

@@ -13,7 +13,8 @@ namespace hexad::volume {
 
 // Decides when a recovery yields to a server that can reach more copies, and reports why it waits. It yields while it
 // has made no progress for `lease_wait`, and after a total deadline. Both double for each earlier claim that did not
-// open the volume, so servers that all need longer do not preempt each other indefinitely. See journal/slow_links.md.
+// open the volume, so servers that all need longer do not preempt each other indefinitely. See
+// journal/decisions/slow_links.md.
 //
 // It belongs to the recovery's loop. FillStatus is thread-safe.
 class RecoveryMonitor {

@@ -21,7 +21,7 @@ namespace hexad::volume {
 // Serves Volume::StartRead with one request to each node for all the reads of an interval, and with no fiber or timer
 // for a read. The reads that a request leaves unanswered, or has not answered in time, join the next batch and go to
 // other copies. Under load, a large cluster's first attempts go through relays. Only a read's first result counts.
-// Thread-safe. See journal/cell_reads.md.
+// Thread-safe. See journal/decisions/cell_reads.md.
 class BatchReader {
  public:
   // Returns the members that are known to have reached an LSN, or all members.

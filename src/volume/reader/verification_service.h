@@ -12,7 +12,7 @@
 namespace hexad::volume {
 
 // Serves pb::VerifyRequest on the writer: compares the copies, and then has the engine check its structures. Its
-// methods are thread-safe, and its state belongs to `loop`. See journal/verification_under_load.md.
+// methods are thread-safe, and its state belongs to `loop`. See journal/decisions/verification_under_load.md.
 class VerificationService {
  public:
   VerificationService(VolumeState& state, VolumeListener& listener, EventLoop& loop)

@@ -16,7 +16,7 @@ namespace hexad::volume {
 // sites. The forwarders are the replicas that have been without a fault for longest, so the tree changes only when one
 // has a fault. Only a replica that waits for redo which exists, and so is *starved*, records a fault: against its
 // ancestors that lag, or else against its link, in which case the writer feeds it for a while. A slow leaf and a slow
-// link of the writer therefore never cost the writer a further stream. See journal/replica_stream.md.
+// link of the writer therefore never cost the writer a further stream. See journal/decisions/replica_stream.md.
 class ForwardingTree {
  public:
   struct Member {

@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kMaxUnadoptedSegmentCount = size_t{1} << 16;
 
 // Only full copies slow the writer down when materialization is behind, and only they serve reads. If log-only voters
-// could complete a quorum by themselves, the full copies' lag would have no bound. See journal/site_outage.md.
+// could complete a quorum by themselves, the full copies' lag would have no bound. See
+// journal/decisions/site_outage.md.
 constexpr int kMinFullCopyCount = 2;
 constexpr int kPrefetchDistance = 4;
 

@@ -166,7 +166,8 @@ Duration LogWriter::ComputeBatchInterval(size_t message_count) const {
             : std::max(options.max_batch_interval, sustained_latency_ / kMinBatchCountForPacing);
     return std::max(min_interval, std::min(smoothed_latency_ / options.batches_per_round_trip, max_interval));
   }
-  // The latency includes the wait for the seal, so half of it keeps about one batch in flight (journal/scale.md).
+  // The latency includes the wait for the seal, so half of it keeps about one batch in flight
+  // (journal/decisions/scale.md).
   return std::max(min_interval,
                   std::min<Duration>(smoothed_latency_ / 2, options.max_message_interval * message_count));
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """An etcd member that keeps its data gets a new `peer_port` after it has been down for long enough to need a snapshot.
 
-Expected: a restart is enough (operations.md, etcd). The control restarts it with the old `peer_port`.
+Expected: a restart is enough (runbook.md, etcd). The control restarts it with the old `peer_port`.
 `hexad node drain NAME --cancel` writes one Raft entry, and stands for the lease renewals of a longer downtime.
 """
 import concurrent.futures

@@ -19,7 +19,7 @@ set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULA
   "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
 add_test(NAME Simulation.OverloadedNodesKeepCommitting COMMAND hexad_simulate --seed 21017081)
-# See journal/bug_crash_loop_restarts_move_in_site_outage.md.
+# See journal/bugs/crash_loop_restarts_move_in_site_outage.md.
 add_test(NAME KnownIssue.CrashLoopRestartsMoveInSiteOutage COMMAND hexad_simulate --seed 31027164)
 set_tests_properties(KnownIssue.CrashLoopRestartsMoveInSiteOutage PROPERTIES
   PASS_REGULAR_EXPRESSION "the impaired node still has a full voter")

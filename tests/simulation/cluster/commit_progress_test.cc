@@ -90,7 +90,7 @@ uint64_t CountOverloadsWithoutCommit(uint64_t seed_count, bool has_short_timeout
   return violation_count;
 }
 
-// A known issue: see journal/bug_overload_times_out_every_commit.md.
+// A known issue: see journal/bugs/overload_times_out_every_commit.md.
 TEST(KnownIssueTest, DISABLED_OverloadTimesOutEveryCommit) { ExpectNoViolations(CountOverloadsWithoutCommit); }
 
 TEST(CommitProgressTest, WriterWhoseLargePacketsAreDroppedYieldsOnceToAnotherSite) {

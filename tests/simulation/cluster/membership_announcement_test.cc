@@ -52,7 +52,7 @@ TEST(WriterWithoutEtcdTest, DoesNotHoldUpRepair) {
   });
 }
 
-// A known issue: see journal/bug_etcd_loss_during_repair_stops_commits.md.
+// A known issue: see journal/bugs/etcd_loss_during_repair_stops_commits.md.
 TEST(WriterWithoutEtcdTest, DISABLED_CommitsContinueIfEtcdFailsAfterNodesGetUnreadChange) {
   ClusterConfiguration configuration = CreateConfiguration();
   configuration.server_count = 1;

@@ -1,4 +1,4 @@
-// Requirements on availability that the quorum rules miss. See journal/bug_manual_contradictions.md.
+// Requirements on availability that the quorum rules miss. See journal/bugs/manual_contradictions.md.
 #include <gtest/gtest.h>
 
 #include <algorithm>

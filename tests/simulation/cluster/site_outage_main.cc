@@ -1,5 +1,5 @@
 // hexad_site_outage: measures the share of time with commits blocked in a large cluster that has lost a site, while
-// nodes stall at random. See journal/site_outage.md.
+// nodes stall at random. See journal/decisions/site_outage.md.
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>

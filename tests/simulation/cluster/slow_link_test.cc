@@ -327,7 +327,7 @@ TEST_F(SlowLinkTest, PageTransferLeavesASlowSource) {
 }
 
 // A request for chunks is never abandoned, so one that goes to a slow source delays the repair. See
-// journal/bug_slow_source_delays_repair.md.
+// journal/bugs/slow_source_delays_repair.md.
 TEST(KnownIssueTest, DISABLED_NewCopyFetchesLogAfterWaitingForTransferSlot) {
   ExpectRequirement([](uint64_t seed, bool has_slow_link) {
     SlowLinkScenario scenario(seed);

@@ -1,4 +1,4 @@
-// Missed requirements on repair time, snapshots and large commits. See journal/bug_manual_contradictions.md.
+// Missed requirements on repair time, snapshots and large commits. See journal/bugs/manual_contradictions.md.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -130,7 +130,7 @@ TEST(KnownIssueTest, DISABLED_WritesWaitForTransferOfWholeSegment) {
   });
 }
 
-// The backup lacks only lease renewals. See journal/bug_restored_etcd_loses_commit.md.
+// The backup lacks only lease renewals. See journal/bugs/restored_etcd_loses_commit.md.
 TEST(KnownIssueTest, DISABLED_RestoredEtcdDelaysFailover) {
   ExpectRequirement([](uint64_t seed, bool is_restored) {
     return RunWithEngines(seed, CreateConfiguration(), {"a", "b"}, [&](Scenario& scenario, Engines& engines) {
@@ -213,7 +213,7 @@ void RestoreDiskBeforePositionIsSaved(Scenario& scenario, Machine& node) {
 
 // a0's restored disk is verified, so its fault no longer counts. It acknowledges a commit with a1, b0 and b1. Then a1
 // loses its disk and site b is restored, which is within the fault model. Returns true if the commit survives.
-// See journal/bug_verified_restored_disk_counts_as_damaged.md.
+// See journal/bugs/verified_restored_disk_counts_as_damaged.md.
 bool CheckCommitOnRestoredDisk(uint64_t seed, bool is_etcd_blocked, int reboot_count) {
   return RunWithEngines(seed, CreateConfiguration(), {"a"}, [&](Scenario& scenario, Engines& engines) {
     SnapshotEngine& writer = engines[0];
@@ -311,7 +311,7 @@ TEST(KnownIssueTest, DISABLED_FailoverExpiresSnapshotOfLateReplica) {
   });
 }
 
-// See journal/bug_paused_replica_cannot_read_delivered_position.md.
+// See journal/bugs/paused_replica_cannot_read_delivered_position.md.
 TEST(KnownIssueTest, DISABLED_PausedReplicaCannotReadDeliveredPosition) {
   ClusterConfiguration configuration = CreateConfiguration();
   configuration.storage.max_redo_age = 1s;
@@ -345,7 +345,7 @@ TEST(KnownIssueTest, DISABLED_PausedReplicaCannotReadDeliveredPosition) {
   });
 }
 
-// See journal/bug_growth_waits_for_controller.md.
+// See journal/bugs/growth_waits_for_controller.md.
 TEST(KnownIssueTest, DISABLED_VolumeGrowthWaitsForController) {
   ExpectRequirement([](uint64_t seed, bool are_controllers_down) {
     return RunWithEngines(seed, CreateConfiguration(), {"a"}, [&](Scenario& scenario, Engines& engines) {
@@ -390,7 +390,7 @@ TEST(KnownIssueTest, DISABLED_CommitLargerThanRedoMemoryDelaysOthers) {
   });
 }
 
-// See journal/bug_overloaded_nodes_stall_commits.md.
+// See journal/bugs/overloaded_nodes_stall_commits.md.
 TEST(HeldBacklogTest, CommitsCompleteWhileAllNodesMaterializeIt) {
   ClusterConfiguration configuration = CreateConfiguration();
   configuration.storage.redo_memory_bytes = kMiB / 4;

@@ -107,7 +107,7 @@ class Workload::Client {
     }
   }
 
-  // The pages that the current transaction may rightly need at its commit. See journal/bug_loosened_checks.md.
+  // The pages that the current transaction may rightly need at its commit. See journal/bugs/loosened_checks.md.
   [[nodiscard]] size_t GetMaxPageCount(size_t group_count) const {
     if (!options_.uses_point_access) {
       return has_replaced_scratch_tree_ && options_.may_scratch_tree_exceed_page_limit ? SIZE_MAX : 0;

@@ -391,7 +391,7 @@ class StalledLearnerScenario : public StalledLearnerTest {
   bool has_moved_ = false;
 };
 
-// See journal/bug_stalled_learner_blocks_repair.md.
+// See journal/bugs/stalled_learner_blocks_repair.md.
 void ExpectStalledLearnerMoves(bool (StalledLearnerScenario::*check_move)(bool)) {
   simulation::ExpectRequirement([&](uint64_t seed, bool has_trigger) {
     StalledLearnerScenario scenario;
@@ -579,7 +579,7 @@ class DrainingNodeScenario : public PlanningTest {
   void TestBody() override {}
 };
 
-// See journal/bug_urgent_repair_prefers_draining_node_to_backoff.md.
+// See journal/bugs/urgent_repair_prefers_draining_node_to_backoff.md.
 TEST(KnownIssueTest, DISABLED_UrgentRepairPrefersDrainingNodeToBackoff) {
   simulation::ExpectRequirement([](uint64_t seed, bool is_in_backoff) {
     return DrainingNodeScenario().CheckRepairUsesHealthyNode(seed, /*fault_count=*/is_in_backoff ? 3 : 0, 60s);

@@ -1,4 +1,4 @@
-// The requirement that a server reads only the pages that a query needs. See journal/bug_manual_contradictions.md.
+// The requirement that a server reads only the pages that a query needs. See journal/bugs/manual_contradictions.md.
 #include "runtime/fiber.h"
 #include "simulation/known_issue.h"
 #include "unit/engine/test_database.h"

@@ -1,4 +1,4 @@
-// The README's known issue about the duration of a catch-up under load.
+// The known issue about the duration of a catch-up under load.
 #include "simulation/known_issue.h"
 #include "unit/storage/test_cluster.h"
 

@@ -1,4 +1,4 @@
-// See journal/bug_large_page_files_block_writes_on_low_disks.md.
+// See journal/bugs/large_page_files_block_writes_on_low_disks.md.
 #include "simulation/known_issue.h"
 #include "unit/storage/test_cluster.h"
 
@@ -58,7 +58,7 @@ TEST(KnownIssueTest, DISABLED_LowNodeCannotCleanLargePageFiles) {
   });
 }
 
-// See journal/bug_filled_node_cannot_materialize_backlog.md.
+// See journal/bugs/filled_node_cannot_materialize_backlog.md.
 TEST(KnownIssueTest, DISABLED_FilledNodeCannotMaterializeBacklog) {
   simulation::ExpectRequirement([](uint64_t seed, bool is_filled) {
     TestCluster cluster(seed);

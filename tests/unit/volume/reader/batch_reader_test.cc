@@ -323,7 +323,7 @@ TEST_F(BatchReaderTest, ReadsSurviveTheStallOfEachRelay) {
   RunTest(ServeReadSlowly, [&] { StallEachNode(700ms); });
 }
 
-// A known issue: see journal/bug_loosened_checks.md.
+// A known issue: see journal/bugs/loosened_checks.md.
 TEST_F(BatchReaderTest, DISABLED_StalledRelayDelaysNoRead) {
   options.min_relayed_node_count = 0;
   RunTest(ServeReadSlowly, [&] { StallEachNode(200ms); });

@@ -1,0 +1,349 @@
+# Journal
+
+Each decision has a file with the problem, the options with their numbers, and what failed. Each bug has one with its cause,
+fix and test. An entry describes the code of its time; [docs/](../docs) describes the current one.
+[The baseline](baseline.md) names the first version that did the main job.
+
+## Decisions
+
+- [Append relays](decisions/append_relays.md)
+- [What a certificate permits](decisions/authorization.md)
+- [Bulk loads and index builds](decisions/bulk_load.md)
+- [Data ten times the cache](decisions/cache_misses.md)
+- [Reading one cell instead of a leaf](decisions/cell_reads.md)
+- [The commit path](decisions/commit_path.md)
+- [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
+- [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
+- [A disk's identity, and when data may be erased](decisions/disk_identity.md)
+- [Freeing a dropped tree](decisions/dropping_a_tree.md)
+- [Tracking durable points](decisions/durable_points.md)
+- [etcd members with old disks](decisions/etcd_members.md)
+- [Testing the whole fault model](decisions/fault_model_testing.md)
+- [Holding client output until it is durable](decisions/held_output.md)
+- [I/O model](decisions/io_model.md)
+- [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
+- [Reads on the writer without a clock](decisions/leadership.md)
+- [Materialization when a page write carries one record](decisions/materialization.md)
+- [Membership change and repair](decisions/membership_and_repair.md)
+- [A storage node's reads](decisions/node_reads.md)
+- [Old disks](decisions/old_disks.md)
+- [Overload that feeds itself, and what clients can hold](decisions/overload.md)
+- [An overloaded node that the quorum suddenly needs](decisions/overloaded_node.md)
+- [The page store](decisions/page_store.md)
+- [One round of reads for each data dependency](decisions/read_rounds.md)
+- [The redo format](decisions/redo_format.md)
+- [The replica stream: direct or forwarded](decisions/replica_stream.md)
+- [Hot row locks and large commits](decisions/row_locks.md)
+- [Running etcd: identities and startup](decisions/running_etcd.md)
+- [Safety review of replication](decisions/safety_review.md)
+- [From 12 to 600 storage nodes](decisions/scale.md)
+- [Session loops and the kernel's scheduler](decisions/session_loops.md)
+- [The session proxy](decisions/session_proxy.md)
+- [The simulator](decisions/simulator.md)
+- [A site down while nodes stall](decisions/site_outage.md)
+- [Recovery and catching up on slow links](decisions/slow_links.md)
+- [Parsing and executing SQL](decisions/sql_execution.md)
+- [Reacting to a fault at 600 nodes](decisions/storms.md)
+- [The time that scripts/test takes](decisions/test_time.md)
+- [A torn log, diverged copies and foreign engines](decisions/torn_log.md)
+- [Verifying a volume under load](decisions/verification_under_load.md)
+- [WAL latency and a node's background work](decisions/wal_latency.md)
+- [Caches that survive a failover, a pause and a large commit](decisions/warm_failover.md)
+- [Workloads other than the plain ledger](decisions/workloads.md)
+
+## Bugs
+
+### Client protocol, cancellation and the proxy
+
+- [A batch committed after its client had disconnected](bugs/batch_commits_after_disconnect.md)
+- [pg_cancel_backend misses a proxied request that a busy thread has yet to read](bugs/cancel_function_misses_unread_proxied_request.md)
+- [A cancel during a query string of short statements was discarded](bugs/cancel_ignored_between_short_statements.md)
+- [A cancel request between two statements was discarded](bugs/cancel_lost_in_batch.md)
+- [A cancel request is lost if its statement has not been read yet](bugs/cancel_lost_while_thread_is_busy.md)
+- [Cancelling a large commit leaves psycopg in pipeline mode](bugs/cancel_of_large_commit_breaks_psycopg_connection.md)
+- [Cancelling a waiting commit leaves psycopg in pipeline mode (open)](bugs/cancel_of_waiting_commit_breaks_psycopg_connection.md)
+- [Two faults of cancel requests with real drivers, and a withdrawn report](bugs/cancel_with_drivers.md)
+- [A cancel request that the proxy has given up ends a later statement](bugs/completed_proxy_cancel_ends_later_request.md)
+- [A busy thread's full link ends after 30 s](bugs/full_link_of_busy_thread_ends_after_30_s.md)
+- [A client that was killed during a blocked COPY kept its locks](bugs/killed_copy_client_keeps_locks.md)
+- [A storm of logins with retries admits no client](bugs/login_storm_with_retries_admits_no_client.md)
+- [A query of over 64 MiB ended the connection](bugs/long_query_ends_connection.md)
+- [256 session threads aborted the writer](bugs/many_session_threads_abort_the_writer.md)
+- [`options` overrode a setting's own startup parameter](bugs/options_override_startup_parameter.md)
+- [An oversized commit read its leaves 16 times, and could not be cancelled](bugs/oversized_commit_ignores_cancel.md)
+- [A pool's reset query reported a committed write as refused](bugs/pool_reset_reports_committed_write_as_refused.md)
+- [A stall of the writer ended active proxied transactions as idle](bugs/proxied_session_gets_false_idle_timeout.md)
+- [The manual's test for the writer failed for a read-only user](bugs/read_only_user_cannot_find_writer.md)
+- [The read port kept choosing a replica that was at `max_connections`](bugs/read_port_picks_full_replica.md)
+- [An old session's process id named another session after a failover](bugs/session_id_repeats_after_failover.md)
+- [A silent link keeps its sessions for 60 s](bugs/silent_link_keeps_proxied_session.md)
+- [A slowly fed COPY ignored its timeout and a cancel request](bugs/slow_copy_ignores_timeout_and_cancel.md)
+- [The startup packet restarts the login timeout](bugs/startup_packet_restarts_login_timeout.md)
+- [A volatile function ran for rows that the query did not return](bugs/terminate_with_limit_ends_all_sessions.md)
+- [A terminated session committed the statements that its client had queued](bugs/terminated_session_commits_queued_statements.md)
+- [Warnings bypassed the limit on unsent output](bugs/warnings_exceed_output_limit.md)
+- [A writer that was handing over accepted new sessions](bugs/writer_accepts_logins_during_switchover.md)
+
+### Commands, certificates and host moves
+
+- [The target of an abandoned move stopped the listed process](bugs/abandoned_move_stops_listed_processes.md)
+- [The target of an abandoned move became the writer while the listed server ran 0.2.0](bugs/abandoned_target_becomes_writer_during_upgrade.md)
+- [`certificates revoke admin` ended a running `status --wait`](bugs/admin_revocation_aborts_status_wait.md)
+- [A revocation could have no effect, a repeated `node replace` could hang, and status gave risky advice](bugs/commands_trust_clock_and_partial_state.md)
+- [Concurrent drains never ended](bugs/concurrent_drains_never_end.md)
+- [Overlapping commands lost edits of the cluster file, and `user create` failed with a member down](bugs/concurrent_node_add_loses_entries.md)
+- [A server's defaults exceeded its container's memory](bugs/container_memory_limit.md)
+- [A deposition executed the library's host program again](bugs/deposition_executed_host_again.md)
+- [The former host of a storage node displaced its successor](bugs/former_host_of_node_displaces_successor.md)
+- [The former host of a replaced server became a writer that no client found](bugs/former_host_of_server_becomes_writer.md)
+- [`hexad status` attributed a former host's refusal to its successor](bugs/former_host_refusal_blames_successor.md)
+- [`hexad init` copied a damaged `ca.crt` or an empty password](bugs/init_copies_damaged_authority_certificate.md)
+- [`hexad init` failed on the credentials that it would replace](bugs/init_keeps_damaged_admin_credentials.md)
+- [`hexad init` kept credentials that were not yet valid](bugs/init_keeps_postdated_credentials.md)
+- [`hexad init` kept a revoked certificate](bugs/init_keeps_restored_revoked_certificate.md)
+- [`hexad init` kept credentials that parsed but could not be used](bugs/init_keeps_unverifiable_credentials.md)
+- [`hexad init` replaced restored secrets that lacked `ca.crt`](bugs/init_overwrites_restored_secrets.md)
+- [`hexad init` failed on a controller's invalid `process.toml` instead of regenerating it](bugs/init_refuses_invalid_process_file.md)
+- [`hexad init` refused the original `ca.crt` after it had copied a reformatted one](bugs/init_refuses_restored_authority_certificate.md)
+- [`hexad init` skipped the layout check if no controller's process file was valid](bugs/init_skips_layout_check.md)
+- [`hexad init` replaced valid credentials when the clock was behind](bugs/init_with_slow_clock_replaces_credentials.md)
+- [An interrupted `certificates revoke admin` could not be repeated](bugs/interrupted_admin_revocation_cannot_be_repeated.md)
+- [`hexad local start` started servers despite `--no-servers`](bugs/local_start_ignored_no_servers.md)
+- [`hexad local start` returned before an empty etcd member had joined](bugs/local_start_returns_before_join.md)
+- [An edit of the cluster file changed its owner](bugs/node_add_changes_cluster_file_owner.md)
+- [`hexad node add` replaced a symbolic link to the cluster file](bugs/node_add_replaces_symlinked_cluster_file.md)
+- [`node replace --directory ./disk` rejected the table that it had just written](bugs/node_replace_rejects_own_directory.md)
+- [An old password worked for more than 2 s while a site's etcd members were paused](bugs/old_password_outlives_limit.md)
+- [Operators' commands that failed, or did other than they reported](bugs/operator_commands.md)
+- [A process silently listened on loopback](bugs/own_host_name_is_loopback.md)
+- [The package lacked the upgrade steps](bugs/package_lacks_changelog.md)
+- [Printed commands did not quote the cluster directory](bugs/printed_commands_do_not_quote_directory.md)
+- [Changing a host name's case and back stopped its process](bugs/respelled_host_stops_process.md)
+- [`certificates revoke` of an etcd member refused an empty password after the revocation](bugs/revoke_checks_secrets_after_revocation.md)
+- [A revoked certificate kept its open connections, and proxies accepted it](bugs/revoked_writer_keeps_committing.md)
+- [A server reserves no descriptors for the storage nodes](bugs/server_reserves_no_descriptors_for_nodes.md)
+- [An outdated `init` in a copy of the cluster directory blocked the listed successor](bugs/undone_init_blocks_listed_successor.md)
+- [A former host that etcd has no record of became the writer](bugs/unstarted_former_host_becomes_writer.md)
+- [A command succeeded although its output was lost](bugs/unwritten_output_is_reported_as_success.md)
+
+### Disk space
+
+- [A node held more redo than it had space to materialize](bugs/backlog_exceeds_space_for_pages.md)
+- [One damaged page kept an exhausted node full](bugs/damaged_page_keeps_full_node_exhausted.md)
+- [On low disks, one DELETE exhausted every node for good](bugs/delete_on_low_disks_blocks_all_writes.md)
+- [On low disks, dropping a small table freed nothing](bugs/dropped_table_frees_no_space.md)
+- [The move of a voter without space was never urgent](bugs/exhausted_voter_is_not_moved_in_outage.md)
+- [A returning node fetched more redo than it could materialize](bugs/fetched_chunks_block_materialization.md)
+- [A node that was filled to 1/4 reserve stays exhausted (open)](bugs/filled_node_cannot_materialize_backlog.md)
+- [With a site down, a copy did not leave a node that was low on space](bugs/full_node_is_not_relieved_during_outage.md)
+- [A node that filled before the others stayed full after the data was dropped](bugs/full_node_never_frees_dropped_data.md)
+- [A joint membership waited for an exhausted node](bugs/joint_membership_waits_for_exhausted_node.md)
+- [Page files from 0.2.0, or from a larger reserve, still let a DELETE exhaust every node](bugs/large_page_files_block_writes_on_low_disks.md)
+- [A repair or drain filled a site, and the volume refused writes](bugs/learner_fills_site_and_refuses_writes.md)
+- [A returning node with several segments stayed exhausted](bugs/many_segments_block_materialization.md)
+- [A repair whose node ran low on space never moved](bugs/repair_stuck_on_full_node.md)
+- [Retired files took the space that their own rebuild needed](bugs/retired_files_block_rebuild.md)
+- [Redo that an old snapshot holds makes the nodes low on disk space](bugs/silent_replica_fills_disks_and_refuses_writes.md)
+- [A site whose last node had no space for a copy got neither a repair nor log-only voters](bugs/site_without_space_gets_no_cover.md)
+- [A replaced disk was not refilled](bugs/spare_wal_files_block_rebuild.md)
+- [Stalls during a site outage inflated a node's learner margin, and an empty disk got no repair](bugs/stalls_inflate_margin_and_block_repair.md)
+- [Two low voters refused writes although spare nodes could take their copies](bugs/two_low_voters_are_not_moved.md)
+- [An urgent move ignored a large disk that had space](bugs/urgent_move_ignores_node_with_space.md)
+
+### Memory accounting
+
+- [A cursor over large values failed with a spurious 53200](bugs/cursor_accumulates_memory_charge.md)
+- [A long dotted setting name took quadratic memory](bugs/dotted_setting_name_exhausts_memory.md)
+- [A portal kept a replaced plan outside the memory limits](bugs/portal_keeps_replaced_plan_uncharged.md)
+- [Portals kept result formats that no limit counted](bugs/portal_keeps_result_formats_uncharged.md)
+- [Prepared statements kept their encoded key ranges outside the memory limits](bugs/prepared_range_bounds_uncharged.md)
+- [Named writes kept copies of constraints and defaults that no limit counted](bugs/prepared_write_copies_constraints_uncharged.md)
+- [A named `ROLLBACK` got 53200 at the memory limit](bugs/rollback_refused_at_memory_limit.md)
+- [No limit counts the tree and plan of a running unnamed statement](bugs/running_unnamed_statement_is_uncharged.md)
+- [A streaming scan with a cast failed with 53200](bugs/scan_with_cast_exceeds_work_memory.md)
+- [One session could keep memory that no limit counted](bugs/session_memory_outside_limits.md)
+- [Small sorts in suspended portals were not charged](bugs/small_sorts_in_portals_are_uncharged.md)
+- [Idle sessions kept their last statement's parse tree and plan](bugs/statement_memory_unbounded.md)
+- [A suspended `ORDER BY ... LIMIT` kept its cutoff key outside every limit](bugs/suspended_bounded_sort_keeps_memory_uncharged.md)
+- [A suspended portal kept a stored row that no limit counted](bugs/suspended_portal_keeps_stored_row_uncharged.md)
+- [An unnamed statement's charge does not follow its lifetime](bugs/unnamed_charge_outlives_statement.md)
+
+### Repair and membership
+
+- [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
+- [In a site outage, a crash loop restarts the move off its node (open)](bugs/crash_loop_restarts_move_in_site_outage.md)
+- [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
+- [A past delivery fault delayed repairs for minutes](bugs/delivery_backoff_delays_repair.md)
+- [A delivery fault of the only spare node blocked an urgent repair](bugs/delivery_fault_blocks_urgent_repair.md)
+- [A drain kept writes refused, and the status did not name it](bugs/drain_blocks_urgent_repair.md)
+- [A drain did not move the learner of an urgent repair](bugs/drain_does_not_move_urgent_learner.md)
+- [A successor ignored the log-only voters that cover a stalled node](bugs/failover_ignores_log_only_cover.md)
+- [Without a controller, INSERTs fail with 53100 while the status says "Writes accepted"](bugs/growth_waits_for_controller.md)
+- [A controller behind an MTU fault never finishes a repair](bugs/mtu_fault_at_controller_prevents_repair.md)
+- [The controller stopped writes when a node failed while a site caught up](bugs/node_failure_during_catch_up_stops_writes.md)
+- [A node that answered polls but received no redo was never replaced](bugs/node_with_mtu_fault_is_never_replaced.md)
+- [Rebalancing undid `hexad copy replace`](bugs/rebalancing_undoes_copy_replace.md)
+- [A rebooted log-only voter blocked repair and writes](bugs/rebooted_log_only_voter_blocks_repair.md)
+- [A recovery waited for a quorum of a membership that repair had replaced](bugs/recovery_waits_on_replaced_membership.md)
+- [With a site down, moving a stalling node's copy removed its cover](bugs/repeated_stalls_remove_log_only_voters.md)
+- [`declare-lost` took a dead node for running while another answered at its address](bugs/reused_address_prevents_declare_lost.md)
+- [A dead node counted as up while another node listened on its address](bugs/reused_address_prevents_repair.md)
+- [A site that returns under load can need over 120 s to catch up](bugs/site_catch_up_exceeds_limit.md)
+- [One slow source delayed every repair](bugs/slow_source_delays_repair.md)
+- [A snapshot pauses a node's catch-up, which counts as a delivery fault (open)](bugs/snapshot_causes_false_delivery_fault.md)
+- [A learner that could not fill was never replaced](bugs/stalled_learner_blocks_repair.md)
+- [The writer kept a node's stream at its former address](bugs/swapped_addresses_stop_writes.md)
+- [A chunk that no peer could deliver kept a new copy filling](bugs/unfetchable_tail_blocks_repair.md)
+- [A site whose only live node was draining or full got no log-only voters](bugs/unusable_site_gets_no_cover.md)
+- [An urgent repair preferred a drained node to nodes with log-only copies](bugs/urgent_repair_prefers_drained_node.md)
+- [An urgent repair prefers a draining node to one in delivery backoff (open)](bugs/urgent_repair_prefers_draining_node_to_backoff.md)
+- [A repair that waited for space blocked the urgent move of its site](bugs/waiting_repair_blocks_urgent_move.md)
+
+### SQL and the engine
+
+- [Every schema change reloaded the whole catalog](bugs/catalog_reload.md)
+- [A commit restarted once for each reused page](bugs/commit_restarts_for_each_reused_page.md)
+- [A valid commit waited for the cache with no timeout](bugs/commit_waits_for_cache_without_limit.md)
+- [A COPY error named the wrong line](bugs/copy_error_names_wrong_line.md)
+- [COPY changed or dropped three unusual rows](bugs/copy_round_trip_changes_rows.md)
+- [A string with an unsupported setting or a system column after COMMIT ran its first part](bugs/current_setting_after_commit_runs_half.md)
+- [Fetching from a portal over a long IN list took quadratic time](bugs/cursor_over_in_list_takes_quadratic_time.md)
+- [DELETE skipped a row whose unique key another row had taken](bugs/delete_by_unique_list_skips_row.md)
+- [A guarded condition failed where PostgreSQL returns rows](bugs/filter_order_fails_valid_query.md)
+- [A FOR UPDATE portal lost its locks at ROLLBACK TO](bugs/for_update_cursor_loses_locks.md)
+- [A FOR UPDATE portal failed after SET TRANSACTION READ ONLY](bugs/for_update_portal_fails_after_read_only.md)
+- [`pg_indexes.indexdef` did not quote identifiers](bugs/index_definition_omits_quotes.md)
+- [An index on `(a, a)` got another name than in PostgreSQL](bugs/index_name_with_repeated_column.md)
+- [A wait behind a queued table lock was reported as a deadlock](bugs/lock_queue_order_reported_as_deadlock.md)
+- [A scan at an old snapshot was slow, and ended in 72000](bugs/long_report.md)
+- [Dates such as `Jan 2-2024` were refused](bugs/mixed_date_separators_refused.md)
+- [A nested query overflowed the session's stack](bugs/nested_query_overflows_stack.md)
+- [A chain of 66 operators exceeded the limit of 400 levels](bugs/nesting_limit_counts_characters_and_words.md)
+- [`NOWAIT` failed while `ON CONFLICT DO NOTHING` examined a row through a unique key](bugs/nowait_fails_on_unique_key_conflict.md)
+- [`FOR UPDATE NOWAIT` failed although no transaction kept the row locked](bugs/nowait_fails_on_unlocked_row.md)
+- [A portal saw writes that followed its Bind](bugs/portal_snapshot_at_first_fetch.md)
+- [Parse of a write hung without a write quorum](bugs/prepare_hangs_without_write_quorum.md)
+- [A lock's next holder missed a commit that the previous holder had read](bugs/read_only_lock_holder_hides_commit.md)
+- [READ COMMITTED failed with 40001 for a deleted row whose key was reused](bugs/reused_key_fails_read_committed_update.md)
+- [Reused pages counted twice towards a commit's limit](bugs/reused_pages_count_twice_in_commit_limit.md)
+- [ROLLBACK TO closed the wrong portals](bugs/rollback_to_closes_wrong_portals.md)
+- [A queue for a table lock paused all commits](bugs/schema_lock_queue_pause.md)
+- [A schema change read every open portal into memory](bugs/schema_statement_buffers_cursor.md)
+- [Settings and feature names differed from PostgreSQL's](bugs/session_statement_differences.md)
+- [`SET LOCAL` warned in a query string of several statements](bugs/set_local_warns_in_query_string.md)
+- [Dates, time zones and settings were silently read as other values](bugs/small_differences_from_postgresql.md)
+- [Four unlisted differences from PostgreSQL](bugs/small_sql_differences.md)
+- [A speculative read of a reused page could crash the writer](bugs/speculative_read_decodes_reused_page.md)
+- [A statement that waited for a schema change used the old schema](bugs/statement_planned_before_table_lock.md)
+- [statement_timeout did not count parsing and planning](bugs/statement_timeout_ignores_planning.md)
+- [A commit under an exclusive table lock was invisible to the next lock holder](bugs/table_lock_holder_commit_is_invisible.md)
+- [A shared parse tree kept another query's timestamp precision](bugs/timestamp_precision_from_cached_statement.md)
+- [A schema change without its quorum blocks every read on the writer](bugs/undurable_schema_change_blocks_all_reads.md)
+- [Eight rare statements differed from PostgreSQL](bugs/unlisted_sql_differences.md)
+- [Other tables' schema changes hung a large statement and its thread](bugs/unrelated_schema_changes_hang_large_statement.md)
+- [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
+- [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
+- [A volatile output that is also a sort key ran twice](bugs/volatile_sort_key_evaluated_twice.md)
+
+### Status and verification
+
+- [A replica without a writer had no lag metric](bugs/detached_replica_has_no_lag_metric.md)
+- [`status --wait` passed between the crashes of a controller](bugs/healthy_while_controller_crashes.md)
+- [`status --wait` passed while a site was far behind](bugs/healthy_while_site_lags.md)
+- [`status --wait` passed although an added node had never replied](bugs/healthy_without_added_node.md)
+- [`verify --resume` printed OK although its checkpoint listed damage](bugs/old_writer_drops_checkpoint_damage.md)
+- [The status page was green while a copy's lag was unknown](bugs/page_is_green_while_lag_is_unknown.md)
+- [The status page is green while an added node has never started](bugs/page_is_green_without_added_node.md)
+- [The status page hid failures and showed figures that were not measured](bugs/page_is_green_without_spare_processes.md)
+- [`verify --resume` printed OK although the run had found a damaged page](bugs/resumed_verification_loses_damage_report.md)
+- [Status promised a writer within seconds while claims were delayed](bugs/status_hides_claim_delay.md)
+- [Status named running etcd members and exhausted copies wrongly, and no alert showed a crash loop](bugs/status_misreports_members_and_copies.md)
+- [Status named a dead controller as the active one](bugs/status_names_dead_controller.md)
+- [`hexad status` did not name the certificate error of a storage node](bugs/status_omits_certificate_error_of_node.md)
+- [`status --wait` passed with crashing controllers, and status hid a rebuild without disk space](bugs/status_omits_controllers_and_rebuilds.md)
+- [`hexad status` omitted why a node's former host refuses to start](bugs/status_omits_refusal_of_moved_node.md)
+- [`hexad status` reported an outage when a certificate was refused](bugs/status_reports_outage_for_revoked_admin.md)
+- [`hexad status` could report that writes are accepted, with no writer](bugs/status_writable_without_writer.md)
+- [`hexad verify` blamed a healthy node after its connection was dropped silently](bugs/verify_fails_after_dropped_connections.md)
+- [`hexad verify` hung for 30 s and failed when a copy moved](bugs/verify_fails_when_a_copy_moves.md)
+- [`verify` hung on a paused writer, and forgot damage when it was resumed](bugs/verify_interruptions.md)
+- [`hexad verify` passed while a copy's files were damaged](bugs/verify_misses_damaged_files.md)
+
+### Tests and the manual
+
+- [What was tried for each known issue of release 0.2.1](bugs/attempts_at_known_issues.md)
+- [Three simulator seeds that fail](bugs/failing_simulator_seeds.md)
+- [Loosened checks and unreliable tests](bugs/loosened_checks.md)
+- [The manual contradicted itself](bugs/manual_contradictions.md)
+- [Two simulated tests passed only for some seeds](bugs/seed_dependent_controller_tests.md)
+- [The simulator's phase without faults began during a switchover](bugs/simulator_ignores_pending_switchover.md)
+
+### WAL, page files and old disks
+
+- [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
+- [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
+- [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)
+- [Damage in materialized WAL groups went unnoticed, and the volume did not open after a restart](bugs/obsolete_wal_damage_loses_volume.md)
+- [WAL damage that accumulated under 0.2.0 still loses a directory at the upgrade](bugs/obsolete_wal_damage_survives_upgrade.md)
+- [A short-lived program could never become the writer again](bugs/page_store_locks_itself_out.md)
+- [A node exited when it recycled a WAL file that had been removed](bugs/removed_retained_wal_ends_node.md)
+- [A repaired page file kept its damaged index, and its copy failed at the next start](bugs/repaired_page_file_fails_at_restart.md)
+- [A restored cluster was refused, and nothing said what opens it](bugs/restored_backup_is_refused.md)
+- [A second start retired a directory for WAL damage that the first had skipped](bugs/second_start_retires_disk_for_skipped_wal_damage.md)
+- [A returning node repeated its transfer for as long as the load lasted](bugs/trimmed_chunks_repeat_transfer.md)
+- [A verified restored disk can count as damaged](bugs/verified_restored_disk_counts_as_damaged.md)
+- [A restored disk counted as damaged after it was verified](bugs/verified_restored_disk_is_refused_later.md)
+- [A WAL file of 2 GiB ended its node, and then every start](bugs/wal_file_of_2_gib_blocks_start.md)
+
+### Writer, replicas and the volume library
+
+- [A deposed writer aborted if a TLS handshake began while it restarted](bugs/deposed_writer_aborts_during_restart.md)
+- [A deposed writer answered `hexad_last_commit_lsn()` as a replica](bugs/deposed_writer_answers_as_replica.md)
+- [The volume library reported a discarded commit as durable](bugs/discarded_commit_reported_durable.md)
+- [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
+- [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
+- [The volume library crashed on invalid calls, or accepted them](bugs/library_accepted_invalid_calls.md)
+- [The volume library could not be linked into a shared object](bugs/library_not_position_independent.md)
+- [A blocked writer behind an MTU fault never sees the switchover request](bugs/mtu_fault_hides_switchover_from_writer.md)
+- [One idle snapshot on a replica made the writer's cache misses hundreds of times slower](bugs/old_snapshot_stalls_writer_reads.md)
+- [Under overload, commits with a short timeout can all time out](bugs/overload_times_out_every_commit.md)
+- [The end of a snapshot overloaded all nodes, and writes were refused](bugs/overloaded_nodes_stall_commits.md)
+- [The page read timeout added up over the queries that waited for one page](bugs/page_read_timeout_accumulates.md)
+- [A paused library replica cannot read at the positions that it is given](bugs/paused_replica_cannot_read_delivered_position.md)
+- [A transaction that spanned a promotion read stale rows after the deposition](bugs/promoted_session_reads_after_deposition.md)
+- [Under REPEATABLE READ, a deposed writer ended a pool's reset query with 08007](bugs/repeatable_read_reset_gets_unknown_outcome.md)
+- [Servers deposed each other while commits waited for a site to catch up](bugs/second_outage_deposes_servers_in_turn.md)
+- [A pause of 4 s expires a replica's snapshots](bugs/short_pause_expires_replica_snapshot.md)
+- [A large commit on slow links refused all writes](bugs/slow_link_blocks_large_commit.md)
+- [On a slow link, one large commit stopped a replica](bugs/slow_link_freezes_replica.md)
+- [Of two concurrent switchovers, one only timed out](bugs/superseded_switchover_waits_for_timeout.md)
+- [After an unknown outcome, a read showed the row as absent, and it committed later](bugs/unknown_outcome_changes_after_read.md)
+- [`hexad_wait_for_lsn` blocked its thread on a deposed writer](bugs/wait_for_lsn_spins_on_deposed_writer.md)
+
+### etcd
+
+- [A jump of the writer's clock deposed it while etcd was down](bugs/clock_jump_without_etcd_deposes_writer.md)
+- [`init` accepted a renamed site, and a file without a lost site's etcd members](bugs/cluster_file_contradicts_etcd.md)
+- [Concurrent member replacements removed etcd's majority](bugs/concurrent_member_replace_stops_etcd.md)
+- [Two members with a damaged database kept etcd down after a power loss](bugs/damaged_etcd_database_blocks_start.md)
+- [Some damage to an etcd member's files was not detected](bugs/damaged_older_etcd_log_blocks_start.md)
+- [No alert fired for an etcd member's expiring certificate](bugs/etcd_certificate_expiry_has_no_alert.md)
+- [Commits stopped when etcd failed during a membership change](bugs/etcd_loss_during_repair_stops_commits.md)
+- [Documented maintenance of etcd's members stopped etcd or left dead voters](bugs/etcd_member_maintenance.md)
+- [A member whose rejoins failed kept the join lock](bugs/failing_rejoin_blocks_member_replace.md)
+- [Three failing rejoins delayed a fourth member's by over a minute](bugs/failing_rejoins_starve_first_rejoin.md)
+- [`member replace` removed a live voter before a dead one, and etcd lost its majority](bugs/member_removal_order.md)
+- [Commands refused damaged secrets only after they had changed the cluster](bugs/member_replace_checks_secrets_after_removal.md)
+- [Commands from two copies of `admin/` can end etcd's majority](bugs/member_replace_from_two_admin_copies_stops_etcd.md)
+- [etcd was never founded if members were added before the first start](bugs/members_added_before_first_start_block_founding.md)
+- [An etcd leader behind an MTU fault blocked the failover](bugs/mtu_fault_at_etcd_leader_prevents_failover.md)
+- [An etcd member with a new peer port never caught up after a long stop](bugs/peer_port_change_after_downtime.md)
+- [An etcd member never served if its marker directory was removed while it waited for a majority](bugs/removed_marker_disables_waiting_member.md)
+- [Every etcd member exited when its marker directory was removed](bugs/removed_marker_stops_etcd.md)
+- [After a restore of etcd, the target of an abandoned move stops the listed server](bugs/restored_etcd_forgets_reverted_move.md)
+- [After a restore of etcd, running servers missed membership changes](bugs/restored_etcd_loses_commit.md)
+- [An etcd member with a revoked certificate kept its vote](bugs/revoked_member_keeps_voting.md)
+- [A rolling change of etcd's `port` cut every running process off from etcd](bugs/rolling_etcd_port_change.md)
+- [Outdated records of etcd's members cut processes off, and readmitted a replaced member](bugs/stale_member_records.md)
+- [Two failing rejoins made `hexad member replace` time out](bugs/two_failing_rejoins_block_member_replace.md)
+- [An etcd member voted with a shortened log](bugs/zeroed_etcd_log_header_loses_commit.md)

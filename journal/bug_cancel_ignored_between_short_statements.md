@@ -1,3 +1,0 @@
-# A cancel during a query string of short statements was discarded
-
-The same bug as in [bug_cancel_lost_in_batch.md](bug_cancel_lost_in_batch.md), found by an independent, model-run test of the SQL layer with 10,000 SELECTs after an INSERT.
