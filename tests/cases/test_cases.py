@@ -1,7 +1,7 @@
 """Runs each script in the subdirectories. A script reproduces one bug on real processes.
 
-`SCRIPT BINARY` exits with 0 if the bug is absent, 1 if it exists, and 2 if the set-up failed. The scripts that the
-README's known issues name are expected to exit with 1, and all others with 0.
+`SCRIPT BINARY` exits with 0 if the bug is absent, 1 if it exists, and 2 if the set-up failed. A script that has the
+line `# xfail: known issue` is expected to exit with 1, and all others with 0.
 """
 
 import os
@@ -19,8 +19,8 @@ SUPPORT_MODULES = {"deployed_cluster", "harness", "isolated_cluster", "local_clu
                    "link_faults", "link_rates", "status_page", "unread_requests"}
 CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob("*/*.py")
                if path.stem not in SUPPORT_MODULES)
-KNOWN_ISSUES = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-OPEN_CASES = set(re.findall(r"`(\w+/\w+)`", KNOWN_ISSUES))
+XFAIL_MARKER = "# xfail: known issue"
+OPEN_CASES = {name for name in CASES if XFAIL_MARKER in (CASE_DIRECTORY / f"{name}.py").read_text().splitlines()}
 # Whether one of these shows its bug depends on a race, so it may also pass while it is open.
 RACE_CASES = {"core/slow_link_blocks_large_commit", "core/slow_source_delays_repair",
               "disks/sparse_commits_defeat_fetch_limit", "operator/restarted_node_loses_damage_report",
@@ -37,8 +37,10 @@ def create_parameter(name):
     return pytest.param(name, marks=[mark] if name in OPEN_CASES else [])
 
 
-def test_known_issues_name_existing_cases():
-    assert RACE_CASES <= OPEN_CASES <= set(CASES)
+def test_known_issues_name_every_open_case():
+    documents = [path for path in (REPOSITORY / "README.md", REPOSITORY / "docs/known_issues.md") if path.exists()]
+    documented_cases = {name for path in documents for name in re.findall(r"(\w+/\w+)(?:\.py)?[`)]", path.read_text())}
+    assert OPEN_CASES - documented_cases == set()
 
 
 def run_case(name, *arguments):

@@ -3,6 +3,7 @@
 
 Three of six storage nodes are paused before the COMMIT. The control uses DELETE instead of TRUNCATE.
 """
+# xfail: known issue
 import time
 
 import harness

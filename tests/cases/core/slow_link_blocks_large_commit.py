@@ -3,6 +3,7 @@
 
 The commit must succeed, and the writer must keep its role. The control raises `silence_timeout` to 10 s. Needs root.
 """
+# xfail: known issue
 import os
 import time
 

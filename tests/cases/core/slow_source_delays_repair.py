@@ -3,6 +3,7 @@
 
 Repair must finish within 10 s, as each has only 7 MB. In the control the slow node is paused instead. Needs root.
 """
+# xfail: known issue
 import os
 import time
 

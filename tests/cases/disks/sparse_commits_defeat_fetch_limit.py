@@ -4,6 +4,7 @@
 Usage: sparse_commits_defeat_fetch_limit.py BINARY [control]
 The control has no updates during the catch-up. Needs root.
 """
+# xfail: known issue
 import os
 import random
 import threading

@@ -4,6 +4,7 @@
 A server that has only run release 0.2.0 is in the same state as this one, which has never started.
 Expected: the target exits with status 0. In the control the listed server has run before.
 """
+# xfail: known issue
 import os
 import shutil
 import time

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """As unstarted_former_host_becomes_writer, but credentials.pem beside the cluster file is deleted after its copy."""
+# xfail: known issue
 import functools
 
 from harness import run_case

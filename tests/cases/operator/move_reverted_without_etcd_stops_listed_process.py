@@ -3,6 +3,7 @@
 
 Expected: the listed server keeps running. The control repeats `hexad init` once etcd answers, as the warning says.
 """
+# xfail: known issue
 import os
 import shutil
 import signal

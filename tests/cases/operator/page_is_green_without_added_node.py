@@ -3,6 +3,7 @@
 
 Expected: the banner is not green, as `hexad status --wait` fails. The control starts the node.
 """
+# xfail: known issue
 import time
 
 from harness import run_case, wait_until

@@ -3,6 +3,7 @@
 
 Expected: the listed server keeps running. The control restarts etcd without the restore.
 """
+# xfail: known issue
 import os
 import shutil
 import time

@@ -3,6 +3,7 @@
 
 Usage: NAME.py BINARY [control]. The control lists no further nodes.
 """
+# xfail: known issue
 import re
 import resource
 

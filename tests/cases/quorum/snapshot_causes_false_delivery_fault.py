@@ -4,6 +4,7 @@
 Usage: snapshot_causes_false_delivery_fault.py BINARY [control]
 The control has a disk of 1,000 MiB instead of 400 MiB. Needs root.
 """
+# xfail: known issue
 import time
 
 from harness import Cluster, CommitClient, print_log, run_case, wait_until

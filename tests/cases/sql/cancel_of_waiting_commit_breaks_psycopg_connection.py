@@ -3,6 +3,7 @@
 
 Usage: NAME.py BINARY [control]. The commit waits behind undurable redo. The control does not flush its results.
 """
+# xfail: known issue
 import threading
 import tomllib
 import urllib.request

@@ -3,6 +3,7 @@
 
 Usage: name_resolution_differences.py BINARY [control]. The control runs the usual forms.
 """
+# xfail: known issue
 import functools
 
 from harness import run_case

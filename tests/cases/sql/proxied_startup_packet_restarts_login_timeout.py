@@ -3,6 +3,7 @@
 
 Usage: proxied_startup_packet_restarts_login_timeout.py BINARY [control]. The control sends the packet at once.
 """
+# xfail: known issue
 import socket
 import ssl
 import struct

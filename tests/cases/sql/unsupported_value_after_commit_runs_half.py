@@ -3,6 +3,7 @@
 
 Usage: unsupported_value_after_commit_runs_half.py BINARY [control]. The control has the value as a literal.
 """
+# xfail: known issue
 from harness import Fault, run_case
 
 
