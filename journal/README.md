@@ -88,6 +88,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [The target of an abandoned move stopped the listed process](bugs/abandoned_move_stops_listed_processes.md)
 - [The target of an abandoned move became the writer while the listed server ran 0.2.0](bugs/abandoned_target_becomes_writer_during_upgrade.md)
+- [A user could not be removed, and the password `a` was accepted](bugs/access_cannot_be_withdrawn.md)
 - [`certificates revoke admin` ended a running `status --wait`](bugs/admin_revocation_aborts_status_wait.md)
 - [A revocation could have no effect, a repeated `node replace` could hang, and status gave risky advice](bugs/commands_trust_clock_and_partial_state.md)
 - [Concurrent drains never ended](bugs/concurrent_drains_never_end.md)

@@ -9,7 +9,7 @@
 #include "runtime/host/command_error.h"
 #include "server/scram.h"
 #include "server/users.pb.h"
-#include "sql/types/integer.h"
+#include "sql/types/conversion.h"
 
 namespace hexad::cli {
 namespace {
