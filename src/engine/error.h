@@ -27,6 +27,7 @@ class Error : public std::runtime_error {
   const char* sql_state;
   // Optional fields of the ErrorResponse message.
   std::string detail;
+  std::string schema_name;
   std::string table_name;
   std::string column_name;
   std::string constraint_name;

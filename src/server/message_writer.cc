@@ -50,6 +50,7 @@ void AppendDiagnostic(BackendMessage type, std::string_view severity, const engi
   add_field('M', error.what());
   add_field('D', error.detail);
   add_field('P', error.position == 0 ? "" : fmt::to_string(error.position));
+  add_field('s', error.schema_name);
   add_field('t', error.table_name);
   add_field('c', error.column_name);
   add_field('n', error.constraint_name);

@@ -16,6 +16,7 @@ hexad_add_library(sql
     expression/binder_functions.cc
     expression/binder_operators.cc
     expression/coercion.cc
+    expression/deparse.cc
     expression/expression.cc
     expression/functions.cc
     parser/identifier.cc

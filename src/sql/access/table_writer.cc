@@ -28,6 +28,7 @@ std::string FormatValues(const Table& table, const Columns& columns, std::span<c
 }
 
 void DescribeFailingRow(const Table& table, std::span<const Value> row, const TimeZone& time_zone, Error& error) {
+  error.schema_name = kUserSchema;
   error.table_name = table.name;
   error.detail = fmt::format("Failing row contains ({}).",
                              FormatValues(table, std::views::iota(size_t{0}, table.columns.size()), row, time_zone));
@@ -40,6 +41,7 @@ Error MakeUniqueViolation(const Table& table, const Index& index, std::span<cons
   Error error(sql_state::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")", index.name);
   error.detail = fmt::format("Key ({})=({}) already exists.", table.FormatColumnNames(index, ", "),
                              FormatValues(table, index.columns, row, time_zone));
+  error.schema_name = kUserSchema;
   error.table_name = table.name;
   error.constraint_name = index.name;
   return error;

@@ -10,6 +10,9 @@ namespace hexad::sql {
 // Returns null if there is no such view. An empty `schema` finds those of pg_catalog.
 const Table* FindSystemView(std::string_view schema, std::string_view name);
 
+// Whether `table` is a system view, and PostgreSQL's view of that name has a column `name` that it lacks.
+bool IsOmittedViewColumn(const Table& table, std::string_view name);
+
 // One row of no columns: the source of a SELECT without FROM.
 const Table& GetSingleRowTable();
 

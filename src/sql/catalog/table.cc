@@ -24,7 +24,8 @@ void EncodeExpression(const Expression& expression, StoredExpression& nodes) {
   node.set_operand_count(expression.operands.size());
   if (expression.kind == ExpressionKind::kConstant) {
     AppendRowColumn(expression.type.id, expression.value, *node.mutable_constant());
-  } else if (expression.kind == ExpressionKind::kFunction) {
+  }
+  if (expression.kind == ExpressionKind::kFunction) {
     node.set_function_name(std::string(GetFunction(expression.detail).name));
   } else {
     node.set_detail(expression.detail);

@@ -284,7 +284,13 @@ Expression Binder::Coerce(Expression expression, Type type, CastContext cast_con
   }
   if (expression.type == type) return expression;
   // An operator computes in its own type, so only a leaf can take another. A bare column can then use an index.
-  if (type.modifier < 0 && IsRelabeling(expression.type.id, type.id) && expression.operands.empty()) {
+  // A stored expression keeps its explicit casts, to show them.
+  const bool is_stored_cast = cast_context == CastContext::kExplicit && parameter_types_ == nullptr;
+  if (type.modifier < 0 && IsRelabeling(expression.type.id, type.id) && expression.operands.empty() &&
+      !is_stored_cast) {
+    if (expression.kind == kConstant && expression.detail == 0) {
+      expression.detail = static_cast<int32_t>(expression.type.id);
+    }
     expression.type = type;
     return expression;
   }
@@ -362,6 +368,9 @@ Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
                   "a reference to a whole row");
   if (!scope_.empty() && std::ranges::find(kSystemColumnNames, name) != kSystemColumnNames.end()) {
     RejectFeature(fmt::format("system column {}", name));
+  }
+  for (const auto& [table, table_name] : scope_) {
+    if (IsOmittedViewColumn(*table, name)) RejectFeature(fmt::format("column {} of system view {}", name, table->name));
   }
   Error error(sql_state::kUndefinedColumn, R"(column "{}" does not exist)", name);
   error.position = statement_.GetPosition(reference.location);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "absl/strings/ascii.h"
 #include "sql/expression/binder.h"
 #include "sql/expression/coercion.h"
 #include "sql/expression/functions.h"
@@ -33,40 +34,29 @@ std::optional<TypeId> FindAggregateType(Aggregate::Kind kind, TypeId argument) {
   return argument == TypeId::kVarchar ? TypeId::kText : argument;
 }
 
-// A function that SQL spells as a keyword, expressed by a built-in function and a cast.
-struct KeywordFunction {
-  std::string_view keyword;
-  std::string_view function;
-  TypeId type;
-};
-
-KeywordFunction GetKeywordFunction(const ast::ValueFunction& function) {
-  switch (function.op) {
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE:
-      return {"current_date", "now", TypeId::kDate};
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP:
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N:
-      return {"current_timestamp", "now", TypeId::kTimestampTz};
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP:
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N:
-      return {"localtimestamp", "now", TypeId::kTimestamp};
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER:
-      return {"current_user", "current_user", TypeId::kText};
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER:
-      return {"session_user", "current_user", TypeId::kText};
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG:
-      return {"current_catalog", "current_database", TypeId::kText};
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA:
-      return {"current_schema", "current_schema", TypeId::kText};
-    default:
-      RejectFeature(FormatEnumerator(pg_query__sqlvalue_function_op__descriptor, function.op, "SVFOP_"));
-  }
-}
-
 }  // namespace
 
 std::string_view GetValueFunctionKeyword(const ast::ValueFunction& function) {
-  return GetKeywordFunction(function).keyword;
+  switch (function.op) {
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE:
+      return "current_date";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N:
+      return "current_timestamp";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N:
+      return "localtimestamp";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER:
+      return "current_user";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER:
+      return "session_user";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG:
+      return "current_catalog";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA:
+      return "current_schema";
+    default:
+      RejectFeature(FormatEnumerator(pg_query__sqlvalue_function_op__descriptor, function.op, "SVFOP_"));
+  }
 }
 
 Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
@@ -78,7 +68,7 @@ Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
   if (const std::optional<Aggregate::Kind> kind = FindAggregate(name)) return BindAggregate(*kind, call);
 
   const std::optional<int32_t> index = FindFunction(name);
-  if (!index) RejectFeature(fmt::format("function {}", name));
+  if (!index || GetFunction(*index).IsKeyword()) RejectFeature(fmt::format("function {}", name));
   if (call.agg_star != 0 || call.agg_distinct != 0) {
     throw Error(sql_state::kWrongObjectType, "{} is not an aggregate function", name);
   }
@@ -148,10 +138,9 @@ Expression Binder::BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& 
 }
 
 Expression Binder::BindValueFunction(const ast::ValueFunction& function) {
-  const KeywordFunction keyword = GetKeywordFunction(function);
-  const int32_t index = *FindFunction(keyword.function);
-  Type type{keyword.type};
-  if (function.typmod >= 0) type = MakeType(keyword.type, std::array{int64_t{function.typmod}});
+  const int32_t index = *FindFunction(absl::AsciiStrToUpper(std::string(GetValueFunctionKeyword(function))));
+  Type type{GetFunction(index).keyword_type};
+  if (function.typmod >= 0) type = MakeType(type.id, std::array{int64_t{function.typmod}});
   return Coerce(MakeExpression(kFunction, {GetFunction(index).result_type}, index), type, CastContext::kExplicit);
 }
 

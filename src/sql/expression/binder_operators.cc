@@ -1,6 +1,5 @@
 // The part of Binder that resolves operators.
 #include <algorithm>
-#include <array>
 
 #include "sql/expression/binder.h"
 #include "sql/expression/coercion.h"
@@ -9,10 +8,6 @@ namespace hexad::sql {
 namespace {
 
 using enum ExpressionKind;
-
-// In the order of the enumerators of Comparison and of ArithmeticOperator.
-constexpr std::array<std::string_view, 6> kComparisonNames = {"=", "<>", "<", "<=", ">", ">="};
-constexpr std::array<std::string_view, 5> kArithmeticNames = {"+", "-", "*", "/", "%"};
 
 template <typename Enumeration>
 std::optional<Enumeration> FindOperator(std::span<const std::string_view> names, std::string_view name) {
@@ -123,6 +118,7 @@ Expression Binder::MakePrefixOperation(std::string_view name, Expression operand
                 "prefix operator {} does not apply to type {}", name, FormatTypeName({type}));
   }
   Expression zero = MakeConstant(type, type == TypeId::kNumeric ? Value(Numeric()) : Value(int64_t{0}));
+  zero.detail = kIsOperandOfSign;
   return MakeBinaryOperation(name, std::move(zero), std::move(operand));
 }
 
@@ -165,9 +161,12 @@ Expression Binder::MakeConcatenation(Expression left, Expression right) {
   const bool is_binary = FindOperandType(left.type.id, right.type.id) == TypeId::kBytea;
   if (!is_binary && !is_text(left) && !is_text(right)) throw MakeOperatorError(left.type.id, "||", right.type.id);
   const Type type{is_binary ? TypeId::kBytea : TypeId::kText};
-  left = Coerce(std::move(left), type, CastContext::kExplicit);
-  return MakeExpression(kConcatenation, type, 0, std::move(left),
-                        Coerce(std::move(right), type, CastContext::kExplicit));
+  const auto convert = [&](Expression operand) {
+    const CastContext cast_context = is_text(operand) ? CastContext::kImplicit : CastContext::kExplicit;
+    return Coerce(std::move(operand), type, cast_context);
+  };
+  left = convert(std::move(left));
+  return MakeExpression(kConcatenation, type, 0, std::move(left), convert(std::move(right)));
 }
 
 }  // namespace hexad::sql

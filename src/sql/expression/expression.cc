@@ -376,8 +376,10 @@ bool IsRowIndependent(const Expression& expression) {
 }
 
 bool AreExpressionsEqual(const Expression& left, const Expression& right) {
-  if (left.kind != right.kind || left.type != right.type || left.detail != right.detail) return false;
-  if (!IsConstant(left)) return std::ranges::equal(left.operands, right.operands, AreExpressionsEqual);
+  if (left.kind != right.kind || left.type != right.type) return false;
+  if (!IsConstant(left)) {
+    return left.detail == right.detail && std::ranges::equal(left.operands, right.operands, AreExpressionsEqual);
+  }
   std::string left_bytes;
   std::string right_bytes;
   AppendRowColumn(left.type.id, left.value, left_bytes);

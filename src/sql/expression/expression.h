@@ -1,9 +1,11 @@
 // Typed expressions and their evaluation.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "sql/session/execution_context.h"
@@ -19,6 +21,7 @@ using ColumnSet = std::vector<bool>;
 // DEFAULT and CHECK expressions are stored in the catalog, so the enumerators of these two types keep their values.
 enum class Comparison { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
 enum class ExpressionKind {
+  // `detail` only serves FormatExpression: 0, kIsOperandOfSign, or the TypeId before an implicit conversion.
   kConstant,
   // `detail` is an index into the row, the parameters, or the aggregates' results, which then serve as the row.
   kColumn,
@@ -53,6 +56,12 @@ inline constexpr int32_t kEvaluatesAllItems = 1;
 // kIsSharedOperand. The kCase evaluates the first copy, and gives its value to the others.
 inline constexpr int32_t kHasSharedOperand = 1;
 inline constexpr int32_t kIsSharedOperand = 1;
+// The zero in 0 - x, which stands for -x.
+inline constexpr int32_t kIsOperandOfSign = -1;
+
+// In the order of the enumerators of Comparison and of ArithmeticOperator.
+inline constexpr std::array<std::string_view, 6> kComparisonNames = {"=", "<>", "<", "<=", ">", ">="};
+inline constexpr std::array<std::string_view, 5> kArithmeticNames = {"+", "-", "*", "/", "%"};
 
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;

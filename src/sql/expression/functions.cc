@@ -100,6 +100,13 @@ constexpr std::array kFunctions = std::to_array<Function>({
     {"pg_advisory_unlock_all", kText, ReleaseAdvisoryLocks, std::nullopt, true},
     {"hexad_last_commit_lsn", kInt8, GetLastCommitLsn, std::nullopt, true},
     {"hexad_wait_for_lsn", kBoolean, WaitForLsn, kInt8, true},
+    {"CURRENT_DATE", kTimestampTz, GetTransactionTime, std::nullopt, false, kDate},
+    {"CURRENT_TIMESTAMP", kTimestampTz, GetTransactionTime, std::nullopt, false, kTimestampTz},
+    {"LOCALTIMESTAMP", kTimestampTz, GetTransactionTime, std::nullopt, false, kTimestamp},
+    {"CURRENT_USER", kText, GetUser, std::nullopt, false, kText},
+    {"SESSION_USER", kText, GetUser, std::nullopt, false, kText},
+    {"CURRENT_CATALOG", kText, GetDatabase, std::nullopt, false, kText},
+    {"CURRENT_SCHEMA", kText, GetSchema, std::nullopt, false, kText},
 });
 
 }  // namespace

@@ -18,6 +18,10 @@ struct Function {
   std::optional<TypeId> argument_type;
   // It has a side effect, or its result may change within a statement.
   bool is_volatile = false;
+  // Set if SQL spells the function as the keyword `name`, which stands for a cast of the result to this type.
+  TypeId keyword_type = TypeId::kUnknown;
+
+  [[nodiscard]] bool IsKeyword() const { return keyword_type != TypeId::kUnknown; }
 };
 
 std::optional<int32_t> FindFunction(std::string_view name);

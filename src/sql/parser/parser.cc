@@ -6,6 +6,7 @@
 #include <memory_resource>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/functional/function_ref.h"
 #include "runtime/check.h"
 #include "runtime/stack_switch.h"
 
@@ -102,28 +103,73 @@ void AppendChildMessages(const ProtobufCMessage& message, std::vector<const Prot
   }
 }
 
-// Whether the grammar has turned each literal into exactly one constant node. It consumes some itself, such as the
-// precision in CURRENT_TIMESTAMP(3), and the tree is then right for that value alone.
-bool HasConstantForEachLiteral(const ParseTree& tree) {
+// Calls `visit` for each message of `tree`, except those below one for which it returns false.
+void VisitMessages(const ParseTree& tree, absl::FunctionRef<bool(const ProtobufCMessage&)> visit) {
   std::vector<const ProtobufCMessage*> pending_messages;
   pending_messages.reserve(tree.statements.size());
   for (const ast::Node* statement : tree.statements) pending_messages.push_back(&statement->base);
-  std::vector<uint32_t> constant_counts(tree.literals.size());
   while (!pending_messages.empty()) {
     const ProtobufCMessage& message = *pending_messages.back();
     pending_messages.pop_back();
-    // BEGIN has no literals, and its modes are constants with the location of a keyword.
-    if (message.descriptor == &pg_query__transaction_stmt__descriptor) continue;
-    if (message.descriptor != &pg_query__a__const__descriptor) {
-      AppendChildMessages(message, pending_messages);
-      continue;
+    if (visit(message)) AppendChildMessages(message, pending_messages);
+  }
+}
+
+// The operands of `message` that PostgreSQL's grammar restricts to constants, and libpg_query's does not.
+ast::List ListConstantOnlyOperands(const ProtobufCMessage& message) {
+  if (message.descriptor == &pg_query__type_cast__descriptor) {
+    // Only the form DATE '2024-01-02' has no location.
+    const auto& cast = reinterpret_cast<const PgQuery__TypeCast&>(message);
+    if (cast.location < 0) return {&cast.arg, 1};
+  } else if (message.descriptor == &pg_query__variable_set_stmt__descriptor) {
+    return HEXAD_AST_LIST(reinterpret_cast<const ast::Set&>(message), args);
+  } else if (message.descriptor == &pg_query__def_elem__descriptor) {
+    const auto& option = reinterpret_cast<const ast::Option&>(message);
+    if (option.arg != nullptr && option.defname == std::string_view("password")) return {&option.arg, 1};
+  } else if (message.descriptor == &pg_query__func_call__descriptor) {
+    const auto& call = reinterpret_cast<const ast::FunctionCall&>(message);
+    if (call.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX &&
+        GetBuiltinName(HEXAD_AST_LIST(call, funcname)) == "extract") {
+      return {call.args, 1};
     }
+  }
+  return {};
+}
+
+int ConvertToPosition(std::string_view text, size_t offset) {
+  const auto is_character_start = [](char byte) { return (byte & 0xc0) != 0x80; };
+  return 1 + static_cast<int>(std::ranges::count_if(text.substr(0, offset), is_character_start));
+}
+
+// libpg_query extends the grammar to read the normalized queries of pg_stat_statements, such as SELECT DATE $1.
+void RejectParametersForConstants(const ParseTree& tree, std::string_view text) {
+  if (text.find('$') == std::string_view::npos) return;
+  VisitMessages(tree, [text](const ProtobufCMessage& message) {
+    for (const ast::Node* operand : ListConstantOnlyOperands(message)) {
+      if (operand->node_case != HEXAD_AST_KIND(PARAM_REF)) continue;
+      Error error(sql_state::kSyntaxError, R"(syntax error at or near "${}")", operand->param_ref->number);
+      error.position = ConvertToPosition(text, operand->param_ref->location);
+      throw std::move(error);
+    }
+    return true;
+  });
+}
+
+// Whether the grammar has turned each literal into exactly one constant node. It consumes some itself, such as the
+// precision in CURRENT_TIMESTAMP(3), and the tree is then right for that value alone.
+bool HasConstantForEachLiteral(const ParseTree& tree) {
+  std::vector<uint32_t> constant_counts(tree.literals.size());
+  VisitMessages(tree, [&](const ProtobufCMessage& message) {
+    // BEGIN has no literals, and its modes are constants with the location of a keyword.
+    if (message.descriptor == &pg_query__transaction_stmt__descriptor) return false;
+    if (message.descriptor != &pg_query__a__const__descriptor) return true;
     const auto& constant = reinterpret_cast<const ast::Constant&>(message);
-    if (constant.isnull != 0 || constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) continue;
+    if (constant.isnull != 0 || constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) return false;
     if (const size_t index = FindLiteral(tree, constant.location); index < tree.literals.size()) {
       ++constant_counts[index];
     }
-  }
+    return false;
+  });
   return std::ranges::all_of(constant_counts, [](uint32_t count) { return count == 1; });
 }
 
@@ -189,8 +235,7 @@ int ParsedStatement::GetPosition(int location) const {
     const LiteralRange& actual = query_->literals[index - 1];
     offset = offset - (parsed.offset + parsed.size) + actual.offset + actual.size;
   }
-  const auto is_character_start = [](char byte) { return (byte & 0xc0) != 0x80; };
-  return 1 + static_cast<int>(std::ranges::count_if(GetQueryText().substr(0, offset), is_character_start));
+  return ConvertToPosition(GetQueryText(), offset);
 }
 
 size_t ParsedStatement::GetMemoryBytes() const {
@@ -220,6 +265,7 @@ std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::stri
   } else {
     std::shared_ptr<ParseTree> tree;
     RunOnSeparateStack(kParserStackBytes, [&] { tree = ParseText(query->text); });
+    RejectParametersForConstants(*tree, text);
     const size_t entry_bytes = tree->size_bytes + text.size() + shape.key.size();
     if (!shape.key.empty() && entry_bytes <= max_cache_bytes_ * kMaxTreeToCacheRatio && TryShareTree(*tree, *query)) {
       if (cache_bytes_ > max_cache_bytes_) {

@@ -42,8 +42,12 @@ void AddValidatedCheck(Binder& binder, Table& table, const ast::Constraint& cons
   const Check& check = AddCheckConstraint(binder, table, constraint);
   VisitRows(binder.GetContext(), table, [&](const Row& row) {
     if (!IsFalse(EvaluateExpression(check.condition, row, binder.GetContext()))) return;
-    throw Error(sql_state::kCheckViolation, R"(check constraint "{}" of relation "{}" is violated by some row)",
+    Error error(sql_state::kCheckViolation, R"(check constraint "{}" of relation "{}" is violated by some row)",
                 check.name, table.name);
+    error.schema_name = kUserSchema;
+    error.table_name = table.name;
+    error.constraint_name = check.name;
+    throw std::move(error);
   });
 }
 

@@ -230,7 +230,8 @@ TEST(SchemaTest, SystemViewsListTablesColumnsAndIndexes) {
     EXPECT_EQ(
         client.Query("CREATE TABLE a (x int PRIMARY KEY, y varchar(5), z numeric(8, 2)); CREATE INDEX ON a (z, y)"),
         "CREATE INDEX");
-    EXPECT_EQ(client.Query("SELECT * FROM information_schema.tables"), "test,public,a,BASE TABLE");
+    EXPECT_EQ(client.Query("SELECT * FROM information_schema.tables"),
+              "test,public,a,BASE TABLE,NULL,NULL,NULL,NULL,NULL,YES,NO,NULL");
     EXPECT_EQ(client.Query("SELECT column_name, is_nullable, data_type, character_maximum_length, numeric_scale "
                            "FROM information_schema.columns WHERE table_name = 'a' ORDER BY ordinal_position DESC"),
               "z,YES,numeric,NULL,2;y,YES,character varying,5,NULL;x,NO,integer,NULL,0");

@@ -1,0 +1,189 @@
+#include "sql/expression/deparse.h"
+
+#include <algorithm>
+
+#include "sql/expression/coercion.h"
+#include "sql/expression/functions.h"
+#include "sql/parser/identifier.h"
+#include "sql/parser/syntax.h"
+#include "sql/types/conversion.h"
+
+namespace hexad::sql {
+namespace {
+
+using enum ExpressionKind;
+
+constexpr size_t kIndentWidth = 4;
+
+// Without a modifier, "character" would be read as character(1).
+std::string FormatCastTarget(Type type) { return type == Type{TypeId::kChar} ? "bpchar" : FormatTypeName(type); }
+
+bool IsKeywordFunction(const Expression& expression) {
+  return expression.kind == kFunction && GetFunction(expression.detail).IsKeyword();
+}
+
+// PostgreSQL has operators for each pair of integer types, and for each pair of date and timestamp types.
+bool HasMixedTypeOperators(TypeId left, TypeId right) {
+  return (IsInteger(left) && IsInteger(right)) ||
+         (GetCategory(left) == TypeCategory::kDateTime && GetCategory(right) == TypeCategory::kDateTime);
+}
+
+class Deparser {
+ public:
+  Deparser(const Table& table, const TimeZone& time_zone) : table_(table), time_zone_(time_zone) {}
+
+  std::string FormatWithoutImplicitCast(const Expression& expression) {
+    if (IsImplicitCast(expression)) return FormatWithoutImplicitCast(expression.operands[0]);
+    if (expression.kind == kColumn) return QuoteIdentifier(table_.columns[expression.detail].name);
+    if (expression.kind == kConstant) return FormatConstant(GetSourceType(expression), expression.value);
+    return FormatOperator(expression);
+  }
+
+ private:
+  static bool IsImplicitCast(const Expression& expression) {
+    return expression.kind == kCast && CastContext{expression.detail} != CastContext::kExplicit;
+  }
+
+  // The type before an implicit conversion, which for a column or a constant may have left no node.
+  [[nodiscard]] TypeId GetSourceType(const Expression& expression) const {
+    if (IsImplicitCast(expression)) return GetSourceType(expression.operands[0]);
+    if (expression.kind == kColumn) return table_.columns[expression.detail].type.id;
+    return expression.kind == kConstant && expression.detail > 0 ? static_cast<TypeId>(expression.detail)
+                                                                 : expression.type.id;
+  }
+
+  std::string FormatArgument(const Expression& expression) {
+    std::string text = FormatWithoutImplicitCast(expression);
+    if (GetSourceType(expression) == expression.type.id) return text;
+    return fmt::format("({})::{}", text, FormatCastTarget(expression.type));
+  }
+
+  std::string FormatOperand(const Expression& expression) {
+    return HasMixedTypeOperators(GetSourceType(expression), expression.type.id) ? FormatWithoutImplicitCast(expression)
+                                                                                : FormatArgument(expression);
+  }
+
+  std::string FormatList(std::span<const Expression> expressions, std::string_view separator) {
+    std::string text;
+    for (const Expression& expression : expressions) {
+      if (!text.empty()) text += separator;
+      text += FormatArgument(expression);
+    }
+    return text;
+  }
+
+  // Has no label if the parser gives the literal this type by itself, or if `has_label` is false.
+  [[nodiscard]] std::string FormatConstant(TypeId type, const Value& value, bool has_label = true) const {
+    const std::string label = has_label && type != TypeId::kUnknown ? "::" + FormatCastTarget({type}) : "";
+    if (IsNull(value)) return "NULL" + label;
+    if (type == TypeId::kBoolean) return IsTrue(value) ? "true" : "false";
+    std::string text;
+    AppendEncodedValue(type == TypeId::kUnknown ? TypeId::kText : type, Format::kText, value, time_zone_, text);
+    const bool is_number_token =
+        type == TypeId::kInt4 || (type == TypeId::kNumeric && text.find('.') != std::string::npos);
+    return is_number_token && IsDigit(text.front()) ? text : QuoteLiteral(text) + label;
+  }
+
+  std::string FormatCast(const Expression& cast) {
+    const Expression& operand = cast.operands[0];
+    if (IsKeywordFunction(operand) && GetFunction(operand.detail).keyword_type == cast.type.id) {
+      const std::string_view keyword = GetFunction(operand.detail).name;
+      return cast.type.modifier < 0 ? std::string(keyword) : fmt::format("{}({})", keyword, cast.type.modifier);
+    }
+    if (operand.kind == kConstant && GetSourceType(operand) == cast.type.id) {
+      return FormatConstant(cast.type.id, operand.value, /*has_label=*/false) + "::" + FormatCastTarget(cast.type);
+    }
+    return fmt::format("({})::{}", FormatWithoutImplicitCast(operand), FormatCastTarget(cast.type));
+  }
+
+  std::string FormatInfix(const Expression& expression, std::string_view name) {
+    const Expression& left = expression.operands[0];
+    const std::string right_text = FormatOperand(expression.operands[1]);
+    if (left.kind == kConstant && left.detail == kIsOperandOfSign) return fmt::format("({} {})", name, right_text);
+    return fmt::format("({} {} {})", FormatOperand(left), name, right_text);
+  }
+
+  std::string FormatIn(const Expression& expression, std::string_view comparison) {
+    const std::span<const Expression> items = std::span(expression.operands).subspan(1);
+    const auto is_varchar = [this](const Expression& item) { return GetSourceType(item) == TypeId::kVarchar; };
+    const bool is_varchar_array = std::ranges::all_of(items, is_varchar);
+    std::string list;
+    for (const Expression& item : items) {
+      if (!list.empty()) list += ", ";
+      list += is_varchar_array ? FormatWithoutImplicitCast(item) : FormatArgument(item);
+    }
+    const std::string array = is_varchar_array ? "(ARRAY[" + list + "])::text[]" : "ARRAY[" + list + "]";
+    return fmt::format("({} {} ({}))", FormatOperand(expression.operands[0]), comparison, array);
+  }
+
+  std::string FormatNegation(const Expression& operand) {
+    if (operand.kind == kIsNull) return fmt::format("({} IS NOT NULL)", FormatArgument(operand.operands[0]));
+    return operand.kind == kIn ? FormatIn(operand, "<> ALL") : fmt::format("(NOT {})", FormatArgument(operand));
+  }
+
+  std::string FormatCase(std::span<const Expression> operands) {
+    const std::string line_start = "\n" + std::string(kIndentWidth * case_depth_++, ' ');
+    const std::string branch_start = line_start + std::string(kIndentWidth, ' ');
+    std::string text = line_start + "CASE";
+    for (size_t index = 0; index + 1 < operands.size(); index += 2) {
+      text += fmt::format("{}WHEN {} THEN {}", branch_start, FormatArgument(operands[index]),
+                          FormatArgument(operands[index + 1]));
+    }
+    text += fmt::format("{}ELSE {}{}END", branch_start, FormatArgument(operands.back()), line_start);
+    --case_depth_;
+    return text;
+  }
+
+  std::string FormatOperator(const Expression& expression) {
+    const std::span<const Expression> operands = expression.operands;
+    switch (expression.kind) {
+      case kCast:
+        return FormatCast(expression);
+      case kArithmetic:
+      case kDateArithmetic:
+        return FormatInfix(expression, kArithmeticNames.at(expression.detail));
+      case kComparison:
+        return FormatInfix(expression, kComparisonNames.at(expression.detail));
+      case kConcatenation:
+        return FormatInfix(expression, "||");
+      case kIn:
+        return FormatIn(expression, "= ANY");
+      case kIsNull:
+        return fmt::format("({} IS NULL)", FormatArgument(operands[0]));
+      case kNot:
+        return FormatNegation(operands[0]);
+      case kAnd:
+      case kOr:
+        return fmt::format("({})", FormatList(operands, expression.kind == kAnd ? " AND " : " OR "));
+      case kCase:
+        return FormatCase(operands);
+      case kCoalesce:
+        if (expression.detail == kIsSharedOperand) return FormatArgument(operands[0]);
+        return fmt::format("COALESCE({})", FormatList(operands, ", "));
+      case kFunction:
+        if (IsKeywordFunction(expression)) return std::string(GetFunction(expression.detail).name);
+        return fmt::format("{}({})", QuoteIdentifier(std::string(GetFunction(expression.detail).name)),
+                           FormatList(operands, ", "));
+      default:
+        RejectFeature("showing an expression with a parameter or an aggregate");
+    }
+  }
+
+  const Table& table_;
+  const TimeZone& time_zone_;
+  size_t case_depth_ = 0;
+};
+
+}  // namespace
+
+std::string FormatExpression(const Expression& expression, const Table& table, const TimeZone& time_zone) {
+  return Deparser(table, time_zone).FormatWithoutImplicitCast(expression);
+}
+
+std::string QuoteLiteral(std::string_view text) {
+  std::string literal = "'";
+  for (const char character : text) literal.append(character == '\'' ? 2 : 1, character);
+  return literal + "'";
+}
+
+}  // namespace hexad::sql
