@@ -29,7 +29,7 @@ endforeach()
 install(DIRECTORY src/runtime src/protocol src/rpc src/metadata
                   ${HEXAD_GENERATED_DIRECTORY}/protocol ${HEXAD_GENERATED_DIRECTORY}/metadata
         DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/hexad COMPONENT library
-        FILES_MATCHING PATTERN "*.h" PATTERN host EXCLUDE PATTERN system EXCLUDE)
+        FILES_MATCHING PATTERN "*.h" PATTERN host EXCLUDE PATTERN system EXCLUDE PATTERN injected_bug.h EXCLUDE)
 install(FILES src/volume/cluster_volume.h src/volume/volume.h src/volume/volume_options.h
         DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/hexad/volume COMPONENT library)
 install(EXPORT hexad NAMESPACE hexad:: FILE hexad-targets.cmake DESTINATION ${package_directory} COMPONENT library)

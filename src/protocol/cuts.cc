@@ -4,10 +4,12 @@
 
 #include "protocol/record_count.h"
 #include "runtime/check.h"
+#include "runtime/injected_bug.h"
 
 namespace hexad {
 
 bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
+  if (IsBugInjected("ignore_cut")) return false;
   // Only the first cut after the record's epoch matters: each later one is at or above the start of that cut's epoch.
   const auto& cuts = volume_epoch.cuts();
   const auto cut = std::partition_point(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/injected_bug.h"
 #include "runtime/processor.h"
 
 namespace hexad {
@@ -25,6 +26,7 @@ std::optional<CellPosition> FindKey(const Page& page, std::string_view key) {
     if (order == 0) return CellPosition{middle, true};
     order < 0 ? begin = middle + 1 : end = middle;
   }
+  if (IsBugInjected("wrong_cell_index") && begin > 0) --begin;
   return CellPosition{begin, false};
 }
 
@@ -92,14 +94,15 @@ bool MergePartialPage(const Page& partial, Page& whole) {
   const CellPosition position = GetPartialPosition(partial);
   const CellPosition expected{position.index, GetCellCount(whole) > GetHiddenCellCount(partial)};
   if (!IsWellFormedSlottedPage(whole) || FindKey(whole, GetPartialKey(partial)) != expected) return false;
+  whole.lsn = partial.lsn;
+  whole.version = partial.version;
+  if (IsBugInjected("upgrade_drops_cell")) return true;
   if (expected.is_match && !RemoveCells(whole, position.index, 1)) return false;
   if (position.is_match) {
     const std::string_view cell = GetCell(partial, position.index);
     if (!InsertSlots(whole, position.index, 1, cell.size())) return false;
     FillCell(whole, position.index, cell);
   }
-  whole.lsn = partial.lsn;
-  whole.version = partial.version;
   return GetCellCount(whole) == GetCellCount(partial) && GetUsedBytes(whole) == GetUsedBytes(partial);
 }
 

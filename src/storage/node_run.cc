@@ -6,6 +6,7 @@
 
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::storage {
@@ -21,7 +22,8 @@ NodeRun::NodeRun(metadata::ClusterStore& cluster_store, CopyStore& store)
 }
 
 bool NodeRun::RegisterRun() {
-  const bool is_verified = ReplaceRunInEtcd();
+  const bool is_verified =
+      ReplaceRunInEtcd() || (IsBugInjected("count_empty_disk") && store_.GetManifests().GetManifest().run_id() == 0);
   for (const auto& [segment, copy] : store_.GetCopies()) {
     if (is_verified && !failed_copy_ids_.contains(copy->id)) copy->state.MarkVerified();
   }
@@ -74,7 +76,7 @@ void NodeRun::KeepMarker() { marker_.Keep(store_.GetIncarnation(), run_id_, stor
 
 // No copy becomes unverified within a run, so the marker stays.
 void NodeRun::StartMarker() {
-  if (MayKeepMarker()) return KeepMarker();
+  if (MayKeepMarker() || (IsBugInjected("verify_on_restart") && run_id_ != 0)) return KeepMarker();
   marker_.Clear();
   Spawn([this] {
     while (!MayKeepMarker()) store_.WaitForChange();

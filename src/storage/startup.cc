@@ -10,6 +10,7 @@
 #include "runtime/authenticator.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "storage/copy/manifest.h"
 #include "storage/disk_io.h"
@@ -239,6 +240,8 @@ class Startup {
     node.set_site(options_.site);
     node.set_address(options_.address);
     node.set_incarnation(store.ok() ? (*store)->GetIncarnation() : std::max<uint64_t>(environment_.DrawRandom(), 1));
+    if (IsBugInjected("count_empty_disk") && registration_.node)
+      node.set_incarnation(registration_.node->incarnation());
     HEXAD_RETURN_IF_ERROR(metadata::CheckRegistration(registration_.node, node));
     if (store.ok() && registration_.node && metadata::IsDiskLost(node.incarnation(), *registration_.node)) {
       RecordProbe("storage.lost_disk_returned");

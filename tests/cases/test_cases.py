@@ -21,10 +21,6 @@ CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob
                if path.stem not in SUPPORT_MODULES)
 XFAIL_MARKER = "# xfail: known issue"
 OPEN_CASES = {name for name in CASES if XFAIL_MARKER in (CASE_DIRECTORY / f"{name}.py").read_text().splitlines()}
-# Whether one of these shows its bug depends on a race, so it may also pass while it is open.
-RACE_CASES = {"core/slow_link_blocks_large_commit", "core/slow_source_delays_repair",
-              "disks/sparse_commits_defeat_fetch_limit", "operator/restarted_node_loses_damage_report",
-              "quorum/snapshot_causes_false_delivery_fault"}
 TIMEOUT_S = 780
 
 
@@ -33,7 +29,7 @@ class BugExists(Exception):
 
 
 def create_parameter(name):
-    mark = pytest.mark.xfail(raises=BugExists, strict=name not in RACE_CASES, reason="a known issue")
+    mark = pytest.mark.xfail(raises=BugExists, strict=True, reason="a known issue")
     return pytest.param(name, marks=[mark] if name in OPEN_CASES else [])
 
 

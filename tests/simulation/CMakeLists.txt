@@ -11,10 +11,6 @@ add_subdirectory(cluster)
 add_subdirectory(model)
 add_subdirectory(proxy)
 
-# mutations/check_mutations.sh is too slow for every run, but its patches must keep up with the source.
-file(GLOB mutation_patches CONFIGURE_DEPENDS mutations/*.patch)
-foreach(patch_file IN LISTS mutation_patches)
-  cmake_path(GET patch_file STEM mutation)
-  add_test(NAME MutationApplies.${mutation}
-           COMMAND patch --dry-run --force -p1 -d ${PROJECT_SOURCE_DIR} -i ${patch_file})
-endforeach()
+# The whole check is too slow for every run, but no change of the source may lose an injection point.
+add_test(NAME Simulation.EveryMutationHasInjectionPoint
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mutations/check_mutations.py --names-only)

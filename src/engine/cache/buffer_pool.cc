@@ -8,6 +8,7 @@
 #include "engine/sql_state.h"
 #include "protocol/redo_operations.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
@@ -184,6 +185,11 @@ void BufferPool::ReadStoredVersion(PageId page_id, Lsn snapshot, const CallConte
   states_[context.loop].old_version_read_count.Add(1);
   const absl::Status status = ReadStoredPage(page_id, snapshot, result, context);
   if (!status.ok()) ThrowReadError(status, page_id, context);
+  if (!IsBugInjected("snapshot_reply_cached") || !snapshots_.IsWriter() || FindFrame(page_id) != nullptr) return;
+  if (Frame& frame = AllocateFrame(context); BeginLoad(frame, page_id, context.loop, Access::kNormal)) {
+    *frame.page = result;
+    FinishLoad(frame, true);
+  }
 }
 
 bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {

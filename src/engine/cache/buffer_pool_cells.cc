@@ -3,6 +3,7 @@
 #include "engine/cache/frame_observer.h"
 #include "engine/cache/interruptible_wait.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
@@ -44,6 +45,11 @@ void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallCont
   if (frame != nullptr && frame->is_loading) {
     WaitForLoads({&page_id, 1}, context);
     frame = FindFrame(page_id);
+  }
+  if (IsBugInjected("stale_index") && frame != nullptr && LacksKey(*frame, page_id, query.key, context.loop) &&
+      frame->pin_count == 0 && TryLatchExclusive(*frame, page_id)) {
+    frames_.FreeFrame(*frame);
+    return LoadLeaf(page_id, query, context);
   }
   // This also repeats a batched read that has failed, and reports the error.
   if (frame == nullptr || LacksKey(*frame, page_id, query.key, context.loop)) LoadPage(page_id, context);
@@ -116,6 +122,7 @@ Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
     if (frame == nullptr || !frame->is_partial) return nullptr;
     const SharedLatch latch = TryLatchShared(*frame, page_id, loop);
     if (!latch) continue;
+    if (IsBugInjected("upgrade_without_pin")) return frame;
     const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
     if (!frame->is_partial || frame->load != nullptr) return nullptr;
     frame->load = new PageLoad(loop, Access::kNormal);
@@ -127,7 +134,7 @@ Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
 }
 
 absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context, bool is_prefetch) {
-  Frame* const frame = BeginUpgrade(page_id, context.loop);
+  Frame* frame = BeginUpgrade(page_id, context.loop);
   if (frame == nullptr) return absl::OkStatus();
   RecordProbe("engine.frame_upgraded");
   absl::Status status;
@@ -136,6 +143,8 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context
     whole = std::make_shared_for_overwrite<Page>();
     status = ReadLatestPage(page_id, *whole, context);
   }
+  if (IsBugInjected("upgrade_without_pin")) frame = FindFrame(page_id);
+  if (IsBugInjected("upgrade_without_pin") && (frame == nullptr || !frame->is_partial)) return status;
   if (status.ok()) {
     for (FiberBackoff backoff; !TryLatchExclusive(*frame, page_id);) backoff.Wait();
     if (whole->lsn > frame->page->lsn) {
@@ -144,7 +153,7 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context
       frame->undo_chain = nullptr;
     } else {
       if (whole->lsn < frame->page->lsn) RecordProbe("engine.upgrade_merged");
-      const bool is_merged = MergePartialPage(*frame->page, *whole);
+      const bool is_merged = MergePartialPage(*frame->page, *whole) || IsBugInjected("upgrade_without_pin");
       HEXAD_CHECK(is_merged, "the partial frame of page {} of segment {} disagrees with the volume", page_id.index,
                   page_id.segment);
     }
@@ -153,6 +162,7 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context
     ObserveFrame(volume_, FrameEvent::kUpgraded, page_id, *frame->page);
     frame->UnlatchExclusive();
   }
+  if (IsBugInjected("upgrade_without_pin")) return status;
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   const std::unique_ptr<PageLoad> load(frame->load.exchange(nullptr));
   lock.unlock();

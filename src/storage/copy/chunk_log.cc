@@ -2,6 +2,7 @@
 
 #include "protocol/checksum.h"
 #include "protocol/cuts.h"
+#include "runtime/injected_bug.h"
 #include "storage/copy/divergence.h"
 
 namespace hexad::storage {
@@ -46,6 +47,8 @@ absl::StatusOr<ChunkLog::AppendResult> ChunkLog::AppendChunks(std::string_view c
     location.position = wal_.Append(WalEntryType::kChunk, chunk.encoded);
     LinkChunk(*copy, chunk.previous, location, has_memory);
     record_count_ += indexer_.GetDecodedRecordCount();
+    if (IsBugInjected("acknowledge_before_sync")) copy->chain.AdvanceScl(wal_.GetAppendPosition());
+    if (IsBugInjected("acknowledge_before_sync")) copies_.NotifyChange();
     if (!copy->is_log_only) received_redo_bytes_ += location.redo_bytes;
     result.has_hole |= copy->chain.GetHoleEnd().has_value();
   }

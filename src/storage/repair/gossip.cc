@@ -7,6 +7,7 @@
 #include "protocol/log_only_base.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::storage {
@@ -30,7 +31,11 @@ constexpr Duration kUrgencyDuration = 5s;
 // The copy is known to lack chunks that a peer should have.
 bool IsBehind(const SegmentCopy& copy) { return copy.chain.GetHoleEnd().has_value() || copy.state.HasTarget(); }
 
-bool IsIncomplete(const SegmentCopy& copy) { return copy.IsUsable() && (copy.state.IsFilling() || IsBehind(copy)); }
+bool MustFill(const SegmentCopy& copy) {
+  return copy.state.IsFilling() || (IsBugInjected("verify_by_peers") && !copy.state.IsVerified());
+}
+
+bool IsIncomplete(const SegmentCopy& copy) { return copy.IsUsable() && (MustFill(copy) || IsBehind(copy)); }
 
 bool NeedsConnection(const Peer& peer) {
   return !peer.is_connecting && peer.answer_time < GetTime() - kConnectionLifetime;
@@ -293,7 +298,7 @@ bool Gossip::RunRound(SegmentCopy& copy) {
 
   if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
   const std::vector<PeerCopy> responsive_peers = CatchUp(copy, rule, peers);
-  if (!copy.state.IsFilling()) return copy.chain.GetTail() >= GetHighestScl(peers);
+  if (!MustFill(copy)) return copy.chain.GetTail() >= GetHighestScl(peers);
 
   store_.GetWal().WaitUntilDurable(store_.GetWal().GetAppendPosition());
   // A chunk without a quorum may be only on peers that answer comparisons, but cannot deliver it.
@@ -301,6 +306,7 @@ bool Gossip::RunRound(SegmentCopy& copy) {
   // This only decides when a learner is worth promoting. Step 4 of the membership change makes that safe (I10).
   const bool has_all_chunks = copy.chain.GetScl() >= GetHighestScl(peers);
   if (rule.IsReadQuorum(SelectCompletePeers(has_all_chunks ? peers : responsive_peers))) {
+    if (IsBugInjected("verify_by_peers")) copy.state.MarkVerified();
     copy.state.FinishFilling();
     store_.NotifyChange();
   }

@@ -5,6 +5,7 @@
 #include "protocol/append_frame.h"
 #include "protocol/chunk.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::storage {
@@ -55,7 +56,7 @@ absl::Status AppendReceiver::ReceiveFrames() {
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
     WaitForOverloadToEnd();
     // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
-    if (store_.GetEpochs().GetEpoch() != epoch_) {
+    if (store_.GetEpochs().GetEpoch() != epoch_ && !IsBugInjected("skip_fence")) {
       RecordProbe("storage.frame_fenced");
       continue;
     }
@@ -166,8 +167,8 @@ absl::Status AppendReceiver::SendReplies() {
 }
 
 bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
-  reply.set_epoch(store_.GetEpochs().GetEpoch());
-  if (store_.GetEpochs().GetEpoch() != epoch_) return true;
+  reply.set_epoch(IsBugInjected("skip_fence") ? epoch_ : store_.GetEpochs().GetEpoch());
+  if (reply.epoch() != epoch_) return true;
 
   const uint64_t old_frame_count = frame_count_;
   while (!frame_positions_.empty() && frame_positions_.front() <= store_.GetWal().GetDurablePosition()) {

@@ -4,6 +4,7 @@
 
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 #include "volume/writer/durability_tracker.h"
@@ -37,7 +38,7 @@ LeadershipRounds::LeadershipRounds(VolumeState& state, uint64_t writer_token, Ep
 }
 
 absl::Status LeadershipRounds::ConfirmLeadership(TimePoint deadline) {
-  const uint64_t round = last_begun_round_ + 1;
+  const uint64_t round = last_begun_round_ + (IsBugInjected("skip_lease_check") ? 0 : 1);
   for (uint64_t requested_round = requested_round_; requested_round < round;) {
     if (requested_round_.compare_exchange_weak(requested_round, round)) {
       Advance();

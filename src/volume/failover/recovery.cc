@@ -6,6 +6,7 @@
 
 #include "protocol/cuts.h"
 #include "runtime/backoff.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "volume/failover/claim_throttle.h"
 #include "volume/failover/missed_redo.h"
@@ -98,6 +99,7 @@ class RecoveryAttempt {
     const std::optional<uint64_t> expected_count = GetExpectedRecordCount(volume_epoch_, durable_lsn);
     const uint64_t record_count = tail_.CountDurableRecords();
     if (!expected_count || record_count == *expected_count) return absl::OkStatus();
+    if (IsBugInjected("skip_record_count") && record_count < *expected_count) return absl::OkStatus();
     RecordProbe("recovery.incomplete_log");
     return MakeError(absl::StatusCode::kDataLoss,
                      "the log was durable up to LSN {}, but the record count of the copies that answer differs by {} "

@@ -7,6 +7,7 @@
 #include "absl/container/inlined_vector.h"
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::volume {
@@ -127,6 +128,7 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
 void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   Lsn snapshot;
   for (const Read& read : reads) snapshot = std::max(snapshot, read.min_snapshot);
+  if (IsBugInjected("early_batch_position") && !reads.empty()) snapshot = reads.front().min_snapshot;
   // Each has the segment and the index of a read.
   std::vector<std::pair<SegmentId, uint32_t>> order;
   order.reserve(reads.size());

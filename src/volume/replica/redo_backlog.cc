@@ -5,6 +5,7 @@
 #include "protocol/append_frame.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::volume {
@@ -118,7 +119,7 @@ absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position, Duration fram
   while (!should_stop()) {
     std::unique_lock lock(mutex_);
     if (durable_lsn_.GetLsn() <= sent_lsn) durability_raised_.Wait(lock, GetTime() + heartbeat_period_);
-    const Lsn durable_lsn = durable_lsn_.GetLsn();
+    const Lsn durable_lsn = IsBugInjected("replica_above_vdl") ? GetEndBefore(entries_.end()) : durable_lsn_.GetLsn();
     if (sent_lsn < start_ && sent_lsn < durable_lsn) {
       RecordProbe("volume.replica_dropped");
       return absl::OutOfRangeError("it fell behind the retained redo");

@@ -9,6 +9,7 @@
 #include "protocol/cuts.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "volume/failover/writer_exit.h"
 
@@ -315,6 +316,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   backlog_.NotifyDurability();
   // The frame is forwarded first, so that each hop adds no time for applying it to the lag.
   if (forwarded_stream_count_ > 0) Yield();
+  if (IsBugInjected("skip_missed_redo") && is_stopped_) records_.clear();
   listener_.HandleRedo(records_, frame.durable_lsn);
   last_commit_time_ = GetTime();
 

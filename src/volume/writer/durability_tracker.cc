@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "runtime/processor.h"
 
@@ -116,7 +117,9 @@ pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& n
 
 // Returns false if the acknowledgement must wait for a newer route. One from a former member is consumed.
 bool DurabilityTracker::TryCount(Segment& segment, const Acknowledgement& acknowledgement) {
-  if (segment.route == nullptr || acknowledgement.membership_epoch > segment.membership_epoch) return false;
+  if (segment.route == nullptr) return false;
+  if (acknowledgement.membership_epoch > segment.membership_epoch && !IsBugInjected("ignore_membership_epoch"))
+    return false;
   const auto counted = std::ranges::find(segment.counted, acknowledgement.copy_id, &Acknowledgement::copy_id);
   // A stream may reach a node that has taken over another's address. Discarding is by stream, so only the copy's own
   // stream counts (I6).
@@ -137,7 +140,9 @@ MemberSet DurabilityTracker::GetMembersAt(const Segment& segment, Lsn lsn) {
 void DurabilityTracker::AdvanceSegment(Segment& segment) {
   const PendingChunk* chunk = segment.pending.begin();
   for (; chunk != segment.pending.end(); ++chunk) {
-    const MemberSet members = GetMembersAt(segment, chunk->end);
+    MemberSet members = GetMembersAt(segment, chunk->end);
+    if (IsBugInjected("acknowledge_on_three_copies") && std::popcount(members) >= 3)
+      members = segment.route->rule.GetVoters();
     // The count spares most statuses a read of the route.
     if (std::popcount(members) < kWriteQuorumSize || !IsCommitQuorum(segment.route->rule, members)) break;
     segment.pgcl = chunk->end;

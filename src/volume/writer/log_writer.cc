@@ -6,6 +6,7 @@
 
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 
@@ -203,6 +204,8 @@ size_t LogWriter::DispatchBatch(const BatchPointer& batch) {
     batch_rounds_.push_back(rounds_.BeginRound());
     sealed_lsn_ = batch->end;
     tracker_.AddBatch(batch);
+    if (IsBugInjected("replica_above_vdl")) callbacks_.handle_complete_batch(batch);
+    if (IsBugInjected("replica_above_vdl")) callbacks_.handle_durability();
     sealed_bytes_ += batch->record_bytes;
   }
   const std::vector<EventLoop*>& loops = state_.topology.GetNetworkLoops();
@@ -272,7 +275,7 @@ void LogWriter::AdvanceDurablePoints(std::unique_lock<std::mutex> lock) {
     complete_bytes_ += batch->record_bytes;
     if (batch->ends_transaction) durable_lsn = batch->end;
     state_.segment_positions.RaisePositions(batch->chunks, batch->end);
-    callbacks_.handle_complete_batch(batch);
+    if (!IsBugInjected("replica_above_vdl")) callbacks_.handle_complete_batch(batch);
     const Duration latency = now - batch->append_time;
     commit_latencies_.RecordLatency(now, latency);
     smoothed_latency_ += (latency - smoothed_latency_) / 8;

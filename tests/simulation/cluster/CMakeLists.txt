@@ -10,19 +10,17 @@ target_link_libraries(hexad_simulated_cluster PUBLIC
 add_executable(hexad_simulate simulate_main.cc)
 # HEXAD_MIMALLOC is empty in a sanitizer build.
 target_link_libraries(hexad_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
-add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2)
-# The seeds must also reach the worst cases of the fault model. Probes are printed in alphabetical order.
-set_tests_properties(Simulation.FixedSeeds PROPERTIES PASS_REGULAR_EXPRESSION
-  "budget.2_old_1_lost.*engine.uncached_cell_read.*engine.upgrade_merged.*fault.most_directories_empty.*fault.older_etcd.*hidden_commit.without_writer.*recovery.applied_tail.*shadow.changed_partial_frame.*shadow.retained_frame.*200 runs, 0 failed")
-add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2)
-set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULAR_EXPRESSION
-  "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
+# The seeds must also reach the worst cases of the fault model.
+add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2 --require-probes
+  budget.2_old_1_lost engine.uncached_cell_read engine.upgrade_merged fault.most_directories_empty fault.older_etcd
+  hidden_commit.without_writer recovery.applied_tail shadow.changed_partial_frame shadow.retained_frame)
+add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2
+  --require-probes beyond.lost_suffix beyond.stopped)
+add_test(NAME Simulation.UnreachedProbeFails
+  COMMAND hexad_simulate --fault-model beyond --max-extra-seeds 1 --require-probes no.such_probe)
+set_tests_properties(Simulation.UnreachedProbeFails PROPERTIES
+  PASS_REGULAR_EXPRESSION "2 runs, 0 failed.*no seed reached the probes no.such_probe")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
-add_test(NAME Simulation.OverloadedNodesKeepCommitting COMMAND hexad_simulate --seed 21017081)
-# See journal/bug_crash_loop_restarts_move_in_site_outage.md.
-add_test(NAME KnownIssue.CrashLoopRestartsMoveInSiteOutage COMMAND hexad_simulate --seed 31027164)
-set_tests_properties(KnownIssue.CrashLoopRestartsMoveInSiteOutage PROPERTIES
-  PASS_REGULAR_EXPRESSION "the impaired node still has a full voter")
 
 add_executable(hexad_site_outage site_outage_main.cc)
 target_link_libraries(hexad_site_outage PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_cluster)
@@ -49,6 +47,7 @@ add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
+hexad_add_known_issues(simulated_cluster_test CrashLoopRestartsMoveInSiteOutage)
 hexad_add_known_issues(simulated_cluster_test
   CommitLargerThanRedoMemoryDelaysOthers DeclareLostLosesCommitWithDamagedWalGroups FailoverExpiresSnapshotOfLateReplica
   LargeCommitOnSlowLinksDeposesWriter

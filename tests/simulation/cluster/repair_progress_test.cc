@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "simulation/cluster/scripted_scenario.h"
+#include "simulation/known_issue.h"
 
 namespace hexad::simulation {
 namespace {
@@ -105,16 +106,35 @@ TEST_P(RepairProgressTest, CrashLoopingNodeIsReplaced) {
   }
 }
 
+// Returns whether a voter of site a is replaced within 30 crashes of its node, while site c is down.
+bool ReplaceCrashingVoterWithSiteDown(Scenario& scenario, Duration uptime) {
+  TakeSiteDown(scenario);
+  Machine& node = *scenario.ListVoterNodes("a").front();
+  // A new copy needs several times as long as the node stays down.
+  for (Machine* other : scenario.ListNodesInSite("a")) {
+    if (!IsVoter(scenario, *other)) other->GetDisk().GetOptions().sync_latency = {150ms, 150ms};
+  }
+  const bool is_replaced = CrashUntil(node, uptime, 400ms, 30, [&] { return !IsVoter(scenario, node); });
+  for (Machine* other : scenario.GetNodes()) other->GetDisk().GetOptions().sync_latency = DiskOptions().sync_latency;
+  return is_replaced;
+}
+
 TEST_P(RepairProgressTest, ReplacementOutlastsRestartsOfCrashLoopingNodeWithSiteDown) {
-  RunScenario(CreateConfiguration(GetParam()), [](Scenario& scenario) {
-    TakeSiteDown(scenario);
-    Machine& node = *scenario.ListVoterNodes("a").front();
-    // A new copy needs several times as long as the node stays down.
-    for (Machine* other : scenario.ListNodesInSite("a")) {
-      if (!IsVoter(scenario, *other)) other->GetDisk().GetOptions().sync_latency = {150ms, 150ms};
-    }
-    EXPECT_TRUE(CrashUntil(node, 300ms, 400ms, 30, [&] { return !IsVoter(scenario, node); }));
-    for (Machine* other : scenario.GetNodes()) other->GetDisk().GetOptions().sync_latency = DiskOptions().sync_latency;
+  RunScenario(CreateConfiguration(GetParam()),
+              [](Scenario& scenario) { EXPECT_TRUE(ReplaceCrashingVoterWithSiteDown(scenario, 300ms)); });
+}
+
+// An uptime above `replacement_delay` clears the node's failures, so each return drops the learner.
+TEST(KnownIssueTest, DISABLED_CrashLoopRestartsMoveInSiteOutage) {
+  ExpectNoViolations([](uint64_t seed_count, bool has_long_uptime) {
+    const ClusterConfiguration configuration = CreateConfiguration(4);
+    const Duration uptime = has_long_uptime ? 2 * configuration.controller.repair.replacement_delay : 300ms;
+    uint64_t violation_count = 0;
+    RunScenario(
+        configuration,
+        [&](Scenario& scenario) { violation_count += !ReplaceCrashingVoterWithSiteDown(scenario, uptime); },
+        seed_count);
+    return violation_count;
   });
 }
 

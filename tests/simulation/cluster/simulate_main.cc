@@ -24,6 +24,8 @@ constexpr int64_t kMaxResidentKibibytes = int64_t{1} << 20;
 struct Arguments {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
+  std::vector<std::string> required_probes;
+  uint64_t max_extra_seed_count = 1500;
   size_t job_count = 1;
   size_t max_failure_count = 20;
   FaultModel fault_model = FaultModel::kWide;
@@ -37,7 +39,7 @@ class SeedRunner {
   explicit SeedRunner(const Arguments& arguments) : arguments_(arguments) {}
 
   bool RunSeeds() {
-    for (uint64_t index = 0; index < arguments_.seed_count && failure_count_ < arguments_.max_failure_count; ++index) {
+    for (uint64_t index = 0; ShouldRunSeed(index); ++index) {
       for (int run = 0; run < (arguments_.checks_replay ? 2 : 1); ++run) {
         if (children_.size() == arguments_.job_count) {
           WaitForChild();
@@ -53,7 +55,9 @@ class SeedRunner {
       fmt::print("{:<44} {:>12} {:>8}\n", name, total.count, total.run_count);
     }
     fmt::print("{} runs, {} failed, {:.3f} s of CPU each\n", run_count_, failure_count_, cpu_seconds_ / run_count_);
-    return failure_count_ == 0;
+    const std::vector<std::string> missing_probes = ListMissingProbes();
+    if (!missing_probes.empty()) fmt::print("no seed reached the probes {}\n", fmt::join(missing_probes, ", "));
+    return failure_count_ == 0 && missing_probes.empty();
   }
 
  private:
@@ -65,6 +69,23 @@ class SeedRunner {
     uint64_t count = 0;
     uint64_t run_count = 0;
   };
+
+  [[nodiscard]] std::vector<std::string> ListMissingProbes() const {
+    std::vector<std::string> probes = arguments_.required_probes;
+    std::erase_if(probes, [this](const std::string& probe) { return totals_.contains(probe); });
+    return probes;
+  }
+
+  bool ShouldRunSeed(uint64_t index) {
+    if (failure_count_ >= arguments_.max_failure_count) return false;
+    if (index < arguments_.seed_count) return true;
+    // Extra seeds start in groups, so which of them run does not depend on the order in which children end.
+    const uint64_t extra_index = index - arguments_.seed_count;
+    if (extra_index >= arguments_.max_extra_seed_count) return false;
+    if (extra_index % arguments_.job_count != 0) return true;
+    while (!children_.empty()) WaitForChild();
+    return !ListMissingProbes().empty();
+  }
 
   void StartChild(uint64_t seed, int run) {
     const int descriptor = memfd_create("output", 0);
@@ -160,6 +181,8 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", arguments.first_seed, "The first seed");
   app.add_option("--seeds", arguments.seed_count, "How many consecutive seeds to run")->check(CLI::PositiveNumber);
+  app.add_option("--require-probes", arguments.required_probes, "Run further seeds until each of these has run");
+  app.add_option("--max-extra-seeds", arguments.max_extra_seed_count, "The limit on those further seeds");
   app.add_option("--jobs", arguments.job_count, "How many seeds to run at a time")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", arguments.max_failure_count, "Start no more seeds after this many failures")
       ->check(CLI::PositiveNumber);
