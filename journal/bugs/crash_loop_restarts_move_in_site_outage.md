@@ -5,10 +5,9 @@
 **Symptom.** Site c is down, and a1 crashes about every half second. After 30 s, one of 12 segments still has a full voter on a1, and has had 161 memberships.
 No commit is lost.
 
-**Cause**, from the log. A log-only voter leaves a2 to make way, and a2 gets a full learner. The next membership drops that learner and another log-only voter, and
-both log-only voters then join again. Why the planner drops the learner was not traced. The seed also fails without the move of stalled learners. It passes on
-61b6ab2, whose planner is otherwise the same, but whose timing differs.
+**Cause.** A node that stays up for `replacement_delay` (100 ms in this seed) has its failures cleared, so it seldom counts as being in a crash loop. With a
+site down, each crash gives its voter a learner at once, and each return drops that learner before it has caught up. The log-only voters that made way then join again.
 
 **Fix.** None was tried.
 
-**Test.** KnownIssue.CrashLoopRestartsMoveInSiteOutage runs that seed, so a change of timing can end its failure without fixing the bug.
+**Test.** KnownIssue.CrashLoopRestartsMoveInSiteOutage. Its node stays up for twice `replacement_delay`, and in its control for less than that.

@@ -12,7 +12,7 @@ the snapshot expired. No commit was refused. Release 0.2.0 catches up in 3 s.
 snapshot has ended. That is worse, so the limit stays. Exempting the node from the fault was not built: it would only keep the lagging copy from being
 replaced.
 
-**Test.** `quorum/snapshot_causes_false_delivery_fault`, which is expected to fail. It may pass, because a gap of 0.5 s between commits lifts the limit.
+**Test.** KnownIssue.SnapshotStopsCatchUpOfNodeWithSpace, in virtual time. A case on real processes sometimes passed, because a gap of 0.5 s between commits lifts the limit.
 
 Under overlapping snapshots that held 110 to 175 MiB, a returning node or a learner on such a disk caught up in every run, but took 9 to 34 s, where 0.2.0
 took 4 and 10 s.
