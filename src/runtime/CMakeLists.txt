@@ -28,6 +28,7 @@ hexad_add_library(runtime
     system/address_resolver.cc
     system/blocking_pool.cc
     system/boot_directory.cc
+    system/client_session_set.cc
     system/disk_executor.cc
     system/file_descriptor.cc
     system/log_sink.cc
@@ -37,6 +38,7 @@ hexad_add_library(runtime
     system/system_event_loop.cc
     system/system_file.cc
     system/system_network.cc
+    system/thread_start.cc
     system/time_slice.cc
     system/timer_queue.cc
     system/tls_authenticator.cc

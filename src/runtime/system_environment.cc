@@ -33,6 +33,9 @@ namespace {
 
 constexpr size_t kMainStackBytes = size_t{8} << 20;
 constexpr size_t kMaxDiskThreadCount = 32;
+// A process that ends, or restarts, waits this long for its loops to finish their current tasks.
+constexpr Duration kLoopStopTimeout = 3s;
+constexpr Duration kRestartLoopStopTimeout = 250ms;
 constexpr int kMinCoreCountForSpinning = 4;
 
 // Posted by each termination signal, and by the end of the shutdown callback.
@@ -49,6 +52,17 @@ void FlushOutput() {
   spdlog::default_logger()->flush();
   std::cout.flush();
   std::fflush(nullptr);
+}
+
+// The result is ready once `loop` will never run another task.
+std::future<void> StopLoop(EventLoop& loop) {
+  std::promise<void> has_stopped;
+  std::future<void> result = has_stopped.get_future();
+  loop.Post([has_stopped = std::move(has_stopped)]() mutable {
+    has_stopped.set_value();
+    while (true) pause();
+  });
+  return result;
 }
 
 class LinuxEnvironment final : public SystemEnvironment {
@@ -71,6 +85,7 @@ class LinuxEnvironment final : public SystemEnvironment {
         spdlog::warn("every restart will count as a reboot: {}", GetMessage(memory.status()));
       }
     }
+    BlockingPool::StartReserveThread();
     main_loop_ = &CreateEventLoop("main-loop");
     metrics_.AddCollector([this](MetricSink& sink) { CollectLoopMetrics(sink); });
     if (has_tls) {
@@ -123,10 +138,12 @@ class LinuxEnvironment final : public SystemEnvironment {
 
   [[noreturn]] void StopProcess(std::string_view reason) override {
     spdlog::info("stopping: {}", reason);
+    CloseClientSessions(kLoopStopTimeout);
     EndProcess(EXIT_SUCCESS);
   }
 
   [[noreturn]] void RestartProcess(std::string_view reason) override {
+    CloseClientSessions(is_terminating ? kLoopStopTimeout : kRestartLoopStopTimeout);
     if (is_terminating) {
       spdlog::info("exiting during shutdown: {}", reason);
       EndProcess(EXIT_SUCCESS);
@@ -192,9 +209,27 @@ class LinuxEnvironment final : public SystemEnvironment {
     const timespec deadline = ConvertToTimespec(std::chrono::steady_clock::now().time_since_epoch() + shutdown_timeout);
     while (sem_clockwait(&termination_semaphore, CLOCK_MONOTONIC, &deadline) != 0 && errno == EINTR) {
     }
+    CloseClientSessions(kLoopStopTimeout);
   }
 
  private:
+  // Sends close_notify to every TLS client. It first stops all other loops for good, so the process must then end.
+  void CloseClientSessions(Duration timeout) {
+    if (network_.GetClientSessions().IsEmpty() || is_ending_.exchange(true)) return;
+    std::vector<std::future<void>> stop_results;
+    std::unique_lock lock(loops_mutex_);
+    for (SystemEventLoop& loop : loops_) {
+      if (&loop == EventLoop::GetCurrent()) continue;
+      stop_results.push_back(StopLoop(loop));
+    }
+    lock.unlock();
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    for (const std::future<void>& result : stop_results) {
+      if (result.wait_until(deadline) != std::future_status::ready) return;
+    }
+    network_.GetClientSessions().SendCloseNotifyToAll();
+  }
+
   void CollectLoopMetrics(MetricSink& sink) {
     std::map<std::string, Duration> cpu_times;
     const std::scoped_lock lock(loops_mutex_);
@@ -231,6 +266,7 @@ class LinuxEnvironment final : public SystemEnvironment {
 
   std::mutex loops_mutex_;
   std::list<SystemEventLoop> loops_;
+  std::atomic<bool> is_ending_ = false;
 };
 
 }  // namespace

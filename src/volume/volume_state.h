@@ -19,6 +19,8 @@ struct VolumeState {
   // VDL on the writer, and the applied position on a replica.
   LsnWatermark durable_lsn;
   SegmentPositions segment_positions;
+  // Only a writer uses it. It exists from the start, so that a promotion needs no new thread.
+  EventLoop& rounds_loop = environment.CreateEventLoop("volume-rounds");
 };
 
 }  // namespace hexad::volume

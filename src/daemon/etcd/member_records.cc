@@ -4,11 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <future>
 
 #include "daemon/etcd/etcd_process.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/system/blocking_pool.h"
 
 namespace hexad {
 namespace {
@@ -17,7 +17,6 @@ namespace {
 constexpr std::string_view kRecordPrefix = "/hexad/etcd_members/";
 // Long enough to pass over several silent members.
 constexpr Duration kFollowTimeout = 10s;
-constexpr Duration kFilePollPeriod = 10ms;
 
 std::string FormatAddresses(const std::vector<metadata::EtcdEndpoint>& endpoints) {
   std::vector<std::string> addresses(endpoints.size());
@@ -36,17 +35,16 @@ void AddMissingEndpoints(const std::vector<metadata::EtcdEndpoint>& candidates,
 
 // Empty if `config_file` is unreadable or invalid. Suspends, so that a stalled disk does not block the loop.
 std::vector<metadata::EtcdEndpoint> LoadConfiguredEndpoints(const Path& config_file) {
-  auto result = std::async(std::launch::async, [&config_file] {
-    return ListEtcdEndpoints(
-        ParseClusterConfig(ParseToml(ReadFile(config_file), config_file), DetectMachineResources()), {});
+  static BlockingPool& pool = *new BlockingPool("config", 1);
+  return pool.RunFunction([&config_file]() -> std::vector<metadata::EtcdEndpoint> {
+    try {
+      return ListEtcdEndpoints(
+          ParseClusterConfig(ParseToml(ReadFile(config_file), config_file), DetectMachineResources()), {});
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot read etcd's addresses again: {}", error.what());
+      return {};
+    }
   });
-  while (result.wait_for(0s) != std::future_status::ready) Sleep(kFilePollPeriod);
-  try {
-    return result.get();
-  } catch (const std::exception& error) {
-    spdlog::warn("cannot read etcd's addresses again: {}", error.what());
-    return {};
-  }
 }
 
 }  // namespace

@@ -2,17 +2,31 @@
 
 #include <pthread.h>
 
+#include <atomic>
 #include <system_error>
 #include <thread>
 
 #include "runtime/fiber.h"
+#include "runtime/system/thread_start.h"
 
 namespace hexad {
 namespace {
 
 constexpr Duration kThreadRetryDelay = 10ms;
 
+std::atomic<BlockingPool*> reserve_pool = nullptr;
+
 }  // namespace
+
+void BlockingPool::StartReserveThread() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    auto* const pool = new BlockingPool("reserve", 1);
+    pool->thread_count_ = 1;
+    StartThread([pool] { pool->RunWorker(); }).detach();
+    reserve_pool = pool;
+  });
+}
 
 void BlockingPool::SubmitTask(Task task) {
   std::unique_lock lock(mutex_);
@@ -25,6 +39,10 @@ void BlockingPool::SubmitTask(Task task) {
 void BlockingPool::StartThreads(std::unique_lock<std::mutex>& lock) {
   while (busy_thread_count_ + tasks_.size() > thread_count_ && thread_count_ < max_thread_count_) {
     if (TryStartThread()) continue;
+    if (BlockingPool* const reserve = reserve_pool; reserve != nullptr && thread_count_ == 0) {
+      for (Task& task : std::exchange(tasks_, {})) reserve->SubmitTask(std::move(task));
+      return;
+    }
     if (EventLoop* const loop = EventLoop::GetCurrent()) {
       if (std::exchange(is_retry_scheduled_, true)) return;
       loop->StartTimer(GetTime() + kThreadRetryDelay, [this] {

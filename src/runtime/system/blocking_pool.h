@@ -19,6 +19,10 @@ class BlockingPool {
   BlockingPool(std::string name, size_t max_thread_count)
       : name_(std::move(name)), max_thread_count_(max_thread_count) {}
 
+  // Starts the one thread that runs the tasks of every pool for which the system refuses a first thread. Only the first
+  // call has an effect.
+  static void StartReserveThread();
+
   void SubmitTask(Task task);
 
   // Suspends until `function` has run on a pool thread, and returns its result.

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "absl/container/inlined_vector.h"
@@ -30,8 +31,11 @@ constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 // A batching ring waits for this many completions, or for this long.
 constexpr unsigned kCompletionBatchSize = 32;
 constexpr Duration kMaxCompletionWait = 250us;
+// The kernel takes tens of milliseconds to give up on a worker, so the ring is not tried for each operation.
+constexpr Duration kWorkerRetryDelay = 5s;
 
 thread_local bool is_batching_enabled = false;
+thread_local std::optional<TimePoint> worker_retry_time;
 
 struct Batch {
   void CompleteOperation() {
@@ -108,6 +112,7 @@ class IoRing final : public PollHandler {
     while (io_uring_peek_cqe(&ring_, &completion) == 0) {
       const Submission& submission = *static_cast<Submission*>(io_uring_cqe_get_data(completion));
       submission.operation->result = completion->res;
+      if (completion->res == kNoKernelWorker) worker_retry_time = GetTime() + kWorkerRetryDelay;
       io_uring_cqe_seen(&ring_, completion);
       free_entries_.Release();
       if (submission.batch != nullptr) {
@@ -230,7 +235,10 @@ void ExecuteInPool(BlockingPool& pool, std::span<DiskOperation> operations) {
   batch.finished.Wait();
 }
 
-bool IsRingAvailable() { return GetRing().IsAvailable(); }
+bool IsRingAvailable() {
+  if (worker_retry_time && GetTime() >= *worker_retry_time) worker_retry_time.reset();
+  return !worker_retry_time && GetRing().IsAvailable();
+}
 
 bool TryExecuteInRing(std::span<DiskOperation> operations) {
   if (!IsRingAvailable()) return false;

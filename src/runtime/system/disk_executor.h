@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <cstdint>
 #include <span>
 
@@ -19,13 +20,17 @@ struct DiskOperation {
   int64_t result = 0;      // The byte count, or a negated errno.
 };
 
+// The result of an operation that io_uring has not begun, because it could not start a worker at the limit on the
+// number of tasks. The ring then counts as unavailable for a while.
+inline constexpr int64_t kNoKernelWorker = -ECANCELED;
+
 // Runs `operations`, at least one, in parallel, and suspends until all have a result.
 void ExecuteInPool(BlockingPool& pool, std::span<DiskOperation> operations);
 
-// The same through the current loop's io_uring. Returns false, having done nothing, if the kernel forbids io_uring.
+// The same through the current loop's io_uring. Returns false, having done nothing, if that is unavailable.
 bool TryExecuteInRing(std::span<DiskOperation> operations);
 
-// False if the kernel forbids io_uring.
+// False if the kernel forbids io_uring, or has recently lacked a worker.
 bool IsRingAvailable();
 
 // Queues `operation` on the current loop's io_uring, which is available, and submits it after the loop's ready tasks.

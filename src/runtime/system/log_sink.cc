@@ -7,8 +7,9 @@
 
 #include <cerrno>
 #include <string_view>
-#include <thread>
 #include <utility>
+
+#include "runtime/system/thread_start.h"
 
 namespace hexad {
 namespace {
@@ -31,7 +32,7 @@ void WriteAll(int descriptor, std::string_view text) {
 
 std::shared_ptr<NonBlockingLogSink> NonBlockingLogSink::Create(int descriptor) {
   std::shared_ptr<NonBlockingLogSink> sink(new NonBlockingLogSink());
-  std::thread([sink, descriptor] { sink->WriteForever(descriptor); }).detach();
+  StartThread([sink, descriptor] { sink->WriteForever(descriptor); }).detach();
   return sink;
 }
 

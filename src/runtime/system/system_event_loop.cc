@@ -15,6 +15,7 @@
 #include "runtime/check.h"
 #include "runtime/poll_delay.h"
 #include "runtime/spin_lock.h"
+#include "runtime/system/thread_start.h"
 
 namespace hexad {
 namespace {
@@ -40,7 +41,7 @@ SystemEventLoop::SystemEventLoop(std::string name, Duration max_spin_duration)
   // Each write and each expiry is a new edge, so neither descriptor is ever read.
   AddDescriptor(wake_event_.GetNumber(), EPOLLIN | EPOLLET, nullptr);
   AddDescriptor(timer_.GetNumber(), EPOLLIN | EPOLLET, &timer_state_);
-  std::thread thread([this] {
+  std::thread thread = StartThread([this] {
     pthread_setname_np(pthread_self(), name_.substr(0, 15).c_str());
     RunForever();
   });

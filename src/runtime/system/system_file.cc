@@ -50,7 +50,10 @@ DiskOperation SystemFile::MakeWrite(Kind kind, const WriteRequest& request) cons
 
 void SystemFile::ExecuteOperations(std::span<DiskOperation> operations) {
   if (!use_io_uring_ || !TryExecuteInRing(operations)) {
-    ExecuteInPool(pool_, operations);
+    return ExecuteInPool(pool_, operations);
+  }
+  for (DiskOperation& operation : operations) {
+    if (operation.result == kNoKernelWorker) ExecuteInPool(pool_, {&operation, 1});
   }
 }
 
@@ -95,7 +98,7 @@ void SystemFile::StartRead(const ReadRequest& request, ReadCallback callback) {
   StartInRing({Kind::kRead, descriptor_.GetNumber(), request.offset, request.buffer},
               [this, request, callback = std::move(callback)](int64_t result) mutable {
                 if (std::cmp_equal(result, request.buffer.size())) return callback(absl::OkStatus());
-                if (result < 0 && result != -EINTR && result != -EAGAIN) {
+                if (result < 0 && result != -EINTR && result != -EAGAIN && result != kNoKernelWorker) {
                   return callback(MakeFileError(static_cast<int>(-result), "read", path_));
                 }
                 // Read continues a partial transfer, and handles the end of the file.

@@ -60,11 +60,16 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
 class TcpStream final : public Stream, public InputOffsets, public ReadBoundaries, public TcpOptions {
  public:
   TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context,
-            const Authenticator& authenticator)
+            const Authenticator& authenticator, ClientSessionSet& client_sessions)
       : socket_(std::move(descriptor), std::move(peer_address)),
         options_(options),
         tls_context_(tls_context),
-        authenticator_(authenticator) {}
+        authenticator_(authenticator),
+        client_sessions_(client_sessions) {}
+
+  ~TcpStream() override {
+    if (tls_.has_value()) client_sessions_.RemoveSession(*tls_);
+  }
 
   absl::Status Connect(const SocketAddress& address, TimePoint deadline) {
     HEXAD_RETURN_IF_ERROR(EnableTls(TlsRole::kMutualClient));
@@ -98,11 +103,12 @@ class TcpStream final : public Stream, public InputOffsets, public ReadBoundarie
     return tls_.has_value() ? tls_->Write(data, deadline) : socket_.SendAll(data, deadline);
   }
 
-  void Close() override { socket_.FailConnection("closed by this process").IgnoreError(); }
+  void Close() override { CloseConnection("closed by this process").IgnoreError(); }
 
   absl::StatusOr<std::string> AcceptTls(TimePoint deadline) override {
     HEXAD_RETURN_IF_ERROR(EnableTls(TlsRole::kPublicServer));
     HEXAD_RETURN_IF_ERROR(CompleteHandshake(deadline));
+    client_sessions_.AddSession(*tls_);
     return ComputeChannelBinding(tls_->GetSession());
   }
 
@@ -151,6 +157,11 @@ class TcpStream final : public Stream, public InputOffsets, public ReadBoundarie
   void EnforceRevocations() override { checked_revocation_version_ = 0; }
 
  private:
+  absl::Status CloseConnection(std::string_view cause) {
+    if (tls_.has_value()) tls_->SendCloseNotify();
+    return socket_.FailConnection(cause);
+  }
+
   absl::Status CheckRevocations() {
     if (!checked_revocation_version_) {
       return absl::OkStatus();
@@ -159,7 +170,7 @@ class TcpStream final : public Stream, public InputOffsets, public ReadBoundarie
       const std::optional<CertificateHolder> holder = GetPeerHolder();
       if (const absl::Status status = holder ? authenticator_.CheckNotRevoked(*holder) : absl::OkStatus();
           !status.ok()) {
-        return socket_.FailConnection(GetMessage(status));
+        return CloseConnection(GetMessage(status));
       }
       checked_revocation_version_ = version;
     }
@@ -178,6 +189,7 @@ class TcpStream final : public Stream, public InputOffsets, public ReadBoundarie
   const SystemOptions& options_;
   TlsContext& tls_context_;
   const Authenticator& authenticator_;
+  ClientSessionSet& client_sessions_;
   std::optional<TlsSession> tls_;
   // Unused with `tls_`.
   uint64_t last_read_offset_ = 0;
@@ -188,12 +200,13 @@ class TcpStream final : public Stream, public InputOffsets, public ReadBoundarie
 class TcpListener final : public Listener {
  public:
   TcpListener(FileDescriptor descriptor, const std::string& address, Security security, const SystemOptions& options,
-              TlsContext& tls_context, const Authenticator& authenticator)
+              TlsContext& tls_context, const Authenticator& authenticator, ClientSessionSet& client_sessions)
       : socket_(std::move(descriptor), address),
         security_(security),
         options_(options),
         tls_context_(tls_context),
-        authenticator_(authenticator) {}
+        authenticator_(authenticator),
+        client_sessions_(client_sessions) {}
 
   absl::StatusOr<std::unique_ptr<Stream>> Accept() override {
     bool is_first_failure = true;
@@ -203,7 +216,7 @@ class TcpListener final : public Listener {
           accept4(socket_.GetDescriptor(), peer.GetPointer(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (descriptor.IsOpen()) {
         auto stream = std::make_unique<TcpStream>(std::move(descriptor), FormatAddress(peer), options_, tls_context_,
-                                                  authenticator_);
+                                                  authenticator_, client_sessions_);
         if (security_ == Security::kMutualTls) {
           HEXAD_RETURN_IF_ERROR(stream->EnableTls(TlsRole::kMutualServer));
         }
@@ -227,6 +240,7 @@ class TcpListener final : public Listener {
   const SystemOptions& options_;
   TlsContext& tls_context_;
   const Authenticator& authenticator_;
+  ClientSessionSet& client_sessions_;
 };
 
 }  // namespace
@@ -242,8 +256,8 @@ absl::StatusOr<std::unique_ptr<Listener>> SystemNetwork::Listen(const std::strin
       listen(descriptor.GetNumber(), kListenBacklog) != 0) {
     return MakeError(absl::StatusCode::kUnavailable, "cannot listen on {}: {}", address, std::strerror(errno));
   }
-  return std::make_unique<TcpListener>(std::move(descriptor), address, security, options_, tls_context_,
-                                       authenticator_);
+  return std::make_unique<TcpListener>(std::move(descriptor), address, security, options_, tls_context_, authenticator_,
+                                       client_sessions_);
 }
 
 absl::StatusOr<std::unique_ptr<Stream>> SystemNetwork::Connect(const std::string& address, TimePoint deadline) {
@@ -256,7 +270,8 @@ absl::StatusOr<std::unique_ptr<Stream>> SystemNetwork::Connect(const std::string
           MakeError(absl::StatusCode::kUnavailable, "cannot connect to {}: {}", address, std::strerror(errno)));
       continue;
     }
-    auto stream = std::make_unique<TcpStream>(std::move(descriptor), address, options_, tls_context_, authenticator_);
+    auto stream = std::make_unique<TcpStream>(std::move(descriptor), address, options_, tls_context_, authenticator_,
+                                              client_sessions_);
     const absl::Status status = stream->Connect(candidate, deadline);
     if (status.ok()) {
       return stream;

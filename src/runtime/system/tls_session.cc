@@ -74,9 +74,25 @@ std::optional<CertificateHolder> TlsSession::GetPeerHolder() const {
 }
 
 void TlsSession::CheckFailedCall() {
-  if (!std::exchange(needs_input_, false)) {
-    socket_.FailConnection(DescribeFailure()).IgnoreError();
-  }
+  if (std::exchange(needs_input_, false)) return;
+  const bool is_closed_by_peer = ERR_peek_error() == 0;
+  const std::string cause = DescribeFailure();
+  // After an error, `output_` has the fatal alert, and OpenSSL forbids SSL_shutdown.
+  is_closed_by_peer ? SendCloseNotify() : SendLastOutput();
+  socket_.FailConnection(cause).IgnoreError();
+}
+
+void TlsSession::SendCloseNotify() {
+  if (!handshake_complete_ || !socket_.GetStatus().ok()) return;
+  // With this flag set, SSL_shutdown does not read the peer's alert.
+  SSL_set_shutdown(session_.get(), SSL_get_shutdown(session_.get()) | SSL_RECEIVED_SHUTDOWN);
+  if (SSL_shutdown(session_.get()) < 0) ERR_clear_error();
+  SendLastOutput();
+}
+
+void TlsSession::SendLastOutput() {
+  if (!is_flushing_) send(socket_.GetDescriptor(), output_.data(), output_.size(), MSG_NOSIGNAL);
+  output_.clear();
 }
 
 std::string TlsSession::DescribeFailure() const {
@@ -115,7 +131,7 @@ absl::Status TlsSession::RunHandshake(TimePoint deadline) {
         GetHandshakePool(*session_).RunFunction([&] { return RunHandshakeStep(deadline); });
     if (!is_complete.ok()) {
       // The alert tells the peer why.
-      send(socket_.GetDescriptor(), output_.data(), output_.size(), MSG_NOSIGNAL);
+      SendLastOutput();
       return socket_.FailConnection(GetMessage(is_complete.status()), is_complete.status().code());
     }
     HEXAD_RETURN_IF_ERROR(FlushOutput(deadline));
@@ -214,7 +230,9 @@ absl::Status TlsSession::Write(std::string_view data, TimePoint deadline) {
 absl::Status TlsSession::FlushOutput(TimePoint deadline) {
   // The buffer is detached, because a concurrent Read may append an alert to `output_` while SendAll is suspended.
   std::string ciphertext = std::exchange(output_, {});
+  is_flushing_ = true;
   absl::Status status = socket_.SendAll(ciphertext, deadline);
+  is_flushing_ = false;
   if (output_.empty() && ciphertext.capacity() <= kMaxRetainedOutputBytes) {
     ciphertext.clear();
     output_ = std::move(ciphertext);

@@ -23,11 +23,15 @@ class TlsSession {
   TlsSession(Socket& socket, OpenSslPointer<SSL> session, uint64_t records_per_key);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession() { SendCloseNotify(); }
 
   // These suspend. Read and Write first complete the handshake.
   absl::Status CompleteHandshake(TimePoint deadline);
   absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline);
   absl::Status Write(std::string_view data, TimePoint deadline);
+
+  // Call before the socket is failed or closed. Never suspends, so it sends nothing to a peer that has stopped reading.
+  void SendCloseNotify();
 
   // See InputOffsets.
   [[nodiscard]] uint64_t GetLastReadOffset() const { return last_read_offset_; }
@@ -45,6 +49,8 @@ class TlsSession {
   // Call on the thread of the OpenSSL call that failed.
   [[nodiscard]] std::string DescribeFailure() const;
   absl::Status FlushOutput(TimePoint deadline);
+  // Sends what the kernel takes of `output_` at once, unless that would interrupt a record.
+  void SendLastOutput();
   // Handles an OpenSSL call that failed: fails the socket unless the call only needs more input.
   void CheckFailedCall();
 
@@ -58,6 +64,7 @@ class TlsSession {
   uint64_t record_count_with_key_ = 0;
   uint64_t last_read_offset_ = 0;
   bool needs_input_ = false;
+  bool is_flushing_ = false;
   bool handshake_running_ = false;
   bool handshake_complete_ = false;
   ConditionVariable handshake_stopped_;

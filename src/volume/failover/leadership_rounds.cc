@@ -32,7 +32,7 @@ LeadershipRounds::LeadershipRounds(VolumeState& state, uint64_t writer_token, Ep
       writer_token_(writer_token),
       epoch_(epoch),
       callbacks_(std::move(callbacks)),
-      loop_(state.environment.CreateEventLoop("volume-rounds")) {
+      loop_(state.rounds_loop) {
   Spawn(loop_, [this] { RunTimers(); });
 }
 
