@@ -56,6 +56,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 ### Client protocol, cancellation and the proxy
 
 - [A batch committed after its client had disconnected](bugs/batch_commits_after_disconnect.md)
+- [TLS connections ended without close_notify](bugs/cancel_connection_lacks_close_notify.md)
 - [pg_cancel_backend misses a proxied request that a busy thread has yet to read](bugs/cancel_function_misses_unread_proxied_request.md)
 - [A cancel during a query string of short statements was discarded](bugs/cancel_ignored_between_short_statements.md)
 - [A cancel request between two statements was discarded](bugs/cancel_lost_in_batch.md)
@@ -122,6 +123,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`certificates revoke` of an etcd member refused an empty password after the revocation](bugs/revoke_checks_secrets_after_revocation.md)
 - [A revoked certificate kept its open connections, and proxies accepted it](bugs/revoked_writer_keeps_committing.md)
 - [A server reserves no descriptors for the storage nodes](bugs/server_reserves_no_descriptors_for_nodes.md)
+- [A process at its task limit aborted, exited or hung](bugs/task_limit_aborts_process_without_etcd.md)
 - [An outdated `init` in a copy of the cluster directory blocked the listed successor](bugs/undone_init_blocks_listed_successor.md)
 - [A former host that etcd has no record of became the writer](bugs/unstarted_former_host_becomes_writer.md)
 - [A command succeeded although its output was lost](bugs/unwritten_output_is_reported_as_success.md)
