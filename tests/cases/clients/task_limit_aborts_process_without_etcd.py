@@ -79,8 +79,9 @@ def run_steps(cluster, process_ids):
 
 def find_fault(binary, _):
     with contextlib.ExitStack() as cleanup:
+        binary = drop_root(binary, cleanup)
         cluster = cleanup.enter_context(
-            harness.start_cluster(drop_root(binary, cleanup), replica_count=1, settings={"storage.redo_memory": "8MiB"}))
+            harness.start_cluster(binary, replica_count=1, settings={"storage.redo_memory": "8MiB"}))
         process_ids = {path.parent.name: int(path.read_text().split()[0])
                        for path in sorted(cluster.directory.glob("*/pid")) if not path.parent.name.startswith("etcd")}
         faults = []
