@@ -4,6 +4,7 @@
 
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 #include "volume/writer/durability_tracker.h"
@@ -32,12 +33,12 @@ LeadershipRounds::LeadershipRounds(VolumeState& state, uint64_t writer_token, Ep
       writer_token_(writer_token),
       epoch_(epoch),
       callbacks_(std::move(callbacks)),
-      loop_(state.environment.CreateEventLoop("volume-rounds")) {
+      loop_(state.rounds_loop) {
   Spawn(loop_, [this] { RunTimers(); });
 }
 
 absl::Status LeadershipRounds::ConfirmLeadership(TimePoint deadline) {
-  const uint64_t round = last_begun_round_ + 1;
+  const uint64_t round = last_begun_round_ + (IsBugInjected("skip_lease_check") ? 0 : 1);
   for (uint64_t requested_round = requested_round_; requested_round < round;) {
     if (requested_round_.compare_exchange_weak(requested_round, round)) {
       Advance();
