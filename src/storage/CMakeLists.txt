@@ -43,6 +43,7 @@ hexad_add_library(storage
     repair/scrubber.cc
     service/append_receiver.cc
     service/batch_read.cc
+    service/copy_exchange.cc
     service/peer_service.cc
     service/volume_service.cc
     wal/wal.cc

@@ -12,6 +12,7 @@
 #include "storage/repair/page_shrinker.h"
 #include "storage/repair/scrubber.h"
 #include "storage/service/append_receiver.h"
+#include "storage/service/copy_exchange.h"
 #include "storage/service/leadership_service.h"
 #include "storage/service/peer_service.h"
 #include "storage/service/volume_service.h"
@@ -44,7 +45,7 @@ class StorageNode::Components {
                         retired_files_),
         peer_service_(*store_, memberships_, page_throttle_) {}
 
-  absl::Status Start(const metadata::NodeView& view) {
+  absl::Status Start(const metadata::NodeView& view, const Extension& extension) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
     HEXAD_RETURN_IF_ERROR(retired_files_.Start());
     store_->Start();
@@ -63,6 +64,7 @@ class StorageNode::Components {
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     leadership_service_.AddHandlers(server_);
+    if (extension) extension(server_, exchange_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
       const auto tracked_stream = leadership_service_.TrackAppendStream();
       return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
@@ -142,6 +144,7 @@ class StorageNode::Components {
   VolumeService volume_service_;
   PeerService peer_service_;
   LeadershipService leadership_service_{*store_};
+  CopyExchange exchange_{*store_, volume_service_, page_throttle_, background_loop_};
   RpcServer server_;
 };
 
@@ -158,7 +161,7 @@ absl::Status StorageNode::Start() {
   HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered, RecoverAndRegister(environment_, cluster_store_, options_));
   components_ =
       std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store), is_memory_low_);
-  return components_->Start(registered.view);
+  return components_->Start(registered.view, extension_);
 }
 
 void StorageNode::Shutdown() {

@@ -27,6 +27,7 @@ hexad_add_library(volume
     reader/pending_reads.cc
     reader/read_relays.cc
     replica/forwarding_tree.cc
+    replica/log_service.cc
     replica/redo_backlog.cc
     replica/redo_follower.cc
     replica/redo_publisher.cc
@@ -37,4 +38,5 @@ hexad_add_library(volume
     writer/read_point.cc
     writer/redo_buffer.cc
     writer/relay_group.cc
+  PROTOS replica/log_service.proto
   LIBRARIES hexad_metadata)

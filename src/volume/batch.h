@@ -30,6 +30,7 @@ struct Batch {
   TimePoint append_time;
   // What it counts for in RedoBuffer's limit.
   size_t record_bytes = 0;
+  // Replicas get all of it, and so also the seal time that follows the chunks (protocol/seal_time.h).
   std::string encoded_chunks;
   std::vector<ChunkRange> chunks;
 };

@@ -16,6 +16,7 @@
 #include "volume/failover/writer_term.h"
 #include "volume/reader/batch_reader.h"
 #include "volume/reader/page_reader.h"
+#include "volume/replica/log_service.h"
 #include "volume/replica/redo_follower.h"
 #include "volume/volume_metrics.h"
 
@@ -291,6 +292,14 @@ class ClusterVolume final : public Volume {
         [this](const pb::OpenForwardedStream& request, Channel& channel) {
           return follower_->ForwardRedo(request, channel);
         });
+    AddLogServiceHandlers(
+        rpc_server_, backlog_,
+        {.is_attached_replica = [this] { return follower_->IsAttached(); },
+         .is_writer = [this] { return FindLogWriter() != nullptr && FindTerm()->IsServing(); },
+         .append_empty_commit = [this] { FindTerm()->AppendEmptyCommit(); },
+         .get_durable_lsn = [this] { return GetDurableLsn(); },
+         // The positions rise before the durable LSN does, and a braced list is evaluated in order.
+         .get_segment_lsns = [this] { return std::pair{GetDurableLsn(), state_.segment_positions.ListPositions()}; }});
     if (peer_service_ != nullptr) peer_service_->AddHandlers(rpc_server_, [this] { return GetServerView(); });
     const VolumeOptions& options = state_.options;
     const std::string& address = options.listen_address.empty() ? options.peer_address : options.listen_address;

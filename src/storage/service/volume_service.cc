@@ -26,7 +26,8 @@ constexpr size_t kMaxDamageReportCount = 64;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
-// Above the index of every page that the copy has a record or an image of.
+}  // namespace
+
 PageIndex GetWrittenPageLimit(const SegmentCopy& copy) {
   PageIndex limit = std::max(copy.pages.GetPageLimit(), copy.redo.GetPageLimit());
   copy.chain.VisitChunks(copy.indexed_lsn, [&](const ChunkLocation& chunk) {
@@ -35,8 +36,6 @@ PageIndex GetWrittenPageLimit(const SegmentCopy& copy) {
   });
   return limit;
 }
-
-}  // namespace
 
 VolumeService::VolumeService(Environment& environment, CopyStore& store, PageCache& cache,
                              const StorageOptions& options, const Materializer& materializer, Gossip& gossip,

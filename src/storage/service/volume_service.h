@@ -12,6 +12,9 @@
 
 namespace hexad::storage {
 
+// Above the index of every page that has an image or a record.
+PageIndex GetWrittenPageLimit(const SegmentCopy& copy);
+
 // Serves the calls of protocol/storage.proto. It belongs to the main loop.
 class VolumeService {
  public:
@@ -22,6 +25,8 @@ class VolumeService {
   void AddHandlers(RpcServer& server);
 
   [[nodiscard]] uint64_t GetPageReadCount() const { return page_read_count_; }
+  // The copy, if it can serve exactly this version (I7).
+  absl::StatusOr<CopyPointer> FindVersion(const pb::SegmentVersion& version);
 
  private:
   struct DamageReport {
@@ -51,8 +56,6 @@ class VolumeService {
   [[nodiscard]] uint64_t ComputeReclaimableBytes() const;
   [[nodiscard]] absl::Status CheckEpoch(Epoch epoch) const;
   absl::StatusOr<CopyPointer> FindUsableCopy(SegmentId segment, uint64_t copy_id);
-  // The copy, if it can serve exactly this version (I7).
-  absl::StatusOr<CopyPointer> FindVersion(const pb::SegmentVersion& version);
   // Fails unless a server may receive `page`.
   [[nodiscard]] absl::Status CheckPage(const pb::SegmentVersion& version, PageIndex index, const Page& page) const;
 

@@ -42,6 +42,9 @@ class WriterTerm {
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
   absl::Status Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply);
   void FillStatus(pb::ServerStatus& status);
+  [[nodiscard]] bool IsServing() const { return is_promoted_ && !is_deposed_; }
+  // Appends a transaction that changes no engine page, unless writes are refused.
+  void AppendEmptyCommit();
 
  private:
   // Stops at the first cut that `missed_redo` does not lead to.
@@ -49,8 +52,6 @@ class WriterTerm {
   void OpenLog(RecoveredLog log);
   [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
   void AdvanceReadPoint();
-  // Appends a transaction that changes no engine page, unless writes are refused.
-  void AppendEmptyCommit();
   // Reads the switchover request alone, in the background. A path that drops large packets passes that and the lease's
   // renewals, but no view with changed memberships.
   void StartSwitchoverRead();

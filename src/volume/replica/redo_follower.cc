@@ -7,6 +7,7 @@
 
 #include "protocol/chunk.h"
 #include "protocol/cuts.h"
+#include "protocol/seal_time.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
@@ -301,6 +302,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
       unretained = input;
       continue;
     }
+    if (chunk.segment == kSealTimeSegment) continue;
     if (buffer_count == decompression_buffers_.size()) decompression_buffers_.emplace_back();
     HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, decompression_buffers_[buffer_count], records_));
     if (chunk.decompressed_bytes != 0) ++buffer_count;

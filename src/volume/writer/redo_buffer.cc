@@ -1,5 +1,6 @@
 #include "volume/writer/redo_buffer.h"
 
+#include "protocol/seal_time.h"
 #include "runtime/check.h"
 #include "runtime/spin_lock.h"
 
@@ -95,6 +96,7 @@ BatchPointer RedoBuffer::SealBatch() {
                               /*should_compress=*/true, output);
     location.size = static_cast<uint32_t>(output.size()) - location.offset;
   }
+  if (batch->ends_transaction) AppendSealTime(batch->end, clock_.GetWallTime(), output);
   return batch;
 }
 

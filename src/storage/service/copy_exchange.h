@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "protocol/page.h"
+#include "protocol/record_count.h"
+#include "protocol/storage.pb.h"
+#include "runtime/event_loop.h"
+#include "storage/repair/copy_source.h"
+
+namespace hexad::storage {
+
+class CatchUpThrottle;
+class CopyStore;
+class VolumeService;
+
+// All that backup and restore use of a node. Constructed on the main loop. Its methods may be called from a fiber of
+// any loop, and suspend.
+class CopyExchange {
+ public:
+  CopyExchange(CopyStore& store, VolumeService& volume_service, CatchUpThrottle& throttle, EventLoop& background_loop)
+      : store_(store), volume_service_(volume_service), throttle_(throttle), background_loop_(background_loop) {}
+
+  // Returns some consecutive pages from `first_page` on, or none after the last written one. Each has every record up
+  // to the version's snapshot, and may be newer. It holds no read point, and yields to commits.
+  absl::StatusOr<std::vector<Page>> ExportPages(const pb::SegmentVersion& version, PageIndex first_page);
+  // Before the volume exists: stores the pages of `source`, which is called on the caller's loop, and raises the copy's
+  // base. Does nothing if the copy has that base, and returns Aborted while it is being filled.
+  absl::Status ImportPages(SegmentId segment, uint64_t copy_id, ChainPoint base, CopySource& source);
+
+ private:
+  absl::Status RunImport(SegmentId segment, uint64_t copy_id, ChainPoint base, CopySource& source,
+                         EventLoop& source_loop);
+
+  CopyStore& store_;
+  VolumeService& volume_service_;
+  CatchUpThrottle& throttle_;
+  EventLoop& main_loop_ = *EventLoop::GetCurrent();
+  EventLoop& background_loop_;
+};
+
+}  // namespace hexad::storage

@@ -1,0 +1,35 @@
+#include "volume/replica/log_service.h"
+
+#include "volume/replica/log_service.pb.h"
+
+namespace hexad::volume {
+namespace {
+
+// An archiver writes once a second, so it needs no frame sooner.
+constexpr Duration kFrameInterval = 20ms;
+
+}  // namespace
+
+void AddLogServiceHandlers(RpcServer& server, RedoBacklog& backlog, const LogServiceHost& host) {
+  const auto is_detached = [host] { return !host.is_attached_replica() && !host.is_writer(); };
+  server.HandleCalls<pb::LogPositionRequest, pb::LogPosition>(
+      [&backlog, host, is_detached](const pb::LogPositionRequest& request, pb::LogPosition& reply) {
+        if (is_detached()) return absl::UnavailableError("this server is neither the writer nor attached to it");
+        backlog.SetIsNeeded(true);
+        reply.set_is_writer(host.is_writer());
+        if (request.needs_commit() && reply.is_writer()) host.append_empty_commit();
+        reply.set_lsn(host.get_durable_lsn().GetValue());
+        if (request.needs_segment_lsns()) {
+          const auto [lsn, segment_lsns] = host.get_segment_lsns();
+          reply.set_lsn(lsn.GetValue());
+          for (const Lsn segment_lsn : segment_lsns) reply.add_segment_lsns(segment_lsn.GetValue());
+        }
+        reply.set_can_resume(backlog.HasRedoAfter(Lsn::FromValue(request.position())));
+        return absl::OkStatus();
+      });
+  server.HandleStreams<pb::OpenLogStream>([&backlog, is_detached](const pb::OpenLogStream& request, Channel& channel) {
+    return backlog.SendRedo(channel, Lsn::FromValue(request.position()), kFrameInterval, is_detached);
+  });
+}
+
+}  // namespace hexad::volume
