@@ -101,7 +101,7 @@ void StartOnceOnOldEtcd(Scenario& scenario, const SimulatedKeyValueStore::Snapsh
 
   etcd.RestoreSnapshot(backup);
   while (etcd.TakeSnapshot().revision <= current.revision) {
-    ASSERT_EQ(scenario.GetStore().SaveUser(pb::User(), kNoDeadline), absl::OkStatus());
+    ASSERT_EQ(scenario.GetStore().RequestSwitchover({}, kNoDeadline), absl::OkStatus());
   }
   Scenario::StartStoppedMachines(machines);
   scenario.ExpectNoCommit(5s);

@@ -276,8 +276,8 @@ TEST_F(ClusterStoreTest, ControllerUpdateNeedsLatestControllerAndVolumeRevisions
 TEST_F(ClusterStoreTest, RefusesOlderFormatUntilItIsRaised) {
   const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "1"}}}, kNoDeadline)).revision;
   EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 1"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 
   const ControllerView stale_view = GetValue(writer_.ReadController(kNoDeadline));
@@ -285,15 +285,15 @@ TEST_F(ClusterStoreTest, RefusesOlderFormatUntilItIsRaised) {
   EXPECT_THAT(writer_.RaiseFormatVersion(stale_view, kNoDeadline), HasError(StatusCode::kAborted, "controller"));
   EXPECT_THAT(writer_.RaiseFormatVersion(GetValue(writer_.ReadController(kNoDeadline)), kNoDeadline), IsOk());
   EXPECT_EQ(GetValue(writer_.ReadController(kNoDeadline)).older_format_revision, 0);
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), IsOk());
 }
 
 TEST_F(ClusterStoreTest, RefusesNewerFormatAndWritesNothing) {
   Register(MakeNode("x"));
   const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "4"}}}, kNoDeadline)).revision;
   EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 4"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 }
 
