@@ -11,7 +11,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # In dependency order: a layer uses only the layers before it.
-set(HEXAD_LAYERS runtime protocol rpc metadata controller storage volume engine sql server proxy config daemon tools cli)
+set(HEXAD_LAYERS runtime protocol rpc metadata controller storage volume backup engine sql server proxy config daemon tools cli)
 # The layers of the installed volume library.
 set(HEXAD_LIBRARY_LAYERS runtime protocol rpc metadata volume)
 foreach(layer IN LISTS HEXAD_LAYERS)

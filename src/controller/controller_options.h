@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "metadata/records.pb.h"
 #include "runtime/clock.h"
 
 namespace hexad::controller {
@@ -53,6 +55,13 @@ struct RepairOptions {
   double min_available_share = 0.05;
 };
 
+// A volume that is restored from a backup. Others fill its copies (backup/restore/restore_coordinator.h).
+struct RestoredVolume {
+  // Without its id. Its only cut is the LSN that the copies must reach.
+  pb::VolumeRecord record;
+  std::vector<pb::User> users;
+};
+
 struct ControllerOptions {
   std::string name;
   std::string site;
@@ -72,6 +81,8 @@ struct ControllerOptions {
   // These two apply only when the volume is created. The initial segment count is also the volume's stripe width.
   uint32_t pages_per_segment = 1'310'720;  // 10 GiB
   uint32_t initial_segment_count = 16;
+  // If set, the volume is created only once the initial segments have been filled.
+  std::optional<RestoredVolume> restored_volume;
   // Counted from the arrival of the latest node.
   Duration creation_timeout = 30s;
   // Lease.requested_segment_count is honoured up to this.

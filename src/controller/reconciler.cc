@@ -120,7 +120,9 @@ absl::Status Reconciler::RunRound() {
   HEXAD_RETURN_IF_ERROR(RenewLeadership());
   HEXAD_RETURN_IF_ERROR(CommitMemberships(PlanMemberships()));
   if (std::optional<pb::VolumeRecord> volume = PlanNewVolume(state_, options_, environment_)) {
-    HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate({.volume_revision = 0, .new_volume = std::move(volume)}));
+    metadata::ControllerUpdate update{.volume_revision = 0, .new_volume = std::move(volume)};
+    if (options_.restored_volume) update.new_users = options_.restored_volume->users;
+    HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate(std::move(update)));
     spdlog::info("created the volume with {} segments", state_.GetSegments().size());
   }
   return AnnounceMemberships();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "controller/segment_health.h"
 #include "metadata/lost_copies.h"
 
 namespace hexad::controller {
@@ -77,6 +78,14 @@ std::optional<pb::Membership> ReplaceLostVoters(const PlanningContext& context, 
   return lost_voters.empty() ? std::nullopt : std::optional(std::move(membership));
 }
 
+// As for a commit, a write quorum suffices. The other voters that answer are awaited too, since they now fill fastest.
+bool IsFilled(const ClusterState& state, const Segment& segment, uint64_t lsn) {
+  const SegmentHealth health(state, segment);
+  const MemberSet filled = health.SelectMembers(
+      health.GetLiveMembers(), [lsn](const SegmentHealth::Member& member) { return member.status->scl() >= lsn; });
+  return segment.rule.IsWriteQuorum(filled) && filled == health.GetLiveMembers();
+}
+
 }  // namespace
 
 std::vector<pb::Membership> PlanInitialVoterReplacements(const PlanningContext& context) {
@@ -118,9 +127,16 @@ std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const C
     return std::nullopt;
   }
   pb::VolumeRecord volume;
-  volume.set_volume_id(environment.DrawRandom() | 1);
   volume.set_pages_per_segment(options.pages_per_segment);
   volume.set_stripe_width(options.initial_segment_count);
+  if (options.restored_volume) {
+    volume = options.restored_volume->record;
+    const auto is_filled = [&](const Segment& segment) {
+      return IsFilled(state, segment, volume.volume_epoch().cuts(0).last_lsn());
+    };
+    if (!std::ranges::all_of(state.GetSegments(), is_filled)) return std::nullopt;
+  }
+  volume.set_volume_id(environment.DrawRandom() | 1);
   return volume;
 }
 

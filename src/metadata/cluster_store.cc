@@ -212,6 +212,9 @@ absl::StatusOr<Revision> ClusterStore::ApplyControllerUpdate(const ControllerUpd
   if (update.new_volume) {
     HEXAD_CHECK(update.volume_revision == 0, "new_volume requires volume_revision 0");
     transaction.writes.push_back({kVolumeKey, update.new_volume->SerializeAsString()});
+    for (const pb::User& user : update.new_users) {
+      transaction.writes.push_back({kUserPrefix + user.name(), user.SerializeAsString()});
+    }
   }
   if (update.history) {
     transaction.writes.push_back({kHistoryKey, update.history->SerializeAsString()});

@@ -80,6 +80,8 @@ struct ControllerUpdate {
   // Where given, the volume record must be at this revision too; 0 requires that there is none.
   std::optional<Revision> volume_revision;
   std::optional<pb::VolumeRecord> new_volume;
+  // Only with `new_volume`. They replace the users of the same names.
+  std::vector<pb::User> new_users;
   std::vector<MembershipUpdate> memberships;
   std::map<std::string, pb::WalPosition> wal_positions;
   // Give it with `memberships`. The update becomes the newest change of its last term.

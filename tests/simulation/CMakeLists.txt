@@ -8,6 +8,7 @@ target_link_libraries(hexad_simulation PUBLIC hexad_runtime)
 hexad_add_test(simulator_test SOURCES simulator_test.cc LIBRARIES hexad_simulation)
 
 add_subdirectory(cluster)
+add_subdirectory(backup)
 add_subdirectory(model)
 add_subdirectory(proxy)
 

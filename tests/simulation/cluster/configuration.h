@@ -9,7 +9,7 @@
 #include "engine/engine.h"
 #include "metadata/cluster_store.h"
 #include "simulation/simulator.h"
-#include "storage/storage_options.h"
+#include "storage/storage_node.h"
 #include "volume/volume_options.h"
 
 namespace hexad::simulation {
@@ -52,6 +52,9 @@ struct ClusterConfiguration {
   WorkloadOptions workload;
   // If set, each server process runs this in place of an engine with the workload.
   std::function<engine::Engine&(Environment&, metadata::ClusterStore&, const volume::VolumeOptions&)> start_server;
+  // If set, each process of that kind calls these once: a node before its start, and a controller after it.
+  std::function<void(Environment&, storage::StorageNode&)> extend_node;
+  std::function<void(Environment&, metadata::ClusterStore&, const controller::ControllerOptions&)> extend_controller;
   // Compares frames and batched reads with a copy of the whole log, whose memory grows with every commit.
   bool has_shadow_log = false;
   // That an engine's read is delayed, and again that its reply is. Needs `has_shadow_log`.

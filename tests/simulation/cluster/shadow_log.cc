@@ -6,6 +6,7 @@
 #include "protocol/partial_page.h"
 #include "protocol/redo_operations.h"
 #include "runtime/check.h"
+#include "runtime/event_loop.h"
 
 namespace hexad::simulation {
 namespace {
@@ -45,6 +46,12 @@ void ShadowLog::AddTransaction(const RedoTransaction& transaction, Lsn first_lsn
     operations.remove_prefix(entry.operation_bytes);
     lsn = lsn + 1;
   }
+  append_times_[first_lsn + (transaction.GetEntries().size() - 1)] = EventLoop::GetCurrent()->GetClock().GetWallTime();
+}
+
+std::vector<PageId> ShadowLog::ListPages() const {
+  const auto pages = std::views::keys(records_);
+  return {pages.begin(), pages.end()};
 }
 
 void ShadowLog::ReadCuts() {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "absl/status/status.h"
 #include "metadata/cluster_store.h"
@@ -28,6 +29,9 @@ class ShadowLog {
 
   // The page as a server at `position` must see it: without the records that the cuts up to that epoch have voided.
   Version ComputePage(PageId page_id, Lsn position);
+  [[nodiscard]] std::vector<PageId> ListPages() const;
+  // When each transaction was appended, by its last LSN. Includes void ones.
+  [[nodiscard]] const std::map<Lsn, WallTime>& GetAppendTimes() const { return append_times_; }
 
  private:
   struct Record {
@@ -37,6 +41,7 @@ class ShadowLog {
 
   metadata::ClusterStore& store_;
   std::map<PageId, std::map<Lsn, Record>> records_;
+  std::map<Lsn, WallTime> append_times_;
   // The last LSN that each cut keeps, by the epoch that it opened.
   std::map<Epoch, Lsn> cuts_;
 };

@@ -71,6 +71,7 @@ void SimulatedCluster::RunNode(Environment& environment, const Machine& machine)
   metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
   storage::StorageNode node(environment, store, options);
   storage_nodes_[machine.name] = &node;
+  if (configuration_.extend_node) configuration_.extend_node(environment, node);
   if (const absl::Status status = node.Start(); !status.ok()) {
     environment.ExitProcess(GetMessage(status));
   }
@@ -87,6 +88,7 @@ void SimulatedCluster::RunController(Environment& environment, const Machine& ma
   if (const absl::Status status = controller.Start(); !status.ok()) {
     environment.ExitProcess(GetMessage(status));
   }
+  if (configuration_.extend_controller) configuration_.extend_controller(environment, store, options);
   SleepForever();
 }
 

@@ -29,6 +29,7 @@ class SimulatedCluster {
 
   Simulator& GetSimulator() { return simulator_; }
   Workload& GetWorkload() { return workload_; }
+  ShadowLog& GetShadowLog() { return shadow_log_; }
   [[nodiscard]] const ClusterConfiguration& GetConfiguration() const { return configuration_; }
   // Never suspends or fails.
   metadata::ClusterStore& GetStore() { return store_; }

@@ -1,0 +1,30 @@
+find_package(CURL 7.88 REQUIRED)
+
+hexad_add_library(backup
+  SOURCES
+    archive.cc
+    catalog.cc
+    cluster_view.cc
+    node_job.cc
+    node_service.cc
+    archiver/archiver.cc
+    archiver/garbage_collector.cc
+    archiver/log_encoder.cc
+    archiver/log_follower.cc
+    archiver/log_merger.cc
+    archiver/log_spool.cc
+    archiver/snapshot_scheduler.cc
+    format/backup_key.cc
+    format/sealed_object.cc
+    format/sorted_run.cc
+    restore/archive_verifier.cc
+    restore/restore_coordinator.cc
+    restore/restore_target.cc
+    restore/segment_replay.cc
+    store/directory_store.cc
+    store/s3_credentials.cc
+    store/s3_store.cc
+    store/store_location.cc
+  PROTOS archive.proto
+  LIBRARIES hexad_storage hexad_volume absl::strings absl::time OpenSSL::Crypto PkgConfig::LZ4)
+target_link_libraries(hexad_backup PRIVATE CURL::libcurl)

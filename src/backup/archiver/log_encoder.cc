@@ -1,0 +1,138 @@
+#include "backup/archiver/log_encoder.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "protocol/chunk.h"
+#include "protocol/encoding.h"
+#include "protocol/seal_time.h"
+#include "runtime/check.h"
+#include "runtime/fiber.h"
+
+namespace hexad::backup {
+namespace {
+
+// No volume has more. It bounds what a malformed chunk makes the encoder allocate.
+constexpr SegmentId kMaxSegmentCount = SegmentId{1} << 24;
+
+// A writer whose clock jumps ahead would otherwise give every later commit the same time, until then.
+constexpr auto kMaxClockLead = 1h;
+
+struct Point {
+  Lsn lsn;
+  std::optional<WallTime> seal_time;
+};
+
+struct DecodedLog {
+  // By segment, and then in LSN order.
+  std::vector<std::vector<RedoRecord>> records;
+  std::vector<Point> points;
+  std::deque<std::string> buffers;
+};
+
+absl::Status DecodePiece(const LogPiece& piece, Lsn archived_lsn, DecodedLog& log) {
+  const Lsn begin = std::max(piece.begin, archived_lsn);
+  if (piece.end.GetCounter() == 0) {
+    log.points.push_back({piece.end});
+    return absl::OkStatus();
+  }
+  uint64_t record_count = 0;
+  std::vector<RedoRecord> records;
+  for (std::string_view input = piece.chunks; !input.empty();) {
+    HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(input));
+    if (chunk.end <= begin) continue;
+    if (chunk.segment == kSealTimeSegment) {
+      if (!log.points.empty() && log.points.back().lsn == chunk.end)
+        log.points.back().seal_time = DecodeSealTime(chunk);
+      continue;
+    }
+    if (log.buffers.empty() || !log.buffers.back().empty()) log.buffers.emplace_back();
+    records.clear();
+    HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, log.buffers.back(), records));
+    for (const RedoRecord& record : records) {
+      if (record.page.segment >= kMaxSegmentCount) return absl::DataLossError("a record has an invalid segment");
+      if (record.page.segment >= log.records.size()) log.records.resize(record.page.segment + 1);
+      log.records[record.page.segment].push_back(record);
+      if (record.lsn == chunk.end && record.ends_transaction) log.points.push_back({record.lsn});
+    }
+    record_count += records.size();
+  }
+  if (begin + record_count == piece.end && !log.points.empty()) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kDataLoss, "{} records do not lead from LSN {} to {}", record_count, begin,
+                   piece.end);
+}
+
+}  // namespace
+
+absl::Status EncodeLogRun(const ArchiveStore& store, uint64_t log_number, std::span<const LogPiecePointer> pieces,
+                          const pb::LogPoint& head, WallTime now, ObjectContents& log_object) {
+  const Lsn archived_lsn = Lsn::FromValue(head.lsn());
+  DecodedLog log;
+  for (const LogPiecePointer& piece : pieces) {
+    HEXAD_RETURN_IF_ERROR(DecodePiece(*piece, archived_lsn, log));
+    Yield();
+  }
+  // The chunks that a new writer has taken from the storage nodes need not be in the order of their batches.
+  std::ranges::stable_sort(log.points, {}, &Point::lsn);
+  if (log.points.back().lsn != pieces.back()->end) {
+    return MakeError(absl::StatusCode::kDataLoss, "LSN {} does not end a transaction", pieces.back()->end);
+  }
+
+  pb::SortedRun run;
+  run.set_log_number(log_number);
+  run.set_id(log_object.header.id());
+  RunWriter writer(store, run, {});
+  pb::LogEntry& entry = *log_object.header.mutable_log_entry();
+  std::string value;
+  for (std::vector<RedoRecord>& records : log.records) {
+    std::ranges::sort(records, {}, [](const RedoRecord& record) { return std::pair(record.page.index, record.lsn); });
+    uint64_t segment_bytes = 0;
+    for (const RedoRecord& record : records) {
+      value.clear();
+      AppendFixed(record.page_version, value);
+      value += record.operations;
+      segment_bytes += value.size();
+      HEXAD_RETURN_IF_ERROR(writer.AddEntry({record.page, record.lsn, value}));
+    }
+    entry.add_segment_log_bytes(segment_bytes);
+  }
+
+  pb::LogRun& log_run = *entry.mutable_log_run();
+  log_run.set_begin_lsn(std::max(pieces.front()->begin, archived_lsn).GetValue());
+  int64_t time_us = head.time_us();
+  // The times of a gap must not map to what follows it.
+  if (log_run.begin_lsn() != head.lsn() && !log.points.front().seal_time) {
+    const auto sealed =
+        std::ranges::find_if(log.points, [](const Point& point) { return point.seal_time.has_value(); });
+    log.points.front().seal_time = sealed != log.points.end() ? *sealed->seal_time : now;
+  }
+  const WallTime max_time = now + kMaxClockLead;
+  for (const Point& point : log.points) {
+    time_us = point.seal_time ? std::max(time_us, std::min(*point.seal_time, max_time).time_since_epoch().count())
+                              : time_us + 1;
+    log_run.mutable_last()->set_lsn(point.lsn.GetValue());
+    log_run.mutable_last()->set_time_us(time_us);
+    if (!log_run.has_first()) *log_run.mutable_first() = log_run.last();
+    value.clear();
+    AppendFixed(time_us, value);
+    HEXAD_RETURN_IF_ERROR(writer.AddEntry({kPointPage, point.lsn, value}));
+  }
+  HEXAD_ASSIGN_OR_RETURN(*log_run.mutable_run(), writer.Finish(&log_object));
+  return absl::OkStatus();
+}
+
+std::optional<RedoRecord> DecodeRecordEntry(const RunEntry& entry) {
+  RedoRecord record{.lsn = entry.lsn, .page = entry.page, .operations = entry.value};
+  return ConsumeFixed(record.operations, record.page_version) ? std::optional(record) : std::nullopt;
+}
+
+std::optional<pb::LogPoint> DecodePointEntry(const RunEntry& entry) {
+  int64_t time_us = 0;
+  if (std::string_view value = entry.value; !ConsumeFixed(value, time_us)) return std::nullopt;
+  pb::LogPoint point;
+  point.set_lsn(entry.lsn.GetValue());
+  point.set_time_us(time_us);
+  return point;
+}
+
+}  // namespace hexad::backup

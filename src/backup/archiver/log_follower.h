@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "backup/archiver/log_spool.h"
+#include "backup/cluster_view.h"
+#include "rpc/rpc_client.h"
+#include "volume/replica/log_service.pb.h"
+
+namespace hexad::backup {
+
+// Fills the spool from a server's stream of durable redo, preferably that of a replica in its own site. It skips redo
+// only if no server that answers has it. It belongs to the loop that constructs it.
+class LogFollower {
+ public:
+  LogFollower(Environment& environment, const ArchiverOptions& options, const ClusterView& view, LogSpool& spool);
+
+  [[noreturn]] void Run();
+  // The backup has the log up to `lsn`.
+  void SkipTo(Lsn lsn) { archived_lsn_ = lsn; }
+  // The end of the newest piece, or where the stream has begun.
+  [[nodiscard]] Lsn GetPosition() const { return position_; }
+  // The newest position of any server, with its segments' LSNs. Suspends.
+  std::optional<pb::LogPosition> FetchSegmentLsns();
+  // Why it gets no redo. OK while it does.
+  [[nodiscard]] const absl::Status& GetStatus() const { return status_; }
+
+ private:
+  struct Source {
+    const LogServer* server;
+    pb::LogPosition position;
+  };
+
+  // The servers that answer, of the newest epoch only.
+  std::vector<Source> QueryServers(const pb::LogPositionRequest& request);
+  // Has the writer make a commit whenever there has been none for a write period.
+  [[noreturn]] void RequestCommitsForever();
+  void CrossKnownCuts();
+  absl::Status FollowServer();
+  absl::Status HandleFrame(std::string_view payload, std::string& incomplete_chunks);
+  void AppendPiece(Lsn end, std::string_view chunks);
+
+  Environment& environment_;
+  const ArchiverOptions& options_;
+  const ClusterView& view_;
+  LogSpool& spool_;
+  // One for each of `options_.servers`.
+  std::deque<RpcClient> clients_;
+  Lsn position_;
+  Lsn archived_lsn_;
+  TimePoint progress_time_;
+  // Since when servers have answered, and none has had the redo after `position_`.
+  std::optional<TimePoint> gap_time_;
+  absl::Status status_;
+};
+
+}  // namespace hexad::backup

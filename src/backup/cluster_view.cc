@@ -1,0 +1,32 @@
+#include "backup/cluster_view.h"
+
+#include "runtime/check.h"
+
+namespace hexad::backup {
+
+absl::Status ClusterView::Refresh(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(metadata::VolumeView view, reader_.ReadChanges(revision_, history_, deadline));
+  revision_ = view.revision;
+  history_ = std::move(view.history);
+  volume_ = std::move(view.volume);
+  for (pb::Membership& membership : view.memberships) {
+    const SegmentId segment = membership.segment();
+    if (segment >= memberships_.size()) memberships_.resize(size_t{segment} + 1);
+    memberships_[segment] = std::move(membership);
+  }
+  for (const pb::NodeRecord& node : view.nodes) node_addresses_[node.name()] = node.address();
+  return absl::OkStatus();
+}
+
+std::vector<ClusterView::Voter> ClusterView::ListFullVoters(SegmentId segment) const {
+  std::vector<Voter> voters;
+  if (segment >= memberships_.size()) return voters;
+  for (const pb::Copy& copy : memberships_[segment].voters()) {
+    const auto address = node_addresses_.find(copy.node());
+    if (!copy.log_only() && address != node_addresses_.end())
+      voters.push_back({copy.id(), copy.node(), address->second});
+  }
+  return voters;
+}
+
+}  // namespace hexad::backup

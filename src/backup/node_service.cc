@@ -1,0 +1,124 @@
+#include "backup/node_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "backup/format/sorted_run.h"
+#include "backup/node_job.h"
+#include "backup/restore/segment_replay.h"
+#include "runtime/fiber.h"
+#include "storage/pages/page_image.h"
+
+namespace hexad::backup {
+namespace {
+
+constexpr size_t kWorkerLoopCount = 2;
+constexpr RunFormat kSnapshotFormat{
+    .block_bytes = size_t{256} << 10, .part_bytes = size_t{16} << 20, .should_compress = false};
+
+absl::Status MakeAbandonedError() { return absl::CancelledError("the job has been abandoned"); }
+
+absl::StatusOr<ArchiveStore> OpenArchive(const std::optional<StoreAccess>& access, const std::string& directory) {
+  // The directory is part of a path, and its name shows the key.
+  uint64_t volume_id = 0;
+  std::from_chars(directory.data(), directory.data() + directory.size(), volume_id, 16);
+  if (access && directory == FormatArchiveDirectory(volume_id, access->key)) {
+    return ArchiveStore(*access->store, access->key, directory);
+  }
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "the node has no key for the backup {:?}. Copy its directory from `hexad init`, and restart it",
+                   directory);
+}
+
+// Stops an import between two batches.
+class AbandonableSource final : public storage::CopySource {
+ public:
+  AbandonableSource(CopySource& source, const std::atomic<bool>& is_abandoned)
+      : source_(source), is_abandoned_(is_abandoned) {}
+
+  absl::StatusOr<std::vector<std::string>> FetchImages() override {
+    if (is_abandoned_) return MakeAbandonedError();
+    return source_.FetchImages();
+  }
+
+ private:
+  CopySource& source_;
+  const std::atomic<bool>& is_abandoned_;
+};
+
+}  // namespace
+
+void NodeService::AddHandlers(RpcServer& server, storage::CopyExchange& copies) {
+  copies_ = &copies;
+  server.HandleStreams<pb::OpenSnapshotJob>([this](const pb::OpenSnapshotJob& job, Channel& channel) {
+    return ServeNodeJob(channel, [&](const std::atomic<bool>& is_abandoned, pb::JobReport& report) {
+      return RunOnWorkerLoop([&] { return UploadSnapshot(job, is_abandoned, report); });
+    });
+  });
+  server.HandleStreams<pb::OpenRestoreJob>([this](const pb::OpenRestoreJob& job, Channel& channel) {
+    return ServeNodeJob(channel, [&](const std::atomic<bool>& is_abandoned, pb::JobReport&) {
+      return RunOnWorkerLoop([&] { return RestoreCopy(job, is_abandoned); });
+    });
+  });
+}
+
+absl::Status NodeService::RunOnWorkerLoop(absl::FunctionRef<absl::Status()> work) {
+  job_slots_.Acquire();
+  const size_t index = job_count_++ % kWorkerLoopCount;
+  if (index == worker_loops_.size()) {
+    worker_loops_.push_back(&environment_.CreateEventLoop(fmt::format("backup-{}", index)));
+    environment_.PreferThroughput(*worker_loops_.back());
+  }
+  absl::Status status;
+  RunOnLoop(*worker_loops_[index], [&] { status = work(); });
+  job_slots_.Release();
+  return status;
+}
+
+absl::Status NodeService::UploadSnapshot(const pb::OpenSnapshotJob& job, const std::atomic<bool>& is_abandoned,
+                                         pb::JobReport& report) {
+  HEXAD_ASSIGN_OR_RETURN(const ArchiveStore store, OpenArchive(destination_, job.archive_directory()));
+  pb::SegmentVersion version;
+  version.set_segment(job.segment());
+  version.set_copy_id(job.copy_id());
+  version.set_snapshot_lsn(job.complete_lsn());
+  version.set_required_scl(job.required_scl());
+  RunWriter writer(store, job.run(), kSnapshotFormat);
+  Lsn newest_lsn;
+  std::string image;
+  for (PageId id{job.segment(), 0};;) {
+    if (is_abandoned) return MakeAbandonedError();
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, copies_->ExportPages(version, id.index));
+    if (pages.empty()) break;
+    for (const Page& page : pages) {
+      if (page.lsn.GetValue() > job.changed_after()) {
+        storage::EncodePageImage(id, page, image);
+        HEXAD_RETURN_IF_ERROR(writer.AddEntry({id, page.lsn, image}));
+        newest_lsn = std::max(newest_lsn, page.lsn);
+      }
+      ++id.index;
+    }
+  }
+  if (newest_lsn == Lsn()) return absl::OkStatus();
+  HEXAD_ASSIGN_OR_RETURN(*report.mutable_run(), writer.Finish());
+  report.mutable_run()->clear_part_first_segments();
+  report.set_newest_lsn(newest_lsn.GetValue());
+  return absl::OkStatus();
+}
+
+absl::Status NodeService::RestoreCopy(const pb::OpenRestoreJob& job, const std::atomic<bool>& is_abandoned) {
+  HEXAD_ASSIGN_OR_RETURN(const ArchiveStore store, OpenArchive(source_, job.archive_directory()));
+  const SegmentId segment = job.plan().snapshot().segment();
+  SegmentReplay replay(store, job.plan());
+  AbandonableSource source(replay, is_abandoned);
+  // The restored volume's first cut counts every segment like this (CreateRestoredVolume).
+  const ChainPoint base = ChainPoint::FromUncountedLsn(Lsn::FromValue(job.plan().target_lsn()));
+  HEXAD_RETURN_IF_ERROR(copies_->ImportPages(segment, job.copy_id(), base, source));
+  if (!replay.GetFirstRecordError().ok()) {
+    spdlog::warn("segment {} has an invalid page: {}", segment, GetMessage(replay.GetFirstRecordError()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace hexad::backup

@@ -1,0 +1,264 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "backup/format/object_names.h"
+#include "backup/restore_pin.h"
+#include "simulation/backup/archived_cluster.h"
+
+namespace hexad::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class ArchiverTest : public testing::Test {
+ protected:
+  ArchiverTest() {
+    configuration.server_count = 3;
+    configuration.node_counts = {3, 3, 3};
+    configuration.volume.replica_backlog_bytes = 1 << 20;
+  }
+
+  // Runs `script` once the backup has a restorable point.
+  void RunScript(const std::function<void()>& script) {
+    source.emplace(1, configuration, options, store);
+    source->Run([&] {
+      source->GetOperator().RequireCommit();
+      source->RequireCurrentBackup();
+      script();
+    });
+  }
+
+  size_t CountRanges() { return backup::ListRestorableRanges(source->OpenArchive().GetCatalog()).size(); }
+  SimulatedCluster& GetCluster() { return source->GetCluster(); }
+
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  backup::ArchiverOptions options = CreateSmallArchiverOptions();
+  SimulatedObjectStore store;
+  std::optional<ArchivedCluster> source;
+};
+
+TEST_F(ArchiverTest, HasNoGapThroughFailoversGrowthAndASiteOutage) {
+  configuration.controller.pages_per_segment = 16;
+  RunScript([&] {
+    const size_t initial_segment_count = configuration.controller.initial_segment_count;
+    for (const bool is_archiver : {false, true, false, true}) {
+      source->RunLoad(500ms);
+      Machine& machine = is_archiver ? *source->FindActiveArchiver() : *GetCluster().FindWriter();
+      machine.Kill();
+      source->GetOperator().RequireCommit();
+      source->RequireCurrentBackup();
+      machine.Restart();
+    }
+    source->RunLoad(500ms);
+    for (Machine* machine : GetCluster().ListMachinesInSite(source->FindActiveArchiver()->site)) machine->CutPower();
+    source->RunLoad(2s);
+    source->RequireCurrentBackup();
+    EXPECT_EQ(source->GetProbeCount("backup.gap"), 0);
+    EXPECT_GT(source->GetProbeCount("backup.runs_merged"), 0);
+    EXPECT_GT(source->OpenArchive().GetCatalog().segments_size(), initial_segment_count);
+    source->CheckRandomRestores(50);
+  });
+}
+
+TEST_F(ArchiverTest, MapsEachTimeToExactlyTheCommitsBeforeIt) {
+  RunScript([&] {
+    source->RunLoad(1s);
+    source->RequireCurrentBackup();
+    const int64_t start_us = backup::ListRestorableRanges(source->OpenArchive().GetCatalog()).front().first.time_us();
+    const std::map<Lsn, WallTime> append_times = GetCluster().GetShadowLog().GetAppendTimes();
+    size_t checked_count = 0;
+    for (const auto& [lsn, time] : append_times) {
+      const int64_t time_us = time.time_since_epoch().count() - 1;
+      if (time_us < start_us || ++checked_count > 30) continue;
+      EXPECT_LT(source->CheckRestore({.time_us = time_us}).value().spec.target().lsn(), lsn.GetValue());
+    }
+    EXPECT_GT(checked_count, 30);
+  });
+}
+
+TEST_F(ArchiverTest, KeepsTheLatestPointOfAnIdleVolumeRecent) {
+  RunScript([&] {
+    GetCluster().GetWorkload().SetWritesEnabled(false);
+    for (int count = 0; count < 50; ++count, Sleep(130ms)) {
+      const int64_t latest_time_us = source->GetStatus(*source->FindActiveArchiver()).latest_time_us;
+      EXPECT_LT((ArchivedCluster::GetWallTimeUs() - latest_time_us) * 1us, 3 * options.write_period);
+    }
+  });
+}
+
+TEST_F(ArchiverTest, BeginsOnAVolumeThatHasData) {
+  source.emplace(1, configuration, options, store);
+  source->SetArchiversEnabled(false);
+  source->Run([&] {
+    source->GetOperator().RequireCommit();
+    source->RunLoad(2s);
+    EXPECT_TRUE(store.objects.empty());
+    source->SetArchiversEnabled(true);
+    for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
+    source->RequireCurrentBackup();
+    source->CheckRandomRestores(3);
+  });
+}
+
+TEST_F(ArchiverTest, SpoolsDuringAnOutageOfTheStore) {
+  options.spool_memory_bytes = 16 << 10;
+  RunScript([&] {
+    store.options.is_available = false;
+    GetCluster().GetWorkload().GetCounters().max_commit_latency = {};
+    source->RunLoad(5s);
+    EXPECT_LT(GetCluster().GetWorkload().GetCounters().max_commit_latency, 100ms);
+    EXPECT_THAT(source->GetStatus(*GetCluster().GetControllers()[1]).problem, HasSubstr("does not answer"));
+    // Its successor must also have spooled.
+    source->FindActiveArchiver()->Restart();
+    store.options.is_available = true;
+    source->RequireCurrentBackup();
+    EXPECT_GT(source->GetProbeCount("backup.spooled_to_disk"), 0);
+    EXPECT_EQ(CountRanges(), 1);
+    source->CheckRandomRestores(5);
+  });
+}
+
+TEST_F(ArchiverTest, ReportsAndHealsAGapAfterAFullStore) {
+  configuration.volume.replica_backlog_bytes = 32 << 10;
+  options.spool_memory_bytes = 16 << 10;
+  options.spool_disk_bytes = 32 << 10;
+  RunScript([&] {
+    store.options.capacity_bytes = 0;
+    source->RunLoad(3s);
+    const int64_t lost_time_us = ArchivedCluster::GetWallTimeUs();
+    source->RunLoad(3s);
+    const backup::ArchiverStatus status = source->GetStatus(*source->FindActiveArchiver());
+    EXPECT_THAT(status.problem, HasSubstr("is full"));
+    EXPECT_LT(status.spool_bytes, 200 << 10);
+    store.options = {};
+    source->RequireCurrentBackup();
+    EXPECT_EQ(CountRanges(), 2);
+    EXPECT_EQ(source->GetStatus(*source->FindActiveArchiver()).gap_count, 1);
+    EXPECT_TRUE(absl::IsOutOfRange(source->CheckRestore({.time_us = lost_time_us}).status()));
+    source->CheckRandomRestores(5);
+  });
+}
+
+TEST_F(ArchiverTest, RefusesAStoreThatOverwrites) {
+  store.options.overwrites_objects = true;
+  source.emplace(1, configuration, options, store);
+  source->Run([&] {
+    const Machine& controller = *GetCluster().GetControllers().front();
+    EXPECT_TRUE(WaitUntil(
+        [&] { return source->GetStatus(controller).problem.find("If-None-Match") != std::string::npos; }, 10s));
+    EXPECT_EQ(source->OpenArchive().GetCatalog().log_number(), 0);
+  });
+}
+
+// Its next log object has been deleted meanwhile, so creating that again succeeds.
+TEST_F(ArchiverTest, ArchiverThatResumesAfterALongPauseForksAndDeletesNothing) {
+  options.max_collection_period = 500ms;
+  RunScript([&] {
+    for (const Duration delay : {0ms, 70ms, 140ms}) {
+      Sleep(delay);
+      Machine& paused = *source->FindActiveArchiver();
+      const std::string next_name = backup::FormatLogName(source->OpenArchive().GetCatalog().log_number() + 1);
+      paused.Suspend();
+      source->RunLoad(5s);
+      ASSERT_TRUE(absl::IsNotFound(source->OpenArchive().GetStore().OpenObject(next_name).status()));
+      paused.Resume();
+      source->RunLoad(3s);
+      EXPECT_FALSE(source->GetStatus(paused).is_active);
+      source->RequireCurrentBackup();
+      EXPECT_EQ(CountRanges(), 1);
+    }
+    source->CheckRandomRestores(10);
+  });
+}
+
+// Litestream 1084: a restore by time failed after retention had run. Neon 707: collection removed images that later
+// deltas needed.
+TEST_F(ArchiverTest, RetentionBoundsTheStoreAndKeepsEveryAdvertisedPoint) {
+  options.retention = 4s;
+  options.min_snapshot_log_bytes = UINT64_MAX;
+  RunScript([&] {
+    const int64_t start_us = ArchivedCluster::GetWallTimeUs();
+    source->RunLoad(8s);
+    const uint64_t size_bytes = store.CountBytes();
+    const uint64_t written_bytes = store.written_bytes;
+    for (int count = 0; count < 6; ++count) {
+      source->RunLoad(3s);
+      const backup::ArchiverStatus status = source->GetStatus(*source->FindActiveArchiver());
+      EXPECT_GE((status.latest_time_us - status.earliest_time_us) * 1us, options.retention);
+      EXPECT_TRUE(source->CheckRestore({.time_us = status.earliest_time_us + 3 * options.write_period / 1us}).ok());
+      EXPECT_LT(store.CountBytes(), 2 * size_bytes);
+    }
+    EXPECT_GT(store.written_bytes - written_bytes, 3 * size_bytes);
+    EXPECT_GT(source->GetProbeCount("backup.snapshot_incremental"), 0);
+    EXPECT_THAT(GetMessage(source->CheckRestore({.time_us = start_us}).status()),
+                HasSubstr("out of the backup's range"));
+  });
+}
+
+TEST_F(ArchiverTest, RetentionKeepsThePinnedTargetUntilThePinExpires) {
+  options.retention = 2s;
+  RunScript([&] {
+    const pb::LogPoint target = source->CheckRestore({}).value().spec.target();
+    const backup::RestorePin pin{target.time_us(), target.time_us() + 10'000'000};
+    ASSERT_TRUE(source->OpenArchive().GetStore().WriteObject(pin.FormatName(1), {}).ok());
+    const auto plan_segment = [&] {
+      return backup::PlanSegment(source->OpenArchive().GetCatalog(), 0, Lsn::FromValue(target.lsn())).status();
+    };
+    source->RunLoad(8s);
+    EXPECT_GT(source->OpenArchive().GetCatalog().horizon_us(), target.time_us());
+    EXPECT_TRUE(plan_segment().ok());
+    source->RunLoad(5s);
+    EXPECT_TRUE(absl::IsOutOfRange(plan_segment()));
+  });
+}
+
+// WAL-G 1723 and 177: incremental restores left zeroed pages, and a chain of two increments failed.
+TEST_F(ArchiverTest, ChainOfIncrementalSnapshotsRestoresEveryPage) {
+  configuration.volume.replica_backlog_bytes = 1 << 10;
+  configuration.workload.group_count = 40;
+  options.min_snapshot_log_bytes = UINT64_MAX;
+  RunScript([&] {
+    source->RunLoad(4s);
+    Workload& workload = GetCluster().GetWorkload();
+    const auto count_layers = [&] {
+      return source->OpenArchive().GetCatalog().segments(0).snapshots().rbegin()->layers_size();
+    };
+    for (int count = 0; count < 8 && count_layers() < 3; ++count) {
+      // Each restart of all servers without an archiver leaves a gap.
+      for (Machine* controller : GetCluster().GetControllers()) controller->Kill();
+      workload.SetWritesEnabled(true);
+      source->GetOperator().RequireCommit();
+      workload.SetWritesEnabled(false);
+      for (Machine* server : GetCluster().GetServers()) server->Restart();
+      for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
+      source->RequireCurrentBackup();
+    }
+    EXPECT_GE(count_layers(), 3);
+    source->CheckRandomRestores(3);
+  });
+}
+
+TEST_F(ArchiverTest, RestoresTheUsersOfTheTargetsTime) {
+  RunScript([&] {
+    pb::User user;
+    user.set_name("ada");
+    std::vector<int64_t> times_us;
+    for (int step = 0; step < 3; ++step) {
+      if (step == 1) {
+        ASSERT_TRUE(GetCluster().GetStore().CreateUser(user, kNoDeadline).ok());
+      } else if (step == 2) {
+        ASSERT_TRUE(GetCluster().GetStore().RemoveUser("ada", kNoDeadline).ok());
+      }
+      source->RunLoad(500ms);
+      times_us.push_back(ArchivedCluster::GetWallTimeUs());
+      source->RunLoad(500ms);
+    }
+    source->RequireCurrentBackup();
+    for (int step = 0; step < 3; ++step) {
+      EXPECT_EQ(source->CheckRestore({.time_us = times_us[step]}).value().spec.users_size(), step % 2);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation

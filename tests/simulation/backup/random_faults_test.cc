@@ -1,0 +1,121 @@
+// Archiving, retention and restore under the simulator's faults and the store's. HEXAD_BACKUP_SEEDS="FIRST COUNT"
+// selects other seeds.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <numeric>
+#include <sstream>
+
+#include "backup/restore/archive_verifier.h"
+#include "simulation/backup/restored_cluster.h"
+#include "simulation/cluster/faults/fault_schedule.h"
+
+namespace hexad::simulation {
+namespace {
+
+backup::ArchiverOptions DrawArchiverOptions(Random& random) {
+  backup::ArchiverOptions options = CreateSmallArchiverOptions();
+  options.retention = random.DrawChoice<Duration>({3s, 8s, 1h});
+  options.max_entry_bytes = random.DrawChoice({4 << 10, 1 << 20});
+  options.spool_memory_bytes = random.DrawChoice({16 << 10, 1 << 20});
+  options.spool_disk_bytes = random.DrawChoice({64 << 10, 16 << 20});
+  options.merge_fan_in = random.DrawInteger(2, 5);
+  options.min_snapshot_log_bytes = random.DrawChoice({8 << 10, 1 << 20});
+  options.max_layer_count = random.DrawChoice({2, 8});
+  options.max_collection_period = random.DrawChoice<Duration>({500ms, 2s});
+  return options;
+}
+
+void DisturbStore(Random& random, ObjectStoreOptions& options, uint64_t size_bytes) {
+  options = {};
+  options.is_available = random.DrawBoolean(0.8);
+  options.latency.max = random.DrawChoice<Duration>({5ms, 5ms, 300ms});
+  options.failure_probability = random.DrawChoice({0.0, 0.1});
+  options.lost_reply_probability = random.DrawChoice({0.0, 0.1});
+  options.late_creation_probability = random.DrawChoice({0.0, 0.1});
+  if (random.DrawBoolean(0.1)) options.capacity_bytes = size_bytes + (8 << 10);
+}
+
+ExpectedRestore RunSource(Random& random, SimulatedObjectStore& store) {
+  ArchivedCluster source(random.DrawBits(), DrawConfiguration(random), DrawArchiverOptions(random), store);
+  FaultContext context(source.GetCluster(), source.GetOperator());
+  FaultSchedule schedule(context);
+  bool has_store_faults = false;
+  ExpectedRestore restore;
+  source.Run([&] {
+    Spawn([&] {
+      for (;; Sleep(random.DrawDuration(100ms, 1s))) {
+        context.budget.ReleaseRepairedNodes();
+        if (has_store_faults) DisturbStore(random, store.options, store.CountBytes());
+      }
+    });
+    source.GetOperator().RequireCommit();
+    for (int round = 0; round < 2; ++round) {
+      has_store_faults = random.DrawBoolean(0.6);
+      schedule.InjectFaults(random.DrawDuration(1s, 4s));
+      context.EndFaults();
+      has_store_faults = false;
+      store.options = {};
+      source.GetOperator().RequireCommit();
+      source.RequireCurrentBackup();
+      source.CheckRandomRestores(4);
+    }
+    backup::Archive archive = source.OpenArchive();
+    const backup::VerificationResult result = backup::VerifyArchive(archive, [](const std::string&) {}).value();
+    HEXAD_CHECK(result.problems.empty(), "{}", fmt::join(result.problems, "; "));
+    restore = source.CheckRestore({}).value();
+  });
+  if (std::getenv("HEXAD_BACKUP_SEEDS") != nullptr) {
+    for (const auto& [name, count] : source.GetCluster().GetSimulator().GetProbeCounts()) {
+      if (name.starts_with("backup.")) fmt::print("probe {} {}\n", name, count);
+    }
+  }
+  return restore;
+}
+
+void RunRestore(Random& random, SimulatedObjectStore& store, ExpectedRestore expected) {
+  ClusterConfiguration configuration = DrawConfiguration(random);
+  for (size_t& node_count : configuration.node_counts) node_count = std::max<size_t>(node_count, 3);
+  RestoredCluster restored(random.DrawBits(), configuration, store, std::move(expected));
+  restored.Run([&] {
+    SimulatedCluster& cluster = restored.GetCluster();
+    // One wiped disk is within the fault model, also if the volume exists by then.
+    bool may_wipe = true;
+    for (int64_t count = random.DrawInteger(0, 8); count > 0; --count) {
+      DisturbStore(random, store.options, UINT32_MAX);
+      Sleep(random.DrawDuration({}, 300ms));
+      Machine& machine = *random.DrawElement(cluster.GetMachines());
+      random.DrawBoolean() ? machine.Kill() : machine.CutPower();
+      if (random.DrawBoolean(0.2) && std::exchange(may_wipe, false)) machine.GetDisk().Wipe();
+      Sleep(random.DrawDuration({}, 300ms));
+      machine.Restart();
+    }
+    store.options = {};
+    restored.RequirePages();
+  });
+}
+
+std::vector<uint64_t> ListSeeds() {
+  const char* range = std::getenv("HEXAD_BACKUP_SEEDS");
+  uint64_t first_seed = 0;
+  size_t seed_count = 0;
+  std::istringstream(range != nullptr ? range : "1 20") >> first_seed >> seed_count;
+  std::vector<uint64_t> seeds(seed_count);
+  std::iota(seeds.begin(), seeds.end(), first_seed);
+  return seeds;
+}
+
+class BackupUnderFaults : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(BackupUnderFaults, RestoresAPrefixOfTheLog) {
+  Random random(GetParam());
+  SimulatedObjectStore store(random.DrawBits());
+  ExpectedRestore expected = RunSource(random, store);
+  EXPECT_FALSE(expected.pages.empty());
+  RunRestore(random, store, std::move(expected));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BackupUnderFaults, testing::ValuesIn(ListSeeds()), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace hexad::simulation
