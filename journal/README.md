@@ -255,6 +255,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The status page was green while a copy's lag was unknown](bugs/page_is_green_while_lag_is_unknown.md)
 - [The status page is green while an added node has never started](bugs/page_is_green_without_added_node.md)
 - [The status page hid failures and showed figures that were not measured](bugs/page_is_green_without_spare_processes.md)
+- [A resumed controller showed its old state as green](bugs/resumed_controller_shows_old_state.md)
 - [`verify --resume` printed OK although the run had found a damaged page](bugs/resumed_verification_loses_damage_report.md)
 - [Status promised a writer within seconds while claims were delayed](bugs/status_hides_claim_delay.md)
 - [Status named running etcd members and exhausted copies wrongly, and no alert showed a crash loop](bugs/status_misreports_members_and_copies.md)
@@ -337,7 +338,9 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Commands from two copies of `admin/` can end etcd's majority](bugs/member_replace_from_two_admin_copies_stops_etcd.md)
 - [etcd was never founded if members were added before the first start](bugs/members_added_before_first_start_block_founding.md)
 - [An etcd leader behind an MTU fault blocked the failover](bugs/mtu_fault_at_etcd_leader_prevents_failover.md)
+- [A member whose log etcd refused exited at every start](bugs/oversized_etcd_frame_is_not_damage.md)
 - [An etcd member with a new peer port never caught up after a long stop](bugs/peer_port_change_after_downtime.md)
+- [One stalled or unresolvable etcd member kept another from rejoining](bugs/rejoin_depends_on_every_member.md)
 - [An etcd member never served if its marker directory was removed while it waited for a majority](bugs/removed_marker_disables_waiting_member.md)
 - [Every etcd member exited when its marker directory was removed](bugs/removed_marker_stops_etcd.md)
 - [After a restore of etcd, the target of an abandoned move stops the listed server](bugs/restored_etcd_forgets_reverted_move.md)
@@ -345,5 +348,6 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An etcd member with a revoked certificate kept its vote](bugs/revoked_member_keeps_voting.md)
 - [A rolling change of etcd's `port` cut every running process off from etcd](bugs/rolling_etcd_port_change.md)
 - [Outdated records of etcd's members cut processes off, and readmitted a replaced member](bugs/stale_member_records.md)
+- [An etcd member with a stalled disk counted as healthy, and kept the others from starting](bugs/stalled_etcd_member_blocks_restart.md)
 - [Two failing rejoins made `hexad member replace` time out](bugs/two_failing_rejoins_block_member_replace.md)
 - [An etcd member voted with a shortened log](bugs/zeroed_etcd_log_header_loses_commit.md)

@@ -14,6 +14,7 @@ hexad_add_library(controller
     learner_space.cc
     membership_change.cc
     node_monitor.cc
+    pause_detector.cc
     placement.cc
     reconciler.cc
     segment_health.cc

@@ -387,6 +387,26 @@ std::string DescribeUnknownState(const pb::ClusterStatus& status) {
   return "";
 }
 
+// A reply that waited in a socket during a pause is as old as its request.
+bool IsStale(const StatusSources& sources) {
+  return std::min(sources.leadership.GetReadStartTime(), sources.server_monitor.GetPollStartTime()) <
+             sources.resume_time ||
+         std::ranges::any_of(
+             sources.state.GetNodes(),
+             [&](const auto& entry) {
+               return entry.second.IsUp() && entry.second.status_request_time < sources.resume_time;
+             });
+}
+
+void MarkStale(pb::ClusterStatus& status) {
+  status.set_is_stale(true);
+  status.set_unknown_reason(
+      fmt::format("{} has been paused, and has not polled the cluster again yet", status.controller()));
+  status.set_write_refusal(status.unknown_reason());
+  status.clear_writer();
+  status.clear_active_controller();
+}
+
 }  // namespace
 
 pb::ClusterStatus BuildStorageStatus(const ClusterState& state, const pb::ClusterStatusRequest& request,
@@ -412,10 +432,12 @@ pb::ClusterStatus BuildClusterStatus(const StatusSources& sources, const pb::Clu
   }
   AddServers(sources.server_monitor, request, now, status);
   status.set_write_refusal(DescribeWriteRefusal(sources.server_monitor, status));
+  if (IsStale(sources)) MarkStale(status);
   return status;
 }
 
 void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
+  if (status.is_stale()) return;
   sink.AddGauge("hexad_controller_etcd_reachable", "1 if the last read of etcd succeeded.",
                 status.etcd_error().empty());
   sink.AddGauge("hexad_controller_writes_possible", "1 if a writer accepts writes.", status.write_refusal().empty());

@@ -13,6 +13,8 @@ struct StatusSources {
   const ClusterState& state;
   const Leadership& leadership;
   const ServerMonitor& server_monitor;
+  // See PauseDetector. What was observed before it is stale.
+  TimePoint resume_time = TimePoint::min();
 };
 
 // Fills in only the volume, its nodes and its segments.

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "controller/cluster_status.h"
+#include "controller/pause_detector.h"
 #include "controller/reconciler.h"
 #include "controller/status_page.h"
 #include "rpc/rpc_server.h"
@@ -51,6 +52,7 @@ class Controller::Components {
     HEXAD_RETURN_IF_ERROR(status);
     Spawn(loop, [this] { reconciler_.Run(); });
     Spawn(loop, [this] { server_monitor_.Run(); });
+    Spawn(loop, [this] { pause_detector_.Run(); });
     environment_.GetMetrics().AddCollector(
         [this, &loop](MetricSink& sink) { RunOnLoop(loop, [&] { ExportMetrics(sink); }); });
     return absl::OkStatus();
@@ -84,7 +86,8 @@ class Controller::Components {
   }
 
   pb::ClusterStatus GetStatus(const pb::ClusterStatusRequest& request) {
-    pb::ClusterStatus status = BuildClusterStatus({options_, state_, leadership_, server_monitor_}, request, GetTime());
+    pb::ClusterStatus status = BuildClusterStatus(
+        {options_, state_, leadership_, server_monitor_, pause_detector_.GetResumeTime()}, request, GetTime());
     status.set_recent_crash_count(recent_crash_count_);
     const std::scoped_lock lock(peers_mutex_);
     status.mutable_unhealthy_peers()->Add(unhealthy_peers_.begin(), unhealthy_peers_.end());
@@ -107,6 +110,7 @@ class Controller::Components {
   NodeMonitor node_monitor_;
   ServerMonitor server_monitor_;
   Reconciler reconciler_;
+  PauseDetector pause_detector_{options_.server_poll_period};
   RpcServer rpc_server_;
   std::mutex peers_mutex_;
   std::vector<std::string> unhealthy_peers_;

@@ -35,7 +35,9 @@ pb::ControllerRecord::Reachability ComputeReachability(const ClusterState& state
 absl::Status Leadership::ReadState() {
   // A controller that stops updating lets another one, which may see more, take over.
   is_active_ = is_active_ && MayUpdate();
+  const TimePoint start_time = GetTime();
   const absl::Status status = ReadRecords();
+  read_start_time_ = start_time;
   if (!status.ok() && status.code() != read_status_.code()) {
     spdlog::warn("cannot read etcd: {}", GetMessage(status));
   }

@@ -30,8 +30,9 @@ class Leadership {
   [[nodiscard]] bool IsActive() const { return is_active_; }
   [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
   [[nodiscard]] const std::string& GetActiveName() const { return view_.controller.name(); }
-  // The result of the last ReadState.
+  // The result of the last ReadState that has returned, and when that one began.
   [[nodiscard]] const absl::Status& GetReadStatus() const { return read_status_; }
+  [[nodiscard]] TimePoint GetReadStartTime() const { return read_start_time_; }
 
  private:
   absl::Status ReadRecords();
@@ -62,6 +63,7 @@ class Leadership {
   // When the last update began. A pause may have delayed its reply.
   TimePoint update_start_time_;
   TimePoint last_commit_time_;
+  TimePoint read_start_time_ = TimePoint::min();
   absl::Status read_status_ = absl::UnavailableError("etcd has not been read yet");
 };
 

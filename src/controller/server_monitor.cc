@@ -17,6 +17,7 @@ void ServerMonitor::Run() {
   while (true) {
     const TimePoint start_time = GetTime();
     PollServers();
+    poll_start_time_ = start_time;
     if (const Server* writer = FindWriter()) state_.RecordWriterStatus(*writer->status, writer->status_time);
     state_.SetRecoveryWaiting(FindWriter() == nullptr && std::ranges::any_of(servers_, [](const Server& server) {
                                 return server.status && server.status->role() == pb::ServerStatus::RECOVERING &&

@@ -39,6 +39,8 @@ class ServerMonitor {
   [[nodiscard]] bool RefreshWriter(metadata::Revision revision);
 
   [[nodiscard]] const std::vector<Server>& GetServers() const { return servers_; }
+  // When the last completed poll of all servers began.
+  [[nodiscard]] TimePoint GetPollStartTime() const { return poll_start_time_; }
   // The server that reports the writer role in the current volume epoch, or null.
   [[nodiscard]] const Server* FindWriter() const;
   // Oldest first.
@@ -53,6 +55,7 @@ class ServerMonitor {
   ClusterState& state_;
   const ControllerOptions& options_;
   std::vector<Server> servers_;
+  TimePoint poll_start_time_ = TimePoint::min();
   std::map<std::string, RpcClient> clients_;
   // As of the last sample.
   std::optional<Server> sampled_writer_;

@@ -102,7 +102,8 @@ std::vector<EtcdMember> DecodeMembers(const Json& reply) {
     members.push_back({.id = GetInteger(member, "ID"),
                        .name = member.value("name", ""),
                        .peer_urls = GetArray(member, "peerURLs").get<std::vector<std::string>>(),
-                       .client_urls = GetArray(member, "clientURLs").get<std::vector<std::string>>()});
+                       .client_urls = GetArray(member, "clientURLs").get<std::vector<std::string>>(),
+                       .cluster_id = GetInteger(reply.at("header"), "cluster_id")});
   }
   return members;
 }

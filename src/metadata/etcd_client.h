@@ -45,6 +45,7 @@ struct EtcdMember {
   std::string name;
   std::vector<std::string> peer_urls;
   std::vector<std::string> client_urls;
+  uint64_t cluster_id = 0;
 };
 
 // A KeyValueStore on etcd's v3 JSON gateway, over mutual TLS. Thread-safe; every method suspends.
@@ -58,7 +59,7 @@ class EtcdClient final : public KeyValueStore {
   absl::StatusOr<KeyValueResult> Execute(const KeyValueTransaction& transaction, TimePoint deadline) override;
 
   absl::StatusOr<std::vector<EtcdMember>> ListMembers(TimePoint deadline);
-  // Returns all members, the new one included. Start it with --initial-cluster-state=existing.
+  // Returns all members, the new one included.
   absl::StatusOr<std::vector<EtcdMember>> AddMember(const std::string& peer_url, TimePoint deadline);
   absl::Status RemoveMember(uint64_t member_id, TimePoint deadline);
   absl::Status UpdateMember(uint64_t member_id, const std::string& peer_url, TimePoint deadline);

@@ -303,7 +303,7 @@ def test_failed_first_starts_can_be_repeated(create_stopped_cluster, tmp_path, f
 
 
 def test_failed_join_is_repeated(create_stopped_cluster, tmp_path):
-    """etcd exits with status 1 if a peer gives it an old member list, or with 0 if that has its former identity."""
+    """Also after status 0, with which etcd reports that its identity has been removed."""
     cluster = create_stopped_cluster(f"""
         [[ $1 == --version ]] || for status in 0 1; do rm {tmp_path}/exit_$status && exit $status; done 2>/dev/null""")
     cluster.bring_up()

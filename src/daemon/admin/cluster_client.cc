@@ -30,7 +30,7 @@ bool IsAuthoritative(const pb::ClusterStatus& status) {
 
 auto RankStatus(const pb::ClusterStatus& status) {
   const auto live_node_count = std::ranges::count(status.nodes(), "up", &pb::ClusterStatus::Node::state);
-  return std::tuple(status.etcd_error().empty(), IsAuthoritative(status), live_node_count);
+  return std::tuple(!status.is_stale(), status.etcd_error().empty(), IsAuthoritative(status), live_node_count);
 }
 
 }  // namespace

@@ -13,6 +13,8 @@
 namespace hexad {
 namespace {
 
+constexpr const char* kStatusPath = "/v3/maintenance/status";
+constexpr const char* kMemberListPath = "/v3/cluster/member/list";
 // Paces the retries of hundreds of clients while etcd is down, and is too short to make one hedge.
 constexpr Duration kRefusalDelay = 100ms;
 constexpr Duration kRevocationPollPeriod = 10ms;
@@ -69,9 +71,8 @@ absl::Status EtcdClientPort::ListenForMetrics(const std::string& address, Metric
 }
 
 absl::StatusOr<bool> EtcdClientPort::FetchHasLeader(TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(
-      const HttpResponse response,
-      etcd_client_.SendRequest({"POST", "/v3/maintenance/status", "application/json", "{}"}, deadline));
+  HEXAD_ASSIGN_OR_RETURN(const HttpResponse response,
+                         etcd_client_.SendRequest({"POST", kStatusPath, "application/json", "{}"}, deadline));
   const nlohmann::json reply = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
   if (response.status_code != 200 || !reply.is_object()) return absl::UnavailableError("etcd reports no status");
   is_serving_ = true;
@@ -82,6 +83,15 @@ absl::StatusOr<bool> EtcdClientPort::FetchHasLeader(TimePoint deadline) {
   }
   // The gateway omits fields whose value is zero.
   return reply.contains("leader");
+}
+
+absl::Status EtcdClientPort::ConfirmLeader(TimePoint deadline) {
+  // A linearizable read of the key "/".
+  const absl::StatusOr<HttpResponse> response =
+      etcd_client_.SendRequest({"POST", "/v3/kv/range", "application/json", R"({"key":"Lw=="})"}, deadline);
+  if (response.ok() && response->status_code == 200) return absl::OkStatus();
+  return absl::UnavailableError(
+      "the member completes no linearizable read: it has no majority, or its disk has stalled");
 }
 
 HttpResponse EtcdClientPort::HandleRequest(const HttpRequest& request) {
@@ -119,8 +129,14 @@ absl::StatusOr<HttpResponse> EtcdClientPort::ServeRequest(const HttpRequest& req
     return IsReadyFor(kind) ? ServeRequest(request)
                             : absl::UnavailableError("the member has not joined the cluster yet");
   }
-  absl::StatusOr<HttpResponse> response = etcd_client_.SendRequest(
-      {request.method, request.target, "application/json", std::move(body)}, GetTime() + kForwardTimeout);
+  const TimePoint deadline = GetTime() + kForwardTimeout;
+  // etcd answers these from its own state, however old. Such a reply would also make a client prefer this member.
+  if (request.target == kStatusPath || request.target == kMemberListPath) {
+    if (!FetchHasLeader(deadline).value_or(false)) return absl::UnavailableError("the member has no leader");
+    HEXAD_RETURN_IF_ERROR(ConfirmLeader(deadline));
+  }
+  absl::StatusOr<HttpResponse> response =
+      etcd_client_.SendRequest({request.method, request.target, "application/json", std::move(body)}, deadline);
   if (!response.ok()) return absl::UnavailableError(response.status().message());
   return response;
 }

@@ -27,8 +27,10 @@ class EtcdClientPort {
   absl::Status ListenForMetrics(const std::string& address, MetricRegistry& metrics);
 
   // Asks the member's own etcd, which answers only once it has committed a write in this run. Requests are refused
-  // until the first answer, and after MarkStopped. Suspends.
+  // until the first answer, and after MarkStopped. An etcd with a stalled disk keeps naming its last leader. Suspends.
   absl::StatusOr<bool> FetchHasLeader(TimePoint deadline);
+  // OK if the member's own etcd has applied all that was committed before the call. Suspends.
+  absl::Status ConfirmLeader(TimePoint deadline);
   // When FetchHasLeader last saw etcd's commit index change.
   [[nodiscard]] TimePoint GetLastCommitTime() const { return last_commit_time_; }
   [[nodiscard]] bool IsServing() const { return is_serving_; }

@@ -17,7 +17,7 @@ inline constexpr std::string_view kEtcdSocketName = "client:0";
 std::string GetEtcdPeerUrl(const ProcessConfig& member);
 
 struct EtcdLaunch {
-  // The entries of --initial-cluster, as "NAME=PEER_URL". A member that has data ignores both.
+  // The entries of --initial-cluster, as "NAME=PEER_URL". Only a founder, which has no log, reads them.
   std::vector<std::string> initial_cluster;
   bool is_new_cluster = false;
   // Refuses peers whose certificate is not an etcd member's.

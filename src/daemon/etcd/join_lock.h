@@ -1,7 +1,5 @@
-// Makes etcd members that have lost their data rejoin one at a time.
-//
-// While it starts, etcd 3.4 asks every member for its version, with no timeout, and exits if the member list has
-// changed since its flags were computed. So two members that join together can deadlock.
+// Makes etcd members that have lost their data rejoin one at a time, because concurrent removals would lower the
+// majority below the one that the start rule assumes.
 #pragma once
 
 #include <functional>

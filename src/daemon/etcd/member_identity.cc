@@ -10,17 +10,12 @@
 #include "daemon/etcd/etcd_process.h"
 #include "daemon/etcd/join_lock.h"
 #include "daemon/etcd/member_records.h"
-#include "daemon/etcd/member_survey.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 
 namespace hexad {
 namespace {
-
-constexpr Duration kSurveyTimeout = 1s;
-// A member that has just joined is replaying the log.
-constexpr Duration kCatchUpTimeout = 5s;
 
 using Peers = std::vector<metadata::EtcdMember>;
 
@@ -40,7 +35,6 @@ Peers ListIdentities(const ProcessConfig& member, Peers peers) {
 
 absl::StatusOr<Roster> LoadRoster(metadata::EtcdClient& etcd) {
   Roster roster;
-  // The list of peers is local to the member that answers. That member catches up for this read.
   HEXAD_ASSIGN_OR_RETURN(roster.records, LoadMemberRecords(etcd, GetTime() + kMemberRequestTimeout));
   HEXAD_ASSIGN_OR_RETURN(roster.peers, etcd.ListMembers(GetTime() + kMemberRequestTimeout));
   return roster;
@@ -172,19 +166,6 @@ absl::StatusOr<Peers> PlanRemovals(const Roster& roster, const ClusterConfig& co
   return peers;
 }
 
-// A starting member takes its identity from the first member that answers, which may not have applied the change yet.
-// A linearizable read returns only once its member has. One that does not answer here will not be asked either.
-void WaitUntilMembersAreCurrent(Environment& environment, const ClusterConfig& config) {
-  ProcessList members;
-  for (const pb::EtcdMemberState& state : MemberSurvey(environment.GetNetwork(), config).FetchStates(kSurveyTimeout)) {
-    if (state.phase() >= pb::EtcdMemberState::ADMITTED) members.push_back(config.FindProcess(state.name()));
-  }
-  RunConcurrently(members.size(), members.size(), [&](size_t index) {
-    metadata::EtcdClient etcd(environment, {.endpoints = {{members[index]->GetAddress(), members[index]->site}}});
-    etcd.Execute({.reads = {{.key = "/"}}}, GetTime() + kCatchUpTimeout).IgnoreError();
-  });
-}
-
 }  // namespace
 
 std::vector<metadata::EtcdMember> ListUnlistedVoters(const ClusterConfig& config, Peers peers) {
@@ -237,10 +218,9 @@ absl::Status RegisterEtcdAddresses(metadata::EtcdClient& etcd, const ProcessConf
   return etcd.UpdateMember(member_id, own_url, GetTime() + kMemberRequestTimeout);
 }
 
-absl::StatusOr<std::vector<std::string>> ReplaceEtcdIdentity(Environment& environment, metadata::EtcdClient& etcd,
-                                                             const ClusterConfig& config, const ProcessConfig& member,
-                                                             uint64_t member_id,
-                                                             const std::function<void()>& retire_log) {
+absl::StatusOr<metadata::EtcdMember> ReplaceEtcdIdentity(metadata::EtcdClient& etcd, const ClusterConfig& config,
+                                                         const ProcessConfig& member, uint64_t member_id,
+                                                         const std::function<void()>& retire_log) {
   // Also before the lock, which a refused member would otherwise take again at each of its restarts.
   HEXAD_RETURN_IF_ERROR(LoadRosterForJoin(etcd, config, member, member_id).status());
   const std::string own_url = GetEtcdPeerUrl(member);
@@ -254,15 +234,9 @@ absl::StatusOr<std::vector<std::string>> ReplaceEtcdIdentity(Environment& enviro
   for (const metadata::EtcdMember& peer : identities)
     HEXAD_RETURN_IF_ERROR(RemoveVoter(etcd, config, member, peer.id, roster));
   HEXAD_ASSIGN_OR_RETURN(const auto peers, etcd.AddMember(own_url, GetTime() + kMemberRequestTimeout));
-  std::vector<std::string> entries;
-  for (const metadata::EtcdMember& peer : peers) {
-    // etcd matches the other members by URL, so any unique name serves for them.
-    for (const std::string& url : peer.peer_urls) {
-      entries.push_back(fmt::format("{}={}", url == own_url ? member.name : std::to_string(peer.id), url));
-    }
-  }
-  WaitUntilMembersAreCurrent(environment, config);
-  return entries;
+  const auto identity = std::ranges::find(peers, std::vector{own_url}, &metadata::EtcdMember::peer_urls);
+  if (identity != peers.end()) return *identity;
+  return MakeError(absl::StatusCode::kAborted, "etcd does not list the identity that it has added for {}", own_url);
 }
 
 }  // namespace hexad

@@ -8,7 +8,6 @@
 #include "config/cluster_config.h"
 #include "daemon/etcd/join_lock.h"
 #include "metadata/etcd_client.h"
-#include "runtime/environment.h"
 
 namespace hexad {
 
@@ -32,14 +31,13 @@ absl::Status AssignEtcdName(metadata::EtcdClient& etcd, const ClusterConfig& con
 // For a member that runs as `member_id`: brings its record and etcd's own list up to date with its addresses.
 absl::Status RegisterEtcdAddresses(metadata::EtcdClient& etcd, const ProcessConfig& member, uint64_t member_id);
 
-// Removes the identity, adds a new one, and returns the entries of --initial-cluster. Calls `retire_log` first, once a
+// Removes the identity, and adds and returns a new one. Calls `retire_log` first, once a
 // majority without `member` has committed a write, which proves that they hold all that its log is needed for.
 // `member_id` is the identity in that log, or 0. Throws CommandError, and changes nothing, if `member` has been
 // replaced.
-absl::StatusOr<std::vector<std::string>> ReplaceEtcdIdentity(Environment& environment, metadata::EtcdClient& etcd,
-                                                             const ClusterConfig& config, const ProcessConfig& member,
-                                                             uint64_t member_id,
-                                                             const std::function<void()>& retire_log);
+absl::StatusOr<metadata::EtcdMember> ReplaceEtcdIdentity(metadata::EtcdClient& etcd, const ClusterConfig& config,
+                                                         const ProcessConfig& member, uint64_t member_id,
+                                                         const std::function<void()>& retire_log);
 
 // Those of `peers` that are no member of `config`. They raise the majority.
 std::vector<metadata::EtcdMember> ListUnlistedVoters(const ClusterConfig& config,

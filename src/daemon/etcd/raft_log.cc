@@ -24,7 +24,8 @@ constexpr size_t kHeaderBytes = 8;
 constexpr int kPaddingShift = 56;
 constexpr uint64_t kPaddingFlag = 0x80;
 constexpr size_t kSectorBytes = 512;
-constexpr size_t kMaxRecordBytes = size_t{64} << 20;
+// etcd 3.4.23 refuses to start with a longer frame, even a torn one. --max-request-bytes keeps every entry below it.
+constexpr size_t kMaxFrameBytes = (size_t{10} << 20) - 1;
 
 // etcd's own test for an interrupted write: the part of `frame` in some sector is all zeros.
 bool IsTornFrame(std::string_view frame, uint64_t offset) {
@@ -40,7 +41,22 @@ bool IsTornFrame(std::string_view frame, uint64_t offset) {
 // The sizes of the record and of the record with its padding.
 std::pair<size_t, size_t> DecodeHeader(uint64_t header) {
   const size_t record_bytes = header & ((uint64_t{1} << kPaddingShift) - 1);
-  return {record_bytes, record_bytes + (header >> kPaddingShift) % kHeaderBytes};
+  const uint64_t top_byte = header >> kPaddingShift;
+  return {record_bytes, record_bytes + ((top_byte & kPaddingFlag) != 0 ? top_byte % kHeaderBytes : 0)};
+}
+
+// Appends a frame to `output`, and advances the running `checksum`.
+void AppendFrame(Record::Type type, const std::string& data, uint32_t& checksum, std::string& output) {
+  checksum = ComputeChecksum(data, checksum);
+  Record record;
+  record.set_type(type);
+  record.set_checksum(checksum);
+  if (!data.empty()) record.set_data(data);
+  const std::string record_bytes = record.SerializeAsString();
+  const uint64_t padding_bytes = -record_bytes.size() % kHeaderBytes;
+  AppendFixed<uint64_t>(record_bytes.size() | (padding_bytes > 0 ? (kPaddingFlag | padding_bytes) << kPaddingShift : 0),
+                        output);
+  output.append(record_bytes).append(padding_bytes, '\0');
 }
 
 // True if `input` starts with records whose checksums form a chain, and that prove a completed sync: etcd writes a
@@ -52,7 +68,7 @@ bool StartsWithSyncedBatch(std::string_view input) {
   for (uint64_t header = 0; ConsumeFixed(input, header) && header != 0;) {
     const auto [record_bytes, frame_bytes] = DecodeHeader(header);
     Record record;
-    if (record_bytes > kMaxRecordBytes || frame_bytes > input.size() ||
+    if (frame_bytes > kMaxFrameBytes || frame_bytes > input.size() ||
         !record.ParseFromArray(input.data(), static_cast<int>(record_bytes)) || !record.has_type() ||
         (checksum && record.checksum() != ComputeChecksum(record.data(), *checksum))) {
       return false;
@@ -73,13 +89,6 @@ std::string ReadFileIdentity(const Path& path) {
   return fmt::format("{}.{}.{}", attributes.stx_ino, attributes.stx_btime.tv_sec, attributes.stx_btime.tv_nsec);
 }
 
-template <typename Message>
-Message ParseData(const Record& record) {
-  Message message;
-  if (!message.ParseFromString(record.data())) throw CommandError("etcd's log has a record in an unknown format");
-  return message;
-}
-
 }  // namespace
 
 std::string ReadBytes(const FileDescriptor& file, const Path& path, uint64_t offset, size_t byte_count) {
@@ -93,6 +102,31 @@ std::string ReadBytes(const FileDescriptor& file, const Path& path, uint64_t off
   }
   bytes.resize(size);
   return bytes;
+}
+
+void CreateEmptyRaftLog(const Path& data_directory, uint64_t cluster_id, uint64_t member_id) {
+  pb::etcd::Metadata metadata;
+  metadata.set_member_id(member_id);
+  metadata.set_cluster_id(cluster_id);
+  pb::etcd::Snapshot snapshot;
+  snapshot.set_index(0);
+  snapshot.set_term(0);
+  std::string frames;
+  uint32_t checksum = 0;
+  AppendFrame(Record::CHECKSUM, "", checksum, frames);
+  AppendFrame(Record::METADATA, metadata.SerializeAsString(), checksum, frames);
+  AppendFrame(Record::SNAPSHOT, snapshot.SerializeAsString(), checksum, frames);
+
+  const Path member_directory = data_directory / "member";
+  const Path temporary_directory = member_directory / "wal.tmp";
+  fs::create_directories(temporary_directory);
+  for (const Path& directory : {member_directory, temporary_directory})
+    fs::permissions(directory, fs::perms::owner_all);
+  WriteFile(temporary_directory / "0000000000000000-0000000000000000.wal", frames, kSecretFileMode);
+  fs::rename(temporary_directory, member_directory / "wal");
+  for (const Path& directory : {member_directory, data_directory}) {
+    ThrowIfError(SyncDirectoryAt(directory), "create etcd's log");
+  }
 }
 
 std::vector<std::string> RaftLog::ListFileNames() const {
@@ -166,7 +200,7 @@ absl::Status RaftLog::ReadRecordsOfFile() {
     uint64_t header = 0;
     if (std::string_view input = header_bytes; !ConsumeFixed(input, header) || header == 0) return absl::OkStatus();
     const auto [record_bytes, frame_bytes] = DecodeHeader(header);
-    if (record_bytes > kMaxRecordBytes) break;
+    if (frame_bytes > kMaxFrameBytes) break;
     const std::string frame = ReadBytes(file, path, offset_ + kHeaderBytes, frame_bytes);
     if (frame.size() < frame_bytes) return absl::OkStatus();
     if (!ApplyRecord(std::string_view(frame).substr(0, record_bytes))) {
@@ -186,23 +220,30 @@ bool RaftLog::ApplyRecord(std::string_view frame) {
   if (record.type() == Record::CHECKSUM && verifies_file_chain_ && checksum_ != 0 && record.checksum() != checksum_) {
     return false;
   }
-  checksum_ = record.checksum();
+  // The checksum does not cover the type, so the data may be that of another type.
   if (record.type() == Record::METADATA) {
-    member_id_ = ParseData<pb::etcd::Metadata>(record).member_id();
+    pb::etcd::Metadata metadata;
+    if (!metadata.ParseFromString(record.data()) || (member_id_ != 0 && metadata.member_id() != member_id_))
+      return false;
+    member_id_ = metadata.member_id();
   } else if (record.type() == Record::ENTRY) {
+    pb::etcd::Entry entry;
+    if (!entry.ParseFromString(record.data())) return false;
     // An entry replaces those with its index or a higher one.
-    const auto entry = ParseData<pb::etcd::Entry>(record);
     if (entry.index() > last_entry_.second + 1) last_skipped_index_ = entry.index() - 1;
     last_entry_ = {entry.term(), entry.index()};
   } else if (record.type() == Record::HARD_STATE) {
-    const auto state = ParseData<pb::etcd::HardState>(record);
+    pb::etcd::HardState state;
+    if (!state.ParseFromString(record.data())) return false;
     term_ = state.term();
     commit_index_ = state.commit_index();
   } else if (record.type() == Record::SNAPSHOT) {
-    const auto snapshot = ParseData<pb::etcd::Snapshot>(record);
+    pb::etcd::Snapshot snapshot;
+    if (!snapshot.ParseFromString(record.data())) return false;
     pending_snapshot_ = {snapshot.term(), snapshot.index()};
     snapshots_.push_back(pending_snapshot_);
   }
+  checksum_ = record.checksum();
   // etcd ignores a snapshot until a hard state has committed it.
   if (pending_snapshot_.second <= commit_index_) last_snapshot_ = std::max(last_snapshot_, pending_snapshot_);
   return true;
@@ -226,17 +267,9 @@ void RaftLog::RaiseTerm(uint64_t term) {
   pb::etcd::HardState state;
   state.set_term(term);
   state.set_commit_index(commit_index_);
-  Record record;
-  record.set_type(Record::HARD_STATE);
-  record.set_data(state.SerializeAsString());
-  record.set_checksum(ComputeChecksum(record.data(), checksum_));
-
-  const std::string record_bytes = record.SerializeAsString();
-  const uint64_t padding_bytes = -record_bytes.size() % kHeaderBytes;
   std::string frame;
-  AppendFixed<uint64_t>(record_bytes.size() | (padding_bytes > 0 ? (kPaddingFlag | padding_bytes) << kPaddingShift : 0),
-                        frame);
-  frame.append(record_bytes).append(padding_bytes, '\0');
+  uint32_t checksum = checksum_;
+  AppendFrame(Record::HARD_STATE, state.SerializeAsString(), checksum, frame);
 
   // The truncation drops a torn record, as etcd's own repair would. It is synced first, so that the new record never
   // precedes the remains of one.

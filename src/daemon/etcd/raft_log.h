@@ -17,6 +17,10 @@ namespace hexad {
 // Returns fewer than `byte_count` bytes only at the end of `file`. Throws after an I/O error, naming `path`.
 std::string ReadBytes(const FileDescriptor& file, const Path& path, uint64_t offset, size_t byte_count);
 
+// Durably creates a log without entries, from which etcd starts as the member `member_id` of the cluster `cluster_id`.
+// `data_directory` is etcd's --data-dir, and must have no log. Blocks, and throws CommandError.
+void CreateEmptyRaftLog(const Path& data_directory, uint64_t cluster_id, uint64_t member_id);
+
 // Every method blocks, and throws CommandError after an I/O error. Not thread-safe.
 class RaftLog {
  public:

@@ -16,11 +16,13 @@ auto GetRank(const State& state) {
 }
 
 // A member that already votes takes a slot whatever its log is, or a majority of old logs could form around it.
-bool HasVotingSlot(const EtcdTopology& topology, MemberStates states, const State& own) {
+// The rule is safe for any replies that are a read quorum, so each reply beyond one may be ignored. That adds a slot,
+// without which a voter whose etcd has stalled would block the start, although a stopped one does not.
+bool HasVotingSlot(const EtcdTopology& topology, MemberStates states, const SurveyCounts& counts, const State& own) {
   const size_t taken_count = std::ranges::count_if(states, [&own](const State& other) {
     return other.phase() == State::WAITING ? GetRank(other) > GetRank(own) : other.phase() != State::LOST;
   });
-  return taken_count < topology.GetMajority();
+  return taken_count < topology.GetMajority() + counts.log_count - counts.required_log_count;
 }
 
 StartDecision DecideWithLeader(MemberStates states, const State& own) {
@@ -28,7 +30,7 @@ StartDecision DecideWithLeader(MemberStates states, const State& own) {
   for (const State& other : states) {
     if (own.phase() == State::LOST || std::ranges::count(other.waiting_run_ids(), own.run_id()) == 0) continue;
     if (other.phase() == State::VERIFIED) return {Action::kResume, other.admission_term()};
-    decision = {Action::kWait};
+    decision = {Action::kAwaitResume};
   }
   return decision;
 }
@@ -51,8 +53,8 @@ SurveyCounts CountSurvey(const EtcdTopology& topology, MemberStates states) {
 
 StartDecision DecideStart(const EtcdTopology& topology, MemberStates states, const State& own) {
   if (std::ranges::any_of(states, &State::has_leader)) return DecideWithLeader(states, own);
-  if (own.phase() == State::LOST || !CountSurvey(topology, states).IsReadQuorum() ||
-      !HasVotingSlot(topology, states, own)) {
+  const SurveyCounts counts = CountSurvey(topology, states);
+  if (own.phase() == State::LOST || !counts.IsReadQuorum() || !HasVotingSlot(topology, states, counts, own)) {
     return {Action::kWait};
   }
   return {Action::kAdmit, std::ranges::max_element(states, {}, &State::term)->term() + kAdmissionTermMargin};

@@ -44,6 +44,8 @@ struct StartDecision {
     kAdmit,
     // Start as VERIFIED, after raising the term to `term`: a later term than any that it has forgotten has committed.
     kResume,
+    // kResume follows once an admitted member has committed a write. kRejoin is safe too, but slower.
+    kAwaitResume,
     // Have the others replace its identity, and start with an empty log.
     kRejoin,
   };

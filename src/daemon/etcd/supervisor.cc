@@ -37,6 +37,8 @@ constexpr Duration kSurveyTimeout = 2s;
 constexpr Duration kSurveyPeriod = 50ms;
 // A member that replies within this time of the others keeps its identity, which is faster than replacing it.
 constexpr Duration kLastMemberTimeout = 1s;
+// An admitted member that has committed nothing this long after the others have a leader is taken to have stalled.
+constexpr Duration kResumeTimeout = 5s;
 // Bounds the delay of a verified member's start by a silent peer.
 constexpr Duration kCertificateSurveyTimeout = 250ms;
 constexpr Duration kRevocationPeriod = 500ms;
@@ -138,13 +140,16 @@ class Supervisor {
   // Returns only if a new identity may help.
   void HandleExit(int wait_status) const {
     if (is_stopping_ || (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM)) EndProcess(EXIT_SUCCESS);
-    // A joining etcd takes the member list from any peer, and exits if that one is still replaying its log.
-    if (join_attempt_count_ > 0 && join_attempt_count_ < kMaxJoinAttemptCount) {
+    if (join_attempt_count_ >= kMaxJoinAttemptCount) {
+      throw CommandError("etcd {}, in each of {} attempts to join", DescribeWaitStatus(wait_status),
+                         join_attempt_count_);
+    }
+    if (join_attempt_count_ > 0) {
       return spdlog::warn("etcd {} before {} had joined; trying again", DescribeWaitStatus(wait_status), member_.name);
     }
     // A lost member lowers the number of logs that the start rule requires, so a failure alone must not count as a
     // loss.
-    if (wait_status != 0 && join_attempt_count_ == 0 && log_.HasState()) {
+    if (wait_status != 0 && log_.HasState()) {
       if (const absl::Status status = CheckEtcdData(data_directory_, minor_version_); !status.ok()) {
         return spdlog::error("etcd {}, and {}, so {} counts as lost", DescribeWaitStatus(wait_status),
                              GetMessage(status), member_.name);
@@ -274,6 +279,10 @@ class Supervisor {
       return LogWait(GetTime() < start_time_ + kSurveyTimeout ? "" : DescribeMemberWait(config_, states));
     }
     if (decision.action == Action::kAdmit) return TryAdmission(states, decision.term);
+    if (decision.action == Action::kAwaitResume) {
+      first_resume_wait_time_ = std::min(first_resume_wait_time_, GetTime());
+      if (GetTime() < first_resume_wait_time_ + kResumeTimeout) return std::nullopt;
+    }
 
     if (state_.has_certificate_without_kind() && std::ranges::any_of(states, &State::checks_peer_kind)) {
       return LogWait(
@@ -315,12 +324,15 @@ class Supervisor {
 
   std::optional<EtcdLaunch> TryRejoining() {
     LogWait("it rejoins etcd with a new identity");
-    auto entries = ReplaceEtcdIdentity(environment_, client_.GetEtcd(), config_, member_, log_.GetMemberId(),
-                                       [this] { RetireLog(); });
-    if (!entries.ok()) return LogWait("cannot rejoin etcd yet: " + std::string(GetMessage(entries.status())));
+    const auto identity =
+        ReplaceEtcdIdentity(client_.GetEtcd(), config_, member_, log_.GetMemberId(), [this] { RetireLog(); });
+    if (!identity.ok()) return LogWait("cannot rejoin etcd yet: " + std::string(GetMessage(identity.status())));
+    // Without a log, etcd would take its identity from the first peer that answers, however far that one is behind,
+    // and would resolve the host name of every member. With one, it needs only the leader's messages.
+    CreateEmptyRaftLog(data_directory_, identity->cluster_id, identity->id);
     state_.set_phase(State::VERIFIED);
     ++join_attempt_count_;
-    return EtcdLaunch{.initial_cluster = *std::move(entries)};
+    return EtcdLaunch{.initial_cluster = ListConfiguredEtcdPeers(config_)};
   }
 
   // The files stay until the next time, in case the fault model was exceeded.
@@ -454,7 +466,6 @@ class Supervisor {
   [[noreturn]] void PollEtcdStatus() {
     while (true) {
       const absl::StatusOr<bool> has_leader = client_port_.FetchHasLeader(GetTime() + kSurveyTimeout);
-      state_.set_has_leader(has_leader.value_or(false));
       // With the write in its raised term, a majority has stored all that was committed before.
       if (has_leader.ok() && state_.phase() == State::ADMITTED) {
         state_.set_phase(State::VERIFIED);
@@ -464,6 +475,7 @@ class Supervisor {
         join_attempt_count_ = 0;
         FollowLog();
       }
+      state_.set_has_leader(has_leader.value_or(false) && client_port_.ConfirmLeader(GetTime() + kSurveyTimeout).ok());
       Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
     }
   }
@@ -520,6 +532,7 @@ class Supervisor {
   State state_;
   const TimePoint start_time_ = GetTime();
   TimePoint first_admission_time_ = kNoDeadline;
+  TimePoint first_resume_wait_time_ = kNoDeadline;
   TimePoint first_founding_time_ = kNoDeadline;
   std::string logged_reason_;
   std::string saved_marker_;

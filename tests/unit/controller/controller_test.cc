@@ -81,6 +81,24 @@ TEST(ControllerTest, FinishesInterruptedCreationAfterDisksAreLost) {
   }
 }
 
+TEST(ControllerTest, ReportsNothingAsCurrentThatItObservedBeforeAPause) {
+  for (const Duration pause_duration : {Duration(1100ms), Duration(30s)}) {
+    FakeCluster cluster(2, 4);
+    cluster.Start();
+    const char site = cluster.GetActiveSite();
+    cluster.GetController(site).Pause();
+    for (const char* name : {"a1", "b1", "c1"}) cluster.GetNode(name).machine->CutPower();
+    cluster.RunFor(pause_duration);
+    cluster.GetController(site).Resume();
+    pb::ClusterStatus status = cluster.RequestStatus(site);
+    EXPECT_NE(status.unknown_reason(), "");
+    EXPECT_EQ(status.active_controller(), "");
+    ASSERT_TRUE(cluster.RunUntil([&] { return !(status = cluster.RequestStatus(site)).is_stale(); }, 3s));
+    EXPECT_EQ(status.unknown_reason(), "");
+    EXPECT_LE(status.min_live_copies(), 3);
+  }
+}
+
 TEST(ControllerTest, GrowsVolumeWithSiteDown) {
   FakeCluster cluster(2, 4);
   cluster.Start();

@@ -258,13 +258,25 @@ TEST(StartRuleTest, KeepsIdentityOnlyIfItWaitedBeforeTheLeadersTerm) {
 
   states[1].add_waiting_run_ids(states[0].run_id());
   states[1].set_admission_term(50);
-  EXPECT_EQ(decide().action, Action::kWait) << "nothing is known to have committed in the raised term";
+  EXPECT_EQ(decide().action, Action::kAwaitResume) << "nothing is known to have committed in the raised term";
   states[1].set_phase(State::VERIFIED);
   EXPECT_EQ(decide().action, Action::kResume);
   EXPECT_EQ(decide().term, 50);
 
   states[0].set_run_id(1);
   EXPECT_EQ(decide().action, Action::kRejoin) << "it may have voted in the raised term before this run";
+}
+
+TEST(StartRuleTest, MajorityStartsBesideOneVoterThatRepliesButHasStalled) {
+  for (size_t voter_count = 0; voter_count <= 5; ++voter_count) {
+    std::vector phases(9, State::WAITING);
+    std::fill_n(phases.begin(), voter_count, State::VERIFIED);
+    const std::vector<State> states = CreateStates(phases);
+    const size_t admitted_count = std::ranges::count_if(std::span(states).subspan(voter_count), [&](const State& own) {
+      return DecideStart({9, 3}, states, own).action == Action::kAdmit;
+    });
+    EXPECT_EQ(voter_count + admitted_count, 6);
+  }
 }
 
 TEST(StartRuleTest, MemberThatRepliesIsNotLost) {
