@@ -79,6 +79,17 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} holds {{ $value }} pages to which a committed redo record did not apply."}
 
+      - alert: HexadBackupBehind
+        # Each controller reports what it has last read from the store.
+        expr: min(hexad_backup_age_seconds) > 60
+        labels: {severity: critical}
+        annotations: {summary: "The latest restorable point is {{ $value | humanizeDuration }} old."}
+
+      - alert: HexadBackupGap
+        expr: max(hexad_backup_gaps) > max(hexad_backup_gaps offset 1h)
+        labels: {severity: warning}
+        annotations: {summary: "A recent period cannot be restored. `hexad backup status` shows which."}
+
       - alert: HexadCertificateExpiring
         expr: hexad_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
-
 #include "backup/format/sorted_run.h"
 #include "backup/node_job.h"
 #include "backup/restore/segment_replay.h"
@@ -20,12 +18,7 @@ constexpr RunFormat kSnapshotFormat{
 absl::Status MakeAbandonedError() { return absl::CancelledError("the job has been abandoned"); }
 
 absl::StatusOr<ArchiveStore> OpenArchive(const std::optional<StoreAccess>& access, const std::string& directory) {
-  // The directory is part of a path, and its name shows the key.
-  uint64_t volume_id = 0;
-  std::from_chars(directory.data(), directory.data() + directory.size(), volume_id, 16);
-  if (access && directory == FormatArchiveDirectory(volume_id, access->key)) {
-    return ArchiveStore(*access->store, access->key, directory);
-  }
+  if (access && IsArchiveOfKey(directory, access->key)) return ArchiveStore(*access->store, access->key, directory);
   return MakeError(absl::StatusCode::kFailedPrecondition,
                    "the node has no key for the backup {:?}. Copy its directory from `hexad init`, and restart it",
                    directory);

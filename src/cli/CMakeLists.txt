@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 hexad_add_library(cli
   SOURCES
+    backup_commands.cc
     bench_command.cc
     cluster_commands.cc
     commands.cc

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "cli/commands.h"
+#include "config/backup_files.h"
 #include "config/certificate_history.h"
 #include "daemon/access_control.h"
 #include "daemon/admin/layout_check.h"
@@ -174,8 +175,32 @@ void ReissueRevokedCertificates(const ClusterDirectory& cluster) {
   }
 }
 
-void InitializeCluster(const ClusterDirectory& cluster) {
+// The store need not be reachable from this host, so a failure is a warning.
+void PrepareBackup(const ClusterDirectory& cluster, const std::optional<ClusterConfig>& previous_config) {
+  const std::optional<BackupConfig>& backup = cluster.GetConfig().backup;
+  if (!backup) {
+    return fmt::print(
+        stderr, "warning: the cluster has no backup, so nothing can undo a mistaken DELETE. Add a [backup] table\n");
+  }
+  if (previous_config && previous_config->backup && previous_config->backup->location.url == backup->location.url)
+    return;
+  fmt::print("Keep a copy of {} elsewhere: the backup cannot be read without it.\n",
+             cluster.GetAdminDirectory().GetBackupKeyFile().string());
+  try {
+    CreateStoreDirectory(backup->location.url);
+  } catch (const CommandError& error) {
+    fmt::print(stderr, "warning: {}\n", error.what());
+  }
+}
+
+void InitializeCluster(const ClusterDirectory& cluster, const RestoreRequest& restore) {
   cluster.CheckClock();
+  const Path directory = cluster.GetFile().parent_path();
+  const backup::StoreLocation store_settings = cluster.GetConfig().backup.value_or(BackupConfig()).location;
+  if (const auto spec = PrepareRestore(directory, restore, ResolveCredentialsFile(directory, store_settings))) {
+    SaveRestore(directory, *spec);
+  }
+  const std::optional<ClusterConfig> previous_config = cluster.LoadGeneratedConfig();
   cluster.RepairAdminCredentials();
   if (NeedsLayoutCheck(cluster)) RunClientAction(cluster, CheckLayout);
   const auto moved_histories = ReadMovedHistories(cluster);
@@ -187,6 +212,7 @@ void InitializeCluster(const ClusterDirectory& cluster) {
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
     fmt::print(stderr, "warning: {}\n", warning);
   }
+  PrepareBackup(initialized_cluster, previous_config);
   fmt::print("Copy each directory in {} to its host, and run the command there:\n",
              cluster.GetFile().parent_path().string());
   for (const ProcessConfig& process : cluster.GetConfig().processes) {
@@ -388,9 +414,12 @@ void AddDsnCommand(CLI::App& parent) {
 }
 
 void AddClusterCommands(CLI::App& app) {
-  AcceptPositionalLocation(AddClusterCommand(
+  const auto restore = std::make_shared<RestoreRequest>();
+  CLI::App& init = AddClusterCommand(
       app, "init", "Generate certificates, passwords and a directory for each process from a cluster file",
-      InitializeCluster));
+      [restore](const ClusterDirectory& cluster) { InitializeCluster(cluster, *restore); });
+  AcceptPositionalLocation(init);
+  AddRestoreOptions(init, *restore);
   AddDsnCommand(app);
   AddStatusCommand(app);
   AcceptPositionalLocation(AddVerifyCommand(app));

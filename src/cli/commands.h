@@ -8,6 +8,7 @@
 #include <string>
 
 #include "config/cluster_directory.h"
+#include "daemon/admin/backup_setup.h"
 #include "daemon/admin/cluster_client.h"
 
 namespace hexad::cli {
@@ -21,6 +22,9 @@ void AddNodeCommands(CLI::App& app);
 void AddDeclareLostCommand(CLI::App& node_group);
 void AddMemberCommands(CLI::App& app);
 void AddUserCommands(CLI::App& app);
+void AddBackupCommands(CLI::App& app);
+// Adds --restore-from and its companions, and returns it. `request` outlives the command.
+CLI::Option* AddRestoreOptions(CLI::App& command, RestoreRequest& request);
 void AddLocalCommands(CLI::App& app);
 void AddDsnCommand(CLI::App& parent);
 

@@ -113,6 +113,9 @@ void AddUpCommand(CLI::App& group) {
       ->check(CLI::Range(1024, 65'535));
   up.add_flag("--netns", options->use_namespaces, "Give each site a network namespace, for `partition`; needs root");
   up.add_flag("--no-servers", options->omit_servers, "Leave the volume to another engine, built on the library");
+  up.add_option("--backup", options->backup_url, "Back up continuously to file:///PATH or s3://BUCKET/PREFIX")
+      ->type_name("URL");
+  AddRestoreOptions(up, options->restore)->excludes("--segment-size")->excludes("--segments");
   up.add_option("--set", options->settings, "Set a key of the cluster file, such as storage.redo_memory=64MiB")
       ->type_name("TABLE.KEY=VALUE");
   up.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the writer [300]")

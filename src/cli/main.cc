@@ -30,6 +30,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddNodeCommands(app);
   AddMemberCommands(app);
   AddUserCommands(app);
+  AddBackupCommands(app);
   AddBenchCommand(app);
   AddDaemonCommands(app);
   try {

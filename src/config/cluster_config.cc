@@ -34,6 +34,21 @@ void ReadVolumeTable(TableReader volume, ClusterConfig& config) {
   volume.RejectUnknownKeys();
 }
 
+void ReadBackupTable(TableReader table, ClusterConfig& config) {
+  if (!table.HasTable()) return;
+  auto& [location, archiver] = config.backup.emplace();
+  table.ReadString("url", location.url);
+  table.ReadString("endpoint", location.endpoint);
+  table.ReadString("region", location.region);
+  table.ReadString("credentials_file", location.credentials_file);
+  table.ReadDuration("retention", archiver.retention, 10s);
+  table.ReadSize("spool_size", archiver.spool_disk_bytes, 0);
+  table.RejectUnknownKeys();
+  if (const absl::Status status = backup::ParseStoreUrl(location.url).status(); !status.ok()) {
+    table.RejectKey("url", GetMessage(status));
+  }
+}
+
 void ReadLocalTable(TableReader local, ClusterConfig& config) {
   config.is_local = local.HasTable();
   int subnet_index = -1;
@@ -126,6 +141,10 @@ const ProcessConfig& ClusterConfig::GetProcess(ProcessKind kind, std::string_vie
   return *process;
 }
 
+HolderKind ClusterConfig::GetCertificateKind(const ProcessConfig& process) const {
+  return backup && process.kind == ProcessKind::kController ? HolderKind::kArchiver : GetHolderKind(process.kind);
+}
+
 std::vector<std::string> ClusterConfig::ListSites() const {
   std::set<std::string> sites;
   for (const ProcessConfig& process : processes) {
@@ -155,6 +174,7 @@ ClusterConfig ParseClusterConfig(const toml::table& document, const MachineResou
   ReadFormatVersion(root);
   root.ReadString("process", config.own_name);
   ReadVolumeTable(root.ReadTable("volume"), config);
+  ReadBackupTable(root.ReadTable("backup"), config);
   ReadLocalTable(root.ReadTable("local"), config);
 
   TableReader defaults = root.ReadTable("defaults");

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "backup/backup_options.h"
+#include "backup/store/store_location.h"
 #include "controller/controller_options.h"
 #include "proxy/proxy_options.h"
 #include "runtime/host/files.h"
@@ -72,17 +74,27 @@ struct ProcessConfig {
 
 using ProcessList = std::vector<const ProcessConfig*>;
 
+struct BackupConfig {
+  // Its `credentials_file` is on the host of `hexad init`, and relative to the cluster file.
+  backup::StoreLocation location;
+  // Names of processes are filled in when a controller starts.
+  backup::ArchiverOptions archiver;
+};
+
 struct ClusterConfig {
   // In the file's order.
   [[nodiscard]] ProcessList ListProcesses(ProcessKind kind) const;
   [[nodiscard]] const ProcessConfig* FindProcess(std::string_view name) const;
   // Throws unless there is such a process.
   [[nodiscard]] const ProcessConfig& GetProcess(ProcessKind kind, std::string_view name) const;
+  // The kind that the process's certificate must have.
+  [[nodiscard]] HolderKind GetCertificateKind(const ProcessConfig& process) const;
   // Sorted. A proxy only names a site, so it adds none.
   [[nodiscard]] std::vector<std::string> ListSites() const;
 
   uint64_t segment_bytes = uint64_t{10} << 30;
   uint32_t initial_segment_count = 0;
+  std::optional<BackupConfig> backup;
   // True if `hexad local` manages the processes.
   bool is_local = false;
   // Selects the subnet of a local cluster whose sites have network namespaces.

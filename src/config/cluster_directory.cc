@@ -13,6 +13,7 @@
 #include <set>
 #include <tuple>
 
+#include "config/backup_files.h"
 #include "config/certificate_history.h"
 #include "runtime/certificates.h"
 #include "runtime/host/command_error.h"
@@ -284,6 +285,7 @@ void ClusterDirectory::CheckAuthorityCertificate() const {
 void ClusterDirectory::CheckSecrets() const {
   CheckAuthorityCertificate();
   CheckPasswordFiles(admin_, GetPasswordFile());
+  CheckBackupSecrets(*this);
 }
 
 void ClusterDirectory::CheckAuthorityKey() const {
@@ -319,7 +321,7 @@ void ClusterDirectory::CheckRequiredSecrets() const {
   CheckClock();
   const std::string authority_pem = ReadFile(admin_.GetCaFile());
   const auto has_credentials = [&](const ProcessConfig& process) {
-    return HasSuitableCertificate(GetProcessDirectory(process), authority_pem, GetHolderKind(process.kind),
+    return HasSuitableCertificate(GetProcessDirectory(process), authority_pem, config_.GetCertificateKind(process),
                                   process.host);
   };
   if (!HasAdminCredentials() || !std::ranges::all_of(config_.processes, has_credentials)) CheckAuthorityKey();
@@ -352,6 +354,7 @@ void ClusterDirectory::Initialize() const {
   CheckSecrets();
   CheckClock();
   if (CheckPasswordFiles(admin_, GetPasswordFile())) WriteFile(GetPasswordCheckMarker(admin_), "");
+  CreateBackupKey(*this);
   if (!HasAdminCredentials()) IssueCredentials(nullptr);
   ForEachProcessInParallel(config_, [this](const ProcessConfig& process) { InitializeProcess(process); });
 }
@@ -374,9 +377,10 @@ void ClusterDirectory::InitializeProcess(const ProcessConfig& process) const {
   WriteFile(directory.GetConfigFile(), FormatProcessFile(process));
   const std::string authority_pem = ReadFile(admin_.GetCaFile());
   WriteFile(directory.GetCaFile(), authority_pem);
-  if (!HasSuitableCertificate(directory, authority_pem, GetHolderKind(process.kind), process.host)) {
+  if (!HasSuitableCertificate(directory, authority_pem, config_.GetCertificateKind(process), process.host)) {
     IssueCredentials(&process);
   }
+  UpdateBackupFiles(*this, process);
   if (process.kind == ProcessKind::kController) {
     WriteFile(directory.GetStatusPasswordFile(), ReadFile(admin_.GetStatusPasswordFile()), kSecretFileMode);
     WriteFile(directory.GetInitialVerifierFile(), server::CreateScramVerifier(ReadFirstLine(GetPasswordFile())) + "\n",
@@ -389,7 +393,7 @@ void ClusterDirectory::IssueCredentials(const ProcessConfig* process, std::chron
   const Credentials credentials = GetValueOrThrow(
       process == nullptr
           ? IssueCertificate(authority, std::string(kOperatorName), {}, validity, HolderKind::kOperator)
-          : IssueCertificate(authority, process->name, {process->host}, validity, GetHolderKind(process->kind)),
+          : IssueCertificate(authority, process->name, {process->host}, validity, config_.GetCertificateKind(*process)),
       "issue a certificate");
   if (!IsSignedBy(credentials.certificate_pem, authority.certificate_pem)) {
     throw CommandError("{} is damaged: restore it from a backup", GetAuthorityFile().string());

@@ -18,6 +18,10 @@ struct ProcessDirectory {
   // Controllers only: the SCRAM verifier of the first user, and the password of the status page.
   [[nodiscard]] Path GetInitialVerifierFile() const { return path / "initial_verifier"; }
   [[nodiscard]] Path GetStatusPasswordFile() const { return path / "status_password"; }
+  // Controllers and storage nodes only, and the first two also in admin/. See config/backup_files.h.
+  [[nodiscard]] Path GetBackupKeyFile() const { return path / "backup_key"; }
+  [[nodiscard]] Path GetRestoreFile() const { return path / "restore"; }
+  [[nodiscard]] Path GetStoreCredentialsFile() const { return path / "s3_credentials"; }
   // etcd members only: permits one start as a founding member of a new etcd cluster.
   [[nodiscard]] Path GetBootstrapFile() const { return path / "bootstrap"; }
   [[nodiscard]] Path GetDataDirectory(const ProcessConfig& process) const { return path / process.data_directory; }

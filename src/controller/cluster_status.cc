@@ -459,6 +459,12 @@ void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
                 status.diverged_copy_count());
   sink.AddGauge("hexad_controller_repairs", "Full copies that are being built.", status.repairs_size());
   sink.AddGauge("hexad_controller_log_only_copies", "Log-only copies, in any role.", status.log_only_copy_count());
+  sink.AddGauge("hexad_backup_enabled", "1 if the cluster has a backup.", status.backup().is_enabled());
+  sink.AddGauge("hexad_backup_age_seconds", "Age of the latest restorable point, or 0 without a backup.",
+                status.backup().age_seconds());
+  sink.AddGauge("hexad_backup_gaps", "Periods within the retention that cannot be restored.",
+                status.backup().gap_count());
+  sink.AddGauge("hexad_backup_spool_bytes", "Redo that awaits the backup's store.", status.backup().spool_bytes());
   for (const pb::ClusterStatus::Site& site : status.sites()) {
     sink.AddGauge("hexad_controller_nodes", "Registered storage nodes.", site.node_count(), {{"site", site.name()}});
     sink.AddGauge("hexad_controller_live_nodes", "Storage nodes that reply to this controller.", site.live_node_count(),

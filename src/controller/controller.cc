@@ -64,6 +64,9 @@ class Controller::Components {
   }
 
   void SetRecentCrashCount(uint32_t crash_count) { recent_crash_count_ = crash_count; }
+  void SetStatusExtension(std::function<void(pb::ClusterStatus&)> extension) {
+    status_extension_ = std::move(extension);
+  }
 
  private:
   absl::Status ServeRequests() {
@@ -89,6 +92,7 @@ class Controller::Components {
     pb::ClusterStatus status = BuildClusterStatus(
         {options_, state_, leadership_, server_monitor_, pause_detector_.GetResumeTime()}, request, GetTime());
     status.set_recent_crash_count(recent_crash_count_);
+    if (status_extension_) status_extension_(status);
     const std::scoped_lock lock(peers_mutex_);
     status.mutable_unhealthy_peers()->Add(unhealthy_peers_.begin(), unhealthy_peers_.end());
     return status;
@@ -112,6 +116,7 @@ class Controller::Components {
   Reconciler reconciler_;
   PauseDetector pause_detector_{options_.server_poll_period};
   RpcServer rpc_server_;
+  std::function<void(pb::ClusterStatus&)> status_extension_;
   std::mutex peers_mutex_;
   std::vector<std::string> unhealthy_peers_;
   std::atomic<uint32_t> recent_crash_count_ = 0;
@@ -121,6 +126,10 @@ Controller::Controller(Environment& environment, metadata::ClusterStore& store, 
     : components_(std::make_unique<Components>(environment, store, std::move(options))) {}
 
 Controller::~Controller() = default;
+
+void Controller::SetStatusExtension(std::function<void(pb::ClusterStatus&)> extension) {
+  components_->SetStatusExtension(std::move(extension));
+}
 
 absl::Status Controller::Start() { return components_->Start(); }
 

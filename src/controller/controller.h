@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -8,6 +9,10 @@
 #include "controller/controller_options.h"
 #include "metadata/cluster_store.h"
 #include "runtime/environment.h"
+
+namespace hexad::pb {
+class ClusterStatus;
+}  // namespace hexad::pb
 
 namespace hexad::controller {
 
@@ -19,6 +24,8 @@ class Controller {
   Controller(Environment& environment, metadata::ClusterStore& store, ControllerOptions options);
   ~Controller();
 
+  // Call before Start. `extension` adds to each status, on the controller's loop, and must not suspend.
+  void SetStatusExtension(std::function<void(pb::ClusterStatus&)> extension);
   // Suspends. Returns once the addresses are bound, without waiting for etcd. Runs on a loop of its own.
   absl::Status Start();
   // Thread-safe. For ClusterStatus.unhealthy_peers only.

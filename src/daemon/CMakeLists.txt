@@ -1,10 +1,12 @@
 hexad_add_library(daemon
   SOURCES
     access_control.cc
+    backup_roles.cc
     crash_counter.cc
     daemon.cc
     host_monitor.cc
     peer_monitor.cc
+    admin/backup_setup.cc
     admin/cluster_client.cc
     admin/layout_check.cc
     admin/status_report.cc

@@ -11,6 +11,7 @@
 #include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/switchover.h"
+#include "daemon/backup_roles.h"
 #include "daemon/crash_counter.h"
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/supervisor.h"
@@ -37,7 +38,7 @@ constexpr Duration kRevocationPeriod = 4s;
 class Daemon {
  public:
   Daemon(const ProcessDirectory& directory, const ClusterConfig& config, const ProcessConfig& process)
-      : process_(process), environment_(CreateEnvironment(directory, process)) {
+      : process_(process), environment_(CreateEnvironment(directory, config, process)) {
     // A proxy has no access to etcd. The servers tell it the revocations.
     if (process.kind == ProcessKind::kProxy) return;
     environment_.RunFiber([&] {
@@ -77,8 +78,12 @@ class Daemon {
   }
 
  private:
-  static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory, const ProcessConfig& process) {
+  static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory, const ClusterConfig& config,
+                                              const ProcessConfig& process) {
     SystemOptions options = process.system;
+    // For the archiver's spool.
+    if (process.kind == ProcessKind::kController && config.backup)
+      options.data_directory = directory.GetDataDirectory(process);
     if (process.kind == ProcessKind::kStorage) {
       options.data_directory = directory.GetDataDirectory(process);
       options.boot_directory = directory.CreateBootDirectory().value_or("");
@@ -116,6 +121,7 @@ class Daemon {
   options.host = process.host;
   auto& node = daemon.CreateComponent<storage::StorageNode>(std::move(options));
   node.SetMemoryCheck(IsMemoryLow);
+  AddNodeBackupRole(daemon.GetEnvironment(), daemon.GetClient().GetConfig(), directory, node);
   const auto start = [&] {
     HEXAD_RETURN_IF_ERROR(node.Start());
     StartHostMonitor(daemon.GetEnvironment(), daemon.GetClient().GetStore(), directory, process);
@@ -142,12 +148,15 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
   }
   const std::string scram_verifier = ReadFirstLine(directory.GetInitialVerifierFile());
 
+  ControllerBackupRole backup_role(daemon.GetEnvironment(), daemon.GetClient().GetStore(), config, directory, options);
   auto& controller = daemon.CreateComponent<controller::Controller>(std::move(options));
+  controller.SetStatusExtension([&backup_role](pb::ClusterStatus& status) { backup_role.FillStatus(status); });
   const CrashCounter crash_counter(directory);
   const uint32_t crash_count = crash_counter.ReadCount();
   controller.SetRecentCrashCount(crash_count);
   const auto start = [&] {
     HEXAD_RETURN_IF_ERROR(controller.Start());
+    backup_role.Start();
     // This run counts as a crash unless it ends with a shutdown.
     crash_counter.WriteCount(crash_count + 1);
     Spawn([&controller, &crash_counter] {
@@ -163,7 +172,10 @@ void CreateInitialUser(metadata::ClusterStore& store, const std::string& scram_v
     CreateInitialUser(daemon.GetClient().GetStore(), scram_verifier);
     return absl::OkStatus();
   };
-  daemon.Run(start, [&crash_counter] { crash_counter.WriteCount(0); });
+  daemon.Run(start, [&] {
+    crash_counter.WriteCount(0);
+    backup_role.Shutdown();
+  });
 }
 
 // Without a switchover, the commits in progress would have an unknown outcome.

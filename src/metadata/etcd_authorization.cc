@@ -37,8 +37,8 @@ class RequestChecker {
     CheckStringFields(range, {"key", "range_end", "min_mod_revision"});
     const std::string begin = DecodeKey(range.at("key"));
     const std::string end = range.contains("range_end") ? DecodeKey(range.at("range_end")) : begin + '\0';
-    // Only servers need the users' verifiers. To etcd, an end of "\0" means no end.
-    if (kind_ != HolderKind::kServer &&
+    // Only servers and archivers need the users' verifiers. To etcd, an end of "\0" means no end.
+    if (kind_ != HolderKind::kServer && kind_ != HolderKind::kArchiver &&
         (end <= begin || begin.starts_with(kUserPrefix) || (begin < kUserPrefix && end > kUserPrefix))) {
       Refuse(fmt::format("reading {:?}", begin.substr(0, kMaxQuotedBytes)));
     }
@@ -93,9 +93,12 @@ class RequestChecker {
       case HolderKind::kServer:
         return is_one_of({kVolumeKey, kLeaseKey, kSwitchoverKey, kHostPrefix + name_});
       case HolderKind::kController:
+      case HolderKind::kArchiver:
         return key.starts_with(kSegmentPrefix) || key.starts_with(kIndexPrefix) ||
                key.starts_with(kWalPositionPrefix) || key.starts_with(GetMarkerKey(kSegmentPrefix)) ||
                is_one_of({kControllerKey, kHistoryKey, kFormatKey, kHostPrefix + name_}) ||
+               // Those of a restored volume, with which they are created.
+               (key.starts_with(kUserPrefix) && absent_keys_.contains(kVolumeKey)) ||
                // It creates these two, and never changes them.
                (is_one_of({kVolumeKey, kUserPrefix + std::string(kInitialUserName)}) && absent_keys_.contains(key));
       default:

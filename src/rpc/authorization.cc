@@ -11,7 +11,8 @@ namespace {
 constexpr unsigned GetBit(HolderKind kind) { return 1U << static_cast<unsigned>(kind); }
 
 constexpr unsigned kStorage = GetBit(HolderKind::kStorage);
-constexpr unsigned kController = GetBit(HolderKind::kController);
+constexpr unsigned kArchiver = GetBit(HolderKind::kArchiver);
+constexpr unsigned kController = GetBit(HolderKind::kController) | kArchiver;
 constexpr unsigned kServer = GetBit(HolderKind::kServer);
 constexpr unsigned kOperator = GetBit(HolderKind::kOperator);
 constexpr unsigned kProxy = GetBit(HolderKind::kProxy);
@@ -36,6 +37,11 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
     Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},
+    Permission{"hexad.pb.LogPositionRequest", kArchiver},
+    Permission{"hexad.pb.OpenLogStream", kArchiver},
+    Permission{"hexad.pb.OpenSnapshotJob", kArchiver},
+    // It changes nothing once the volume exists.
+    Permission{"hexad.pb.OpenRestoreJob", kController},
     Permission{"hexad.pb.ServerRoleRequest", kProxy},
     Permission{"hexad.pb.CancelStatementRequest", kProxy},
     Permission{"hexad.pb.OpenProxyLink", kProxy},
@@ -52,7 +58,7 @@ bool ChangesCopies(std::string_view body) {
 }
 
 bool IsPermitted(HolderKind kind, std::string_view type_name, std::string_view body) {
-  if (type_name == kNodeStatusType && kind != HolderKind::kController && ChangesCopies(body)) return false;
+  if (type_name == kNodeStatusType && (GetBit(kind) & kController) == 0 && ChangesCopies(body)) return false;
   const auto* permission = std::ranges::find(kPermissions, type_name, &Permission::type_name);
   return ((permission == kPermissions.end() ? kServer : permission->kinds) & GetBit(kind)) != 0;
 }

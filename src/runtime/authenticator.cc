@@ -8,7 +8,8 @@
 namespace hexad {
 namespace {
 
-constexpr std::array<std::string_view, 6> kKindNames = {"etcd", "storage", "controller", "server", "operator", "proxy"};
+constexpr std::array<std::string_view, 7> kKindNames = {"etcd",     "storage", "controller", "server",
+                                                        "operator", "proxy",   "archiver"};
 
 }  // namespace
 

@@ -7,8 +7,9 @@
 
 namespace hexad {
 
-// What a certificate permits depends only on this, and for a storage node on its name.
-enum class HolderKind : uint8_t { kEtcd, kStorage, kController, kServer, kOperator, kProxy };
+// What a certificate permits depends only on this, and for a storage node on its name. An archiver is the controller
+// of a cluster that has a backup: it may also read the log and the users.
+enum class HolderKind : uint8_t { kEtcd, kStorage, kController, kServer, kOperator, kProxy, kArchiver };
 
 // As in the organizational unit of a certificate's subject, and in the cluster file.
 std::string_view FormatHolderKind(HolderKind kind);

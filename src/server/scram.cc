@@ -110,6 +110,13 @@ std::string CreateScramVerifier(std::string_view password) {
                      EncodeBase64(verifier.stored_key), EncodeBase64(verifier.server_key));
 }
 
+std::string AddPassword(std::string_view verifier, std::string_view password) {
+  const std::optional<ScramVerifier> parsed = ScramVerifier::Parse(verifier);
+  if (!parsed) return CreateScramVerifier(password);
+  const ScramVerifier added = ScramVerifier::Derive(password, parsed->salt, parsed->iteration_count);
+  return fmt::format("{}${}:{}", verifier, EncodeBase64(added.stored_key), EncodeBase64(added.server_key));
+}
+
 ScramVerifier ScramVerifier::Derive(std::string_view password, std::string salt, int iteration_count) {
   const std::string normalized = NormalizePassword(password);
   std::string salted_password(kKeyBytes, '\0');
@@ -123,11 +130,16 @@ std::optional<ScramVerifier> ScramVerifier::Parse(std::string_view text) {
   const std::vector<std::string> fields =
       absl::StrSplit(absl::string_view(text.data(), text.size()), absl::ByAnyChar("$:"));
   ScramVerifier verifier;
-  const bool is_valid =
-      fields.size() == 5 && fields[0] == kMechanism && absl::SimpleAtoi(fields[1], &verifier.iteration_count) &&
-      verifier.iteration_count > 0 && absl::Base64Unescape(fields[2], &verifier.salt) &&
-      absl::Base64Unescape(fields[3], &verifier.stored_key) && absl::Base64Unescape(fields[4], &verifier.server_key) &&
-      verifier.stored_key.size() == kKeyBytes && verifier.server_key.size() == kKeyBytes;
+  const auto parse_key = [&fields](size_t index, std::string& key) {
+    return index < fields.size() && absl::Base64Unescape(fields[index], &key) && key.size() == kKeyBytes;
+  };
+  bool is_valid = parse_key(3, verifier.stored_key) && parse_key(4, verifier.server_key) && fields[0] == kMechanism &&
+                  absl::SimpleAtoi(fields[1], &verifier.iteration_count) && verifier.iteration_count > 0 &&
+                  absl::Base64Unescape(fields[2], &verifier.salt);
+  for (size_t index = 5; is_valid && index < fields.size(); index += 2) {
+    auto& [stored_key, server_key] = verifier.further_keys.emplace_back();
+    is_valid = parse_key(index, stored_key) && parse_key(index + 1, server_key);
+  }
   return is_valid ? std::optional(verifier) : std::nullopt;
 }
 
@@ -175,10 +187,9 @@ std::string ScramExchange::HandleFirstMessage(std::string_view mechanism, std::s
 
 std::optional<std::string> ScramExchange::HandleFinalMessage(std::string_view message) {
   const size_t proof_offset = message.rfind(",p=");
-  std::string client_key;
+  std::string proof;
   if (proof_offset == std::string_view::npos ||
-      !absl::Base64Unescape(std::string(message.substr(proof_offset + 3)), &client_key) ||
-      client_key.size() != kKeyBytes) {
+      !absl::Base64Unescape(std::string(message.substr(proof_offset + 3)), &proof) || proof.size() != kKeyBytes) {
     ThrowMalformed("the proof is missing or invalid");
   }
   message = message.substr(0, proof_offset);
@@ -188,10 +199,16 @@ std::optional<std::string> ScramExchange::HandleFinalMessage(std::string_view me
   }
   if (ConsumeAttribute(message, 'r') != nonce_) ThrowMalformed("the nonce does not match");
 
-  const std::string signature = ComputeHmac(verifier_.stored_key, transcript_);
-  std::ranges::transform(client_key, signature, client_key.begin(), std::bit_xor<char>());
-  if (CRYPTO_memcmp(ComputeHash(client_key).data(), verifier_.stored_key.data(), kKeyBytes) != 0) return std::nullopt;
-  return "v=" + EncodeBase64(ComputeHmac(verifier_.server_key, transcript_));
+  std::vector<std::pair<std::string, std::string>> keys = verifier_.further_keys;
+  keys.emplace_back(verifier_.stored_key, verifier_.server_key);
+  for (const auto& [stored_key, server_key] : keys) {
+    std::string client_key = ComputeHmac(stored_key, transcript_);
+    std::ranges::transform(proof, client_key, client_key.begin(), std::bit_xor<char>());
+    if (CRYPTO_memcmp(ComputeHash(client_key).data(), stored_key.data(), kKeyBytes) == 0) {
+      return "v=" + EncodeBase64(ComputeHmac(server_key, transcript_));
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace hexad::server

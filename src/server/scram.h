@@ -14,6 +14,10 @@ namespace hexad::server {
 // Like libpq, it applies SASLprep, and uses the bytes unchanged if they are not UTF-8 or SASLprep prohibits them.
 std::string CreateScramVerifier(std::string_view password);
 
+// Returns a verifier that accepts `password` besides those of `verifier`: "$STORED_KEY:SERVER_KEY" is appended, for the
+// same salt. An invalid `verifier` is replaced.
+std::string AddPassword(std::string_view verifier, std::string_view password);
+
 // Returns InvalidArgument unless `password` has at least 12 characters, before and after SASLprep, and no zero byte.
 absl::Status CheckNewPassword(std::string_view password);
 
@@ -30,6 +34,8 @@ struct ScramVerifier {
   std::string salt;
   std::string stored_key;
   std::string server_key;
+  // The stored key and server key of each further password. See AddPassword.
+  std::vector<std::pair<std::string, std::string>> further_keys{};
 };
 
 // The server's side of one exchange. Malformed messages throw engine::Error.

@@ -88,9 +88,12 @@ class Archiver::Components {
   void Flush(TimePoint deadline) {
     RunOnLoop(*loop_, [&] {
       if (!archive_) return;
-      const Lsn position = follower_->GetPosition();
-      wakeup_.Notify();
-      while (GetArchivedLsn() < position && !spool_.IsEmpty() && step_finished_.Wait(deadline)) {
+      const Lsn position = std::max(
+          follower_->GetPosition(),
+          Lsn::FromValue(follower_->FetchPosition(/*needs_segment_lsns=*/false).value_or(pb::LogPosition()).lsn()));
+      while (GetArchivedLsn() < position && previous_step_status_.ok() && GetTime() < deadline) {
+        wakeup_.Notify();
+        Sleep(options_.write_period / kWriteAttemptsPerPeriod);
       }
     });
   }
@@ -302,7 +305,6 @@ class Archiver::Components {
     }
     problem.Update(follower_->GetStatus());
     status.problem = GetMessage(problem);
-    step_finished_.NotifyAll();
     const std::scoped_lock lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -335,7 +337,6 @@ class Archiver::Components {
   Duration write_duration_{};
 
   Event wakeup_;
-  ConditionVariable step_finished_;
   absl::Status previous_step_status_;
   TimePoint next_warning_time_;
   mutable std::mutex status_mutex_;

@@ -37,9 +37,9 @@ class Archiver {
 
   // Call once, from a fiber. Returns at once.
   void Start();
-  // Thread-safe, and follow Start.
+  // Thread-safe.
   [[nodiscard]] ArchiverStatus GetStatus() const;
-  // Suspends until the backup has the redo that this archiver has received, or until `deadline`.
+  // After Start. Suspends until the backup has every commit so far, until the store fails, or until `deadline`.
   void Flush(TimePoint deadline);
 
  private:

@@ -30,13 +30,20 @@ struct DecodedLog {
   std::deque<std::string> buffers;
 };
 
+absl::Status MakeCountError(const LogPiece& piece, Lsn begin) {
+  return MakeError(absl::StatusCode::kDataLoss, "the redo from LSN {} to {} lacks a record", begin, piece.end);
+}
+
 absl::Status DecodePiece(const LogPiece& piece, Lsn archived_lsn, DecodedLog& log) {
   const Lsn begin = std::max(piece.begin, archived_lsn);
   if (piece.end.GetCounter() == 0) {
     log.points.push_back({piece.end});
     return absl::OkStatus();
   }
-  uint64_t record_count = 0;
+  const uint64_t expected_count = piece.end.GetValue() - begin.GetValue();
+  // No record compresses to under a bit.
+  if (expected_count / 8 > piece.chunks.size()) return MakeCountError(piece, begin);
+  std::vector<bool> is_decoded(expected_count);
   std::vector<RedoRecord> records;
   for (std::string_view input = piece.chunks; !input.empty();) {
     HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(input));
@@ -50,16 +57,20 @@ absl::Status DecodePiece(const LogPiece& piece, Lsn archived_lsn, DecodedLog& lo
     records.clear();
     HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, log.buffers.back(), records));
     for (const RedoRecord& record : records) {
-      if (record.page.segment >= kMaxSegmentCount) return absl::DataLossError("a record has an invalid segment");
+      if (record.page.segment >= kMaxSegmentCount || record.lsn > piece.end) {
+        return absl::DataLossError("a record has an invalid segment or LSN");
+      }
+      // The chunks that a new writer has taken from the storage nodes may overlap earlier batches.
+      const uint64_t index = record.lsn.GetValue() - begin.GetValue() - 1;
+      if (record.lsn <= begin || is_decoded[index]) continue;
+      is_decoded[index] = true;
       if (record.page.segment >= log.records.size()) log.records.resize(record.page.segment + 1);
       log.records[record.page.segment].push_back(record);
       if (record.lsn == chunk.end && record.ends_transaction) log.points.push_back({record.lsn});
     }
-    record_count += records.size();
   }
-  if (begin + record_count == piece.end && !log.points.empty()) return absl::OkStatus();
-  return MakeError(absl::StatusCode::kDataLoss, "{} records do not lead from LSN {} to {}", record_count, begin,
-                   piece.end);
+  const bool is_complete = std::find(is_decoded.begin(), is_decoded.end(), false) == is_decoded.end() && !log.points.empty();
+  return is_complete ? absl::OkStatus() : MakeCountError(piece, begin);
 }
 
 }  // namespace
@@ -72,7 +83,6 @@ absl::Status EncodeLogRun(const ArchiveStore& store, uint64_t log_number, std::s
     HEXAD_RETURN_IF_ERROR(DecodePiece(*piece, archived_lsn, log));
     Yield();
   }
-  // The chunks that a new writer has taken from the storage nodes need not be in the order of their batches.
   std::ranges::stable_sort(log.points, {}, &Point::lsn);
   if (log.points.back().lsn != pieces.back()->end) {
     return MakeError(absl::StatusCode::kDataLoss, "LSN {} does not end a transaction", pieces.back()->end);

@@ -56,9 +56,9 @@ std::vector<LogFollower::Source> LogFollower::QueryServers(const pb::LogPosition
   return sources;
 }
 
-std::optional<pb::LogPosition> LogFollower::FetchSegmentLsns() {
+std::optional<pb::LogPosition> LogFollower::FetchPosition(bool needs_segment_lsns) {
   pb::LogPositionRequest request;
-  request.set_needs_segment_lsns(true);
+  request.set_needs_segment_lsns(needs_segment_lsns);
   const std::vector<Source> sources = QueryServers(request);
   if (sources.empty()) return std::nullopt;
   return std::ranges::max_element(sources, {}, [](const Source& source) { return source.position.lsn(); })->position;

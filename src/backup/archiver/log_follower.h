@@ -22,8 +22,8 @@ class LogFollower {
   void SkipTo(Lsn lsn) { archived_lsn_ = lsn; }
   // The end of the newest piece, or where the stream has begun.
   [[nodiscard]] Lsn GetPosition() const { return position_; }
-  // The newest position of any server, with its segments' LSNs. Suspends.
-  std::optional<pb::LogPosition> FetchSegmentLsns();
+  // The newest position of any server. Suspends.
+  std::optional<pb::LogPosition> FetchPosition(bool needs_segment_lsns);
   // Why it gets no redo. OK while it does.
   [[nodiscard]] const absl::Status& GetStatus() const { return status_; }
 

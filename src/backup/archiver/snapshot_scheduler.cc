@@ -60,7 +60,7 @@ std::vector<SegmentId> SnapshotScheduler::ListDueSegments() const {
 
 void SnapshotScheduler::StartJobs() {
   if (ListDueSegments().empty()) return;
-  const std::optional<pb::LogPosition> position = context_.follower.FetchSegmentLsns();
+  const std::optional<pb::LogPosition> position = context_.follower.FetchPosition(/*needs_segment_lsns=*/true);
   // FindBaseSnapshot needs every cut below the position.
   if (!position || is_stopped_ || position->lsn() < GetContiguousStart(context_.archive.GetCatalog()).GetValue() ||
       context_.view.GetVolume()->volume_epoch().epoch() < Lsn::FromValue(position->lsn()).GetEpoch()) {

@@ -176,15 +176,25 @@ std::string FormatArchiveDirectory(uint64_t volume_id, const BackupKey& key) {
   return fmt::format("{:016x}-{}/", volume_id, key.GetId());
 }
 
+bool IsArchiveDirectory(std::string_view name) {
+  const auto is_id = [](std::string_view digits) {
+    return digits.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+  };
+  return name.size() == 2 * (kIdDigitCount + 1) && name[kIdDigitCount] == '-' && name.ends_with('/') &&
+         is_id(name.substr(0, kIdDigitCount)) && is_id(name.substr(kIdDigitCount + 1, kIdDigitCount));
+}
+
+bool IsArchiveOfKey(std::string_view directory, const BackupKey& key) {
+  return IsArchiveDirectory(directory) && directory.ends_with(key.GetId() + '/');
+}
+
 absl::StatusOr<std::vector<std::string>> ListArchiveDirectories(ObjectStore& store, const BackupKey& key) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, store.ListObjects(""));
-  const std::string example = FormatArchiveDirectory(0, key);
   std::vector<std::string> directories;
   size_t backup_count = 0;
   for (const ObjectInfo& entry : entries) {
-    if (entry.name.size() != example.size() || entry.name[kIdDigitCount] != '-' || !entry.name.ends_with('/')) continue;
-    ++backup_count;
-    if (entry.name.ends_with(example.substr(kIdDigitCount))) directories.push_back(entry.name);
+    backup_count += IsArchiveDirectory(entry.name) ? 1 : 0;
+    if (IsArchiveOfKey(entry.name, key)) directories.push_back(entry.name);
   }
   if (!directories.empty()) return directories;
   if (backup_count == 0) return absl::NotFoundError("the store holds no backup");

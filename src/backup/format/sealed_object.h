@@ -76,6 +76,9 @@ class ArchiveStore {
 // "VOLUME_ID-KEY_ID/". Another volume, or another key, therefore starts another backup.
 std::string FormatArchiveDirectory(uint64_t volume_id, const BackupKey& key);
 
+bool IsArchiveDirectory(std::string_view name);
+bool IsArchiveOfKey(std::string_view directory, const BackupKey& key);
+
 // The directories of the backups that `key` opens. NotFound, saying whether the store has others, if there are none.
 // Suspends.
 absl::StatusOr<std::vector<std::string>> ListArchiveDirectories(ObjectStore& store, const BackupKey& key);

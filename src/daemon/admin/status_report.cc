@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/cluster_state.h"
+#include "daemon/admin/backup_setup.h"
 #include "daemon/admin/storage_survey.h"
 #include "daemon/crash_counter.h"
 #include "daemon/etcd/member_identity.h"
@@ -162,6 +163,7 @@ std::string StatusReport::GetWriteRefusal() const {
     return cluster->write_refusal();
   }
   if (!HasEtcdLeader()) return "no server is the writer, and etcd has no majority";
+  if (cluster && cluster->restore().is_running()) return DescribeRestore(cluster->restore());
   if (cluster && !cluster->has_volume()) return "the volume has not been created yet";
   return "no server is the writer";
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "daemon/admin/backup_setup.h"
 #include "daemon/admin/status_report.h"
 #include "protocol/lsn.h"
 #include "protocol/server_role.h"
@@ -199,6 +200,7 @@ std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
     summary.push_back({"Segments", "Unknown: " + (report.cluster ? report.cluster->unknown_reason()
                                                                  : "neither etcd nor a controller replies")});
   }
+  if (report.cluster) summary.push_back({"Backup", DescribeBackup(report.cluster->backup())});
   summary.push_back({"Controller", DescribeController(report)});
   summary.push_back({"etcd", DescribeEtcd(report)});
   if (!report.proxies.empty()) summary.push_back({"Proxies", DescribeProxies(report.proxies)});

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <set>
 
+#include "daemon/admin/backup_setup.h"
 #include "daemon/admin/status_report.h"
 
 namespace hexad {
@@ -178,6 +179,7 @@ class WaitDescriber {
 
   [[nodiscard]] std::string DescribeNoWriter() const {
     if (writer_ != nullptr) return "";
+    if (storage_.restore().is_running()) return DescribeRestore(storage_.restore());
     const Names down_nodes = ListDownNodes();
     if (report_.IsStorageKnown() && !storage_.has_volume()) {
       const std::string cause =

@@ -209,6 +209,8 @@ void LocalCluster::ShutDown() const {
   // Nothing of this directory runs, and the namespaces are the copy's.
   if (FindRunningCopy()) return;
   const ClusterConfig& config = cluster_.GetConfig();
+  // They archive the last commits, which needs the servers.
+  if (config.backup) StopProcesses(config.ListProcesses(ProcessKind::kController));
   // These have nothing to save, and a switchover or a repair would be wasted.
   KillProcesses(config.ListProcesses(ProcessKind::kProxy));
   KillProcesses(config.ListProcesses(ProcessKind::kServer));

@@ -150,8 +150,8 @@ void ApplySetting(const std::string& setting, toml::table& document) {
   const std::string table_name = setting.substr(0, dot_index);
   const std::string key = setting.substr(dot_index + 1, equals_index - dot_index - 1);
   const std::string value = setting.substr(equals_index + 1);
-  toml::table& table =
-      GetOrCreateTable(table_name == "volume" ? document : GetOrCreateTable(document, "defaults"), table_name);
+  toml::table& table = GetOrCreateTable(
+      table_name == "volume" || table_name == "backup" ? document : GetOrCreateTable(document, "defaults"), table_name);
   try {
     table.insert_or_assign(key, toml::parse("value = " + value)["value"]);
   } catch (const toml::parse_error&) {

@@ -32,7 +32,8 @@ toml::table CreateLocalNodeTable(const ClusterConfig& config, const std::string&
 // Adds proxies on free ports, in the sites that have none, until there are `proxy_count`.
 void AddLocalProxies(size_t proxy_count, const MachineResources& machine, toml::table& document);
 
-// Applies "volume.KEY=VALUE", or "KIND.KEY=VALUE" for every process of that kind. A string needs no quotes.
+// Applies "volume.KEY=VALUE", "backup.KEY=VALUE", or "KIND.KEY=VALUE" for every process of that kind. A string needs
+// no quotes.
 void ApplySetting(const std::string& setting, toml::table& document);
 
 }  // namespace hexad

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 
+#include "config/backup_files.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/status_report.h"
 #include "runtime/fiber.h"
@@ -23,12 +24,38 @@ namespace {
 // How long a restarted cluster that is writable is given to become healthy, which may need a long repair.
 constexpr Duration kRestartHealthTimeout = 10s;
 
+// How long a cluster that is healthy is given to have a current backup.
+constexpr Duration kBackupTimeout = 30s;
+
+// Later commands start processes too, possibly in another environment.
+void RecordAwsVariables(toml::table& table) {
+  const backup::StoreLocation location = backup::ApplyAwsVariables({table["url"].value_or("")});
+  if (!location.endpoint.empty()) table.insert("endpoint", location.endpoint);
+  if (!location.region.empty()) table.insert("region", location.region);
+}
+
+// The [backup] table that the flags alone give.
+backup::StoreLocation GetStoreSettings(const LocalUpOptions& options) {
+  toml::table document;
+  for (const std::string& setting : options.settings) ApplySetting(setting, document);
+  const auto table = document["backup"];
+  const std::string file = table["credentials_file"].value_or("");
+  return {"", table["endpoint"].value_or(""), table["region"].value_or(""),
+          file.empty() ? Path() : Path(options.directory) / file};
+}
+
 ClusterDirectory SaveWithSettings(const Path& file, toml::table document, const LocalUpOptions& options) {
   std::vector<std::string> settings = options.settings;
   if (options.cache_size) settings.push_back("server.cache_size=" + *options.cache_size);
+  if (options.backup_url) settings.push_back("backup.url=" + *options.backup_url);
   for (const std::string& setting : settings) ApplySetting(setting, document);
+  if (options.backup_url) RecordAwsVariables(*document["backup"].as_table());
   // Checked before it is formatted, so that a message does not cite a line of a file that is never written.
-  ParseClusterConfig(document, DetectMachineResources());
+  const ClusterConfig config = ParseClusterConfig(document, DetectMachineResources());
+  if (options.backup_url) {
+    CreateStoreDirectory(*options.backup_url);
+    CheckStore(ResolveCredentialsFile(file.parent_path(), config.backup->location));
+  }
   return ClusterDirectory::Save(file, FormatToml(document));
 }
 
@@ -85,7 +112,7 @@ ClusterDirectory ReopenCluster(const Path& file, const LocalUpOptions& options) 
   const size_t proxy_count = config.ListProcesses(ProcessKind::kProxy).size();
   const bool adds_proxies = options.proxy_count > proxy_count;
   if (!adds_proxies) CheckFlagUnchanged("--proxies", options.proxy_count, proxy_count);
-  if (options.settings.empty() && !options.cache_size && !adds_proxies) return cluster;
+  if (options.settings.empty() && !options.cache_size && !options.backup_url && !adds_proxies) return cluster;
   toml::table document = cluster.GetDocument();
   if (adds_proxies) AddLocalProxies(*options.proxy_count, DetectMachineResources(), document);
   return SaveWithSettings(file, std::move(document), options);
@@ -104,17 +131,53 @@ std::string DescribeWriteRefusal(const ClusterDirectory& cluster, const StatusRe
 
 void WaitUntilWritable(const ClusterDirectory& cluster, ClusterClient& client, std::chrono::seconds timeout) {
   const LocalCluster local_cluster(cluster);
-  const TimePoint deadline = GetTime() + timeout;
+  TimePoint deadline = GetTime() + timeout;
+  uint32_t filled_copy_count = 0;
   for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
     local_cluster.CheckProcessesRunning(local_cluster.ListAllProcesses());
     const StatusReport report = FetchStatusReport(client, /*include_segments=*/false);
     const std::string refusal = DescribeWriteRefusal(cluster, report);
     if (refusal.empty()) return;
+    const pb::ClusterStatus::Restore& restore = report.GetStorageStatus().restore();
+    if (restore.is_backup_unusable()) throw CommandError("cannot restore {}", restore.problem());
+    if (restore.filled_copy_count() > filled_copy_count) {
+      filled_copy_count = restore.filled_copy_count();
+      deadline = GetTime() + timeout;
+    }
     if (GetTime() >= deadline) {
       throw CommandError("no writer accepts commits after {} s: {}\n{}", timeout.count(), refusal,
                          FormatStatusText(report, false));
     }
     progress.Report(refusal);
+  }
+}
+
+void WaitForCurrentBackup(ClusterClient& client) {
+  const TimePoint start_time = GetTime();
+  for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
+    const std::chrono::duration<double> elapsed = GetTime() - start_time;
+    const pb::ClusterStatus::Backup backup =
+        client.FetchControllerStatus(/*include_segments=*/false).value_or(pb::ClusterStatus()).backup();
+    if (!backup.latest_time().empty() && backup.age_seconds() <= elapsed.count()) return;
+    if (elapsed >= kBackupTimeout)
+      return fmt::print(stderr, "warning: the backup is not current: {}\n", DescribeBackup(backup));
+    progress.Report("waiting for the backup");
+  }
+}
+
+// Processes read the [backup] table at their start. One site at a time keeps the cluster writable.
+void RestartForBackup(const ClusterDirectory& cluster, ClusterClient& client, const ProcessList& running_processes) {
+  const LocalCluster local_cluster(cluster);
+  for (const std::string& site : cluster.GetConfig().ListSites()) {
+    ProcessList processes = running_processes;
+    std::erase_if(processes, [&site](const ProcessConfig* process) {
+      return process->site != site ||
+             (process->kind != ProcessKind::kStorage && process->kind != ProcessKind::kController);
+    });
+    if (processes.empty()) continue;
+    local_cluster.StopProcesses(processes);
+    local_cluster.StartProcesses(processes);
+    WaitUntilHealthy(client, GetTime(), GetTime() + kRestartHealthTimeout);
   }
 }
 
@@ -126,6 +189,7 @@ void WaitUntilReady(const ClusterDirectory& cluster, ClusterClient& client, std:
   const auto check_processes = [&] { local_cluster.CheckProcessesRunning(local_cluster.ListAllProcesses()); };
   const std::string problem = WaitUntilHealthy(client, start_time, deadline, check_processes);
   if (!problem.empty()) fmt::print(stderr, "warning: the cluster accepts commits, but {}\n", problem);
+  if (cluster.GetConfig().backup) WaitForCurrentBackup(client);
 }
 
 void PrintNextSteps(const ClusterDirectory& cluster) {
@@ -135,6 +199,9 @@ void PrintNextSteps(const ClusterDirectory& cluster) {
   fmt::print("  Connect:      psql \"$(hexad local dsn --dir {})\"\n", directory);
   if (!config.ListProcesses(ProcessKind::kProxy).empty()) {
     fmt::print("  One address:  psql \"$(hexad local dsn --dir {} --proxy)\"\n", directory);
+  }
+  if (config.backup) {
+    fmt::print("  Backup key:   {} (keep a copy elsewhere)\n", cluster.GetAdminDirectory().GetBackupKeyFile().string());
   }
   if (config.subnet_index) {
     fmt::print("  Status page:  https://{}/ (password in {})\n", page_address,
@@ -148,10 +215,15 @@ void PrintNextSteps(const ClusterDirectory& cluster) {
 
 void RunLocalUp(const LocalUpOptions& options) {
   const ProgressReporter stopwatch;
+  const std::optional<pb::RestoreSpec> restore =
+      PrepareRestore(options.directory, options.restore, GetStoreSettings(options));
   std::filesystem::create_directories(options.directory);
   const DirectoryLock lock(options.directory);
   const Path file = Path(options.directory) / kClusterFileName;
   const bool is_new = !std::filesystem::exists(file);
+  const toml::table previous_document = is_new ? toml::table() : ClusterDirectory::Load(file).GetDocument();
+  // First, so that no interruption leaves a cluster that would start empty.
+  if (restore) SaveRestore(options.directory, *restore);
   const ClusterDirectory cluster = is_new ? CreateCluster(file, options) : ReopenCluster(file, options);
   cluster.Initialize();
 
@@ -160,6 +232,11 @@ void RunLocalUp(const LocalUpOptions& options) {
   const ProcessList already_running = local_cluster.ListRunningProcesses();
   try {
     local_cluster.SignalProcesses(already_running, SIGCONT);
+    if (!already_running.empty() && previous_document["backup"] != cluster.GetDocument()["backup"]) {
+      RunClientAction(cluster, [&](const ClusterDirectory&, ClusterClient& client) {
+        RestartForBackup(cluster, client, already_running);
+      });
+    }
     ProcessList processes = local_cluster.ListAllProcesses();
     if (options.omit_servers || local_cluster.AreServersOmitted()) {
       std::erase_if(processes, LocalCluster::IsSqlProcess);

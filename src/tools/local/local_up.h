@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "daemon/admin/backup_setup.h"
+
 namespace hexad {
 
 // The flags of `hexad local up`. An absent one has its default in a new cluster, and is kept in an existing one.
@@ -19,6 +21,8 @@ struct LocalUpOptions {
   std::optional<uint16_t> base_port;
   bool use_namespaces = false;
   bool omit_servers = false;
+  std::optional<std::string> backup_url;
+  RestoreRequest restore;
   // For ApplySetting.
   std::vector<std::string> settings;
   int timeout_seconds = 300;

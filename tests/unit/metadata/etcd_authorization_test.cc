@@ -77,6 +77,20 @@ TEST(EtcdAuthorizationTest, ControllerOnlyCreatesVolumeAndInitialUser) {
   EXPECT_EQ(ListPermittedKinds(FormatTransaction("", "/hexad/users/hexad", FormatPut("/hexad/users/hexad"))), Kinds{});
 }
 
+TEST(EtcdAuthorizationTest, ControllerCreatesOtherUsersOnlyWithTheVolume) {
+  EXPECT_EQ(ListPermittedKinds(FormatTransaction(FormatPut("/hexad/users/guest"), "/hexad/volume")), Kinds{kController});
+}
+
+TEST(EtcdAuthorizationTest, ArchiverIsAControllerThatReadsUsers) {
+  const auto is_permitted = [](const std::string& operation) {
+    return AuthorizeEtcdRequest(kArchiver, "n1", "/v3/kv/txn", FormatTransaction(operation)).ok();
+  };
+  EXPECT_TRUE(is_permitted(FormatRange("/hexad/users/", "/hexad/users0")));
+  EXPECT_TRUE(is_permitted(FormatPut("/hexad/controller")));
+  EXPECT_FALSE(is_permitted(FormatPut("/hexad/users/guest")));
+  EXPECT_FALSE(is_permitted(FormatPut("/hexad/volume")));
+}
+
 TEST(EtcdAuthorizationTest, OnlyServersReadUsers) {
   for (const auto& [begin, end] : std::vector<std::pair<std::string, std::string>>{
            {"/hexad/users/", "/hexad/users0"}, {"/hexad/", "/hexad0"}, {"/", {'\0'}}, {"/hexad/users/hexad", ""}}) {

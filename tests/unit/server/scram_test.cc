@@ -65,5 +65,14 @@ TEST(Scram, VerifiersRoundTripWithFreshSalts) {
   EXPECT_EQ(ScramVerifier::CreateMock("secret", "a").salt, ScramVerifier::CreateMock("secret", "a").salt);
 }
 
+TEST(Scram, AddedPasswordHasTheSameSalt) {
+  const std::string text = AddPassword(CreateScramVerifier("first"), "second");
+  const ScramVerifier verifier = ScramVerifier::Parse(text).value();
+  EXPECT_EQ(verifier.stored_key, ScramVerifier::Derive("first", verifier.salt, verifier.iteration_count).stored_key);
+  EXPECT_EQ(verifier.further_keys.at(0).first,
+            ScramVerifier::Derive("second", verifier.salt, verifier.iteration_count).stored_key);
+  EXPECT_FALSE(ScramVerifier::Parse(text.substr(0, text.rfind(':'))));
+}
+
 }  // namespace
 }  // namespace hexad::server

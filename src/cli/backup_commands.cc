@@ -1,0 +1,157 @@
+// `hexad backup`, and the flags of a restore.
+#include <nlohmann/json.hpp>
+
+#include "backup/restore/archive_verifier.h"
+#include "cli/commands.h"
+#include "config/backup_files.h"
+#include "runtime/host/command_error.h"
+#include "runtime/host/progress.h"
+#include "runtime/host/units.h"
+
+namespace hexad::cli {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMaxListedProblemCount = 20;
+
+const BackupConfig& GetBackupConfig(const ClusterDirectory& cluster) {
+  if (!cluster.GetConfig().backup) {
+    throw CommandError("the cluster has no backup. Add a [backup] table to {}, or run `hexad local up --backup URL`",
+                       cluster.GetFile().string());
+  }
+  return *cluster.GetConfig().backup;
+}
+
+// Needs no process of the cluster, unless its key has also served another volume.
+absl::StatusOr<backup::ArchiveStore> FindOwnArchive(const ClusterDirectory& cluster, ClusterClient& client) {
+  const backup::StoreLocation& location = GetBackupConfig(cluster).location;
+  const backup::BackupKey key = ReadBackupKey(cluster.GetAdminDirectory().GetBackupKeyFile());
+  HEXAD_ASSIGN_OR_RETURN(backup::ObjectStore * store,
+                         backup::OpenObjectStore(ResolveCredentialsFile(cluster.GetFile().parent_path(), location)));
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> directories, backup::ListArchiveDirectories(*store, key));
+  if (directories.size() == 1) return backup::ArchiveStore(*store, key, directories.front());
+  HEXAD_ASSIGN_OR_RETURN(const metadata::VolumeView view, client.GetStore().ReadVolume(0, GetTime() + kRequestTimeout));
+  return backup::FindArchive(*store, key,
+                             backup::FormatArchiveDirectory(view.volume ? view.volume->volume_id() : 0, key));
+}
+
+Json DescribeRange(const pb::LogPoint& first, const pb::LogPoint& last) {
+  return {{"earliest_time", backup::FormatTime(first.time_us())},
+          {"earliest_lsn", first.lsn()},
+          {"latest_time", backup::FormatTime(last.time_us())},
+          {"latest_lsn", last.lsn()}};
+}
+
+absl::Status AddStoreStatus(const ClusterDirectory& cluster, ClusterClient& client, Json& status) {
+  HEXAD_ASSIGN_OR_RETURN(backup::ArchiveStore store, FindOwnArchive(cluster, client));
+  backup::Archive archive(std::move(store));
+  absl::Status refresh_status = archive.Refresh();
+  if (!absl::IsDataLoss(refresh_status)) HEXAD_RETURN_IF_ERROR(refresh_status);
+  const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(archive.GetCatalog());
+  if (!ranges.empty()) status.update(DescribeRange(ranges.front().first, ranges.back().last));
+  for (const auto& [first, last] : ranges) status["ranges"].push_back(DescribeRange(first, last));
+  status["gap_count"] = std::max<size_t>(ranges.size(), 1) - 1;
+  std::map<uint64_t, uint64_t> run_sizes;
+  backup::VisitRuns(archive.GetCatalog(), [&](const pb::SortedRun& run) { run_sizes[run.id()] = run.size_bytes(); });
+  uint64_t size_bytes = 0;
+  for (const auto& [id, size] : run_sizes) size_bytes += size;
+  status["size_bytes"] = size_bytes;
+  return refresh_status;
+}
+
+Json FetchBackupStatus(const ClusterDirectory& cluster, ClusterClient& client) {
+  Json status = {{"url", GetBackupConfig(cluster).location.url},
+                 {"retention_seconds", GetBackupConfig(cluster).archiver.retention / 1s},
+                 {"ranges", Json::array()}};
+  for (const char* key : {"earliest_time", "earliest_lsn", "latest_time", "latest_lsn", "gap_count", "size_bytes"})
+    status[key] = nullptr;
+  // First, so that the times from the store are as recent as they can be.
+  const std::optional<pb::ClusterStatus> controller = client.FetchControllerStatus(/*include_segments=*/false);
+  const pb::ClusterStatus::Backup archiver = controller.value_or(pb::ClusterStatus()).backup();
+  status["problem"] = !controller              ? "no controller replies, so nothing is being archived"
+                      : !archiver.is_enabled() ? "the controllers have not been restarted with the [backup] table"
+                                               : archiver.problem();
+  const absl::Status store_status = AddStoreStatus(cluster, client, status);
+  if (store_status.ok()) return status;
+  if (!archiver.is_enabled() && status["latest_time"].is_null()) ThrowIfError(store_status, "read the backup");
+  status["problem"] = GetMessage(store_status);
+  if (status["latest_time"].is_null() && !archiver.latest_time().empty()) {
+    status.update({{"earliest_time", archiver.earliest_time()},
+                   {"latest_time", archiver.latest_time()},
+                   {"gap_count", archiver.gap_count()}});
+  }
+  return status;
+}
+
+void PrintStatusText(const Json& status) {
+  const auto print_row = [](std::string_view label, std::string_view text) { fmt::print("{:12}{}\n", label, text); };
+  const auto format_range = [](const Json& range) {
+    return fmt::format("{} to {}", range["earliest_time"].get<std::string>(), range["latest_time"].get<std::string>());
+  };
+  print_row("Store", status["url"].get<std::string>());
+  print_row("Retention", FormatDuration(status["retention_seconds"].get<int64_t>() * 1s));
+  if (!status["size_bytes"].is_null()) print_row("Size", FormatSize(status["size_bytes"]));
+  if (status["ranges"].empty()) {
+    print_row("Restorable", status["latest_time"].is_null() ? "nothing yet" : format_range(status) + ", as last known");
+  }
+  for (const Json& range : status["ranges"]) {
+    print_row(&range == &status["ranges"].front() ? "Restorable" : "After a gap",
+              fmt::format("{} (LSN {} to {})", format_range(range), Lsn::FromValue(range["earliest_lsn"]),
+                          Lsn::FromValue(range["latest_lsn"])));
+  }
+  if (const std::string problem = status["problem"]; !problem.empty()) print_row("Problem", problem);
+}
+
+void VerifyBackup(const ClusterDirectory& cluster, ClusterClient& client) {
+  backup::Archive archive(GetValueOrThrow(FindOwnArchive(cluster, client), "read the backup"));
+  ProgressReporter progress;
+  backup::VerificationResult result = GetValueOrThrow(
+      backup::VerifyArchive(archive, std::bind_front(&ProgressReporter::Report, &progress)), "read the backup");
+  if (const size_t problem_count = result.problems.size(); problem_count > 0) {
+    result.problems.resize(std::min(problem_count, kMaxListedProblemCount));
+    throw CommandError("the backup has {} problem{}:\n  {}", problem_count, problem_count == 1 ? "" : "s",
+                       fmt::join(result.problems, "\n  "));
+  }
+  fmt::print("The backup is intact: {} objects with {}. Its latest point replays to {} pages.\n", result.object_count,
+             FormatSize(result.size_bytes), result.page_count);
+}
+
+}  // namespace
+
+CLI::Option* AddRestoreOptions(CLI::App& command, RestoreRequest& request) {
+  // An unset shell variable must not yield an empty cluster, or the latest point.
+  const CLI::Validator is_not_empty([](const std::string& text) { return text.empty() ? "the value is empty" : ""; },
+                                    "");
+  CLI::Option* url = command.add_option("--restore-from", request.url, "Create the cluster from this backup")
+                         ->type_name("URL")
+                         ->check(is_not_empty);
+  CLI::Option* key = command.add_option("--backup-key", request.key_file, "The source's admin/backup_key")
+                         ->type_name("FILE")
+                         ->needs(url);
+  CLI::Option* time = command.add_option("--to-time", request.time, "Restore the commits up to this time [the latest]")
+                          ->type_name("RFC3339")
+                          ->check(is_not_empty)
+                          ->needs(url);
+  command.add_option("--to-lsn", request.lsn, "Restore the commits up to this LSN")
+      ->type_name("LSN")
+      ->check(is_not_empty)
+      ->needs(url)
+      ->excludes(time);
+  return url->needs(key);
+}
+
+void AddBackupCommands(CLI::App& app) {
+  CLI::App& group = AddCommandGroup(app, "backup", "Inspect the cluster's backup");
+  const auto print_json = std::make_shared<bool>();
+  const auto print_status = [print_json](const ClusterDirectory& cluster, ClusterClient& client) {
+    const Json status = FetchBackupStatus(cluster, client);
+    *print_json ? fmt::print("{}\n", status.dump(2, ' ', false, Json::error_handler_t::replace))
+                : PrintStatusText(status);
+  };
+  AddClientCommand(group, "status", "Show the times that can be restored", print_status)
+      .add_flag("--json", *print_json, "Print JSON");
+  AddClientCommand(group, "verify", "Read and check everything that a restore would need", VerifyBackup);
+}
+
+}  // namespace hexad::cli

@@ -1,0 +1,105 @@
+#include "daemon/backup_roles.h"
+
+#include "backup/node_service.h"
+#include "backup/restore/restore_target.h"
+#include "config/backup_files.h"
+#include "runtime/host/command_error.h"
+
+namespace hexad {
+namespace {
+
+constexpr Duration kFlushTimeout = 5s;
+// A problem that delays the latest point by less is not worth reporting.
+constexpr Duration kMaxNormalAge = 5s;
+
+backup::ObjectStore* OpenStore(backup::StoreLocation location, const ProcessDirectory& directory) {
+  const Path file = directory.GetStoreCredentialsFile();
+  location.credentials_file = std::filesystem::exists(file) ? file.string() : "";
+  return GetValueOrThrow(backup::OpenObjectStore(location), "open the backup's store");
+}
+
+std::optional<backup::StoreAccess> OpenDestination(const ClusterConfig& config, const ProcessDirectory& directory) {
+  if (!config.backup) return std::nullopt;
+  return backup::StoreAccess{OpenStore(config.backup->location, directory),
+                             ReadBackupKey(directory.GetBackupKeyFile())};
+}
+
+backup::StoreAccess OpenSource(const pb::RestoreSpec& spec, const ProcessDirectory& directory) {
+  return {OpenStore({spec.url(), spec.endpoint(), spec.region()}, directory),
+          GetValueOrThrow(backup::BackupKey::Parse(spec.key_text()), "use " + directory.GetRestoreFile().string())};
+}
+
+}  // namespace
+
+void AddNodeBackupRole(Environment& environment, const ClusterConfig& config, const ProcessDirectory& directory,
+                       storage::StorageNode& node) {
+  const std::optional<pb::RestoreSpec> spec = ReadRestoreSpec(directory);
+  // Also without either, so that a job gets an error that says what the node lacks.
+  const auto service =
+      std::make_shared<backup::NodeService>(environment, OpenDestination(config, directory),
+                                            spec ? std::optional(OpenSource(*spec, directory)) : std::nullopt);
+  node.SetExtension(std::bind_front(&backup::NodeService::AddHandlers, service));
+}
+
+ControllerBackupRole::ControllerBackupRole(Environment& environment, metadata::ClusterStore& store,
+                                           const ClusterConfig& config, const ProcessDirectory& directory,
+                                           controller::ControllerOptions& options)
+    : environment_(environment) {
+  if (const std::optional<pb::RestoreSpec> spec = ReadRestoreSpec(directory)) {
+    options.initial_segment_count = spec->segment_count();
+    options.restored_volume = {backup::CreateRestoredVolume(*spec), {spec->users().begin(), spec->users().end()}};
+    const backup::StoreAccess source = OpenSource(*spec, directory);
+    coordinator_.emplace(environment, store, backup::ArchiveStore(*source.store, source.key, spec->archive_directory()),
+                         *spec);
+  }
+  if (const std::optional<backup::StoreAccess> destination = OpenDestination(config, directory)) {
+    backup::ArchiverOptions archiver_options = config.backup->archiver;
+    archiver_options.name = options.name;
+    archiver_options.site = options.site;
+    for (const controller::ServerEndpoint& server : options.servers) {
+      archiver_options.servers.push_back({server.site, server.address});
+    }
+    const ProcessList controllers = config.ListProcesses(ProcessKind::kController);
+    archiver_options.rank = std::ranges::find(controllers, options.name, &ProcessConfig::name) - controllers.begin();
+    archiver_.emplace(environment, store, *destination->store, destination->key, std::move(archiver_options));
+  }
+}
+
+void ControllerBackupRole::Start() {
+  if (coordinator_) Spawn([this] { coordinator_->Run(); });
+  if (archiver_) archiver_->Start();
+  is_started_ = true;
+}
+
+void ControllerBackupRole::Shutdown() {
+  if (archiver_ && is_started_) archiver_->Flush(GetTime() + kFlushTimeout);
+}
+
+void ControllerBackupRole::FillStatus(pb::ClusterStatus& status) const {
+  if (coordinator_ && !status.has_volume()) {
+    const backup::RestoreStatus progress = coordinator_->GetStatus();
+    pb::ClusterStatus::Restore& restore = *status.mutable_restore();
+    restore.set_is_running(progress.copy_count > 0);
+    restore.set_filled_copy_count(progress.filled_copy_count);
+    restore.set_copy_count(progress.copy_count);
+    restore.set_problem(progress.problem);
+    restore.set_is_backup_unusable(progress.is_backup_unusable);
+  }
+  if (!archiver_) return;
+  const backup::ArchiverStatus state = archiver_->GetStatus();
+  pb::ClusterStatus::Backup& result = *status.mutable_backup();
+  result.set_is_enabled(true);
+  WallTime latest_time = start_time_;
+  if (state.latest_time_us != 0) {
+    latest_time = WallTime(state.latest_time_us * 1us);
+    result.set_earliest_time(backup::FormatTime(state.earliest_time_us));
+    result.set_latest_time(backup::FormatTime(state.latest_time_us));
+  }
+  const Duration age = std::max<Duration>(environment_.GetClock().GetWallTime() - latest_time, 0s);
+  result.set_age_seconds(std::chrono::duration<double>(age).count());
+  result.set_gap_count(state.gap_count);
+  result.set_spool_bytes(state.spool_bytes);
+  if (age > kMaxNormalAge) result.set_problem(state.problem.empty() ? "the store is slow" : state.problem);
+}
+
+}  // namespace hexad

@@ -1,0 +1,70 @@
+"""MinIO on loopback, as the S3 service of the backup tests."""
+
+import fcntl
+import os
+import shutil
+import subprocess
+import urllib.request
+from pathlib import Path
+
+from .cluster import REPOSITORY
+from .postgres import reserve_port
+from .waiting import wait_until
+
+BUCKET = "test"
+ACCESS_KEY_ID = "hexad-test"
+SECRET_ACCESS_KEY = "hexad-test-secret"
+
+
+def find_minio() -> Path | None:
+    """Installs conda-forge's build on the first call. Returns None if there is neither MinIO nor micromamba."""
+    if installed_binary := shutil.which("minio"):
+        return Path(installed_binary)
+    prefix = REPOSITORY / "build/minio"
+    prefix.parent.mkdir(exist_ok=True)
+    with open(prefix.with_suffix(".lock"), "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not (prefix / "bin/minio").exists():
+            if not shutil.which("micromamba"):
+                return None
+            shutil.rmtree(prefix, ignore_errors=True)
+            subprocess.run(["micromamba", "create", "--yes", "--quiet", "--prefix", prefix, "--channel", "conda-forge",
+                            "minio-server"], check=True)
+    return prefix / "bin/minio"
+
+
+class Minio:
+    """A server with the one bucket BUCKET."""
+
+    def __init__(self, binary: Path, directory: Path):
+        self.data_directory = directory / "data"
+        (self.data_directory / BUCKET).mkdir(parents=True)
+        environment = {"HOME": str(directory), "MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "GOMAXPROCS": "2",
+                       "MINIO_ROOT_USER": ACCESS_KEY_ID, "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY,
+                       "PATH": os.environ["PATH"]}
+        with reserve_port() as port, open(directory / "log", "w") as log_file:
+            self.endpoint = f"http://127.0.0.1:{port}"
+            self.process = subprocess.Popen([binary, "server", "--address", f"127.0.0.1:{port}", self.data_directory],
+                                            env=environment, stdout=log_file, stderr=log_file)
+            try:
+                wait_until(self.is_ready, "MinIO is ready")
+            except BaseException:
+                self.kill_process()
+                raise
+
+    def is_ready(self) -> bool:
+        assert self.process.poll() is None, "MinIO has exited"
+        try:
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            opener.open(f"{self.endpoint}/minio/health/cluster", timeout=5).close()
+        except OSError:
+            return False
+        return True
+
+    def get_variables(self) -> dict[str, str]:
+        return {"AWS_ENDPOINT_URL_S3": self.endpoint, "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID, "AWS_REGION": "us-east-1",
+                "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY, "AWS_SESSION_TOKEN": "", "no_proxy": "127.0.0.1"}
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
