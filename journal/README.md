@@ -280,6 +280,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
+- [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)

@@ -1,6 +1,7 @@
 # WAL damage that accumulated under 0.2.0 still loses a directory at the upgrade
 
-**Found by** an independent, model-run test of [the fix for WAL damage](obsolete_wal_damage_loses_volume.md). **Not fixed.**
+**Found by** an independent, model-run test of [the fix for WAL damage](obsolete_wal_damage_loses_volume.md). No start can
+repair it safely, so it has a check and a salvage.
 
 **Symptom.** A cluster of 0.2.0 was stopped, one bit of a materialized WAL group was flipped on four nodes, and the new program started. No row was reachable.
 
@@ -17,5 +18,8 @@
 **What avoids it.** Restart one node at a time, with `hexad status --wait` after each. With the same damage on four running nodes, each retired its
 directory and was rebuilt, and all rows were there after a further restart of the whole cluster.
 
-**Test.** `test_damage_in_obsolete_wal_groups_is_skipped` in `test_upgrade.py` is expected to fail on the archive of 0.2.0, and passes once the
-current build has run on it. The nodes keep their files.
+**Check and salvage.** `hexad node check-disk` runs a start's replay without changing a file. With `--accept-data-loss` it sets a flag in
+the manifest, and the next start takes the third option above. That start applies etcd's cuts before the replay, as a skipped group may have held one. A flag of
+`hexad storage` was rejected: left in a unit file, it would salvage every later damage silently.
+
+**Tests.** `test_wal_damage_of_release_0_2_0_is_found_and_salvaged` in `test_upgrade.py`, and `SalvageSkipsNeededGroupsAndCutsAndFetchesTheirChunks`.

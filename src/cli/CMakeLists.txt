@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 hexad_add_library(cli
   SOURCES
     bench_command.cc
+    check_disk_command.cc
     cluster_commands.cc
     commands.cc
     daemon_commands.cc

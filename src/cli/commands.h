@@ -18,6 +18,7 @@ void AddDaemonCommands(CLI::App& app);
 void AddClusterCommands(CLI::App& app);
 // node, copy
 void AddNodeCommands(CLI::App& app);
+void AddCheckDiskCommand(CLI::App& node_group);
 void AddDeclareLostCommand(CLI::App& node_group);
 void AddMemberCommands(CLI::App& app);
 void AddUserCommands(CLI::App& app);

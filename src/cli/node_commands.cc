@@ -294,6 +294,7 @@ void AddNodeCommands(CLI::App& app) {
   CLI::App& node_group = AddCommandGroup(app, "node", "Manage storage nodes");
   AddNodeSubcommands(node_group, options);
   AddDeclareLostCommand(node_group);
+  AddCheckDiskCommand(node_group);
 
   CLI::App& replace_copy = AddClientCommand(AddCommandGroup(app, "copy", "Manage copies of segments"), "replace",
                                             "Move one copy to another node of its site",

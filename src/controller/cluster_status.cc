@@ -108,6 +108,7 @@ class StorageStatusBuilder {
     pb::ClusterStatus::ReadQuorumWait& wait = *status_.mutable_read_quorum_wait();
     wait.mutable_awaited_nodes()->Add(awaited_nodes_.begin(), awaited_nodes_.end());
     wait.mutable_lost_nodes()->Add(lost_nodes_.begin(), lost_nodes_.end());
+    wait.mutable_damaged_nodes()->Add(damaged_nodes_.begin(), damaged_nodes_.end());
   }
 
   void AddSegment(const Segment& segment) {
@@ -243,6 +244,9 @@ class StorageStatusBuilder {
       } else if (needs_lost_disks && (replies.lost & segment.voters & GetMemberBit(index)) != 0) {
         lost_nodes_.insert(node);
       }
+      if ((replies.damaged & GetMemberBit(index)) != 0 && segment.rule.IsBlockedByDamage(replies)) {
+        damaged_nodes_.insert(node);
+      }
     }
   }
 
@@ -331,6 +335,7 @@ class StorageStatusBuilder {
   std::set<std::string> blocking_nodes_;
   std::set<std::string> awaited_nodes_;
   std::set<std::string> lost_nodes_;
+  std::set<std::string> damaged_nodes_;
 };
 
 void AddServers(const ServerMonitor& monitor, const pb::ClusterStatusRequest& request, TimePoint now,

@@ -57,7 +57,13 @@ int SegmentHealth::CountLiveCopies() const {
 }
 
 ReadReplies SegmentHealth::GetReadReplies(MemberSet members) const {
-  return {.verified = members & ready_, .unverified = members & live_ & ~ready_, .lost = lost_};
+  const MemberSet unverified = members & live_ & ~ready_;
+  return {.verified = members & ready_,
+          .unverified = unverified,
+          .lost = lost_,
+          .damaged = SelectMembers(unverified, [](const Member& member) { return member.status->has_damaged_tail(); }),
+          .declared_lost =
+              SelectMembers(lost_, [](const Member& member) { return member.node->record.is_declared_lost(); })};
 }
 
 std::optional<Lsn> SegmentHealth::FindReadQuorumLsn(MemberSet members) const {

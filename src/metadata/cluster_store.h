@@ -154,6 +154,8 @@ class ClusterStore {
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);
   // Makes the node's copies lost until it next registers.
   absl::Status DeclareNodeLost(const std::string& node, TimePoint deadline);
+  // Gives up the commits that the damaged WAL tail of the running node may have held.
+  absl::Status AcceptWalDamage(const std::string& node, TimePoint deadline);
   // FailedPrecondition while a membership names the node. The node cannot register again until ReadmitNode.
   absl::Status RemoveNode(const std::string& node, TimePoint deadline);
   // NotFound unless the node has been removed.

@@ -230,6 +230,15 @@ absl::Status ClusterStore::DeclareNodeLost(const std::string& node, TimePoint de
   return UpdateNode(node, deadline, edit).status();
 }
 
+absl::Status ClusterStore::AcceptWalDamage(const std::string& node, TimePoint deadline) {
+  const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& /*transaction*/) {
+    HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
+    registration.node->set_is_wal_damage_accepted(true);
+    return absl::OkStatus();
+  };
+  return UpdateNode(node, deadline, edit).status();
+}
+
 absl::Status ClusterStore::RemoveNode(const std::string& node, TimePoint deadline) {
   // A copy that the controller assigns before it has read the removal is replaced like that of any dead node.
   const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& transaction) {

@@ -52,10 +52,20 @@ int QuorumRule::CountVotes(MemberSet voters) const {
 
 bool QuorumRule::IsTrustedReadQuorum(const ReadReplies& replies) const {
   const MemberSet verified = replies.verified & ~replies.unverified & ~replies.lost;
-  const MemberSet missing = voters_ & (~(replies.verified | replies.unverified) | replies.lost);
+  const MemberSet missing = GetMissingVoters(replies);
   const int max_old_count = std::clamp(kMaxFaultCount - CountVotes(replies.lost & voters_), 0, kMaxSilentFaultCount);
   // Each old copy adds at most one vote to a write quorum that no reply shows, and only an unverified copy can be old.
-  return std::min(CountVotes(missing) + max_old_count, CountVotes(voters_ & ~verified)) < kWriteQuorumSize;
+  return std::min(CountVotes(missing) + max_old_count, CountVotes(voters_ & ~verified)) < kWriteQuorumSize &&
+         !IsBlockedByDamage(replies);
+}
+
+bool QuorumRule::IsBlockedByDamage(const ReadReplies& replies) const {
+  const MemberSet damaged = replies.damaged & voters_;
+  if (damaged == 0) return false;
+  // From this many on, lost copies lower the number of old ones that a trusted read quorum tolerates.
+  const bool has_loss = (replies.declared_lost & voters_) != 0 ||
+                        CountVotes(replies.lost & voters_) > kMaxFaultCount - kMaxSilentFaultCount;
+  return has_loss && HasFourVotes(damaged | GetMissingVoters(replies));
 }
 
 MemberSet QuorumRule::GetAwaitedVoters(const ReadReplies& replies) const {

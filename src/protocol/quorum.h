@@ -34,6 +34,10 @@ struct ReadReplies {
   MemberSet unverified = 0;
   // They are known to have lost data. Each uses up a fault, and a reply from it does not count.
   MemberSet lost = 0;
+  // The part of `unverified` whose WAL has ended in a damaged group, which is a torn write or a lost acknowledgement.
+  MemberSet damaged = 0;
+  // The part of `lost` that an operator has declared lost.
+  MemberSet declared_lost = 0;
 };
 
 // One membership, arranged so that a quorum test is a few bit operations.
@@ -59,15 +63,22 @@ class QuorumRule {
   // `replies` include every committed record, in any state that the fault model allows (I6): they are a read quorum
   // even without the worst clamp(3 - lost, 0, 2) unverified copies. Of six copies, that is three verified ones, any
   // five, or all that are not lost if those are at least three. Recovery and membership change need this.
+  // IsBlockedByDamage must not hold either.
   [[nodiscard]] bool IsTrustedReadQuorum(const ReadReplies& replies) const;
+  // The damaged copies and those without a reply hold a write quorum, and one copy has been declared lost or two are
+  // lost. Without such a loss, damaged tails count as torn writes, so that recovery follows a power loss by itself.
+  [[nodiscard]] bool IsBlockedByDamage(const ReadReplies& replies) const;
   // The voters (of the old set) that have neither replied nor been lost, or none if `replies` are a trusted read
-  // quorum. If this is empty without such a quorum, too many copies are lost.
+  // quorum. If this is empty without such a quorum, too many copies are lost or damaged.
   [[nodiscard]] MemberSet GetAwaitedVoters(const ReadReplies& replies) const;
 
   // The highest LSN that a write quorum has reached, given one LSN for each member; Lsn() if there is none.
   [[nodiscard]] Lsn GetQuorumLsn(std::span<const Lsn> member_lsns) const;
 
  private:
+  [[nodiscard]] MemberSet GetMissingVoters(const ReadReplies& replies) const {
+    return voters_ & (~(replies.verified | replies.unverified) | replies.lost);
+  }
   [[nodiscard]] int CountVotes(MemberSet voters) const;
   [[nodiscard]] bool HasFourVotes(MemberSet voters) const { return CountVotes(voters) >= kWriteQuorumSize; }
   MemberSet AddMembers(const google::protobuf::RepeatedPtrField<pb::Copy>& copies);

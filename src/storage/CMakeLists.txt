@@ -1,5 +1,6 @@
 hexad_add_library(storage
   SOURCES
+    disk_check.cc
     disk_io.cc
     disk_space_monitor.cc
     held_space.cc
@@ -47,5 +48,6 @@ hexad_add_library(storage
     service/volume_service.cc
     wal/wal.cc
     wal/wal_format.cc
+    wal/wal_recovery.cc
   PROTOS manifest.proto peer.proto
   LIBRARIES hexad_metadata)

@@ -27,6 +27,7 @@ bool NodeRun::RegisterRun() {
   }
   if (!MayKeepMarker()) marker_.Clear();
   store_.SaveRunId(run_id_);
+  store_.GetManifests().ClearSalvageRequest();
   RecordProbe(is_verified ? "storage.start_verified" : "storage.start_unverified");
   if (!is_verified && !store_.GetCopies().empty()) {
     spdlog::info(
@@ -74,6 +75,12 @@ void NodeRun::KeepMarker() { marker_.Keep(store_.GetIncarnation(), run_id_, stor
 
 // No copy becomes unverified within a run, so the marker stays.
 void NodeRun::StartMarker() {
+  if (store_.GetManifests().GetManifest().has_damaged_tail()) {
+    Spawn([this] {
+      while (!MayKeepMarker()) store_.WaitForChange();
+      store_.GetManifests().ClearDamagedTail();
+    });
+  }
   if (MayKeepMarker()) return KeepMarker();
   marker_.Clear();
   Spawn([this] {

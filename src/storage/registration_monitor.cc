@@ -46,6 +46,7 @@ absl::Status RegistrationMonitor::CheckRegistration() {
     RecordProbe("storage.registration_lost");
     environment_.RestartProcess(fmt::format("etcd counts the disk of node {} as lost", options_.name));
   }
+  if (registration.node && registration.node->is_wal_damage_accepted()) store_.GetManifests().ClearDamagedTail();
   if (!registration.node || registration.node->refusal().empty()) return absl::OkStatus();
   // A second process with this name was refused while this one was silent.
   return cluster_store_.SaveRefusal(options_.name, "", /*is_etcd_behind=*/false, GetTime() + options_.metadata_timeout);

@@ -163,6 +163,17 @@ class Startup {
     return absl::OkStatus();
   }
 
+  void PrepareSalvage(const metadata::NodeView& view) {
+    RecordProbe("storage.salvage");
+    spdlog::warn("salvaging the data directory, as --accept-data-loss requested: damaged WAL groups are skipped");
+    RunMarker(environment_.GetBootMemory()).Clear();
+    // A skipped group may have held a cut, without which the later chunks would not continue their chains.
+    pb::VolumeEpoch& volume_epoch = *manifest_->mutable_progress()->mutable_volume_epoch();
+    if (view.volume && CanEnterEpoch(volume_epoch.epoch(), view.volume->volume_epoch())) {
+      volume_epoch = MergeCuts(volume_epoch, view.volume->volume_epoch());
+    }
+  }
+
   // Returns DataLoss if the directory lacks anything that its incarnation is known to have stored.
   absl::StatusOr<std::unique_ptr<CopyStore>> RecoverStore(const metadata::NodeView& view) {
     if (!manifest_.ok()) return absl::DataLossError(manifest_.status().message());
@@ -171,6 +182,7 @@ class Startup {
       return cluster_store_.ReadKnownWalPosition(options_.name, manifest_->incarnation(), deadline);
     });
     HEXAD_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] { return RaiseFormatVersion(disk_); }));
+    if (manifest_->is_salvage_requested()) PrepareSalvage(view);
     auto store = std::make_unique<CopyStore>(environment_, options_, *manifest_);
     const WalPosition marker_position = store->GetRunMarker().GetMinWalPosition(manifest_->incarnation());
     const absl::Status status = store->Recover(std::max(known_position, marker_position));
@@ -197,6 +209,10 @@ class Startup {
         ". Only the node's restart marker shows that the WAL was longer. If the whole cluster has been restored from "
         "one "
         "backup, reboot its hosts or remove their markers, which gives up every commit since that backup";
+    constexpr std::string_view kSalvageAdvice =
+        ". If too few of those are intact, `hexad node check-disk --accept-data-loss` salvages this one, which can "
+        "lose "
+        "commits";
     for (const pb::Membership& membership : view.memberships) {
       const QuorumRule rule(membership);
       const MemberSet remaining = rule.SelectMembers([&](size_t index) {
@@ -208,7 +224,10 @@ class Startup {
         return MakeRefusal(
             "the data directory is damaged ({}), and segment {} has no read quorum left. Keep it, and "
             "start the other nodes on their own directories{}",
-            damage, membership.segment(), is_only_behind_marker_ ? kMarkerAdvice : "");
+            damage, membership.segment(),
+            is_only_behind_marker_ ? kMarkerAdvice
+            : manifest_.ok()       ? kSalvageAdvice
+                                   : "");
       }
     }
     return absl::OkStatus();

@@ -30,6 +30,11 @@ bool Node::IsCopyLost(const pb::Copy& copy) const {
   return record_ && metadata::IsCopyLost(copy, *record_);
 }
 
+bool Node::IsDeclaredLost() const {
+  const std::scoped_lock lock(mutex_);
+  return record_ && record_->is_declared_lost();
+}
+
 Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
   if (const auto entry = nodes_by_name_.find(name); entry != nodes_by_name_.end()) return entry->second;
   const auto least_loaded_index =

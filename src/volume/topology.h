@@ -34,6 +34,7 @@ class Node {
   void SetRecord(const pb::NodeRecord& record);
   // As of the latest view. `copy` must be on this node.
   [[nodiscard]] bool IsCopyLost(const pb::Copy& copy) const;
+  [[nodiscard]] bool IsDeclaredLost() const;
 
   // Nodes are numbered consecutively, in the order in which this process learned of them.
   const size_t index;

@@ -1,5 +1,6 @@
 """The current build opens the cluster file, the storage nodes' disks and the etcd state of earlier builds."""
 
+import hashlib
 import re
 import subprocess
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Cluster
+from harness import Cluster, run_hexad, wait_until
 from release_archive import SECOND_PASSWORD, SECOND_USER, extract_archive, read_results, write_rows
 
 ARCHIVES = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
@@ -78,31 +79,59 @@ def test_declaring_a_node_lost_waits_for_the_format_upgrade(stopped_cluster):
         assert process.wait() == 0, process.stderr.read()
 
 
-class DirectoryIsUnusable(Exception):
-    pass
-
-
-KNOWN_ISSUE = pytest.mark.xfail(raises=DirectoryIsUnusable, strict=True, reason="a known issue")
-
-
-@pytest.mark.parametrize("is_upgraded", [True, pytest.param(False, marks=KNOWN_ISSUE)])
-def test_damage_in_obsolete_wal_groups_is_skipped(stopped_cluster, is_upgraded):
-    cluster = stopped_cluster
-    expected_results = extract_archive(ARCHIVES[1], cluster.directory)
-    if is_upgraded:
-        cluster.bring_up("--set", "storage.max_redo_age=1s")
-        cluster.wait_until_materialized()
-        cluster.bring_down()
+def damage_first_wal_groups(cluster):
+    """Returns the nodes' names. The first group has only the id of the node's first run."""
     wal_paths = list(cluster.directory.glob("storage-*/data/wal-0000000001"))
     assert len(wal_paths) >= 6
     for path in wal_paths:
         with path.open("r+b") as file:
-            # The first group has only the id of the node's first run.
             checksum_byte = file.read(1)[0]
             file.seek(0)
             file.write(bytes([checksum_byte ^ 1]))
-    cluster.run_command("local", "up", check=False)
-    if names := [name for name in cluster.list_names("storage") if "WAL is damaged between" in cluster.read_log(name)]:
-        cluster.allow_log_pattern("WAL is damaged between")
-        raise DirectoryIsUnusable(names)
+    return [path.parents[1].name for path in wal_paths]
+
+
+def test_damage_in_obsolete_wal_groups_is_skipped(stopped_cluster):
+    cluster = stopped_cluster
+    expected_results = extract_archive(ARCHIVES[1], cluster.directory)
+    cluster.bring_up("--set", "storage.max_redo_age=1s")
+    cluster.wait_until_materialized()
+    cluster.bring_down()
+    damage_first_wal_groups(cluster)
+    cluster.bring_up()
+    assert not [name for name in cluster.list_names("storage") if "WAL is damaged between" in cluster.read_log(name)]
+    assert read_results(cluster, None, list(expected_results)) == expected_results
+
+
+def test_wal_damage_of_release_0_2_0_is_found_and_salvaged(stopped_cluster):
+    cluster = stopped_cluster
+    expected_results = extract_archive(ARCHIVES[1], cluster.directory)
+
+    def check_disk(node, *flags):
+        return run_hexad("node", "check-disk", "--dir", cluster.directory / node, *flags, check=False)
+
+    def hash_files():
+        return {path: hashlib.sha256(path.read_bytes()).digest() for path in cluster.directory.glob("storage-*/data/*")}
+
+    assert check_disk("storage-a1").returncode == 0
+    nodes = damage_first_wal_groups(cluster)
+    file_hashes = hash_files()
+    for node in nodes:
+        result = check_disk(node)
+        assert result.returncode == 1 and "the WAL is damaged between" in result.stdout, result
+    assert hash_files() == file_hashes
+
+    for node in nodes:
+        assert check_disk(node, "--accept-data-loss").returncode == 0
+    cluster.bring_up()
+    assert read_results(cluster, None, list(expected_results)) == expected_results
+    cluster.allow_log_pattern("will be deleted once no copy needs its chunks")
+    wait_until(lambda: cluster.run_command("verify", check=False).returncode == 0, "the damaged files are replaced")
+    assert "must be stopped" in check_disk(nodes[0]).stderr
+
+    # The salvage is not repeated, and the skipped groups do not count as damage again.
+    cluster.bring_down()
+    assert all(check_disk(node).returncode == 0 for node in nodes)
+    cluster.bring_up()
+    assert all(cluster.read_log(node).count("salvaging the data directory") == 1 for node in nodes)
     assert read_results(cluster, None, list(expected_results)) == expected_results

@@ -112,6 +112,12 @@ class WaitDescriber {
           "{}. Only the earlier disks of {} end the wait: stop those nodes, and put these disks back. {}", cause,
           FormatShortList(names), DescribeNodeStart(names));
     }
+    if (!wait.damaged_nodes().empty()) {
+      return fmt::format(
+          "{}. The last WAL group of {} is damaged, and may have held commits that only the lost disks have. Start a "
+          "node on one of those disks (no risk), or run `hexad recover --accept-data-loss`, which gives them up",
+          cause, FormatShortList(Names(wait.damaged_nodes().begin(), wait.damaged_nodes().end())));
+    }
     if (down_nodes.empty()) return cause + ". Its nodes are up, so no command is needed yet";
     const std::string start = fmt::format("{}. {}", cause, DescribeNodeStart(down_nodes));
     if (!wait.is_ended_by_declaration()) return start + "; too few copies answer to do without them";

@@ -16,12 +16,22 @@ CopyStore::CopyStore(Environment& environment, const StorageOptions& options, pb
       chunk_log_(*this, wal_, epochs_, indexer_),
       manifests_(std::move(manifest), *this, wal_, file_remover_, epochs_, indexer_, chunk_log_) {}
 
-absl::Status CopyStore::Recover(WalPosition known_position) {
+absl::Status CopyStore::Replay(WalPosition known_position) {
   const pb::Manifest& manifest = manifests_.GetManifest();
   manifests_.LoadCopies();
-  HEXAD_RETURN_IF_ERROR(wal_.Recover(
-      manifest.first_wal_file(), std::max(known_position, manifest.wal_position()),
-      [this](const WalEntry& entry) { return ReplayEntry(entry); }, manifests_.GetUnneededWal()));
+  const auto replay_entry = [this](const WalEntry& entry) { return ReplayEntry(entry); };
+  if (manifest.is_salvage_requested()) {
+    return wal_.Replay(manifest.first_wal_file(), /*known_position=*/0, replay_entry,
+                       {.first_needed_position = UINT64_MAX});
+  }
+  return wal_.Replay(manifest.first_wal_file(), std::max(known_position, manifest.wal_position()), replay_entry,
+                     manifests_.GetUnneededWal());
+}
+
+absl::Status CopyStore::Recover(WalPosition known_position) {
+  HEXAD_RETURN_IF_ERROR(Replay(known_position));
+  if (wal_.HasDamagedTail()) HEXAD_RETURN_IF_ERROR(manifests_.SaveDamagedTail());
+  wal_.FinishRecovery();
   // Only now is it known that the manifest is not an old one.
   HEXAD_RETURN_IF_ERROR(manifests_.RemoveUnusedPageFiles());
   AdvanceScls(wal_.GetDurablePosition());
@@ -58,7 +68,7 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
       if (!ConsumeFixed(payload, run_id)) break;
       // Release 0.2.0 has run since the manifest was saved. Every tolerated gap precedes this entry.
       if (payload.empty() && entry.position >= manifests_.GetManifest().wal_position()) {
-        if (!wal_.GetSkippedGaps().empty()) {
+        if (!wal_.GetSkippedGaps().empty() && !manifests_.GetManifest().is_salvage_requested()) {
           const WalGap& gap = wal_.GetSkippedGaps().front();
           return MakeError(absl::StatusCode::kDataLoss,
                            "the WAL is damaged between positions {:#x} and {:#x}, whose chunks release 0.2.0 may have "

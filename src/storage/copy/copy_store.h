@@ -14,8 +14,9 @@ class CopyStore : public CopySet {
   CopyStore(Environment& environment, const StorageOptions& options, pb::Manifest manifest);
 
   // Loads the manifest's copies and replays the WAL. Returns DataLoss if the WAL is damaged or ends below
-  // `known_position`, and FailedPrecondition if it has an unknown format. After either it has changed no file.
-  // Suspends.
+  // `known_position`, and FailedPrecondition if it has an unknown format. Changes no file. Suspends.
+  absl::Status Replay(WalPosition known_position);
+  // Calls Replay and, if that succeeds, prepares the files for Start. Suspends.
   absl::Status Recover(WalPosition known_position);
   // Starts the WAL. Until then, only const methods may be called. Suspends.
   void Start();
@@ -29,6 +30,10 @@ class CopyStore : public CopySet {
 
   [[nodiscard]] const pb::MetadataPosition& GetMetadataPosition() const {
     return manifests_.GetManifest().metadata_position();
+  }
+  // See CopyStatus.has_damaged_tail.
+  [[nodiscard]] bool HasDamagedTail(const SegmentCopy& copy) const {
+    return manifests_.GetManifest().has_damaged_tail() && copy.state.GetReportedState() == pb::COPY_UNVERIFIED;
   }
   [[nodiscard]] uint64_t GetIncarnation() const { return manifests_.GetManifest().incarnation(); }
   [[nodiscard]] Wal& GetWal() { return wal_; }

@@ -191,6 +191,29 @@ UnneededWal ManifestStore::GetUnneededWal() const {
   return unneeded;
 }
 
+absl::Status ManifestStore::SaveDamagedTail() {
+  RecordProbe("storage.damaged_tail");
+  if (manifest_.has_damaged_tail()) return absl::OkStatus();
+  manifest_.set_has_damaged_tail(true);
+  // The replay has changed `manifest_`, which is consistent again only at the next SaveManifest.
+  HEXAD_ASSIGN_OR_RETURN(pb::Manifest stored, ReadManifest(environment_.GetDisk()));
+  stored.set_has_damaged_tail(true);
+  saved_contents_ = stored.SerializeAsString();
+  return RetryWhileDiskIsFull([&] { return WriteManifest(environment_.GetDisk(), stored); });
+}
+
+void ManifestStore::ClearDamagedTail() {
+  if (!manifest_.has_damaged_tail()) return;
+  manifest_.clear_has_damaged_tail();
+  SaveManifest();
+}
+
+void ManifestStore::ClearSalvageRequest() {
+  if (!manifest_.is_salvage_requested()) return;
+  manifest_.clear_is_salvage_requested();
+  SaveManifest();
+}
+
 absl::Status ManifestStore::CheckSavedManifest() {
   const std::scoped_lock lock(manifest_mutex_);
   return CheckManifest(environment_.GetDisk(), saved_contents_);

@@ -29,6 +29,11 @@ class ManifestStore {
     manifest_.set_scrub_segment(page.segment);
     manifest_.set_scrub_page_index(page.index);
   }
+  // Adds `has_damaged_tail` to the stored manifest, before the WAL has started. Suspends, also while the disk is full.
+  absl::Status SaveDamagedTail();
+  // These save the manifest without that field, if it is set. They suspend.
+  void ClearDamagedTail();
+  void ClearSalvageRequest();
   // Suspends, also while the disk is full.
   void SaveManifest();
   // Fails if a start would not read the last manifest that was saved. Suspends.

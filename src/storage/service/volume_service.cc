@@ -88,6 +88,7 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(status);
+    status.set_has_damaged_tail(store_.HasDamagedTail(*copy));
     status.set_record_count(copy->chain.FindPoint(copy->chain.GetScl()).record_count);
   }
   return absl::OkStatus();
@@ -329,6 +330,7 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(store_.GetEpochs().GetDurableLsn(), status);
+    status.set_has_damaged_tail(store_.HasDamagedTail(*copy));
     status.set_fetch_progress_count(copy->fetch_progress_count);
     if (copy->HasPages()) {
       status.set_size_bytes(copy->pages.GetLiveBytes() +

@@ -30,14 +30,6 @@ constexpr Duration kMaxLatencySample = 10ms;
 
 }  // namespace
 
-WalPosition UnneededWal::FindEnd(WalPosition position) const {
-  WalPosition end = std::max(position, first_needed_position);
-  for (const WalGap& gap : gaps) {
-    if (gap.begin <= end) end = std::max(end, gap.end);
-  }
-  return end;
-}
-
 Wal::Wal(Environment& environment, const StorageOptions& options, uint64_t incarnation, FileRemover& file_remover)
     : environment_(environment), options_(options), incarnation_(incarnation), file_remover_(file_remover) {}
 
@@ -78,102 +70,6 @@ absl::StatusOr<Wal::WalFile> Wal::CreateFile(Environment& environment, const Sto
   }
   ExitOnDiskError(environment, status, name);
   return file;
-}
-
-absl::Status Wal::Recover(WalFileNumber first_file, WalPosition known_position,
-                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, const UnneededWal& unneeded) {
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
-  for (const std::string& name : names) {
-    const std::optional<WalFileNumber> number = ParseWalFileName(name);
-    if (!number) continue;
-    std::shared_ptr<File> file = OpenDirectFile(environment_, name);
-    HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-    WalFile wal_file{*number, std::move(file), RoundUpToBlock(size)};
-    if (*number < first_file) {
-      released_files_.push_back(std::move(wal_file));
-    } else {
-      files_.emplace(*number, std::move(wal_file));
-    }
-  }
-  if (!files_.contains(first_file)) {
-    return MakeError(absl::StatusCode::kDataLoss, "{} is missing", GetWalFileName(first_file));
-  }
-
-  durable_position_ = MakeWalPosition(first_file, 0);
-  AlignedBuffer last_group;
-  for (auto& [number, file] : files_) {
-    HEXAD_RETURN_IF_ERROR(ReplayFile(file, unneeded, replay_entry, last_group));
-  }
-  const WalPosition unneeded_end = unneeded.FindEnd(durable_position_);
-  if (const auto file = files_.find(GetWalFile(unneeded_end));
-      file != files_.end() && durable_position_ < unneeded_end) {
-    RecordProbe("storage.unneeded_wal_skipped");
-    skipped_gaps_.push_back({durable_position_, unneeded_end});
-    durable_position_ = unneeded_end;
-    file->second.end_offset = GetWalOffset(durable_position_);
-    last_group.clear();
-  }
-
-  if (durable_position_ < known_position) {
-    RecordProbe("storage.disk_rolled_back");
-    return MakeError(absl::StatusCode::kDataLoss, "the WAL ends at position {:#x}, but had reached {:#x}",
-                     durable_position_, known_position);
-  }
-
-  const WalFileNumber last_file = GetWalFile(durable_position_);
-  while (files_.rbegin()->first > last_file) {
-    const std::string name = GetWalFileName(files_.extract(files_.rbegin()->first).key());
-    ExitOnDiskError(environment_, RetryWhileDiskIsFull([&] { return environment_.GetDisk().RemoveFile(name); }), name);
-  }
-  ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
-  // The previous process may have died before the last group's sync, or after it failed. In the second case another
-  // sync would prove nothing, so the group is written again.
-  if (!last_group.empty()) {
-    const WriteRequest request{GetWalOffset(durable_position_) - last_group.size(), last_group};
-    const absl::Status status = RetryWhileDiskIsFull([&] { return files_.at(last_file).file->WriteDurably(request); });
-    ExitOnDiskError(environment_, status, GetWalFileName(last_file));
-  }
-  return absl::OkStatus();
-}
-
-// Examines every block, because an intact group after a damaged one proves that the damage is not a torn write.
-absl::Status Wal::ReplayFile(WalFile& file, const UnneededWal& unneeded,
-                             absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, AlignedBuffer& last_group) {
-  HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer contents, ReadBlocks(*file.file, 0, file.size));
-  std::string_view last_group_bytes;
-  for (size_t offset = 0; offset < contents.size();) {
-    const std::string_view bytes(contents.data() + offset, contents.size() - offset);
-    const WalPosition position = MakeWalPosition(file.number, offset);
-    std::optional<WalGroup> group = ParseWalGroup(bytes, position, incarnation_);
-    if (!group) {
-      offset += kDiskBlockBytes;
-      continue;
-    }
-    if (!group->has_known_version) {
-      return MakeError(absl::StatusCode::kFailedPrecondition,
-                       "the WAL group at position {:#x} has a format version that this program does not support",
-                       position);
-    }
-    if (position != durable_position_ && group->previous_end != durable_position_) {
-      if (group->previous_end < durable_position_ || group->previous_end > unneeded.FindEnd(durable_position_)) {
-        RecordProbe("storage.wal_corrupt");
-        return MakeError(absl::StatusCode::kDataLoss, "the WAL is damaged between positions {:#x} and {:#x}",
-                         durable_position_, position);
-      }
-      RecordProbe("storage.unneeded_wal_skipped");
-      skipped_gaps_.push_back({durable_position_, group->previous_end});
-    }
-    while (!group->entries.empty()) {
-      HEXAD_ASSIGN_OR_RETURN(const WalEntry entry, ConsumeWalEntry(*group));
-      HEXAD_RETURN_IF_ERROR(replay_entry(entry));
-    }
-    last_group_bytes = bytes.substr(0, group->padded_bytes);
-    offset += group->padded_bytes;
-    durable_position_ = position + group->padded_bytes;
-    file.end_offset = offset;
-  }
-  if (!last_group_bytes.empty()) last_group.assign(last_group_bytes.data(), last_group_bytes.size());
-  return absl::OkStatus();
 }
 
 void Wal::Start(std::function<void()> on_durable) {

@@ -53,15 +53,19 @@ class Wal {
   // Creates an empty WAL in a directory that has none. Suspends.
   static void Create(Environment& environment, const StorageOptions& options);
 
-  // Replays every entry from `first_file` on, and makes them durable. Returns DataLoss if a file is missing, a group
-  // other than the last is damaged or the WAL ends below `known_position`, and FailedPrecondition for an intact group
-  // of an unknown version. An I/O error is neither. After any of these it has changed no file. Groups within
-  // `unneeded` may be damaged, and are then skipped. Suspends.
-  absl::Status Recover(WalFileNumber first_file, WalPosition known_position,
-                       absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, const UnneededWal& unneeded = {});
-  // What Recover has skipped, in order.
+  // Replays every entry from `first_file` on, and changes no file. Returns DataLoss if a file is missing, an intact
+  // group follows a damaged one or the WAL ends below `known_position`, and FailedPrecondition for an intact group of
+  // an unknown version. An I/O error is neither. Groups within `unneeded` may be damaged, and are then skipped.
+  // Suspends.
+  absl::Status Replay(WalFileNumber first_file, WalPosition known_position,
+                      absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, const UnneededWal& unneeded = {});
+  // True after Replay if a damaged group follows the last intact one. It is a torn write, or an acknowledged group.
+  [[nodiscard]] bool HasDamagedTail() const { return last_damaged_position_ >= durable_position_; }
+  // Makes the replayed entries durable. From here on a damaged tail may be deleted or overwritten. Suspends.
+  void FinishRecovery();
+  // What Replay has skipped, in order.
   [[nodiscard]] const std::vector<WalGap>& GetSkippedGaps() const { return skipped_gaps_; }
-  // Starts writing, after Recover. `on_durable` runs whenever the durable position advances.
+  // Starts writing, after FinishRecovery. `on_durable` runs whenever the durable position advances.
   void Start(std::function<void()> on_durable);
   // Suspends until the write in flight has finished, or found the disk full. The durable position never advances again.
   void Stop();
@@ -128,7 +132,7 @@ class Wal {
                                             WalFileNumber number, uint64_t size,
                                             absl::FunctionRef<bool(uint64_t)> wait_for_fill_budget);
   absl::Status ReplayFile(WalFile& file, const UnneededWal& unneeded,
-                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry, AlignedBuffer& last_group);
+                          absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry);
   // Returns the size of the intact groups that it has read from `position` on, which is at least one group.
   absl::StatusOr<uint64_t> VerifyGroups(WalPosition position, uint64_t end_offset, size_t max_bytes);
   void OpenGroup();
@@ -154,6 +158,10 @@ class Wal {
   bool was_next_file_refused_ = false;
   WalFileNumber first_intact_file_ = 0;
   std::vector<WalGap> skipped_gaps_;
+  // The end of the intact groups in the last file in which Replay found a damaged group after them, or 0.
+  WalPosition last_damaged_position_ = 0;
+  // Between Replay and FinishRecovery.
+  AlignedBuffer last_replayed_group_;
   std::deque<WalFile> released_files_;
   std::optional<uint64_t> spare_space_limit_;
   uint64_t file_size_limit_ = UINT64_MAX;

@@ -79,6 +79,20 @@ uint64_t PeekWalGroupBytes(std::string_view bytes, WalPosition position) {
   return RoundUpToBlock(kWalGroupHeaderBytes + header.entry_bytes);
 }
 
+bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPosition wal_end) {
+  bool is_recycled = false;
+  for (size_t offset = 0; offset < bytes.size(); offset += kDiskBlockBytes) {
+    std::string_view block = bytes.substr(offset);
+    GroupHeader header;
+    if (!ConsumeFixed(block, header)) break;
+    // Each of the two fields identifies the header if the other is damaged.
+    if (header.position == position + offset || header.previous_end == wal_end) return true;
+    is_recycled |=
+        header.format_version == kWalFormatVersion && GetWalOffset(header.position) == GetWalOffset(position + offset);
+  }
+  return !is_recycled && bytes.substr(0, 2 * kDiskBlockBytes).find_first_not_of('\0') != std::string_view::npos;
+}
+
 absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group) {
   const size_t original_bytes = group.entries.size();
   WalEntry entry{};

@@ -87,6 +87,11 @@ std::optional<WalGroup> ParseWalGroup(std::string_view bytes, WalPosition positi
 // The padded size that the header at the front of `bytes` claims for a group at `position`, or 0. It may be damaged.
 uint64_t PeekWalGroupBytes(std::string_view bytes, WalPosition position);
 
+// True if `bytes`, which are the rest of a file from `position` on and hold no intact group, show that a group was
+// written there. `wal_end` is the end of the last intact group of any file. A group that has been replaced by zeros
+// leaves no evidence, and neither does one without a header in a recycled file.
+bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPosition wal_end);
+
 // Removes the first entry of `group`. Returns DataLoss if it is malformed.
 absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group);
 

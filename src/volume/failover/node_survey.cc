@@ -14,9 +14,11 @@ absl::Status MakeReadQuorumError(const Route& route, const ReadReplies& replies)
   }
   const auto count_voters = [&](MemberSet members) { return std::popcount(members & route.rule.GetVoters()); };
   return MakeError(absl::StatusCode::kUnavailable,
-                   "segment {} has no read quorum: {} copies are verified, {} unverified and {} lost{}{}",
+                   "segment {} has no read quorum: {} copies are verified, {} unverified and {} lost{}{}{}",
                    route.segment, count_voters(replies.verified), count_voters(replies.unverified),
-                   count_voters(replies.lost), names.empty() ? "" : "; waiting for ", fmt::join(names, ", "));
+                   count_voters(replies.lost),
+                   route.rule.IsBlockedByDamage(replies) ? "; a damaged last WAL group may have held a commit" : "",
+                   names.empty() ? "" : "; waiting for ", fmt::join(names, ", "));
 }
 
 void RequestGossip(const Topology& topology, std::span<const RoutePointer> routes, std::span<const Lsn> segment_lsns,

@@ -72,7 +72,12 @@ class NodeSurvey {
     const MemberSet lost = select_state(pb::COPY_FAILED) | route.rule.SelectMembers([&](size_t index) {
       return route.nodes[index]->IsCopyLost(route.rule.GetMembers()[index]);
     });
-    return {select_state(pb::COPY_READY) & ~lost, select_state(pb::COPY_UNVERIFIED) & ~lost, lost};
+    const MemberSet damaged =
+        SelectMembers(route, [](const pb::CopyStatus& status) { return status.has_damaged_tail(); });
+    const MemberSet declared_lost =
+        lost == 0 ? 0 : route.rule.SelectMembers([&](size_t index) { return route.nodes[index]->IsDeclaredLost(); });
+    return {select_state(pb::COPY_READY) & ~lost, select_state(pb::COPY_UNVERIFIED) & ~lost, lost, damaged & ~lost,
+            declared_lost};
   }
 
   // The members of `route` that have replied with a status that satisfies `predicate`.

@@ -11,6 +11,8 @@ from .cluster import Cluster
 from .episode import Episode, Steps, draw_crash, draw_duration, interrupt_processes
 from .history import FullDisk
 
+_WAL_BLOCK_BYTES = 4096
+
 
 def wipe_processes(episode: Episode, generator: random.Random, names: list[str]) -> Steps:
     names = [name for name in names if name not in episode.reserved_names]
@@ -121,6 +123,21 @@ def corrupt_file(path: Path, generator: random.Random) -> None:
             offset = file.seek(generator.randrange(used_size))
             size = min(used_size - offset, generator.choice([1, 512, 4096]))
             file.write(bytes(size) if method == "zero" else generator.randbytes(size))
+
+
+def damage_last_wal_group(cluster: Cluster, name: str) -> None:
+    """Inverts a byte of the checksum of the stopped node's last WAL group."""
+    for path in sorted(cluster.get_data_directory(name).glob("wal-*"), reverse=True):
+        file_position = int(path.name.removeprefix("wal-")) << 32
+        contents = path.read_bytes()
+        for offset in reversed(range(0, len(contents), _WAL_BLOCK_BYTES)):
+            # A group's header has its own position at offset 8.
+            if contents.startswith((file_position + offset).to_bytes(8, "little"), offset + 8):
+                logging.info("damage the group at offset %d of %s", offset, path)
+                with path.open("r+b") as file:
+                    file.seek(offset)
+                    file.write(bytes([contents[offset] ^ 0xFF]))
+                return
 
 
 def corrupt_disk(episode: Episode, generator: random.Random) -> Steps:

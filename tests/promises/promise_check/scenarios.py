@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from .cluster import SITES
-from .disk_faults import restore_snapshots, take_snapshots
+from .disk_faults import damage_last_wal_group, restore_snapshots, take_snapshots
 from .history import Requirement
 from .runbook import Operator
 
@@ -117,6 +117,31 @@ def destroy_site_in_power_loss(operator: Operator, generator: random.Random) -> 
     operator.recover_from_damage()
 
 
+def declare_site_lost_with_damaged_tails(operator: Operator, generator: random.Random) -> None:
+    """One site's last WAL groups are damaged and another is declared lost, so no writer opens until it returns."""
+    cluster = operator.cluster
+    damaged_site, lost_site = generator.sample(SITES, 2)
+    damaged_nodes = cluster.select_names("storage", damaged_site)
+    lost_nodes = cluster.select_names("storage", lost_site)
+    # Controllers record the WAL positions, which would reveal the damage too.
+    cluster.apply_action("kill", cluster.select_names("controller"))
+    operator.expect_commit("P2", "kill of the controllers")
+    names = cluster.select_names("storage") + cluster.select_names("server")
+    cluster.apply_action("cut_power", names)
+    for node in damaged_nodes:
+        damage_last_wal_group(cluster, node)
+    # A node whose damaged group is below a recorded position refuses to start while the other site counts as lost.
+    with cluster.allow_exit(damaged_nodes):
+        cluster.start_processes(name for name in names if name not in lost_nodes)
+        for node in lost_nodes:
+            operator.declare_lost(node)
+        if operator.wait_for_commit(5 * operator.time_scale):
+            operator.recorder.record_violation("P1", "opened_with_damaged_tails", f"site {lost_site} is declared lost")
+        cluster.start_processes(lost_nodes)
+    operator.resume_all()
+    operator.recover_from_damage()
+
+
 SCENARIOS: list[Scenario] = [
     lose_site,
     lose_site_and_node,
@@ -126,4 +151,5 @@ SCENARIOS: list[Scenario] = [
     move_copies,
     hide_commits_behind_old_site,
     destroy_site_in_power_loss,
+    declare_site_lost_with_damaged_tails,
 ]

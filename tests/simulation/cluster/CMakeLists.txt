@@ -34,6 +34,7 @@ hexad_add_test(simulated_cluster_test
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
           claim_delay_test.cc
+          damaged_tail_test.cc
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc
@@ -50,7 +51,7 @@ add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
 hexad_add_known_issues(simulated_cluster_test
-  CommitLargerThanRedoMemoryDelaysOthers DeclareLostLosesCommitWithDamagedWalGroups FailoverExpiresSnapshotOfLateReplica
+  CommitLargerThanRedoMemoryDelaysOthers FailoverExpiresSnapshotOfLateReplica
   LargeCommitOnSlowLinksDeposesWriter
   LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
   PausedReplicaCannotReadDeliveredPosition VolumeGrowthWaitsForController

@@ -121,6 +121,24 @@ bool ClusterOperator::IsWaitingForUnverifiedCopies() {
   });
 }
 
+void ClusterOperator::AcceptWalDamage() {
+  const metadata::VolumeView view = cluster_.ReadVolume();
+  // A node that was declared lost and has started again is about to register.
+  if (std::ranges::any_of(view.nodes, [&](const pb::NodeRecord& node) {
+        return node.is_declared_lost() && cluster_.GetMachine(node.name()).IsRunning();
+      })) {
+    return;
+  }
+  for (const Machine* controller : cluster_.GetControllers()) {
+    const pb::ClusterStatus status =
+        Call<pb::ClusterStatus>(*controller, pb::ClusterStatusRequest(), kStatusTimeout).value_or(pb::ClusterStatus());
+    for (const std::string& node : status.read_quorum_wait().damaged_nodes()) {
+      RecordProbe("operator.accept_wal_damage");
+      HEXAD_CHECK(cluster_.GetStore().AcceptWalDamage(node, kNoDeadline).ok());
+    }
+  }
+}
+
 absl::Status ClusterOperator::CheckRedundancy() {
   const metadata::VolumeView view = cluster_.ReadVolume();
   if (!view.volume) {
@@ -234,6 +252,7 @@ void ClusterOperator::RequireCondition(const std::function<absl::Status()>& chec
       if (!destroyed_nodes_.empty() && IsWaitingForUnverifiedCopies()) {
         DeclareLost(std::exchange(destroyed_nodes_, {}));
       }
+      if (cluster_.GetSimulator().GetProbeCount("storage.damaged_tail") > 0) AcceptWalDamage();
       if (intervene) {
         intervene();
       }

@@ -36,6 +36,8 @@ class ClusterOperator {
   void SetDiskSuspect(const Machine& node, bool is_suspect);
   // Call only for nodes whose disks are destroyed.
   void DeclareLost(const Machines& nodes);
+  // Accepts the damaged WAL tails for which a controller reports a wait. Within the fault model that loses no commit.
+  void AcceptWalDamage();
   // The node will never return. A Require method declares it lost if the cluster waits for it.
   void SetDestroyed(Machine& node) { destroyed_nodes_.push_back(&node); }
   // True if the verified copies that answer are no read quorum of some segment. Only then may Hexad wait for a node.

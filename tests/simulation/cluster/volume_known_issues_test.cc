@@ -9,7 +9,6 @@
 #include "simulation/cluster/page_engine.h"
 #include "simulation/cluster/scripted_scenario.h"
 #include "simulation/known_issue.h"
-#include "storage/wal/wal_format.h"
 
 namespace hexad::simulation {
 namespace {
@@ -145,38 +144,6 @@ TEST(KnownIssueTest, DISABLED_RestoredEtcdDelaysFailover) {
       EXPECT_EQ(engines[0].CommitMarker('a'), absl::OkStatus());
       engines[0].GetMachine().CutPower();
       return WaitUntil([&] { return engines[1].IsPromoted(); }, 20s);
-    });
-  });
-}
-
-// Two lost copies and two old ones exceed the fault model, and the command cannot detect that.
-TEST(KnownIssueTest, DISABLED_DeclareLostLosesCommitWithDamagedWalGroups) {
-  ExpectRequirement([](uint64_t seed, bool is_wal_damaged) {
-    return RunWithEngines(seed, CreateConfiguration(), {"a"}, [&](Scenario& scenario, Engines& engines) {
-      SnapshotEngine& writer = engines[0];
-      EXPECT_EQ(writer.CommitMarker('a'), absl::OkStatus());
-      Sleep(1s);
-      Scenario::CutPower(scenario.GetControllers());
-      Scenario::CutPower(scenario.ListNodesInSite("b"));
-      EXPECT_EQ(writer.CommitMarker('b'), absl::OkStatus());
-      writer.GetMachine().CutPower();
-      Scenario::CutPower(scenario.ListNodesInSite("c"));
-      for (Machine* node : scenario.ListNodesInSite("a")) {
-        const storage::WalPosition end = scenario.GetOperator().FetchNodeStatus(*node).value().wal_position();
-        node->CutPower();
-        if (!is_wal_damaged) continue;
-        node->GetDisk().CorruptByte(storage::GetWalFileName(storage::GetWalFile(end)),
-                                    storage::GetWalOffset(end) - kDiskBlockBytes);
-      }
-      for (const char* site : {"a", "b"}) Scenario::StartStoppedMachines(scenario.ListMachinesInSite(site));
-      writer.GetMachine().Restart();
-      Sleep(5s);
-      EXPECT_FALSE(writer.IsPromoted());
-      scenario.GetOperator().DeclareLost(scenario.ListNodesInSite("c"));
-      // With damage, a volume that stays closed also meets the requirement.
-      const bool is_open = WaitUntil([&] { return writer.IsPromoted(); }, 30s);
-      EXPECT_TRUE(is_open || is_wal_damaged);
-      return !is_open || writer.ReadMarker().value() == 'b';
     });
   });
 }

@@ -128,6 +128,17 @@ TEST(QuorumTest, SixCopiesAreTrustedWithThreeVerifiedOrAnyFiveOrAllThatAreNotLos
   }
 }
 
+TEST(QuorumTest, DamagedTailsBlockOnlyTogetherWithALoss) {
+  const QuorumRule rule(MakeSixCopyMembership());
+  EXPECT_TRUE(rule.IsTrustedReadQuorum({.unverified = 0b011111, .damaged = 0b011111}));
+  EXPECT_TRUE(rule.IsTrustedReadQuorum({.unverified = 0b011111, .lost = 0b100000, .damaged = 0b000111}));
+  EXPECT_FALSE(rule.IsTrustedReadQuorum(
+      {.unverified = 0b011111, .lost = 0b100000, .damaged = 0b000111, .declared_lost = 0b100000}));
+  EXPECT_TRUE(rule.IsTrustedReadQuorum({.unverified = 0b001111, .lost = 0b110000, .damaged = 0b000001}));
+  EXPECT_FALSE(rule.IsTrustedReadQuorum({.unverified = 0b001111, .lost = 0b110000, .damaged = 0b000011}));
+  EXPECT_FALSE(rule.IsTrustedReadQuorum({.unverified = 0b000111, .lost = 0b111000, .damaged = 0b000001}));
+}
+
 TEST(QuorumTest, ReplyOfALostCopyDoesNotCount) {
   const QuorumRule rule(MakeSixCopyMembership());
   EXPECT_TRUE(rule.IsTrustedReadQuorum({.verified = 0b000111}));

@@ -8,6 +8,7 @@
 #include "protocol/encoding.h"
 #include "protocol/read_batch.h"
 #include "storage/copy/manifest.h"
+#include "storage/disk_check.h"
 #include "storage/peer.pb.h"
 #include "storage/wal/wal_format.h"
 #include "unit/storage/test_cluster.h"
@@ -349,6 +350,38 @@ TEST_F(DamagedFilesTest, StartSkipsDamagedGroupsOfMaterializedChunks) {
     SendChunks({0}, "");
     Sleep(20s);
     EXPECT_EQ(CheckFiles(), "");
+  });
+}
+
+TEST_F(DamagedFilesTest, SalvageSkipsNeededGroupsAndCutsAndFetchesTheirChunks) {
+  GetOptions().max_redo_age = 1h;
+  RunTest([&] {
+    const uint64_t incarnation = GetNodeStatus(0).incarnation();
+    HoldReadPoint(true);
+    CommitChunks(kVoters, 1, /*record_count=*/1);
+    const WalPosition chunk_position = GetWalPosition();
+    LogModel voided_model = GetModel();
+    SendChunks({0}, voided_model.CreateChunk(1, kPageCount));
+    Sleep(10ms);
+    PublishCut(GetModel());
+    const WalPosition cut_position = GetWalPosition();
+    CommitChunks(kVoters, 2, /*record_count=*/1);
+    CorruptGroupBefore(chunk_position);
+    CorruptGroupBefore(cut_position);
+    RunOnLoop(GetMachine(0).GetMainLoop(), [&] {
+      Environment& environment = GetMachine(0).GetEnvironment();
+      EXPECT_THAT(CheckDisk(environment, GetOptions())->damage_descriptions,
+                  testing::ElementsAre(HasSubstr("the WAL is damaged between")));
+      EXPECT_EQ(RequestSalvage(environment, GetOptions()), absl::OkStatus());
+    });
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      ASSERT_EQ(RestartNode(0), absl::OkStatus());
+      EXPECT_EQ(GetNodeStatus(0).incarnation(), incarnation);
+      EXPECT_EQ(GetCopyStatus(0).state(), pb::COPY_UNVERIFIED);
+      ASSERT_TRUE(WaitUntilLevel(0));
+      EXPECT_TRUE(HasPages(0));
+    }
+    EXPECT_EQ(GetProbeCount("storage.salvage"), 1);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "protocol/quorum.h"
 #include "runtime/probe.h"
 #include "simulation/cluster/faults/faults.h"
 #include "storage/wal/wal_format.h"
@@ -231,6 +232,7 @@ void HideCommitsBehindOldDisks(FaultContext& context) {
     return;
   }
   HidingRoles roles = DrawHidingRoles(context);
+  const bool had_damage = context.budget.HasDamage();
   if (!context.budget.BeginFault(roles.old, Damage::kOld)) {
     return;
   }
@@ -272,6 +274,13 @@ void HideCommitsBehindOldDisks(FaultContext& context) {
                         : roles.old[index]->GetDisk().RestoreSnapshot(snapshots[index]);
   }
   DestroyDisks(context, roles.lost);
+  // Beyond the fault model, but the damage is visible.
+  if (damages_last_groups && !is_partition && !had_damage && roles.old.size() == kMaxSilentFaultCount) {
+    RecordProbe("hidden_commit.holders_declared_lost");
+    // A node that detects its loss by a recorded position refuses to start until the holders have returned.
+    context.AllowExit(roles.old);
+    context.cluster_operator.DeclareLost(roles.holders);
+  }
   if (has_new_commit()) {
     RecordProbe(servers.empty() ? "hidden_commit.with_writer" : "hidden_commit.without_writer");
   }

@@ -27,13 +27,15 @@ class WalTest : public testing::Test {
     simulator_.RunFiber(machine_, [&](Environment& environment) {
       Wal& wal =
           wals_.emplace_back(environment, options_, kIncarnation, file_removers_.emplace_back(environment, options_));
-      status = wal.Recover(first_file_, /*known_position=*/0,
-                           [&](const WalEntry& entry) {
-                             payloads.emplace_back(entry.payload);
-                             return absl::OkStatus();
-                           },
-                           {.first_needed_position = first_needed_position_});
+      status = wal.Replay(first_file_, /*known_position=*/0,
+                          [&](const WalEntry& entry) {
+                            payloads.emplace_back(entry.payload);
+                            return absl::OkStatus();
+                          },
+                          {.first_needed_position = first_needed_position_});
       if (!status.ok()) return;
+      has_damaged_tail_ = wal.HasDamagedTail();
+      wal.FinishRecovery();
       wal.Start([] {});
       body(wal);
     });
@@ -70,6 +72,8 @@ class WalTest : public testing::Test {
   WalFileNumber first_file_ = kFirstWalFile;
   WalPosition first_needed_position_ = 0;
   Payloads committed_;
+  // As the last process found it.
+  bool has_damaged_tail_ = false;
 };
 
 TEST_F(WalTest, ReplaysEveryCommittedEntryAcrossFiles) {
@@ -162,6 +166,18 @@ TEST_F(WalTest, DropsADamagedLastGroupAndContinuesThere) {
   EXPECT_EQ(RunProcess().value(), committed_);
 }
 
+// Some of the last groups begin a file, which the start deletes.
+TEST_F(WalTest, DetectsADamagedLastGroupEvenWithoutItsHeader) {
+  for (int round = 0; round < 20; ++round) {
+    const WalPosition position = RoundDownToBlock(CommitEntries(2).back());
+    ASSERT_TRUE(RunProcess().ok());
+    EXPECT_FALSE(has_damaged_tail_);
+    for (size_t offset = 0; offset < kWalGroupHeaderBytes; ++offset) CorruptByte(position + offset);
+    ASSERT_TRUE(RunProcess().ok());
+    EXPECT_TRUE(has_damaged_tail_);
+  }
+}
+
 TEST_F(WalTest, ReportsDamageToAnyOtherGroup) {
   std::vector<WalPosition> positions = CommitEntries(12);
   positions.pop_back();
@@ -189,9 +205,11 @@ TEST_F(WalTest, ReportsAMissingFile) {
 
 TEST_F(WalTest, NeverReplaysARecycledFilesOldContents) {
   options_.retained_wal_bytes = 0;
+  WalPosition last_position = 0;
   const auto body = [&](Wal& wal) {
     for (int count = 0; count < 101; ++count) {
-      const WalFileNumber file = GetWalFile(CommitEntry(wal));
+      last_position = CommitEntry(wal);
+      const WalFileNumber file = GetWalFile(last_position);
       if (std::exchange(first_file_, file) != file) committed_.erase(committed_.begin(), committed_.end() - 1);
       wal.ReleaseFiles(file);
     }
@@ -199,6 +217,11 @@ TEST_F(WalTest, NeverReplaysARecycledFilesOldContents) {
   ASSERT_TRUE(RunProcess(body).ok());
   EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
   EXPECT_EQ(RunProcess().value(), committed_);
+  EXPECT_FALSE(has_damaged_tail_);
+  // The group's own position.
+  CorruptByte(RoundDownToBlock(last_position) + 8);
+  ASSERT_TRUE(RunProcess().ok());
+  EXPECT_TRUE(has_damaged_tail_);
 }
 
 TEST_F(WalTest, WhatRecoveryReplayedSurvivesAPowerLoss) {
