@@ -62,7 +62,7 @@ design and the numbers.
 
 ## Deliberate bugs
 
-`tests/simulation/mutations/check_mutations.sh`, in one run. The seed is the first failure that it reported, and changes
+The mutation check, in one run. The seed is the first failure that it reported, and changes
 with the build. A patch passes only on the kind of failure that it names, so a mere loss of liveness does not count.
 
 | Bug | Seed | Detected as |
@@ -77,3 +77,13 @@ with the build. A patch passes only on the kind of failure that it names, so a m
 | A replica that shows records above VDL | 1 | The writer lacks what a replica has shown |
 
 Two of these take hundreds of seeds, so the 200 that CTest runs may miss them. Run thousands after a protocol change.
+
+## Tests that broke by accident
+
+| Test | Problem | Replacement |
+|---|---|---|
+| 18 mutation patches | A patch no longer applied once a nearby line changed, and each needed its own build | `IsBugInjected("name")`, and one build. A run-time flag would have put the bugs into the product, and a compiler flag would have missed the compiler cache for every file, so a generated header selects it |
+| Seed 21017081 | Any change of timing gives a seed another history | `HeldBacklogTest.CommitsCompleteWhileAllNodesMaterializeIt`, which [also failed before the fix](../bugs/overloaded_nodes_stall_commits.md) |
+| Seed 31027164 | The same | [A scripted scenario](../bugs/crash_loop_restarts_move_in_site_outage.md) |
+| Nine probes within 200 seeds | The same | `--require-probes` runs up to 1,500 further seeds |
+| Five bug cases that could pass or fail | They asserted nothing | Two already had a known-issue test in virtual time, and two got one. `operator/restarted_node_loses_damage_report` showed its bug in every run, and must now fail |
