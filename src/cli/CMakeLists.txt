@@ -10,6 +10,7 @@ hexad_add_library(cli
     local_commands.cc
     member_commands.cc
     node_commands.cc
+    recover_command.cc
     user_commands.cc
     verify_command.cc
   LIBRARIES hexad_bench hexad_local CLI11::CLI11)

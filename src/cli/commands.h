@@ -19,6 +19,7 @@ void AddClusterCommands(CLI::App& app);
 // node, copy
 void AddNodeCommands(CLI::App& app);
 void AddDeclareLostCommand(CLI::App& node_group);
+void AddRecoverCommand(CLI::App& app);
 void AddMemberCommands(CLI::App& app);
 void AddUserCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);

@@ -27,6 +27,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.failure_message(FormatUsageError);
   AddLocalCommands(app);
   AddClusterCommands(app);
+  AddRecoverCommand(app);
   AddNodeCommands(app);
   AddMemberCommands(app);
   AddUserCommands(app);

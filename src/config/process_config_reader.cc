@@ -176,7 +176,13 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadDuration("max_snapshot_age", volume.max_snapshot_age, 1s);
   table.ReadDuration("silence_timeout", volume.silence_timeout, 2 * volume.heartbeat_period);
   table.ReadSize("max_undurable_redo", volume.max_undurable_bytes, kMebibyte);
-  table.ReadBoolean("lease_reads", volume.uses_lease_reads);
+  bool uses_lease_reads = false;
+  table.ReadBoolean("lease_reads", uses_lease_reads);
+  if (uses_lease_reads) {
+    table.RejectKey("lease_reads",
+                    "true is no longer supported, because a writer whose clock stops could return stale rows. "
+                    "Delete this line");
+  }
   table.ReadBoolean("relays_redo", volume.forwards_redo);
   volume.replica_backlog_bytes = std::max(volume.replica_backlog_bytes, process.server.engine.cache_bytes / 16);
   table.ReadSize("replica_backlog", volume.replica_backlog_bytes, kMebibyte);

@@ -6,6 +6,7 @@ hexad_add_library(daemon
     host_monitor.cc
     peer_monitor.cc
     admin/cluster_client.cc
+    admin/data_loss.cc
     admin/layout_check.cc
     admin/status_report.cc
     admin/status_text.cc

@@ -36,7 +36,7 @@ class BTreeEngine final : public Engine {
   }
 
   [[nodiscard]] bool IsSatisfied(const OutputBarrier& barrier) const override {
-    return barrier.lsn <= GetVisibleLsn() && (!barrier.needs_leadership || engine_.volume.HasLease());
+    return barrier.lsn <= GetVisibleLsn() && !barrier.needs_leadership;
   }
 
   void WaitForBarrier(const OutputBarrier& barrier, TimePoint deadline) override {

@@ -74,7 +74,7 @@ class SpeculativeReader;
 struct OutputBarrier {
   // The newest commit that the session made or observed: it must be durable.
   Lsn lsn;
-  // Something was read as the writer, and neither a later commit nor a lease vouches for it (I9).
+  // Something was read as the writer, and no later commit confirms its leadership (I9).
   bool needs_leadership = false;
 };
 
@@ -235,7 +235,7 @@ class Transaction {
   // Covers everything that this session has read or committed so far, provided that the caller releases output in the
   // order of its barriers: a need for leadership is reported once.
   virtual OutputBarrier TakeOutputBarrier() = 0;
-  // The same, but it takes nothing, and omits the lease check, which reads the clock.
+  // The same, but it takes nothing.
   [[nodiscard]] virtual OutputBarrier GetObservations() const = 0;
   // Covers every version of the catalog that this session has read so far.
   [[nodiscard]] virtual Lsn GetObservedCatalogLsn() const = 0;

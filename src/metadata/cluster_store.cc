@@ -183,6 +183,17 @@ absl::StatusOr<pb::SwitchoverRequest> ClusterStore::ReadSwitchover(TimePoint dea
   return request;
 }
 
+absl::Status ClusterStore::SaveDataLossConsent(const pb::DataLossConsent& consent, TimePoint deadline) {
+  return Execute({.writes = {{kDataLossConsentKey, consent.SerializeAsString()}}}, deadline).status();
+}
+
+absl::StatusOr<pb::DataLossConsent> ClusterStore::ReadDataLossConsent(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kDataLossConsentKey}}}, deadline));
+  pb::DataLossConsent consent;
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[0], consent).status());
+  return consent;
+}
+
 absl::StatusOr<ControllerView> ClusterStore::ReadController(TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
                          store_.Execute({.reads = {{kControllerKey}, {kFormatKey}}}, deadline));

@@ -114,6 +114,10 @@ class ClusterStore {
   // Writes `answer`, if the request is still at `switchover_revision`.
   absl::Status AnswerSwitchover(const pb::SwitchoverRequest& answer, Revision switchover_revision, TimePoint deadline);
   absl::StatusOr<pb::SwitchoverRequest> ReadSwitchover(TimePoint deadline);
+  // For operators. Replaces any earlier consent.
+  absl::Status SaveDataLossConsent(const pb::DataLossConsent& consent, TimePoint deadline);
+  // Its `opened_epoch` is 0 if there is none.
+  absl::StatusOr<pb::DataLossConsent> ReadDataLossConsent(TimePoint deadline);
 
   absl::StatusOr<NodeRegistration> ReadNodeRegistration(const std::string& node, TimePoint deadline);
   // On every start of a storage node. Keeps `is_draining`. It always writes, so a NodeView with at least the returned

@@ -4,6 +4,7 @@
 //   /hexad/volume                          VolumeRecord
 //   /hexad/lease                           Lease
 //   /hexad/switchover                      SwitchoverRequest
+//   /hexad/data_loss_consent               DataLossConsent
 //   /hexad/controller                      ControllerRecord
 //   /hexad/history                         MetadataHistory; rewritten with every change of a membership
 //   /hexad/segments/GROUP/SEGMENT          Membership
@@ -45,6 +46,7 @@ inline constexpr const char* kFormatKey = "/hexad/format";
 inline constexpr const char* kVolumeKey = "/hexad/volume";
 inline constexpr const char* kLeaseKey = "/hexad/lease";
 inline constexpr const char* kSwitchoverKey = "/hexad/switchover";
+inline constexpr const char* kDataLossConsentKey = "/hexad/data_loss_consent";
 inline constexpr const char* kControllerKey = "/hexad/controller";
 inline constexpr const char* kHistoryKey = "/hexad/history";
 inline constexpr const char* kSegmentPrefix = "/hexad/segments/";

@@ -7,12 +7,27 @@
 
 namespace hexad {
 
-bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
-  // Only the first cut after the record's epoch matters: each later one is at or above the start of that cut's epoch.
+Lsn ClampToCuts(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
   const auto& cuts = volume_epoch.cuts();
-  const auto cut = std::partition_point(
-      cuts.begin(), cuts.end(), [lsn](const pb::Cut& candidate) { return candidate.opened_epoch() <= lsn.GetEpoch(); });
-  return cut != cuts.end() && lsn > Lsn::FromValue(cut->last_lsn());
+  auto cut = std::partition_point(cuts.begin(), cuts.end(),
+                                  [lsn](const pb::Cut& other) { return other.opened_epoch() <= lsn.GetEpoch(); });
+  for (; cut != cuts.end(); ++cut) {
+    lsn = std::min(lsn, Lsn::FromValue(cut->last_lsn()));
+    // Each later cut is at or above the start of this cut's epoch.
+    if (cut->opened_epoch() >= volume_epoch.data_loss_epoch()) break;
+  }
+  return lsn;
+}
+
+bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) { return ClampToCuts(volume_epoch, lsn) < lsn; }
+
+Lsn CrossCuts(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
+  if (lsn >= GetOpenedLsn(volume_epoch)) return lsn;
+  for (const pb::Cut& cut : volume_epoch.cuts()) {
+    const Lsn opened_lsn(cut.opened_epoch(), 0);
+    if (cut.last_lsn() == lsn.GetValue() && !IsVoid(volume_epoch, opened_lsn)) lsn = opened_lsn;
+  }
+  return lsn;
 }
 
 Lsn GetOpenedLsn(const pb::VolumeEpoch& volume_epoch) {
@@ -50,6 +65,7 @@ pb::VolumeEpoch MergeCuts(const pb::VolumeEpoch& current, const pb::VolumeEpoch&
   pb::VolumeEpoch merged = current;
   merged.set_epoch(next.epoch());
   merged.set_first_counted_epoch(next.first_counted_epoch());
+  merged.set_data_loss_epoch(next.data_loss_epoch());
   for (const pb::Cut& cut : next.cuts()) {
     if (cut.opened_epoch() > current.epoch()) *merged.add_cuts() = cut;
   }

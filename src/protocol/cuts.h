@@ -10,6 +10,12 @@ namespace hexad {
 // True if a published cut has cancelled the record, or the chunk that ends, at `lsn`.
 bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn);
 
+// The highest position up to `lsn` that is not void.
+Lsn ClampToCuts(const pb::VolumeEpoch& volume_epoch, Lsn lsn);
+
+// The position that the record after `lsn` follows: `lsn` itself, unless it is a cut.
+Lsn CrossCuts(const pb::VolumeEpoch& volume_epoch, Lsn lsn);
+
 // The start of the last epoch that was opened for writing, or Lsn() if none was. Every record below it that is not
 // void is durable.
 Lsn GetOpenedLsn(const pb::VolumeEpoch& volume_epoch);

@@ -32,11 +32,14 @@ inline bool IsCounted(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
   return volume_epoch.first_counted_epoch() != 0 && lsn.GetEpoch() >= volume_epoch.first_counted_epoch();
 }
 
-// The sum of all segments' record counts at `lsn`, which is the start of the last opened epoch or the end of a batch
-// in it. Empty if format version 1 opened that epoch, or none was opened.
+// The sum of all segments' record counts at `lsn`, which is the start of an opened epoch or the end of a batch in it.
+// Empty if format version 1 opened that epoch, or its cut is not in `volume_epoch`.
 inline std::optional<uint64_t> GetExpectedRecordCount(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
   if (!IsCounted(volume_epoch, lsn)) return std::nullopt;
-  return volume_epoch.cuts().rbegin()->record_count() + lsn.GetCounter();
+  for (auto cut = volume_epoch.cuts().rbegin(); cut != volume_epoch.cuts().rend(); ++cut) {
+    if (cut->opened_epoch() == lsn.GetEpoch()) return cut->record_count() + lsn.GetCounter();
+  }
+  return std::nullopt;
 }
 
 }  // namespace hexad

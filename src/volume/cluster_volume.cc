@@ -149,8 +149,6 @@ class ClusterVolume final : public Volume {
     return range.ok() ? range->first : RecordRefusal(range.status());
   }
 
-  [[nodiscard]] bool HasLease() const override { return FindLogWriter() != nullptr && FindTerm()->MayReadByLease(); }
-
   absl::Status ConfirmLeadership(TimePoint deadline) override {
     return FindLogWriter() == nullptr ? MakeRoleError() : FindTerm()->ConfirmLeadership(deadline);
   }

@@ -155,10 +155,6 @@ class Volume {
   // which WaitUntilDurable returns the error of the latest Append that failed.
   virtual Lsn Append(const RedoTransaction& transaction) = 0;
 
-  // True if lease reads are on and, by this server's clock, no other can have become the writer yet. Check it after
-  // taking a snapshot. Never suspends.
-  [[nodiscard]] virtual bool HasLease() const = 0;
-
   // Proves that this server was the writer at the time of the call (I9). Call it before revealing what was read, unless
   // a later commit has become durable. Suspends, usually for one round trip to storage, which concurrent calls share.
   virtual absl::Status ConfirmLeadership(TimePoint deadline) = 0;

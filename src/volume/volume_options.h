@@ -37,18 +37,12 @@ struct VolumeOptions {
   size_t network_thread_count = 2;
   size_t read_thread_count = 2;
 
-  // Lets the writer answer reads while its lease is valid, which saves each a round trip to storage. Off, because a
-  // writer whose clock has stopped, as in a suspended virtual machine, then returns stale rows, and because every
-  // failover waits for `lease_wait`. Turn it on where read latency matters and no machine is ever suspended or
-  // migrated. See journal/leadership.md.
-  bool uses_lease_reads = false;
-  // The lease is valid for `lease_duration` from the start of a renewal. The successor of a writer with lease reads
-  // waits for `lease_wait`, which must be longer by more than the clocks' rates can differ. Otherwise the renewals are
-  // only heartbeats.
+  // The lease is a heartbeat, on which no read or commit relies. It is valid for `lease_duration` from the start of a
+  // renewal. `lease_wait` is longer, and is the unit of the election's timeouts.
   Duration lease_renewal_period = 200ms;
   Duration lease_duration = 1500ms;
   Duration lease_wait = 2s;
-  // A writer without lease reads is replaced after this long without a heartbeat, or at once if its process has ended.
+  // A writer is replaced after this long without a heartbeat, or at once if its process has ended.
   Duration writer_timeout = 1500ms;
   // How often etcd is read for memberships, the lease and switchover requests.
   Duration metadata_poll_period = 100ms;

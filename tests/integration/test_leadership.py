@@ -18,11 +18,11 @@ QUERIES = [
 ]
 
 
-def query_resumed_writer(create_cluster, monkeypatch, tmp_path, lease_reads):
+def query_resumed_writer(create_cluster, monkeypatch, tmp_path):
     """Suspends the writer as a hypervisor does, commits on its successor, and returns the SQLSTATEs of QUERIES."""
     if not FAKETIME_LIBRARIES:
         pytest.skip("libfaketime is not installed")
-    cluster = create_cluster(netns=True, nodes_per_site=2, settings={"server.lease_reads": lease_reads})
+    cluster = create_cluster(netns=True, nodes_per_site=2, settings={"server.lease_reads": False})
     offset_file = tmp_path / "clock_offset"
     offset_file.write_text("+0")
     cluster.change_processes("local", "kill", "server")
@@ -65,19 +65,8 @@ def query_resumed_writer(create_cluster, monkeypatch, tmp_path, lease_reads):
 
 
 def test_writer_with_stopped_clocks_reveals_nothing(create_cluster, monkeypatch, tmp_path):
-    sql_states = query_resumed_writer(create_cluster, monkeypatch, tmp_path, lease_reads=False)
+    sql_states = query_resumed_writer(create_cluster, monkeypatch, tmp_path)
     assert set(sql_states) <= {"08006", "08007", "57P03"}, sql_states
-
-
-class StaleRead(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=StaleRead, strict=False, reason="a known issue; a slow resumption outlasts the lease")
-def test_writer_with_lease_reads_and_stopped_clocks_reveals_nothing(create_cluster, monkeypatch, tmp_path):
-    sql_states = query_resumed_writer(create_cluster, monkeypatch, tmp_path, lease_reads=True)
-    if not set(sql_states) <= {"08006", "08007", "57P03"}:
-        raise StaleRead(sql_states)
 
 
 def test_killed_writer_is_replaced_without_timeout(create_cluster, start_load):

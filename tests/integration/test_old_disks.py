@@ -139,6 +139,40 @@ def test_site_restored_from_a_snapshot_loses_no_commit(create_cluster, restores_
     expect_version(cluster, 3)
 
 
+@pytest.mark.parametrize("ending", ["holder_returns", "loss_is_accepted"])
+def test_three_restored_disks_keep_the_volume_closed(create_cluster, ending):
+    cluster = create_cluster(nodes_per_site=2, replicas=1)
+    restored_nodes, stale_nodes, holder = ["storage-a1", "storage-a2", "storage-b1"], ["storage-c1", "storage-c2"], "storage-b2"
+    connection = create_accounts(cluster)
+    assert "The volume is open" in cluster.run_command("recover", "--accept-data-loss").stdout
+    cluster.kill_processes("controller")
+    update_accounts(connection, 1)
+    for node in restored_nodes:
+        take_snapshots(cluster, [node])
+    cluster.kill_processes(*stale_nodes)
+    update_accounts(connection, 3)
+    # A switchover releases the lease, which then shows every commit.
+    cluster.run_command("switchover")
+    cluster.cut_power("server", holder, *restored_nodes)
+    for node in restored_nodes:
+        restore_snapshot(cluster, node)
+
+    cluster.start_processes(*restored_nodes, *stale_nodes)
+    cluster.start_processes("controller", "server")
+    cluster.wait_for_status(
+        lambda _: "`hexad recover --accept-data-loss`. It discards every commit after LSN"
+        in cluster.run_command("status", check=False).stdout, "the status names the loss")
+    result = cluster.run_command("recover", check=False)
+    assert result.returncode == 1 and "would discard every commit after LSN" in result.stderr
+    assert not cluster.get_status()["writer"]
+
+    if ending == "loss_is_accepted":
+        assert "is the writer" in cluster.run_command("recover", "--accept-data-loss").stdout
+    cluster.start_processes(holder)
+    cluster.verify_copies()
+    expect_version(cluster, 1 if ending == "loss_is_accepted" else 4)
+
+
 def list_site_and_node(cluster):
     """Returns site c's storage nodes, and one that has a copy of segment 0 in site a."""
     return cluster.list_names("storage", "c") + cluster.list_copy_nodes(0, "a")[:1]

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <set>
 
+#include "daemon/admin/data_loss.h"
 #include "daemon/admin/status_report.h"
 
 namespace hexad {
@@ -128,10 +129,20 @@ class WaitDescriber {
     const std::string cause =
         fmt::format("waiting for the disks that hold the rest of the log, which declare-lost cannot replace: {}",
                     server->recovery_wait_reason());
-    if (const Names names = ListDownNodes(); !names.empty())
-      return fmt::format("{}. {}", cause, DescribeNodeStart(names));
-    return fmt::format("{}. Stop the nodes that are on old disks, put the current ones back, and run {} (no risk)",
-                       cause, FormatStartCommand("storage", "storage"));
+    const Names names = ListDownNodes();
+    const std::string remedy =
+        names.empty()
+            ? fmt::format("Stop the nodes that are on old disks, put the current ones back, and run {} (no risk)",
+                          FormatStartCommand("storage", "storage"))
+            : DescribeNodeStart(names);
+    if (!server->has_data_loss()) return fmt::format("{}. {}", cause, remedy);
+    if (!server->data_loss().has_intact_lsn()) {
+      return fmt::format("{}. {}. Nothing else opens the volume: {}", cause, remedy,
+                         DescribeDataLoss(server->data_loss()));
+    }
+    return fmt::format(
+        "{}. {}. If those disks are permanently lost, run `hexad recover --accept-data-loss`. It discards {}", cause,
+        remedy, DescribeDataLoss(server->data_loss()));
   }
 
   [[nodiscard]] std::string DescribeWriteQuorum() const {

@@ -108,9 +108,8 @@ bool SessionTransaction::GetCatalogEntry(std::string_view key, std::string& valu
   return ReadEntry(is_writer_ ? latest_snapshot : GetStatementSnapshot(), SIZE_MAX, kCatalogTree, key, value);
 }
 
-// A lease that is valid now was valid at every earlier read, so one check covers them all.
 OutputBarrier SessionTransaction::TakeOutputBarrier() {
-  return {GetObservations().lsn, std::exchange(needs_leadership_, false) && !engine_.volume.HasLease()};
+  return {GetObservations().lsn, std::exchange(needs_leadership_, false)};
 }
 
 OutputBarrier SessionTransaction::GetObservations() const {

@@ -13,6 +13,7 @@ class EpochState {
   [[nodiscard]] Epoch GetEpoch() const { return volume_epoch_.epoch(); }
   [[nodiscard]] const pb::VolumeEpoch& GetVolumeEpoch() const { return volume_epoch_; }
   [[nodiscard]] Lsn GetDurableLsn() const { return durable_lsn_; }
+  [[nodiscard]] Lsn GetMinReadPoint() const { return min_read_point_; }
   // True if VDL has advanced within the last five maintenance periods.
   [[nodiscard]] bool IsVolumeCommitting() const;
   [[nodiscard]] pb::VolumeProgress GetProgress() const;

@@ -85,6 +85,7 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
   store_.GetEpochs().WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
   reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());
+  reply.set_min_read_point(store_.GetEpochs().GetMinReadPoint().GetValue());
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(status);
@@ -142,6 +143,9 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
   const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn());
   const Lsn required_scl = Lsn::FromValue(version.required_scl());
   if (snapshot_lsn.GetEpoch() > store_.GetEpochs().GetEpoch()) return CheckEpoch(snapshot_lsn.GetEpoch());
+  if (IsVoid(store_.GetEpochs().GetVolumeEpoch(), snapshot_lsn)) {
+    return MakeError(absl::StatusCode::kOutOfRange, "a recovery has discarded snapshot_lsn {}", snapshot_lsn);
+  }
   HEXAD_ASSIGN_OR_RETURN(CopyPointer copy, FindUsableCopy(version.segment(), version.copy_id()));
   if (copy->is_log_only || copy->state.IsFilling()) {
     return MakeError(absl::StatusCode::kUnavailable, "the copy of segment {} on node {} is {}", copy->segment,

@@ -36,8 +36,8 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, cons
                               (view.lease.successor().empty() && view.volume->writer() != options.name);
     return is_successor || lease_age >= options.lease_wait / 2;
   }
-  // Safety needs only the lease's age, and only after a writer with lease reads. The rest avoids replacing a writer
-  // that has lost only etcd, and gives the preferred server priority after a cold start.
+  // Safety needs only the lease's age, and only after a writer of an older release that read by its lease. The rest
+  // avoids replacing a writer that has lost only etcd, and gives the preferred server priority after a cold start.
   const bool has_lease_reads = !view.volume->writer_confirms_reads();
   if (!has_lease_reads && follower.GetExitedWriterEpoch() == view.volume->volume_epoch().epoch()) return true;
   const TimePoint last_commit_time = follower.GetLastCommitTime();
@@ -254,7 +254,8 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     claim.set_writer(options.name);
     claim.set_writer_address(options.peer_address);
     claim.set_writer_token(writer_token);
-    claim.set_writer_confirms_reads(!options.uses_lease_reads);
+    claim.set_writer_confirms_reads(true);
+    claim.set_commit_lsn(std::max(claim.commit_lsn(), view->lease.commit_lsn()));
     pb::Lease lease;
     lease.set_short_term_count(CountShortTerms(state, *view));
     SetLeaseWriteTime(state, lease);

@@ -10,7 +10,7 @@
 
 namespace hexad::volume {
 
-// Renews the writer's lease, which is its heartbeat in etcd and the basis of lease reads (I9), and with it publishes
+// Renews the writer's lease, which is its heartbeat in etcd, and with it publishes the commit LSN and
 // what the writer asks of others. Thread-safe; the renewals run on the control loop.
 class LeaseKeeper {
  public:

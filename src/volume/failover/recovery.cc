@@ -32,42 +32,57 @@ struct TailReadPolicy {
   std::optional<std::string> stalled_site;
 };
 
+// What all attempts of a recovery share.
+struct RecoveryContext {
+  VolumeState& state;
+  const pb::VolumeRecord& claim;
+  MissedRedo& missed_redo;
+  RecoveryMonitor& monitor;
+  // From the highest VDL.
+  TailAnalysis tail;
+  // From the highest minimum read point, below which no cut can lie (I5). It is read only if `tail` is incomplete.
+  TailAnalysis prefix{Lsn()};
+  TailReadPolicy read_policy;
+};
+
 // One attempt at finding a cut whose records all have a write quorum. Nothing is published, so after a failure
 // another attempt may choose another cut in the same epoch.
 class RecoveryAttempt {
  public:
   // The routes are fixed before any node is asked. A reply that preceded a membership change could otherwise count
   // in a read quorum of the new set, although its copy did not yet hold what the old set had acknowledged.
-  RecoveryAttempt(VolumeState& state, const pb::VolumeEpoch& volume_epoch, TailAnalysis& tail, MissedRedo& missed_redo,
-                  RecoveryMonitor& monitor, TailReadPolicy& read_policy)
-      : state_(state),
-        volume_epoch_(volume_epoch),
-        tail_(tail),
-        missed_redo_(missed_redo),
-        monitor_(monitor),
-        read_policy_(read_policy),
-        routes_(state.topology.ListRoutes()),
-        fences_(GetTime() + state.options.silence_timeout) {}
+  explicit RecoveryAttempt(RecoveryContext& context)
+      : state_(context.state),
+        volume_epoch_(context.claim.volume_epoch()),
+        commit_lsn_(Lsn::FromValue(context.claim.commit_lsn())),
+        tail_(context.tail),
+        prefix_(context.prefix),
+        missed_redo_(context.missed_redo),
+        monitor_(context.monitor),
+        read_policy_(context.read_policy),
+        routes_(state_.topology.ListRoutes()),
+        fences_(GetTime() + state_.options.silence_timeout) {}
 
   absl::StatusOr<RecoveredLog> Run() {
     HEXAD_RETURN_IF_ERROR(FenceReadQuorums());
-    HEXAD_RETURN_IF_ERROR(ReadTail());
+    HEXAD_RETURN_IF_ERROR(ReadTail(tail_));
     // Beyond the fault model, the missing records may be on a copy outside the first read quorum.
-    for (absl::Status status; !(status = CheckRecordCount()).ok();) {
-      if (!CollectFences()) return status;
-      HEXAD_RETURN_IF_ERROR(ReadTail());
+    absl::StatusOr<Lsn> cut;
+    while (!(cut = FindCompleteCut()).ok()) {
+      RecordProbe("recovery.incomplete_log");
+      if (!CollectFences()) return RecoverIntactPrefix(cut.status());
+      HEXAD_RETURN_IF_ERROR(ReadTail(tail_));
     }
-    const Lsn cut = tail_.FindCut();
-    RecoveredLog log{volume_epoch_, tail_.GetSegmentLsns(cut)};
-    HEXAD_RETURN_IF_ERROR(ReplicateTail(log.segment_lsns));
+    RecoveredLog log{volume_epoch_, tail_.GetSegmentLsns(*cut)};
+    HEXAD_RETURN_IF_ERROR(ReplicateTail(tail_.GetDurableLsn(), log.segment_lsns));
     FetchMissedRedo();
-    OpenNextEpoch(cut, log.segment_lsns, log.volume_epoch);
+    OpenNextEpoch(*cut, log.segment_lsns, log.volume_epoch);
     if (const size_t max_count = state_.options.max_cut_count;
         std::cmp_greater(log.volume_epoch.cuts_size(), max_count) && HasFencedEveryCopy()) {
       RecordProbe("recovery.pruned_cuts");
       PruneCuts(max_count / 2, log.volume_epoch);
     }
-    if (cut > tail_.GetDurableLsn()) RecordProbe("recovery.kept_tail");
+    if (*cut > tail_.GetDurableLsn()) RecordProbe("recovery.kept_tail");
     return log;
   }
 
@@ -84,6 +99,7 @@ class RecoveryAttempt {
 
   bool AcceptFence(const pb::FenceReply& reply) {
     tail_.RaiseDurableLsn(Lsn::FromValue(reply.durable_lsn()));
+    prefix_.RaiseDurableLsn(ClampToCuts(volume_epoch_, Lsn::FromValue(reply.min_read_point())));
     return true;
   }
 
@@ -92,17 +108,55 @@ class RecoveryAttempt {
     return fences_.CollectReplies([this](const pb::FenceReply& reply) { return AcceptFence(reply); });
   }
 
-  // The tail analysis takes every record up to its durable LSN for granted. This verifies that.
-  [[nodiscard]] absl::Status CheckRecordCount() const {
-    const Lsn durable_lsn = tail_.GetDurableLsn();
+  // An analysis takes every record up to its durable LSN for granted. This verifies that.
+  [[nodiscard]] absl::Status CheckRecordCount(const TailAnalysis& tail) const {
+    const Lsn durable_lsn = tail.GetDurableLsn();
+    if (!IsCounted(volume_epoch_, durable_lsn)) return absl::OkStatus();
     const std::optional<uint64_t> expected_count = GetExpectedRecordCount(volume_epoch_, durable_lsn);
-    const uint64_t record_count = tail_.CountDurableRecords();
-    if (!expected_count || record_count == *expected_count) return absl::OkStatus();
-    RecordProbe("recovery.incomplete_log");
+    const uint64_t record_count = tail.CountDurableRecords();
+    if (record_count == expected_count) return absl::OkStatus();
     return MakeError(absl::StatusCode::kDataLoss,
                      "the log was durable up to LSN {}, but the record count of the copies that answer differs by {} "
-                     "there; opening it would tear transactions",
-                     durable_lsn, static_cast<int64_t>(record_count - *expected_count));
+                     "there",
+                     durable_lsn, static_cast<int64_t>(record_count - expected_count.value_or(0)));
+  }
+
+  // DataLoss if the copies that have answered lack a commit that is known.
+  [[nodiscard]] absl::StatusOr<Lsn> FindCompleteCut() const {
+    HEXAD_RETURN_IF_ERROR(CheckRecordCount(tail_));
+    const Lsn cut = tail_.FindCut(volume_epoch_);
+    if (cut >= commit_lsn_) return cut;
+    return MakeError(absl::StatusCode::kDataLoss,
+                     "etcd shows commits up to LSN {}, but the log of the copies that answer ends at LSN {}",
+                     commit_lsn_, cut);
+  }
+
+  // Reports the loss and returns `cause`, unless an operator has consented to it.
+  absl::StatusOr<RecoveredLog> RecoverIntactPrefix(const absl::Status& cause) {
+    if (!ReadTail(prefix_, /*uses_log_only_copies=*/false).ok()) return cause;
+    pb::DataLoss loss;
+    loss.set_opened_epoch(GetOpenedLsn(volume_epoch_).GetEpoch());
+    loss.set_known_lsn(std::max(commit_lsn_, tail_.GetDurableLsn()).GetValue());
+    const Lsn cut = prefix_.FindCut(volume_epoch_);
+    if (CheckRecordCount(prefix_).ok()) loss.set_intact_lsn(cut.GetValue());
+    monitor_.RecordDataLoss(loss);
+    if (!HasConsent(loss)) return cause;
+
+    RecoveredLog log{volume_epoch_, prefix_.GetSegmentLsns(cut)};
+    // No VDL proves a write quorum any longer.
+    HEXAD_RETURN_IF_ERROR(ReplicateTail(Lsn(), log.segment_lsns));
+    RecordProbe("recovery.accepted_data_loss");
+    spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", cut, GetMessage(cause));
+    OpenNextEpoch(cut, log.segment_lsns, log.volume_epoch);
+    log.volume_epoch.set_data_loss_epoch(log.volume_epoch.epoch());
+    return log;
+  }
+
+  [[nodiscard]] bool HasConsent(const pb::DataLoss& loss) const {
+    if (!loss.has_intact_lsn()) return false;
+    const absl::StatusOr<pb::DataLossConsent> consent =
+        state_.store.ReadDataLossConsent(GetTime() + state_.options.lease_wait);
+    return consent.ok() && consent->opened_epoch() == loss.opened_epoch() && consent->intact_lsn() <= loss.intact_lsn();
   }
 
   // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums.
@@ -117,8 +171,8 @@ class RecoveryAttempt {
   }
 
   // Reads each segment's chunks above the durable LSN from the copy that has the most, except those that an earlier
-  // attempt has read.
-  absl::Status ReadTail() {
+  // attempt has read. A log-only copy has no chunks below VDL.
+  absl::Status ReadTail(TailAnalysis& tail, bool uses_log_only_copies = true) {
     const std::vector<Node*> nodes = state_.topology.ListNodes();
     std::vector<pb::ReadTailRequest> requests(nodes.size());
     std::vector<ChainPoint> segment_ends;
@@ -127,7 +181,8 @@ class RecoveryAttempt {
       ChainPoint& end = segment_ends.emplace_back();
       const Node* source = nullptr;
       for (size_t index = 0; index < route->nodes.size(); ++index) {
-        const pb::CopyStatus* status = fences_.FindStatus(route->rule.GetMembers()[index]);
+        const pb::Copy& copy = route->rule.GetMembers()[index];
+        const pb::CopyStatus* status = uses_log_only_copies || !copy.log_only() ? fences_.FindStatus(copy) : nullptr;
         if (status == nullptr || !HasKnownScl(status->state()) || status->scl() <= range.last_lsn()) continue;
         source = route->nodes[index];
         range.set_segment(route->segment);
@@ -135,13 +190,13 @@ class RecoveryAttempt {
         range.set_last_lsn(status->scl());
         end = {Lsn::FromValue(status->scl()), status->record_count()};
       }
-      if (end.lsn > tail_.GetDurableLsn()) *requests[source->index].add_ranges() = range;
+      if (end.lsn > tail.GetDurableLsn()) *requests[source->index].add_ranges() = range;
     }
-    tail_.SetSegmentEnds(std::move(segment_ends));
+    tail.SetSegmentEnds(std::move(segment_ends));
     absl::Status status;
     RunConcurrently(nodes.size(), kConcurrentTailReadCount, [&](size_t index) {
       if (read_policy_.stalled_site == nodes[index]->site) return;
-      const absl::Status node_status = ReadRanges(*nodes[index], requests[index]);
+      const absl::Status node_status = ReadRanges(*nodes[index], requests[index], tail);
       if (absl::IsDeadlineExceeded(node_status)) read_policy_.stalled_site = nodes[index]->site;
       status.Update(node_status);
     });
@@ -151,20 +206,20 @@ class RecoveryAttempt {
                        : MakeError(absl::StatusCode::kUnavailable, "cannot read the tail: {}", GetMessage(status));
   }
 
-  absl::Status ReadRanges(const Node& node, pb::ReadTailRequest ranges) {
+  absl::Status ReadRanges(const Node& node, pb::ReadTailRequest ranges, TailAnalysis& tail) {
     const auto record_progress = [&monitor = monitor_, &loop = *EventLoop::GetCurrent()] {
       loop.Post([&monitor] { monitor.RecordProgress(); });
     };
     ranges.set_epoch(volume_epoch_.epoch());
     for (pb::ReadTailRequest::Range& range : *ranges.mutable_ranges()) {
-      range.set_after_lsn(tail_.GetReadLsn(range.segment()).GetValue());
+      range.set_after_lsn(tail.GetReadLsn(range.segment()).GetValue());
     }
     const auto call = [&](const pb::ReadTailRequest& request) {
       return node.GetClient()->CallWithProgressTimeout<pb::ReadTailReply>(request, read_policy_.timeout,
                                                                           record_progress);
     };
     return ReadTailRanges(node, std::move(ranges), call, [&](const Chunk& chunk) {
-      HEXAD_RETURN_IF_ERROR(tail_.AddChunk(chunk));
+      HEXAD_RETURN_IF_ERROR(tail.AddChunk(chunk));
       missed_redo_.AddChunk(chunk);
       monitor_.RecordProgress();
       return absl::OkStatus();
@@ -183,10 +238,10 @@ class RecoveryAttempt {
 
   // Has the copies gossip until the kept tail has a write quorum, counted as for any write (I10). Gives up once no
   // copy advances, because the only copy of a kept record may have died, and then the cut must move.
-  absl::Status ReplicateTail(const std::vector<Lsn>& segment_lsns) {
+  absl::Status ReplicateTail(Lsn durable_lsn, const std::vector<Lsn>& segment_lsns) {
     std::vector<RoutePointer> pending;
     for (const RoutePointer& route : routes_) {
-      if (segment_lsns[route->segment] > tail_.GetDurableLsn()) pending.push_back(route);
+      if (segment_lsns[route->segment] > durable_lsn) pending.push_back(route);
     }
     const auto drop_replicated = [&](const auto& survey) {
       std::erase_if(pending, [&](const RoutePointer& route) {
@@ -244,7 +299,9 @@ class RecoveryAttempt {
 
   VolumeState& state_;
   const pb::VolumeEpoch& volume_epoch_;
+  const Lsn commit_lsn_;
   TailAnalysis& tail_;
+  TailAnalysis& prefix_;
   MissedRedo& missed_redo_;
   RecoveryMonitor& monitor_;
   TailReadPolicy& read_policy_;
@@ -279,14 +336,18 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
                         RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed) {
   // The position that this server reached as a replica is a VDL too, and its cache depends on it.
-  TailAnalysis tail(std::max(GetOpenedLsn(claim.volume_epoch()), state.durable_lsn.GetLsn()));
+  const Lsn durable_lsn = std::max(GetOpenedLsn(claim.volume_epoch()), state.durable_lsn.GetLsn());
+  RecoveryContext context{.state = state,
+                          .claim = claim,
+                          .missed_redo = missed_redo,
+                          .monitor = monitor,
+                          .tail = TailAnalysis(durable_lsn),
+                          .read_policy = {.timeout = state.options.silence_timeout}};
   Backoff backoff(state.environment, kRetryPolicy);
-  TailReadPolicy read_policy{.timeout = state.options.silence_timeout};
   monitor.Start();
   while (true) {
     if (is_deposed) SleepUntil(kNoDeadline);
-    absl::StatusOr<RecoveredLog> log =
-        RecoveryAttempt(state, claim.volume_epoch(), tail, missed_redo, monitor, read_policy).Run();
+    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(context).Run();
     if (log.ok()) {
       PublishCut(state, claim, log->volume_epoch);
       monitor.Stop();

@@ -53,10 +53,16 @@ void RecoveryMonitor::RecordFailure(const absl::Status& failure) {
   if (std::exchange(last_failure_, failure) != failure) spdlog::warn("recovery is waiting: {}", GetMessage(failure));
 }
 
+void RecoveryMonitor::RecordDataLoss(const pb::DataLoss& loss) {
+  const std::scoped_lock lock(mutex_);
+  data_loss_ = loss;
+}
+
 void RecoveryMonitor::FillStatus(pb::ServerStatus& status) const {
   const std::scoped_lock lock(mutex_);
   status.set_recovery_wait_reason(std::string(GetMessage(last_failure_)));
   status.set_is_log_incomplete(absl::IsDataLoss(last_failure_));
+  if (status.is_log_incomplete() && data_loss_) *status.mutable_data_loss() = *data_loss_;
 }
 
 }  // namespace hexad::volume

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
 
 #include "absl/status/status.h"
 #include "protocol/cluster.pb.h"
@@ -28,6 +29,8 @@ class RecoveryMonitor {
   void RecordProgress();
   // DataLoss means that the log is incomplete.
   void RecordFailure(const absl::Status& failure);
+  // Reported for as long as the failures are DataLoss.
+  void RecordDataLoss(const pb::DataLoss& loss);
 
   void FillStatus(pb::ServerStatus& status) const;
 
@@ -39,6 +42,7 @@ class RecoveryMonitor {
   bool is_stopped_ = false;
   mutable std::mutex mutex_;
   absl::Status last_failure_;
+  std::optional<pb::DataLoss> data_loss_;
 };
 
 }  // namespace hexad::volume

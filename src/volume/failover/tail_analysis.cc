@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/cuts.h"
 #include "runtime/check.h"
 
 namespace hexad::volume {
@@ -59,7 +60,7 @@ uint64_t TailAnalysis::CountDurableRecords() const {
   return record_count;
 }
 
-Lsn TailAnalysis::FindCut() const {
+Lsn TailAnalysis::FindCut(const pb::VolumeEpoch& volume_epoch) const {
   struct BatchSummary {
     uint64_t record_count = 0;
     bool ends_transaction = false;
@@ -72,13 +73,13 @@ Lsn TailAnalysis::FindCut() const {
       batch.ends_transaction |= chunk.ends_transaction;
     }
   }
-  Lsn cut = durable_lsn_;
-  Lsn complete_lsn = durable_lsn_;
+  Lsn cut = CrossCuts(volume_epoch, durable_lsn_);
+  Lsn complete_lsn = cut;
   for (const auto& [end, batch] : batches_by_end) {
     // LSNs are consecutive and each is in one chunk, so the count falls short exactly if one is missing.
     if (complete_lsn + batch.record_count != end) break;
-    complete_lsn = end;
-    if (batch.ends_transaction) cut = end;
+    complete_lsn = CrossCuts(volume_epoch, end);
+    if (batch.ends_transaction) cut = complete_lsn;
   }
   return cut;
 }

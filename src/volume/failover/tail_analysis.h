@@ -33,8 +33,8 @@ class TailAnalysis {
 
   // The sum of the segments' record counts at the durable LSN (protocol/record_count.h).
   [[nodiscard]] uint64_t CountDurableRecords() const;
-  // The last transaction end before the first missing LSN.
-  [[nodiscard]] Lsn FindCut() const;
+  // The last transaction end before the first missing LSN. The log continues across the published cuts.
+  [[nodiscard]] Lsn FindCut(const pb::VolumeEpoch& volume_epoch) const;
   // The end of each segment's last chunk at or below `cut`.
   [[nodiscard]] std::vector<Lsn> GetSegmentLsns(Lsn cut) const;
 

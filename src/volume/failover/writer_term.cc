@@ -232,9 +232,7 @@ void WriterTerm::AppendEmptyCommit() {
   log_writer_->Append(transaction);
 }
 
-absl::Status WriterTerm::ConfirmLeadership(TimePoint deadline) {
-  return MayReadByLease() ? absl::OkStatus() : rounds_->ConfirmLeadership(deadline);
-}
+absl::Status WriterTerm::ConfirmLeadership(TimePoint deadline) { return rounds_->ConfirmLeadership(deadline); }
 
 absl::Status WriterTerm::ServeReplica(const pb::OpenRedoStream& request, Channel& channel) {
   if (!is_promoted_ || request.epoch() != claim_.volume_epoch().epoch() + 1) {

@@ -36,7 +36,6 @@ class WriterTerm {
   [[nodiscard]] LogWriter* GetLogWriter() const { return published_log_writer_.load(std::memory_order_acquire); }
   [[nodiscard]] LeaseKeeper& GetLease() { return lease_; }
 
-  [[nodiscard]] bool MayReadByLease() const { return state_.options.uses_lease_reads && lease_.IsValid(); }
   // Only once GetLogWriter is not null.
   absl::Status ConfirmLeadership(TimePoint deadline);
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);

@@ -49,6 +49,16 @@ def restore_snapshots(cluster: Cluster, names: list[str]) -> None:
         get_snapshot_directory(cluster, name).rename(cluster.get_data_directory(name))
 
 
+def exchange_snapshots(cluster: Cluster, names: list[str]) -> None:
+    """Like restore_snapshots, but each current directory becomes the snapshot."""
+    for name in names:
+        logging.info("exchange the directory of %s with its snapshot", name)
+        data_directory, snapshot_directory = cluster.get_data_directory(name), get_snapshot_directory(cluster, name)
+        current_directory = data_directory.rename(data_directory.with_name("current"))
+        snapshot_directory.rename(data_directory)
+        current_directory.rename(snapshot_directory)
+
+
 def roll_back_disks(episode: Episode, generator: random.Random) -> Steps:
     cluster = episode.cluster
     candidates = episode.draw_expendable_nodes(generator)

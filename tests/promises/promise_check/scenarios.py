@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from .cluster import SITES
-from .disk_faults import restore_snapshots, take_snapshots
+from .disk_faults import exchange_snapshots, restore_snapshots, take_snapshots
 from .history import Requirement
 from .runbook import Operator
 
@@ -104,6 +104,26 @@ def hide_commits_behind_old_site(operator: Operator, generator: random.Random) -
     operator.recover_from_damage()
 
 
+def restore_every_disk_temporarily(operator: Operator, generator: random.Random) -> None:
+    """Beyond the fault model: only etcd shows the later commits, and must keep the volume closed until they return."""
+    cluster = operator.cluster
+    nodes = cluster.select_names("storage")
+    # Controllers record the WAL positions, which reveal a rollback.
+    controllers = cluster.select_names("controller")
+    cluster.apply_action("kill", controllers)
+    take_snapshots(cluster, nodes)
+    expect_commits(operator, "P2", "a pause of every storage node", 1)
+    cluster.apply_action("cut_power", nodes + cluster.select_names("server"))
+    exchange_snapshots(cluster, nodes)
+    with operator.expect("P1", "every disk restored from a snapshot", Requirement.REFUSING):
+        cluster.start_processes(name for name in cluster.processes if name not in controllers)
+        time.sleep(generator.uniform(4, 6) * operator.time_scale)
+        cluster.apply_action("cut_power", nodes)
+    restore_snapshots(cluster, nodes)
+    operator.resume_all()
+    operator.recover_from_damage()
+
+
 def destroy_site_in_power_loss(operator: Operator, generator: random.Random) -> None:
     """No copy is verified and a site is gone, so writes resume once that site is declared lost."""
     cluster = operator.cluster
@@ -125,5 +145,6 @@ SCENARIOS: list[Scenario] = [
     lose_etcd,
     move_copies,
     hide_commits_behind_old_site,
+    restore_every_disk_temporarily,
     destroy_site_in_power_loss,
 ]

@@ -16,7 +16,7 @@ set_tests_properties(Simulation.FixedSeeds PROPERTIES PASS_REGULAR_EXPRESSION
   "budget.2_old_1_lost.*engine.uncached_cell_read.*engine.upgrade_merged.*fault.most_directories_empty.*fault.older_etcd.*hidden_commit.without_writer.*recovery.applied_tail.*shadow.changed_partial_frame.*shadow.retained_frame.*200 runs, 0 failed")
 add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2)
 set_tests_properties(Simulation.NoTornLogBeyondFaultModel PROPERTIES PASS_REGULAR_EXPRESSION
-  "beyond.lost_suffix.*beyond.stopped.*100 runs, 0 failed")
+  "beyond.lost_suffix.*beyond.stopped.*recovery.accepted_data_loss.*100 runs, 0 failed")
 add_test(NAME Simulation.SeedsReplayExactly COMMAND hexad_simulate --seeds 25 --jobs 2 --check-replay)
 add_test(NAME Simulation.OverloadedNodesKeepCommitting COMMAND hexad_simulate --seed 21017081)
 # See journal/bug_crash_loop_restarts_move_in_site_outage.md.
@@ -33,7 +33,7 @@ hexad_add_test(simulated_cluster_test
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
-          claim_delay_test.cc
+          claim_delay_test.cc data_loss_test.cc
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc

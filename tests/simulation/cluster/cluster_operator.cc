@@ -110,6 +110,23 @@ void ClusterOperator::DeclareLost(const Machines& nodes) {
   }
 }
 
+std::optional<pb::DataLoss> ClusterOperator::FindDataLoss() {
+  for (const Machine* server : cluster_.GetServers()) {
+    const absl::StatusOr<pb::ServerStatus> status = FetchServerStatus(*server);
+    if (status.ok() && status->has_data_loss()) return status->data_loss();
+  }
+  return std::nullopt;
+}
+
+void ClusterOperator::AcceptDataLoss(const pb::DataLoss& loss) {
+  spdlog::warn("operator: accepting the loss of the commits after LSN {}", Lsn::FromValue(loss.intact_lsn()));
+  pb::DataLossConsent consent;
+  consent.set_opened_epoch(loss.opened_epoch());
+  consent.set_intact_lsn(loss.intact_lsn());
+  const absl::Status status = cluster_.GetStore().SaveDataLossConsent(consent, kNoDeadline);
+  HEXAD_CHECK(status.ok(), "saving the consent: {}", GetMessage(status));
+}
+
 bool ClusterOperator::IsWaitingForUnverifiedCopies() {
   const NodeStatuses statuses = FetchNodeStatuses();
   return std::ranges::any_of(cluster_.ReadVolume().memberships, [&](const pb::Membership& membership) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -36,6 +37,9 @@ class ClusterOperator {
   void SetDiskSuspect(const Machine& node, bool is_suspect);
   // Call only for nodes whose disks are destroyed.
   void DeclareLost(const Machines& nodes);
+  // As `hexad recover` does. Empty unless a server reports one.
+  std::optional<pb::DataLoss> FindDataLoss();
+  void AcceptDataLoss(const pb::DataLoss& loss);
   // The node will never return. A Require method declares it lost if the cluster waits for it.
   void SetDestroyed(Machine& node) { destroyed_nodes_.push_back(&node); }
   // True if the verified copies that answer are no read quorum of some segment. Only then may Hexad wait for a node.

@@ -9,10 +9,9 @@
 namespace hexad::simulation {
 namespace {
 
-ClusterConfiguration CreateConfiguration(bool uses_lease_reads = false) {
+ClusterConfiguration CreateConfiguration() {
   ClusterConfiguration configuration = CreateSmallConfiguration();
   configuration.server_count = 3;
-  configuration.volume.uses_lease_reads = uses_lease_reads;
   return configuration;
 }
 
@@ -212,19 +211,15 @@ TEST(FailoverDelayTest, SuccessorOfKilledWriterWaitsForNoTimeout) {
   });
 }
 
+// The record that a writer of an older release leaves.
 TEST(FailoverDelayTest, SuccessorWaitsOutPredecessorsLeaseReads) {
-  const auto expect_lease_wait = [](Scenario& scenario) {
-    const volume::VolumeOptions& options = scenario.GetConfiguration().volume;
-    EXPECT_GT(MeasureClaimDelay(scenario), options.lease_wait - options.lease_renewal_period - 10ms);
-  };
-  RunScenario(CreateConfiguration(/*uses_lease_reads=*/true), expect_lease_wait);
-  // The record that a writer of format version 1 leaves, while the successors have no lease reads themselves.
-  RunScenario(CreateConfiguration(), [&](Scenario& scenario) {
+  RunScenario(CreateConfiguration(), [](Scenario& scenario) {
     scenario.WaitForWriter();
     metadata::VolumeView view = scenario.ReadVolume();
     view.volume->clear_writer_confirms_reads();
     ASSERT_TRUE(scenario.GetStore().UpdateVolume(*view.volume, view.lease, view.volume_revision, {}, kNoDeadline).ok());
-    expect_lease_wait(scenario);
+    const volume::VolumeOptions& options = scenario.GetConfiguration().volume;
+    EXPECT_GT(MeasureClaimDelay(scenario), options.lease_wait - options.lease_renewal_period - 10ms);
   });
 }
 

@@ -48,7 +48,6 @@ void ExpectWriterCallsToFail(Volume& volume, StatusCode code, const std::string&
   ExpectError(volume.CheckSpace(), code, text);
   ExpectError(volume.AdmitWrite(deadline), code, text);
   ExpectError(volume.ConfirmLeadership(deadline), code, text);
-  EXPECT_FALSE(volume.HasLease());
 }
 
 class LibraryMisuseTest : public testing::Test {
@@ -313,7 +312,6 @@ TEST_F(LibraryMisuseTest, ImpossibleSegmentRequestIsIgnored) {
 }
 
 TEST_F(LibraryMisuseTest, CallsThatSuspendFailOutsideAFiber) {
-  configuration_.volume.uses_lease_reads = false;
   configuration_.volume.max_undurable_bytes = 1;
   RunTest([&] {
     writer_->UseVolume([&](Volume& volume) {

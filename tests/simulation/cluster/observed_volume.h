@@ -35,7 +35,6 @@ class ObservedVolume : public volume::Volume {
   absl::Status CheckWriteAvailability() override { return target_.CheckWriteAvailability(); }
   absl::Status CheckSpace() override { return target_.CheckSpace(); }
   absl::Status AdmitWrite(TimePoint deadline) override { return target_.AdmitWrite(deadline); }
-  [[nodiscard]] bool HasLease() const override { return target_.HasLease(); }
   absl::Status ConfirmLeadership(TimePoint deadline) override { return target_.ConfirmLeadership(deadline); }
   [[nodiscard]] uint32_t GetSegmentCount() const override { return target_.GetSegmentCount(); }
   void RequestSegments(uint32_t segment_count) override { target_.RequestSegments(segment_count); }

@@ -147,16 +147,15 @@ TEST(KnownIssueTest, DISABLED_LogOnlyVotersDelayWriteRefusal) {
 }
 
 TEST(KnownIssueTest, DISABLED_WriterReadNeedsQuorumRound) {
-  ExpectNoViolations([](uint64_t seed_count, bool has_default_read_mode) {
+  ExpectNoViolations([](uint64_t seed_count, bool is_writer_isolated) {
     ClusterConfiguration configuration = CreateConfigurationWithDefaultTimeouts(2);
     configuration.server_count = 1;
-    if (!has_default_read_mode) configuration.volume.uses_lease_reads = true;
     return CountViolations(configuration, seed_count, [&](Scenario& scenario) {
       Machine& writer = scenario.WaitForWriter();
       scenario.GetWorkload().SetWritesEnabled(false);
       Sleep(1s);
       const Machines writer_and_copy = {&writer, &scenario.GetMachine("a0")};
-      scenario.SetIsolated(writer_and_copy, true);
+      scenario.SetIsolated(writer_and_copy, is_writer_isolated);
       // Each client may have one read whose round is already complete.
       const uint64_t max_confirmed_count =
           scenario.GetCounters().read_counts[0] + configuration.workload.clients_per_server;

@@ -1,5 +1,6 @@
 #include "simulation/cluster/shadow_log.h"
 
+#include <algorithm>
 #include <ranges>
 #include <vector>
 
@@ -62,8 +63,10 @@ ShadowLog::Version ShadowLog::ComputePage(PageId page_id, Lsn position) {
   std::string discard_operations;
   AppendInitialize(discard_operations);
   for (const auto& [lsn, record] : std::views::reverse(records_[page_id])) {
-    const auto cut = cuts_.upper_bound(lsn.GetEpoch());
-    if (lsn > position || (cut != cuts_.end() && cut->first <= position.GetEpoch() && lsn > cut->second)) continue;
+    if (lsn > position || std::any_of(cuts_.upper_bound(lsn.GetEpoch()), cuts_.upper_bound(position.GetEpoch()),
+                                      [last_lsn = lsn](const auto& cut) { return last_lsn > cut.second; })) {
+      continue;
+    }
     records.push_back({.lsn = lsn, .page_version = record.page_version, .operations = record.operations});
     if (InitializesPage(record.operations) && records.size() > 1) break;
   }

@@ -90,6 +90,22 @@ TEST(TornLogTest, WaitsForRecordsBelowTheVdlThatOtherSegmentsHeard) {
   });
 }
 
+TEST(TornLogTest, ConsentOpensNoLogBelowTheStoredPages) {
+  RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
+    OldDisks disks(scenario);
+    scenario.RunLoad(200ms);
+    Sleep(1s);
+    Scenario::CutPower(scenario.GetServers());
+    disks.RestoreSnapshots();
+    Scenario::StartStoppedMachines(scenario.GetServers());
+    std::optional<pb::DataLoss> loss;
+    ASSERT_TRUE(WaitUntil([&] { return (loss = scenario.GetOperator().FindDataLoss()).has_value(); }, 10s));
+    EXPECT_FALSE(loss->has_intact_lsn());
+    scenario.GetOperator().AcceptDataLoss(*loss);
+    disks.ExpectRecoveryToWaitForCurrentDisk();
+  });
+}
+
 TEST(TornLogTest, WaitsForRecordsOfEarlierEpochs) {
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
     OldDisks disks(scenario);
@@ -124,15 +140,19 @@ TEST(TornLogTest, ReplicaAndCopyAheadOfTheOpenLogAreRebuilt) {
     PageEngine& replica = engines.emplace_back(scenario, "replica", "b");
     ASSERT_TRUE(WaitUntil([&] { return replica.IsAttached(); }, 20s));
     OldDisks disks(scenario);
+    scenario.GetSimulator().GetKeyValueStore().BlockHost(writer.GetMachine());
+    scenario.GetSimulator().GetKeyValueStore().BlockHost(replica.GetMachine());
     RedoTransaction transaction;
     PageEngine::AddPage({0, 1}, "contents", transaction);
     ASSERT_EQ(writer.Commit(transaction, 1s), absl::OkStatus());
     Sleep(3 * configuration.storage.max_redo_age);
     const pb::Copy current_copy = scenario.ReadVolume().memberships.at(0).voters(0);
 
-    // Nothing that runs knows of the commit, so the log opens without it.
+    // Neither etcd nor anything that runs knows of the commit, so the log opens without it.
     replica.GetMachine().Pause();
     writer.GetMachine().Kill();
+    scenario.GetSimulator().GetKeyValueStore().UnblockHost(writer.GetMachine());
+    scenario.GetSimulator().GetKeyValueStore().UnblockHost(replica.GetMachine());
     disks.RestoreSnapshots();
     writer.GetMachine().Restart();
     Sleep(100ms);

@@ -76,7 +76,6 @@ class DiscardingVolume final : public volume::Volume {
     operation_bytes_ += transaction.GetOperations().size();
     return Lsn::FromValue(last_lsn_.fetch_add(transaction.GetEntries().size()) + 1);
   }
-  [[nodiscard]] bool HasLease() const override { return true; }
   absl::Status ConfirmLeadership(TimePoint /*deadline*/) override { return absl::OkStatus(); }
   [[nodiscard]] uint32_t GetSegmentCount() const override { return 12; }
   void RequestSegments(uint32_t /*segment_count*/) override {}

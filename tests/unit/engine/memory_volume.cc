@@ -43,9 +43,9 @@ void MemoryStorage::SetWritesRefused(bool are_refused) {
   are_writes_refused_ = are_refused;
 }
 
-void MemoryStorage::SetLease(bool has_lease) {
+void MemoryStorage::SetLeadershipConfirmed(bool is_confirmed) {
   const std::scoped_lock lock(mutex_);
-  has_lease_ = has_lease;
+  is_leadership_confirmed_ = is_confirmed;
   state_changed_.NotifyAll();
 }
 
@@ -213,7 +213,7 @@ absl::Status MemoryVolume::WaitUntilDurable(Lsn lsn, TimePoint deadline) {
 }
 
 absl::Status MemoryVolume::ConfirmLeadership(TimePoint deadline) {
-  return WaitUntil([&] { return HasLease(); }, deadline);
+  return WaitUntil([&] { return storage_.is_leadership_confirmed_ && !is_deposed_; }, deadline);
 }
 
 absl::Status MemoryVolume::ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) {

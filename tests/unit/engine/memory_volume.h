@@ -49,8 +49,8 @@ class MemoryStorage {
   // While paused, AdmitWrite waits until its deadline.
   void SetAdmissionPaused(bool is_paused);
   void SetSpaceLow(bool is_low) { is_space_low_ = is_low; }
-  // Without the lease, ConfirmLeadership waits until it returns or the writer crashes.
-  void SetLease(bool has_lease);
+  // While this is false, ConfirmLeadership waits, until the writer crashes.
+  void SetLeadershipConfirmed(bool is_confirmed);
   // While paused, page reads wait until their deadline.
   void SetReadsPaused(bool are_paused);
   // RequestSegments grows the volume no further than this.
@@ -96,7 +96,7 @@ class MemoryStorage {
   std::atomic<bool> are_writes_refused_ = false;
   std::atomic<bool> is_admission_paused_ = false;
   std::atomic<bool> is_space_low_ = false;
-  std::atomic<bool> has_lease_ = true;
+  std::atomic<bool> is_leadership_confirmed_ = true;
   std::atomic<uint32_t> segment_count_ = 1;
   uint32_t max_segment_count_ = UINT32_MAX;
   std::function<absl::Status(PageId)> read_hook_;
@@ -131,7 +131,6 @@ class MemoryVolume final : public Volume {
   }
   absl::Status AdmitWrite(TimePoint deadline) override;
   Lsn Append(const RedoTransaction& transaction) override;
-  [[nodiscard]] bool HasLease() const override { return storage_.has_lease_ && !is_deposed_; }
   absl::Status ConfirmLeadership(TimePoint deadline) override;
   [[nodiscard]] uint32_t GetSegmentCount() const override { return storage_.segment_count_; }
   void RequestSegments(uint32_t segment_count) override;

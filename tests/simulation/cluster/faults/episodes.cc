@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "protocol/cuts.h"
 #include "protocol/quorum.h"
 #include "runtime/probe.h"
 #include "simulation/cluster/faults/faults.h"
@@ -237,8 +238,15 @@ void ExceedFaultModel(FaultContext& context) {
   const WorkloadCounters& counters = cluster.GetWorkload().GetCounters();
   const auto count_reads = [&] { return std::reduce(counters.read_counts.begin(), counters.read_counts.end()); };
   const uint64_t read_count = count_reads();
+  const metadata::VolumeView view = cluster.ReadVolume();
   context.ReleaseMachines(early_machines);
   Sleep(1500ms);
+  const std::optional<pb::DataLoss> loss = context.cluster_operator.FindDataLoss();
+  const bool is_loss_accepted = loss && loss->has_intact_lsn() && random.DrawBoolean(0.8);
+  if (is_loss_accepted) {
+    context.cluster_operator.AcceptDataLoss(*loss);
+    Sleep(1s);
+  }
   // The late nodes may hold pages beyond the point at which the volume has opened.
   context.ReleaseMachines(late_machines);
   context.ReleaseMachines(cluster.GetControllers());
@@ -247,6 +255,9 @@ void ExceedFaultModel(FaultContext& context) {
   context.StopMachines(cluster.GetServers());
   context.ReleaseMachines(cluster.GetServers());
   Sleep(1500ms);
+  const Lsn required_lsn = Lsn::FromValue(is_loss_accepted ? loss->intact_lsn() : view.lease.commit_lsn());
+  HEXAD_CHECK(!IsVoid(cluster.ReadVolume().volume->volume_epoch(), required_lsn),
+              "lost commit: a recovery has discarded LSN {} without consent", required_lsn);
   RecordProbe(count_reads() > read_count ? "beyond.opened" : "beyond.stopped");
 }
 

@@ -87,10 +87,6 @@ void PauseMachines(FaultContext& context) {
 
 // A suspended writer wakes with a lease that its own clock still calls valid.
 void SuspendMachines(FaultContext& context) {
-  // That option is documented to trust the clock.
-  if (context.cluster.GetConfiguration().volume.uses_lease_reads) {
-    return;
-  }
   Machine* writer = context.cluster.FindWriter();
   const Machines machines =
       writer != nullptr && context.random.DrawBoolean() ? Machines{writer} : context.DrawMachines();

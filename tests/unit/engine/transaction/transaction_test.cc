@@ -88,9 +88,9 @@ TEST_F(TransactionTest, AbsenceRaisesTheBarrierAfterItsLeafIsFreed) {
   });
 }
 
-TEST_F(TransactionTest, ReadsWithoutLeaseNeedLeadership) {
+TEST_F(TransactionTest, ReadsNeedLeadership) {
   RunTest([&] {
-    storage->SetLease(false);
+    storage->SetLeadershipConfirmed(false);
     const auto snapshot_reader = writer->Begin();
     GetValue(*snapshot_reader, tree, "key");
     const auto locking_reader = writer->Begin();
@@ -113,7 +113,7 @@ TEST_F(TransactionTest, ReadsWithoutLeaseNeedLeadership) {
 TEST_F(TransactionTest, ATransactionThatSpansAPromotionNeedsLeadershipFromThenOn) {
   RunTest([&] {
     TestServer& replica = database->StartServer();
-    storage->SetLease(false);
+    storage->SetLeadershipConfirmed(false);
     const auto session = replica.Begin();
     const auto read_needs_leadership = [&] {
       session->BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});

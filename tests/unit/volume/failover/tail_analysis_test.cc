@@ -94,7 +94,7 @@ TEST(TailAnalysisTest, CutsAtTheLastWholeTransactionBeforeTheFirstMissingChunk) 
     const SurvivingLog surviving(log, random);
     TailAnalysis tail(kOpenedLsn);
     surviving.AddTo(tail);
-    EXPECT_EQ(tail.FindCut(), surviving.expected_cut);
+    EXPECT_EQ(tail.FindCut({}), surviving.expected_cut);
     EXPECT_EQ(tail.GetSegmentLsns(surviving.expected_cut), surviving.expected_segment_lsns);
   });
 }
@@ -107,7 +107,7 @@ TEST(TailAnalysisTest, LaterAttemptReusesChunksButCutsOnlyWhatItsCopiesHold) {
     const SurvivingLog second(log, random);
     const auto is_new = [&](const Chunk& chunk) { return chunk.end > first.ends[chunk.segment].lsn; };
     EXPECT_EQ(second.AddTo(tail), std::ranges::count_if(second.chunks, is_new));
-    EXPECT_EQ(tail.FindCut(), second.expected_cut);
+    EXPECT_EQ(tail.FindCut({}), second.expected_cut);
     EXPECT_EQ(tail.GetSegmentLsns(second.expected_cut), second.expected_segment_lsns);
   });
 }
