@@ -58,7 +58,7 @@ struct VolumeOptions {
   Duration extended_silence_timeout = 30s;
 
   // With this many storage nodes or more, append streams go through one relay for each group of nodes. That adds a hop
-  // within the site, and bounds the writer's message rate. See journal/append_relays.md.
+  // within the site, and bounds the writer's message rate. See journal/decisions/append_relays.md.
   size_t min_relayed_node_count = 100;
   // The controller keeps a segment's copies in different groups only for the default.
   size_t relay_groups_per_site = kRelayGroupsPerSite;
