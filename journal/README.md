@@ -11,6 +11,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
 - [Reading one cell instead of a leaf](decisions/cell_reads.md)
+- [A lower bound for recovery, and consent to a loss](decisions/commit_lsn_in_etcd.md)
 - [The commit path](decisions/commit_path.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
@@ -280,6 +281,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
+- [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)
@@ -302,6 +304,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The volume library reported a discarded commit as durable](bugs/discarded_commit_reported_durable.md)
 - [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
 - [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
+- [`lease_reads` returned stale rows](bugs/lease_reads_return_stale_rows.md)
 - [The volume library crashed on invalid calls, or accepted them](bugs/library_accepted_invalid_calls.md)
 - [The volume library could not be linked into a shared object](bugs/library_not_position_independent.md)
 - [A blocked writer behind an MTU fault never sees the switchover request](bugs/mtu_fault_hides_switchover_from_writer.md)

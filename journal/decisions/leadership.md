@@ -9,7 +9,7 @@ wrong answer under `lease_reads = true`: three old values, a false duplicate key
 
 | Proof that this server is the writer | Verdict |
 |---|---|
-| The lease | Free, and wrong when a clock stops. Kept as `lease_reads`, off by default |
+| The lease | Free, and wrong when a clock stops. Kept as `lease_reads` at first, and [deleted later](../bugs/lease_reads_return_stale_rows.md) |
 | One empty commit, the old fallback | Right, but a read costs a disk write on four copies, and fails with three |
 | Heartbeats on the append streams | Not built. A node answers a frame only once its WAL is durable, and never reports a copy that it has dropped, so replaced copies would vouch for a deposed writer |
 | The next batch; else a probe of one segment; else etcd | Chosen. See I9 in `docs/protocol.md` |

@@ -84,7 +84,7 @@ class ClusterVolume final : public Volume {
     return {view->volume->pages_per_segment(), view->volume->stripe_width()};
   }
 
-  [[nodiscard]] Lsn GetDurableLsn() const override { return state_.durable_lsn.GetLsn(); }
+  [[nodiscard]] Lsn GetDurableLsn() const override { return state_.commit_lsn.GetLsn(); }
 
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override {
     HEXAD_RETURN_IF_ERROR(WaitForPosition(lsn, deadline));
@@ -194,7 +194,7 @@ class ClusterVolume final : public Volume {
       return latest_refusal_;
     }
     HEXAD_RETURN_IF_ERROR(CheckStarted());
-    return state_.durable_lsn.WaitFor(lsn, deadline);
+    return state_.commit_lsn.WaitFor(lsn, deadline);
   }
 
   absl::Status CheckPageExists(PageId page_id, TimePoint deadline) {
@@ -341,7 +341,7 @@ class ClusterVolume final : public Volume {
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;
-  RedoBacklog backlog_{state_.durable_lsn, state_.options.replica_backlog_bytes, state_.options.heartbeat_period};
+  RedoBacklog backlog_{state_.commit_lsn, state_.options.replica_backlog_bytes, state_.options.heartbeat_period};
   std::optional<RedoFollower> follower_;
   // Set on the control loop; other loops use the pointer.
   std::optional<WriterTerm> term_;

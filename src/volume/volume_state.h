@@ -16,8 +16,8 @@ struct VolumeState {
   const VolumeOptions options;
   Topology topology;
   MetadataPoller metadata;
-  // VDL on the writer, and the applied position on a replica.
-  LsnWatermark durable_lsn;
+  // The end of the last committed transaction on the writer, and the applied position on a replica.
+  LsnWatermark commit_lsn;
   SegmentPositions segment_positions;
 };
 

@@ -119,7 +119,8 @@ class WaitDescriber {
     return fmt::format(
         "{}. If those disks are gone for good, run `hexad node declare-lost {}` instead. Risk: if an unverified disk "
         "is "
-        "old, as after a restore from a snapshot, acknowledged commits are lost; Hexad cannot tell",
+        "old, as after a restore from a snapshot, acknowledged commits are lost; Hexad cannot tell for those of the "
+        "last 0.2 s",
         start, FormatTargets(down_nodes));
   }
 

@@ -99,7 +99,7 @@ absl::StatusOr<Lsn> CheckReadQuorums(VolumeState& state) {
 // cost every replica its cache.
 int ComputeRank(const VolumeState& state, const ObservedView& view, const RedoFollower& follower, Lsn highest_scl) {
   const std::string& name = state.options.name;
-  const Lsn position = state.durable_lsn.GetLsn();
+  const Lsn position = state.commit_lsn.GetLsn();
   if (view.lease.successor() == name) return 0;
   if (follower.HasColdCache() || (position != Lsn() && position + kMaxSuccessorLagRecordCount < highest_scl)) {
     RecordProbe("election.last_choice");

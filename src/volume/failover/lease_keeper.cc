@@ -55,7 +55,7 @@ void LeaseKeeper::RunRenewals() {
 
 absl::Status LeaseKeeper::WriteLease(pb::Lease lease) {
   if (GetTime() - start_time_ < GetMinLongTermDuration(state_.options)) lease.set_short_term_count(short_term_count_);
-  lease.set_commit_lsn(state_.durable_lsn.GetLsn().GetValue());
+  lease.set_commit_lsn(state_.commit_lsn.GetLsn().GetValue());
   SetLeaseWriteTime(state_, lease);
   site_silence_.AddToLease(GetTime(), lease);
   const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();

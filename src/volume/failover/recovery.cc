@@ -336,7 +336,7 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
                         RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed) {
   // The position that this server reached as a replica is a VDL too, and its cache depends on it.
-  const Lsn durable_lsn = std::max(GetOpenedLsn(claim.volume_epoch()), state.durable_lsn.GetLsn());
+  const Lsn durable_lsn = std::max(GetOpenedLsn(claim.volume_epoch()), state.commit_lsn.GetLsn());
   RecoveryContext context{.state = state,
                           .claim = claim,
                           .missed_redo = missed_redo,

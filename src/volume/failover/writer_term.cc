@@ -36,7 +36,7 @@ WriterTerm::WriterTerm(VolumeState& state, VolumeListener& listener, RedoBacklog
 void WriterTerm::Run(RedoFollower& follower) {
   const TimePoint start_time = GetTime();
   spdlog::info("recovering the volume in epoch {}", claim_.volume_epoch().epoch());
-  auto missed_redo = std::make_unique<MissedRedo>(state_.durable_lsn.GetLsn());
+  auto missed_redo = std::make_unique<MissedRedo>(state_.commit_lsn.GetLsn());
   RecoveredLog log = RecoverLog(state_, claim_, *missed_redo, recovery_monitor_, is_deposed_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
@@ -47,7 +47,7 @@ void WriterTerm::Run(RedoFollower& follower) {
   });
   // Depose has not stopped a log that opens after it.
   if (is_deposed_) SleepUntil(kNoDeadline);
-  const bool is_contiguous = HasEveryRecord(log.volume_epoch, state_.durable_lsn.GetLsn(), log.segment_lsns);
+  const bool is_contiguous = HasEveryRecord(log.volume_epoch, state_.commit_lsn.GetLsn(), log.segment_lsns);
   const bool is_empty = std::ranges::all_of(log.segment_lsns, [](Lsn lsn) { return lsn == Lsn(); });
   OpenLog(std::move(log));
   SuperviseWrites(is_contiguous, is_empty);
@@ -56,7 +56,7 @@ void WriterTerm::Run(RedoFollower& follower) {
 // Only a published cut makes the tail durable, so no reader sees it earlier.
 void WriterTerm::ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_redo, RedoFollower& follower) {
   const std::scoped_lock lock(listener_mutex_);
-  const Lsn position = state_.durable_lsn.GetLsn();
+  const Lsn position = state_.commit_lsn.GetLsn();
   if (position == Lsn() || is_deposed_) return;
   state_.segment_positions.SetPositions(log.segment_lsns);
   for (const pb::Cut& cut : log.volume_epoch.cuts()) {
@@ -70,7 +70,7 @@ void WriterTerm::ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_red
 void WriterTerm::OpenLog(RecoveredLog log) {
   const Lsn opened_lsn = GetOpenedLsn(log.volume_epoch);
   state_.segment_positions.SetPositions(log.segment_lsns);
-  state_.durable_lsn.Raise(opened_lsn);
+  state_.commit_lsn.Raise(opened_lsn);
   publisher_ = std::make_unique<RedoPublisher>(state_, backlog_);
   const auto handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); };
   rounds_ = std::make_unique<LeadershipRounds>(
@@ -99,7 +99,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
       const std::scoped_lock lock(listener_mutex_);
       if (is_deposed_) return;
       if (!is_contiguous && !is_empty) spdlog::warn("promoting with an empty cache");
-      RunOnLoop(peer_loop_, [&] { listener_.HandlePromotion(state_.durable_lsn.GetLsn(), is_contiguous); });
+      RunOnLoop(peer_loop_, [&] { listener_.HandlePromotion(state_.commit_lsn.GetLsn(), is_contiguous); });
     }
     is_promoted_ = true;
     // Replicas of the previous writer must attach before their snapshots are known. An empty volume has no version to
@@ -124,7 +124,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
     lease_.SetLikelySuccessor(publisher_->SelectLikelySuccessor());
     // Tells the replicas that this writer is alive, although its lease is not being renewed.
     if (!lease_.IsValid(options.lease_duration / 2) && is_promoted_ &&
-        log_writer_->GetLastLsn() == state_.durable_lsn.GetLsn()) {
+        log_writer_->GetLastLsn() == state_.commit_lsn.GetLsn()) {
       AppendEmptyCommit();
     }
     // Cut off from etcd and from storage, it cannot learn of its successor, and its clients must go and look.
@@ -140,7 +140,7 @@ void WriterTerm::AdvanceReadPoint() {
   const VolumeOptions& options = state_.options;
   ReadPoint read_point(options.max_snapshot_age);
   while (!is_stopped_) {
-    const Lsn durable_lsn = state_.durable_lsn.GetLsn();
+    const Lsn durable_lsn = state_.commit_lsn.GetLsn();
     const Lsn oldest_snapshot =
         std::min({listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot(), verifications_.GetOldestSnapshot()});
     log_writer_->SetMinReadPoint(
@@ -187,7 +187,7 @@ void WriterTerm::StartSwitchover(const std::string& successor) {
     if (log_writer_ != nullptr) {
       log_writer_->StopAdmission("writes are refused: this server is handing over to another writer");
       Sleep(kAppendGracePeriod);
-      state_.durable_lsn.WaitFor(log_writer_->GetLastLsn(), GetTime() + kDrainTimeout).IgnoreError();
+      state_.commit_lsn.WaitFor(log_writer_->GetLastLsn(), GetTime() + kDrainTimeout).IgnoreError();
     }
     lease_.Release(successor);
     Depose(fmt::format("a switchover to {:?} was requested", successor));
@@ -202,7 +202,7 @@ void WriterTerm::Depose(std::string reason) {
     log_writer->StopAdmission("writes are refused: this server is no longer the writer");
     rounds_->Abort();
   }
-  state_.durable_lsn.Abort();
+  state_.commit_lsn.Abort();
   Spawn(loop_, [this, reason = std::move(reason)] {
     const std::scoped_lock lock(listener_mutex_);
     listener_.HandleDeposition();

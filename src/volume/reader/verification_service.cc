@@ -116,7 +116,7 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
   };
   const auto acquire_snapshot = [&] {
     // If the read point passes it before it is held, the comparison takes that for an expiry.
-    hold_snapshot(state_.durable_lsn.GetLsn());
+    hold_snapshot(state_.commit_lsn.GetLsn());
     return *held_snapshot;
   };
   absl::Status status = CompareCopies(

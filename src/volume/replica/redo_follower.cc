@@ -105,7 +105,7 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
   pb::OpenRedoStream request;
   request.set_epoch(volume.volume_epoch().epoch());
   request.set_replica(options.name);
-  request.set_position(state_.durable_lsn.GetLsn().GetValue());
+  request.set_position(state_.commit_lsn.GetLsn().GetValue());
   request.set_site(options.site);
   if (options.forwards_redo) request.set_forwarder_address(options.peer_address);
   request.set_accepts_source(options.forwards_redo);
@@ -140,7 +140,7 @@ absl::Status RedoFollower::SendReports(Attachment& attachment, Epoch epoch) {
   const VolumeOptions& options = state_.options;
   while (attachment.status.ok()) {
     const TimePoint now = GetTime();
-    const Lsn position = state_.durable_lsn.GetLsn();
+    const Lsn position = state_.commit_lsn.GetLsn();
     const Lsn previous_position = std::exchange(attachment.previous_position, Lsn());
     pb::ReplicaReport report;
     report.set_position(position.GetValue());
@@ -189,7 +189,7 @@ void RedoFollower::FollowForwarder(Attachment& attachment, uint64_t source_numbe
                   {.initial_delay = options.max_forwarding_lag / 8, .max_delay = options.silence_timeout});
   for (; attachment.source_number == source_number; backoff.SleepBeforeRetry()) {
     pb::OpenForwardedStream request;
-    request.set_position(state_.durable_lsn.GetLsn().GetValue());
+    request.set_position(state_.commit_lsn.GetLsn().GetValue());
     const std::string address = attachment.forwarder_address;
     const absl::StatusOr<std::unique_ptr<Channel>> channel =
         OpenStream(state_.environment.GetNetwork(), address, request, GetTime() + options.silence_timeout);
@@ -218,7 +218,7 @@ absl::Status RedoFollower::HandleFrame(Attachment& attachment, uint64_t source_n
   if (attachment.source_number != source_number) return absl::OkStatus();
   if (!attachment.status.ok()) return attachment.status;
   const TimePoint start_time = GetTime();
-  const Lsn old_position = state_.durable_lsn.GetLsn();
+  const Lsn old_position = state_.commit_lsn.GetLsn();
   HEXAD_RETURN_IF_ERROR(ApplyFrame(frame));
   const TimePoint now = GetTime();
   attachment.apply_duration += now - start_time;
@@ -244,7 +244,7 @@ absl::Status RedoFollower::ForwardRedo(const pb::OpenForwardedStream& request, C
 absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
   const std::scoped_lock lock(delivery_mutex_);
   if (is_stopped_) return absl::CancelledError("stopped");
-  const Lsn old_position = state_.durable_lsn.GetLsn();
+  const Lsn old_position = state_.commit_lsn.GetLsn();
   const Lsn position = Lsn::FromValue(attachment.position());
   if (position < old_position) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "it is at LSN {}, behind {}", position, old_position);
@@ -262,7 +262,7 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
   std::string().swap(incomplete_chunks_);
   state_.segment_positions.SetPositions(std::move(segment_lsns));
   backlog_.ContinueAt(position);
-  state_.durable_lsn.Raise(position);
+  state_.commit_lsn.Raise(position);
   listener_.HandleAttachment(position, is_contiguous);
   if (last_commit_time_.load() == TimePoint()) last_commit_time_ = GetTime();
   is_attached_ = true;
@@ -271,7 +271,7 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
 }
 
 absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
-  const Lsn old_position = state_.durable_lsn.GetLsn();
+  const Lsn old_position = state_.commit_lsn.GetLsn();
   std::string_view input = frame.chunks;
   if (frame.durable_lsn <= old_position) {
     incomplete_chunks_.append(input);
@@ -311,7 +311,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   }
   batches.push_back(CreateBatch(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true));
   for (const BatchPointer& batch : batches) backlog_.AddBatch(batch);
-  state_.durable_lsn.Raise(frame.durable_lsn);
+  state_.commit_lsn.Raise(frame.durable_lsn);
   backlog_.NotifyDurability();
   // The frame is forwarded first, so that each hop adds no time for applying it to the lag.
   if (forwarded_stream_count_ > 0) Yield();
@@ -327,7 +327,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
 }
 
 absl::Status RedoFollower::CrossCut(Lsn cut, Lsn opened_lsn) {
-  if (const Lsn position = state_.durable_lsn.GetLsn(); position != cut) {
+  if (const Lsn position = state_.commit_lsn.GetLsn(); position != cut) {
     return MakeError(absl::StatusCode::kDataLoss, "epoch {} follows LSN {}, and this server is at {}",
                      opened_lsn.GetEpoch(), cut, position);
   }
@@ -335,7 +335,7 @@ absl::Status RedoFollower::CrossCut(Lsn cut, Lsn opened_lsn) {
   std::string().swap(incomplete_chunks_);
   RecordCrossedCut(cut, opened_lsn.GetEpoch());
   backlog_.AddCut(opened_lsn);
-  state_.durable_lsn.Raise(opened_lsn);
+  state_.commit_lsn.Raise(opened_lsn);
   backlog_.NotifyDurability();
   listener_.HandleRedo({}, opened_lsn);
   return absl::OkStatus();

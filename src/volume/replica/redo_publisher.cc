@@ -53,7 +53,7 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
   replica.oldest_snapshot = Lsn();
   replica.report_time = GetTime();
   backlog_.SetIsNeeded(true);
-  const Lsn durable_lsn = state_.durable_lsn.GetLsn();
+  const Lsn durable_lsn = state_.commit_lsn.GetLsn();
   const Lsn position = Lsn::FromValue(request.position());
   replica.position = backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn;
   pb::ReplicaAttachment attachment;
@@ -91,7 +91,7 @@ absl::Status RedoPublisher::SendFrames(Channel& channel, const ForwardingTree::M
 }
 
 Duration RedoPublisher::ComputeLag(Lsn position) const {
-  if (position >= state_.durable_lsn.GetLsn()) return Duration::zero();
+  if (position >= state_.commit_lsn.GetLsn()) return Duration::zero();
   if (!backlog_.HasRedoAfter(position)) return state_.options.silence_timeout;
   const TimePoint now = GetTime();
   return now - backlog_.FindArrivalTime(position).value_or(now);

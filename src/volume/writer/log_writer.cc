@@ -233,7 +233,7 @@ size_t LogWriter::DispatchBatch(const BatchPointer& batch) {
 AppendFrame LogWriter::GetFrameHeader() {
   // In this order, so that the minimum read point is at most the durable LSN.
   const Lsn min_read_point = min_read_point_;
-  return {state_.durable_lsn.GetLsn(), min_read_point, {}};
+  return {state_.commit_lsn.GetLsn(), min_read_point, {}};
 }
 
 void LogWriter::CollectMissingChunks(const Node& node, std::string& output) {
@@ -283,7 +283,7 @@ void LogWriter::AdvanceDurablePoints(std::unique_lock<std::mutex> lock) {
   window_opened_.NotifyAll();
   if (GetUndurableBytes() <= state_.options.max_undurable_bytes) admission_changed_.NotifyAll();
   lock.unlock();
-  state_.durable_lsn.Raise(durable_lsn);
+  state_.commit_lsn.Raise(durable_lsn);
   rounds_.CompleteRound(round);
   callbacks_.handle_durability();
 }

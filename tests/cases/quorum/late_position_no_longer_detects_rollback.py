@@ -4,7 +4,6 @@
 Usage: late_position_no_longer_detects_rollback.py BINARY [control]     (root; imports tests/cases/quorum/harness.py)
 OUTSIDE the fault model: a third disk is restored afterwards. The control restores only two, which is within the model.
 """
-# xfail: known issue
 import os
 import shutil
 import signal

@@ -94,6 +94,12 @@ TEST(ClusterConfigTest, ProxiesOfSeveralApplicationMachinesShareTheLoopbackDefau
   }
 }
 
+TEST(ClusterConfigTest, RejectsLeaseReadsUnlessFalse) {
+  const std::string prefix = CreateMinimalClusterText() + "[defaults.server]\nlease_reads = ";
+  EXPECT_NO_THROW(ParseText(prefix + "false"));
+  EXPECT_THAT([&] { ParseText(prefix + "true"); }, ThrowsCommandError("lease_reads: true is no longer supported"));
+}
+
 TEST(ClusterConfigTest, RejectsInvalidProxy) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"port = 7000", "cluster.toml:40: proxy.port: unknown key"},

@@ -141,6 +141,12 @@ TEST(StatusWaitTest, IncompleteLogAndMissingServersAreNamed) {
   report.servers[0].set_recovery_wait_reason("3 records are missing");
   report.servers[0].set_is_log_incomplete(true);
   EXPECT_THAT(GetFirstLine(report), AllOf(HasSubstr("3 records are missing"), HasSubstr("`hexad local start c2`")));
+  pb::DataLoss& loss = *report.servers[0].mutable_data_loss();
+  loss.set_known_lsn(Lsn(4, 30).GetValue());
+  EXPECT_THAT(GetFirstLine(report), AllOf(HasSubstr("Nothing else opens"), Not(HasSubstr("--accept-data-loss"))));
+  loss.set_intact_lsn(Lsn(4, 10).GetValue());
+  EXPECT_THAT(GetFirstLine(report), AllOf(HasSubstr("`hexad recover --accept-data-loss`"),
+                                          HasSubstr("after LSN 4/10: at least 20 redo records")));
 }
 
 TEST(StatusWaitTest, UnreadableCopiesNeedARepairAndARestart) {
