@@ -142,7 +142,8 @@ def test_site_restored_from_a_snapshot_loses_no_commit(create_cluster, restores_
 @pytest.mark.parametrize("ending", ["holder_returns", "loss_is_accepted"])
 def test_three_restored_disks_keep_the_volume_closed(create_cluster, ending):
     cluster = create_cluster(nodes_per_site=2, replicas=1)
-    restored_nodes, stale_nodes, holder = ["storage-a1", "storage-a2", "storage-b1"], ["storage-c1", "storage-c2"], "storage-b2"
+    restored_nodes, holder = ["storage-a1", "storage-a2", "storage-b1"], "storage-b2"
+    stale_nodes = ["storage-c1", "storage-c2"]
     connection = create_accounts(cluster)
     assert "The volume is open" in cluster.run_command("recover", "--accept-data-loss").stdout
     cluster.kill_processes("controller")
