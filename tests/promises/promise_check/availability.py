@@ -34,10 +34,10 @@ def check_expectation(history: History, expectation: Expectation) -> Iterator[Vi
     acknowledged_ids = [item.id for item in transactions if item.outcome == Outcome.ACKNOWLEDGED]
     refused_ids = [item.id for item in transactions if item.sqlstate == WRITES_REFUSED]
     interval = f"{expectation.situation}, {expectation.start:.3f}..{expectation.end:.3f}"
-    if expectation.requirement == Requirement.REFUSING:
+    if expectation.requirement in (Requirement.REFUSING, Requirement.CLOSED):
         if acknowledged_ids:
             yield Violation(expectation.promise, "accepted", f"{interval}: acknowledged {acknowledged_ids[:10]}")
-        if not refused_ids:
+        if expectation.requirement == Requirement.REFUSING and not refused_ids:
             yield Violation(expectation.promise, "not_refused", f"{interval}: no write failed with {WRITES_REFUSED}")
         return
     if not acknowledged_ids:
@@ -68,7 +68,7 @@ def measure_pauses(history: History) -> dict[str, float]:
     """Returns the longest time without an acknowledgement, for each situation that requires writes to succeed."""
     pauses: dict[str, float] = {}
     for expectation in history.expectations:
-        if expectation.requirement != Requirement.REFUSING:
+        if expectation.requirement in (Requirement.AVAILABLE, Requirement.UNINTERRUPTED):
             times = sorted(
                 transaction.completed
                 for transaction in select_transactions(history, expectation)

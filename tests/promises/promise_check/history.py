@@ -86,6 +86,7 @@ class Requirement(enum.StrEnum):
     AVAILABLE = "available"  # Some write within the interval is acknowledged.
     UNINTERRUPTED = "uninterrupted"  # Also, no write is refused as unavailable.
     REFUSING = "refusing"  # No write within the interval is acknowledged, and writes fail with 57P03.
+    CLOSED = "closed"  # No write within the interval is acknowledged. There may be no writer to refuse one.
 
 
 class Expectation(NamedTuple):

@@ -115,7 +115,7 @@ def restore_every_disk_temporarily(operator: Operator, generator: random.Random)
     expect_commits(operator, "P2", "a pause of every storage node", 1)
     cluster.apply_action("cut_power", nodes + cluster.select_names("server"))
     exchange_snapshots(cluster, nodes)
-    with operator.expect("P1", "every disk restored from a snapshot", Requirement.REFUSING):
+    with operator.expect("P1", "every disk restored from a snapshot", Requirement.CLOSED):
         cluster.start_processes(name for name in cluster.processes if name not in controllers)
         time.sleep(generator.uniform(4, 6) * operator.time_scale)
         cluster.apply_action("cut_power", nodes)

@@ -168,6 +168,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.min_relayed_node_count = random.DrawChoice({0, 100});
   volume.relay_groups_per_site = random.DrawInteger(1, 2);
   volume.max_cut_count = random.DrawChoice({2, 1024});
+  if (random.DrawBoolean(0.15)) volume.writer_timeout = volume.lease_wait;
   configuration.has_shadow_log = true;
   if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
   return configuration;

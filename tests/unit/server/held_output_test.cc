@@ -152,7 +152,7 @@ TEST(HeldOutput, ARefusalWaitsForNoEarlierCommitOrLease) {
     ExpectEveryWriteIsRefused(scenario.client);
     EXPECT_EQ(scenario.client.RunQuery("SELECT k FROM t"), kDurableRows);
     EXPECT_EQ(scenario.client.Exchange(EncodeParse("s", "DELETE FROM t") + EncodeSync()), "1 Z:I");
-    scenario.storage.SetLease(false);
+    scenario.storage.SetLeadershipConfirmed(false);
     ExpectEveryWriteIsRefused(scenario.client);
     EXPECT_EQ(scenario.client.RunQuery("SELECT k FROM t"), "");
   });
@@ -242,9 +242,9 @@ TEST(HeldOutput, TerminationReleasesNothing) {
 TEST(HeldOutput, AReadWithoutALeaseWaitsForLeadership) {
   RunWithUndurableCommit([](Scenario& scenario) {
     scenario.storage.SetDurabilityPaused(false);
-    scenario.storage.SetLease(false);
+    scenario.storage.SetLeadershipConfirmed(false);
     EXPECT_EQ(scenario.client.RunQuery("SELECT v FROM t WHERE k = 1"), "");
-    scenario.storage.SetLease(true);
+    scenario.storage.SetLeadershipConfirmed(true);
     EXPECT_EQ(scenario.client.ReadReply(), "T D:0 C:SELECT 1 Z:I");
   });
 }

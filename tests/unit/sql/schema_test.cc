@@ -98,7 +98,7 @@ TEST(SchemaTest, IndexIncludesCommitsThatAreNotYetDurable) {
     EXPECT_EQ(writer.Query("INSERT INTO a VALUES (3, 2)"), "INSERT 0 1");
     EXPECT_EQ(builder.Query("CREATE INDEX ON a (y)"), "CREATE INDEX");
     EXPECT_EQ(reader.Query("SELECT count(*) FROM a WHERE y = 2"), "2");
-    EXPECT_FALSE(server.engine->IsSatisfied(reader.GetSession().TakeOutputBarrier()));
+    EXPECT_FALSE(server.engine->IsSatisfied({.lsn = reader.GetSession().TakeOutputBarrier().lsn}));
   });
 }
 
@@ -111,7 +111,7 @@ TEST(SchemaTest, CachedSchemaRevealsNoUndurableTable) {
     EXPECT_EQ(creator.Query("CREATE TABLE a (x int)"), "CREATE TABLE");
     for (TestClient* reader : {&first_reader, &second_reader}) {
       EXPECT_EQ(reader->Query("SELECT missing FROM a"), "42703");
-      EXPECT_FALSE(server.engine->IsSatisfied(reader->GetSession().TakeOutputBarrier()));
+      EXPECT_FALSE(server.engine->IsSatisfied({.lsn = reader->GetSession().TakeOutputBarrier().lsn}));
     }
   });
 }

@@ -47,7 +47,7 @@ TEST_F(TransactionTest, PlainReadsSeeOnlyDurableAndOwnCommits) {
 
     const auto other = writer->Begin();
     EXPECT_EQ(GetValue(*other, tree, "key"), std::nullopt);
-    EXPECT_TRUE(writer->engine->IsSatisfied(other->TakeOutputBarrier()));
+    EXPECT_TRUE(writer->engine->IsSatisfied({.lsn = other->TakeOutputBarrier().lsn}));
 
     session->Begin();
     EXPECT_EQ(GetValue(*session, tree, "key"), "value");
@@ -55,7 +55,7 @@ TEST_F(TransactionTest, PlainReadsSeeOnlyDurableAndOwnCommits) {
     EXPECT_EQ(barrier.lsn, lsn);
     EXPECT_EQ(GetSqlState([&] { writer->engine->WaitForBarrier(barrier, GetTime() + 1s); }), "08007");
     storage->MakeDurable();
-    EXPECT_TRUE(writer->engine->IsSatisfied(barrier));
+    EXPECT_TRUE(writer->engine->IsSatisfied({.lsn = barrier.lsn}));
   });
 }
 
