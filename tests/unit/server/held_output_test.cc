@@ -146,7 +146,7 @@ void ExpectEveryWriteIsRefused(TestClient& client) {
   }
 }
 
-TEST(HeldOutput, ARefusalWaitsForNoEarlierCommitOrLease) {
+TEST(HeldOutput, ARefusalWaitsForNoEarlierCommitOrLeadership) {
   RunWithUndurableCommit([](Scenario& scenario) {
     scenario.storage.SetWritesRefused(true);
     ExpectEveryWriteIsRefused(scenario.client);
@@ -239,7 +239,7 @@ TEST(HeldOutput, TerminationReleasesNothing) {
   });
 }
 
-TEST(HeldOutput, AReadWithoutALeaseWaitsForLeadership) {
+TEST(HeldOutput, AReadWaitsForLeadership) {
   RunWithUndurableCommit([](Scenario& scenario) {
     scenario.storage.SetDurabilityPaused(false);
     scenario.storage.SetLeadershipConfirmed(false);
