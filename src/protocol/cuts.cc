@@ -4,6 +4,7 @@
 
 #include "protocol/record_count.h"
 #include "runtime/check.h"
+#include "runtime/injected_bug.h"
 
 namespace hexad {
 
@@ -19,7 +20,9 @@ Lsn ClampToCuts(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
   return lsn;
 }
 
-bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) { return ClampToCuts(volume_epoch, lsn) < lsn; }
+bool IsVoid(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
+  return !IsBugInjected("ignore_cut") && ClampToCuts(volume_epoch, lsn) < lsn;
+}
 
 Lsn CrossCuts(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
   if (lsn >= GetOpenedLsn(volume_epoch)) return lsn;

@@ -1,6 +1,10 @@
 find_package(prometheus-cpp REQUIRED)
 pkg_check_modules(URING REQUIRED IMPORTED_TARGET liburing)
 
+# A header instead of a compiler flag, so that the preset `mutations` shares most cached objects with `release`.
+file(CONFIGURE OUTPUT ${HEXAD_GENERATED_DIRECTORY}/runtime/bug_injection_config.h
+     CONTENT "#pragma once\n#cmakedefine01 HEXAD_INJECT_BUGS\n")
+
 hexad_add_library(runtime
   SOURCES
     authenticator.cc
@@ -28,6 +32,7 @@ hexad_add_library(runtime
     system/address_resolver.cc
     system/blocking_pool.cc
     system/boot_directory.cc
+    system/client_session_set.cc
     system/disk_executor.cc
     system/file_descriptor.cc
     system/log_sink.cc
@@ -37,6 +42,7 @@ hexad_add_library(runtime
     system/system_event_loop.cc
     system/system_file.cc
     system/system_network.cc
+    system/thread_start.cc
     system/time_slice.cc
     system/timer_queue.cc
     system/tls_authenticator.cc

@@ -6,6 +6,7 @@
 
 #include "protocol/cuts.h"
 #include "runtime/backoff.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "volume/failover/claim_throttle.h"
 #include "volume/failover/missed_redo.h"
@@ -115,6 +116,7 @@ class RecoveryAttempt {
     const std::optional<uint64_t> expected_count = GetExpectedRecordCount(volume_epoch_, durable_lsn);
     const uint64_t record_count = tail.CountDurableRecords();
     if (record_count == expected_count) return absl::OkStatus();
+    if (IsBugInjected("skip_record_count") && record_count < expected_count) return absl::OkStatus();
     return MakeError(absl::StatusCode::kDataLoss,
                      "the log was durable up to LSN {}, but the record count of the copies that answer differs by {} "
                      "there",
@@ -125,7 +127,7 @@ class RecoveryAttempt {
   [[nodiscard]] absl::StatusOr<Lsn> FindCompleteCut() const {
     HEXAD_RETURN_IF_ERROR(CheckRecordCount(tail_));
     const Lsn cut = tail_.FindCut(volume_epoch_);
-    if (cut >= commit_lsn_) return cut;
+    if (cut >= commit_lsn_ || IsBugInjected("ignore_commit_lsn")) return cut;
     return MakeError(absl::StatusCode::kDataLoss,
                      "etcd shows commits up to LSN {}, but the log of the copies that answer ends at LSN {}",
                      commit_lsn_, cut);
