@@ -31,7 +31,9 @@ hexad_add_test(simulated_cluster_test
           old_disks_test.cc scripted_scenario.cc
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
-          claim_delay_test.cc data_loss_test.cc
+          claim_delay_test.cc
+          damaged_tail_test.cc
+          data_loss_test.cc
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc
@@ -49,7 +51,7 @@ set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PR
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
 hexad_add_known_issues(simulated_cluster_test CrashLoopRestartsMoveInSiteOutage)
 hexad_add_known_issues(simulated_cluster_test
-  CommitLargerThanRedoMemoryDelaysOthers DeclareLostLosesCommitWithDamagedWalGroups FailoverExpiresSnapshotOfLateReplica
+  CommitLargerThanRedoMemoryDelaysOthers FailoverExpiresSnapshotOfLateReplica
   LargeCommitOnSlowLinksDeposesWriter
   LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
   PausedReplicaCannotReadDeliveredPosition VolumeGrowthWaitsForController
