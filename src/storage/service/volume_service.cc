@@ -144,9 +144,6 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
   const Lsn snapshot_lsn = Lsn::FromValue(version.snapshot_lsn());
   const Lsn required_scl = Lsn::FromValue(version.required_scl());
   if (snapshot_lsn.GetEpoch() > store_.GetEpochs().GetEpoch()) return CheckEpoch(snapshot_lsn.GetEpoch());
-  if (IsVoid(store_.GetEpochs().GetVolumeEpoch(), snapshot_lsn)) {
-    return MakeError(absl::StatusCode::kOutOfRange, "a recovery has discarded snapshot_lsn {}", snapshot_lsn);
-  }
   HEXAD_ASSIGN_OR_RETURN(CopyPointer copy, FindUsableCopy(version.segment(), version.copy_id()));
   if (copy->is_log_only || copy->state.IsFilling()) {
     return MakeError(absl::StatusCode::kUnavailable, "the copy of segment {} on node {} is {}", copy->segment,
@@ -156,6 +153,9 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
     if (version.is_retry()) gossip_.RequestRecords(copy, required_scl);
     return MakeError(absl::StatusCode::kUnavailable, "required_scl {} of segment {} is void, or above the SCL {}",
                      required_scl, copy->segment, copy->chain.GetScl());
+  }
+  if (IsVoid(store_.GetEpochs().GetVolumeEpoch(), snapshot_lsn)) {
+    return MakeError(absl::StatusCode::kOutOfRange, "a recovery has discarded snapshot_lsn {}", snapshot_lsn);
   }
   return copy;
 }
