@@ -84,6 +84,7 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
   store_.GetEpochs().WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
   reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());
+  reply.set_min_read_point(store_.GetEpochs().GetMinReadPoint().GetValue());
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(status);
@@ -151,6 +152,9 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
     if (version.is_retry()) gossip_.RequestRecords(copy, required_scl);
     return MakeError(absl::StatusCode::kUnavailable, "required_scl {} of segment {} is void, or above the SCL {}",
                      required_scl, copy->segment, copy->chain.GetScl());
+  }
+  if (IsVoid(store_.GetEpochs().GetVolumeEpoch(), snapshot_lsn)) {
+    return MakeError(absl::StatusCode::kOutOfRange, "a recovery has discarded snapshot_lsn {}", snapshot_lsn);
   }
   return copy;
 }
