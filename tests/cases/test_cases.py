@@ -15,10 +15,10 @@ import pytest
 CASE_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = CASE_DIRECTORY.parents[1]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
-SUPPORT_MODULES = {"deployed_cluster", "harness", "isolated_cluster", "local_cluster", "reused_pages", "site_network",
-                   "link_faults", "link_rates", "status_page", "unread_requests"}
+SUPPORT_MODULES = {"harness", "link_faults", "link_rates", "reused_pages", "site_network", "status_page",
+                   "unread_requests"}
 CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob("*/*.py")
-               if path.stem not in SUPPORT_MODULES)
+               if path.stem not in SUPPORT_MODULES and path.parent.name != "support")
 XFAIL_MARKER = "# xfail: known issue"
 OPEN_CASES = {name for name in CASES if XFAIL_MARKER in (CASE_DIRECTORY / f"{name}.py").read_text().splitlines()}
 TIMEOUT_S = 780

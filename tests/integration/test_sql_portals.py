@@ -8,8 +8,8 @@ import random
 import pytest
 
 from harness import wait_until
-from protocol_client import (SYNC, ProtocolClient, encode_bind, encode_close, encode_execute, encode_message,
-                             encode_parse)
+from harness.protocol_client import (SYNC, ProtocolClient, encode_bind, encode_close, encode_execute, encode_message,
+                                     encode_parse, encode_query)
 from sql_client import create_reference_database
 
 FIRST_SEED, SEED_COUNT = map(int, os.environ.get("HEXAD_PORTAL_SEEDS", "0:150").split(":"))
@@ -44,26 +44,27 @@ def execute_unnamed(text, parameters=()):
 
 def run_steps(clients, wait_condition, steps):
     *sessions, observer = clients
-    observer.execute_checked(SETUP)
+    observer.run_query(SETUP)
     replies = []
     for session, request, *flags in steps:
         client = sessions[session]
         if request is not RECEIVE:
-            client.send_request(request)
+            client.send_messages(encode_query(request) if isinstance(request, str) else request)
         if WAITS in flags:
-            query = f"SELECT 1 FROM pg_stat_activity WHERE pid = {client.process_id} AND {wait_condition}"
-            wait_until(functools.partial(observer.execute_checked, query), f"{request!r} waits", period_s=0.01)
+            query = f"SELECT 1 FROM pg_stat_activity WHERE pid = {client.pid} AND {wait_condition}"
+            wait_until(lambda: observer.run_query(query).rows, f"{request!r} waits", period_s=0.01)
         else:
-            replies.append((session, request, client.receive_reply()))
+            replies.append((session, request, client.read_result(check=False)))
     for client in sessions:
-        client.execute_checked("ROLLBACK")
-        client.execute_checked("DISCARD ALL")
-    return [*replies, (None, READ_ALL, observer.execute_request(READ_ALL))]
+        client.run_query("ROLLBACK")
+        client.run_query("DISCARD ALL")
+    return [*replies, (None, READ_ALL, observer.run_query(READ_ALL, check=False))]
 
 
 @contextlib.contextmanager
 def open_step_runner(dsn, wait_condition):
-    with ProtocolClient(dsn) as first, ProtocolClient(dsn) as second, ProtocolClient(dsn) as observer:
+    connect = ProtocolClient.connect_to_dsn
+    with connect(dsn) as first, connect(dsn) as second, connect(dsn) as observer:
         yield functools.partial(run_steps, [first, second, observer], wait_condition)
 
 
@@ -188,7 +189,7 @@ def test_reading_portal_outlasts_a_schema_change_of_its_session(run_on_hexad, ch
     query = "SELECT id, value FROM items WHERE kind IN (0, 1) ORDER BY kind"
     replies = run_on_hexad([(0, "BEGIN; UPDATE items SET value = 7 WHERE id = 5"), (0, query),
                             (0, open_portal("p", query)), (0, change), (0, fetch_rows("p"))])
-    assert replies[3][2].sql_state is None
+    assert replies[3][2].sqlstate is None
     assert replies[4][2] == replies[1][2]
 
 
@@ -273,7 +274,7 @@ def test_timeout_ends_the_wait_of_parse(compare_steps, setting):
 
 def test_read_only_transaction_refuses_a_write_without_waiting(run_on_hexad):
     replies = run_on_hexad([(0, MIGRATION), (1, "BEGIN READ ONLY"), (1, "DELETE FROM items")])
-    assert replies[2][2].sql_state == "25006"
+    assert replies[2][2].sqlstate == "25006"
 
 
 @pytest.mark.parametrize("statement", ["DELETE FROM items", "UPDATE items SET value = value + 1",

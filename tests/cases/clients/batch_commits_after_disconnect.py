@@ -39,7 +39,7 @@ def find_fault(binary, is_control):
         observer = cluster.open_connection()
         observer.execute("CREATE TABLE payments (id int PRIMARY KEY)")
         for row_id, (route, dsn) in enumerate(
-            {"direct": cluster.get_dsn(), "proxy": cluster.get_dsn("--proxy")}.items()
+            {"direct": cluster.format_dsn(), "proxy": cluster.format_dsn("--proxy")}.items()
         ):
             is_committed, duration_s = run_abandoned_batch(dsn, observer, row_id, 1 if is_control else 120)
             print(f"{route}: is_committed={is_committed}, the backend ended {duration_s:.1f} s after the disconnection")

@@ -65,7 +65,7 @@ def restart_writer_with_clock_offset(cluster: harness.Cluster) -> int:
 
 def find_fault(binary: str, is_control: bool) -> str | None:
     with harness.start_cluster(binary, replica_count=2) as cluster:
-        dsn = cluster.get_dsn()
+        dsn = cluster.format_dsn()
         offset_descriptor = restart_writer_with_clock_offset(cluster)
         cluster.open_connection().execute("CREATE TABLE payments (amount int)")
         for _ in range(CLIENT_COUNT):

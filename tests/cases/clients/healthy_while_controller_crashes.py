@@ -13,11 +13,10 @@ def find_fault(binary: str, is_control: bool) -> str | None:
             time.sleep(2)
             cluster.run_command("local", "kill", "controller-c")
             cluster.run_command("local", "start", "controller-c")
-        try:
-            cluster.run_command("status", "--wait", "30")
-        except harness.SetupError as error:
-            if is_control or "controller" not in str(error):
-                raise
+        result = cluster.run_command("status", "--wait", "30", check=False)
+        if result.returncode != 0:
+            if is_control or "controller" not in result.stderr:
+                raise harness.SetupError(f"status --wait failed for another reason: {result.stderr}")
             return None
         return None if is_control else f"the cluster is healthy within 30 s of {CRASH_COUNT} crashes of controller-c"
 

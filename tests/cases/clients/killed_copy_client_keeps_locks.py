@@ -52,7 +52,7 @@ def find_fault(binary, is_control):
     with harness.start_cluster(binary, cache_size="128MiB") as cluster:
         dsns = {}
         for route, timeout_ms in itertools.product(["direct", "proxy"], [0, 8000]):
-            dsn = cluster.get_dsn("--proxy") if route == "proxy" else cluster.get_dsn()
+            dsn = cluster.format_dsn("--proxy") if route == "proxy" else cluster.format_dsn()
             name = f"{route}_tcp_user_timeout_{timeout_ms}"
             dsns[name] = psycopg.conninfo.make_conninfo(dsn, tcp_user_timeout=timeout_ms)
             cluster.open_connection().execute(

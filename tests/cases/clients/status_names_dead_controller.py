@@ -9,7 +9,7 @@ import harness
 
 
 def read_controller_row(cluster: harness.Cluster) -> str:
-    rows = [line for line in cluster.run_command("status").splitlines() if line.startswith("Controller ")]
+    rows = [line for line in cluster.run_command("status").stdout.splitlines() if line.startswith("Controller ")]
     return rows[0].removeprefix("Controller").strip()
 
 

@@ -23,7 +23,7 @@ def find_fault(is_control: bool) -> str | None:
             time.sleep(14)
             cluster.run_nft("b", "delete table ip mtu_fault")
             time.sleep(5)
-        harness.require_condition("a healthy cluster", lambda: cluster.wait_until_healthy(10) and cluster.try_commit())
+        harness.require_condition("a healthy cluster", lambda: cluster.is_healthy(10) and cluster.try_commit())
         cluster.run_local("kill", "storage-b1", "storage-c1", "storage-c2")
         start_time = time.monotonic()
         is_repaired = harness.wait_until(lambda: cluster.is_repaired("storage-b1"), TIMEOUT_SECONDS)

@@ -27,7 +27,7 @@ def find_fault(is_control: bool) -> str | None:
         limit_uplinks(cluster, RATE_MBIT)
         errors = []
         for attempt in range(3):
-            if not cluster.wait_until_healthy(60):
+            if not cluster.is_healthy(60):
                 return f"not healthy 60 s after errors={errors}: {cluster.get_status_line()}"
             start_time = time.monotonic()
             try:

@@ -24,7 +24,7 @@ def drop_peer_connections(cluster: LinkFaultCluster, node: str) -> None:
     cluster.run_nft("b", "add table ip peer_fault; "
                     "add chain ip peer_fault output { type filter hook output priority 0; }; "
                     f"add rule ip peer_fault output meta skgid {GROUP_ID} tcp dport {{ {ports} }} drop")
-    harness.require_condition("a healthy cluster", lambda: cluster.wait_until_healthy(10))
+    harness.require_condition("a healthy cluster", lambda: cluster.is_healthy(10))
 
 
 def find_fault(is_control: bool) -> str | None:

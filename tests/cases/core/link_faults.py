@@ -1,8 +1,5 @@
 """Shared code: NetworkCluster with a private /dev/shm, a chosen replica count, and directed link faults."""
-import os
 import subprocess
-import tempfile
-import tomllib
 
 import harness
 from site_network import NetworkCluster
@@ -15,16 +12,10 @@ class LinkFaultCluster(NetworkCluster):
     def __init__(self, nodes_per_site: int, segment_count: int, replica_count: int = 2) -> None:
         super().__init__(nodes_per_site, segment_count)
         subprocess.run(["mount", "-t", "tmpfs", "none", "/dev/shm"], check=True)
-        os.rmdir(self.directory)
-        self.directory = tempfile.mkdtemp(prefix="hexad_core_", dir=os.environ.get("DATA_DIRECTORY", "/var/tmp"))
         self.up_arguments[self.up_arguments.index("--replicas") + 1] = str(replica_count)
 
-    def get_process(self, kind: str, name: str) -> dict:
-        with open(f"{self.directory}/cluster.toml", "rb") as file:
-            return next(process for process in tomllib.load(file)[kind] if process["name"] == name)
-
     def drop_packets(self, source_site: str, destination_site: str, condition: str = "") -> None:
-        host = self.get_process("storage", f"storage-{source_site}1")["host"]
+        host = self.get_process_config(f"storage-{source_site}1")["host"]
         self.run_nft(destination_site, "add table ip mtu_fault; "
                      "add chain ip mtu_fault input { type filter hook input priority 0; }; "
                      f"add rule ip mtu_fault input ip saddr {host} {condition} drop")
@@ -34,8 +25,8 @@ class LinkFaultCluster(NetworkCluster):
         """Restarts `node`, and then drops its incoming packets that match `condition`."""
         self.run_local("stop", node)
         subprocess.run([self.binary, "local", "start", node, "--dir", self.directory], group=GROUP_ID, check=True)
-        harness.require_condition("a healthy cluster", lambda: self.wait_until_healthy(10))
-        process = self.get_process("storage", node)
+        harness.require_condition("a healthy cluster", lambda: self.is_healthy(10))
+        process = self.get_process_config(node)
         self.run_nft(process["site"], "add table ip mtu_fault; "
                      "add chain ip mtu_fault output { type filter hook output priority 0; }; "
                      f"add rule ip mtu_fault output meta skgid {GROUP_ID} ct mark set 1")

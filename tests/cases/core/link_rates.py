@@ -22,7 +22,7 @@ def limit_uplinks(cluster: LinkFaultCluster, rate_mbit: int, sites: str = "abc",
                     "burst 32k cburst 32k",
                     f"qdisc add dev {device} parent 1:1 bfifo limit {rate_mbit * 125 * QUEUE_MILLISECONDS}"]
         for other_site in "abc".replace(site, ""):
-            host = cluster.get_process("storage", f"storage-{other_site}1")["host"]
+            host = cluster.get_process_config(f"storage-{other_site}1")["host"]
             commands.append(f"filter add dev {device} parent 1: protocol ip u32 match ip dst {host}/32 "
                             f"{port_match} flowid 1:1")
         subprocess.run(["tc", "-n", namespace, "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)

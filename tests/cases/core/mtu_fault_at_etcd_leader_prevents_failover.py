@@ -26,7 +26,7 @@ def find_fault(is_control):
         harness.print_log("etcd's leader: site", cluster.find_etcd_leader_site())
         cluster.restore_links()
         cluster.run_local("start", f"server-{site}1")
-        if not cluster.wait_until_healthy(120):
+        if not cluster.is_healthy(120):
             return f"not healthy 120 s after the fault's end: {cluster.get_status_line()}"
         harness.print_log(cluster.get_status_line())
         return None

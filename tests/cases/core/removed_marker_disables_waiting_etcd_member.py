@@ -39,7 +39,7 @@ def find_fault(is_control):
             shutil.rmtree(find_marker_directory(cluster, member))
         time.sleep(2)
         cluster.run_local("start", *LATE_MEMBERS)
-        if cluster.wait_until_healthy(HEALTH_TIMEOUT_S):
+        if cluster.is_healthy(HEALTH_TIMEOUT_S):
             return None
         print_log(cluster.run_command("status").stdout)
         print_log(cluster.read_log(EARLY_MEMBERS[0]).splitlines()[-1])

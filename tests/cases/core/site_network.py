@@ -4,23 +4,18 @@ import json
 import os
 import re
 import subprocess
-import sys
 import time
-import tomllib
 
 import psycopg
 
 import harness
-
-sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "standalone"))
-from isolated_cluster import enter_private_namespaces  # noqa: E402
 
 
 class NetworkCluster(harness.Cluster):
     """Moves this process into private mount and network namespaces, which contain those of the sites."""
 
     def __init__(self, nodes_per_site, segment_count):
-        enter_private_namespaces()
+        harness.enter_private_namespaces()
         os.makedirs("/run/netns", exist_ok=True)
         subprocess.run(["mount", "-t", "tmpfs", "none", "/run/netns"], check=True)
         super().__init__(nodes_per_site=nodes_per_site, segment_count=segment_count, replica_count=2,
@@ -29,8 +24,7 @@ class NetworkCluster(harness.Cluster):
         self.next_row_id = 1000
 
     def list_servers(self):
-        with open(f"{self.directory}/cluster.toml", "rb") as file:
-            return tomllib.load(file)["server"]
+        return self.read_config()["server"]
 
     def list_log_matches(self, kind, pattern):
         """Returns (group 1, site) for each match of `pattern` in the logs of the processes of `kind`."""
@@ -50,7 +44,7 @@ class NetworkCluster(harness.Cluster):
         self.run_local("stop", *standbys)
         harness.require_condition(f"an active controller in site {site}", lambda: self.find_controller_site() == site)
         self.run_local("start", *standbys)
-        harness.require_condition("a healthy cluster", lambda: self.wait_until_healthy(10) and self.try_commit())
+        harness.require_condition("a healthy cluster", lambda: self.is_healthy(10) and self.try_commit())
 
     def move_writer(self, site):
         if self.try_commit() != f"server-{site}1":

@@ -40,7 +40,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
         start_thread = threading.Timer(0.5, cluster.run_command, ["local", "start", *SITE_NODES])
         start_thread.start()
         if is_control:
-            check_setup(cluster.wait_until_healthy(30), "the idle site did not catch up in 30 s")
+            check_setup(cluster.is_healthy(30), "the idle site did not catch up in 30 s")
         for first_id in range(OUTAGE_ROW_COUNT, ROW_COUNT, BATCH_ROW_COUNT):
             check_setup(wait_until(lambda: try_insert_batch(connection, first_id), 30), f"first_id={first_id}: 53100")
             time.sleep(0.02)
@@ -49,7 +49,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
     time.sleep(5)
     wait_until(lambda: all(cluster.get_space_level(node) == "SUFFICIENT" for node in SITE_NODES), 35)
     cluster.print_disks("without load", ["storage-a1", *SITE_NODES])
-    print_log(cluster.get_status())
+    print_log(cluster.get_status_text())
     result = cluster.try_statement("INSERT INTO archive VALUES (-1, 'x')")
     if result != "INSERT 0 1":
         raise Fault(f"with 322 MiB of rows on disks of 600 MiB, INSERT returns {result}")

@@ -34,7 +34,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
         if result == "INSERT 0 1":
             return
         cluster.run_command("local", "start", "all", check=False)
-    print_log(cluster.get_status())
+    print_log(cluster.get_status_text())
     exit_count = cluster.read_log(DAMAGED_MEMBERS[0]).count("cannot run")
     raise Fault(f"no commit 60 s after power returned; {DAMAGED_MEMBERS[0]} has exit_count={exit_count}: {result}")
 

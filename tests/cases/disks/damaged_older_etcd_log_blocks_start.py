@@ -83,7 +83,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
         if result == "INSERT 0 1":
             return print_log("committed")
         cluster.run_command("local", "start", "all", check=False)
-    print_log(cluster.get_status())
+    print_log(cluster.get_status_text())
     log = cluster.read_log(DAMAGED_MEMBERS[0])
     print_log(*(line[:300] for line in log.splitlines()[-6:]))
     raise Fault(

@@ -41,7 +41,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
     cluster.print_disks("before the site returns", ["storage-a1", *SITE_NODES])
     if is_control:
         cluster.run_command("local", "start", *SITE_NODES)
-        check_setup(cluster.wait_until_healthy(60), "the idle site did not catch up in 60 s")
+        check_setup(cluster.is_healthy(60), "the idle site did not catch up in 60 s")
     stop_event = threading.Event()
     threads = [threading.Thread(target=update_rows, args=(cluster, 8 * index, stop_event)) for index in range(4)]
     for thread in threads:
@@ -54,10 +54,10 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
         for thread in threads:
             thread.join()
     cluster.print_disks("the updates have ended", ["storage-a1", *SITE_NODES])
-    if cluster.wait_until_healthy(45):
+    if cluster.is_healthy(45):
         return
     cluster.print_disks("without load", ["storage-a1", *SITE_NODES])
-    print_log(cluster.get_status())
+    print_log(cluster.get_status_text())
     result = cluster.try_statement("INSERT INTO documents VALUES (101, 'x')")
     raise Fault(f"site c has not caught up 45 s after the load ended; INSERT returns {result}")
 

@@ -35,11 +35,11 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
             check_setup(wait_until(lambda: try_insert_batch(connection, first_id), 30), f"first_id={first_id}: 53100")
             time.sleep(0.1)
     cluster.run_command("local", "start", *SITE_NODES)
-    print_log(f"is_healthy={cluster.wait_until_healthy(20)}")
+    print_log(f"is_healthy={cluster.is_healthy(20)}")
     time.sleep(5)
     wait_until(lambda: all(cluster.get_space_level(node) == "SUFFICIENT" for node in SITE_NODES), 30)
     cluster.print_disks("after the catch-up", ["storage-a1", *SITE_NODES])
-    print_log(cluster.get_status())
+    print_log(cluster.get_status_text())
     result = cluster.try_statement("INSERT INTO archive VALUES (-1, 'x')")
     if result != "INSERT 0 1":
         raise Fault(f"with 215 MiB of rows on disks of {DISK_MIB} MiB, INSERT returns {result}")

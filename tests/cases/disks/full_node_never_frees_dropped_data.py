@@ -26,13 +26,13 @@ def check_case(cluster, is_control):
         connection.execute("DROP TABLE events")
 
     is_recovered = wait_until(
-        lambda: cluster.get_free_mib(FULL_NODE) > 120 and cluster.wait_until_healthy(2), RECOVERY_TIMEOUT
+        lambda: cluster.get_free_mib(FULL_NODE) > 120 and cluster.is_healthy(2), RECOVERY_TIMEOUT
     )
-    cluster.print_disks(cluster.get_status())
+    cluster.print_disks(cluster.get_status_text())
     if not is_recovered:
         raise Fault(
             f"expected over 120 MiB free and a healthy cluster within {RECOVERY_TIMEOUT} s of dropping the only "
-            f"table, got {cluster.describe_disk(FULL_NODE)} is_healthy={cluster.wait_until_healthy(2)}"
+            f"table, got {cluster.describe_disk(FULL_NODE)} is_healthy={cluster.is_healthy(2)}"
         )
 
 

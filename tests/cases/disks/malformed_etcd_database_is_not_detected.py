@@ -52,7 +52,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
             overwrite_bytes(path, offset, bytes([contents[offset] ^ mask]))
     for _ in range(8):
         cluster.run_command("local", "start", *DAMAGED_MEMBERS, check=False)
-        if cluster.wait_until_healthy(4):
+        if cluster.is_healthy(4):
             return
     for member in DAMAGED_MEMBERS:
         log = cluster.read_log(member)

@@ -4,7 +4,6 @@
 Usage: proxy_hint_does_not_quote_directory.py BINARY [control]
 The control uses a directory name without a space.
 """
-import os
 import re
 import shlex
 
@@ -13,13 +12,12 @@ from harness import Cluster, Fault, check_setup, run_case
 
 def check_case(cluster: Cluster, is_control: bool) -> None:
     if not is_control:
-        os.rename(cluster.directory, cluster.directory + " copy")
-        cluster.directory += " copy"
+        cluster.directory = cluster.directory.rename(f"{cluster.directory} copy")
     cluster.start()
-    output = cluster.run_command("local", "dsn", "--proxy", check=False).stdout
+    output = cluster.run_command("local", "dsn", "--proxy", check=False).stderr
     match = re.search(r"`(hexad local up .*)`", output)
     check_setup(match, f"no command in output={output!r}")
-    if cluster.directory not in shlex.split(match[1]):
+    if str(cluster.directory) not in shlex.split(match[1]):
         raise Fault(f"a shell splits the directory in {match[0]}")
 
 

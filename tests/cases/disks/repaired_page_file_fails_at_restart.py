@@ -50,7 +50,7 @@ def check_case(cluster, is_control):
         wait_until(lambda: "pages from peers" in cluster.read_log(node), 10)
         check_setup(
             wait_until(lambda: cluster.run_command("verify", check=False).returncode == 0, 60, interval=1)
-            and cluster.wait_until_healthy(60),
+            and cluster.is_healthy(60),
             f"the damage on node={node} was not repaired within 60 s",
         )
         print_log(
@@ -63,7 +63,7 @@ def check_case(cluster, is_control):
     cluster.run_command("local", "start", "storage", "server")
     row_count = cluster.try_statement("SELECT count(*) FROM documents", connect_timeout=45)
     failed_nodes = [node for node in NODES if "has a wrong checksum" in cluster.read_log(node)]
-    print_log(cluster.get_status())
+    print_log(cluster.get_status_text())
     if row_count != ROW_COUNT:
         raise Fault(
             f"expected {ROW_COUNT} rows within 45 s of the restart, got {row_count}; "

@@ -22,15 +22,15 @@ def check_case(cluster, is_control):
             insert_rows(connection, "events", range(index * BATCH_ROW_COUNT, (index + 1) * BATCH_ROW_COUNT))
             time.sleep(0.02)
     time.sleep(5)
-    check_setup(cluster.wait_until_healthy(30), "the cluster is not healthy 30 s after the load")
+    check_setup(cluster.is_healthy(30), "the cluster is not healthy 30 s after the load")
     cluster.print_disks("before the damage", [DAMAGED_NODE])
 
     cluster.run_command("local", "stop", DAMAGED_NODE)
     overwrite_bytes(f"{cluster.get_data_directory(DAMAGED_NODE)}/manifest", 16, b"\xff" * 8)
     cluster.run_command("local", "start", DAMAGED_NODE)
     time.sleep(3)
-    is_healthy = cluster.wait_until_healthy(REBUILD_TIMEOUT)
-    cluster.print_disks(cluster.get_status(), [DAMAGED_NODE])
+    is_healthy = cluster.is_healthy(REBUILD_TIMEOUT)
+    cluster.print_disks(cluster.get_status_text(), [DAMAGED_NODE])
     if not is_healthy:
         raise Fault(
             f"expected six ready copies within {REBUILD_TIMEOUT} s, got an unhealthy cluster with "

@@ -51,7 +51,7 @@ def check_writes(cluster, is_control, hold_read_point=pause_replica):
     cluster.run_command("local", "up", "--nodes-per-site", "2", "--replicas", "1", "--proxies", "0", "--segments", "1",
                         "--cache-size", "128MiB", "--timeout", "90",
                         *(part for setting in settings for part in ("--set", setting)))
-    cluster.dsn = cluster.run_command("local", "dsn", "--server", "server-a1").stdout.strip()
+    cluster.dsn = cluster.format_dsn("--server", "server-a1")
     cluster.mount_disks(NODES, f"size={DISK_MIB}m")
     connection = cluster.open_connection()
     connection.execute("CREATE TABLE accounts (id int PRIMARY KEY, body bytea)")
@@ -64,7 +64,7 @@ def check_writes(cluster, is_control, hold_read_point=pause_replica):
         futures = [executor.submit(run_updates, cluster, index, start_time) for index in range(SESSION_COUNT)]
         time.sleep(45)
         cluster.print_disks("after 45 s", NODES[:1])
-        print_log(cluster.get_status().splitlines()[0])
+        print_log(cluster.get_status_text().splitlines()[0])
         outcomes = [outcome for future in futures for outcome in future.result()]
     counts = collections.Counter(sqlstate for _, sqlstate in outcomes)
     refusal_seconds = sorted({second for second, sqlstate in outcomes if sqlstate})

@@ -29,23 +29,23 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
             os.remove(path)
         cluster.run_command("local", "start", EMPTY_NODE)
         if is_control:
-            check_setup(cluster.wait_until_healthy(60), f"{EMPTY_NODE} was not refilled in 60 s without load")
+            check_setup(cluster.is_healthy(60), f"{EMPTY_NODE} was not refilled in 60 s without load")
         start_time = time.monotonic()
         for index in range(750):  # 20 MB/s for 15 s.
             connection.execute("UPDATE documents SET body = %b WHERE id = %s", (os.urandom(400_000), index % 16))
             time.sleep(max(0.0, start_time + 0.02 * index - time.monotonic()))
-    is_healthy = cluster.wait_until_healthy(30)
+    is_healthy = cluster.is_healthy(30)
     cluster.print_disks("without load", SITE_NODES)
     if is_healthy:
         return
-    print_log(cluster.get_status())
+    print_log(cluster.get_status_text())
     # Shows the cause: below two reserves of free space, the node deletes its unused WAL files.
     filler_path = f"{cluster.get_data_directory(EMPTY_NODE)}/filler"
     with open(filler_path, "wb") as file:
         os.posix_fallocate(file.fileno(), 0, max(1, cluster.get_free_mib(EMPTY_NODE) - 50) * MIB)
     time.sleep(4)
     os.remove(filler_path)
-    is_healthy = cluster.wait_until_healthy(15)
+    is_healthy = cluster.is_healthy(15)
     raise Fault(f"{EMPTY_NODE} is not refilled 30 s after the load; after a temporary file is_healthy={is_healthy}")
 
 

@@ -63,10 +63,10 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
         time.sleep(8)
         cluster.run_command("local", "start", RETURNING_NODE)
         print_log(f"{RETURNING_NODE} has started")
-        is_healthy = cluster.wait_until_healthy(40)
+        is_healthy = cluster.is_healthy(40)
         check_setup(thread.is_alive(), "the updates have failed")
         cluster.print_disks(f"under load: is_healthy={is_healthy}")
-        print_log(cluster.get_status())
+        print_log(cluster.get_status_text())
     finally:
         stop_event.set()
         thread.join()
@@ -75,7 +75,7 @@ def check_case(cluster: Cluster, is_control: bool) -> None:
     if not is_healthy:
         raise Fault(
             f"{RETURNING_NODE} has not caught up after 40 s and {len(transfers)} complete transfers; "
-            f"without load is_healthy={cluster.wait_until_healthy(15)}"
+            f"without load is_healthy={cluster.is_healthy(15)}"
         )
 
 

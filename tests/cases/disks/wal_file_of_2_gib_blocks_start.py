@@ -44,7 +44,7 @@ def check_case(cluster, is_control):
     for _ in range(2):
         cluster.run_command("local", "kill", FAULTY_NODE, check=False)
         cluster.run_command("local", "start", FAULTY_NODE, check=False)
-        if cluster.wait_until_healthy(25):
+        if cluster.is_healthy(25):
             return
     exit_lines = [line for line in cluster.read_log(FAULTY_NODE).splitlines() if EXIT_MESSAGE in line]
     cluster.print_disks("\n".join(exit_lines), [FAULTY_NODE])

@@ -11,7 +11,7 @@ CONNECTION_COUNT = 260
 
 
 def query_on_every_thread(cluster):
-    dsn, connections = cluster.get_dsn(), []
+    dsn, connections = cluster.format_dsn(), []
     try:
         for _ in range(CONNECTION_COUNT):
             connections.append(psycopg.connect(dsn, autocommit=True, connect_timeout=20))

@@ -23,7 +23,7 @@ def find_fault(binary, is_control):
             connection, "events", LEAF_COUNT * ROWS_PER_LEAF, lambda index: f"{index}\t{'x' * 950}\n", 4000
         )
         connection.execute(f"BEGIN; DELETE FROM events WHERE id % {ROWS_PER_LEAF} = 0")
-        initial_load_count = cluster.get_server_metric("hexad_engine_page_loads_total")
+        initial_load_count = harness.sum_server_metric(cluster, "hexad_engine_page_loads_total")
         future = executor.submit(harness.run_statement, connection, "SELECT pg_sleep(20)" if is_control else "COMMIT")
         time.sleep(0.3)
         connection.cancel()
@@ -31,7 +31,7 @@ def find_fault(binary, is_control):
         concurrent.futures.wait([future], TIMEOUT_S)
         duration_s = time.monotonic() - cancel_time
         result = future.result() if future.done() else "no reply"
-        load_count = cluster.get_server_metric("hexad_engine_page_loads_total") - initial_load_count
+        load_count = harness.sum_server_metric(cluster, "hexad_engine_page_loads_total") - initial_load_count
     summary = f"'{result}' after {duration_s:.1f} s and {load_count:.0f} page loads"
     print(summary)
     if duration_s > MAX_CANCEL_DURATION_S:

@@ -21,7 +21,7 @@ def test_read_port(cluster, is_control):
         name for name in list(cluster.servers)[1:] if cluster.servers[name]["site"] == proxy["site"]
     )
     connections = [cluster.open_connection(preferred_replica) for _ in range(2 if is_control else MAX_CONNECTIONS)]
-    dsn = cluster.run_hexad("local", "dsn", "--proxy")
+    dsn = cluster.format_dsn("--proxy")
     time.sleep(2)
     errors = []
     for _ in range(LOGIN_COUNT):

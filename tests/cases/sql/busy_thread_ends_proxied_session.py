@@ -43,7 +43,7 @@ def stall_session_threads(pid):
 
 
 def check_sessions_survive(cluster, is_control):
-    options = conninfo_to_dict(cluster.run_command("local", "dsn", "--proxy"))
+    options = conninfo_to_dict(cluster.format_dsn("--proxy"))
     sessions = [Connection(options) for _ in range(SESSION_COUNT)]
     for padding_size, stall_duration_s in STALL_DURATION_S_BY_PADDING_SIZE.items():
         with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as executor:

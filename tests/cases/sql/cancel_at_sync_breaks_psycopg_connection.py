@@ -23,7 +23,7 @@ MAX_CANCEL_DELAY_S = 0.004
 def check_cancellation(cluster: Cluster, is_control: bool) -> None:
     logging.disable(logging.WARNING)
     cluster.open_connection().run_query("CREATE TABLE payments (id bigint)")
-    dsn = os.environ.get("REFERENCE_DSN") or cluster.run_command("local", "dsn")
+    dsn = os.environ.get("REFERENCE_DSN") or cluster.format_dsn()
     connection = psycopg.connect(dsn, autocommit=True)
     result_counts: collections.Counter[str] = collections.Counter()
     unusable_count = 0

@@ -19,7 +19,7 @@ def check_cancellation(cluster: Cluster, is_control: bool) -> None:
     cancelled_count = 0
     # Each row count is a new query shape, so each INSERT is parsed.
     for row_count, arguments in enumerate([[], ["--proxy"]] * 3, 240_000):
-        options = conninfo_to_dict(cluster.run_command("local", "dsn", *arguments))
+        options = conninfo_to_dict(cluster.format_dsn(*arguments))
         sessions = [Connection(options) for _ in range(SESSION_COUNT)]
         insert = "INSERT INTO imports VALUES " + ",".join(f"({index})" for index in range(row_count))
         loader.send_messages(encode_query("SELECT 1" if is_control else insert))

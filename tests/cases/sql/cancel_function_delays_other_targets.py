@@ -15,7 +15,7 @@ BLOCKED_SESSIONS = "FROM pg_stat_activity WHERE blocking_pid IS NOT NULL"
 
 
 def check_cancellation(cluster: Cluster, is_control: bool) -> None:
-    options = conninfo_to_dict(cluster.run_command("local", "dsn", "--proxy"))
+    options = conninfo_to_dict(cluster.format_dsn("--proxy"))
     # Direct connections alternate between the two threads.
     loader, administrator, monitor, holder = [cluster.open_connection() for _ in range(4)]
     sessions = [Connection(options) for _ in range(SESSION_COUNT)]

@@ -15,7 +15,7 @@ REQUEST_DELAY_S = 0.2
 
 
 def check_cancellation(cluster: Cluster, is_control: bool) -> None:
-    options = conninfo_to_dict(cluster.run_command("local", "dsn", "--proxy"))
+    options = conninfo_to_dict(cluster.format_dsn("--proxy"))
     # Direct connections alternate between the two threads, so no administrator shares the loader's.
     direct_sessions = [cluster.open_connection() for _ in range(2 * SESSION_COUNT)]
     loader, administrators = direct_sessions[0], direct_sessions[1::2]

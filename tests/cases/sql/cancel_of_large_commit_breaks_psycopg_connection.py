@@ -18,7 +18,7 @@ MAX_DEFERRAL_S = 5
 
 
 def check_cancellation(cluster: Cluster, is_control: bool) -> None:
-    dsn, monitor = cluster.run_command("local", "dsn"), cluster.open_connection()
+    dsn, monitor = cluster.format_dsn(), cluster.open_connection()
     monitor.run_query("CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE INDEX ON accounts (balance)")
     for first_id in range(0, 200_000, 50_000):
         values = ",".join(f"({index},{index})" for index in range(first_id, first_id + 50_000))

@@ -39,7 +39,7 @@ def check_cancellation(cluster: Cluster, is_control: bool) -> None:
     blocker.run_query("CREATE TABLE events (id int PRIMARY KEY, padding text)")
     values = ",".join(f"({index},'{'x' * 500}')" for index in range(4000))
     blocker.run_query(f"BEGIN; INSERT INTO events VALUES {values}")
-    connection = psycopg.connect(cluster.run_command("local", "dsn"), autocommit=True)
+    connection = psycopg.connect(cluster.format_dsn(), autocommit=True)
     stop_event = threading.Event()
     canceller = threading.Thread(target=send_cancel_requests, args=(connection, stop_event), daemon=True)
     try:

@@ -65,7 +65,7 @@ def run_trials(options, method):
 def check_cancellation(cluster, is_control):
     cluster.open_connection().run_query("CREATE TABLE imports (id int)")
     for arguments in ([], ["--proxy"]):
-        options = conninfo_to_dict(cluster.run_command("local", "dsn", *arguments))
+        options = conninfo_to_dict(cluster.format_dsn(*arguments))
         stop_event = threading.Event()
         if is_control:
             stop_event.set()

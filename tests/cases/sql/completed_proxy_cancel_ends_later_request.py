@@ -17,7 +17,7 @@ SESSION_COUNT = 60
 
 
 def check_cancellation(cluster, is_control):
-    options = conninfo_to_dict(cluster.run_command("local", "dsn", "--proxy"))
+    options = conninfo_to_dict(cluster.format_dsn("--proxy"))
     sessions = [Connection(options) for _ in range(SESSION_COUNT)]
     sessions[0].run_query("CREATE TABLE payments (id int)")
     cancelled_count = 0

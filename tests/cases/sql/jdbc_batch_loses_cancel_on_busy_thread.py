@@ -52,7 +52,7 @@ def check_cancellation(cluster: Cluster, is_control: bool) -> None:
     holder.run_query("CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE imports (id int); "
                      "INSERT INTO accounts VALUES (1, 0)")
     holder.run_query("BEGIN; SELECT * FROM accounts FOR UPDATE")
-    options = conninfo_to_dict(cluster.run_command("local", "dsn"))
+    options = conninfo_to_dict(cluster.format_dsn())
     source_path = Path(cluster.directory) / "CancelBatch.java"
     source_path.write_text(SOURCE)
     url = f"jdbc:postgresql://{options['host']}:{options['port']}/hexad?sslmode=require"

@@ -34,7 +34,7 @@ def run_transaction(connection):
 
 
 def check_idle_timeout(cluster, is_control):
-    dsn = cluster.run_command("local", "dsn", *([] if is_control else ["--proxy"]))
+    dsn = cluster.format_dsn(*([] if is_control else ["--proxy"]))
     connections = [harness.Connection(conninfo_to_dict(dsn)) for _ in range(SESSION_COUNT)]
     with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as executor:
         results = executor.map(run_transaction, connections)

@@ -31,7 +31,7 @@ def get_outcome(dsn, statements, uses_pipeline):
 
 
 def check_statements(cluster, _is_control):
-    dsn = cluster.run_command("local", "dsn")
+    dsn = cluster.format_dsn()
     outcomes = [(case, get_outcome(dsn, *case[:2])) for case in CASES]
     if mismatches := [(case, actual) for case, actual in outcomes if actual not in (case[2], "0A000")]:
         raise Fault("PostgreSQL's results", mismatches)

@@ -31,7 +31,7 @@ def find_link_ports(client_port):
 
 
 def check_silence_timeout(cluster, is_control):
-    session = Connection(conninfo_to_dict(cluster.run_command("local", "dsn", "--proxy")))
+    session = Connection(conninfo_to_dict(cluster.format_dsn("--proxy")))
     session.run_query("SELECT 1" + " " * PADDING_BYTES)
     proxy_port, server_port = find_link_ports(session.address[1])
     match = f"tcp sport {server_port}" if is_control else f"tcp sport {server_port} tcp dport {proxy_port}"

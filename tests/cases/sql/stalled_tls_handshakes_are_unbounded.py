@@ -39,8 +39,8 @@ def check_handshake_count(dsn: str, slot_timeout_s: float, connection_count: int
 
 def check_server_and_proxy(cluster: Cluster, is_control: bool) -> None:
     connection_count = SLOT_COUNT if is_control else CONNECTION_COUNT
-    check_handshake_count(cluster.run_command("local", "dsn"), 2, connection_count)
-    check_handshake_count(cluster.run_command("local", "dsn", "--proxy"), 0.5, connection_count)
+    check_handshake_count(cluster.format_dsn(), 2, connection_count)
+    check_handshake_count(cluster.format_dsn("--proxy"), 0.5, connection_count)
 
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

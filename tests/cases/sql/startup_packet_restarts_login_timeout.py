@@ -18,7 +18,7 @@ MAX_DURATION_S = 14
 
 
 def check_timeout(cluster: Cluster, is_control: bool) -> None:
-    options = conninfo_to_dict(cluster.run_command("local", "dsn"))
+    options = conninfo_to_dict(cluster.format_dsn())
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     start_time = time.monotonic()

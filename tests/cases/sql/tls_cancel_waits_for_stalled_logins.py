@@ -21,7 +21,7 @@ LOCK_RELEASE_DELAY_S = 3
 
 
 async def check_cancellation(cluster: Cluster, uses_proxy: bool, stalled_count: int) -> None:
-    options = conninfo_to_dict(cluster.run_command("local", "dsn", *(["--proxy"] if uses_proxy else [])))
+    options = conninfo_to_dict(cluster.format_dsn(*(["--proxy"] if uses_proxy else [])))
     holder = cluster.open_connection()
     address = (options["host"], int(options["port"]))
     connection = await asyncpg.connect(host=options["host"], port=options["port"], user=options["user"],

@@ -13,7 +13,7 @@ ROW_COUNTS = itertools.count(240_000)  # Each row count is a new query shape, so
 
 
 def count_lost_cancellations(cluster, uses_proxy, uses_function, is_control):
-    options = conninfo_to_dict(cluster.run_command("local", "dsn", *(["--proxy"] if uses_proxy else [])))
+    options = conninfo_to_dict(cluster.format_dsn(*(["--proxy"] if uses_proxy else [])))
     holder, loader, *sessions = [Connection(options) for _ in range(SESSION_COUNT + 2)]
     lost_count = 0
     for _ in range(4):

@@ -47,7 +47,7 @@ def is_refused_twice(dsn, connection, delay_s):
 
 def check_logins(cluster, is_control):
     cluster.open_connection().run_query("CREATE TABLE payments (id int)")
-    dsns = [cluster.run_command("local", "dsn", *arguments) for arguments in ([], ["--proxy"])]
+    dsns = [cluster.format_dsn(*arguments) for arguments in ([], ["--proxy"])]
     refused_count = 0
     for _ in range(SWITCHOVER_COUNT):
         cluster.run_command("status", "--wait", str(TIMEOUT_S))

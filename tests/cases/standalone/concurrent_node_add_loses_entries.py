@@ -7,11 +7,11 @@ import os
 import subprocess
 import sys
 
-from deployed_cluster import SITES, Cluster
+from harness import SITES, DeployedCluster
 
 
 def main():
-    with Cluster(sys.argv[1]) as cluster:
+    with DeployedCluster() as cluster:
         for site in SITES:
             for name in (
                 f"server-{site}1",
@@ -21,7 +21,7 @@ def main():
                 f"storage-{site}2",
             ):
                 cluster.define_process(name)
-        cluster.write_cluster_file()
+        cluster.write_cluster_file().check_returncode()
         commands = {}
         for index in range(12):
             site = SITES[index % 3]

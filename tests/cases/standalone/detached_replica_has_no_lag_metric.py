@@ -13,13 +13,13 @@ import urllib.request
 
 import psycopg
 
-from deployed_cluster import SITES, Cluster
+from harness import SITES, DeployedCluster
 
 
 def list_lag_values(cluster):
     values = []
     for site in SITES:
-        host, _ = cluster.tables[f"server-{site}1"]
+        host = cluster.get_host(f"server-{site}1")
         with urllib.request.urlopen(f"http://{host}:7431/metrics") as response:
             values += re.findall(r"^hexad_replica_lag_seconds\S* (\S+)", response.read().decode(), re.MULTILINE)
     return [float(value) for value in values]
@@ -27,7 +27,7 @@ def list_lag_values(cluster):
 
 def main():
     replica_name = "server-c1"
-    with Cluster(sys.argv[1]) as cluster:
+    with DeployedCluster() as cluster:
         cluster.create_cluster()
         cluster.run_command("switchover", "--to", "server-a1").check_returncode()
         with cluster.open_connection() as connection:

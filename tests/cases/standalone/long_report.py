@@ -6,13 +6,14 @@ One transaction on the writer and one on a replica repeat `SELECT sum(balance) F
 scan is compared with one at a new snapshot. Fails on an error, a wrong sum, or a ratio above MAX_SLOWDOWN.
 """
 # xfail: known issue
+import subprocess
 import sys
 import threading
 import time
 
 import psycopg
 
-from local_cluster import Cluster, print_log
+from harness import LocalCluster, format_up_arguments, print_log
 
 
 def time_statement(connection, statement, parameters=None):
@@ -33,7 +34,7 @@ QUERY = "SELECT count(*), sum(balance) FROM accounts"
 
 
 def run_report(cluster, server, outcomes):
-    report_connection, reference_connection = cluster.open_connection(server), cluster.open_connection(server)
+    report_connection, reference_connection = cluster.open_connection(server, 30), cluster.open_connection(server, 30)
     reference_connection.execute(QUERY)
     report_connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     start_time, max_slowdown, error = time.monotonic(), 0, None
@@ -56,25 +57,12 @@ def run_report(cluster, server, outcomes):
     outcomes[server] = {"max_slowdown": round(max_slowdown), "error": error}
 
 
-with Cluster(
-    "--cache-size", "512MiB", "--set", "storage.redo_memory=1GiB", "--set", "storage.retained_wal_size=64MiB"
-) as cluster:
-    cluster.start_bench(
-        "--rate",
-        20_000,
-        "--duration",
-        REPORT_SECONDS + 40,
-        "--connections",
-        8,
-        "--threads",
-        1,
-        "--pipeline-depth",
-        8,
-        "--distribution",
-        "uniform",
-        "--live-entries",
-        200_000,
-    )
+SETTINGS = ("storage.redo_memory=1GiB", "storage.retained_wal_size=64MiB")
+LOAD_FLAGS = (f"--rate=20000 --duration={REPORT_SECONDS + 40} --connections=8 --threads=1 --pipeline-depth=8 "
+              "--distribution=uniform --live-entries=200000")
+with LocalCluster(format_up_arguments(SETTINGS, nodes_per_site=2, replicas=2, cache_size="512MiB")) as cluster:
+    command = [cluster.binary, "bench", "--dsn", cluster.dsn, *LOAD_FLAGS.split()]
+    cluster.extra_processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     time.sleep(15)
     outcomes = {}
     threads = [

@@ -8,11 +8,11 @@ import signal
 import subprocess
 import sys
 
-from deployed_cluster import Cluster, wait_until
+from harness import DeployedCluster, wait_until
 
 
 def main():
-    with Cluster(sys.argv[1]) as cluster:
+    with DeployedCluster() as cluster:
         cluster.create_cluster(nodes_per_site=3)
         lost_names = [name for name in cluster.tables if "-c" in name]
         cluster.kill_processes(*lost_names)
@@ -20,10 +20,10 @@ def main():
             del cluster.tables[name]
             cluster.define_process(name.replace("-c", "-d"))
         # The etcd member keeps its name, so that `member replace` removes its old identity.
-        cluster.tables["etcd-c1"] = tuple(text.replace("etcd-d1", "etcd-c1") for text in cluster.tables.pop("etcd-d1"))
+        cluster.tables["etcd-c1"] = cluster.tables.pop("etcd-d1").replace("etcd-d1", "etcd-c1")
         shutil.rmtree(cluster.get_directory("etcd-c1"))
         try:
-            cluster.write_cluster_file()
+            cluster.write_cluster_file().check_returncode()
         except subprocess.CalledProcessError as error:
             print(f"OK: `hexad init` refuses site d: {error.stderr}")
             return 0

@@ -11,7 +11,7 @@ import time
 
 import psycopg
 
-from deployed_cluster import SITES, Cluster, wait_until
+from harness import SITES, DeployedCluster, wait_until
 
 
 def try_commit(cluster):
@@ -24,7 +24,7 @@ def try_commit(cluster):
 
 
 def main():
-    with Cluster(sys.argv[1]) as cluster:
+    with DeployedCluster() as cluster:
         cluster.create_cluster()
         with cluster.open_connection() as connection:
             connection.execute("CREATE TABLE ledger (id bigint)")
@@ -33,7 +33,7 @@ def main():
             cluster.kill_processes(name)
             shutil.rmtree(cluster.get_directory(name))
             cluster.define_process(name)
-            cluster.write_cluster_file()
+            cluster.write_cluster_file().check_returncode()
             cluster.run_command("member", "replace", name).check_returncode()
             cluster.deploy_processes(name)
             for controller_name in (f"controller-{controller_site}1" for controller_site in SITES):

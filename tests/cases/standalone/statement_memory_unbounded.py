@@ -8,27 +8,18 @@ multi-row INSERT, one session at a time, and then stays idle. Fails if the write
 import sys
 import time
 
-from local_cluster import Cluster, print_log
+from harness import LocalCluster, format_up_arguments, print_log
 
 BUDGET_MIB = 4 * 128
 SESSION_COUNT = 100
 ROW_COUNT = 20_000
+SETTINGS = ("server.total_work_memory=128MiB", "server.work_memory=64MiB", "server.total_transaction_memory=128MiB",
+            "server.total_input_memory=128MiB")
 
-with Cluster(
-    "--cache-size",
-    "128MiB",
-    "--set",
-    "server.total_work_memory=128MiB",
-    "--set",
-    "server.work_memory=64MiB",
-    "--set",
-    "server.total_transaction_memory=128MiB",
-    "--set",
-    "server.total_input_memory=128MiB",
-) as cluster:
-    connections = [cluster.open_connection() for _ in range(SESSION_COUNT)]
+with LocalCluster(format_up_arguments(SETTINGS, nodes_per_site=2, replicas=2, cache_size="128MiB")) as cluster:
+    connections = [cluster.open_connection(timeout=30) for _ in range(SESSION_COUNT)]
     connections[0].execute("CREATE TABLE events (id bigint PRIMARY KEY, kind int, note text)")
-    initial_mib = cluster.get_memory_mib("server-a1")
+    initial_mib = cluster.get_resident_bytes("server-a1", "VmRSS") >> 20
     for index, connection in enumerate(connections):
         statement = "INSERT INTO events VALUES " + ",".join(
             f"({index * ROW_COUNT + row},{row},'n{row}')" for row in range(ROW_COUNT)
@@ -36,14 +27,6 @@ with Cluster(
         connection.execute(statement)
     print_log(f"statement_bytes={len(statement)}")
     time.sleep(15)
-    idle_mib = cluster.get_memory_mib("server-a1")
-    for connection in connections:
-        connection.execute("SELECT 1")
-    time.sleep(15)
-    print_log(f"after SELECT 1 in each session: rss_mib={cluster.get_memory_mib('server-a1')}")
-    for connection in connections:
-        connection.close()
-    time.sleep(15)
-    closed_mib = cluster.get_memory_mib("server-a1")
-print(f"writer RSS: budget_mib={BUDGET_MIB} initial_mib={initial_mib} closed_mib={closed_mib} idle_mib={idle_mib}")
+    idle_mib = cluster.get_resident_bytes("server-a1", "VmRSS") >> 20
+print(f"writer RSS: budget_mib={BUDGET_MIB} initial_mib={initial_mib} idle_mib={idle_mib}")
 sys.exit(idle_mib > 2 * BUDGET_MIB)

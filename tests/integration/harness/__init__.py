@@ -1,6 +1,7 @@
 """Real clusters, load and a reference PostgreSQL for the integration tests."""
 
-from .cluster import BINARY, REPOSITORY, Cluster, run_hexad
+from .cluster import Cluster
+from .cluster_directory import BINARY, REPOSITORY, run_hexad
 from .load import Load
 from .postgres import Postgres
 from .waiting import DEFAULT_TIMEOUT_S, wait_until

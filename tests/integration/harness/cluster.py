@@ -1,22 +1,17 @@
 import json
-import os
 import re
 import shutil
 import subprocess
 import time
-import tomllib
-import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import psycopg
 
+from .cluster_directory import BINARY, ClusterDirectory
 from .waiting import DEFAULT_TIMEOUT_S, wait_until
 
-REPOSITORY = Path(__file__).resolve().parents[3]
-BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
-PROCESS_KINDS = ("etcd", "storage", "controller", "server", "proxy")
 FAILURE_PATTERN = re.compile(
     r"check failed|\bcritical\b|Sanitizer|runtime error:|terminate called|^panic:|certificate of \S+ does not permit")
 # Small enough that many clusters run side by side.
@@ -30,25 +25,15 @@ DEFAULT_SETTINGS = {
 }
 
 
-def run_hexad(*arguments: object, check: bool = True, input_text: str = "", timeout_s: float = 600,
-              binary: Path = BINARY) -> subprocess.CompletedProcess[str]:
-    """Runs the binary and returns its CompletedProcess. With `check`, a failure fails the test with its output."""
-    command = [str(binary), *map(str, arguments)]
-    result = subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=timeout_s)
-    assert not check or result.returncode == 0, f"{' '.join(command)} failed:\n{result.stdout}{result.stderr}"
-    return result
-
-
-class Cluster:
-    """A cluster of real processes, managed with `hexad local`.
+class Cluster(ClusterDirectory):
+    """A cluster of real processes, managed with `hexad local`, in which a crash fails the test.
 
     `flags` are those of `hexad local up` (nodes_per_site=4, netns=True), and `settings` those of its --set
     ({"server.max_snapshot_age": "2s"}).
     """
 
     def __init__(self, directory: Path, settings: dict[str, Any] | None = None, binary: Path = BINARY, **flags: Any):
-        self.binary = binary
-        self.directory = Path(directory)
+        super().__init__(directory, binary)
         self.flags = DEFAULT_FLAGS | flags
         self.settings = DEFAULT_SETTINGS | (settings or {})
         self.allowed_log_patterns: list[str] = []
@@ -58,10 +43,6 @@ class Cluster:
         self.connect_timeout_s: int | None = None
         # Sends connections that name no server through the first proxy.
         self.uses_proxy = False
-
-    def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
-        """Runs `hexad ARGUMENTS --dir DIR`, with the options of run_hexad."""
-        return run_hexad(*arguments, "--dir", self.directory, binary=self.binary, **options)
 
     def bring_up(self, *extra_arguments: object) -> None:
         """Creates or restarts the cluster, and waits until it is healthy."""
@@ -127,7 +108,7 @@ class Cluster:
         return self.format_dsn("--server", name)
 
     def format_dsn(self, *arguments: str) -> str:
-        dsn = self.run_command("local", "dsn", *arguments).stdout.strip()
+        dsn = super().format_dsn(*arguments)
         return dsn if self.connect_timeout_s is None else f"{dsn} connect_timeout={self.connect_timeout_s}"
 
     def open_connection(self, server: str | None = None, **options: Any) -> psycopg.Connection[Any]:
@@ -137,50 +118,10 @@ class Cluster:
             return psycopg.connect(self.format_dsn("--proxy", "--replicas"), **defaults | options)
         return psycopg.connect(self.get_server_dsn(server) if server else self.dsn, **defaults | options)
 
-    def read_config(self) -> dict[str, Any]:
-        return tomllib.loads((self.directory / "cluster.toml").read_text())
-
-    def list_names(self, kind: str | None = None, site: str | None = None) -> list[str]:
-        config = self.read_config()
-        kinds = [kind] if kind else PROCESS_KINDS
-        tables = [table for table_kind in kinds for table in config.get(table_kind, [])]
-        return [table["name"] for table in tables if site in (None, table["site"])]
-
-    def get_process_config(self, name: str) -> dict[str, Any]:
-        """Returns the process's table: host, port, metrics_port, and client_port, status_port or peer_port."""
-        config = self.read_config()
-        table = next(table for kind in PROCESS_KINDS for table in config.get(kind, []) if table["name"] == name)
-        return {"host": "127.0.0.1"} | table
-
-    def get_pid(self, name: str) -> int | None:
-        """Returns None unless the process is running."""
-        try:
-            pid, start_time, _ = (self.directory / name / "pid").read_text().split()
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        except (OSError, ValueError):
-            return None
-        has_exited = fields[0] == "Z" and fields[17] == "1"
-        return int(pid) if fields[19] == start_time and not has_exited else None
-
-    def get_resident_bytes(self, name: str, counter: str = "RssAnon") -> int:
-        """Returns a memory counter of /proc/PID/status, by default the anonymous resident memory."""
-        status = Path(f"/proc/{self.get_pid(name)}/status").read_text()
-        return int(re.findall(rf"{counter}:\s+(\d+) kB", status)[0]) << 10
-
-    def read_log(self, name: str) -> str:
-        return (self.directory / name / "log").read_text(errors="replace")
-
-    def fetch_metrics(self, name: str) -> str:
-        """Returns the process's metrics in the Prometheus text format."""
-        process = self.get_process_config(name)
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://{process['host']}:{process['metrics_port']}/metrics", timeout=60) as response:
-            return response.read().decode()
-
     def get_status(self) -> dict[str, Any]:
         """Lacks the part of any process that replies slowly. Adds `node_report_time`, on the monotonic clock."""
         start_time = time.monotonic()
-        status = json.loads(self.run_command("status", "--json").stdout)
+        status = super().get_status()
         return status | {"node_report_time": start_time - status.get("node_report_age_seconds", 0)}
 
     def get_complete_status(self) -> dict[str, Any]:
@@ -261,10 +202,6 @@ class Cluster:
             self.check_processes()
             self.check_logs()
         finally:
-            self.run_command("local", "kill", "all", check=False)
-            self.run_command("local", "down", check=False)
-            log_directory = self.directory.with_name(self.directory.name + "-logs")
-            log_directory.mkdir(exist_ok=True)
-            for log_file in self.directory.glob("*/log"):
-                shutil.copy(log_file, log_directory / f"{log_file.parent.name}.log")
+            self.kill_local_cluster()
+            self.copy_logs(self.directory.with_name(self.directory.name + "-logs"))
             shutil.rmtree(self.directory)

@@ -5,7 +5,7 @@ import subprocess
 import threading
 from typing import Any
 
-from .cluster import BINARY
+from .cluster_directory import BINARY
 from .waiting import DEFAULT_TIMEOUT_S, wait_until
 
 PROGRESS_PATTERN = re.compile(r"(\d+) row changes/s")
