@@ -10,6 +10,8 @@ import subprocess
 import threading
 import time
 
+import psycopg
+
 import harness
 
 JUMP_S = 3
@@ -36,16 +38,16 @@ int clock_gettime(clockid_t clock, struct timespec* result) {
 
 def try_commit(dsn: str) -> bool:
     try:
-        with harness.psycopg.connect(dsn, autocommit=True) as connection:
+        with psycopg.connect(dsn, autocommit=True) as connection:
             connection.execute("INSERT INTO payments VALUES (1)")
         return True
-    except harness.psycopg.Error:
+    except psycopg.Error:
         return False
 
 
-def insert_until_disconnected(connection: harness.psycopg.Connection) -> None:
+def insert_until_disconnected(connection: psycopg.Connection) -> None:
     while not connection.closed:
-        with contextlib.suppress(harness.psycopg.Error):
+        with contextlib.suppress(psycopg.Error):
             connection.execute("INSERT INTO payments VALUES (2)")
 
 

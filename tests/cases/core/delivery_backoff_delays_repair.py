@@ -19,7 +19,7 @@ def find_fault(is_control: bool) -> str | None:
         cluster.activate_controller("b")
         cluster.move_writer("a")
         for _ in range(0 if is_control else LINK_FAULT_COUNT):
-            cluster.drop_packets("a", "b", f"tcp dport {cluster.get_process('storage', 'storage-b3')['port']}")
+            cluster.drop_packets("a", "b", f"tcp dport {cluster.get_process_config('storage-b3')['port']}")
             time.sleep(14)
             cluster.run_nft("b", "delete table ip mtu_fault")
             time.sleep(5)

@@ -25,7 +25,7 @@ def find_fault(is_control: bool) -> str | None:
         cluster.activate_controller("b")
         cluster.move_writer("a")
         if not is_control:
-            cluster.drop_packets("a", "b", f"tcp dport {cluster.get_process('storage', 'storage-b3')['port']}")
+            cluster.drop_packets("a", "b", f"tcp dport {cluster.get_process_config('storage-b3')['port']}")
         time.sleep(LINK_FAULT_SECONDS)
         harness.require_condition("a commit on server-a1", lambda: cluster.try_commit() == "server-a1")
         cluster.run_local("kill", "storage-b1")

@@ -18,7 +18,7 @@ def find_fault(is_control: bool) -> str | None:
         cluster.move_writer("a")
         if is_control:
             cluster.run_local("stop", "controller-b", "controller-c")
-        cluster.drop_packets("a", "b", f"tcp dport {cluster.get_process('storage', 'storage-b1')['port']}")
+        cluster.drop_packets("a", "b", f"tcp dport {cluster.get_process_config('storage-b1')['port']}")
         for _ in range(10):
             time.sleep(4)
             harness.print_log(cluster.try_commit(), "controller", cluster.find_controller_site())

@@ -18,8 +18,16 @@ from . import runs
 from .availability import check_availability, measure_pauses
 from .consistency import check_consistency
 from .history import History, Outcome, load_history, save_history
+from .schedule import Shard
 
 _MAX_EXAMPLES_PER_KIND = 5
+
+
+def parse_shard(text: str) -> Shard:
+    number, _, total = text.partition("/")
+    if not (number.isdigit() and total.isdigit() and 1 <= int(number) <= int(total)):
+        raise argparse.ArgumentTypeError(f"expected NUMBER/TOTAL, such as 1/3, got {text!r}")
+    return Shard(int(number), int(total))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -43,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--base-port", type=int, help="the cluster's first port (any free range)")
     parser.add_argument("--exhaustive", action="store_true", help="continue until every kind of fault has run")
+    parser.add_argument("--shard", type=parse_shard, default=Shard(), help="the share of those kinds, such as 1/3")
     parser.add_argument("--small", action="store_true", help="use the fewest processes and connections, for few cores")
     parser.add_argument("--keep-data", action="store_true", help="keep the disks of a cluster that failed the check")
     source = parser.add_mutually_exclusive_group()
@@ -106,6 +115,7 @@ def run_seed(arguments: argparse.Namespace, seed: int, duration: float, output_d
         arguments.exhaustive,
         arguments.small,
         arguments.proxy,
+        arguments.shard,
     )
     start = time.monotonic()
     if arguments.dsn:

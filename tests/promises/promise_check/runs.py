@@ -18,7 +18,7 @@ from .background_load import BackgroundLoad
 from .cluster import Cluster
 from .history import History
 from .runbook import Operator
-from .schedule import Schedule
+from .schedule import Schedule, Shard
 from .workload import CheckAborted, ProxyDsns, Workload
 
 Figures = dict[str, Any]
@@ -33,6 +33,7 @@ class RunOptions:
     is_exhaustive: bool = False
     is_small: bool = False
     uses_proxies: bool = False
+    shard: Shard = Shard()
 
 
 def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[str]:
@@ -146,7 +147,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
         workload = Workload(dsns, seed, options.time_scale, get_max_bulk_row_count(flags, options), proxies)
         stack.callback(workload.stop_clients)
         operator = Operator(cluster, workload, options.time_scale)
-        schedule = Schedule(operator, permitted_faults, seed)
+        schedule = Schedule(operator, permitted_faults, seed, options.shard)
         with record_failure(workload):
             workload.create_tables()
             figures["redo_bytes_per_row_and_copy"] = audits.check_write_traffic(cluster, workload)

@@ -1,12 +1,13 @@
 """Chooses and runs a seeded sequence of episodes: overlapping faults or one scenario, and then a recovery."""
 
 import heapq
+import itertools
 import logging
 import random
 import time
 from collections import Counter
 from collections.abc import Iterator
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from .cluster import SITES
 from .episode import Episode, Fault, Steps
@@ -18,6 +19,16 @@ Item = TypeVar("Item")
 _FAULTS_THAT_REMOVE_NO_FURTHER_COPY = {"drain_node", "fill_disk", "interrupt_controllers", "replace_copies"}
 
 
+class Shard(NamedTuple):
+    """One of `total` runs that together must inject every kind of fault."""
+
+    number: int = 1
+    total: int = 1
+
+    def select_items(self, items: list[Item]) -> list[Item]:
+        return list(dict.fromkeys(items))[self.number - 1::self.total]
+
+
 def cycle_shuffled(items: list[Item], generator: random.Random) -> Iterator[Item]:
     """Yields every item once before it repeats any."""
     while True:
@@ -25,20 +36,25 @@ def cycle_shuffled(items: list[Item], generator: random.Random) -> Iterator[Item
 
 
 class Schedule:
-    def __init__(self, operator: Operator, faults: list[Fault], seed: int) -> None:
+    def __init__(self, operator: Operator, faults: list[Fault], seed: int, shard: Shard) -> None:
         self.counts: Counter[str] = Counter()
         self._operator = operator
         self._cluster = operator.cluster
         self._random = random.Random(f"schedule/{seed}")
-        self._kind_count = len(set(faults)) + len(SCENARIOS)
+        own_faults, own_scenarios = shard.select_items(faults), shard.select_items(SCENARIOS)
+        self._required_names = {item.__name__ for item in own_faults} | {item.__name__ for item in own_scenarios}
         self._faults = cycle_shuffled(faults, self._random)
         self._scenarios = cycle_shuffled(SCENARIOS, self._random)
+        if shard.total > 1:
+            # The shard's own kinds come first, and any others follow.
+            self._faults = itertools.chain(self._random.sample(own_faults, len(own_faults)), self._faults)
+            self._scenarios = itertools.chain(self._random.sample(own_scenarios, len(own_scenarios)), self._scenarios)
 
     def run_episodes(self, duration: float, is_exhaustive: bool) -> None:
-        """With `is_exhaustive`, continues beyond `duration` until every fault and scenario has run."""
+        """With `is_exhaustive`, continues beyond `duration` until each fault and scenario of the shard has run."""
         deadline = time.monotonic() + duration
         is_scenario_next = False
-        while time.monotonic() < deadline or (is_exhaustive and len(self.counts) < self._kind_count):
+        while time.monotonic() < deadline or (is_exhaustive and self._required_names - set(self.counts)):
             if is_scenario_next:
                 self._run_scenario(next(self._scenarios))
             else:
