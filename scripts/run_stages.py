@@ -51,6 +51,12 @@ def count_jobs(cores_per_job: int, mebibytes_per_job: int) -> int:
     return int(subprocess.check_output(["scripts/count-jobs", str(cores_per_job), str(mebibytes_per_job)]))
 
 
+def count_workers() -> int:
+    """A worker runs a cluster of about 25 processes. That averages under one core, and preallocates over 1 GiB."""
+    free_gibibytes = min(shutil.disk_usage(path).free for path in ("/var/tmp", tempfile.gettempdir())) >> 30
+    return max(1, min(len(os.sched_getaffinity(0)) * 3 // 4, count_jobs(1, 4000), free_gibibytes // 2))
+
+
 def define_stages(arguments: argparse.Namespace) -> list[Stage]:
     """Returns the selected stages and their dependencies, each after those that it waits for."""
     # CTest, the linters and one build run together. The last two are nice, so they take only the idle cores.
@@ -79,9 +85,8 @@ def define_stages(arguments: argparse.Namespace) -> list[Stage]:
     selected_names |= {"asan build", "tsan build"} if "promises" in selected_names else set()
     stages = [stage for stage in stages if stage.name in selected_names]
     if directories := [path for name, paths in PYTEST_DIRECTORIES.items() if name in selected_names for path in paths]:
-        # Each worker runs a cluster of about 25 processes, which is idle for most of a test.
         command = ["/usr/bin/python3", "-m", "pytest", "-ra", "--durations=20", "--dist=loadgroup",
-                   f"--numprocesses={arguments.workers or count_jobs(2, 5000)}", *directories]
+                   f"--numprocesses={arguments.workers or count_workers()}", *directories]
         if arguments.test_names:
             # pytest prints PATH::NAME@GROUP, and -k matches only the name.
             names = [name.rpartition("::")[2].partition("@")[0] for name in arguments.test_names]
@@ -138,7 +143,7 @@ def parse_arguments() -> argparse.Namespace:
                         help=f"{', '.join(SELECTABLE_STAGES)} (all; with --test, those that need no sanitizer)")
     parser.add_argument("--test", action="append", default=[], dest="test_names", metavar="NAME",
                         help="run only the tests whose names contain NAME; may be repeated")
-    parser.add_argument("--workers", type=int, help="how many clusters may run at a time (one for each two cores)")
+    parser.add_argument("--workers", type=int, help="how many clusters may run at a time (3/4 of the cores)")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.stages) - set(SELECTABLE_STAGES):
         parser.error(f"unknown stages {sorted(unknown_names)}; expected some of {SELECTABLE_STAGES}")

@@ -39,6 +39,7 @@ def load_durations():
 
 
 def measure_idle_share():
+    """A core that waits for the disk is not idle."""
     def read_ticks():
         with open("/proc/stat") as file:
             return list(map(int, file.readline().split()[1:9]))
@@ -46,8 +47,7 @@ def measure_idle_share():
     start_ticks = read_ticks()
     time.sleep(SAMPLE_PERIOD_S)
     ticks = [end - start for start, end in zip(start_ticks, read_ticks())]
-    idle_ticks, io_wait_ticks = ticks[3:5]
-    return (idle_ticks + io_wait_ticks) / max(1, sum(ticks))
+    return ticks[3] / max(1, sum(ticks))
 
 
 class Controller:

@@ -33,12 +33,12 @@ OLD_VERSION_METRIC = "hexad_engine_old_version_reads_total"
 QUERY = "SELECT count(*), sum(balance) FROM accounts"
 
 
-def run_report(cluster, server, outcomes):
+def run_report(cluster, server, outcomes, bug_found):
     report_connection, reference_connection = cluster.open_connection(server, 30), cluster.open_connection(server, 30)
     reference_connection.execute(QUERY)
     report_connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     start_time, max_slowdown, error = time.monotonic(), 0, None
-    while error is None and time.monotonic() - start_time < REPORT_SECONDS:
+    while not bug_found.is_set() and time.monotonic() - start_time < REPORT_SECONDS:
         age_seconds = round(time.monotonic() - start_time)
         initial_read_count = cluster.get_metrics(server)[OLD_VERSION_METRIC]
         report_seconds, result = time_statement(report_connection, QUERY)
@@ -51,10 +51,12 @@ def run_report(cluster, server, outcomes):
         )
         if result == (1_000_000, 0):
             max_slowdown = max(max_slowdown, report_seconds / max(reference_seconds, 0.01))
-            time.sleep(10)
         else:
             error = f"{str(result)[:11]} at {age_seconds} s"
-    outcomes[server] = {"max_slowdown": round(max_slowdown), "error": error}
+        if error or max_slowdown > MAX_SLOWDOWN:
+            bug_found.set()
+        bug_found.wait(10)
+    outcomes[server] = {"max_slowdown": max_slowdown, "error": error}
 
 
 SETTINGS = ("storage.redo_memory=1GiB", "storage.retained_wal_size=64MiB")
@@ -64,10 +66,9 @@ with LocalCluster(format_up_arguments(SETTINGS, nodes_per_site=2, replicas=2, ca
     command = [cluster.binary, "bench", "--dsn", cluster.dsn, *LOAD_FLAGS.split()]
     cluster.extra_processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     time.sleep(15)
-    outcomes = {}
-    threads = [
-        threading.Thread(target=run_report, args=(cluster, server, outcomes)) for server in ("server-a1", "server-b1")
-    ]
+    outcomes, bug_found = {}, threading.Event()
+    threads = [threading.Thread(target=run_report, args=(cluster, server, outcomes, bug_found))
+               for server in ("server-a1", "server-b1")]
     for thread in threads:
         thread.start()
     for thread in threads:
