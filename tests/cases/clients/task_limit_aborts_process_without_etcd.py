@@ -54,7 +54,7 @@ def insert_rows(dsn, first_id, row_count):
 
 
 def run_steps(cluster, process_ids):
-    direct_dsn, proxy_dsn = cluster.get_dsn(), cluster.get_dsn("--proxy")
+    direct_dsn, proxy_dsn = cluster.format_dsn(), cluster.format_dsn("--proxy")
     for process_id in process_ids.values():
         resource.prlimit(process_id, resource.RLIMIT_NPROC, (1, 1))
     insert_rows(direct_dsn, 0, 30_000)
@@ -70,7 +70,7 @@ def run_steps(cluster, process_ids):
             return True
         return False
 
-    if not harness.wait_until(try_insert, 60, poll_period_s=0.2):
+    if not harness.wait_until(try_insert, 60, interval=0.2):
         raise TimeoutError("the replica has not become the writer")
     cluster.run_command("local", "kill", "etcd")
     time.sleep(ETCD_OUTAGE_S)

@@ -94,7 +94,7 @@ def list_endings(options):
 
 
 def check_endings(cluster, _):
-    direct, proxied = (conninfo_to_dict(cluster.run_command("local", "dsn", *arguments))
+    direct, proxied = (conninfo_to_dict(cluster.format_dsn(*arguments))
                        for arguments in (["--server", harness.WRITER], ["--proxy"]))
     endings = {f"{name} on the {role}": ending for role, options in (("server", direct), ("proxy", proxied))
                for name, ending in list_endings(options).items()}
