@@ -172,6 +172,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Repair and membership
 
+- [A controller's takeover was not logged if etcd's reply was lost](bugs/takeover_with_lost_reply_is_not_logged.md)
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
 - [In a site outage, a crash loop restarts the move off its node (open)](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)

@@ -114,6 +114,7 @@ absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
   if (!update.memberships.empty() || state_.GetHistory().term_ends().empty()) {
     metadata::EnterTerm(term_id_, update.history.emplace(state_.GetHistory()));
   }
+  has_unreported_takeover_ |= GetActiveName() != options_.name;
   const absl::StatusOr<metadata::Revision> revision =
       store_.ApplyControllerUpdate(update, GetTime() + options_.etcd_timeout);
   if (!revision.ok()) {
@@ -122,7 +123,7 @@ absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
     is_active_ = may_update_ = false;
     return revision.status();
   }
-  if (GetActiveName() != options_.name) {
+  if (std::exchange(has_unreported_takeover_, false)) {
     RecordProbe("controller.takeover");
     spdlog::info("{} is now the active controller", options_.name);
     if (better_reachability_since_ != kNoDeadline) {

@@ -57,6 +57,8 @@ class Leadership {
   // reaches less.
   bool may_update_ = false;
   bool is_active_ = false;
+  // An update whose reply was lost may have made this the active controller.
+  bool has_unreported_takeover_ = false;
   // Names the current run of consecutive updates (metadata/history.h).
   uint64_t term_id_ = 0;
   // When the last update began. A pause may have delayed its reply.

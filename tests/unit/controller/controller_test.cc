@@ -60,6 +60,27 @@ TEST(ControllerTest, CreatesVolumeWithoutMissingNodeAfterTimeout) {
   EXPECT_EQ(cluster.RequestStatus('a').nodes().rbegin()->state(), "unregistered");
 }
 
+TEST(ControllerTest, ReportsTakeoverWhoseReplyWasLost) {
+  FakeCluster cluster(2, 1);
+  cluster.Start();
+  const char old_site = cluster.GetActiveSite();
+  const char new_site = old_site == 'a' ? 'b' : 'a';
+  for (const char site : {'a', 'b', 'c'}) {
+    if (site != new_site) cluster.GetController(site).Kill();
+  }
+  const uint64_t takeover_count = cluster.simulator.GetProbeCount("controller.takeover");
+  auto& etcd = cluster.simulator.GetKeyValueStore();
+  // Only the reply to the first write is lost.
+  etcd.SetWriteObserver([&](const auto&) {
+    etcd.GetOptions().lost_reply_probability = cluster.simulator.GetProbeCount("controller.update_unknown") == 0;
+  });
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.simulator.GetProbeCount("controller.update_unknown") > 0; }, 60s));
+  etcd.GetOptions().lost_reply_probability = 0;
+  ASSERT_EQ(cluster.GetActiveSite(), new_site);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.simulator.GetProbeCount("controller.takeover"), takeover_count + 1);
+}
+
 TEST(ControllerTest, FinishesInterruptedCreationAfterDisksAreLost) {
   constexpr uint32_t kSegmentCount = 100;
   for (const std::vector<std::string>& wiped_nodes : std::vector<std::vector<std::string>>{
