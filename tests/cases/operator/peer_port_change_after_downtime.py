@@ -2,13 +2,18 @@
 """An etcd member that keeps its data gets a new `peer_port` after it has been down for long enough to need a snapshot.
 
 Expected: a restart is enough (runbook.md, etcd). The control restarts it with the old `peer_port`.
-`hexad node drain NAME --cancel` writes one Raft entry, and stands for the lease renewals of a longer downtime.
+Each write of a key is one Raft entry, and stands for the lease renewals of a longer downtime.
 """
 import concurrent.futures
+import contextlib
+import http.client
+import ssl
 
 from harness import check_result, run_case
 
 MEMBER = "etcd-c1"
+ETCD_CLIENT_PORT = 7400
+CONNECTION_COUNT = 6
 
 
 def has_compacted_log(cluster, name):
@@ -16,13 +21,26 @@ def has_compacted_log(cluster, name):
         return "compacted Raft logs" in file.read()
 
 
+def write_keys(cluster):
+    context = ssl.create_default_context(cafile=cluster.directory / "admin/ca.crt")
+    context.load_cert_chain(cluster.directory / "admin/credentials.pem")
+    connection = http.client.HTTPSConnection(cluster.get_host("etcd-a1"), ETCD_CLIENT_PORT, context=context, timeout=60)
+    with contextlib.closing(connection):
+        for _ in range(100):
+            connection.request("POST", "/v3/kv/put", '{"key": "YQ=="}')
+            response = connection.getresponse()
+            body = response.read()
+            # etcd answers 503 during an election.
+            if response.status not in (200, 503):
+                raise RuntimeError(f"etcd answered a write with status {response.status}: {body}")
+
+
 def find_fault(cluster, is_control):
     cluster.create_cluster()
     cluster.stop_processes(MEMBER)
-    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+    with concurrent.futures.ThreadPoolExecutor(CONNECTION_COUNT) as pool:
         while not all(has_compacted_log(cluster, name) for name in ("etcd-a1", "etcd-b1")):
-            names = cluster.list_names("storage") * 50
-            list(pool.map(lambda name: cluster.check_command("node", "drain", name, "--cancel"), names))
+            list(pool.map(write_keys, [cluster] * CONNECTION_COUNT))
     if not is_control:
         cluster.tables[MEMBER] += "peer_port = 7403\n"
     check_result(cluster.write_cluster_file())

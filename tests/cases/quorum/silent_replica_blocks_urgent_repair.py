@@ -8,14 +8,16 @@ import os
 import shutil
 import time
 
-from harness import MEBIBYTE, Cluster, CommitClient, SetupError, print_log, run_case
+from harness import MEBIBYTE, Cluster, CommitClient, print_log, run_case
 
 DISK_MIB = int(os.environ.get("DISK_MIB", "400"))
 TABLE_MIB = int(os.environ.get("TABLE_MIB", "16"))
 UPDATE_MIB = int(os.environ.get("UPDATE_MIB", "400"))
 TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", "60"))
 MAX_GAP_SECONDS = 20
-SETTINGS = ("server.max_spin_duration=0us", "storage.max_spin_duration=0us", "storage.redo_memory=1GiB")
+# An expiry of the snapshot would release the redo, and hide the bug.
+SETTINGS = ("server.max_spin_duration=0us", "storage.max_spin_duration=0us", "storage.redo_memory=1GiB",
+            "server.max_snapshot_age=900s")
 
 
 def find_fault(is_control: bool, has_snapshot: bool = False) -> str | None:
@@ -33,15 +35,12 @@ def find_fault(is_control: bool, has_snapshot: bool = False) -> str | None:
             snapshot_connection = cluster.open_connection()
             snapshot_connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM commits")
         cluster.run_local("kill" if is_control else "pause", "site-c")
-        outage_time = time.monotonic()
         with cluster.open_connection() as connection:
             for _ in range(UPDATE_MIB // TABLE_MIB):
                 connection.execute("DELETE FROM bulk_rows")
                 cluster.load_rows(TABLE_MIB)
         time.sleep(5)
         failure_time = time.monotonic()
-        if failure_time - outage_time > 35:
-            raise SetupError(f"the updates took {failure_time - outage_time:.0f} s, too much of max_snapshot_age")
         cluster.run_local("kill", voters[0])
         time.sleep(1)
         while not client.wait_for_commits(5) and time.monotonic() - failure_time < TIMEOUT_SECONDS:
