@@ -8,6 +8,7 @@ hexad_add_library(daemon
     peer_monitor.cc
     admin/backup_setup.cc
     admin/cluster_client.cc
+    admin/data_loss.cc
     admin/layout_check.cc
     admin/status_report.cc
     admin/status_text.cc
