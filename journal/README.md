@@ -8,6 +8,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [Append relays](decisions/append_relays.md)
 - [What a certificate permits](decisions/authorization.md)
+- [Backup and restore](decisions/backup.md)
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
 - [Reading one cell instead of a leaf](decisions/cell_reads.md)

@@ -1,9 +1,14 @@
 find_package(CURL 7.88 REQUIRED)
 
+# The format, which the fuzzers link alone.
 hexad_add_library(backup
+  SOURCES catalog.cc format/backup_key.cc format/sealed_object.cc format/sorted_run.cc
+  PROTOS archive.proto
+  LIBRARIES hexad_metadata absl::strings absl::time OpenSSL::Crypto PkgConfig::LZ4)
+
+hexad_add_library(backup_service
   SOURCES
     archive.cc
-    catalog.cc
     cluster_view.cc
     node_job.cc
     node_service.cc
@@ -14,9 +19,6 @@ hexad_add_library(backup
     archiver/log_merger.cc
     archiver/log_spool.cc
     archiver/snapshot_scheduler.cc
-    format/backup_key.cc
-    format/sealed_object.cc
-    format/sorted_run.cc
     restore/archive_verifier.cc
     restore/restore_coordinator.cc
     restore/restore_target.cc
@@ -25,6 +27,5 @@ hexad_add_library(backup
     store/s3_credentials.cc
     store/s3_store.cc
     store/store_location.cc
-  PROTOS archive.proto
-  LIBRARIES hexad_storage hexad_volume absl::strings absl::time OpenSSL::Crypto PkgConfig::LZ4)
-target_link_libraries(hexad_backup PRIVATE CURL::libcurl)
+  LIBRARIES hexad_backup hexad_storage hexad_volume)
+target_link_libraries(hexad_backup_service PRIVATE CURL::libcurl)

@@ -44,6 +44,11 @@ class AbandonableSource final : public storage::CopySource {
 
 void NodeService::AddHandlers(RpcServer& server, storage::CopyExchange& copies) {
   copies_ = &copies;
+  // Now, since the process may later be at its limit on threads.
+  for (size_t index = 0; index < kWorkerLoopCount && (destination_ || source_); ++index) {
+    worker_loops_.push_back(&environment_.CreateEventLoop(fmt::format("backup-{}", index)));
+    environment_.PreferThroughput(*worker_loops_.back());
+  }
   server.HandleStreams<pb::OpenSnapshotJob>([this](const pb::OpenSnapshotJob& job, Channel& channel) {
     return ServeNodeJob(channel, [&](const std::atomic<bool>& is_abandoned, pb::JobReport& report) {
       return RunOnWorkerLoop([&] { return UploadSnapshot(job, is_abandoned, report); });
@@ -57,14 +62,10 @@ void NodeService::AddHandlers(RpcServer& server, storage::CopyExchange& copies) 
 }
 
 absl::Status NodeService::RunOnWorkerLoop(absl::FunctionRef<absl::Status()> work) {
+  if (worker_loops_.empty()) return work();
   job_slots_.Acquire();
-  const size_t index = job_count_++ % kWorkerLoopCount;
-  if (index == worker_loops_.size()) {
-    worker_loops_.push_back(&environment_.CreateEventLoop(fmt::format("backup-{}", index)));
-    environment_.PreferThroughput(*worker_loops_.back());
-  }
   absl::Status status;
-  RunOnLoop(*worker_loops_[index], [&] { status = work(); });
+  RunOnLoop(*worker_loops_[job_count_++ % worker_loops_.size()], [&] { status = work(); });
   job_slots_.Release();
   return status;
 }

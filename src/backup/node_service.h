@@ -37,7 +37,7 @@ class NodeService {
   const std::optional<StoreAccess> destination_;
   const std::optional<StoreAccess> source_;
   storage::CopyExchange* copies_ = nullptr;
-  // Created on demand.
+  // None without a store, when every job fails at once.
   std::vector<EventLoop*> worker_loops_;
   size_t job_count_ = 0;
   Semaphore job_slots_{4};

@@ -9,4 +9,4 @@ hexad_add_library(config
     process_config_reader.cc
     process_directory.cc
     table_reader.cc
-  LIBRARIES hexad_backup hexad_controller hexad_proxy hexad_server hexad_storage tomlplusplus::tomlplusplus)
+  LIBRARIES hexad_backup_service hexad_controller hexad_proxy hexad_server hexad_storage tomlplusplus::tomlplusplus)

@@ -62,6 +62,7 @@ def test_restore_has_exactly_the_commits_up_to_its_time(create_cluster, start_lo
     source.kill_processes("writer")
     load.wait_for_commits()
     source.kill_processes("controller-a", "storage-a1")
+    wait_for_backup(source)
     start_time = get_time()
     load.wait_for_commits(2)
     target_time = start_time + (get_time() - start_time) * random.random()

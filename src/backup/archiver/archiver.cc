@@ -254,11 +254,12 @@ class Archiver::Components {
     entry.mutable_volume()->set_stripe_width(volume.stripe_width());
     entry.mutable_volume()->set_engine_name(volume.engine_name());
     const pb::UserSet* previous = GetCatalog().user_sets().empty() ? nullptr : &*GetCatalog().user_sets().rbegin();
-    for (const pb::UserSet& user_set : user_sets_) {
+    for (size_t index = 0; index < user_sets_.size(); ++index) {
+      const pb::UserSet& user_set = user_sets_[index];
       if (user_set.lsn() >= entry.log_run().last().lsn()) break;
-      // While etcd is down, another archiver may have stored newer users than this one knows.
-      if (previous != nullptr && (HaveSameUsers(*previous, user_set) || metadata_lsn_.GetValue() <= previous->lsn()))
-        continue;
+      // Another archiver may have stored newer users than this one has read.
+      const Lsn read_lsn = index + 1 < user_sets_.size() ? Lsn::FromValue(user_sets_[index + 1].lsn()) : metadata_lsn_;
+      if (previous != nullptr && (read_lsn < GetArchivedLsn() || HaveSameUsers(*previous, user_set))) continue;
       pb::UserSet& added = *entry.add_user_sets() = user_set;
       added.set_lsn(previous == nullptr ? 0 : std::max({user_set.lsn(), previous->lsn(), GetArchivedLsn().GetValue()}));
       previous = &added;

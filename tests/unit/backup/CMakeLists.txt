@@ -1,3 +1,3 @@
 hexad_add_test(backup_test
   SOURCES log_encoder_test.cc object_store_test.cc sorted_run_test.cc ../runtime/test_support.cc
-  LIBRARIES hexad_backup hexad_simulation)
+  LIBRARIES hexad_backup_service hexad_simulation)

@@ -1,0 +1,33 @@
+# Backup and restore
+
+**Problem.** A `DELETE` without `WHERE` reaches all six copies in seconds. A model-run trial as a new user gave that as the first reason
+not to adopt Hexad. The goals were a latest restorable point under 5 s old, no work for the writer, and never a wrong database.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the archiver runs | In the controllers: one in each site, with a directory and etcd. Their certificate has its own kind, so a cluster without a backup grants nothing new | A sixth kind of process needs tables in every cluster file. A server has no disk for a spool, and other engines would need libcurl |
+| Who may write | Whoever creates the next numbered object. Standbys poll for it, and take over if it does not appear | A lease in etcd still needs the create-only writes for safety, and stops the backup when etcd is down |
+| Failover of the archiver | All three follow the log and spool it | One follower: at 47 MB/s a server's 64 MiB backlog lasts 1.4 s, less than any takeover, so each would leave a gap |
+| The catalog | Every change is in a log object, with checkpoints | One manifest for each snapshot needs a listing of thousands to find a point, and has no order against retention |
+| A commit's time | The writer's seal time, in the stream to replicas | Its arrival at the archiver is after the acknowledgement, so a restore would lack acknowledged commits. One time for each frame errs by up to 2 ms. Samples polled from the writer are lost with it |
+| An idle volume's time | An empty commit each second, on request | The archiver's clock cannot tell an idle writer from a deposed one |
+| A snapshot's pages | Built at an LSN that a server names, as a read is. No read point is held, so stored pages may be newer | Stored images alone: their base can be hours old, so a gap would not heal. Exact versions: a 10 GiB upload would hold the read point for a minute |
+| Format | One sorted run for log and pages | Chunks in log order: a replay would need the segment's whole log, up to 10 GiB, in memory |
+| Restore | Before the volume exists, one copy from the store and five from peers | Six readers: six times the store's traffic. Filling voters of a live volume: every quorum rule would need a case for them |
+| Record counts | The restored cut counts each segment as format version 1 does, by the target's LSN | True counts would have to be archived for every point |
+| `hexad dsn` on a restore | The first user's verifier gets a second key pair for the same salt | Replacing it loses the old password. Archiving the plaintext would let a staging copy log in to its source |
+
+The first plan was one merge every ten minutes. That leaves up to 600 objects, each read by 4,000 segments. Two merges of 32 leave at most 62.
+Snapshots at a quarter of a segment's size would then upload up to 7 times the log. At the whole size it is 4 times: the log, two merges and a snapshot.
+
+## What failed
+
+- **A resumed archiver kept writing.** Retention had deleted its next log objects, so creating them again succeeded, each just behind the
+  collector. The first guard read the store again after a long delay, but a suspended machine's clock shows none. The refresh is now periodic, and the
+  collector deletes nothing unless its checkpoint is the newest. `ArchiverThatResumesAfterALongPauseForksAndDeletesNothing` found it.
+
+## Not done
+
+A gap is not filled from the nodes' WAL. An incremental snapshot reads every page of a changed segment, and uploads only the changed ones.
