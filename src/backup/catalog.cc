@@ -59,13 +59,30 @@ void TrimCatalog(int64_t time_us, pb::Catalog& catalog) {
                [&](const auto&, const pb::UserSet& next) { return next.lsn() <= catalog.log_runs(0).begin_lsn(); });
 }
 
-// Does nothing if some of its runs have been trimmed meanwhile.
+// Keeps the newest log run. A segment's last snapshot makes way for an empty one that serves no target.
+void DropLostRun(uint64_t id, pb::Catalog& catalog) {
+  const auto is_lost = [id](const pb::SortedRun& run) { return run.id() == id; };
+  auto& runs = *catalog.mutable_log_runs();
+  const auto run = std::ranges::find_if(runs.begin(), runs.end() - 1, is_lost, &pb::LogRun::run);
+  if (run != runs.end() - 1) runs.erase(run);
+  for (pb::Catalog::Segment& segment : *catalog.mutable_segments()) {
+    auto& snapshots = *segment.mutable_snapshots();
+    const SegmentId segment_id = snapshots[0].segment();
+    snapshots.erase(std::remove_if(snapshots.begin(), snapshots.end(),
+                                   [&](const auto& snapshot) { return std::ranges::any_of(snapshot.layers(), is_lost); }),
+                    snapshots.end());
+    if (snapshots.empty()) snapshots.Add()->set_segment(segment_id);
+  }
+}
+
+// Does nothing if some of its runs have been dropped meanwhile.
 void ApplyMerge(const pb::LogRun& merged, pb::Catalog& catalog) {
   auto& runs = *catalog.mutable_log_runs();
   const auto first = std::ranges::find(runs, merged.begin_lsn(), &pb::LogRun::begin_lsn);
   const auto last =
       std::find_if(first, runs.end(), [&](const pb::LogRun& run) { return run.last().lsn() == merged.last().lsn(); });
-  if (last == runs.end()) return;
+  const auto is_gap = [](const pb::LogRun& run, const pb::LogRun& next) { return run.last().lsn() != next.begin_lsn(); };
+  if (last == runs.end() || std::adjacent_find(first, last + 1, is_gap) != last + 1) return;
   *first = merged;
   runs.erase(first + 1, last + 1);
 }
@@ -120,6 +137,7 @@ absl::Status ApplyLogObject(const pb::ObjectHeader& header, pb::Catalog& catalog
     segment.set_log_bytes(0);
   }
   for (const pb::LogRun& merged : entry.merged_runs()) ApplyMerge(merged, catalog);
+  for (const uint64_t id : entry.lost_run_ids()) DropLostRun(id, catalog);
   if (entry.trim_time_us() != 0) TrimCatalog(std::min(entry.trim_time_us(), catalog.horizon_us()), catalog);
   catalog.set_retention_us(entry.retention_us());
   catalog.set_horizon_us(std::max(catalog.horizon_us(), entry.horizon_us()));

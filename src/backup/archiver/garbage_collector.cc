@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "backup/restore_pin.h"
 #include "runtime/probe.h"
 
@@ -30,9 +32,11 @@ void GarbageCollector::AddResults(pb::LogEntry& entry) const {
   const std::vector<RestorableRange> ranges = ListRestorableRanges(context_.archive.GetCatalog());
   if (!ranges.empty()) entry.set_horizon_us(ranges.back().last.time_us() - retention_us);
   entry.set_trim_time_us(trim_time_us_);
+  entry.mutable_lost_run_ids()->Add(lost_run_ids_.begin(), lost_run_ids_.end());
 }
 
-void GarbageCollector::HandleEntry(uint64_t oldest_job_number) {
+void GarbageCollector::HandleEntry(const pb::LogEntry& entry, uint64_t oldest_job_number) {
+  for (const uint64_t id : entry.lost_run_ids()) lost_run_ids_.erase(id);
   if (GetTime() < next_pass_time_) return;
   next_pass_time_ = kNoDeadline;
   Spawn([self = shared_from_this(), catalog = context_.archive.GetCatalog(), oldest_job_number] {
@@ -54,6 +58,7 @@ absl::Status GarbageCollector::RunPass(const pb::Catalog& catalog, uint64_t olde
   }
   HEXAD_RETURN_IF_ERROR(Archive::WriteCheckpoint(store, catalog));
   HEXAD_RETURN_IF_ERROR(FindTrimTime(catalog));
+  HEXAD_RETURN_IF_ERROR(FindLostRuns(catalog));
 
   Checkpoint current{.log_number = catalog.log_number()};
   VisitRuns(catalog, [&](const pb::SortedRun& run) { current.run_names.insert(FormatObjectName(run, 0)); });
@@ -82,6 +87,34 @@ absl::Status GarbageCollector::FindTrimTime(const pb::Catalog& catalog) {
     }
   }
   trim_time_us_ = time_us;
+  return absl::OkStatus();
+}
+
+// Dropping a run cannot be undone, and a file server's listing may be stale. So it takes two passes, and a read in each.
+absl::Status GarbageCollector::FindLostRuns(const pb::Catalog& catalog) {
+  const ArchiveStore& store = context_.archive.GetStore();
+  std::set<std::string> names;
+  for (const std::string directory : {kLogDirectory, kRunDirectory}) {
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.ListObjects(directory));
+    for (const ObjectInfo& object : objects) names.insert(directory + object.name);
+    Yield();
+  }
+  std::map<uint64_t, std::string> unlisted_names;
+  VisitRuns(catalog, [&](const pb::SortedRun& run) {
+    for (size_t index = 0; index < CountObjects(run); ++index) {
+      if (std::string name = FormatObjectName(run, index); !names.contains(name)) unlisted_names[run.id()] = std::move(name);
+    }
+  });
+  const std::set<uint64_t> previous_ids = std::exchange(incomplete_run_ids_, {});
+  for (const auto& [id, name] : unlisted_names) {
+    const absl::Status status = store.OpenObject(name).status();
+    if (!absl::IsNotFound(status)) continue;
+    incomplete_run_ids_.insert(id);
+    if (previous_ids.contains(id)) lost_run_ids_.insert(id);
+    RecordProbe("backup.object_missing");
+    spdlog::error("{}. The points that need it are {}", GetMessage(status),
+                  previous_ids.contains(id) ? "no longer restorable" : "dropped unless it is put back");
+  }
   return absl::OkStatus();
 }
 

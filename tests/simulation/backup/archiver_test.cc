@@ -139,6 +139,20 @@ TEST_F(ArchiverTest, ReportsAndHealsAGapAfterAFullStore) {
   });
 }
 
+TEST_F(ArchiverTest, ReplacesTheObjectsThatTheStoreHasLost) {
+  options.max_collection_period = 500ms;
+  RunScript([&] {
+    for (const std::string pattern : {"/runs/", "/log/", "/"}) {
+      source->RunLoad(1s);
+      std::erase_if(store.objects, [&](const auto& object) { return object.first.find(pattern) != std::string::npos; });
+      source->RunLoad(3s);
+      source->RequireCurrentBackup();
+      source->CheckRandomRestores(5);
+    }
+    EXPECT_GT(source->GetProbeCount("backup.object_missing"), 0);
+  });
+}
+
 TEST_F(ArchiverTest, RefusesAStoreThatOverwrites) {
   store.options.overwrites_objects = true;
   source.emplace(1, configuration, options, store);

@@ -64,6 +64,7 @@ ExpectedRestore RunSource(Random& random, SimulatedObjectStore& store) {
     const backup::VerificationResult result = backup::VerifyArchive(archive, [](const std::string&) {}).value();
     HEXAD_CHECK(result.problems.empty(), "{}", fmt::join(result.problems, "; "));
     restore = source.CheckRestore({}).value();
+    HEXAD_CHECK(source.GetProbeCount("backup.object_missing") == 0, "a collection has deleted a used object");
   });
   if (std::getenv("HEXAD_BACKUP_SEEDS") != nullptr) {
     for (const auto& [name, count] : source.GetCluster().GetSimulator().GetProbeCounts()) {
