@@ -2,9 +2,10 @@
 //   NULL         fe
 //   integer < 0  08 - n, then the low n bytes (1 to 8), big-endian
 //   integer >= 0 10 + (n << 4) + the next four bits, then the low n bytes (0 to 8), big-endian
-//   text kinds   the bytes, then 00 (text has no zero byte, and UTF-8 has neither fe nor ff)
+//   text kinds   the bytes, then 00 (text has no zero byte, and UTF-8 has neither fe nor ff); likewise enums
 //   bytea        01, the bytes with 00 as 01 01 and 01 as 01 02, then 00
 //   uuid         01, then 16 bytes
+//   composite    for interval, jsonb and arrays: the key columns of their parts, together encoded as a bytea
 //   numeric      02 for zero; else 03, the decimal exponent as an integer, pairs of digits plus one, then 00.
 //                A negative number is 01, then the complement of its magnitude's encoding.
 //
@@ -24,7 +25,10 @@
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
+#include "sql/types/array.h"
 #include "sql/types/conversion.h"
+#include "sql/types/interval.h"
+#include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
 
@@ -43,9 +47,16 @@ constexpr char kRowNull = '\xff';
 constexpr uint64_t kWideNumericBase = 4096;
 static_assert(2 * kMaxNumericDigits + 1 < kWideNumericBase);
 
-bool IsString(TypeId type) {
-  return type == TypeId::kText || type == TypeId::kVarchar || type == TypeId::kChar || type == TypeId::kBytea ||
-         type == TypeId::kUuid || type == TypeId::kUnknown;
+// Whether the values of `type` are neither strings nor numerics.
+bool IsHeldAsInteger(TypeId type) {
+  using enum TypeId;
+  return type == kInt8 || type == kInt4 || type == kInt2 || type == kBoolean || type == kDate || type == kTimestamp ||
+         type == kTimestampTz || type == kTime || IsFloat(type) || IsObjectId(type);
+}
+
+bool IsComposite(TypeId type) {
+  return type != TypeId::kText && type != TypeId::kVarchar && type != TypeId::kChar &&
+         (type == TypeId::kInterval || type == TypeId::kJsonb || IsArray(type));
 }
 
 [[noreturn, gnu::noinline]] void ThrowCorruption() {
@@ -121,6 +132,21 @@ void ConsumeKeyBytea(std::string_view& key, std::string& bytes) {
     const uint8_t byte = ConsumeByte(escaped);
     bytes.push_back(static_cast<char>(byte == kKeyEscape ? ConsumeByte(escaped) - 1 : byte));
   }
+}
+
+[[gnu::noinline]] void AppendCompositeKey(TypeId type, const Value& value, std::string& key) {
+  std::string parts;
+  if (type == TypeId::kInterval) {
+    const __int128 span = GetIntervalSpan(DecodeInterval(value));
+    AppendKeyInteger(static_cast<int64_t>(span >> 32), parts);
+    AppendKeyInteger(static_cast<uint32_t>(span), parts);
+  } else if (type == TypeId::kJsonb) {
+    AppendJsonbSortKey(std::get<std::string>(value), parts);
+  } else {
+    const TypeId element_type = GetElementType(type);
+    for (const Value& element : DecodeArray(type, value)) AppendKeyColumn(element_type, element, parts);
+  }
+  AppendKeyBytea(parts, key);
 }
 
 void ComplementBytes(std::string& bytes, size_t start) {
@@ -257,6 +283,8 @@ void AppendKeyColumn(TypeId type, const Value& value, std::string& key) {
     AppendKeyBytea(bytes, key);
   } else if (type == TypeId::kUuid) {
     key.append(1, kKeyNotNull).append(bytes);
+  } else if (IsComposite(type)) {
+    AppendCompositeKey(type, value, key);
   } else {
     key.append(type == TypeId::kChar ? TrimPadding(bytes) : bytes).push_back('\0');
   }
@@ -267,18 +295,21 @@ void ReadKeyColumn(TypeId type, std::string_view& key, Value& value) {
     value = std::monostate();
   } else if (type == TypeId::kNumeric) {
     value = ConsumeKeyNumeric(key);
-  } else if (!IsString(type)) {
+  } else if (IsHeldAsInteger(type)) {
     value = ConsumeKeyInteger(key);
   } else if (type == TypeId::kBytea) {
     ConsumeKeyBytea(key, ResetToString(value));
   } else if (type == TypeId::kUuid) {
     ResetToString(value).append(ConsumeBytes(key, 1 + kUuidBytes).substr(1));
+  } else if (IsComposite(type)) {
+    ConsumeTerminated(key);
+    value = std::monostate();
   } else {
     ResetToString(value).append(ConsumeTerminated(key));
   }
 }
 
-bool IsKeyEncodingLossless(TypeId type) { return type != TypeId::kNumeric && type != TypeId::kChar; }
+bool IsKeyEncodingLossless(TypeId type) { return type != TypeId::kNumeric && type != TypeId::kChar && !IsComposite(type); }
 
 void AppendRowColumn(TypeId type, const Value& value, std::string& row) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return AppendRowInteger(*integer, row);
@@ -296,7 +327,7 @@ RowEncoding GetRowEncoding(TypeId type) {
   if (type == TypeId::kNumeric) return RowEncoding::kNumeric;
   if (type == TypeId::kChar) return RowEncoding::kPaddedString;
   if (type == TypeId::kUuid) return RowEncoding::kUuid;
-  return IsString(type) ? RowEncoding::kString : RowEncoding::kInteger;
+  return IsHeldAsInteger(type) ? RowEncoding::kInteger : RowEncoding::kString;
 }
 
 void ReadRowColumn(TypeId type, std::string_view& row, Value& value) { ReadField(GetRowEncoding(type), row, value); }

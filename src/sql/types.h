@@ -5,6 +5,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -43,12 +44,59 @@ class TimeZone {
 
 enum class Format : int16_t { kText = 0, kBinary = 1 };
 
-inline bool IsFloat(TypeId type) { return type == TypeId::kFloat4 || type == TypeId::kFloat8; }
+enum class IntervalStyle : uint8_t { kPostgres, kIso8601 };
 
-// The name that error messages use, such as "character varying(10)".
-std::string FormatTypeName(Type type);
-// Looks up a name as the parser normalizes it, such as "int4", "bpchar" or "timestamptz". Floats are not found.
+struct EnumType;
+
+// Looks up the catalog objects that values refer to. Its methods may suspend, and throw if the object does not exist.
+class ObjectResolver {
+ public:
+  virtual ~ObjectResolver() = default;
+  // The reference lasts until the next call.
+  virtual const EnumType& GetEnumType(TypeId type) = 0;
+  // `type` is kRegclass, kRegtype or kRegnamespace.
+  virtual Oid ParseObjectName(TypeId type, std::string_view text) = 0;
+  // Returns std::nullopt if no such object has `oid`.
+  virtual std::optional<std::string> FormatObjectName(TypeId type, Oid oid) = 0;
+};
+
+// What the conversion of a value depends on, besides its type.
+struct ValueContext {
+  TimeZone time_zone;
+  IntervalStyle interval_style = IntervalStyle::kPostgres;
+  // May be null only if no value is of an enum type or names an object.
+  ObjectResolver* resolver = nullptr;
+};
+
+// A built-in type that is not an array type.
+struct TypeDescriptor {
+  TypeId id;
+  // Zero if it has no array type.
+  Oid array_oid;
+  std::string_view catalog_name;
+  // A modifier goes between these two.
+  std::string_view display_name;
+  std::string_view display_suffix;
+  int16_t length;
+};
+std::span<const TypeDescriptor> ListBuiltinTypes();
+
+inline bool IsFloat(TypeId type) { return type == TypeId::kFloat4 || type == TypeId::kFloat8; }
+inline bool IsJson(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
+inline bool IsObjectName(TypeId type) {
+  return type == TypeId::kRegclass || type == TypeId::kRegtype || type == TypeId::kRegnamespace;
+}
+inline bool IsObjectId(TypeId type) { return type == TypeId::kOid || IsObjectName(type); }
+// False for json and its array type, whose values cannot be compared, sorted or indexed.
+bool HasOrdering(TypeId type);
+// Whether the output or input of a value needs ValueContext::resolver.
+bool NeedsResolver(TypeId type);
+
+// The name that error messages use, such as "character varying(10)". Without `resolver`, that of an enum is its OID.
+std::string FormatTypeName(Type type, ObjectResolver* resolver = nullptr);
+// Looks up a built-in type's name as the parser normalizes it, such as "int4", "bpchar", "timestamptz" or "_text".
 std::optional<TypeId> FindTypeByName(std::string_view name);
+// Does not check that a user-defined type exists.
 std::optional<TypeId> FindTypeByOid(uint32_t oid);
 // pg_type.typlen: the size of the binary format, or -1 if it varies.
 int16_t GetTypeLength(TypeId type);
@@ -60,17 +108,19 @@ void ValidateText(std::string_view text);
 int64_t ConvertToTimestamp(WallTime time);
 
 // Decodes into `value`, reusing its capacity. Validates UTF-8. Applies no modifier.
-void DecodeValue(TypeId type, Format format, std::string_view bytes, const TimeZone& time_zone, Value& value);
-void AppendEncodedValue(TypeId type, Format format, const Value& value, const TimeZone& time_zone, std::string& output);
+void DecodeValue(TypeId type, Format format, std::string_view bytes, const ValueContext& context, Value& value);
+void AppendEncodedValue(TypeId type, Format format, const Value& value, const ValueContext& context, std::string& output);
 
 // In increasing order of permissiveness.
 enum class CastContext { kImplicit, kAssignment, kExplicit };
 
 bool CanCast(TypeId source, TypeId target, CastContext context);
-// Converts in place, then applies target.modifier (rounding, padding, or a length check).
-void CastValue(TypeId source, Type target, CastContext context, const TimeZone& time_zone, Value& value);
+// Whether the result of the cast depends on the settings or on the catalog.
+bool IsCastSessionDependent(TypeId source, TypeId target);
+// Converts in place, which may give NULL, then applies target.modifier (rounding, padding, or a length check).
+void CastValue(TypeId source, Type target, CastContext cast_context, const ValueContext& context, Value& value);
 
-// C collation; kChar ignores trailing spaces.
+// C collation; kChar ignores trailing spaces. `type` has an ordering.
 std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& right);
 
 enum class ArithmeticOperator { kAdd, kSubtract, kMultiply, kDivide, kModulo };

@@ -45,6 +45,15 @@ void ThrowInvalidSyntax(TypeId type, std::string_view text) {
                       FormatTypeName({type}), QuoteInput(text));
 }
 
+void ThrowCorruptValue(TypeId type) {
+  throw engine::Error(sql_state::kDataCorrupted, "a stored value of type {} is malformed", FormatTypeName({type}));
+}
+
+ObjectResolver& GetResolver(const ValueContext& context) {
+  if (context.resolver != nullptr) return *context.resolver;
+  throw engine::Error(sql_state::kInternalError, "a value needs the catalog, which is not available in this context");
+}
+
 void CheckBinarySize(TypeId type, std::string_view bytes, size_t expected_size) {
   if (bytes.size() == expected_size) return;
   throw engine::Error(

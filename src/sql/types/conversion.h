@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/value.h"
+#include "sql/types.h"
 
 namespace hexad::sql {
 
@@ -66,6 +66,10 @@ int64_t ConvertDigits(std::string_view digits);
 // Returns `text` in double quotes, shortened for an error message. Throws 22021 if it is not UTF-8.
 std::string QuoteInput(std::string_view text);
 [[noreturn]] void ThrowInvalidSyntax(TypeId type, std::string_view text);
+// Throws XX001. Speculative reads can decode arbitrary bytes, so no decoder relies on a valid encoding.
+[[noreturn]] void ThrowCorruptValue(TypeId type);
+// Throws XX000 if there is none.
+ObjectResolver& GetResolver(const ValueContext& context);
 // Throws unless the binary form `bytes` has `expected_size` bytes.
 void CheckBinarySize(TypeId type, std::string_view bytes, size_t expected_size);
 

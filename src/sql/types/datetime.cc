@@ -7,6 +7,7 @@
 #include "engine/error.h"
 #include "engine/sql_state.h"
 #include "sql/types/conversion.h"
+#include "sql/types/time_of_day.h"
 
 namespace hexad::sql {
 namespace {
@@ -35,14 +36,6 @@ int64_t ClampDatetime(int64_t value) {
 int64_t FindOffset(const TimeZone& time_zone, int64_t timestamp) {
   const int64_t seconds = DivideRoundingDown(timestamp, kMicrosecondsPerSecond);
   return time_zone.FindOffset(absl::FromUnixSeconds(seconds + kEpochUnixSeconds));
-}
-
-void AppendTimeOfDay(int64_t microseconds, std::string& output) {
-  const int64_t seconds = microseconds / kMicrosecondsPerSecond;
-  fmt::format_to(std::back_inserter(output), " {:02}:{:02}:{:02}.{:06}", seconds / 3600, seconds / 60 % 60,
-                 seconds % 60, microseconds % kMicrosecondsPerSecond);
-  output.resize(output.find_last_not_of('0') + 1);
-  if (output.back() == '.') output.pop_back();
 }
 
 }  // namespace
@@ -85,7 +78,7 @@ void AppendDatetimeText(TypeId type, int64_t value, const TimeZone& time_zone, s
   const bool is_before_christ = day.year() <= 0;
   fmt::format_to(std::back_inserter(output), "{:04}-{:02}-{:02}", is_before_christ ? 1 - day.year() : day.year(),
                  day.month(), day.day());
-  if (type != TypeId::kDate) AppendTimeOfDay(value - day_number * kMicrosecondsPerDay, output);
+  if (type != TypeId::kDate) AppendTimeOfDay(value - day_number * kMicrosecondsPerDay, output += ' ');
   if (type == TypeId::kTimestampTz) AppendOffset(offset_seconds, output);
   if (is_before_christ) output += " BC";
 }

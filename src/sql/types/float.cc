@@ -14,14 +14,6 @@
 namespace hexad::sql {
 namespace {
 
-int64_t EncodeFloat(double number) {
-  if (std::isnan(number)) return std::bit_cast<int64_t>(std::numeric_limits<double>::quiet_NaN());
-  const auto magnitude = std::bit_cast<int64_t>(std::abs(number));
-  return number < 0 ? -magnitude : magnitude;
-}
-
-double DecodeFloat(int64_t value) { return value < 0 ? -std::bit_cast<double>(-value) : std::bit_cast<double>(value); }
-
 int GetSignificantDigitCount(TypeId type) {
   return type == TypeId::kFloat4 ? std::numeric_limits<float>::digits10 : std::numeric_limits<double>::digits10;
 }
@@ -58,6 +50,14 @@ void AppendShortestText(Float number, std::chars_format format, std::string& out
 }
 
 }  // namespace
+
+int64_t EncodeFloat(double number) {
+  if (std::isnan(number)) return std::bit_cast<int64_t>(std::numeric_limits<double>::quiet_NaN());
+  const auto magnitude = std::bit_cast<int64_t>(std::abs(number));
+  return number < 0 ? -magnitude : magnitude;
+}
+
+double DecodeFloat(int64_t value) { return value < 0 ? -std::bit_cast<double>(-value) : std::bit_cast<double>(value); }
 
 int64_t ParseFloat(TypeId type, std::string_view text) {
   return type == TypeId::kFloat4 ? ParseAs<float>(type, text) : ParseAs<double>(type, text);

@@ -1,4 +1,4 @@
-// real and double precision, which drivers declare for parameters of their language's floats.
+// real and double precision.
 //
 // A value is a double, held in an int64_t that sorts as PostgreSQL's floats do: NaN is the largest, and -0 is 0. So
 // comparisons, keys and sorts treat it as an integer.
@@ -11,6 +11,9 @@
 #include "sql/types.h"
 
 namespace hexad::sql {
+
+int64_t EncodeFloat(double number);
+double DecodeFloat(int64_t value);
 
 int64_t ParseFloat(TypeId type, std::string_view text);
 void AppendFloatText(TypeId type, int64_t value, std::string& output);

@@ -6,7 +6,14 @@
 #include <array>
 
 #include "engine/error.h"
+#include "sql/row_codec.h"
+#include "sql/types/array.h"
 #include "sql/types/conversion.h"
+#include "sql/types/enum_type.h"
+#include "sql/types/interval.h"
+#include "sql/types/json.h"
+#include "sql/types/system_types.h"
+#include "sql/types/time_of_day.h"
 #include "sql/types/datetime.h"
 #include "sql/types/float.h"
 #include "sql/types/integer.h"
@@ -16,35 +23,93 @@
 namespace hexad::sql {
 namespace {
 
-struct TypeDescriptor {
-  TypeId id;
-  std::string_view catalog_name;
-  // A modifier goes between these two.
-  std::string_view display_name;
-  std::string_view display_suffix;
-  int16_t length;
-};
-
 constexpr auto kTypes = std::to_array<TypeDescriptor>({
-    {TypeId::kInt8, "int8", "bigint", "", 8},
-    {TypeId::kInt4, "int4", "integer", "", 4},
-    {TypeId::kInt2, "int2", "smallint", "", 2},
-    {TypeId::kBoolean, "bool", "boolean", "", 1},
-    {TypeId::kText, "text", "text", "", -1},
-    {TypeId::kVarchar, "varchar", "character varying", "", -1},
-    {TypeId::kChar, "bpchar", "character", "", -1},
-    {TypeId::kBytea, "bytea", "bytea", "", -1},
-    {TypeId::kNumeric, "numeric", "numeric", "", -1},
-    {TypeId::kUuid, "uuid", "uuid", "", kUuidBytes},
-    {TypeId::kDate, "date", "date", "", 4},
-    {TypeId::kTimestamp, "timestamp", "timestamp", " without time zone", 8},
-    {TypeId::kTimestampTz, "timestamptz", "timestamp", " with time zone", 8},
-    {TypeId::kFloat4, "float4", "real", "", 4},
-    {TypeId::kFloat8, "float8", "double precision", "", 8},
-    {TypeId::kUnknown, "unknown", "unknown", "", -1},
+    {TypeId::kInt8, 1016, "int8", "bigint", "", 8},
+    {TypeId::kInt4, 1007, "int4", "integer", "", 4},
+    {TypeId::kInt2, 1005, "int2", "smallint", "", 2},
+    {TypeId::kBoolean, 1000, "bool", "boolean", "", 1},
+    {TypeId::kText, 1009, "text", "text", "", -1},
+    {TypeId::kVarchar, 1015, "varchar", "character varying", "", -1},
+    {TypeId::kChar, 1014, "bpchar", "character", "", -1},
+    {TypeId::kBytea, 1001, "bytea", "bytea", "", -1},
+    {TypeId::kNumeric, 1231, "numeric", "numeric", "", -1},
+    {TypeId::kUuid, 2951, "uuid", "uuid", "", kUuidBytes},
+    {TypeId::kDate, 1182, "date", "date", "", 4},
+    {TypeId::kTimestamp, 1115, "timestamp", "timestamp", " without time zone", 8},
+    {TypeId::kTimestampTz, 1185, "timestamptz", "timestamp", " with time zone", 8},
+    {TypeId::kFloat4, 1021, "float4", "real", "", 4},
+    {TypeId::kFloat8, 1022, "float8", "double precision", "", 8},
+    {TypeId::kTime, 1183, "time", "time", " without time zone", 8},
+    {TypeId::kInterval, 1187, "interval", "interval", "", kIntervalBytes},
+    {TypeId::kJson, 199, "json", "json", "", -1},
+    {TypeId::kJsonb, 3807, "jsonb", "jsonb", "", -1},
+    {TypeId::kName, 1003, "name", "name", "", 64},
+    {TypeId::kInternalChar, 1002, "char", "\"char\"", "", 1},
+    {TypeId::kOid, 1028, "oid", "oid", "", 4},
+    {TypeId::kRegclass, 2210, "regclass", "regclass", "", 4},
+    {TypeId::kRegtype, 2211, "regtype", "regtype", "", 4},
+    {TypeId::kRegnamespace, 4090, "regnamespace", "regnamespace", "", 4},
+    {TypeId::kInt2Vector, 0, "int2vector", "int2vector", "", -1},
+    {TypeId::kOidVector, 0, "oidvector", "oidvector", "", -1},
+    {TypeId::kUnknown, 0, "unknown", "unknown", "", -1},
 });
 
-const TypeDescriptor& GetDescriptor(TypeId type) { return *std::ranges::find(kTypes, type, &TypeDescriptor::id); }
+const TypeDescriptor* FindDescriptor(TypeId type) {
+  const auto* descriptor = std::ranges::find(kTypes, type, &TypeDescriptor::id);
+  return descriptor == kTypes.end() ? nullptr : descriptor;
+}
+
+std::string FormatModifier(Type type) {
+  if (type.modifier < 0) return "";
+  if (type.id == TypeId::kInterval) return FormatIntervalModifier(type.modifier);
+  if (type.id == TypeId::kNumeric) {
+    const NumericModifier numeric = NumericModifier::Decode(type.modifier);
+    return fmt::format("({},{})", numeric.precision, numeric.scale);
+  }
+  const bool is_length = type.id == TypeId::kChar || type.id == TypeId::kVarchar;
+  return fmt::format("({})", type.modifier - (is_length ? kModifierOffset : 0));
+}
+
+bool IsPlainText(TypeId type) { return type == TypeId::kText || type == TypeId::kVarchar || type == TypeId::kChar; }
+
+// For the types that DecodeValue does not handle itself.
+[[gnu::noinline]] Value DecodeOtherValue(TypeId type, Format format, std::string_view bytes, const ValueContext& context) {
+  const bool is_text = format == Format::kText;
+  if (IsArray(type)) return is_text ? ParseArray(type, bytes, context) : DecodeBinaryArray(type, bytes, context);
+  if (IsObjectId(type)) return DecodeObjectId(type, format, bytes, context);
+  if (type == TypeId::kInterval) return EncodeInterval(is_text ? ParseInterval(bytes) : DecodeBinaryInterval(bytes));
+  if (type == TypeId::kTime) return is_text ? ParseTimeOfDay(bytes) : DecodeBinaryTimeOfDay(bytes);
+  if (type == TypeId::kInternalChar) return DecodeInternalChar(format, bytes);
+  if (type == TypeId::kJsonb && !is_text && !ConsumeCharacter(bytes, kJsonbBinaryVersion)) {
+    throw engine::Error(sql_state::kInvalidBinaryRepresentation, "unsupported jsonb version number");
+  }
+  ValidateText(bytes);
+  CheckValueSize(bytes.size());
+  if (IsJson(type)) return ParseJson(type, bytes);
+  if (type == TypeId::kName) return std::string(TruncateName(bytes));
+  return GetResolver(context).GetEnumType(type).ParseLabel(bytes);
+}
+
+[[gnu::noinline]] void AppendEncodedString(TypeId type, Format format, const Value& value, const ValueContext& context,
+                                           std::string& output) {
+  const bool is_text = format == Format::kText;
+  const auto& bytes = std::get<std::string>(value);
+  if (is_text && type == TypeId::kBytea) return AppendByteaText(bytes, output);
+  if (is_text && type == TypeId::kUuid) return AppendUuidText(bytes, output);
+  if (is_text && type == TypeId::kInterval) return AppendIntervalText(DecodeInterval(value), context.interval_style, output);
+  if (IsArray(type)) return (is_text ? AppendArrayText : AppendBinaryArray)(type, value, context, output);
+  if (!is_text && type == TypeId::kInternalChar) return output.push_back(GetInternalCharByte(bytes));
+  if (!is_text && type == TypeId::kJsonb) output.push_back(kJsonbBinaryVersion);
+  output += IsEnum(type) ? GetResolver(context).GetEnumType(type).GetLabel(bytes) : bytes;
+}
+
+[[gnu::noinline]] std::strong_ordering CompareKeyEncodings(TypeId type, const Value& left, const Value& right) {
+  std::string left_key;
+  std::string right_key;
+  AppendKeyColumn(type, left, left_key);
+  AppendKeyColumn(type, right, right_key);
+  return left_key <=> right_key;
+}
 
 template <typename Integer>
 int64_t DecodeBinaryInteger(TypeId type, std::string_view bytes) {
@@ -54,33 +119,40 @@ int64_t DecodeBinaryInteger(TypeId type, std::string_view bytes) {
 
 }  // namespace
 
-std::string FormatTypeName(Type type) {
-  std::string modifier;
-  if (type.modifier >= 0 && type.id == TypeId::kNumeric) {
-    const NumericModifier numeric = NumericModifier::Decode(type.modifier);
-    modifier = fmt::format("({},{})", numeric.precision, numeric.scale);
-  } else if (type.modifier >= 0) {
-    const bool is_length = type.id == TypeId::kChar || type.id == TypeId::kVarchar;
-    modifier = fmt::format("({})", type.modifier - (is_length ? kModifierOffset : 0));
+std::span<const TypeDescriptor> ListBuiltinTypes() { return kTypes; }
+
+bool HasOrdering(TypeId type) { return GetScalarType(type) != TypeId::kJson; }
+
+bool NeedsResolver(TypeId type) { return IsUserType(type) || IsObjectName(GetScalarType(type)); }
+
+std::string FormatTypeName(Type type, ObjectResolver* resolver) {
+  if (const TypeDescriptor* descriptor = FindDescriptor(type.id)) {
+    return fmt::format("{}{}{}", descriptor->display_name, FormatModifier(type), descriptor->display_suffix);
   }
-  const TypeDescriptor& descriptor = GetDescriptor(type.id);
-  return fmt::format("{}{}{}", descriptor.display_name, modifier, descriptor.display_suffix);
+  if (IsArray(type.id)) return FormatTypeName({GetElementType(type.id), type.modifier}, resolver) + "[]";
+  const auto oid = static_cast<Oid>(type.id);
+  const auto name = resolver == nullptr ? std::nullopt : resolver->FormatObjectName(TypeId::kRegtype, oid);
+  return name.value_or(fmt::format("enum with OID {}", oid));
 }
 
 std::optional<TypeId> FindTypeByName(std::string_view name) {
+  const bool is_array = ConsumeCharacter(name, '_');
   const auto* found = std::ranges::find(kTypes, name, &TypeDescriptor::catalog_name);
-  if (found == kTypes.end() || found->id == TypeId::kUnknown || IsFloat(found->id)) return std::nullopt;
-  return found->id;
+  if (found == kTypes.end() || found->id == TypeId::kUnknown) return std::nullopt;
+  return is_array ? FindArrayType(found->id) : found->id;
 }
 
 std::optional<TypeId> FindTypeByOid(uint32_t oid) {
-  const auto* found = std::ranges::find(kTypes, TypeId{oid}, &TypeDescriptor::id);
-  return found == kTypes.end() ? std::nullopt : std::optional(found->id);
+  const TypeId type{oid};
+  return FindDescriptor(type) != nullptr || IsArray(type) || IsEnum(type) ? std::optional(type) : std::nullopt;
 }
 
-int16_t GetTypeLength(TypeId type) { return GetDescriptor(type).length; }
+int16_t GetTypeLength(TypeId type) {
+  if (const TypeDescriptor* descriptor = FindDescriptor(type)) return descriptor->length;
+  return IsEnum(type) ? 4 : -1;
+}
 
-void DecodeValue(TypeId type, Format format, std::string_view bytes, const TimeZone& time_zone, Value& value) {
+void DecodeValue(TypeId type, Format format, std::string_view bytes, const ValueContext& context, Value& value) {
   const bool is_text = format == Format::kText;
   switch (type) {
     case TypeId::kInt8:
@@ -105,7 +177,7 @@ void DecodeValue(TypeId type, Format format, std::string_view bytes, const TimeZ
     case TypeId::kDate:
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:
-      value = is_text ? ParseDatetime(type, bytes, time_zone) : DecodeBinaryDatetime(type, bytes);
+      value = is_text ? ParseDatetime(type, bytes, context.time_zone) : DecodeBinaryDatetime(type, bytes);
       return;
     case TypeId::kUuid:
       if (is_text) return ParseUuid(bytes, ResetToString(value));
@@ -121,17 +193,19 @@ void DecodeValue(TypeId type, Format format, std::string_view bytes, const TimeZ
     case TypeId::kUnknown:
       ValidateText(bytes);
       break;
+    default:
+      value = DecodeOtherValue(type, format, bytes, context);
+      return;
   }
   CheckValueSize(bytes.size());
   ResetToString(value).append(bytes);
 }
 
-void AppendEncodedValue(TypeId type, Format format, const Value& value, const TimeZone& time_zone,
+void AppendEncodedValue(TypeId type, Format format, const Value& value, const ValueContext& context,
                         std::string& output) {
   const bool is_text = format == Format::kText;
   if (const auto* bytes = std::get_if<std::string>(&value)) {
-    if (is_text && type == TypeId::kBytea) return AppendByteaText(*bytes, output);
-    if (is_text && type == TypeId::kUuid) return AppendUuidText(*bytes, output);
+    if (!IsPlainText(type)) return AppendEncodedString(type, format, value, context, output);
     output += *bytes;
     return;
   }
@@ -148,8 +222,12 @@ void AppendEncodedValue(TypeId type, Format format, const Value& value, const Ti
     AppendIntegerText(integer, output);
   } else if (type == TypeId::kBoolean) {
     output.push_back(integer != 0 ? 't' : 'f');
+  } else if (type == TypeId::kTime) {
+    AppendTimeOfDay(integer, output);
+  } else if (IsObjectId(type)) {
+    AppendObjectIdText(type, static_cast<Oid>(integer), context, output);
   } else {
-    AppendDatetimeText(type, integer, time_zone, output);
+    AppendDatetimeText(type, integer, context.time_zone, output);
   }
 }
 
@@ -158,7 +236,8 @@ std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& 
   if (!std::holds_alternative<std::string>(left)) return CompareNumerics(left, right);
   const std::string_view left_text = std::get<std::string>(left);
   const std::string_view right_text = std::get<std::string>(right);
-  return type == TypeId::kChar ? TrimPadding(left_text) <=> TrimPadding(right_text) : left_text <=> right_text;
+  if (IsKeyEncodingLossless(type)) return left_text <=> right_text;
+  return type == TypeId::kChar ? TrimPadding(left_text) <=> TrimPadding(right_text) : CompareKeyEncodings(type, left, right);
 }
 
 void ApplyArithmetic(ArithmeticOperator arithmetic_operator, TypeId type, Value& left, const Value& right) {

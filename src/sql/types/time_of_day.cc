@@ -1,0 +1,47 @@
+#include "sql/types/time_of_day.h"
+
+#include <iterator>
+
+#include "engine/error.h"
+#include "sql/types/conversion.h"
+#include "sql/types/datetime.h"
+
+namespace hexad::sql {
+namespace {
+
+int64_t CheckTimeOfDay(int64_t microseconds) {
+  if (microseconds >= 0 && microseconds <= kMicrosecondsPerDay) return microseconds;
+  throw engine::Error(sql_state::kDatetimeFieldOverflow, "time out of range");
+}
+
+}  // namespace
+
+int64_t ParseTimeOfDay(std::string_view text) {
+  std::string_view rest = TrimSpaces(text);
+  ConsumeWhile(rest, IsDigit);
+  if (text.find(':') == std::string_view::npos) {
+    throw engine::Error(sql_state::kInvalidDatetimeFormat, "invalid input syntax for type time: {}", QuoteInput(text));
+  }
+  if (!rest.starts_with(':')) return WrapTimeOfDay(ParseDatetime(TypeId::kTimestamp, text, TimeZone()));
+  // A timestamp of this day is its time.
+  return CheckTimeOfDay(ParseDatetime(TypeId::kTimestamp, fmt::format("2000-01-01 {}", text), TimeZone()));
+}
+
+int64_t DecodeBinaryTimeOfDay(std::string_view bytes) {
+  CheckBinarySize(TypeId::kTime, bytes, sizeof(int64_t));
+  return CheckTimeOfDay(LoadBigEndian<int64_t>(bytes));
+}
+
+void AppendTimeOfDay(uint64_t microseconds, std::string& output) {
+  const uint64_t seconds = microseconds / kMicrosecondsPerSecond;
+  fmt::format_to(std::back_inserter(output), "{:02}:{:02}:{:02}.{:06}", seconds / 3600, seconds / 60 % 60, seconds % 60,
+                 microseconds % kMicrosecondsPerSecond);
+  output.resize(output.find_last_not_of('0') + 1);
+  if (output.back() == '.') output.pop_back();
+}
+
+int64_t WrapTimeOfDay(int64_t microseconds) {
+  return (microseconds % kMicrosecondsPerDay + kMicrosecondsPerDay) % kMicrosecondsPerDay;
+}
+
+}  // namespace hexad::sql
