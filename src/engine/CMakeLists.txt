@@ -1,5 +1,6 @@
 hexad_add_library(engine
   SOURCES
+    counter.cc
     engine.cc
     btree/committer.cc
     btree/node.cc
@@ -16,6 +17,7 @@ hexad_add_library(engine
     btree/tree_writer.cc
     bulk/entry_sorter.cc
     bulk/prewriter.cc
+    bulk/tree_builder.cc
     bulk/tree_loader.cc
     cache/atomic_write.cc
     cache/buffer_pool.cc
@@ -26,6 +28,7 @@ hexad_add_library(engine
     cache/page_allocator.cc
     cache/snapshot_manager.cc
     cache/undo_log.cc
+    locks/advisory_locks.cc
     locks/lock_reservation.cc
     locks/lock_wait.cc
     locks/row_locks.cc
@@ -42,6 +45,7 @@ hexad_add_library(engine
     transaction/session_speculative_reader.cc
     transaction/session_transaction.cc
     transaction/session_transaction_commit.cc
+    transaction/session_transaction_counters.cc
     transaction/session_transaction_locks.cc
     transaction/session_transaction_reads.cc
     transaction/transaction_cursor.cc

@@ -68,6 +68,33 @@ class ReadView {
   virtual ~ReadView() = default;
 };
 
+using DuplicateHandler = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
+
+// A counter's values ascend or descend by `increment`, between the two bounds.
+struct CounterRules {
+  int64_t increment = 1;
+  int64_t min_value = 0;
+  int64_t max_value = 0;
+  // After the last value comes the opposite bound.
+  bool cycles = false;
+};
+
+struct CounterState {
+  int64_t value = 0;
+  // False if `value` is still to be returned.
+  bool is_used = false;
+};
+
+// A lock that has only the meaning that applications give it.
+struct AdvisoryLock {
+  // Keys of different spaces never conflict.
+  uint8_t space = 0;
+  int64_t key = 0;
+  bool is_shared = false;
+  // It outlasts the transaction, and is not affected by rollbacks.
+  bool is_session_level = false;
+};
+
 class SpeculativeReader;
 
 // What must hold before a session's output so far may reach its client.
@@ -154,6 +181,8 @@ class Transaction {
   // has erased that entry, returns false and leaves `key` unlocked, even if a new entry has the key. Throws 40001 if
   // the erasure was a key change, or if the writer has lost track of erasures in `tree`. Not for a deferred statement.
   virtual bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
+  // The same, but it also returns false, without waiting, if another transaction has locked `key`.
+  virtual bool TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
   // LockAndGet as under kReadCommitted, at either level.
   virtual bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) = 0;
   // While true, the caller may release the two row locks that it took last as soon as it has examined the row. A
@@ -204,10 +233,12 @@ class Transaction {
   // No entry's key and value together exceed `max_entry_bytes`. If that is under about 4,000, the tree is freed without
   // reading its leaves. A wrong bound leaks the pages of the larger values.
   virtual void DropBoundedTree(TreeId tree, size_t max_entry_bytes) = 0;
-  // Fills a tree that this statement has created and not written, with the entries of `source`, in any order. Only
-  // their keys and values count towards the size limit, and only during the call. If two entries have the same key,
-  // returns the value of one, and the caller must roll the statement back.
-  virtual std::optional<std::string> LoadTree(TreeId tree, Cursor& source) = 0;
+  // Fills a tree that this transaction has created and not written, with any number of entries from `source`, in any
+  // order. Of entries with the same key, one is stored, and the others go to `handle_duplicate`. If that throws, the
+  // caller must roll the statement back. Both callbacks may begin statements and read.
+  virtual void LoadTree(TreeId tree, Cursor& source, DuplicateHandler handle_duplicate) = 0;
+  // True once the transaction's writes take half of their limit.
+  [[nodiscard]] virtual bool IsWriteSetHalfFull() const = 0;
 
   // Identifies the committed contents of kCatalogTree that this statement should use: the latest on the writer, the
   // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans by equality.
@@ -219,6 +250,24 @@ class Transaction {
 
   // Returns a number that no other call on this volume returns, increasing within a process: for keyless rows.
   virtual uint64_t GenerateUniqueId() = 0;
+
+  // A counter is the only content of its tree, and is changed at once, whatever becomes of the transaction. The caller
+  // keeps the tree from being dropped, and uses the same rules for as long as it exists.
+  //
+  // The first use of a new tree.
+  virtual void SetCounter(TreeId tree, CounterState state) = 0;
+  // Returns std::nullopt at the bound. Values are reserved in blocks, which the output barrier covers. So a failover
+  // skips values, and repeats none that a client has seen.
+  virtual std::optional<int64_t> AdvanceCounter(TreeId tree, const CounterRules& rules) = 0;
+  // On a replica, the end of the reserved block.
+  virtual CounterState ReadCounter(TreeId tree) = 0;
+
+  // Each acquisition counts, and waits as LockTree does unless `may_wait` is false. The session's later snapshots
+  // include all that earlier holders had committed or seen. These locks are local to the server.
+  virtual bool AcquireAdvisoryLock(const AdvisoryLock& lock, bool may_wait) = 0;
+  // For session-level locks. The first returns false if the session does not hold `lock`.
+  virtual bool ReleaseAdvisoryLock(const AdvisoryLock& lock) = 0;
+  virtual void ReleaseAdvisoryLocks() = 0;
 
   // Savepoints nest. Rolling back undoes later writes, releases later locks, and keeps the savepoint itself.
   virtual size_t CreateSavepoint() = 0;

@@ -315,11 +315,11 @@ void ClientChannel::SendRow(std::span<const sql::Value> row) {
   {
     const std::span<const sql::ResultColumn> columns = row_statement_->GetResultColumns();
     HEXAD_CHECK(row.size() == columns.size(), "{} values for {} columns", row.size(), columns.size());
-    const sql::TimeZone& time_zone = session_->GetTimeZone();
+    const sql::ValueContext context = session_->GetValueContext(/*is_speculative=*/false);
     MessageWriter writer(BackendMessage::kDataRow, GetHeldOutput());
     writer.AddInteger<uint16_t>(row.size());
     for (size_t i = 0; i < row.size(); ++i) {
-      writer.AddValue(columns[i].type.id, SelectFormat(row_formats_, i), row[i], time_zone);
+      writer.AddValue(columns[i].type.id, SelectFormat(row_formats_, i), row[i], context);
     }
   }
   ApplyBackpressure();

@@ -18,11 +18,11 @@ std::string SanitizeText(std::string_view text) {
 }  // namespace
 
 void MessageWriter::AddValue(sql::TypeId type, sql::Format format, const sql::Value& value,
-                             const sql::TimeZone& time_zone) {
+                             const sql::ValueContext& context) {
   AddInteger<int32_t>(-1);
   if (sql::IsNull(value)) return;
   const size_t value_offset = output_.size();
-  sql::AppendEncodedValue(type, format, value, time_zone, output_);
+  sql::AppendEncodedValue(type, format, value, context, output_);
   StoreLength(value_offset - sizeof(int32_t), output_.size() - value_offset);
 }
 

@@ -66,7 +66,7 @@ class MessageWriter {
   }
 
   // Adds a value or NULL, preceded by its length.
-  void AddValue(sql::TypeId type, sql::Format format, const sql::Value& value, const sql::TimeZone& time_zone);
+  void AddValue(sql::TypeId type, sql::Format format, const sql::Value& value, const sql::ValueContext& context);
 
  private:
   void StoreLength(size_t offset, size_t length) {

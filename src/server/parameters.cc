@@ -30,7 +30,7 @@ void CheckFormatCount(std::span<const sql::Format> formats, size_t item_count, s
   }
 }
 
-void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::TimeZone& time_zone,
+void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::ValueContext& context,
                    sql::Value& value) {
   constexpr uint32_t kNullLength = UINT32_MAX;
   const auto length = fields.ReadInteger<uint32_t>();
@@ -38,11 +38,11 @@ void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, co
     value = std::monostate();
     return;
   }
-  sql::DecodeValue(type, format, fields.ReadBytes(length), time_zone, value);
+  sql::DecodeValue(type, format, fields.ReadBytes(length), context, value);
 }
 
 void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
-                    const sql::TimeZone& time_zone, std::vector<sql::Format>& formats, std::span<sql::Value> values) {
+                    const sql::ValueContext& context, std::vector<sql::Format>& formats, std::span<sql::Value> values) {
   ReadFormats(fields, formats);
   const size_t parameter_count = fields.ReadInteger<uint16_t>();
   CheckFormatCount(formats, parameter_count, "parameters");
@@ -52,7 +52,7 @@ void ReadParameters(FieldReader& fields, std::string_view statement_name, std::s
                         parameter_count, statement_name, types.size());
   }
   for (size_t i = 0; i < parameter_count; ++i) {
-    ReadParameter(fields, types[i], SelectFormat(formats, i), time_zone, values[i]);
+    ReadParameter(fields, types[i], SelectFormat(formats, i), context, values[i]);
   }
 }
 

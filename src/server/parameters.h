@@ -20,11 +20,11 @@ void ReadFormats(FieldReader& fields, std::vector<sql::Format>& formats);
 void CheckFormatCount(std::span<const sql::Format> formats, size_t item_count, std::string_view item_name);
 
 // Reads one length-prefixed value or NULL.
-void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::TimeZone& time_zone,
+void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::ValueContext& context,
                    sql::Value& value);
 
 // Reads the parameter formats and values of a Bind message. `formats` is scratch space.
 void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
-                    const sql::TimeZone& time_zone, std::vector<sql::Format>& formats, std::span<sql::Value> values);
+                    const sql::ValueContext& context, std::vector<sql::Format>& formats, std::span<sql::Value> values);
 
 }  // namespace hexad::server

@@ -146,7 +146,7 @@ const sql::PreparedStatement* PipelinePrefetcher::DecodeBind(std::string_view pa
     if (statement == nullptr) return nullptr;
     const std::span<const sql::TypeId> types = statement->GetParameterTypes();
     parameters_.resize(types.size());
-    ReadParameters(fields, name, types, session_.GetTimeZone(), formats_, parameters_);
+    ReadParameters(fields, name, types, session_.GetValueContext(/*is_speculative=*/true), formats_, parameters_);
     return statement;
   } catch (const engine::Error&) {
     RecordProbe("server.prefetch_error");

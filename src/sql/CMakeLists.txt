@@ -3,15 +3,36 @@ find_library(PG_QUERY_LIBRARY pg_query REQUIRED)
 hexad_add_library(sql
   SOURCES
     access/access_path.cc
+    access/index_matching.cc
     access/row_requester.cc
     access/table_codec.cc
     access/table_scanner.cc
     access/table_writer.cc
     access/table_writer_requests.cc
     catalog/catalog.cc
+    catalog/catalog_entry.cc
+    catalog/names.cc
+    catalog/object_resolver.cc
     catalog/system_views.cc
     catalog/table.cc
+    catalog/type_names.cc
     copy_format.cc
+    ddl/alter_table.cc
+    ddl/concurrent_index_build.cc
+    ddl/constraints.cc
+    ddl/create_index.cc
+    ddl/create_table.cc
+    ddl/dependencies.cc
+    ddl/drop.cc
+    ddl/enum_types.cc
+    ddl/lock_table.cc
+    ddl/object_properties.cc
+    ddl/schema_change.cc
+    ddl/schemas.cc
+    ddl/sequences.cc
+    ddl/statements.cc
+    ddl/table_builds.cc
+    ddl/table_change.cc
     expression/binder.cc
     expression/binder_functions.cc
     expression/binder_operators.cc
@@ -31,18 +52,13 @@ hexad_add_library(sql
     session/session_statement.cc
     session/settings.cc
     session/transaction_block.cc
-    statements/alter_table.cc
     statements/copy.cc
     statements/copy_options.cc
-    statements/create_index.cc
-    statements/create_table.cc
     statements/delete.cc
-    statements/drop.cc
     statements/feature_check.cc
     statements/insert.cc
     statements/planner.cc
     statements/row_buffer.cc
-    statements/schema_change.cc
     statements/select.cc
     statements/select_sort_inputs.cc
     statements/select_stream.cc

@@ -335,7 +335,7 @@ void ReadRowColumn(TypeId type, std::string_view& row, Value& value) { ReadField
 void SkipRowColumn(TypeId type, std::string_view& row) { SkipField(GetRowEncoding(type), row); }
 
 // Flattened, so that the position in `row` stays in registers.
-[[gnu::flatten]] void ReadRowColumns(std::span<const StoredField> fields, std::string_view row,
+[[gnu::flatten]] std::string_view ReadRowColumns(std::span<const StoredField> fields, std::string_view row,
                                      std::span<Value> values) {
   for (const StoredField& field : fields) {
     if (field.is_needed) {
@@ -344,6 +344,7 @@ void SkipRowColumn(TypeId type, std::string_view& row) { SkipField(GetRowEncodin
       SkipField(field.encoding, row);
     }
   }
+  return row;
 }
 
 }  // namespace hexad::sql

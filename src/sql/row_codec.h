@@ -33,7 +33,7 @@ struct StoredField {
   bool is_needed;
   RowEncoding encoding = GetRowEncoding(type);
 };
-// Reads the first columns of `row`, and sets `values[field.column]` for each one that is needed.
-void ReadRowColumns(std::span<const StoredField> fields, std::string_view row, std::span<Value> values);
+// Reads the first columns of `row`, and sets `values[field.column]` for each one that is needed. Returns the rest.
+std::string_view ReadRowColumns(std::span<const StoredField> fields, std::string_view row, std::span<Value> values);
 
 }  // namespace hexad::sql

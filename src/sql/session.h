@@ -156,7 +156,8 @@ class Session {
   [[nodiscard]] virtual TransactionStatus GetTransactionStatus() const = 0;
   // Changes whenever the session commits a write.
   [[nodiscard]] virtual Lsn GetLastCommitLsn() const = 0;
-  [[nodiscard]] virtual const TimeZone& GetTimeZone() const = 0;
+  // For the parameters of the statement that was bound last, and for result rows. A speculative one reads no catalog.
+  [[nodiscard]] virtual ValueContext GetValueContext(bool is_speculative) const = 0;
   // Zero means none.
   [[nodiscard]] virtual Duration GetIdleInTransactionTimeout() const = 0;
   // See engine::Transaction. DiscardObservations does nothing while a transaction that has read or written is open.

@@ -23,6 +23,7 @@ class TreeLoader {
 
   // `key` follows all earlier ones. The views must stay valid until the next Flush has returned.
   void AddEntry(std::string_view key, std::string_view value);
+  [[nodiscard]] bool IsFlushed() const { return batch_.empty(); }
   // Commits the remaining entries.
   void Flush();
 

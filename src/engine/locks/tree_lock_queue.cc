@@ -132,4 +132,20 @@ TreeLockMode TreeLockQueue::GetAwaitedMode(const Request& request) const {
   return request.mode;
 }
 
+void WaitForGrant(WaitGraph& graph, std::mutex& mutex, TreeLockQueue& queue, TreeLockQueue::Request& request,
+                  const LockWaitLimits& limits, absl::FunctionRef<void()> complete_grant) {
+  const auto is_granted = [&] {
+    const std::scoped_lock lock(mutex);
+    return request.is_granted;
+  };
+  const auto list_blockers = [&](BlockerSearch& search) {
+    const std::scoped_lock lock(mutex);
+    if (request.is_granted) return;
+    if (search.goal == BlockerSearch::Goal::kGrantOrListOne && queue.TryGrantOutOfTurn(request)) return complete_grant();
+    queue.ListBlockers(request, search);
+  };
+  LockWaiter waiter(graph, request.owner, limits, list_blockers);
+  while (!is_granted()) waiter.Suspend();
+}
+
 }  // namespace hexad::engine

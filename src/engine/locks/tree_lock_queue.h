@@ -71,4 +71,9 @@ class TreeLockQueue {
   uint64_t next_position_ = 0;
 };
 
+// Suspends until `request`, which is in `queue`, is granted, and throws as LockWaiter does. `mutex` protects the queue,
+// and is not held. `complete_grant` runs under it if the request is granted out of turn.
+void WaitForGrant(WaitGraph& graph, std::mutex& mutex, TreeLockQueue& queue, TreeLockQueue::Request& request,
+                  const LockWaitLimits& limits, absl::FunctionRef<void()> complete_grant);
+
 }  // namespace hexad::engine

@@ -89,21 +89,8 @@ void TreeLocks::WaitForGrant(std::unique_lock<std::mutex>& queue_lock, LockOwner
   if (request.is_granted) return;
   queue_lock.unlock();
 
-  const auto is_granted = [&] {
-    const std::scoped_lock check_lock(mutex_);
-    return request.is_granted;
-  };
-  const auto list_blockers = [&](BlockerSearch& search) {
-    const std::scoped_lock blockers_lock(mutex_);
-    if (request.is_granted) return;
-    if (search.goal == BlockerSearch::Goal::kGrantOrListOne && queue.TryGrantOutOfTurn(request)) {
-      return CompleteGrant(lock.tree, request);
-    }
-    queue.ListBlockers(request, search);
-  };
   try {
-    LockWaiter waiter(graph_, owner, limits, list_blockers);
-    while (!is_granted()) waiter.Suspend();
+    engine::WaitForGrant(graph_, mutex_, queue, request, limits, [&] { CompleteGrant(lock.tree, request); });
   } catch (...) {
     queue_lock.lock();
     if (request.is_granted) {

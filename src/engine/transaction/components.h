@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "engine/btree/tree_directory.h"
+#include "engine/counter.h"
+#include "engine/locks/advisory_locks.h"
 #include "engine/locks/row_locks.h"
 #include "engine/locks/tree_locks.h"
 #include "engine/memory_quota.h"
@@ -35,10 +37,12 @@ struct Components {
   StampResetLog stamp_resets{snapshots, options.cache_bytes};
   TreeWriter writer{loops, pool, committer, maintenance, stamp_resets};
   TreeDirectory directory{snapshots, writer};
+  CounterTable counters;
 
   WaitGraph wait_graph{options.deadlock_timeout};
   RowLocks row_locks{environment, wait_graph, options.cache_bytes};
   TreeLocks tree_locks{wait_graph};
+  AdvisoryLocks advisory_locks{wait_graph};
   MemoryQuota write_set_quota{options.total_transaction_bytes, "total_transaction_memory"};
   MemoryQuota old_version_quota{options.cache_bytes / 4, "the memory for reading old page versions ahead"};
   MissHistory miss_history{pool};

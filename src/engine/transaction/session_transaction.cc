@@ -3,12 +3,15 @@
 
 #include <algorithm>
 
-#include "engine/bulk/entry_sorter.h"
+#include "engine/bulk/tree_builder.h"
 #include "engine/error.h"
 #include "runtime/fiber.h"
 
 namespace hexad::engine {
 namespace {
+
+// Of the entries that LoadTree sorts in memory, unless half of a transaction's limit is less.
+constexpr size_t kMaxSortBytes = size_t{256} << 20;
 
 void CheckValueSize(std::string_view value) {
   if (value.size() > kMaxValueBytes) {
@@ -35,6 +38,7 @@ SessionTransaction::SessionTransaction(Components& engine, SessionId session)
 
 SessionTransaction::~SessionTransaction() {
   Rollback();
+  ReleaseAdvisoryLocks();
   engine_.tree_locks.RemoveOwner(owner_);
 }
 
@@ -111,34 +115,15 @@ void SessionTransaction::DropBoundedTree(TreeId tree, size_t max_entry_bytes) {
   dropped_trees_.push_back(tree);
 }
 
-std::optional<std::string> SessionTransaction::LoadTree(TreeId tree, Cursor& source) {
-  const TreeLocation* const location = FindCreatedTree(tree);
-  HEXAD_CHECK(location != nullptr, "tree {} was not created by this transaction", tree);
-  EntrySorter<uint16_t> sorter;
-  MemoryCharge charge(engine_.write_set_quota);
-  size_t total_bytes = 0;
-  std::string_view key;
-  std::string_view value;
-  while (source.ReadNext(key, value)) {
+void SessionTransaction::LoadTree(TreeId tree, Cursor& source, DuplicateHandler handle_duplicate) {
+  HEXAD_CHECK(FindCreatedTree(tree) != nullptr, "tree {} was not created by this transaction", tree);
+  TreeBuilder builder(engine_, *this, reader_, context_, std::min(kMaxSortBytes, write_set_.GetMaxBytes() / 2), handle_duplicate);
+  for (std::string_view key, value; source.ReadNext(key, value);) {
     CheckKeyIsWritable(key);
     CheckValueSize(value);
-    total_bytes += decltype(sorter)::kEntryOverheadBytes + key.size() + value.size();
-    if (total_bytes > write_set_.GetMaxBytes()) {
-      throw Error(sql_state::kProgramLimitExceeded, "index is too large to build: its entries exceed {} bytes",
-                  write_set_.GetMaxBytes());
-    }
-    charge.SetBytes(total_bytes);
-    sorter.AddEntry(key, value);
+    builder.AddEntry(key, value);
   }
-  sorter.StartMerge();
-  TreeLoader loader(engine_, context_, *location);
-  for (std::optional<std::string_view> previous_key; sorter.ReadNext(key, value); previous_key = key) {
-    if (key == previous_key) return std::string(value);
-    CheckForInterrupt();
-    loader.AddEntry(key, value);
-  }
-  loader.Flush();
-  return std::nullopt;
+  builder.Finish(*FindCreatedTree(tree));
 }
 
 uint64_t SessionTransaction::GenerateUniqueId() {

@@ -50,6 +50,7 @@ class SessionTransaction final : public Transaction {
   bool LockAndGet(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
+  bool TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) override;
   void SetLocksProvisional(bool are_provisional) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
@@ -67,11 +68,20 @@ class SessionTransaction final : public Transaction {
   void ObserveExclusiveHolders(TreeId tree) override;
   TreeId CreateTree() override;
   void DropBoundedTree(TreeId tree, size_t max_entry_bytes) override;
-  std::optional<std::string> LoadTree(TreeId tree, Cursor& source) override;
+  void LoadTree(TreeId tree, Cursor& source, DuplicateHandler handle_duplicate) override;
+  [[nodiscard]] bool IsWriteSetHalfFull() const override { return write_set_.GetBytes() > write_set_.GetMaxBytes() / 2; }
   uint64_t GetCatalogVersion() override;
   std::unique_ptr<Cursor> ScanCatalog() override;
   bool GetCatalogEntry(std::string_view key, std::string& value) override;
   uint64_t GenerateUniqueId() override;
+
+  void SetCounter(TreeId tree, CounterState state) override;
+  std::optional<int64_t> AdvanceCounter(TreeId tree, const CounterRules& rules) override;
+  CounterState ReadCounter(TreeId tree) override;
+
+  bool AcquireAdvisoryLock(const AdvisoryLock& lock, bool may_wait) override;
+  bool ReleaseAdvisoryLock(const AdvisoryLock& lock) override;
+  void ReleaseAdvisoryLocks() override;
 
   size_t CreateSavepoint() override;
   void RollbackToSavepoint(size_t savepoint) override;
@@ -96,6 +106,7 @@ class SessionTransaction final : public Transaction {
     size_t exclusive_tree_count = 0;
     size_t created_tree_count = 0;
     size_t dropped_tree_count = 0;
+    size_t advisory_lock_count = 0;
   };
 
   [[nodiscard]] Savepoint GetPosition() const;
@@ -126,14 +137,22 @@ class SessionTransaction final : public Transaction {
   // Throws 42P01 if the tree does not exist.
   PageId GetLatestRoot(TreeId tree);
 
+  Counter& GetCounter(TreeId tree);
+  // Queues the tree's pages for freeing.
+  void DiscardTree(TreeId tree);
+
   [[nodiscard]] bool NeedsTreeLock(TreeLock lock) const;
   void CheckWritable() const;
   void CheckKeyIsWritable(std::string_view key) const;
   WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
   // Adds the row of a key that is about to be locked.
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
+  [[nodiscard]] bool NeedsRowLock(const WriteSet::Row& row) const;
   // Does nothing while locks are deferred.
   void LockRow(WriteSet::Row& row);
+  // Returns false instead of waiting.
+  bool TryLockRow(WriteSet::Row& row);
+  bool LockAndGetSameRow(TreeId tree, std::string_view key, bool may_wait, std::string& value);
   void AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits);
   // `required_isolation` is kRepeatableRead to check the row against the transaction's snapshot.
   bool LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value);
@@ -186,6 +205,9 @@ class SessionTransaction final : public Transaction {
   Lsn last_commit_lsn_;
   // The session has read as the writer since it last took an output barrier or committed.
   bool needs_leadership_ = false;
+  // Those that the session has used recently.
+  absl::flat_hash_map<TreeId, std::shared_ptr<Counter>> counters_;
+  SessionAdvisoryLocks advisory_locks_{engine_.advisory_locks, owner_};
 
   // For the transaction.
   bool is_writer_ = false;

@@ -51,7 +51,7 @@ Lsn SessionTransaction::Commit() {
     }
     created_trees_.clear();
     prewriter_.Clear(/*is_committed=*/true);
-    for (const TreeId tree : dropped_trees_) engine_.maintenance.AddDroppedTree(tree);
+    for (const TreeId tree : dropped_trees_) DiscardTree(tree);
   }
   if (commit_lsn != Lsn()) {
     last_commit_lsn_ = commit_lsn;
@@ -87,7 +87,7 @@ void SessionTransaction::EndTransaction() {
 
 SessionTransaction::Savepoint SessionTransaction::GetPosition() const {
   return {write_set_.GetPosition(), locked_rows_.size(),   owner_.shared_trees.size(),
-          exclusive_trees_.size(),  created_trees_.size(), dropped_trees_.size()};
+          exclusive_trees_.size(),  created_trees_.size(), dropped_trees_.size(), advisory_locks_.GetTransactionLockCount()};
 }
 
 Lsn SessionTransaction::CommitWrites() {
@@ -167,9 +167,17 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
   }
   while (owner_.shared_trees.size() > savepoint.shared_tree_count) engine_.tree_locks.ReleaseLastShared(owner_);
   for (; created_trees_.size() > savepoint.created_tree_count; created_trees_.pop_back()) {
-    engine_.maintenance.AddDroppedTree(created_trees_.back().tree);
+    DiscardTree(created_trees_.back().tree);
   }
   dropped_trees_.resize(savepoint.dropped_tree_count);
+  while (advisory_locks_.GetTransactionLockCount() > savepoint.advisory_lock_count) {
+    advisory_locks_.ReleaseLastTransactionLock(observed_lsn_);
+  }
+}
+
+void SessionTransaction::DiscardTree(TreeId tree) {
+  engine_.counters.RemoveCounter(tree);
+  engine_.maintenance.AddDroppedTree(tree);
 }
 
 }  // namespace hexad::engine

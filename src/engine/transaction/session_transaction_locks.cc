@@ -31,12 +31,24 @@ bool SessionTransaction::LockAndGetIfPresent(TreeId tree, std::string_view key, 
 }
 
 bool SessionTransaction::LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) {
+  return LockAndGetSameRow(tree, key, /*may_wait=*/true, value);
+}
+
+bool SessionTransaction::TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) {
+  return LockAndGetSameRow(tree, key, /*may_wait=*/false, value);
+}
+
+bool SessionTransaction::LockAndGetSameRow(TreeId tree, std::string_view key, bool may_wait, std::string& value) {
   const Savepoint position = GetPosition();
   WriteSet::Row& row = AddRowToLock(tree, key);
   const WriteSet::Write* const write = write_set_.FindWrite(row);
   if (write != write_set_.FindWrite(row, visible_write_count_)) return false;
   const auto row_index = static_cast<size_t>(&row - write_set_.GetRows().data());
   const bool was_owned = write != nullptr || (row.is_locked && row_index < view_row_count_);
+  if (!may_wait && !TryLockRow(row)) {
+    RollbackToPosition(position);
+    return false;
+  }
   const bool is_present = LockAndGetRow(row, isolation_, value);
   if (was_owned || isolation_ == Isolation::kRepeatableRead || !WasDeletedSinceSnapshot(row)) return is_present;
   RollbackToPosition(position);
@@ -172,6 +184,20 @@ void SessionTransaction::ObserveExclusiveHolders(TreeId tree) {
   RecordObservation(engine_.tree_locks.GetReleasedLsn(tree));
 }
 
+bool SessionTransaction::AcquireAdvisoryLock(const AdvisoryLock& lock, bool may_wait) {
+  const LockWaitLimits limits{context_.deadline, lock_timeout_};
+  const bool is_acquired = advisory_locks_.AcquireLock(lock, may_wait ? &limits : nullptr);
+  // This also needs leadership: the locks of a deposed writer exclude nobody.
+  RecordObservation(is_acquired ? engine_.advisory_locks.GetReleasedLsn(lock) : Lsn());
+  return is_acquired;
+}
+
+bool SessionTransaction::ReleaseAdvisoryLock(const AdvisoryLock& lock) {
+  return advisory_locks_.ReleaseSessionLock(lock, observed_lsn_);
+}
+
+void SessionTransaction::ReleaseAdvisoryLocks() { advisory_locks_.ReleaseSessionLocks(observed_lsn_); }
+
 bool SessionTransaction::NeedsTreeLock(TreeLock lock) const {
   return is_writer_ && !Covers(owner_.shared_trees, lock) && !Covers(exclusive_trees_, lock);
 }
@@ -187,11 +213,23 @@ WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view ke
   return row;
 }
 
+bool SessionTransaction::NeedsRowLock(const WriteSet::Row& row) const {
+  return !deferred_.IsDeferring() && !row.is_locked &&
+         !Covers(exclusive_trees_, {row.tree, TreeLockMode::kWriteExclusive}) && FindCreatedTree(row.tree) == nullptr;
+}
+
 void SessionTransaction::LockRow(WriteSet::Row& row) {
-  if (deferred_.IsDeferring() || row.is_locked) return;
-  if (Covers(exclusive_trees_, {row.tree, TreeLockMode::kWriteExclusive}) || FindCreatedTree(row.tree) != nullptr)
-    return;
-  AcquireRowLock(row, {context_.deadline, lock_timeout_});
+  if (NeedsRowLock(row)) AcquireRowLock(row, {context_.deadline, lock_timeout_});
+}
+
+bool SessionTransaction::TryLockRow(WriteSet::Row& row) {
+  if (!NeedsRowLock(row)) return true;
+  const std::optional<RowLocks::Acquisition> acquisition = engine_.row_locks.TryAcquireLock(owner_, row.hash);
+  if (acquisition == RowLocks::Acquisition::kAcquired) {
+    row.is_locked = true;
+    locked_rows_.push_back(&row - write_set_.GetRows().data());
+  }
+  return acquisition.has_value();
 }
 
 void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/access/index_matching.h"
+
 namespace hexad::sql {
 namespace {
 
@@ -13,9 +15,9 @@ struct Conjunct {
   enum class Kind { kOther, kEquality, kLowerBound, kUpperBound, kNotNull };
 
   const Expression* expression = nullptr;
-  // Unless it is kOther, the conjunct compares `column` with `values`, which are the same for all rows.
+  // Unless it is kOther, the conjunct compares `operand` with `values`, which are the same for all rows.
   Kind kind = Kind::kOther;
-  size_t column = 0;
+  const Expression* operand = nullptr;
   std::span<const Expression> values;
   bool is_inclusive = false;
 };
@@ -37,18 +39,17 @@ struct Candidate {
 };
 
 Conjunct AnalyzeComparison(const Expression& expression) {
-  const bool is_column_left = expression.operands[0].kind == kColumn;
-  const Expression& column = expression.operands[is_column_left ? 0 : 1];
-  const Expression& value = expression.operands[is_column_left ? 1 : 0];
+  const bool is_operand_left = !IsRowIndependent(expression.operands[0]);
+  const Expression& value = expression.operands[is_operand_left ? 1 : 0];
   const auto comparison = static_cast<Comparison>(expression.detail);
-  if (column.kind != kColumn || !IsRowIndependent(value) || comparison == Comparison::kNotEqual) return {&expression};
+  if (!IsRowIndependent(value) || comparison == Comparison::kNotEqual) return {&expression};
 
   const bool is_less = comparison == Comparison::kLess || comparison == Comparison::kLessOrEqual;
   return {.expression = &expression,
           .kind = comparison == Comparison::kEqual ? Conjunct::Kind::kEquality
-                  : is_less == is_column_left      ? Conjunct::Kind::kUpperBound
+                  : is_less == is_operand_left     ? Conjunct::Kind::kUpperBound
                                                    : Conjunct::Kind::kLowerBound,
-          .column = static_cast<size_t>(column.detail),
+          .operand = &expression.operands[is_operand_left ? 0 : 1],
           .values = {&value, 1},
           .is_inclusive = comparison == Comparison::kLessOrEqual || comparison == Comparison::kGreaterOrEqual};
 }
@@ -56,12 +57,12 @@ Conjunct AnalyzeComparison(const Expression& expression) {
 Conjunct AnalyzeConjunct(const Expression& expression) {
   const std::span<const Expression> operands = expression.operands;
   if (expression.kind == kComparison) return AnalyzeComparison(expression);
-  if (expression.kind == kIn && operands[0].kind == kColumn &&
+  if (expression.kind == kIn &&
       std::ranges::all_of(operands.subspan(1), IsRowIndependent)) {
-    return {&expression, Conjunct::Kind::kEquality, static_cast<size_t>(operands[0].detail), operands.subspan(1)};
+    return {&expression, Conjunct::Kind::kEquality, operands.data(), operands.subspan(1)};
   }
-  if (expression.kind == kNot && operands[0].kind == kIsNull && operands[0].operands[0].kind == kColumn) {
-    return {&expression, Conjunct::Kind::kNotNull, static_cast<size_t>(operands[0].operands[0].detail)};
+  if (expression.kind == kNot && operands[0].kind == kIsNull) {
+    return {&expression, Conjunct::Kind::kNotNull, operands[0].operands.data()};
   }
   return {&expression};
 }
@@ -72,58 +73,68 @@ void CollectConjuncts(const Expression& expression, std::vector<Conjunct>& conju
 }
 
 // Returns the match with the fewest values, or null.
-const Conjunct* FindConjunct(std::span<const Conjunct> conjuncts, Conjunct::Kind kind, size_t column) {
+const Conjunct* FindConjunct(std::span<const Conjunct> conjuncts, Conjunct::Kind kind, const Expression& key) {
   const Conjunct* best = nullptr;
   for (const Conjunct& conjunct : conjuncts) {
-    if (conjunct.kind != kind || conjunct.column != column) continue;
+    if (conjunct.kind != kind || !IsSameComputation(*conjunct.operand, key)) continue;
     if (best == nullptr || conjunct.values.size() < best->values.size()) best = &conjunct;
   }
   return best;
 }
 
-std::optional<bool> FindScanDirection(const Table& table, const Index& index, std::span<const Conjunct> conjuncts,
+// The index's columns and expressions, as a statement would spell them.
+std::vector<Expression> ListKeys(const Table& table, const Index& index, ExecutionContext& context) {
+  std::vector<Expression> keys;
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    FoldConstants(keys.emplace_back(table.MakeKeyExpression(index, position)), context);
+  }
+  return keys;
+}
+
+// `keys` give the order of an index's entries.
+std::optional<bool> FindScanDirection(const Table& table, std::vector<Expression> keys, std::span<const Conjunct> conjuncts,
                                       std::span<const SortKey> order) {
-  if (order.empty()) return false;
-  const auto is_fixed = [conjuncts](size_t column) {
-    const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, column);
+  const auto is_fixed = [conjuncts](const Expression& key) {
+    const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, key);
     return equality != nullptr && equality->values.size() == 1;
   };
-  // Entries with equal index columns are in the order of the primary key.
-  std::vector<size_t> columns = index.columns;
-  columns.insert(columns.end(), table.primary_key.columns.begin(), table.primary_key.columns.end());
-  std::erase_if(columns, is_fixed);
+  std::erase_if(keys, is_fixed);
 
   std::optional<bool> is_reverse;
-  auto next_column = columns.begin();
-  for (const SortKey& key : order) {
-    if (key.expression.kind != kColumn) return std::nullopt;
-    const size_t column = key.expression.detail;
-    if (is_fixed(column)) continue;
-    if (next_column == columns.end() || *next_column != column) return std::nullopt;
-    ++next_column;
-    if (is_reverse.value_or(key.is_descending) != key.is_descending) return std::nullopt;
-    if (key.are_nulls_first != key.is_descending && !table.columns[column].is_not_null) return std::nullopt;
-    is_reverse = key.is_descending;
+  auto next_key = keys.begin();
+  for (const auto& [expression, is_descending, are_nulls_first] : order) {
+    if (is_fixed(expression) && !CallsVolatileFunction(expression)) continue;
+    if (next_key == keys.end() || !IsSameComputation(expression, *next_key)) return std::nullopt;
+    const bool is_not_null = next_key->kind == kColumn && table.columns[next_key->detail].is_not_null;
+    ++next_key;
+    if (is_reverse.value_or(is_descending) != is_descending) return std::nullopt;
+    if (are_nulls_first != is_descending && !is_not_null) return std::nullopt;
+    is_reverse = is_descending;
   }
   return is_reverse.value_or(false);
 }
 
 Candidate MatchIndex(const Table& table, const Index& index, std::span<const Conjunct> conjuncts,
-                     std::span<const SortKey> order) {
-  Candidate candidate{.index = &index, .is_reverse = FindScanDirection(table, index, conjuncts, order)};
+                     std::span<const SortKey> order, ExecutionContext& context) {
+  Candidate candidate{.index = &index, .is_reverse = false};
+  std::vector<Expression> keys = ListKeys(table, index, context);
   bool has_list = false;
-  for (const size_t column : index.columns) {
-    const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, column);
+  for (const Expression& key : keys) {
+    const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, key);
     // A second list would multiply the number of ranges.
     if (equality == nullptr || (has_list && equality->values.size() > 1)) {
-      candidate.lower_bound = FindConjunct(conjuncts, Conjunct::Kind::kLowerBound, column);
-      candidate.upper_bound = FindConjunct(conjuncts, Conjunct::Kind::kUpperBound, column);
-      candidate.not_null = FindConjunct(conjuncts, Conjunct::Kind::kNotNull, column);
+      candidate.lower_bound = FindConjunct(conjuncts, Conjunct::Kind::kLowerBound, key);
+      candidate.upper_bound = FindConjunct(conjuncts, Conjunct::Kind::kUpperBound, key);
+      candidate.not_null = FindConjunct(conjuncts, Conjunct::Kind::kNotNull, key);
       break;
     }
     has_list |= equality->values.size() > 1;
     candidate.equalities.push_back(equality);
   }
+  if (order.empty()) return candidate;
+  // Entries with equal index columns are in the order of the primary key.
+  std::ranges::move(ListKeys(table, table.primary_key, context), std::back_inserter(keys));
+  candidate.is_reverse = FindScanDirection(table, std::move(keys), conjuncts, order);
   return candidate;
 }
 
@@ -135,7 +146,7 @@ auto ComputeScore(const Candidate& candidate, bool is_limited) {
   const bool has_lower_bound = candidate.lower_bound != nullptr;
   const bool has_upper_bound = candidate.upper_bound != nullptr;
   return std::tuple(is_point_lookup, candidate.equalities.size(), has_lower_bound && has_upper_bound, stops_early,
-                    has_lower_bound || has_upper_bound);
+                    has_lower_bound || has_upper_bound, candidate.index->predicate.has_value());
 }
 
 std::optional<RangeBound> MakeBound(const Conjunct* conjunct) {
@@ -146,14 +157,15 @@ std::optional<RangeBound> MakeBound(const Conjunct* conjunct) {
 }  // namespace
 
 AccessPath ChooseAccessPath(const Table& table, std::span<const Index> indexes, const std::optional<Expression>& filter,
-                            std::span<const SortKey> order, bool is_limited) {
+                            std::span<const SortKey> order, bool is_limited, ExecutionContext& context) {
   std::vector<Conjunct> conjuncts;
   if (filter) CollectConjuncts(*filter, conjuncts);
 
   // The primary key wins a tie, because an index needs a second lookup for each row.
-  Candidate best = MatchIndex(table, table.primary_key, conjuncts, order);
+  Candidate best = MatchIndex(table, table.primary_key, conjuncts, order, context);
   for (const Index& index : indexes) {
-    Candidate candidate = MatchIndex(table, index, conjuncts, order);
+    if (index.state != IndexState::kReady || !ImpliesPredicate(filter, table, index, context)) continue;
+    Candidate candidate = MatchIndex(table, index, conjuncts, order, context);
     if (ComputeScore(candidate, is_limited) > ComputeScore(best, is_limited)) best = std::move(candidate);
   }
 

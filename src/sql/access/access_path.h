@@ -43,6 +43,6 @@ struct AccessPath {
 // `is_limited` says that the statement may stop after a few rows, which makes `order` worth more.
 // The candidates are the primary key and `indexes`, which are part of `table.indexes`.
 AccessPath ChooseAccessPath(const Table& table, std::span<const Index> indexes, const std::optional<Expression>& filter,
-                            std::span<const SortKey> order, bool is_limited);
+                            std::span<const SortKey> order, bool is_limited, ExecutionContext& context);
 
 }  // namespace hexad::sql

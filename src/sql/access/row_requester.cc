@@ -40,7 +40,7 @@ void RowRequester::RequestIndexedRow(std::string_view index_key, std::string_vie
 
 void RowRequester::RequestRow(std::string_view key) {
   const engine::TreeId tree = plan_.table.primary_key.tree;
-  const Use use = plan_.locks_rows ? Use::kLock : Use::kRead;
+  const Use use = plan_.locks_rows && !plan_.skips_locked_rows ? Use::kLock : Use::kRead;
   if (!request_change_) return context_.speculative_reader.RequestKey(tree, key, use);
   if (context_.speculative_reader.PeekValue(tree, key, use, stored_value_)) RequestChange(key, stored_value_);
 }

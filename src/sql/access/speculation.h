@@ -32,6 +32,7 @@ inline Certainty PredictValue(const Expression& expression, std::span<const Valu
 }
 
 inline Certainty GetKeyCertainty(const Index& index, std::span<const Certainty> certainties) {
+  if (!index.IsPlain()) return certainties.empty() ? Certainty::kExact : std::ranges::min(certainties);
   Certainty certainty = index.columns.empty() ? Certainty::kUnknown : Certainty::kExact;
   for (const size_t column : index.columns) certainty = std::min(certainty, certainties[column]);
   return certainty;
@@ -47,12 +48,14 @@ inline size_t GetMaxRequestedRowCount(const ExecutionContext& context, size_t in
 template <typename Function>
 void Speculate(ExecutionContext& context, const Function& make_requests) {
   const size_t expression_bytes = context.expression_bytes;
+  const bool was_speculating = std::exchange(context.is_speculating, true);
   try {
     make_requests();
   } catch (const engine::Error&) {
     RecordProbe("sql.speculation_failed");
   }
   context.expression_bytes = expression_bytes;
+  context.is_speculating = was_speculating;
 }
 
 // For a statement that is executing, between rows. Suspends.

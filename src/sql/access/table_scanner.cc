@@ -33,7 +33,7 @@ bool CanEqualKeyColumn(TypeId type, const Value& value) {
 bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
   for (const Index* source : {&index, &table.primary_key}) {
     for (const size_t column : source->columns) {
-      if (IsKeyEncodingLossless(table.columns[column].type.id)) columns[column] = false;
+      if (column != Index::kExpression && IsKeyEncodingLossless(table.columns[column].type.id)) columns[column] = false;
     }
   }
   return std::ranges::none_of(columns, std::identity());
@@ -42,7 +42,7 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 }  // namespace
 
 ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
-    : table(table), filter(std::move(request.filter)), locks_rows(request.locks_rows) {
+    : table(table), filter(std::move(request.filter)), locks_rows(request.locks_rows), skips_locked_rows(request.skips_locked_rows) {
   FoldConstants(filter, context);
   if (filter) {
     PrioritizeSimpleConditions(*filter);
@@ -50,12 +50,12 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
   }
   has_volatile_filter = filter && CallsVolatileFunction(*filter);
   const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
-  path = ChooseAccessPath(table, indexes, filter, request.order, request.is_limited);
+  path = ChooseAccessPath(table, indexes, filter, request.order, request.is_limited, context);
   if (path.residual_filter) CollectColumns(*path.residual_filter, request.columns);
   if (path.index != &table.primary_key) {
     is_index_only = !request.locks_rows && IsCovering(table, *path.index, request.columns);
     const bool provides_order = path.is_ordered && !request.order.empty();
-    can_bypass_index = !is_index_only && !path.IsPointLookup() && !provides_order && !request.is_limited;
+    can_bypass_index = !is_index_only && !path.IsPointLookup() && !provides_order && !request.is_limited && !path.index->predicate;
   }
   if (filter && (request.locks_rows || can_bypass_index)) CollectColumns(*filter, request.columns);
   codec = RowCodec(table, request.columns);
@@ -212,7 +212,7 @@ void TableScanner::ComputePrefixes() {
 // Returns false if the bound is NULL, which no value satisfies.
 bool TableScanner::EncodeBound(const std::optional<RangeBound>& bound, bool is_upper, std::string& suffix) {
   const AccessPath& path = plan_.path;
-  const TypeId type = plan_.table.columns[path.index->columns[path.equalities.size()]].type.id;
+  const TypeId type = plan_.table.GetKeyType(*path.index, path.equalities.size()).id;
   suffix.clear();
   if (!bound) {
     // NULL sorts last, so this excludes it.
@@ -330,7 +330,7 @@ bool TableScanner::ReadLockedRow() {
   // With more keys it would act on a different state for each. REPEATABLE READ, and a portal that has a snapshot, must
   // see the row at that snapshot.
   if (prefix_count_ == 1 && IsByPrimaryKey() && plan_.path.IsPointLookup() &&
-      context_.isolation == engine::Isolation::kReadCommitted && !context_.has_restored_view) {
+      context_.isolation == engine::Isolation::kReadCommitted && !context_.has_restored_view && !plan_.skips_locked_rows) {
     if (next_prefix_ == prefix_count_) return false;
     LoadPrefixPagesIfDue();
     const ProvisionalLockScope provisional_locks(transaction);
@@ -345,7 +345,7 @@ bool TableScanner::ReadLockedRow() {
   }
 
   while (ReadRow()) {
-    if (!transaction.LockAndGetSameEntry(plan_.table.primary_key.tree, key_, locked_row_buffer_)) continue;
+    if (!LockCurrentKey()) continue;
     if (locked_row_buffer_ == stored_value_) return true;
     RecordProbe("sql.recheck_after_lock");
     plan_.codec.DecodeStoredValue(locked_row_buffer_, row_);
@@ -356,10 +356,16 @@ bool TableScanner::ReadLockedRow() {
 
 bool TableScanner::LockRow(std::string_view key) {
   key_ = key;
-  if (!context_.transaction.LockAndGetSameEntry(plan_.table.primary_key.tree, key, locked_row_buffer_)) return false;
+  if (!LockCurrentKey()) return false;
   stored_value_ = locked_row_buffer_;
   plan_.codec.DecodeRow(key_, stored_value_, row_);
   return true;
+}
+
+bool TableScanner::LockCurrentKey() {
+  const engine::TreeId tree = plan_.table.primary_key.tree;
+  return plan_.skips_locked_rows ? context_.transaction.TryLockAndGetSameEntry(tree, key_, locked_row_buffer_)
+                                 : context_.transaction.LockAndGetSameEntry(tree, key_, locked_row_buffer_);
 }
 
 bool TableScanner::RecheckLockedRow() {

@@ -24,6 +24,8 @@ struct ScanRequest {
   bool is_limited = false;
   // The caller uses ReadLockedRow or LockRow.
   bool locks_rows = false;
+  // SKIP LOCKED: those two pass over a row that another transaction has locked.
+  bool skips_locked_rows = false;
 };
 
 struct ScanPlan {
@@ -31,7 +33,7 @@ struct ScanPlan {
 
   // The first value that the path allows for the index's column at `position`, or null.
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const {
-    const bool is_known = path.index == &index && position < path.equalities.size();
+    const bool is_known = path.index == &index && position < path.equalities.size() && !skips_locked_rows;
     return is_known ? path.equalities[position].data() : nullptr;
   }
 
@@ -52,6 +54,7 @@ struct ScanPlan {
   // The index entries hold every needed column.
   bool is_index_only = false;
   bool locks_rows = false;
+  bool skips_locked_rows = false;
   bool has_volatile_filter = false;
   // Each execution may read the whole table instead, if the index's ranges turn out to be wide.
   bool can_bypass_index = false;
@@ -149,6 +152,8 @@ class TableScanner {
   RowRequester& GetRequester();
   void ReadIndexedRow(std::string_view index_key, std::string_view index_value);
   bool ReadViewRow();
+  // Locks `key_`, and reads its latest version into `locked_row_buffer_`. Returns false if it is gone or skipped.
+  bool LockCurrentKey();
   // Decodes `locked_row_buffer_`, and applies the filter.
   bool RecheckLockedRow();
 

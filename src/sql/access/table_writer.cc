@@ -1,9 +1,12 @@
 #include "sql/access/table_writer.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <ranges>
 
 #include "absl/container/inlined_vector.h"
+#include "sql/expression/deparse.h"
+#include "sql/expression/functions.h"
 
 namespace hexad::sql {
 namespace {
@@ -12,68 +15,76 @@ constexpr size_t kMaxDisplayedValueBytes = 64;
 // The limit of engine::Transaction::Prefetch.
 constexpr size_t kMaxAnnouncedKeyCount = 128;
 
-template <typename Columns>
-std::string FormatValues(const Table& table, const Columns& columns, std::span<const Value> row,
-                         const TimeZone& time_zone) {
-  std::string list;
-  std::string_view separator;
-  for (const size_t column : columns) {
-    std::string text = IsNull(row[column]) ? "null" : "";
-    if (text.empty()) AppendEncodedValue(table.columns[column].type.id, Format::kText, row[column], time_zone, text);
-    list.append(separator).append(TruncateText(text, kMaxDisplayedValueBytes));
-    if (text.size() > kMaxDisplayedValueBytes) list += "...";
-    separator = ", ";
-  }
-  return list;
+std::string FormatValue(TypeId type, const Value& value, const ValueContext& context) {
+  if (IsNull(value)) return "null";
+  std::string text;
+  AppendEncodedValue(type, Format::kText, value, context, text);
+  return fmt::format("{}{}", TruncateText(text, kMaxDisplayedValueBytes), text.size() > kMaxDisplayedValueBytes ? "..." : "");
 }
 
-void DescribeFailingRow(const Table& table, std::span<const Value> row, const TimeZone& time_zone, Error& error) {
-  error.schema_name = kUserSchema;
+void DescribeFailingRow(const Table& table, std::span<const Value> row, const ValueContext& context, Error& error) {
+  std::vector<std::string> values;
+  for (const Column& column : table.columns) values.push_back(FormatValue(column.type.id, row[values.size()], context));
+  error.schema_name = table.schema;
   error.table_name = table.name;
-  error.detail = fmt::format("Failing row contains ({}).",
-                             FormatValues(table, std::views::iota(size_t{0}, table.columns.size()), row, time_zone));
+  error.detail = fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
 }
 
 }  // namespace
 
-Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row,
-                          const TimeZone& time_zone) {
+Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row, ExecutionContext& context) {
+  std::vector<std::string> keys;
+  std::vector<std::string> values;
+  for (const Value& value : IndexEncoder(table, index, context).ComputeKeyValues(row)) {
+    const Expression key = table.MakeKeyExpression(index, keys.size());
+    keys.push_back(FormatExpression(key, table, context.GetValueContext()));
+    values.push_back(FormatValue(key.type.id, value, context.GetValueContext()));
+  }
   Error error(sql_state::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")", index.name);
-  error.detail = fmt::format("Key ({})=({}) already exists.", table.FormatColumnNames(index, ", "),
-                             FormatValues(table, index.columns, row, time_zone));
-  error.schema_name = kUserSchema;
+  error.detail = fmt::format("Key ({})=({}) already exists.", fmt::join(keys, ", "), fmt::join(values, ", "));
+  error.schema_name = table.schema;
   error.table_name = table.name;
   error.constraint_name = index.name;
   return error;
+}
+
+bool IsRepeatable(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kFunction && GetFunction(expression.detail).name != "nextval") {
+    return !CallsVolatileFunction(expression);
+  }
+  return std::ranges::all_of(expression.operands, IsRepeatable);
 }
 
 TableWriter::TableWriter(const Table& table, ExecutionContext& context, std::vector<Assignment> assignments)
     : table_(table),
       context_(context),
       codec_(table),
+      key_encoder_(table, table.primary_key, context),
       checks_(table.checks),
       assignments_(std::move(assignments)),
       assigned_values_(assignments_.size()) {
   std::ranges::sort(assignments_, {}, &Assignment::column);
   for (Assignment& assignment : assignments_) FoldConstants(assignment.value, context);
   can_change_key_ = CanChangeEntries(table.primary_key);
-  if (table.HasPrimaryKey()) announced_keys_.push_back({&table.primary_key});
-  for (const Index& index : table.indexes) {
-    if (index.is_unique) announced_keys_.push_back({&index});
-    if (CanChangeEntries(index)) changed_indexes_.push_back({&index});
+  if (table.HasPrimaryKey()) announced_keys_.push_back({&key_encoder_});
+  for (const Index& index : table.indexes) index_encoders_.emplace_back(table, index, context);
+  for (const IndexEncoder& encoder : index_encoders_) {
+    if (encoder.GetIndex().is_unique) announced_keys_.push_back({&encoder});
+    if (CanChangeEntries(encoder.GetIndex())) changed_indexes_.push_back({&encoder});
   }
 }
 
 bool TableWriter::CanChangeEntries(const Index& index) const {
-  return can_change_key_ || std::ranges::any_of(assignments_, [&index](const Assignment& assignment) {
-           return std::ranges::find(index.columns, assignment.column) != index.columns.end();
-         });
+  if (can_change_key_ || assignments_.empty()) return can_change_key_;
+  ColumnSet columns(table_.columns.size());
+  index.CollectColumns(columns);
+  return std::ranges::any_of(assignments_, [&columns](const Assignment& assignment) -> bool { return columns[assignment.column]; });
 }
 
 bool TableWriter::CanDeferLocks() const {
   return !can_change_key_ && std::ranges::none_of(assignments_, CallsVolatileFunction, &Assignment::value) &&
          std::ranges::none_of(checks_, CallsVolatileFunction, &Check::condition) &&
-         std::ranges::none_of(changed_indexes_, &Index::is_unique, &ChangedIndex::index);
+         std::ranges::none_of(changed_indexes_, [](const ChangedIndex& changed) { return changed.encoder->GetIndex().is_unique; });
 }
 
 void TableWriter::ValidateRow(std::span<const Value> row) {
@@ -84,7 +95,7 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
                   R"(null value in column "{}" of relation "{}" violates not-null constraint)", column.name,
                   table_.name);
       error.column_name = column.name;
-      DescribeFailingRow(table_, row, context_.GetTimeZone(), error);
+      DescribeFailingRow(table_, row, context_.GetValueContext(), error);
       throw std::move(error);
     }
     ++value;
@@ -94,15 +105,15 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
     Error error(sql_state::kCheckViolation, R"(new row for relation "{}" violates check constraint "{}")", table_.name,
                 check.name);
     error.constraint_name = check.name;
-    DescribeFailingRow(table_, row, context_.GetTimeZone(), error);
+    DescribeFailingRow(table_, row, context_.GetValueContext(), error);
     throw std::move(error);
   }
 }
 
 void TableWriter::AnnounceRow(std::span<const Value> row) {
-  for (auto& [index, keys] : announced_keys_) {
+  for (auto& [encoder, keys] : announced_keys_) {
     if (announced_row_count_ == keys.size()) keys.emplace_back();
-    EncodeIndexColumns(table_, *index, row, keys[announced_row_count_]);
+    encoder->EncodeKey(row, keys[announced_row_count_]);
   }
   ++announced_row_count_;
 }
@@ -118,15 +129,15 @@ void TableWriter::PrefetchKeys() {
   absl::InlinedVector<const AnnouncedKeys*, 4> scattered_keys;
   for (const AnnouncedKeys& announced : announced_keys_) {
     const std::span keys(announced.keys.data(), row_count);
-    transaction.PrefetchLocks(announced.index->tree, keys);
+    transaction.PrefetchLocks(announced.encoder->GetIndex().tree, keys);
     const auto [first_key, last_key] = std::ranges::minmax_element(keys);
-    if (!transaction.IsRangeInOneCachedLeaf(announced.index->tree, *first_key, *last_key)) {
+    if (!transaction.IsRangeInOneCachedLeaf(announced.encoder->GetIndex().tree, *first_key, *last_key)) {
       scattered_keys.push_back(&announced);
     }
   }
   for (size_t row_index = 0; row_index < row_count; ++row_index) {
     for (const AnnouncedKeys* announced : scattered_keys) {
-      transaction.PrefetchForUpdate(announced->index->tree, announced->keys[row_index]);
+      transaction.PrefetchForUpdate(announced->encoder->GetIndex().tree, announced->keys[row_index]);
     }
   }
 }
@@ -144,9 +155,9 @@ const Index* TableWriter::TryInsertRow(std::span<const Value> row) {
     EncodeGeneratedKey(context_.transaction.GenerateUniqueId(), key_);
     context_.transaction.PutNew(table_.primary_key.tree, key_, stored_value_);
   }
-  for (const Index& index : table_.indexes) {
-    entry_.Encode(table_, index, row, key_);
-    if (!TryInsertEntry(index)) return &index;
+  for (const IndexEncoder& encoder : index_encoders_) {
+    encoder.EncodeEntry(row, key_, entry_);
+    if (!TryInsertEntry(encoder.GetIndex())) return &encoder.GetIndex();
   }
   return nullptr;
 }
@@ -155,7 +166,7 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
   for (size_t index = 0; index < assignments_.size(); ++index) {
     assigned_values_[index] = EvaluateExpression(assignments_[index].value, row, context_);
   }
-  for (auto& [index, old_entry] : changed_indexes_) old_entry.Encode(table_, *index, row, key);
+  for (auto& [encoder, old_entry] : changed_indexes_) encoder->EncodeEntry(row, key, old_entry);
   for (size_t index = 0; index < assignments_.size(); ++index)
     row[assignments_[index].column] = assigned_values_[index];
   ValidateRow(row);
@@ -171,33 +182,40 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
       ThrowUniqueViolation(table_.primary_key, row);
     }
   }
-  for (const auto& [index, old_entry] : changed_indexes_) {
-    entry_.Encode(table_, *index, row, key_);
+  for (const auto& [encoder, old_entry] : changed_indexes_) {
+    encoder->EncodeEntry(row, key_, entry_);
     if (entry_ == old_entry) continue;
-    EraseEntry(*index, old_entry);
-    if (!TryInsertEntry(*index)) ThrowUniqueViolation(*index, row);
+    EraseEntry(encoder->GetIndex(), old_entry);
+    if (!TryInsertEntry(encoder->GetIndex())) ThrowUniqueViolation(encoder->GetIndex(), row);
   }
 }
 
 void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
   context_.transaction.Erase(table_.primary_key.tree, key);
-  for (const Index& index : table_.indexes) {
-    entry_.Encode(table_, index, row, key);
-    EraseEntry(index, entry_);
+  for (const IndexEncoder& encoder : index_encoders_) {
+    encoder.EncodeEntry(row, key, entry_);
+    EraseEntry(encoder.GetIndex(), entry_);
   }
 }
 
 void TableWriter::ThrowUniqueViolation(const Index& index, std::span<const Value> row) const {
-  throw MakeUniqueViolation(table_, index, row, context_.GetTimeZone());
+  throw MakeUniqueViolation(table_, index, row, context_);
 }
 
 bool TableWriter::TryInsertEntry(const Index& index) {
+  if (entry_.key.empty()) return true;
+  if (index.state == IndexState::kBuilding) [[unlikely]] {
+    LogIndexChange(context_.transaction, index, entry_, /*is_insertion=*/true);
+    return true;
+  }
   if (entry_.CanConflict()) return context_.transaction.Insert(index.tree, entry_.key, entry_.value);
   context_.transaction.Put(index.tree, entry_.key, entry_.value);
   return true;
 }
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
+  if (entry.key.empty()) return;
+  if (index.state == IndexState::kBuilding) return LogIndexChange(context_.transaction, index, entry, /*is_insertion=*/false);
   // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
   // The row has passed the check against the snapshot. Its entry would fail it if the index is newer.
   if (entry.CanConflict()) context_.transaction.LockAndGetLatest(index.tree, entry.key, discarded_value_);

@@ -17,6 +17,8 @@ class TableWriter {
  public:
   // UpdateRow applies `assignments`.
   TableWriter(const Table& table, ExecutionContext& context, std::vector<Assignment> assignments = {});
+  TableWriter(const TableWriter&) = delete;
+  TableWriter& operator=(const TableWriter&) = delete;
 
   // Checks the NOT NULL and CHECK constraints.
   void ValidateRow(std::span<const Value> row);
@@ -41,6 +43,10 @@ class TableWriter {
   void RequestUpdateReads(std::string_view key, std::span<Value> row);
   void RequestDeletionReads(std::string_view key, std::span<const Value> row);
 
+  // `index` is the table's primary_key or one of its indexes.
+  [[nodiscard]] const IndexEncoder& GetEncoder(const Index& index) const {
+    return &index == &table_.primary_key ? key_encoder_ : index_encoders_[&index - table_.indexes.data()];
+  }
   // The key of the row that was last inserted or updated.
   [[nodiscard]] const std::string& GetLastKey() const { return key_; }
   // Whether UpdateRow can move a row's entry in `index`.
@@ -55,12 +61,12 @@ class TableWriter {
 
  private:
   struct ChangedIndex {
-    const Index* index;
+    const IndexEncoder* encoder;
     IndexEntry old_entry;
   };
 
   struct AnnouncedKeys {
-    const Index* index;
+    const IndexEncoder* encoder;
     std::vector<std::string> keys;  // Those below `announced_row_count_` await PrefetchKeys.
   };
 
@@ -75,6 +81,9 @@ class TableWriter {
   const Table& table_;
   ExecutionContext& context_;
   RowCodec codec_;
+  IndexEncoder key_encoder_;
+  // One for each of the table's indexes.
+  std::vector<IndexEncoder> index_encoders_;
   std::vector<Check> checks_;
   std::vector<Assignment> assignments_;
   bool can_change_key_ = false;
@@ -93,6 +102,10 @@ class TableWriter {
 
 // The 23505 error for the values that `row` has in the index's columns.
 Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row,
-                          const TimeZone& time_zone);
+                          ExecutionContext& context);
+
+// Whether a statement that evaluates `expression` may run twice, as a deferred one can. It is not volatile, apart from
+// drawing values of sequences, which may have gaps.
+bool IsRepeatable(const Expression& expression);
 
 }  // namespace hexad::sql

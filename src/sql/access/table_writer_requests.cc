@@ -22,9 +22,9 @@ void TableWriter::RequestInsertionReads(std::span<const Value> row, std::span<co
   table_.HasPrimaryKey() ? static_cast<void>(EncodeIndexColumns(table_, table_.primary_key, row, key_))
                          : EncodeGeneratedKey(INT64_MAX, key_);
   RequestKey(context_.speculative_reader, table_.primary_key, key_, Use::kLock, key_certainty);
-  for (const Index& index : table_.indexes) {
-    entry_.Encode(table_, index, row, key_);
-    RequestNewEntry(index, certainties, key_certainty);
+  for (const IndexEncoder& encoder : index_encoders_) {
+    encoder.EncodeEntry(row, key_, entry_);
+    RequestNewEntry(encoder.GetIndex(), certainties, key_certainty);
   }
 }
 
@@ -34,7 +34,7 @@ void TableWriter::RequestUpdateReads(std::string_view key, std::span<Value> row)
     const auto& [column, expression] = assignments_[index];
     updated_certainties_[column] = PredictValue(expression, row, context_, assigned_values_[index]);
   }
-  for (auto& [index, old_entry] : changed_indexes_) old_entry.Encode(table_, *index, row, key);
+  for (auto& [encoder, old_entry] : changed_indexes_) encoder->EncodeEntry(row, key, old_entry);
   for (size_t index = 0; index < assignments_.size(); ++index) {
     row[assignments_[index].column] = assigned_values_[index];
   }
@@ -45,18 +45,18 @@ void TableWriter::RequestUpdateReads(std::string_view key, std::span<Value> row)
     EncodeIndexColumns(table_, table_.primary_key, row, key_);
     RequestKey(context_.speculative_reader, table_.primary_key, key_, Use::kLock, key_certainty);
   }
-  for (const auto& [index, old_entry] : changed_indexes_) {
-    entry_.Encode(table_, *index, row, key_);
+  for (const auto& [encoder, old_entry] : changed_indexes_) {
+    encoder->EncodeEntry(row, key_, entry_);
     if (entry_ == old_entry) continue;
-    RequestEntry(*index, old_entry, Certainty::kExact);
-    RequestNewEntry(*index, updated_certainties_, key_certainty);
+    RequestEntry(encoder->GetIndex(), old_entry, Certainty::kExact);
+    RequestNewEntry(encoder->GetIndex(), updated_certainties_, key_certainty);
   }
 }
 
 void TableWriter::RequestDeletionReads(std::string_view key, std::span<const Value> row) {
-  for (const Index& index : table_.indexes) {
-    entry_.Encode(table_, index, row, key);
-    RequestEntry(index, entry_, Certainty::kExact);
+  for (const IndexEncoder& encoder : index_encoders_) {
+    encoder.EncodeEntry(row, key, entry_);
+    RequestEntry(encoder.GetIndex(), entry_, Certainty::kExact);
   }
 }
 
@@ -68,6 +68,7 @@ void TableWriter::RequestNewEntry(const Index& index, std::span<const Certainty>
 }
 
 void TableWriter::RequestEntry(const Index& index, const IndexEntry& entry, Certainty certainty) {
+  if (entry.key.empty()) return;
   RequestKey(context_.speculative_reader, index, entry.key, entry.CanConflict() ? Use::kLock : Use::kWrite, certainty);
 }
 

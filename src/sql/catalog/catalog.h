@@ -1,8 +1,7 @@
-// The schema: decoded from the catalog tree one relation at a time, cached by its version, and changed transactionally.
+// The schema: decoded from the catalog tree one entry at a time, cached by its version, and changed transactionally.
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -12,40 +11,26 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "engine/transaction.h"
-#include "sql/catalog/table.h"
+#include "sql/catalog/catalog_entry.h"
 
 namespace hexad::sql {
 
-// The only schema that holds tables.
-inline constexpr std::string_view kUserSchema = "public";
-
-// One version of the schema, or the part of it that gives one name its meaning. Immutable.
-struct Catalog {
-  using TableMap = std::map<std::string, Table, std::less<>>;
-
-  TableMap tables;
-  // The table of each index, by the index's name. Null if that table is not in this part.
-  std::map<std::string, const Table*, std::less<>> index_tables;
-  // For a part: the stored entry of its name, if any.
-  std::string stored_entry;
-
-  [[nodiscard]] const Table* FindTable(std::string_view name) const;
-  [[nodiscard]] const Table* FindTableOfIndex(std::string_view index_name) const;
-  [[nodiscard]] bool HasRelation(std::string_view name) const;
-  // For two parts of the same name. True if only other relations have changed between them.
-  [[nodiscard]] bool IsEquivalentTo(const Catalog& other) const {
-    return this == &other || stored_entry == other.stored_entry;
-  }
-};
-
-// By the name of a relation. The whole schema has the empty name.
+// By key. The whole schema has the empty key.
 using CatalogMap = absl::flat_hash_map<std::string, std::shared_ptr<const Catalog>>;
+
+// What the names in a plan depend on, besides the parts that hold its tables. Zero means no dependency.
+struct CatalogStamp {
+  // The schemas of the search path.
+  uint64_t path_version = 0;
+  // Everything: the plan names a type or a sequence, or a table that a new one could hide.
+  uint64_t generation = 0;
+};
 
 // What sessions have loaded of the newest committed version. Thread-safe.
 class CatalogCache {
  public:
-  std::shared_ptr<const Catalog> FindCatalog(uint64_t version, std::string_view name);
-  void StoreCatalog(uint64_t version, std::string_view name, const std::shared_ptr<const Catalog>& catalog);
+  std::shared_ptr<const Catalog> FindCatalog(uint64_t version, std::string_view key);
+  void StoreCatalog(uint64_t version, std::string_view key, const std::shared_ptr<const Catalog>& catalog);
 
  private:
   std::mutex mutex_;
@@ -57,17 +42,48 @@ class CatalogCache {
 // it.
 class SessionCatalog {
  public:
-  SessionCatalog(CatalogCache& cache, engine::Transaction& transaction) : cache_(cache), transaction_(transaction) {}
+  SessionCatalog(CatalogCache& cache, engine::Transaction& transaction, const Settings& settings, const std::string& user)
+      : cache_(cache), transaction_(transaction), settings_(settings), user_(user) {}
 
-  // The part of the current statement's catalog that holds the relation `name`, if that exists. A repeated call returns
-  // the same object and touches nothing shared, unless the schema has changed. The reference lasts until the next call.
-  const std::shared_ptr<const Catalog>& GetPart(std::string_view name) {
+  // The part of the current statement's catalog that `key` holds, which may be empty. A repeated call returns the same
+  // object and touches nothing shared, unless the schema has changed. The references and pointers that this class
+  // returns last until its next call.
+  const std::shared_ptr<const Catalog>& GetPart(std::string_view key) {
     UpdateVersion();
-    const auto part = parts_.find(absl::string_view(name.data(), name.size()));
-    return part != parts_.end() ? part->second : AddPart(name);
+    const auto part = parts_.find(absl::string_view(key.data(), key.size()));
+    return part != parts_.end() ? part->second : AddPart(key);
   }
-  // Takes time and memory in proportion to the number of tables.
+  // Takes time and memory in proportion to the number of objects.
   std::shared_ptr<const Catalog> GetWhole();
+
+  // The schemas of search_path that exist, without the system schemas.
+  const std::vector<std::string>& GetSearchPath();
+  // The part of the first relation that `name` can mean. If there is none, the empty part in which it would be created.
+  const std::shared_ptr<const Catalog>& ResolveRelation(QualifiedName name);
+  // Zero if there is no such user-defined type.
+  Oid ResolveType(QualifiedName name);
+  // These return null if there is no such object.
+  const Schema* FindSchema(std::string_view name);
+  const Sequence* FindSequence(Oid oid);
+  const EnumType* FindEnumType(Oid oid);
+  // Finds only what the session has used since the schema last changed. Never suspends.
+  [[nodiscard]] const EnumType* FindCachedEnumType(Oid oid) const;
+
+  // What the lookups since the last call depend on.
+  CatalogStamp TakeStamp() { return std::exchange(stamp_, {}); }
+  // For a lookup whose result any schema change can alter.
+  void RecordDependencyOnAllObjects();
+  bool IsCurrent(const CatalogStamp& stamp) {
+    if (stamp.path_version == 0 && stamp.generation == 0) return true;
+    UpdateSearchPath();
+    return (stamp.path_version == 0 || stamp.path_version == path_version_) &&
+           (stamp.generation == 0 || stamp.generation == generation_);
+  }
+  // Changes whenever the session's view of the schema may have.
+  uint64_t GetGeneration() {
+    UpdateVersion();
+    return generation_;
+  }
 
   // These two are for REPEATABLE READ, under which a tree that is newer than the snapshot would appear empty.
   // Returns how many of `table.indexes`, from the first, agree with the snapshot's rows. Throws 40001 if the rows have
@@ -76,11 +92,12 @@ class SessionCatalog {
   // Throws 40001 unless all of them do.
   void CheckSnapshotCoversTable(const Table& table);
 
-  // Locks a new relation's name, waiting for a concurrent creator. Returns false if the name is taken.
-  bool ReserveName(std::string_view name);
-  void ReleaseName(std::string_view name);
-  // The caller has reserved the table's name, or holds its exclusive lock.
-  void StoreTable(const Table& table);
+  // Locks a new key, waiting for a concurrent creator, and stores `entry`. Returns false if the key is taken.
+  bool InsertEntry(std::string_view key, std::string_view entry);
+  // The caller has inserted `key`, or holds an exclusive lock of its object.
+  void PutEntry(std::string_view key, std::string_view entry);
+  void EraseEntry(std::string_view key);
+  void StoreTable(const Table& table) { PutEntry(table.key, EncodeEntry(table)); }
 
   void OnSavepointRollback();
   void OnTransactionEnd();
@@ -92,17 +109,35 @@ class SessionCatalog {
       DiscardParts();
     }
   }
+  void UpdateSearchPath() {
+    UpdateVersion();
+    if (path_generation_ != generation_ || path_setting_ != settings_.GetValues().search_path) [[unlikely]] {
+      LoadSearchPath();
+    }
+  }
+  void LoadSearchPath();
   void DiscardParts();
-  const std::shared_ptr<const Catalog>& AddPart(std::string_view name);
-  std::shared_ptr<const Catalog> LoadCatalog(std::string_view name,
+  const Catalog& GetObjectPart(Oid oid);
+  const std::shared_ptr<const Catalog>& AddPart(std::string_view key);
+  std::shared_ptr<const Catalog> LoadCatalog(std::string_view key,
                                              absl::FunctionRef<std::shared_ptr<const Catalog>()> read_catalog);
   void OnChange();
 
   CatalogCache& cache_;
   engine::Transaction& transaction_;
+  const Settings& settings_;
+  const std::string& user_;
   uint64_t version_ = 0;
+  uint64_t generation_ = 1;
   // What the session has used of that version, with its own changes.
   CatalogMap parts_;
+  absl::flat_hash_map<Oid, std::shared_ptr<const Catalog>> object_parts_;
+  // `search_path_` was derived from these two. `path_version_` counts its changes.
+  std::shared_ptr<const std::vector<std::string>> path_setting_;
+  uint64_t path_generation_ = 0;
+  std::vector<std::string> search_path_;
+  uint64_t path_version_ = 1;
+  CatalogStamp stamp_;
   bool has_own_changes_ = false;
   // The tables of that version, by their row trees, whose indexes this transaction has all found in its snapshot.
   std::vector<engine::TreeId> checked_tables_;

@@ -1,18 +1,19 @@
 #include "sql/catalog/table.h"
 
 #include <algorithm>
+#include <boost/crc.hpp>
 
-#include "protocol/format_version.h"
 #include "sql/catalog.pb.h"
+#include "sql/catalog/names.h"
 #include "sql/expression/functions.h"
-#include "sql/parser/identifier.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
 
 namespace hexad::sql {
 namespace {
 
-// Covers the catalog entries and the encoding of rows and keys.
+// A prime, because unique ids are reserved in blocks of a power of two. It keeps OIDs positive as 32-bit integers.
+constexpr uint32_t kOidCount = 536'870'909;
 
 using StoredExpression = google::protobuf::RepeatedPtrField<stored::ExpressionNode>;
 
@@ -57,20 +58,93 @@ Expression DecodeExpression(const StoredExpression& nodes) {
   return DecodeSubtree(nodes, node_index);
 }
 
+std::optional<Expression> DecodeOptionalExpression(const StoredExpression& nodes) {
+  return nodes.empty() ? std::nullopt : std::optional(DecodeExpression(nodes));
+}
+
+void EncodeColumn(const Column& column, stored::Column& message) {
+  message.set_name(column.name);
+  message.set_type(static_cast<uint32_t>(column.type.id));
+  message.set_type_modifier(column.type.modifier);
+  message.set_is_not_null(column.is_not_null);
+  if (column.default_value) EncodeExpression(*column.default_value, *message.mutable_default_value());
+  message.set_id(column.id);
+  if (!IsNull(column.missing_value)) AppendRowColumn(column.type.id, column.missing_value, *message.mutable_missing_value());
+  message.set_identity(static_cast<uint32_t>(column.identity));
+  message.mutable_owned_sequences()->Assign(column.owned_sequences.begin(), column.owned_sequences.end());
+  message.set_comment(column.comment);
+}
+
+Column DecodeColumn(const stored::Column& message) {
+  Column column{.name = message.name(),
+                .type = {static_cast<TypeId>(message.type()), message.type_modifier()},
+                .is_not_null = message.is_not_null(),
+                .default_value = DecodeOptionalExpression(message.default_value()),
+                .id = message.id(),
+                .identity = static_cast<Identity>(message.identity()),
+                .owned_sequences = {message.owned_sequences().begin(), message.owned_sequences().end()},
+                .comment = message.comment()};
+  if (std::string_view bytes = message.missing_value(); !bytes.empty()) ReadRowColumn(column.type.id, bytes, column.missing_value);
+  return column;
+}
+
 void EncodeIndex(const Index& index, stored::Index& message) {
   message.set_name(index.name);
   message.set_tree(index.tree);
   for (const size_t column : index.columns) message.add_columns(column);
   message.set_is_unique(index.is_unique);
   message.set_is_constraint(index.is_constraint);
+  message.set_oid(index.oid);
+  for (const Expression& expression : index.expressions) EncodeExpression(expression, *message.add_expressions()->mutable_nodes());
+  if (index.predicate) EncodeExpression(*index.predicate, *message.mutable_predicate());
+  for (const size_t column : index.included_columns) message.add_included_columns(column);
+  for (const KeyOptions& options : index.options) {
+    stored::KeyOptions& stored_options = *message.add_options();
+    stored_options.set_is_descending(options.is_descending);
+    stored_options.set_are_nulls_first(options.are_nulls_first);
+    stored_options.set_operator_class(options.operator_class);
+  }
+  message.set_are_nulls_equal(index.are_nulls_equal);
+  message.set_state(static_cast<uint32_t>(index.state));
+  message.mutable_auxiliary_trees()->Assign(index.auxiliary_trees.begin(), index.auxiliary_trees.end());
+  message.set_comment(index.comment);
+  message.set_constraint_comment(index.constraint_comment);
 }
 
 Index DecodeIndex(const stored::Index& message) {
-  return {.name = message.name(),
-          .tree = message.tree(),
-          .columns = {message.columns().begin(), message.columns().end()},
-          .is_unique = message.is_unique(),
-          .is_constraint = message.is_constraint()};
+  Index index{.name = message.name(),
+              .tree = message.tree(),
+              .columns = {message.columns().begin(), message.columns().end()},
+              .is_unique = message.is_unique(),
+              .is_constraint = message.is_constraint(),
+              .oid = message.oid(),
+              .predicate = DecodeOptionalExpression(message.predicate()),
+              .included_columns = {message.included_columns().begin(), message.included_columns().end()},
+              .are_nulls_equal = message.are_nulls_equal(),
+              .state = static_cast<IndexState>(message.state()),
+              .auxiliary_trees = {message.auxiliary_trees().begin(), message.auxiliary_trees().end()},
+              .comment = message.comment(),
+              .constraint_comment = message.constraint_comment()};
+  for (const stored::Expression& expression : message.expressions()) index.expressions.push_back(DecodeExpression(expression.nodes()));
+  for (const stored::KeyOptions& options : message.options()) {
+    index.options.push_back({options.is_descending(), options.are_nulls_first(), options.operator_class()});
+  }
+  return index;
+}
+
+// For a table of format version 1 or 2. A tree id is a unique id, so no later object gets these OIDs.
+void DeriveIds(Table& table) {
+  table.oid = MakeOid(table.primary_key.tree);
+  table.primary_key.oid = table.oid + 1;
+  for (Column& column : table.columns) column.id = ++table.last_column_id;
+  table.last_required_column_id = table.last_column_id;
+  for (Index& index : table.indexes) index.oid = MakeOid(index.tree);
+  for (Check& check : table.checks) {
+    const std::string identity = fmt::format("{} {}", table.oid, check.name);
+    boost::crc_32_type hash;
+    hash.process_bytes(identity.data(), identity.size());
+    check.oid = kFirstUserOid + 2 * kOidCount + hash.checksum() % kOidCount;
+  }
 }
 
 }  // namespace
@@ -94,67 +168,81 @@ std::vector<const Index*> Table::ListIndexes() const {
   return all_indexes;
 }
 
-std::string Table::FormatColumnNames(const Index& index, std::string_view separator) const {
-  std::string names;
-  for (const size_t column : index.columns) {
-    if (!names.empty()) names += separator;
-    names += QuoteIdentifier(columns[column].name);
-  }
-  return names;
+Index* Table::FindIndex(std::string_view index_name) {
+  if (HasPrimaryKey() && primary_key.name == index_name) return &primary_key;
+  const auto index = std::ranges::find(indexes, index_name, &Index::name);
+  return index == indexes.end() ? nullptr : &*index;
 }
 
-std::string EncodeTableEntry(const Table& table) {
-  stored::Relation relation;
-  relation.set_format_version(kFormatVersion);
-  stored::Table& message = *relation.mutable_table();
-  for (const Column& column : table.columns) {
-    stored::Column& stored_column = *message.add_columns();
-    stored_column.set_name(column.name);
-    stored_column.set_type(static_cast<uint32_t>(column.type.id));
-    stored_column.set_type_modifier(column.type.modifier);
-    stored_column.set_is_not_null(column.is_not_null);
-    if (column.default_value) EncodeExpression(*column.default_value, *stored_column.mutable_default_value());
+Expression Table::MakeKeyExpression(const Index& index, size_t position) const {
+  const size_t column = index.columns[position];
+  if (column == Index::kExpression) return index.GetExpression(position);
+  return MakeExpression(ExpressionKind::kColumn, columns[column].type, column);
+}
+
+void Table::VisitExpressions(absl::FunctionRef<void(Expression&)> visit) {
+  for (Column& column : columns) {
+    if (column.default_value) visit(*column.default_value);
   }
+  for (Check& check : checks) visit(check.condition);
+  for (Index& index : indexes) {
+    std::ranges::for_each(index.expressions, visit);
+    if (index.predicate) visit(*index.predicate);
+  }
+}
+
+const Expression& Index::GetExpression(size_t position) const {
+  return expressions[std::ranges::count(std::span(columns).first(position), kExpression)];
+}
+
+void Index::CollectColumns(ColumnSet& column_set) const {
+  for (const size_t column : columns) {
+    if (column != kExpression) column_set[column] = true;
+  }
+  for (const Expression& expression : expressions) sql::CollectColumns(expression, column_set);
+  if (predicate) sql::CollectColumns(*predicate, column_set);
+}
+
+Oid MakeOid(uint64_t unique_id) { return kFirstUserOid + 2 * static_cast<Oid>(unique_id % kOidCount); }
+
+void EncodeTable(const Table& table, stored::Table& message) {
+  for (const Column& column : table.columns) EncodeColumn(column, *message.add_columns());
+  for (const auto& [id, type] : table.dropped_columns) EncodeColumn({.type = type, .id = id}, *message.add_dropped_columns());
   EncodeIndex(table.primary_key, *message.mutable_primary_key());
   for (const Index& index : table.indexes) EncodeIndex(index, *message.add_indexes());
   for (const Check& check : table.checks) {
     stored::Check& stored_check = *message.add_checks();
     stored_check.set_name(check.name);
     EncodeExpression(check.condition, *stored_check.mutable_condition());
+    stored_check.set_oid(check.oid);
+    stored_check.set_is_unvalidated(!check.is_validated);
+    stored_check.set_comment(check.comment);
   }
-  return relation.SerializeAsString();
+  message.set_oid(table.oid);
+  message.set_last_column_id(table.last_column_id);
+  message.set_last_required_column_id(table.last_required_column_id);
+  message.set_owner(table.owner);
+  message.set_comment(table.comment);
 }
 
-std::string EncodeIndexEntry() {
-  stored::Relation relation;
-  relation.set_format_version(kFormatVersion);
-  return relation.SerializeAsString();
-}
-
-std::optional<Table> DecodeCatalogEntry(std::string_view name, std::string_view entry) {
-  stored::Relation relation;
-  if (!relation.ParseFromArray(entry.data(), static_cast<int>(entry.size()))) {
-    throw Error(sql_state::kDataCorrupted, R"(catalog entry of relation "{}" is malformed)", name);
-  }
-  if (!IsReadableFormatVersion(relation.format_version())) {
-    throw Error(sql_state::kFeatureNotSupported,
-                R"(relation "{}" has format version {}, but this server reads at most {})", name,
-                relation.format_version(), kFormatVersion);
-  }
-  if (!relation.has_table()) return std::nullopt;
-
-  const stored::Table& message = relation.table();
-  Table table{.name = std::string(name), .primary_key = DecodeIndex(message.primary_key())};
-  for (const stored::Column& column : message.columns()) {
-    table.columns.push_back({.name = column.name(),
-                             .type = {static_cast<TypeId>(column.type()), column.type_modifier()},
-                             .is_not_null = column.is_not_null()});
-    if (!column.default_value().empty()) table.columns.back().default_value = DecodeExpression(column.default_value());
-  }
+Table DecodeTable(std::string_view key, const stored::Table& message) {
+  const QualifiedName name = SplitRelationKey(key);
+  Table table{.name = std::string(name.name),
+              .primary_key = DecodeIndex(message.primary_key()),
+              .oid = message.oid(),
+              .schema = std::string(name.schema),
+              .key = std::string(key),
+              .owner = message.owner(),
+              .comment = message.comment(),
+              .last_column_id = message.last_column_id(),
+              .last_required_column_id = message.last_required_column_id()};
+  for (const stored::Column& column : message.columns()) table.columns.push_back(DecodeColumn(column));
+  for (const stored::Column& column : message.dropped_columns()) table.dropped_columns.push_back({column.id(), DecodeColumn(column).type});
   for (const stored::Index& index : message.indexes()) table.indexes.push_back(DecodeIndex(index));
   for (const stored::Check& check : message.checks()) {
-    table.checks.push_back({check.name(), DecodeExpression(check.condition())});
+    table.checks.push_back({check.name(), DecodeExpression(check.condition()), check.oid(), !check.is_unvalidated(), check.comment()});
   }
+  if (table.oid == 0) DeriveIds(table);
   return table;
 }
 

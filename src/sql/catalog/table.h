@@ -2,39 +2,107 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "engine/transaction.h"
 #include "sql/expression/expression.h"
 
 namespace hexad::sql {
 
+namespace stored {
+class Table;
+}  // namespace stored
+
+// The enumerators of these two types are stored.
+enum class Identity : uint8_t { kNone, kByDefault, kAlways };
+enum class IndexState : uint8_t {
+  kReady,
+  // CREATE INDEX CONCURRENTLY has not finished. No statement reads the index, and its `tree` is the change log.
+  kBuilding,
+};
+
 struct Column {
   std::string name;
   Type type;
   bool is_not_null = false;
+  // That of an identity column calls nextval.
   std::optional<Expression> default_value;
+  // PostgreSQL's attnum: from 1, ascending in Table::columns, and never reused. Rows are stored in this order.
+  uint32_t id = 0;
+  // The value in rows that were written before the column was added.
+  Value missing_value;
+  Identity identity = Identity::kNone;
+  // Dropped with the column. The first is that of an identity or serial column.
+  std::vector<Oid> owned_sequences;
+  std::string comment;
+};
+
+// Stored rows keep a field for it until the table is rewritten.
+struct DroppedColumn {
+  uint32_t id = 0;
+  Type type;
+};
+
+// Only for the definition's text: every index is stored ascending, and read in either direction.
+struct KeyOptions {
+  bool is_descending = false;
+  bool are_nulls_first = false;
+  std::string operator_class;
 };
 
 struct Index {
+  // In `columns`, stands for the next of `expressions`.
+  static constexpr size_t kExpression = UINT32_MAX;
+
   std::string name;
   engine::TreeId tree = 0;
+  // Positions in Table::columns.
   std::vector<size_t> columns;
   bool is_unique = false;
-  // It implements a PRIMARY KEY or UNIQUE constraint of the same name.
+  // It implements a PRIMARY KEY or UNIQUE constraint of the same name and OID.
   bool is_constraint = false;
+  Oid oid = 0;
+  std::vector<Expression> expressions;
+  // Only the rows that satisfy it have entries.
+  std::optional<Expression> predicate;
+  // Of INCLUDE. The entries do not hold them.
+  std::vector<size_t> included_columns;
+  // Empty, or one for each of `columns`.
+  std::vector<KeyOptions> options;
+  // NULLS NOT DISTINCT.
+  bool are_nulls_equal = false;
+  IndexState state = IndexState::kReady;
+  // While it is being built: the tree that will hold its entries, and the log that is being applied to that. Afterwards:
+  // an empty tree, which a snapshot has only if it has the finished index.
+  std::vector<engine::TreeId> auxiliary_trees;
+  std::string comment;
+  std::string constraint_comment;
+
+  // Whether every row has an entry, whose key consists of columns.
+  [[nodiscard]] bool IsPlain() const { return expressions.empty() && !predicate; }
+  // `columns[position]` is kExpression.
+  [[nodiscard]] const Expression& GetExpression(size_t position) const;
+  // Adds those that the entries depend on.
+  void CollectColumns(ColumnSet& column_set) const;
 };
 
 struct Check {
   std::string name;
   Expression condition;
+  Oid oid = 0;
+  // False after NOT VALID: older rows may violate it.
+  bool is_validated = true;
+  std::string comment;
 };
 
 struct Table {
   std::string name;
+  // Without the dropped ones.
   std::vector<Column> columns;
   // Its tree holds the rows. In a keyless table it has no name and no columns, and the key is a generated number.
   Index primary_key;
@@ -43,7 +111,20 @@ struct Table {
   // In order of name.
   std::vector<Check> checks;
   // Set for a system view, which has no trees.
-  std::vector<Row> (*generate_rows)(ExecutionContext& context) = nullptr;
+  std::function<std::vector<Row>(ExecutionContext& context)> generate_rows;
+  // Kept when the table is renamed, truncated or rewritten.
+  Oid oid = 0;
+  std::string schema;
+  // MakeRelationKey(schema, name), for a stored table.
+  std::string key;
+  // Empty for a table of format version 1 or 2.
+  std::string owner;
+  std::string comment;
+  // In order of id.
+  std::vector<DroppedColumn> dropped_columns;
+  uint32_t last_column_id = 0;
+  // A stored row may end before any column with a greater id.
+  uint32_t last_required_column_id = UINT32_MAX;
 
   [[nodiscard]] bool HasPrimaryKey() const { return !primary_key.columns.empty(); }
   [[nodiscard]] std::optional<size_t> FindColumn(std::string_view column_name) const;
@@ -51,13 +132,23 @@ struct Table {
   [[nodiscard]] size_t GetColumnIndex(std::string_view column_name) const;
   // The primary key, if there is one, and then the other indexes.
   [[nodiscard]] std::vector<const Index*> ListIndexes() const;
-  // Such as "a, b".
-  [[nodiscard]] std::string FormatColumnNames(const Index& index, std::string_view separator) const;
+  // Returns null if there is none. Finds the primary key too.
+  [[nodiscard]] Index* FindIndex(std::string_view index_name);
+  [[nodiscard]] Type GetKeyType(const Index& index, size_t position) const {
+    const size_t column = index.columns[position];
+    return column == Index::kExpression ? index.GetExpression(position).type : columns[column].type;
+  }
+  // The column or the expression at a position of the index.
+  [[nodiscard]] Expression MakeKeyExpression(const Index& index, size_t position) const;
+  // Visits the root of each default, check, index expression and index predicate.
+  void VisitExpressions(absl::FunctionRef<void(Expression&)> visit);
 };
 
-std::string EncodeTableEntry(const Table& table);
-std::string EncodeIndexEntry();
-// Returns std::nullopt for an index's entry. Throws if `entry` is malformed or has another format version.
-std::optional<Table> DecodeCatalogEntry(std::string_view name, std::string_view entry);
+// The OID of a new object, from engine::Transaction::GenerateUniqueId. It is even, and the next one is also unused.
+Oid MakeOid(uint64_t unique_id);
+
+void EncodeTable(const Table& table, stored::Table& message);
+// Throws if `message` is malformed.
+Table DecodeTable(std::string_view key, const stored::Table& message);
 
 }  // namespace hexad::sql

@@ -7,8 +7,10 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "sql/catalog/system_views.h"
+#include "sql/catalog/type_names.h"
 #include "sql/expression/coercion.h"
 #include "sql/limits.h"
+#include "sql/types/interval.h"
 
 namespace hexad::sql {
 namespace {
@@ -47,7 +49,7 @@ OutputName DeriveOutputName(const ast::Node* node) {
       return {"coalesce", true};
     case HEXAD_AST_KIND(TYPE_CAST):
       return prefer_inner_name(node->type_cast->arg,
-                               GetBuiltinName(HEXAD_AST_LIST(*node->type_cast->type_name, names)));
+                               GetNames(HEXAD_AST_LIST(*node->type_cast->type_name, names)).back());
     case HEXAD_AST_KIND(CASE_EXPR):
       return prefer_inner_name(node->case_expr->defresult, "case");
     default:
@@ -63,21 +65,13 @@ bool IsStar(const ast::Node& node) {
 // The table name in a reference such as t.a or public.t.a, or an empty string.
 std::string_view GetQualifier(const ast::ColumnReference& reference) {
   const std::vector<std::string_view> names = GetNames({reference.fields, reference.n_fields - 1});
-  RejectFeatureIf(names.size() > 2 || (names.size() == 2 && names[0] != kUserSchema),
-                  "a column name qualified by a database or by a schema other than public");
+  RejectFeatureIf(names.size() > 2, "a column name qualified by a database");
   return names.empty() ? std::string_view() : names.back();
 }
 
 }  // namespace
 
-std::string_view GetUserRelationName(const ast::Relation& relation, const char* sql_state) {
-  RejectFeatureIf(IsPresent(relation.catalogname), "a table name qualified by a database");
-  if (IsPresent(relation.schemaname) && relation.schemaname != kUserSchema) {
-    throw Error(sql_state, R"(relation "{}.{}" does not exist: all tables are in schema "{}")", relation.schemaname,
-                relation.relname, kUserSchema);
-  }
-  return relation.relname;
-}
+std::string_view DeriveColumnName(const ast::Node& node) { return DeriveOutputName(&node).text; }
 
 Expression GetDefaultValue(const Column& column) {
   return column.default_value ? *column.default_value : Expression{.type = column.type};
@@ -85,16 +79,16 @@ Expression GetDefaultValue(const Column& column) {
 
 const Table& Binder::ResolveRelation(const ast::Relation& relation) {
   if (const Table* view = FindSystemView(relation.schemaname, relation.relname)) return *view;
-  const std::string_view schema = relation.schemaname;
-  if (schema == "pg_catalog" || schema == "information_schema") {
-    RejectFeature(fmt::format("system catalog {}.{}", schema, relation.relname));
+  if (IsSystemSchema(relation.schemaname)) {
+    RejectFeature(fmt::format("system catalog {}.{}", relation.schemaname, relation.relname));
   }
-  const std::string_view name = GetUserRelationName(relation, sql_state::kUndefinedTable);
-  if (catalog_ == nullptr) catalog_ = context_.catalog.GetPart(name);
-  if (const Table* table = catalog_->FindTable(name)) return *table;
-  if (catalog_->HasRelation(name)) throw Error(sql_state::kWrongObjectType, R"("{}" is an index)", name);
-  if (name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name));
-  Error error(sql_state::kUndefinedTable, R"(relation "{}" does not exist)", name);
+  const QualifiedName name = GetQualifiedName(relation);
+  const std::shared_ptr<const Catalog>& part = context_.catalog.ResolveRelation(name);
+  if (catalog_ == nullptr || catalog_->key != part->key) catalog_ = part;
+  if (const Table* table = catalog_->FindTable(catalog_->key)) return *table;
+  if (catalog_->HasRelation(catalog_->key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
+  if (name.schema.empty() && name.name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name.name));
+  Error error = MakeUndefinedRelationError(name);
   error.position = statement_.GetPosition(relation.location);
   throw std::move(error);
 }
@@ -185,10 +179,13 @@ std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::stri
 
 Expression Binder::BindColumnValue(const ast::Node& node, const Column& column) {
   if (node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return CopyExpression(GetDefaultValue(column));
-  Expression value = BindExpression(node);
+  return CoerceToColumn(BindExpression(node), column);
+}
+
+Expression Binder::CoerceToColumn(Expression value, const Column& column) {
   if (value.type.id != TypeId::kUnknown && !CanCast(value.type.id, column.type.id, CastContext::kAssignment)) {
     throw Error(sql_state::kDatatypeMismatch, R"(column "{}" is of type {} but expression is of type {})", column.name,
-                FormatTypeName({column.type.id}), FormatTypeName({value.type.id}));
+                FormatTypeName({column.type.id}, &context_.object_resolver), FormatTypeName({value.type.id}, &context_.object_resolver));
   }
   return Coerce(std::move(value), column.type, CastContext::kAssignment);
 }
@@ -203,6 +200,9 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
       throw Error(sql_state::kSyntaxError, R"(multiple assignments to same column "{}")", target.name);
     }
     assignments.push_back({column, BindColumnValue(*target.val, table.columns[column])});
+    if (table.columns[column].identity == Identity::kAlways && target.val->node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
+      throw Error(sql_state::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)", target.name);
+    }
   }
   return assignments;
 }
@@ -236,23 +236,7 @@ void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outpu
   }
 }
 
-Type Binder::BindType(const ast::TypeName& name) {
-  RejectFeatureIf(name.n_array_bounds > 0, "an array type");
-  RejectFeatureIf(name.setof != 0, "SETOF");
-  const std::string_view type_name = GetBuiltinName(HEXAD_AST_LIST(name, names));
-  const std::optional<TypeId> id = FindTypeByName(type_name);
-  if (!id || *id == TypeId::kUnknown) RejectFeature(fmt::format("type {}", type_name));
-  std::vector<int64_t> arguments;
-  for (const ast::Node* node : HEXAD_AST_LIST(name, typmods)) {
-    const bool is_constant = node->node_case == HEXAD_AST_KIND(A_CONST);
-    const auto argument = is_constant ? ParseInteger(statement_.GetLiteral(*node->a_const).text) : std::nullopt;
-    if (!argument || !std::in_range<int32_t>(*argument)) {
-      throw Error(sql_state::kSyntaxError, "modifiers of type {} must be integer constants", type_name);
-    }
-    arguments.push_back(*argument);
-  }
-  return MakeType(*id, arguments);
-}
+Type Binder::BindType(const ast::TypeName& name) { return ResolveType(statement_, name, context_.catalog); }
 
 Expression Binder::CoerceArgument(Expression expression, TypeId type, std::string_view clause) {
   if (expression.type.id != TypeId::kUnknown && !CanCast(expression.type.id, type, CastContext::kAssignment)) {
@@ -278,7 +262,12 @@ Expression Binder::Coerce(Expression expression, Type type, CastContext cast_con
       inferred_type = type.id;
     } else if (!IsNull(expression.value)) {
       const std::string text = std::get<std::string>(std::move(expression.value));
-      DecodeValue(type.id, Format::kText, text, context_.GetTimeZone(), expression.value);
+      if (type.id == TypeId::kInterval) {
+        // The modifier gives the unit of a bare number.
+        expression.value = EncodeInterval(ParseInterval(text, type.modifier));
+      } else {
+        DecodeValue(type.id, Format::kText, text, context_.GetValueContext(), expression.value);
+      }
     }
     expression.type = {type.id};
   }
@@ -302,8 +291,8 @@ Type Binder::UnifyTypes(const std::vector<Expression*>& items, std::string_view 
   for (const Expression* item : items) {
     const std::optional<TypeId> common_type = FindCommonType(type.id, item->type.id);
     if (!common_type) {
-      // PostgreSQL puts these two in one category, and so fails only when it converts them.
-      const bool is_one_category = std::minmax(type.id, item->type.id) == std::minmax(TypeId::kBytea, TypeId::kUuid);
+      // Within one category, PostgreSQL fails only when it converts the item.
+      const bool is_one_category = AreInOneCategory(type.id, item->type.id);
       throw Error(is_one_category ? sql_state::kCannotCoerce : sql_state::kDatatypeMismatch,
                   "{} types {} and {} cannot be matched", clause, FormatTypeName({type.id}),
                   FormatTypeName({item->type.id}));

@@ -34,9 +34,6 @@ struct Assignment {
   Expression value;
 };
 
-// The name of a user table. Throws `sql_state` if it is qualified by another schema.
-std::string_view GetUserRelationName(const ast::Relation& relation, const char* sql_state);
-
 // Its session's fiber owns it.
 class Binder {
  public:
@@ -49,7 +46,7 @@ class Binder {
   // The catalog that names were resolved in, which owns the tables. Null if no name was.
   [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
   [[nodiscard]] size_t GetNodeCount() const { return node_count_; }
-  // Resolves names in `catalog`, unless that is null, instead of the session's current one.
+  // `catalog` is null, or a part that replaces the session's current one of the same key.
   void SetCatalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
 
   // A binder resolves one name. These throw 42P01. The second refuses system views.
@@ -77,6 +74,8 @@ class Binder {
   std::optional<Expression> BindCondition(const ast::Node* node, std::string_view clause);
   // Converts to the column's type. `node` may be DEFAULT.
   Expression BindColumnValue(const ast::Node& node, const Column& column);
+  // Throws 42804 unless an assignment cast exists.
+  Expression CoerceToColumn(Expression value, const Column& column);
   std::vector<Assignment> BindAssignments(ast::List targets, const Table& table);
   OutputList BindOutputs(ast::List targets);
   Type BindType(const ast::TypeName& name);
@@ -132,6 +131,8 @@ class Binder {
   size_t expression_depth_ = 0;
 };
 
+// The name of a result column that `node` computes.
+std::string_view DeriveColumnName(const ast::Node& node);
 // The column's DEFAULT, or NULL.
 Expression GetDefaultValue(const Column& column);
 // Such as "current_date". Throws 0A000 for an unsupported one.

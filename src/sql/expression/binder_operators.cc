@@ -63,7 +63,7 @@ Expression Binder::BindIn(const ast::Operation& operation) {
   }
 
   Expression alternatives = MakeExpression(kOr, {TypeId::kBoolean});
-  const bool has_list = list_type && list_size > 1;
+  const bool has_list = list_type && list_size > 1 && FindOperandType(subject.type.id, *list_type);
   if (has_list) {
     const Type item_type{*list_type == TypeId::kUnknown ? TypeId::kText : *list_type};
     const Type operand_type{*FindOperandType(subject.type.id, item_type.id)};

@@ -30,7 +30,7 @@ bool HasMixedTypeOperators(TypeId left, TypeId right) {
 
 class Deparser {
  public:
-  Deparser(const Table& table, const TimeZone& time_zone) : table_(table), time_zone_(time_zone) {}
+  Deparser(const Table& table, const ValueContext& context) : table_(table), context_(context) {}
 
   std::string FormatWithoutImplicitCast(const Expression& expression) {
     if (IsImplicitCast(expression)) return FormatWithoutImplicitCast(expression.operands[0]);
@@ -78,7 +78,7 @@ class Deparser {
     if (IsNull(value)) return "NULL" + label;
     if (type == TypeId::kBoolean) return IsTrue(value) ? "true" : "false";
     std::string text;
-    AppendEncodedValue(type == TypeId::kUnknown ? TypeId::kText : type, Format::kText, value, time_zone_, text);
+    AppendEncodedValue(type == TypeId::kUnknown ? TypeId::kText : type, Format::kText, value, context_, text);
     const bool is_number_token =
         type == TypeId::kInt4 || (type == TypeId::kNumeric && text.find('.') != std::string::npos);
     return is_number_token && IsDigit(text.front()) ? text : QuoteLiteral(text) + label;
@@ -170,14 +170,14 @@ class Deparser {
   }
 
   const Table& table_;
-  const TimeZone& time_zone_;
+  ValueContext context_;
   size_t case_depth_ = 0;
 };
 
 }  // namespace
 
-std::string FormatExpression(const Expression& expression, const Table& table, const TimeZone& time_zone) {
-  return Deparser(table, time_zone).FormatWithoutImplicitCast(expression);
+std::string FormatExpression(const Expression& expression, const Table& table, const ValueContext& context) {
+  return Deparser(table, context).FormatWithoutImplicitCast(expression);
 }
 
 std::string QuoteLiteral(std::string_view text) {

@@ -47,7 +47,7 @@ void AccountForResult(const Expression& expression, size_t old_bytes, ExecutionC
   if (left_text == nullptr) return std::is_eq(CompareNonNull(type, left, right));
   // Strings of different sizes need no comparison of their bytes.
   const auto& right_text = std::get<std::string>(right);
-  return type == TypeId::kChar ? TrimPadding(*left_text) == TrimPadding(right_text) : *left_text == right_text;
+  return type == TypeId::kText ? *left_text == right_text : std::is_eq(CompareValues(type, left, right));
 }
 
 [[gnu::always_inline]] inline bool MatchesComparison(const Expression& expression, const Value& left,
@@ -107,7 +107,7 @@ const Value& EvaluateUnaryOperator(const Expression& expression, std::span<const
   const size_t old_bytes = GetChargedBytes(expression.value);
   expression.value = operand;
   CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
-            context.GetTimeZone(), expression.value);
+            context.GetValueContext(), expression.value);
   AccountForResult(expression, old_bytes, context);
   return expression.value;
 }
@@ -247,7 +247,7 @@ void MoveConjuncts(Expression& conjunction, std::vector<Expression>& conditions)
 bool DependsOnSession(const Expression& expression) {
   return expression.kind == kFunction ||
          (expression.kind == kCast &&
-          (expression.type.id == TypeId::kTimestampTz || expression.operands[0].type.id == TypeId::kTimestampTz));
+          IsCastSessionDependent(expression.operands[0].type.id, expression.type.id));
 }
 
 }  // namespace

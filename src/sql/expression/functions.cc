@@ -26,13 +26,16 @@ Value GetClockTime(ExecutionContext& context, const Value&) {
 }
 
 Value GetVersion(ExecutionContext&, const Value&) { return fmt::format("PostgreSQL {}", kServerVersion); }
-Value GetSchema(ExecutionContext&, const Value&) { return std::string(kUserSchema); }
+Value GetSchema(ExecutionContext& context, const Value&) {
+  const std::vector<std::string>& schemas = context.catalog.GetSearchPath();
+  return schemas.empty() ? Value() : schemas.front();
+}
 Value GetDatabase(ExecutionContext& context, const Value&) { return context.session_options.database; }
 Value GetUser(ExecutionContext& context, const Value&) { return context.session_options.user; }
 Value GetSessionId(ExecutionContext& context, const Value&) { return int64_t{context.session_id}; }
 
 Value GetSetting(ExecutionContext& context, const Value& name) {
-  return context.settings.GetText(FindSetting(std::get<std::string>(name)));
+  return *context.settings.FindText(std::get<std::string>(name), /*may_be_missing=*/false);
 }
 
 Value IsInRecovery(ExecutionContext& context, const Value&) {
@@ -71,7 +74,7 @@ Value ReleaseAdvisoryLocks(ExecutionContext&, const Value&) { return std::string
 Value SleepForSeconds(ExecutionContext& context, const Value& seconds) {
   Value microseconds = seconds;
   ApplyArithmetic(ArithmeticOperator::kMultiply, TypeId::kNumeric, microseconds, Numeric{.coefficient = 1'000'000});
-  CastValue(TypeId::kNumeric, {TypeId::kInt8}, CastContext::kExplicit, TimeZone(), microseconds);
+  CastValue(TypeId::kNumeric, {TypeId::kInt8}, CastContext::kExplicit, {}, microseconds);
   const TimePoint end =
       GetTime() + std::clamp(std::chrono::microseconds(std::get<int64_t>(microseconds)), 0us, kMaxSleepDuration);
   while (GetTime() < end) {

@@ -7,7 +7,9 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_replace.h"
 #include "runtime/check.h"
+#include "sql/limits.h"
 #include "sql/parser/syntax.h"
+#include "sql/types/conversion.h"
 
 namespace hexad::sql {
 namespace {
@@ -29,7 +31,32 @@ bool IsRestrictedKeyword(const std::string& word) {
   return is_restricted;
 }
 
+std::optional<std::string> ConsumeIdentifier(std::string_view& text, char separator) {
+  if (!text.starts_with('"')) {
+    const std::string_view word = ConsumeWhile(text, [separator](char byte) { return byte != separator && !IsSpace(byte); });
+    return word.empty() ? std::nullopt : std::optional(ConvertToLowerCase(word));
+  }
+  std::string name;
+  while (ConsumeCharacter(text, '"')) {
+    name += ConsumeWhile(text, [](char byte) { return byte != '"'; });
+    if (!ConsumeCharacter(text, '"')) return std::nullopt;
+    if (text.starts_with('"')) name += '"';
+  }
+  return name;
+}
+
 }  // namespace
+
+std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, char separator) {
+  std::vector<std::string> names;
+  for (text = TrimSpaces(text); !text.empty(); text = TrimSpaces(text)) {
+    const std::optional<std::string> name = ConsumeIdentifier(text, separator);
+    text = TrimSpaces(text);
+    if (!name || (!text.empty() && (!ConsumeCharacter(text, separator) || text.empty()))) return std::nullopt;
+    names.emplace_back(TruncateText(*name, kMaxNameBytes));
+  }
+  return names;
+}
 
 std::string QuoteIdentifier(const std::string& name) {
   if (IsLowerCaseWord(name) && !IsRestrictedKeyword(name)) return name;

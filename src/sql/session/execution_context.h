@@ -31,6 +31,9 @@ struct ExecutionContext {
   engine::SpeculativeReader& speculative_reader;
   Settings& settings;
   SessionCatalog& catalog;
+  // The second finds only what the session has cached, and never suspends.
+  ObjectResolver& object_resolver;
+  ObjectResolver& cached_object_resolver;
   const PortalSet& portals;
   Lsn last_commit_lsn;
 
@@ -53,8 +56,15 @@ struct ExecutionContext {
   bool has_restored_view = false;
   // While planning: how many of the table's indexes, from the first, the statement may read.
   size_t max_usable_index_count = SIZE_MAX;
+  // Expressions are being evaluated only to request pages.
+  bool is_speculating = false;
 
   [[nodiscard]] const TimeZone& GetTimeZone() const { return settings.GetValues().time_zone; }
+  [[nodiscard]] ValueContext GetValueContext() const { return GetValueContext(is_speculating); }
+  [[nodiscard]] ValueContext GetValueContext(bool is_speculative) const {
+    const SettingValues& values = settings.GetValues();
+    return {values.time_zone, values.interval_style, is_speculative ? &cached_object_resolver : &object_resolver};
+  }
 
   // These honour client_min_messages.
   void SendNotice(const char* sql_state, std::string_view message) const {

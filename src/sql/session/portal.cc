@@ -36,10 +36,10 @@ void PortalSet::ChargeReplacedPlan(const SessionStatement& statement, RetainedMe
   }
 }
 
-bool PortalSet::HasLockingPortal(std::string_view table_name) const {
-  return std::any_of(portals_.begin(), portals_.end(), [table_name](const SessionPortal& portal) {
+bool PortalSet::HasLockingPortal(Oid table_oid) const {
+  return std::any_of(portals_.begin(), portals_.end(), [table_oid](const SessionPortal& portal) {
     const Plan* const plan = portal.plan_.get();
-    return plan != nullptr && plan->statement_class == StatementClass::kLockingRead && plan->table->name == table_name;
+    return plan != nullptr && plan->statement_class == StatementClass::kLockingRead && plan->table->oid == table_oid;
   });
 }
 

@@ -108,7 +108,7 @@ class PortalSet {
   void ChargeReplacedPlan(const SessionStatement& statement, RetainedMemory& memory);
 
   // Whether a portal has yet to lock rows of the table.
-  [[nodiscard]] bool HasLockingPortal(std::string_view table_name) const;
+  [[nodiscard]] bool HasLockingPortal(Oid table_oid) const;
 
  private:
   friend SessionPortal;

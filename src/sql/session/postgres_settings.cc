@@ -86,7 +86,7 @@ bool IsPostgresSetting(std::string_view name) {
   const absl::string_view text(name.data(), name.size());
   const auto names = absl::StrSplit(kNames, ' ', absl::SkipEmpty());
   const auto is_match = [text](absl::string_view candidate) { return absl::EqualsIgnoreCase(candidate, text); };
-  return absl::StrContains(text, '.') || std::any_of(names.begin(), names.end(), is_match);
+  return std::any_of(names.begin(), names.end(), is_match);
 }
 
 }  // namespace hexad::sql

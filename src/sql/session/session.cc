@@ -7,6 +7,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
 #include "sql/access/speculation.h"
+#include "sql/catalog/object_resolver.h"
 #include "sql/row_codec.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/session_statement.h"
@@ -63,7 +64,7 @@ class SqlSession final : public Session {
         options_(std::move(options)),
         transaction_(shared.engine.CreateTransaction(id_)),
         settings_(shared.engine, options_),
-        catalog_(shared.catalog_cache, *transaction_),
+        catalog_(shared.catalog_cache, *transaction_, settings_, options_.user),
         context_{.environment = shared.environment,
                  .engine = shared.engine,
                  .database_options = shared.options,
@@ -76,6 +77,8 @@ class SqlSession final : public Session {
                  .speculative_reader = transaction_->GetSpeculativeReader(),
                  .settings = settings_,
                  .catalog = catalog_,
+                 .object_resolver = object_resolver_,
+                 .cached_object_resolver = cached_object_resolver_,
                  .portals = portals_},
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
@@ -85,7 +88,7 @@ class SqlSession final : public Session {
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
 
   void SetStartupParameter(std::string_view name, std::string_view value) override {
-    if (name != "options") return settings_.SetStartupValue(FindSetting(name), value);
+    if (name != "options") return settings_.SetStartupValue(name, value);
     for (std::string& word : SplitCommandLine(value)) {
       if (word.starts_with("-c") || word.starts_with("--")) word.erase(0, 2);
       const size_t separator = word.find('=');
@@ -93,7 +96,7 @@ class SqlSession final : public Session {
         throw Error(sql_state::kSyntaxError, R"(startup option "{}" is not of the form -c name=value)", word);
       }
       std::replace(word.begin(), word.begin() + separator, '-', '_');
-      settings_.SetStartupValue(FindSetting(word.substr(0, separator)), word.substr(separator + 1));
+      settings_.SetStartupValue(word.substr(0, separator), word.substr(separator + 1));
     }
   }
 
@@ -171,6 +174,10 @@ class SqlSession final : public Session {
       session_statement.discarded_text = std::string();
       ChargeUnnamedStatement(session_statement);
     }
+    // Decoding such a parameter reads the catalog, which needs a transaction.
+    if (session_statement.has_catalog_parameters && !block_.HasEngineTransaction()) [[unlikely]] {
+      BeginCatalogRead();
+    }
     static_cast<SessionPortal&>(portal).BindStatement(statement);
     // A session that is at its limit can still end its transaction.
     if (session_statement.plan != nullptr &&
@@ -227,6 +234,8 @@ class SqlSession final : public Session {
     const Plan* plan = static_cast<const SessionStatement&>(statement).plan.get();
     if (plan == nullptr || plan->table == nullptr) return true;
     context_.parameters = parameters;
+    context_.is_speculating = true;
+    const absl::Cleanup end_speculation = [this] { context_.is_speculating = false; };
     size_t key_count = PrefetchKey(*plan, plan->table->primary_key) ? 1 : 0;
     for (const Index& index : plan->table->indexes) {
       if (index.is_unique && PrefetchKey(*plan, index)) ++key_count;
@@ -285,7 +294,7 @@ class SqlSession final : public Session {
 
   [[nodiscard]] TransactionStatus GetTransactionStatus() const override { return block_.GetStatus(); }
   [[nodiscard]] Lsn GetLastCommitLsn() const override { return context_.last_commit_lsn; }
-  [[nodiscard]] const TimeZone& GetTimeZone() const override { return context_.GetTimeZone(); }
+  [[nodiscard]] ValueContext GetValueContext(bool is_speculative) const override { return context_.GetValueContext(is_speculative); }
   [[nodiscard]] Duration GetIdleInTransactionTimeout() const override {
     return settings_.GetValues().idle_in_transaction_timeout;
   }
@@ -394,30 +403,35 @@ class SqlSession final : public Session {
     statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
     CheckBlockAccepts(statement.plan.get());
     statement.time_zone = context_.GetTimeZone();
+    statement.has_catalog_parameters = std::ranges::any_of(statement.parameter_types, NeedsResolver);
     statement.returns_rows = statement.plan->returns_rows;
     statement.result_columns = statement.plan->result_columns;
     statement.catalog_lsn = transaction_->GetObservedCatalogLsn();
   }
 
-  // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
-  std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax) {
+  void BeginCatalogRead() {
     block_.EnsureStarted();
     ResetStatementLimits();
     block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    const std::string_view table_name = FindTableName(syntax);
+  }
+
+  // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
+  std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax) {
+    BeginCatalogRead();
+    const QualifiedName table_name = FindTableName(syntax);
     // Its execution fails with 25006, which must not wait for a lock.
-    if (table_name.empty() || (IsRowWrite(syntax) && settings_.GetTransactionModes().is_read_only)) return nullptr;
+    if (table_name.name.empty() || (IsRowWrite(syntax) && settings_.GetTransactionModes().is_read_only)) return nullptr;
     return LockNamedTable(syntax, table_name);
   }
 
   // Returns a catalog in which the table is locked or absent. During a wait it may be dropped or replaced.
-  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, std::string_view table_name) {
+  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name) {
     // NOWAIT waits for a schema change, as in PostgreSQL, but not for an index build, which blocks only row locks.
     const bool is_write = IsRowWrite(syntax) && !IsLockWaitForbidden(syntax);
     const engine::TreeLockMode mode = is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead;
     for (std::optional<engine::TreeId> locked_tree;;) {
-      const std::shared_ptr<const Catalog>& catalog = catalog_.GetPart(table_name);
-      const Table* const table = catalog->FindTable(table_name);
+      const std::shared_ptr<const Catalog>& catalog = catalog_.ResolveRelation(table_name);
+      const Table* const table = catalog->FindTable(catalog->key);
       if (table == nullptr || table->primary_key.tree == locked_tree) return catalog;
       locked_tree = table->primary_key.tree;
       if (!transaction_->TryLockTree(*locked_tree, mode)) WaitForTableLock(syntax, *locked_tree, mode);
@@ -497,7 +511,8 @@ class SqlSession final : public Session {
   // taken, because until then the table can change.
   bool TryLockPlannedTable(const Plan& plan) {
     return transaction_->TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
-           plan.catalog->IsEquivalentTo(*catalog_.GetPart(plan.table->name)) && !plan.is_temporary;
+           plan.catalog->IsEquivalentTo(*catalog_.GetPart(plan.table->key)) && !plan.is_temporary &&
+ catalog_.IsCurrent(plan.catalog_stamp);
   }
 
   // Locks the statement's table, and brings its plan up to date.
@@ -508,9 +523,13 @@ class SqlSession final : public Session {
     ChargeUnnamedStatement(statement);
     BeginEngineStatement(*statement.plan);
     context_.has_restored_view = false;
-    if (statement.plan->table == nullptr) return;
+    if (statement.plan->table == nullptr) {
+      if (!catalog_.IsCurrent(statement.plan->catalog_stamp)) PlanStatementAgain(statement, nullptr);
+      if (statement.plan->table == nullptr) return;
+    }
     if (!TryLockPlannedTable(*statement.plan)) [[unlikely]] {
       LockTableAndUpdatePlan(statement);
+      if (statement.plan->table == nullptr) return;
     }
     if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
     // Not at Parse, whose reply would then wait for a commit that may never become durable.
@@ -522,17 +541,18 @@ class SqlSession final : public Session {
 
   void LockTableAndUpdatePlan(SessionStatement& statement) {
     block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    const std::string_view table_name = FindTableName(*statement.syntax);
+    const QualifiedName table_name = FindTableName(*statement.syntax);
     LockNamedTable(*statement.syntax, table_name);
     BeginEngineStatement(*statement.plan);
     // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
     while (true) {
-      const std::shared_ptr<const Catalog> catalog = catalog_.GetPart(table_name);
-      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary) {
+      const std::shared_ptr<const Catalog> catalog = catalog_.ResolveRelation(table_name);
+      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary || !catalog_.IsCurrent(statement.plan->catalog_stamp)) {
         PlanStatementAgain(statement, catalog);
       }
+      if (statement.plan->table == nullptr) return;
       transaction_->LockTree(statement.plan->table->primary_key.tree, GetTableLockMode(*statement.plan));
-      if (catalog->IsEquivalentTo(*catalog_.GetPart(table_name))) return;
+      if (statement.plan->catalog->IsEquivalentTo(*catalog_.ResolveRelation(table_name))) return;
       transaction_->CheckForInterruptAfterWait();
     }
   }
@@ -622,6 +642,8 @@ class SqlSession final : public Session {
   const std::unique_ptr<engine::Transaction> transaction_;
   Settings settings_;
   SessionCatalog catalog_;
+  CatalogObjectResolver object_resolver_{catalog_};
+  CachedObjectResolver cached_object_resolver_{catalog_};
   PortalSet portals_;
   ExecutionContext context_;
   Parser parser_;

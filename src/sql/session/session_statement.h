@@ -48,6 +48,8 @@ struct SessionStatement final : PreparedStatement {
   std::vector<TypeId> parameter_types;
   bool returns_rows = false;
   std::vector<ResultColumn> result_columns;
+  // A parameter's type is an enum or names an object.
+  bool has_catalog_parameters = false;
   Lsn catalog_lsn;
 };
 

@@ -10,8 +10,8 @@
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
-#include "sql/catalog/catalog.h"
 #include "sql/limits.h"
+#include "sql/parser/identifier.h"
 #include "sql/parser/syntax.h"
 #include "sql/session/postgres_settings.h"
 #include "sql/types/conversion.h"
@@ -31,6 +31,9 @@ struct SettingDefinition {
   SettingParser parse = nullptr;
   bool is_reported = false;
 };
+
+constexpr size_t kMaxSearchPathLength = 100;
+constexpr size_t kMaxCustomSettingCount = 1000;
 
 struct TimeUnit {
   std::string_view name;
@@ -153,38 +156,34 @@ std::string ParseFloatDigits(std::string_view name, std::string_view text, Setti
   return std::to_string(static_cast<int>(digit_count));
 }
 
-// Consumes one item of a list of identifiers. A doubled quote is kept as it is. Returns std::nullopt if it is
-// malformed.
-std::optional<std::string> ConsumeIdentifier(std::string_view& text) {
-  if (!text.starts_with('"')) {
-    const std::string_view word = ConsumeWhile(text, [](char byte) { return byte != ',' && !IsSpace(byte); });
-    return word.empty() ? std::nullopt : std::optional(ConvertToLowerCase(word));
-  }
-  const char* const start = text.begin() + 1;
-  while (ConsumeCharacter(text, '"')) {
-    ConsumeWhile(text, [](char byte) { return byte != '"'; });
-    if (!ConsumeCharacter(text, '"')) return std::nullopt;
-  }
-  return std::string(start, text.begin() - 1);
-}
-
-std::string QuoteIdentifier(const std::string& name) {
+std::string QuoteListItem(const std::string& name) {
   const auto is_plain = [](char byte) { return absl::ascii_islower(byte) || IsDigit(byte) || byte == '_'; };
   if (!name.empty() && !IsDigit(name.front()) && std::ranges::all_of(name, is_plain)) return name;
   return fmt::format(R"("{}")", absl::StrReplaceAll(name, {{R"(")", R"("")"}}));
 }
 
-std::string ParseSearchPath(std::string_view name, std::string_view text, SettingValues&) {
-  bool has_user_schema = false;
-  for (std::string_view rest = TrimSpaces(text); !rest.empty();) {
-    const std::optional<std::string> schema = ConsumeIdentifier(rest);
-    rest = TrimSpaces(rest);
-    if (!schema || (!rest.empty() && (!ConsumeCharacter(rest, ',') || rest.empty()))) RejectInvalidValue(name, text);
-    rest = TrimSpaces(rest);
-    has_user_schema |= schema == kUserSchema;
+std::string ParseSearchPath(std::string_view name, std::string_view text, SettingValues& values) {
+  std::optional<std::vector<std::string>> schemas = SplitIdentifiers(text, ',');
+  if (!schemas) RejectInvalidValue(name, text);
+  if (schemas->size() > kMaxSearchPathLength) {
+    throw Error(sql_state::kProgramLimitExceeded, "search_path exceeds the limit of {} schemas", kMaxSearchPathLength);
   }
-  if (!has_user_schema) RejectUnsupportedValue(name, text);
+  values.search_path = std::make_shared<const std::vector<std::string>>(std::move(*schemas));
   return std::string(text);
+}
+
+std::string ParseIntervalStyle(std::string_view name, std::string_view text, SettingValues& values) {
+  std::string style = ConvertToLowerCase(text);
+  if (IsOneOf(style, {"postgres_verbose", "sql_standard"})) RejectUnsupportedValue(name, text);
+  if (!IsOneOf(style, {"postgres", "iso_8601"})) RejectInvalidValue(name, text);
+  values.interval_style = style == "postgres" ? IntervalStyle::kPostgres : IntervalStyle::kIso8601;
+  return style;
+}
+
+std::string ParseXmlOption(std::string_view name, std::string_view text, SettingValues&) {
+  std::string option = ConvertToLowerCase(text);
+  if (!IsOneOf(option, {"content", "document"})) RejectInvalidValue(name, text);
+  return option;
 }
 
 // Commits are durable at every level.
@@ -212,13 +211,16 @@ std::string RequireUnchanged(std::string_view name, std::string_view text, Setti
   return current_text;
 }
 
-// Settings::GetText computes those without a default, except application_name.
+// Settings::GetText computes those without a default, except application_name and default_tablespace.
 constexpr std::array kDefinitions = std::to_array<SettingDefinition>({
     {"application_name", "", ParseApplicationName, true},
     {"bytea_output", "hex", RequireUnchanged},
+    {"check_function_bodies", "on", ParseBoolean},
     {"client_encoding", "UTF8", ParseClientEncoding, true},
     {"client_min_messages", "notice", ParseMessageLevel},
     {"DateStyle", "ISO, MDY", ParseDateStyle, true},
+    {"default_table_access_method", "heap", RequireUnchanged},
+    {"default_tablespace", "", RequireUnchanged},
     {"default_transaction_deferrable", "off", ParseBoolean},
     {"default_transaction_isolation", "read committed", ParseDefaultIsolation},
     {"default_transaction_read_only", "off", ParseDefaultReadOnly, true},
@@ -226,7 +228,7 @@ constexpr std::array kDefinitions = std::to_array<SettingDefinition>({
     {"idle_in_transaction_session_timeout", "0", ParseTimeout<&SettingValues::idle_in_transaction_timeout>},
     {"in_hot_standby", "", nullptr, true},
     {"integer_datetimes", "on", nullptr, true},
-    {"IntervalStyle", "postgres", RequireUnchanged, true},
+    {"IntervalStyle", "postgres", ParseIntervalStyle, true},
     {"is_superuser", "", nullptr, true},
     {"lc_collate", "C"},
     {"lc_ctype", "C"},
@@ -235,6 +237,7 @@ constexpr std::array kDefinitions = std::to_array<SettingDefinition>({
     {"max_index_keys", "32"},
     {"max_prepared_transactions", "0"},
     {"password_encryption", "scram-sha-256"},
+    {"row_security", "on", ParseBoolean},
     {"search_path", "\"$user\", public", ParseSearchPath},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", kServerVersion, nullptr, true},
@@ -242,23 +245,50 @@ constexpr std::array kDefinitions = std::to_array<SettingDefinition>({
     {"session_authorization", "", nullptr, true},
     {"standard_conforming_strings", "on", RequireUnchanged, true},
     {"statement_timeout", "0", ParseTimeout<&SettingValues::statement_timeout>},
+    {"synchronize_seqscans", "on", ParseBoolean},
     {"synchronous_commit", "on", ParseSynchronousCommit},
     {"TimeZone", "UTC", ParseTimeZone, true},
     {"transaction_isolation", ""},
     {"transaction_read_only", ""},
+    {"xmloption", "content", ParseXmlOption},
 });
 static_assert(kDefinitions.size() == SettingValues::kCount);
 
-std::shared_ptr<const SettingValues> CopyWithValue(const SettingValues& original, SettingId setting,
+// Two or more identifiers, with dots between them.
+void CheckCustomName(std::string_view name) {
+  const auto is_plain = [](char byte) { return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte); };
+  for (const absl::string_view part : absl::StrSplit(absl::string_view(name.data(), name.size()), '.')) {
+    if (part.empty() || part.size() > kMaxNameBytes || IsDigit(part.front()) || part.front() == '$' || !std::ranges::all_of(part, is_plain)) {
+      throw Error(sql_state::kInvalidName, "invalid configuration parameter name {}", QuoteInput(name));
+    }
+  }
+}
+
+std::shared_ptr<const SettingValues> CopyWithValue(const SettingValues& original, std::string_view name,
                                                    std::string_view text) {
+  CheckValueSize(text.size());
+  auto values = std::make_shared<SettingValues>(original);
+  if (IsCustomSetting(name)) {
+    CheckCustomName(name);
+    values->custom_texts[ConvertToLowerCase(name)] = text;
+    size_t custom_bytes = 0;
+    for (const auto& [custom_name, custom_text] : values->custom_texts) custom_bytes += custom_name.size() + custom_text.size();
+    CheckValueSize(custom_bytes);
+    return values;
+  }
+  const SettingId setting = FindSetting(name);
   const SettingDefinition& definition = kDefinitions[setting];
   if (definition.parse == nullptr) {
     throw Error(sql_state::kCantChangeRuntimeParameter, R"(parameter "{}" cannot be changed)", definition.name);
   }
-  CheckValueSize(text.size());
-  auto values = std::make_shared<SettingValues>(original);
   values->texts[setting] = definition.parse(definition.name, text, *values);
   return values;
+}
+
+std::string_view GetStoredText(const SettingValues& values, std::string_view name) {
+  if (!IsCustomSetting(name)) return values.texts[FindSetting(name)];
+  const auto entry = values.custom_texts.find(ConvertToLowerCase(name));
+  return entry == values.custom_texts.end() ? std::string_view() : entry->second;
 }
 
 const SettingDefinition* FindDefinition(std::string_view name) {
@@ -271,6 +301,7 @@ const SettingDefinition* FindDefinition(std::string_view name) {
 size_t SettingValues::GetMemoryBytes() const {
   size_t byte_count = sizeof(*this);
   for (const std::string& text : texts) byte_count += text.size();
+  for (const auto& entry : custom_texts) byte_count += 2 * sizeof(entry) + entry.first.size() + entry.second.size();
   return byte_count;
 }
 
@@ -292,8 +323,8 @@ std::string_view GetSettingName(SettingId setting) { return kDefinitions[setting
 
 std::string JoinSettingArguments(std::string_view name, std::vector<std::string> arguments) {
   if (EqualsIgnoringCase(name, "search_path")) {
-    std::ranges::transform(arguments, arguments.begin(), QuoteIdentifier);
-  } else if (arguments.size() > 1 && GetSettingName(FindSetting(name)) != "DateStyle") {
+    std::ranges::transform(arguments, arguments.begin(), QuoteListItem);
+  } else if (arguments.size() > 1 && (IsCustomSetting(name) || GetSettingName(FindSetting(name)) != "DateStyle")) {
     throw Error(sql_state::kInvalidParameterValue, "SET {} takes only one argument", name);
   }
   return absl::StrJoin(arguments, ", ");
@@ -316,6 +347,7 @@ Settings::Settings(const engine::Engine& engine, const SessionOptions& session_o
     : engine_(engine), session_options_(session_options) {
   auto values = std::make_shared<SettingValues>();
   std::ranges::transform(kDefinitions, values->texts.begin(), &SettingDefinition::default_text);
+  ParseSearchPath("search_path", GetStoredText(*values, "search_path"), *values);
   state_.current = state_.after_commit = committed_values_ = startup_values_ = std::move(values);
 }
 
@@ -338,17 +370,30 @@ bool Settings::IsWritingForbidden() const {
          engine_.GetRole() == engine::Role::kReplica;
 }
 
-void Settings::SetStartupValue(SettingId setting, std::string_view text) {
-  startup_values_ = CopyWithValue(*startup_values_, setting, text);
+std::optional<std::string> Settings::FindText(std::string_view name, bool may_be_missing) const {
+  const std::string key = ConvertToLowerCase(name);
+  if (custom_names_.contains(key) || GetValues().custom_texts.contains(key)) return std::string(GetStoredText(GetValues(), key));
+  if (may_be_missing && FindDefinition(name) == kDefinitions.end() && !IsPostgresSetting(name)) return std::nullopt;
+  return GetText(FindSetting(name));
+}
+
+void Settings::SetStartupValue(std::string_view name, std::string_view text) {
+  startup_values_ = CopyWithValue(*startup_values_, name, text);
   state_.current = state_.after_commit = committed_values_ = startup_values_;
 }
 
-void Settings::SetValue(SettingId setting, std::optional<std::string_view> text, bool is_local) {
-  const std::string_view new_text = text.value_or(startup_values_->texts[setting]);
+void Settings::SetValue(std::string_view name, std::optional<std::string_view> text, bool is_local) {
+  const std::string_view new_text = text.value_or(GetStoredText(*startup_values_, name));
   const bool has_local_values = state_.current != state_.after_commit;
-  state_.current = CopyWithValue(*state_.current, setting, new_text);
-  if (is_local) return;
-  state_.after_commit = has_local_values ? CopyWithValue(*state_.after_commit, setting, new_text) : state_.current;
+  std::shared_ptr<const SettingValues> values = CopyWithValue(*state_.current, name, new_text);
+  if (IsCustomSetting(name) && !custom_names_.contains(ConvertToLowerCase(name))) {
+    if (custom_names_.size() == kMaxCustomSettingCount) {
+      throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} custom settings", kMaxCustomSettingCount);
+    }
+    custom_names_.insert(ConvertToLowerCase(name));
+  }
+  if (!is_local) state_.after_commit = has_local_values ? CopyWithValue(*state_.after_commit, name, new_text) : values;
+  state_.current = std::move(values);
 }
 
 void Settings::ResetAll() { state_.current = state_.after_commit = startup_values_; }

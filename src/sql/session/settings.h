@@ -3,8 +3,10 @@
 
 #include <array>
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,14 +20,19 @@ namespace hexad::sql {
 inline constexpr std::string_view kServerVersion = "15.0 (Hexad)";
 
 struct SettingValues {
-  static constexpr size_t kCount = 32;
+  static constexpr size_t kCount = 38;
 
   [[nodiscard]] size_t GetMemoryBytes() const;
 
   // What SHOW returns, by SettingId. The fields below are parsed from these.
   std::array<std::string, kCount> texts;
+  // The settings whose names contain a dot, by their names in lower case.
+  std::map<std::string, std::string, std::less<>> custom_texts;
 
   TimeZone time_zone;
+  IntervalStyle interval_style = IntervalStyle::kPostgres;
+  // Shared, so that a change is found by comparing pointers.
+  std::shared_ptr<const std::vector<std::string>> search_path;
   Duration statement_timeout{};
   Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
@@ -47,6 +54,7 @@ using SettingId = size_t;
 SettingId FindSetting(std::string_view name);
 // Throws only the 0A000 of FindSetting.
 void RejectUnsupportedSetting(std::string_view name);
+inline bool IsCustomSetting(std::string_view name) { return name.find('.') != std::string_view::npos; }
 std::string_view GetSettingName(SettingId setting);
 
 // The value that SET `name` TO `arguments` gives the setting. Throws 22023 if there are several and it is no list.
@@ -74,10 +82,13 @@ class Settings {
   // Whether the server's role or the user's rights forbid writing.
   [[nodiscard]] bool IsWritingForbidden() const;
 
+  // These three also accept the name of a custom setting, and otherwise throw as FindSetting does. The first returns
+  // std::nullopt instead of throwing 42704 if `may_be_missing`.
+  [[nodiscard]] std::optional<std::string> FindText(std::string_view name, bool may_be_missing) const;
   // Outside any transaction. Also sets the value that RESET returns to.
-  void SetStartupValue(SettingId setting, std::string_view text);
+  void SetStartupValue(std::string_view name, std::string_view text);
   // An absent `text` resets the setting.
-  void SetValue(SettingId setting, std::optional<std::string_view> text, bool is_local);
+  void SetValue(std::string_view name, std::optional<std::string_view> text, bool is_local);
   void ResetAll();
 
   [[nodiscard]] const State& GetState() const { return state_; }
@@ -93,6 +104,8 @@ class Settings {
   std::shared_ptr<const SettingValues> startup_values_;
   std::shared_ptr<const SettingValues> committed_values_;
   State state_;
+  // A custom setting that has ever been set exists, with an empty value, for the rest of the session.
+  std::set<std::string, std::less<>> custom_names_;
   TransactionModes transaction_modes_;
 
   std::shared_ptr<const SettingValues> reported_values_;

@@ -43,15 +43,24 @@ void TransactionBlock::BeginEngineStatement(StatementClass statement_class, std:
     throw Error(sql_state::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction",
                 is_locking_read ? "SELECT FOR UPDATE" : tag.substr(0, tag.find(" 0")));
   }
-  if (!has_engine_transaction_) {
-    context_.transaction.Begin();
-    has_engine_transaction_ = true;
-    context_.isolation = modes.isolation;
-    for (Savepoint& savepoint : savepoints_) savepoint.engine_savepoint = context_.transaction.CreateSavepoint();
-  }
+  if (!has_engine_transaction_) BeginEngineTransaction();
   // Before the statement waits for a lock or observes an undurable commit, either of which would delay the error.
   if (statement_class != StatementClass::kRead) context_.transaction.CheckWriteAvailability();
   context_.transaction.BeginStatement(context_.isolation, context_.deadline, lock_timeout);
+}
+
+void TransactionBlock::BeginEngineTransaction() {
+  if (has_engine_transaction_) return;
+  context_.transaction.Begin();
+  has_engine_transaction_ = true;
+  context_.isolation = context_.settings.GetTransactionModes().isolation;
+  for (Savepoint& savepoint : savepoints_) savepoint.engine_savepoint = context_.transaction.CreateSavepoint();
+}
+
+void TransactionBlock::RestartImplicit(bool should_commit) {
+  EndEngineTransaction(should_commit, /*is_chained=*/false);
+  StartTransaction();
+  BeginEngineTransaction();
 }
 
 void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {

@@ -25,6 +25,11 @@ class TransactionBlock {
   // Begins a statement in the engine, which fixes the transaction's modes. Throws 25006 if they forbid it.
   void BeginEngineStatement(StatementClass statement_class, std::string_view tag, Duration lock_timeout);
 
+  // Only begins the engine's transaction, if there is none yet.
+  void BeginEngineTransaction();
+
+  // For a statement that consists of several transactions, outside a block. Its portal stays open.
+  void RestartImplicit(bool should_commit);
   void CommitImplicit();
   void AbortStatement();
 

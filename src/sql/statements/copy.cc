@@ -141,8 +141,8 @@ class CopyFromPlan final : public WritePlan {
       return;
     }
     const auto& type = table->columns[column_index].type;
-    DecodeValue(type.id, Format::kText, *field, GetContext().GetTimeZone(), value);
-    if (type.modifier >= 0) CastValue(type.id, type, CastContext::kAssignment, GetContext().GetTimeZone(), value);
+    DecodeValue(type.id, Format::kText, *field, GetContext().GetValueContext(), value);
+    if (type.modifier >= 0) CastValue(type.id, type, CastContext::kAssignment, GetContext().GetValueContext(), value);
   }
 
   // As in PostgreSQL, a line with too few fields may fail on a value, although its delimiter is the real cause.
@@ -191,7 +191,7 @@ class CopyToPlan final : public Plan {
         fields_[index].reset();
         if (IsNull((*row)[index])) continue;
         texts_[index].clear();
-        AppendEncodedValue(columns[index].type.id, Format::kText, (*row)[index], context_.GetTimeZone(), texts_[index]);
+        AppendEncodedValue(columns[index].type.id, Format::kText, (*row)[index], context_.GetValueContext(), texts_[index]);
         fields_[index] = texts_[index];
       }
       SendFields();

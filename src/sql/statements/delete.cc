@@ -55,9 +55,7 @@ std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion) {
                       .locks_rows = true};
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(deletion, returning_list));
   for (const Expression& expression : returning.expressions) CollectColumns(expression, request.columns);
-  for (const Index& index : table.indexes) {
-    for (const size_t column : index.columns) request.columns[column] = true;
-  }
+  for (const Index& index : table.indexes) index.CollectColumns(request.columns);
   return std::make_unique<DeletePlan>(binder.GetContext(), table, std::move(request), std::move(returning));
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/statements/schema_change.h"
+#include "sql/ddl/statements.h"
 
 namespace hexad::sql {
 
@@ -19,30 +19,29 @@ void FeatureChecker::RecordSchemaChanges(const ParsedStatement& statement) {
 }
 
 void FeatureChecker::CheckStatement(const ParsedStatement& statement) {
-  const std::string_view table_name = FindTableName(statement);
+  const QualifiedName table_name = FindTableName(statement);
   std::vector<TypeId> parameter_types;
-  PlanStatement(session_, statement, parameter_types, table_name.empty() ? nullptr : FindCatalog(table_name));
+  PlanStatement(session_, statement, parameter_types, table_name.name.empty() ? nullptr : FindCatalog(table_name));
   RecordSchemaChanges(statement);
 
   // These statements are analyzed only when they execute.
   const ast::Node& root = statement.GetRoot();
   Binder binder(statement, session_.context, nullptr);
+  const auto check_table = [this](const ast::Relation& relation, absl::FunctionRef<void(const Table&)> check) {
+    const std::shared_ptr<const Catalog> catalog = FindCatalog(GetQualifiedName(relation));
+    if (const Table* table = catalog->FindTable(catalog->key)) check(*table);
+  };
   switch (root.node_case) {
-    case HEXAD_AST_KIND(ALTER_TABLE_STMT): {
-      const std::string_view name = root.alter_table_stmt->relation->relname;
-      const std::shared_ptr<const Catalog> catalog = FindCatalog(name);
-      return CheckAlterTableSupported(binder, *root.alter_table_stmt, catalog->FindTable(name));
-    }
+    case HEXAD_AST_KIND(ALTER_TABLE_STMT):
+      return check_table(*root.alter_table_stmt->relation, [&](const Table& table) { CheckAlterTableSupported(binder, *root.alter_table_stmt, table); });
     case HEXAD_AST_KIND(INDEX_STMT):
-      return CheckCreateIndexSupported(*root.index_stmt);
+      return check_table(*root.index_stmt->relation, [&](const Table& table) { DescribeIndex(binder, *root.index_stmt, table); });
     case HEXAD_AST_KIND(TRUNCATE_STMT):
-      for (const ast::Node* node : HEXAD_AST_LIST(*root.truncate_stmt, relations)) {
-        GetUserRelationName(*node->range_var, sql_state::kInvalidSchemaName);
-      }
+      for (const ast::Node* node : HEXAD_AST_LIST(*root.truncate_stmt, relations)) GetQualifiedName(*node->range_var);
       return;
     case HEXAD_AST_KIND(VACUUM_STMT):
       for (const ast::Node* node : HEXAD_AST_LIST(*root.vacuum_stmt, rels)) {
-        binder.SetCatalog(FindCatalog(node->vacuum_relation->relation->relname));
+        binder.SetCatalog(FindCatalog(GetQualifiedName(*node->vacuum_relation->relation)));
         binder.ResolveRelation(*node->vacuum_relation->relation);
       }
       return;
@@ -52,22 +51,20 @@ void FeatureChecker::CheckStatement(const ParsedStatement& statement) {
 }
 
 void FeatureChecker::CheckDrop(const ast::Drop& statement) {
-  if (statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE &&
-      statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
-    return;
-  }
-  for (const std::string_view name : GetDroppedNames(statement)) {
-    if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) AddChange(name, std::make_shared<Catalog>());
+  if (statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return;
+  for (const QualifiedName name : GetDroppedNames(statement)) {
+    if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) AddChange(Catalog{.key = FindCatalog(name)->key});
   }
 }
 
 void FeatureChecker::CheckCreateTable(Binder& binder, const ast::CreateTable& statement) {
-  std::optional<Table> table = DescribeNewTable(
-      binder, statement, [this](std::string_view name) { return FindCatalog(name)->FindTable(name) == nullptr; });
-  if (!table) return;
-  auto catalog = std::make_shared<Catalog>();
-  catalog->tables.emplace(statement.relation->relname, std::move(*table));
-  AddChange(statement.relation->relname, std::move(catalog));
+  const QualifiedName name = GetQualifiedName(*statement.relation);
+  const std::string schema = FindCreationSchema(session_.context, name.schema);
+  const std::shared_ptr<const Catalog> existing = FindCatalog({schema, name.name});
+  if (existing->FindTable(existing->key) != nullptr) return;
+  Catalog catalog{.key = existing->key};
+  catalog.tables.emplace(catalog.key, DescribeNewTable(binder, statement));
+  AddChange(std::move(catalog));
 }
 
 void FeatureChecker::RecordTransactionControl(const ast::TransactionControl& statement) {
@@ -97,15 +94,15 @@ void FeatureChecker::RecordTransactionControl(const ast::TransactionControl& sta
   }
 }
 
-std::shared_ptr<const Catalog> FeatureChecker::FindCatalog(std::string_view table_name) {
-  const auto entry = versions_.find(table_name);
-  return entry == versions_.end() || entry->second.empty() ? session_.context.catalog.GetPart(table_name)
-                                                           : entry->second.back();
+std::shared_ptr<const Catalog> FeatureChecker::FindCatalog(QualifiedName table_name) {
+  const std::shared_ptr<const Catalog>& part = session_.context.catalog.ResolveRelation(table_name);
+  const auto entry = versions_.find(part->key);
+  return entry == versions_.end() || entry->second.empty() ? part : entry->second.back();
 }
 
-void FeatureChecker::AddChange(std::string_view table_name, std::shared_ptr<const Catalog> catalog) {
-  versions_[table_name].push_back(std::move(catalog));
-  uncommitted_changes_.push_back(table_name);
+void FeatureChecker::AddChange(Catalog catalog) {
+  const std::string& key = uncommitted_changes_.emplace_back(catalog.key);
+  versions_[key].push_back(std::make_shared<const Catalog>(std::move(catalog)));
 }
 
 void FeatureChecker::UndoChanges(size_t retained_count) {

@@ -33,15 +33,15 @@ class FeatureChecker {
   void CheckCreateTable(Binder& binder, const ast::CreateTable& statement);
   void RecordTransactionControl(const ast::TransactionControl& statement);
   // The catalog in which `table_name` has its current meaning.
-  std::shared_ptr<const Catalog> FindCatalog(std::string_view table_name);
-  void AddChange(std::string_view table_name, std::shared_ptr<const Catalog> catalog);
+  std::shared_ptr<const Catalog> FindCatalog(QualifiedName table_name);
+  void AddChange(Catalog catalog);
   void UndoChanges(size_t retained_count);
 
   const SessionState& session_;
   // For each created or dropped table, a catalog for each change, which holds that table alone or nothing.
-  std::map<std::string_view, std::vector<std::shared_ptr<const Catalog>>> versions_;
+  std::map<std::string, std::vector<std::shared_ptr<const Catalog>>> versions_;
   // The tables of the changes since the last COMMIT, in order.
-  std::vector<std::string_view> uncommitted_changes_;
+  std::vector<std::string> uncommitted_changes_;
   std::vector<Savepoint> savepoints_;
 };
 

@@ -1,6 +1,6 @@
 #include <algorithm>
-#include <set>
 
+#include "sql/access/index_matching.h"
 #include "sql/access/provisional_locks.h"
 #include "sql/access/table_writer.h"
 #include "sql/statements/write_plan.h"
@@ -18,17 +18,20 @@ struct ValuesList {
 struct ConflictClause {
   // Null if the statement has no such clause.
   const ast::OnConflict* syntax = nullptr;
+  // The target's columns and expressions, and its WHERE clause.
+  std::vector<Expression> target_keys;
+  std::optional<Expression> target_predicate;
   // Empty for DO NOTHING. These and `condition` see the existing row, followed by the excluded one.
   std::vector<Assignment> assignments;
   std::optional<Expression> condition;
 };
 
 // Returns the unique indexes whose conflicts an ON CONFLICT clause handles.
-std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferClause* target) {
+std::vector<const Index*> FindArbiters(const Table& table, ConflictClause& conflict, ExecutionContext& context) {
+  const PgQuery__InferClause* target = conflict.syntax->infer;
   std::vector<const Index*> indexes = table.ListIndexes();
-  std::erase_if(indexes, [](const Index* index) { return !index->is_unique; });
+  std::erase_if(indexes, [](const Index* index) { return !index->is_unique || index->state != IndexState::kReady; });
   if (target == nullptr) return indexes;
-  RejectFeatureIf(target->where_clause != nullptr, "a partial index as a conflict target");
 
   if (IsPresent(target->conname)) {
     std::erase_if(indexes, [&](const Index* index) { return !index->is_constraint || index->name != target->conname; });
@@ -39,19 +42,9 @@ std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferC
     throw Error(sql_state::kUndefinedObject, R"(unique constraint "{}" for table "{}" does not exist)", target->conname,
                 table.name);
   }
-  std::set<size_t> columns;
-  for (const ast::Node* node : HEXAD_AST_LIST(*target, index_elems)) {
-    const ast::IndexElement& element = *node->index_elem;
-    RejectFeatureIf(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
-                    "a conflict target other than a list of columns");
-    if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
-        element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
-      throw Error(sql_state::kInvalidColumnReference, "a conflict target cannot have ASC, DESC or NULLS");
-    }
-    columns.insert(table.GetColumnIndex(element.name));
-  }
-  std::erase_if(indexes, [&columns](const Index* index) {
-    return std::set<size_t>(index->columns.begin(), index->columns.end()) != columns;
+  FoldConstants(conflict.target_predicate, context);
+  std::erase_if(indexes, [&](const Index* index) {
+    return !HasSameKeys(table, *index, conflict.target_keys) || !ImpliesPredicate(conflict.target_predicate, table, *index, context);
   });
   if (!indexes.empty()) return indexes;
   throw Error(sql_state::kInvalidColumnReference,
@@ -73,10 +66,10 @@ class InsertPlan final : public WritePlan {
         new_row_(std::span(existing_and_new_row_).last(target.columns.size())) {
     for (Expression& value : values_.values) FoldConstants(value, context);
     FoldConstants(update_condition_, context);
-    if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict.syntax->infer);
+    if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict, context);
     can_defer_locks = values_.row_count == 1 && conflict.syntax == nullptr && !returns_rows &&
-                      writer_.CanDeferLocks() && std::ranges::none_of(values_.values, CallsVolatileFunction) &&
-                      std::ranges::none_of(defaults_, CallsVolatileFunction, &Assignment::value);
+                      writer_.CanDeferLocks() && std::ranges::all_of(values_.values, IsRepeatable) &&
+                      std::ranges::all_of(defaults_, IsRepeatable, &Assignment::value);
     if (values_.row_count == 1 && conflict.syntax == nullptr && target.HasPrimaryKey() &&
         std::ranges::all_of(target.indexes, &Index::is_unique)) {
       independent_key_count = 1 + target.indexes.size();
@@ -85,7 +78,7 @@ class InsertPlan final : public WritePlan {
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     const auto column = std::ranges::find(values_.columns, index.columns[position]);
-    return column == values_.columns.end() ? nullptr : &values_.values[column - values_.columns.begin()];
+    return column == values_.columns.end() || index.predicate ? nullptr : &values_.values[column - values_.columns.begin()];
   }
 
   void RequestReads() override { RequestRowReads(0); }
@@ -128,7 +121,7 @@ class InsertPlan final : public WritePlan {
     engine::SpeculativeReader& reader = GetContext().speculative_reader;
     const engine::TreeId row_tree = table->primary_key.tree;
     if (GetKeyCertainty(index, certainties_) != Certainty::kExact) return;
-    if (!EncodeIndexColumns(*table, index, new_row_, arbiter_key_)) return;
+    if (!writer_.GetEncoder(index).EncodeKey(new_row_, arbiter_key_)) return;
     existing_key_ = arbiter_key_;
     if (index.tree != row_tree && !reader.PeekValue(index.tree, arbiter_key_, kLock, existing_key_)) return;
     if (!writer_.CanChangeOtherKeys()) return reader.RequestKey(row_tree, existing_key_, kLock);
@@ -178,7 +171,7 @@ class InsertPlan final : public WritePlan {
     const Index* violated_index = nullptr;
     while (std::ranges::none_of(arbiters_, has_conflict)) {
       if (violated_index != nullptr && std::ranges::find(arbiters_, violated_index) == arbiters_.end()) {
-        throw MakeUniqueViolation(*table, *violated_index, new_row_, GetContext().GetTimeZone());
+        throw MakeUniqueViolation(*table, *violated_index, new_row_, GetContext());
       }
       violated_index = writer_.TryInsertRow(new_row_);
       if (violated_index == nullptr) {
@@ -197,7 +190,7 @@ class InsertPlan final : public WritePlan {
   bool LockConflictingRow(const Index& index) {
     engine::Transaction& transaction = GetContext().transaction;
     const engine::TreeId row_tree = table->primary_key.tree;
-    if (!EncodeIndexColumns(*table, index, new_row_, arbiter_key_)) return false;
+    if (!writer_.GetEncoder(index).EncodeKey(new_row_, arbiter_key_)) return false;
     if (index.tree == row_tree) {
       existing_key_ = arbiter_key_;
       return transaction.LockAndGet(row_tree, existing_key_, existing_value_);
@@ -251,6 +244,16 @@ class InsertPlan final : public WritePlan {
   std::string entry_value_;
 };
 
+Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column, PgQuery__OverridingKind overriding) {
+  Expression value = binder.BindColumnValue(node, column);
+  if (column.identity == Identity::kNone || node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return value;
+  if (overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return binder.CopyExpression(GetDefaultValue(column));
+  if (column.identity == Identity::kAlways && overriding != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
+    throw Error(sql_state::kGeneratedAlways, R"(cannot insert a non-DEFAULT value into column "{}", which is GENERATED ALWAYS)", column.name);
+  }
+  return value;
+}
+
 ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table) {
   if (insert.select_stmt == nullptr) return {.row_count = 1};
   std::vector<std::string_view> names;
@@ -278,15 +281,34 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
       throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
     }
     for (size_t index = 0; index < value_count; ++index) {
-      list.values.push_back(binder.BindColumnValue(*row->list->items[index], table.columns[list.columns[index]]));
+      list.values.push_back(BindInsertedValue(binder, *row->list->items[index], table.columns[list.columns[index]], insert.override));
     }
   }
   return list;
 }
 
+void BindConflictTarget(Binder& binder, const PgQuery__InferClause& target, const Table& table, ConflictClause& conflict) {
+  for (const ast::Node* node : HEXAD_AST_LIST(target, index_elems)) {
+    const ast::IndexElement& element = *node->index_elem;
+    RejectFeatureIf(element.n_collation > 0 || element.n_opclass > 0, "COLLATE or an operator class in a conflict target");
+    if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
+        element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
+      throw Error(sql_state::kInvalidColumnReference, "a conflict target cannot have ASC, DESC or NULLS");
+    }
+    if (element.expr != nullptr) {
+      conflict.target_keys.push_back(binder.BindExpression(*element.expr));
+    } else {
+      const size_t column = table.GetColumnIndex(element.name);
+      conflict.target_keys.push_back(MakeExpression(ExpressionKind::kColumn, table.columns[column].type, column));
+    }
+  }
+  conflict.target_predicate = binder.BindCondition(target.where_clause, "WHERE");
+}
+
 ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause, const Table& table) {
   if (clause == nullptr) return {};
   ConflictClause conflict{.syntax = clause};
+  if (clause->infer != nullptr) BindConflictTarget(binder, *clause->infer, table, conflict);
   if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) {
     if (clause->infer == nullptr) {
       throw Error(sql_state::kSyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
@@ -303,7 +325,6 @@ ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause,
 
 std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert) {
   RejectFeatureIf(insert.with_clause != nullptr, "WITH");
-  RejectFeatureIf(insert.override != PG_QUERY__OVERRIDING_KIND__OVERRIDING_NOT_SET, "OVERRIDING");
   const Table& table = binder.ResolveTable(*insert.relation);
   ValuesList values = BindValues(binder, insert, table);
   binder.AddToScope(table, *insert.relation);

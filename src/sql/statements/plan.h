@@ -88,6 +88,8 @@ class Plan {
   const Table* table = nullptr;
   // Owns `table`. If it is set, the plan is valid only while this is the session's part for that table.
   std::shared_ptr<const Catalog> catalog;
+  // What else the names in the statement depend on.
+  CatalogStamp catalog_stamp;
 };
 
 // A statement that needs no planning, and returns neither rows nor a count.

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "sql/catalog/system_views.h"
+#include "sql/ddl/statements.h"
 #include "sql/limits.h"
-#include "sql/statements/schema_change.h"
 
 namespace hexad::sql {
 namespace {
@@ -20,36 +20,18 @@ size_t GetExpressionBytes(const Expression& expression) {
   return byte_count;
 }
 
-// An upper bound of the CHECK constraints and defaults that a write's plan copies without its Binder.
+// An upper bound of the CHECK constraints, index expressions and defaults that a write's plan copies without its Binder.
 size_t GetConstraintBytes(const Table& table) {
   size_t byte_count = 0;
   for (const Check& check : table.checks) byte_count += check.name.size() + GetExpressionBytes(check.condition);
+  for (const Index& index : table.indexes) {
+    for (const Expression& key : index.expressions) byte_count += GetExpressionBytes(key);
+    if (index.predicate) byte_count += GetExpressionBytes(*index.predicate);
+  }
   for (const Column& column : table.columns) {
     if (column.default_value) byte_count += GetExpressionBytes(*column.default_value);
   }
   return byte_count;
-}
-
-// `execute` takes a Binder that accepts no parameters.
-template <typename Function>
-std::unique_ptr<Plan> PlanSchemaChange(ExecutionContext& context, const ParsedStatement& statement,
-                                       std::string_view tag, Function execute) {
-  return std::make_unique<CommandPlan>(StatementClass::kSchema, tag, [&context, &statement, execute] {
-    BeginLatestSnapshot(context);
-    Binder binder(statement, context, nullptr);
-    execute(binder);
-  });
-}
-
-std::unique_ptr<Plan> PlanDrop(ExecutionContext& context, const ParsedStatement& statement, const ast::Drop& drop) {
-  switch (drop.remove_type) {
-    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
-      return PlanSchemaChange(context, statement, "DROP TABLE", [&](Binder&) { ExecuteDropTable(context, drop); });
-    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
-      return PlanSchemaChange(context, statement, "DROP INDEX", [&](Binder&) { ExecuteDropIndex(context, drop); });
-    default:
-      RejectFeature("DROP " + FormatEnumerator(pg_query__object_type__descriptor, drop.remove_type, "OBJECT_"));
-  }
 }
 
 // There are no dead rows to remove and no statistics to gather, so only the names are checked.
@@ -70,7 +52,6 @@ std::unique_ptr<Plan> PlanVacuum(const SessionState& session, const ParsedStatem
 }
 
 std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& binder) {
-  ExecutionContext& context = session.context;
   const ParsedStatement& statement = binder.GetStatement();
   const ast::Node& root = statement.GetRoot();
   switch (root.node_case) {
@@ -85,20 +66,6 @@ std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& bin
     case HEXAD_AST_KIND(COPY_STMT):
       return PlanCopy(binder, *root.copy_stmt);
 
-    case HEXAD_AST_KIND(CREATE_STMT):
-      return PlanSchemaChange(context, statement, "CREATE TABLE",
-                              [&root](Binder& later) { ExecuteCreateTable(later, *root.create_stmt); });
-    case HEXAD_AST_KIND(ALTER_TABLE_STMT):
-      return PlanSchemaChange(context, statement, "ALTER TABLE",
-                              [&root](Binder& later) { ExecuteAlterTable(later, *root.alter_table_stmt); });
-    case HEXAD_AST_KIND(INDEX_STMT):
-      return PlanSchemaChange(context, statement, "CREATE INDEX",
-                              [&root](Binder& later) { ExecuteCreateIndex(later, *root.index_stmt); });
-    case HEXAD_AST_KIND(TRUNCATE_STMT):
-      return PlanSchemaChange(context, statement, "TRUNCATE TABLE",
-                              [&](Binder&) { ExecuteTruncate(context, *root.truncate_stmt); });
-    case HEXAD_AST_KIND(DROP_STMT):
-      return PlanDrop(context, statement, *root.drop_stmt);
     case HEXAD_AST_KIND(VACUUM_STMT):
       return PlanVacuum(session, statement, *root.vacuum_stmt);
 
@@ -117,6 +84,7 @@ std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& bin
     case HEXAD_AST_KIND(DEALLOCATE_STMT):
       return PlanDeallocate(session, root.deallocate_stmt->name);
     default:
+      if (std::unique_ptr<Plan> plan = PlanSchemaStatement(session, statement)) return plan;
       RejectNode(root);
   }
 }
@@ -172,11 +140,13 @@ bool IsLockWaitForbidden(const ParsedStatement& statement) {
          node.select_stmt->locking_clause[0]->locking_clause->wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError;
 }
 
-std::string_view FindTableName(const ParsedStatement& statement) {
+QualifiedName FindTableName(const ParsedStatement& statement) {
   const ast::Relation* const relation = FindRelation(GetQueryNode(statement));
-  if (relation == nullptr || IsPresent(relation->catalogname)) return {};
-  if (IsPresent(relation->schemaname) && relation->schemaname != kUserSchema) return {};
-  return FindSystemView(relation->schemaname, relation->relname) == nullptr ? relation->relname : std::string_view();
+  if (relation == nullptr || IsPresent(relation->catalogname) || IsSystemSchema(relation->schemaname) ||
+      FindSystemView(relation->schemaname, relation->relname) != nullptr) {
+    return {};
+  }
+  return GetQualifiedName(*relation);
 }
 
 bool IsDataStatement(const ParsedStatement& statement) {
@@ -196,7 +166,9 @@ std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedSta
                                     std::vector<TypeId>& parameter_types, std::shared_ptr<const Catalog> catalog) {
   Binder binder(statement, session.context, &parameter_types);
   binder.SetCatalog(std::move(catalog));
+  session.context.catalog.TakeStamp();
   std::unique_ptr<Plan> plan = DispatchStatement(session, binder);
+  plan->catalog_stamp = session.context.catalog.TakeStamp();
   plan->catalog = binder.GetCatalog();
   const size_t column_count = plan->table == nullptr ? 0 : plan->table->columns.size();
   plan->memory_bytes = kPlanBytes + kBytesPerNode * (binder.GetNodeCount() + column_count);

@@ -28,7 +28,7 @@ bool IsRowWrite(const ParsedStatement& statement);
 // True for FOR UPDATE NOWAIT.
 bool IsLockWaitForbidden(const ParsedStatement& statement);
 // The name of the table of a data statement. Empty if it has none, or if planning would refuse its name or its FROM.
-std::string_view FindTableName(const ParsedStatement& statement);
+QualifiedName FindTableName(const ParsedStatement& statement);
 
 // The plan refers to `statement`. The kUnknown entries of `parameter_types` are inferred, and missing ones appended.
 // Names are resolved in `catalog`, or if that is null in the session's current one.

@@ -27,21 +27,21 @@ class CommitPlan final : public Plan {
 
 class ShowPlan final : public Plan {
  public:
-  ShowPlan(ExecutionContext& context, SettingId setting)
-      : Plan(StatementClass::kSession, "SHOW", /*has_row_count=*/false), context_(context), setting_(setting) {
+  ShowPlan(ExecutionContext& context, std::string_view name)
+      : Plan(StatementClass::kSession, "SHOW", /*has_row_count=*/false), context_(context), name_(name) {
     returns_rows = true;
-    result_columns = {{std::string(GetSettingName(setting)), {TypeId::kText}}};
+    result_columns = {{std::string(IsCustomSetting(name) ? name : GetSettingName(FindSetting(name))), {TypeId::kText}}};
   }
 
   Outcome Execute() override {
     auto rows = std::make_unique<RowBuffer>(result_columns, context_, "SHOW");
-    rows->AddRow({context_.settings.GetText(setting_)});
+    rows->AddRow({*context_.settings.FindText(name_, /*may_be_missing=*/false)});
     return {.rows = std::move(rows)};
   }
 
  private:
   ExecutionContext& context_;
-  SettingId setting_;
+  std::string_view name_;
 };
 
 // An absent `text` resets the setting.
@@ -61,7 +61,7 @@ void SetSetting(const SessionState& session, std::string_view name, std::optiona
         !text || text == session.context.session_options.user || (key == "role" && text == "none");
     RejectFeatureIf(!is_unchanged, "changing the session's user");
   } else {
-    settings.SetValue(FindSetting(name), text, is_local);
+    settings.SetValue(name, text, is_local);
   }
 }
 
@@ -186,7 +186,7 @@ std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement
 
 std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view name) {
   RejectFeatureIf(name == "all", "SHOW ALL");
-  return std::make_unique<ShowPlan>(session.context, FindSetting(name));
+  return std::make_unique<ShowPlan>(session.context, name);
 }
 
 std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardMode mode) {

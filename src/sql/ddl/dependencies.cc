@@ -1,0 +1,89 @@
+#include "sql/ddl/dependencies.h"
+
+#include <algorithm>
+
+#include "sql/ddl/schema_change.h"
+#include "sql/types/array.h"
+
+namespace hexad::sql {
+namespace {
+
+void CollectObjects(TypeId type, std::set<Oid>& oids) {
+  if (IsUserType(type)) oids.insert(static_cast<Oid>(GetScalarType(type)));
+}
+
+void CollectObjects(const Expression& expression, std::set<Oid>& oids) {
+  CollectObjects(expression.type.id, oids);
+  const bool is_relation = expression.kind == ExpressionKind::kConstant && expression.type.id == TypeId::kRegclass;
+  if (const auto* oid = std::get_if<int64_t>(&expression.value); is_relation && oid != nullptr && *oid >= kFirstUserOid) {
+    oids.insert(static_cast<Oid>(*oid));
+  }
+  for (const Expression& operand : expression.operands) CollectObjects(operand, oids);
+}
+
+template <typename Part>
+void CollectObjects(const std::optional<Part>& part, std::set<Oid>& oids) {
+  if (part) CollectObjects(*part, oids);
+}
+
+void CollectObjects(const Index& index, std::set<Oid>& oids) {
+  for (const Expression& expression : index.expressions) CollectObjects(expression, oids);
+  CollectObjects(index.predicate, oids);
+}
+
+template <typename Part>
+bool RefersTo(const Part& part, Oid oid) {
+  std::set<Oid> oids;
+  CollectObjects(part, oids);
+  return oids.contains(oid);
+}
+
+void DropDependentParts(TableChange& change, Oid oid) {
+  Table& table = change.GetTable();
+  for (size_t position = table.columns.size(); position-- > 0;) {
+    Column& column = table.columns[position];
+    if (RefersTo(column.type.id, oid)) {
+      change.DropColumn(position, /*is_cascade=*/true);
+    } else if (RefersTo(column.default_value, oid)) {
+      column.default_value.reset();
+    }
+  }
+  std::erase_if(table.checks, [oid](const Check& check) { return RefersTo(check.condition, oid); });
+  change.DropIndexesIf([oid](const Index& index) { return RefersTo(index, oid); });
+}
+
+}  // namespace
+
+std::set<Oid> ListReferencedObjects(const Table& table) {
+  std::set<Oid> oids;
+  for (const Column& column : table.columns) {
+    CollectObjects(column.type.id, oids);
+    CollectObjects(column.default_value, oids);
+  }
+  for (const Check& check : table.checks) CollectObjects(check.condition, oids);
+  for (const Index& index : table.indexes) CollectObjects(index, oids);
+  return oids;
+}
+
+void DropDependents(ExecutionContext& context, Oid oid, std::string_view description, bool is_cascade) {
+  const auto is_dependent = [&](const Table& table) {
+    if (!ListReferencedObjects(table).contains(oid)) return false;
+    if (!is_cascade) ThrowDependentsExist(description, fmt::format("Table {}", table.name));
+    return true;
+  };
+  for (const Table& table : LockMatchingTables(context, is_dependent)) {
+    context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format("drop cascades to parts of table {}", table.name));
+    // Dropping an earlier table's column may have changed this one.
+    TableChange change(context, LockExistingTable(context, {table.schema, table.name}));
+    DropDependentParts(change, oid);
+    change.Finish();
+  }
+}
+
+void ThrowDependentsExist(std::string_view description, std::string_view dependent) {
+  Error error(sql_state::kDependentObjectsStillExist, "cannot drop {} because other objects depend on it", description);
+  error.detail = fmt::format("{} depends on it. DROP ... CASCADE drops the dependent objects too.", dependent);
+  throw std::move(error);
+}
+
+}  // namespace hexad::sql

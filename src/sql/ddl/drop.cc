@@ -1,0 +1,149 @@
+// DROP and TRUNCATE.
+#include <algorithm>
+
+#include "sql/catalog/type_names.h"
+#include "sql/ddl/dependencies.h"
+#include "sql/ddl/enum_types.h"
+#include "sql/ddl/schemas.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_builds.h"
+
+namespace hexad::sql {
+namespace {
+
+using engine::TreeLockMode;
+
+// The functions that drop an object return false if it does not exist. Its session's fiber owns it.
+class ObjectDropper {
+ public:
+  ObjectDropper(ExecutionContext& context, bool is_cascade) : context_(context), is_cascade_(is_cascade) {}
+
+  bool DropTable(QualifiedName name) {
+    const std::optional<Table> table = LockTable(context_, name);
+    if (!table) return false;
+    DropTrees(context_.transaction, *table);
+    for (const Index* index : table->ListIndexes()) context_.catalog.EraseEntry(MakeRelationKey({table->schema, index->name}));
+    context_.catalog.EraseEntry(table->key);
+    for (const Column& column : table->columns) std::ranges::copy(column.owned_sequences, std::back_inserter(owned_sequences_));
+    return true;
+  }
+
+  // Follows the tables, because one of them may draw from another's sequence.
+  void DropOwnedSequences() {
+    for (const Oid oid : std::exchange(owned_sequences_, {})) DropOwnedSequence(context_, oid, is_cascade_);
+  }
+
+  bool DropIndex(QualifiedName name) {
+    std::optional<Table> table = LockTableOfIndex(context_, name);
+    if (!table) return false;
+    if (table->FindIndex(name.name)->is_constraint) {
+      throw Error(sql_state::kDependentObjectsStillExist, "cannot drop index {0} because constraint {0} on table {1} requires it", name.name, table->name);
+    }
+    TableChange change(context_, std::move(*table));
+    change.DropIndexesIf([name](const Index& index) { return index.name == name.name; });
+    change.Finish();
+    return true;
+  }
+
+  bool DropNamedSequence(QualifiedName name) {
+    const std::optional<Sequence> sequence = LockSequence(context_, name, TreeLockMode::kExclusive);
+    if (sequence) DropSequence(context_, *sequence, is_cascade_);
+    return sequence.has_value();
+  }
+
+  bool DropType(QualifiedName name) {
+    const std::optional<EnumType> type = LockEnumType(context_, name, TreeLockMode::kExclusive, sql_state::kDependentObjectsStillExist);
+    if (type) DropEnumType(context_, *type, is_cascade_);
+    return type.has_value();
+  }
+
+  bool DropSchema(QualifiedName name) {
+    if (!LockSchema(context_, name.name, TreeLockMode::kExclusive)) return false;
+    const SchemaContents contents = ListSchemaContents(context_, name.name);
+    const auto drop_all = [&](const std::vector<std::string>& names, std::string_view kind, auto drop) {
+      for (const std::string& object_name : names) {
+        if (!is_cascade_) ThrowDependentsExist(fmt::format("schema {}", name.name), fmt::format("{} {}", kind, object_name));
+        (this->*drop)({name.name, object_name});
+      }
+    };
+    drop_all(contents.tables, "Table", &ObjectDropper::DropTable);
+    DropOwnedSequences();
+    drop_all(contents.sequences, "Sequence", &ObjectDropper::DropNamedSequence);
+    drop_all(contents.types, "Type", &ObjectDropper::DropType);
+    EraseSchema(context_, name.name);
+    return true;
+  }
+
+ private:
+  ExecutionContext& context_;
+  const bool is_cascade_;
+  std::vector<Oid> owned_sequences_;
+};
+
+struct DroppedKind {
+  std::string_view name;
+  const char* missing_sql_state;
+  bool (ObjectDropper::*drop)(QualifiedName name);
+};
+
+DroppedKind GetDroppedKind(PgQuery__ObjectType type) {
+  switch (type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+      return {"table", sql_state::kUndefinedTable, &ObjectDropper::DropTable};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
+      return {"index", sql_state::kUndefinedObject, &ObjectDropper::DropIndex};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      return {"sequence", sql_state::kUndefinedTable, &ObjectDropper::DropNamedSequence};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
+      return {"type", sql_state::kUndefinedObject, &ObjectDropper::DropType};
+    default:
+      return {"schema", sql_state::kInvalidSchemaName, &ObjectDropper::DropSchema};
+  }
+}
+
+}  // namespace
+
+std::vector<QualifiedName> GetDroppedNames(const ast::Drop& statement) {
+  std::vector<QualifiedName> names;
+  for (const ast::Node* object : HEXAD_AST_LIST(statement, objects)) names.push_back(GetObjectName(*object));
+  const auto get_order = [](QualifiedName name) { return std::pair(name.name, name.schema); };
+  std::ranges::sort(names, {}, get_order);
+  names.erase(std::ranges::unique(names, {}, get_order).begin(), names.end());
+  return names;
+}
+
+void ExecuteDrop(Binder& binder, const ast::Drop& statement) {
+  ExecutionContext& context = binder.GetContext();
+  const DroppedKind kind = GetDroppedKind(statement.remove_type);
+  ObjectDropper dropper(context, statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+  // One object can be named with and without its schema.
+  std::string_view last_dropped_name;
+  for (const QualifiedName name : GetDroppedNames(statement)) {
+    if ((dropper.*kind.drop)(name)) {
+      last_dropped_name = name.schema.empty() ? name.name : "";
+    } else if (statement.missing_ok != 0) {
+      context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format(R"({} "{}" does not exist, skipping)", kind.name, name.name));
+    } else if (name.name != last_dropped_name) {
+      CheckSchemaExists(name.schema, context.catalog);
+      throw Error(kind.missing_sql_state, R"({} "{}" does not exist)", kind.name, name.name);
+    }
+  }
+  dropper.DropOwnedSequences();
+}
+
+void ExecuteTruncate(Binder& binder, const ast::Truncate& statement) {
+  ExecutionContext& context = binder.GetContext();
+  for (const ast::Node* node : HEXAD_AST_LIST(statement, relations)) {
+    Table table = LockExistingTable(context, GetQualifiedName(*node->range_var));
+    DropTrees(context.transaction, table);
+    CreateTrees(context.transaction, table);
+    context.catalog.StoreTable(table);
+    if (statement.restart_seqs == 0) continue;
+    for (const Column& column : table.columns) {
+      for (const Oid oid : column.owned_sequences) RestartSequence(context, oid);
+    }
+  }
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,199 @@
+#include "sql/ddl/schema_change.h"
+
+#include <algorithm>
+
+#include "sql/catalog/type_names.h"
+#include "sql/ddl/dependencies.h"
+#include "sql/limits.h"
+#include "sql/session/portal.h"
+
+namespace hexad::sql {
+namespace {
+
+using engine::TreeLockMode;
+
+// No tree has such an id, so these locks belong to objects alone.
+constexpr engine::TreeId kFirstObjectLock = engine::TreeId{1} << 63;
+
+// Returns the table that `find_table` returns once that is locked. During a wait it may be dropped or get other trees.
+std::optional<Table> LockFoundTable(ExecutionContext& context, TreeLockMode mode,
+                                    absl::FunctionRef<std::optional<Table>()> find_table) {
+  for (std::optional<engine::TreeId> locked_tree;;) {
+    std::optional<Table> table = find_table();
+    if (!table || table->primary_key.tree == locked_tree) return table;
+    if (mode > TreeLockMode::kShared && context.portals.HasLockingPortal(table->oid)) {
+      throw Error(sql_state::kObjectInUse, R"(cannot change table "{}" while a FOR UPDATE portal of this session uses it)", table->name);
+    }
+    locked_tree = table->primary_key.tree;
+    context.transaction.LockTree(*locked_tree, mode);
+    if (mode == TreeLockMode::kShared) LockObject(context, table->oid, TreeLockMode::kExclusive);
+    BeginLatestSnapshot(context);
+  }
+}
+
+std::optional<Table> CopyTable(const Table* table) { return table == nullptr ? std::nullopt : std::optional(*table); }
+
+}  // namespace
+
+void BeginLatestSnapshot(ExecutionContext& context) {
+  context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline, context.settings.GetValues().lock_timeout);
+}
+
+void LockObject(ExecutionContext& context, Oid oid, TreeLockMode mode) { context.transaction.LockTree(kFirstObjectLock + oid, mode); }
+
+RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name) {
+  const Catalog& part = *context.catalog.ResolveRelation(name);
+  if (part.FindTable(part.key) != nullptr) return RelationKind::kTable;
+  if (part.FindNamedOid(part.key) != 0) return RelationKind::kSequence;
+  return part.HasRelation(part.key) ? RelationKind::kIndex : RelationKind::kAbsent;
+}
+
+std::optional<Table> LockTable(ExecutionContext& context, QualifiedName name, TreeLockMode mode) {
+  return LockFoundTable(context, mode, [&] {
+    const Catalog& part = *context.catalog.ResolveRelation(name);
+    const Table* table = part.FindTable(part.key);
+    if (table == nullptr && part.HasRelation(part.key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
+    return CopyTable(table);
+  });
+}
+
+std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName index_name, TreeLockMode mode) {
+  return LockFoundTable(context, mode, [&]() -> std::optional<Table> {
+    const std::shared_ptr<const Catalog> part = context.catalog.ResolveRelation(index_name);
+    if (!part->HasRelation(part->key)) return std::nullopt;
+    if (!part->index_tables.contains(part->key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not an index)", index_name.name);
+    // An index's entry does not name its table.
+    return CopyTable(context.catalog.GetWhole()->FindTableOfIndex(part->key));
+  });
+}
+
+Table LockExistingTable(ExecutionContext& context, QualifiedName name, TreeLockMode mode) {
+  std::optional<Table> table = LockTable(context, name, mode);
+  if (table) return std::move(*table);
+  CheckSchemaExists(name.schema, context.catalog);
+  throw MakeUndefinedRelationError(name);
+}
+
+std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate) {
+  std::vector<Table> tables;
+  const std::shared_ptr<const Catalog> catalog = context.catalog.GetWhole();
+  for (const auto& [key, candidate] : catalog->tables) {
+    context.transaction.CheckForInterrupt();
+    if (!predicate(candidate)) continue;
+    std::optional<Table> table = LockFoundTable(context, TreeLockMode::kExclusive, [&, oid = candidate.oid, &old_key = key] {
+      const Table* current = context.catalog.GetPart(old_key)->FindTable(old_key);
+      if (current != nullptr && current->oid == oid) return CopyTable(current);
+      // It has been renamed or dropped.
+      const std::shared_ptr<const Catalog> latest = context.catalog.GetWhole();
+      const auto new_key = latest->relation_keys.find(oid);
+      return CopyTable(new_key == latest->relation_keys.end() ? nullptr : latest->FindTable(new_key->second));
+    });
+    if (table && predicate(*table)) tables.push_back(std::move(*table));
+  }
+  return tables;
+}
+
+void ReportMissingRelation(ExecutionContext& context, QualifiedName name, bool may_be_missing) {
+  if (may_be_missing) {
+    return context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format(R"(relation "{}" does not exist, skipping)", name.name));
+  }
+  CheckSchemaExists(name.schema, context.catalog);
+  throw MakeUndefinedRelationError(name);
+}
+
+void StoreTable(ExecutionContext& context, const Table& table) {
+  for (const Oid oid : ListReferencedObjects(table)) {
+    const auto exists = [&] { return context.catalog.FindEnumType(oid) != nullptr || context.catalog.FindSequence(oid) != nullptr; };
+    LockObject(context, oid, TreeLockMode::kRead);
+    // A regclass constant may also name a table or an index.
+    if (!exists() && !context.catalog.GetWhole()->relation_keys.contains(oid) && oid != table.oid) {
+      throw Error(sql_state::kUndefinedObject, R"(table "{}" refers to the object with OID {}, which does not exist)", table.name, oid);
+    }
+  }
+  context.catalog.StoreTable(table);
+}
+
+std::string FindCreationSchema(ExecutionContext& context, std::string_view schema) {
+  if (IsSystemSchema(schema)) throw Error(sql_state::kInsufficientPrivilege, R"(cannot create an object in system schema "{}")", schema);
+  RejectFeatureIf(schema == "pg_temp", "a TEMPORARY object");
+  if (!schema.empty()) return std::string(schema);
+  const std::vector<std::string>& schemas = context.catalog.GetSearchPath();
+  if (schemas.empty()) throw Error(sql_state::kInvalidSchemaName, "no schema has been selected to create in");
+  return schemas.front();
+}
+
+std::string LockCreationSchema(ExecutionContext& context, std::string_view schema) {
+  std::string name = FindCreationSchema(context, schema);
+  for (Oid locked_oid = 0;;) {
+    const Schema* definition = context.catalog.FindSchema(name);
+    if (definition == nullptr) throw Error(sql_state::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
+    if (std::exchange(locked_oid, definition->oid) == definition->oid) return name;
+    LockObject(context, locked_oid, TreeLockMode::kRead);
+  }
+}
+
+Oid GenerateOid(ExecutionContext& context) { return MakeOid(context.transaction.GenerateUniqueId()); }
+
+Oid ReserveObjectOid(ExecutionContext& context) {
+  // OIDs repeat after 2^29 unique ids.
+  while (true) {
+    const Oid oid = GenerateOid(context);
+    if (context.catalog.InsertEntry(MakeObjectKey(oid), EncodeNameEntry(0))) return oid;
+  }
+}
+
+std::string ResolveRole(const ExecutionContext& context, const PgQuery__RoleSpec& role) {
+  if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) throw Error(sql_state::kUndefinedObject, R"(role "public" does not exist)");
+  return role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING ? role.rolename : context.session_options.user;
+}
+
+bool ReserveRelationName(ExecutionContext& context, QualifiedName name, bool if_not_exists, Oid oid) {
+  if (context.catalog.InsertEntry(MakeRelationKey(name), EncodeNameEntry(oid))) return true;
+  if (!if_not_exists) throw Error(sql_state::kDuplicateTable, R"(relation "{}" already exists)", name.name);
+  context.SendNotice(sql_state::kDuplicateTable, fmt::format(R"(relation "{}" already exists, skipping)", name.name));
+  return false;
+}
+
+std::string GenerateName(ExecutionContext& context, std::string_view table_name, std::string_view column_names,
+                         std::string_view label, absl::FunctionRef<bool(std::string_view)> try_name) {
+  for (size_t attempt = 0;; ++attempt) {
+    context.transaction.CheckForInterrupt();
+    const std::string suffix = attempt == 0 ? fmt::format("_{}", label) : fmt::format("_{}{}", label, attempt);
+    const std::string_view separator = column_names.empty() ? "" : "_";
+    size_t table_size = table_name.size();
+    size_t columns_size = column_names.size();
+    while (table_size + separator.size() + columns_size + suffix.size() > kMaxNameBytes) {
+      --(table_size > columns_size ? table_size : columns_size);
+    }
+    std::string name = fmt::format("{}{}{}{}", TruncateText(table_name, table_size), separator,
+                                   TruncateText(column_names, columns_size), suffix);
+    if (try_name(name)) return name;
+  }
+}
+
+void CheckPersistence(const ast::Relation& relation) {
+  RejectFeatureIf(relation.relpersistence != std::string_view("p"), "a TEMPORARY or UNLOGGED table");
+}
+
+void CheckStorageOptions(ast::List options) {
+  for (const ast::Node* node : options) {
+    const std::string_view name = node->def_elem->defname;
+    if (name != "fillfactor" && !name.starts_with("autovacuum_")) RejectFeature(fmt::format("storage parameter {}", name));
+  }
+}
+
+Expression BindExpressionText(ExecutionContext& context, std::string_view text, const Table* table,
+                              absl::FunctionRef<Expression(Binder&, const ast::Node&)> bind) {
+  const std::shared_ptr<const ParsedStatement> statement = Parser(0).ParseQuery(fmt::format("SELECT {}", text)).front();
+  Binder binder(*statement, context, nullptr);
+  if (table != nullptr) binder.AddToScope(*table, table->name);
+  return bind(binder, *statement->GetRoot().select_stmt->target_list[0]->res_target->val);
+}
+
+Binder MakeTableBinder(const Binder& statement_binder, const Table& table) {
+  Binder binder(statement_binder.GetStatement(), statement_binder.GetContext(), nullptr);
+  binder.AddToScope(table, table.name);
+  return binder;
+}
+
+}  // namespace hexad::sql
