@@ -1,0 +1,66 @@
+#include "sql/executor/aggregator.h"
+
+#include "sql/row_codec.h"
+#include "sql/types/conversion.h"
+
+namespace hexad::sql {
+
+Aggregator::Aggregator(const Aggregate& aggregate, ExecutionContext& context, QueryMemory& memory)
+    : aggregate_(aggregate),
+      function_(GetFunction(aggregate.call.detail)),
+      context_(context),
+      memory_(memory),
+      values_(aggregate.call.operands.size()),
+      states_(&memory),
+      seen_arguments_(memory) {}
+
+void Aggregator::ChargeValue(size_t byte_count) {
+  memory_.AddBytes(byte_count);
+  value_bytes_ += byte_count;
+}
+
+bool Aggregator::AreArgumentsNew(uint32_t group) {
+  key_.clear();
+  AppendBigEndian(group, key_);
+  for (size_t index = 0; index < values_.size(); ++index) {
+    AppendKeyColumn(aggregate_.call.operands[index].type.id, *values_[index], key_);
+  }
+  return seen_arguments_.AddKey(key_).second;
+}
+
+void Aggregator::AddRowToSort(std::span<const Value> row, uint32_t group) {
+  payload_.clear();
+  AppendBigEndian(group, payload_);
+  for (size_t index = 0; index < values_.size(); ++index) {
+    AppendRowColumn(aggregate_.call.operands[index].type.id, *values_[index], payload_);
+  }
+  key_.clear();
+  AppendSortKey(aggregate_.order, row, context_, key_);
+  if (!sorter_) sorter_.emplace(context_, std::nullopt);
+  sorter_->AddEntry(key_, payload_);
+}
+
+void Aggregator::FinishInput() {
+  if (!sorter_) return;
+  sorter_->SortEntries();
+  Row arguments(values_.size());
+  while (std::optional<std::string_view> payload = sorter_->ReadPayload()) {
+    const auto group = LoadBigEndian<uint32_t>(*payload);
+    payload->remove_prefix(sizeof(group));
+    for (size_t index = 0; index < values_.size(); ++index) {
+      ReadRowColumn(aggregate_.call.operands[index].type.id, *payload, arguments[index]);
+      values_[index] = &arguments[index];
+    }
+    UpdateState(states_[group]);
+  }
+  sorter_.reset();
+}
+
+void Aggregator::Reset() {
+  states_.clear();
+  memory_.RemoveBytes(std::exchange(value_bytes_, 0));
+  seen_arguments_.Clear();
+  sorter_.reset();
+}
+
+}  // namespace hexad::sql

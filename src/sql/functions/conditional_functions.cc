@@ -1,0 +1,63 @@
+// The SQL syntax that examines NULLs. The binder converts the operands to one type.
+#include "sql/functions/registry.h"
+
+namespace hexad::sql {
+namespace {
+
+bool AreEqual(const Arguments& arguments) {
+  if (IsNull(arguments[0]) || IsNull(arguments[1])) return IsNull(arguments[0]) && IsNull(arguments[1]);
+  return std::is_eq(CompareNonNull(arguments.GetType(0), arguments[0], arguments[1]));
+}
+
+Value IsDistinct(const Arguments& arguments) { return ConvertBoolean(!AreEqual(arguments)); }
+
+Value ReplaceEqualByNull(const Arguments& arguments) { return AreEqual(arguments) ? Value() : arguments[0]; }
+
+template <bool IsGreatest>
+Value FindExtreme(const Arguments& arguments) {
+  const Value* extreme = arguments.values.front();
+  for (const Value* value : arguments.values) {
+    if (IsNull(*value)) continue;
+    const auto order = IsGreatest ? std::strong_ordering::greater : std::strong_ordering::less;
+    if (IsNull(*extreme) || CompareNonNull(arguments.GetResultType(), *value, *extreme) == order) extreme = value;
+  }
+  return *extreme;
+}
+
+template <bool (*Test)(const Value&), bool Expected>
+Value TestBoolean(const Arguments& arguments) {
+  return ConvertBoolean(Test(arguments[0]) == Expected);
+}
+
+template <bool CountsNulls>
+Value CountArguments(const Arguments& arguments) {
+  int64_t count = 0;
+  for (const Value* value : arguments.values) count += IsNull(*value) == CountsNulls ? 1 : 0;
+  return count;
+}
+
+}  // namespace
+
+void AddConditionalFunctions(FunctionList& list) {
+  using enum TypeId;
+  const size_t first_index = list.size();
+  list.push_back({"IS DISTINCT FROM", {kAnyElement, kAnyElement}, kBoolean, IsDistinct});
+  list.push_back({"NULLIF", {kAnyElement, kAnyElement}, kAnyElement, ReplaceEqualByNull});
+  list.push_back({"IS TRUE", {kBoolean}, kBoolean, TestBoolean<IsTrue, true>});
+  list.push_back({"IS NOT TRUE", {kBoolean}, kBoolean, TestBoolean<IsTrue, false>});
+  list.push_back({"IS FALSE", {kBoolean}, kBoolean, TestBoolean<IsFalse, true>});
+  list.push_back({"IS NOT FALSE", {kBoolean}, kBoolean, TestBoolean<IsFalse, false>});
+  list.push_back({"IS UNKNOWN", {kBoolean}, kBoolean, TestBoolean<IsNull, true>});
+  list.push_back({"IS NOT UNKNOWN", {kBoolean}, kBoolean, TestBoolean<IsNull, false>});
+  const size_t first_variadic_index = list.size();
+  list.push_back({"GREATEST", {kAnyElement}, kAnyElement, FindExtreme<true>});
+  list.push_back({"LEAST", {kAnyElement}, kAnyElement, FindExtreme<false>});
+  list.push_back({"num_nulls", {kAnyType}, kInt4, CountArguments<true>});
+  list.push_back({"num_nonnulls", {kAnyType}, kInt4, CountArguments<false>});
+  for (size_t index = first_index; index < list.size(); ++index) {
+    list[index].is_strict = false;
+    list[index].is_variadic = index >= first_variadic_index;
+  }
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,50 @@
+#include "sql/functions/registry.h"
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/strings/ascii.h"
+
+namespace hexad::sql {
+namespace {
+
+struct Registry {
+  Registry() {
+    AddAggregateFunctions(functions);
+    AddBinaryFunctions(functions);
+    AddConditionalFunctions(functions);
+    AddDatetimeFunctions(functions);
+    AddMathFunctions(functions);
+    AddPatternFunctions(functions);
+    AddSessionFunctions(functions);
+    AddStringFunctions(functions);
+    for (size_t index = 0; index < functions.size(); ++index) {
+      overloads[functions[index].name].push_back(static_cast<int32_t>(index));
+    }
+  }
+
+  FunctionList functions;
+  absl::flat_hash_map<std::string_view, std::vector<int32_t>> overloads;
+};
+
+const Registry& GetRegistry() {
+  static const Registry& registry = *new Registry();
+  return registry;
+}
+
+}  // namespace
+
+std::string Arguments::FormatText(size_t index) const {
+  std::string text;
+  AppendEncodedValue(GetType(index), Format::kText, *values[index], context.GetTimeZone(), text);
+  return text;
+}
+
+bool Function::IsOperator() const { return !absl::ascii_isalpha(name.front()) && name.front() != '_'; }
+
+const Function& GetFunction(int32_t index) { return GetRegistry().functions[index]; }
+
+std::span<const int32_t> ListOverloads(std::string_view name) {
+  const auto entry = GetRegistry().overloads.find(name);
+  return entry == GetRegistry().overloads.end() ? std::span<const int32_t>() : entry->second;
+}
+
+}  // namespace hexad::sql
