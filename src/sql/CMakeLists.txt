@@ -1,4 +1,5 @@
 find_library(PG_QUERY_LIBRARY pg_query REQUIRED)
+pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
 
 hexad_add_library(sql
   SOURCES
@@ -12,13 +13,26 @@ hexad_add_library(sql
     catalog/system_views.cc
     catalog/table.cc
     copy_format.cc
+    executor/aggregator.cc
+    executor/query_memory.cc
     expression/binder.cc
+    expression/binder_arrays.cc
     expression/binder_functions.cc
     expression/binder_operators.cc
     expression/coercion.cc
     expression/deparse.cc
     expression/expression.cc
-    expression/functions.cc
+    functions/aggregate_functions.cc
+    functions/binary_functions.cc
+    functions/datetime_format.cc
+    functions/datetime_functions.cc
+    functions/math_functions.cc
+    functions/overloads.cc
+    functions/pattern_functions.cc
+    functions/registry.cc
+    functions/session_functions.cc
+    functions/string_functions.cc
+    functions/syntax_functions.cc
     parser/identifier.cc
     parser/parser.cc
     parser/query_shape.cc
@@ -51,5 +65,5 @@ hexad_add_library(sql
     statements/write_plan.cc
   PROTOS catalog.proto
   LIBRARIES hexad_engine absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings
-            protobuf::libprotobuf ${PG_QUERY_LIBRARY})
+            OpenSSL::Crypto PkgConfig::RE2 protobuf::libprotobuf ${PG_QUERY_LIBRARY})
 add_subdirectory(types)

@@ -309,7 +309,9 @@ void ReadKeyColumn(TypeId type, std::string_view& key, Value& value) {
   }
 }
 
-bool IsKeyEncodingLossless(TypeId type) { return type != TypeId::kNumeric && type != TypeId::kChar && !IsComposite(type); }
+bool IsKeyEncodingLossless(TypeId type) {
+  return type != TypeId::kNumeric && type != TypeId::kChar && !IsComposite(type);
+}
 
 void AppendRowColumn(TypeId type, const Value& value, std::string& row) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return AppendRowInteger(*integer, row);

@@ -109,7 +109,8 @@ int64_t ConvertToTimestamp(WallTime time);
 
 // Decodes into `value`, reusing its capacity. Validates UTF-8. Applies no modifier.
 void DecodeValue(TypeId type, Format format, std::string_view bytes, const ValueContext& context, Value& value);
-void AppendEncodedValue(TypeId type, Format format, const Value& value, const ValueContext& context, std::string& output);
+void AppendEncodedValue(TypeId type, Format format, const Value& value, const ValueContext& context,
+                        std::string& output);
 
 // In increasing order of permissiveness.
 enum class CastContext { kImplicit, kAssignment, kExplicit };

@@ -10,12 +10,6 @@
 
 namespace hexad::sql {
 
-struct SortKey {
-  Expression expression;
-  bool is_descending = false;
-  bool are_nulls_first = false;
-};
-
 struct RangeBound {
   Expression value;
   bool is_inclusive = false;

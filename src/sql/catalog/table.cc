@@ -4,7 +4,7 @@
 
 #include "protocol/format_version.h"
 #include "sql/catalog.pb.h"
-#include "sql/expression/functions.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/identifier.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
@@ -41,13 +41,12 @@ Expression DecodeSubtree(const StoredExpression& nodes, int& node_index) {
   if (expression.kind == ExpressionKind::kConstant) {
     std::string_view bytes = node.constant();
     ReadRowColumn(expression.type.id, bytes, expression.value);
-  } else if (expression.kind == ExpressionKind::kFunction) {
-    const std::optional<int32_t> function = FindFunction(node.function_name());
-    if (!function) RejectFeature(fmt::format("function {} in the catalog", node.function_name()));
-    expression.detail = *function;
   }
   while (expression.operands.size() < node.operand_count()) {
     expression.operands.push_back(DecodeSubtree(nodes, node_index));
+  }
+  if (expression.kind == ExpressionKind::kFunction) {
+    expression.detail = FindBoundFunction(node.function_name(), expression.operands);
   }
   return expression;
 }

@@ -46,7 +46,8 @@ class Aggregator {
     const size_t old_bytes = GetAllocatedBytes(state.value);
     ++state.row_count;
     function_.aggregate->add_row({context_, aggregate_.call, values_}, state);
-    if (const size_t new_bytes = GetAllocatedBytes(state.value); new_bytes > old_bytes) ChargeValue(new_bytes - old_bytes);
+    if (const size_t new_bytes = GetAllocatedBytes(state.value); new_bytes > old_bytes)
+      ChargeValue(new_bytes - old_bytes);
   }
   static size_t GetAllocatedBytes(const Value& value) {
     if (const auto* bytes = std::get_if<std::string>(&value)) return bytes->capacity();

@@ -45,7 +45,8 @@ void ByteStringList::Append(std::string_view bytes) {
   const auto size = static_cast<uint32_t>(bytes.size());
   const size_t entry_bytes = sizeof(size) + size;
   if (chunks_.empty() || chunks_.back().capacity() - chunks_.back().size() < entry_bytes) {
-    const size_t chunk_bytes = chunks_.empty() ? kMinChunkBytes : std::min(2 * chunks_.back().capacity(), kMaxChunkBytes);
+    const size_t chunk_bytes =
+        chunks_.empty() ? kMinChunkBytes : std::min(2 * chunks_.back().capacity(), kMaxChunkBytes);
     chunks_.emplace_back().reserve(std::max(chunk_bytes, entry_bytes));
   }
   std::pmr::vector<char>& chunk = chunks_.back();

@@ -9,6 +9,7 @@
 #include "sql/catalog/system_views.h"
 #include "sql/expression/coercion.h"
 #include "sql/limits.h"
+#include "sql/types/array.h"
 
 namespace hexad::sql {
 namespace {
@@ -45,6 +46,17 @@ OutputName DeriveOutputName(const ast::Node* node) {
       return {GetValueFunctionKeyword(*node->sqlvalue_function), true};
     case HEXAD_AST_KIND(COALESCE_EXPR):
       return {"coalesce", true};
+    case HEXAD_AST_KIND(MIN_MAX_EXPR):
+      return {node->min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least", true};
+    case HEXAD_AST_KIND(A_ARRAY_EXPR):
+      return {"array", true};
+    case HEXAD_AST_KIND(A_EXPR):
+      if (node->a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF) return {"nullif", true};
+      return {kAnonymousColumnName};
+    case HEXAD_AST_KIND(A_INDIRECTION):
+      return DeriveOutputName(node->a_indirection->arg);
+    case HEXAD_AST_KIND(COLLATE_CLAUSE):
+      return DeriveOutputName(node->collate_clause->arg);
     case HEXAD_AST_KIND(TYPE_CAST):
       return prefer_inner_name(node->type_cast->arg,
                                GetBuiltinName(HEXAD_AST_LIST(*node->type_cast->type_name, names)));
@@ -77,6 +89,12 @@ std::string_view GetUserRelationName(const ast::Relation& relation, const char* 
                 relation.relname, kUserSchema);
   }
   return relation.relname;
+}
+
+void CheckComparable(Type type) {
+  if (HasOrdering(type.id)) return;
+  throw Error(sql_state::kUndefinedFunction, "could not identify a comparison operator for type {}",
+              FormatTypeName({type.id}));
 }
 
 Expression GetDefaultValue(const Column& column) {
@@ -164,16 +182,40 @@ Expression Binder::BindExpression(const ast::Node& node) {
       return BindFunctionCall(*node.func_call);
     case HEXAD_AST_KIND(SQLVALUE_FUNCTION):
       return BindValueFunction(*node.sqlvalue_function);
-    case HEXAD_AST_KIND(NULL_TEST): {
-      Expression test = MakeExpression(kIsNull, {TypeId::kBoolean}, 0, BindExpression(*node.null_test->arg));
-      if (node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL) return test;
-      return MakeExpression(kNot, {TypeId::kBoolean}, 0, std::move(test));
-    }
+    case HEXAD_AST_KIND(NULL_TEST):
+      return BindNullTest(*node.null_test);
+    case HEXAD_AST_KIND(BOOLEAN_TEST):
+      return BindBooleanTest(*node.boolean_test);
+    case HEXAD_AST_KIND(MIN_MAX_EXPR):
+      return BindExtreme(*node.min_max_expr);
+    case HEXAD_AST_KIND(A_ARRAY_EXPR):
+      return BindArray(HEXAD_AST_LIST(*node.a_array_expr, elements), std::nullopt);
+    case HEXAD_AST_KIND(A_INDIRECTION):
+      return BindIndirection(*node.a_indirection);
+    case HEXAD_AST_KIND(COLLATE_CLAUSE):
+      return BindCollation(*node.collate_clause);
     case HEXAD_AST_KIND(SET_TO_DEFAULT):
       throw Error(sql_state::kSyntaxError, "DEFAULT is not allowed in this context");
     default:
       RejectNode(node);
   }
+}
+
+std::vector<Expression> Binder::BindList(ast::List nodes) {
+  std::vector<Expression> expressions;
+  expressions.reserve(nodes.size());
+  for (const ast::Node* node : nodes) expressions.push_back(BindExpression(*node));
+  return expressions;
+}
+
+SortKey Binder::MakeSortKey(Expression expression, const ast::SortBy& item) {
+  RejectFeatureIf(item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY with USING");
+  SortKey key{ResolveUnknown(std::move(expression)), item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC};
+  CheckComparable(key.expression.type);
+  key.are_nulls_first = item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
+                            ? key.is_descending
+                            : item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+  return key;
 }
 
 std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::string_view clause) {
@@ -278,7 +320,7 @@ Expression Binder::Coerce(Expression expression, Type type, CastContext cast_con
       inferred_type = type.id;
     } else if (!IsNull(expression.value)) {
       const std::string text = std::get<std::string>(std::move(expression.value));
-      DecodeValue(type.id, Format::kText, text, context_.GetTimeZone(), expression.value);
+      DecodeValue(type.id, Format::kText, text, context_.GetValueContext(), expression.value);
     }
     expression.type = {type.id};
   }
@@ -317,6 +359,13 @@ Type Binder::UnifyTypes(const std::vector<Expression*>& items, std::string_view 
   }
   for (Expression* item : items) *item = Coerce(std::move(*item), type);
   return type;
+}
+
+Type Binder::UnifyTypes(std::vector<Expression>& items, std::string_view clause) {
+  std::vector<Expression*> pointers;
+  pointers.reserve(items.size());
+  for (Expression& item : items) pointers.push_back(&item);
+  return UnifyTypes(pointers, clause);
 }
 
 Expression Binder::BindConstant(const ast::Constant& constant) {
@@ -379,7 +428,36 @@ Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
 
 Expression Binder::BindCast(const ast::Node& operand, const ast::TypeName& name) {
   const Type type = BindType(name);
-  Expression value = BindExpression(operand);
+  if (operand.node_case != HEXAD_AST_KIND(A_ARRAY_EXPR) || !IsArray(type.id)) {
+    return CastExplicitly(BindExpression(operand), type);
+  }
+  const Type element_type{GetElementType(type.id), type.modifier};
+  return CastExplicitly(BindArray(HEXAD_AST_LIST(*operand.a_array_expr, elements), element_type), type);
+}
+
+// Every comparison uses the C collation.
+Expression Binder::BindCollation(const PgQuery__CollateClause& clause) {
+  const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(clause, collname));
+  if (name != "default" && name != "C" && name != "POSIX") RejectFeature(fmt::format("COLLATE {}", name));
+  Expression operand = BindExpression(*clause.arg);
+  const TypeId type = GetScalarType(operand.type.id);
+  if (type == TypeId::kUnknown || GetCategory(type) == TypeCategory::kString) return operand;
+  throw Error(sql_state::kDatatypeMismatch, "collations are not supported by type {}", FormatTypeName({type}));
+}
+
+Expression Binder::BindNullTest(const PgQuery__NullTest& test) {
+  const bool is_row = test.arg->node_case == HEXAD_AST_KIND(ROW_EXPR);
+  Expression result = MakeExpression(kAnd, {TypeId::kBoolean});
+  for (const ast::Node* field : is_row ? HEXAD_AST_LIST(*test.arg->row_expr, args) : ast::List(&test.arg, 1)) {
+    Expression is_null = MakeExpression(kIsNull, {TypeId::kBoolean}, 0, BindExpression(*field));
+    result.operands.push_back(test.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL
+                                  ? std::move(is_null)
+                                  : MakeExpression(kNot, {TypeId::kBoolean}, 0, std::move(is_null)));
+  }
+  return std::move(is_row ? result : result.operands[0]);
+}
+
+Expression Binder::CastExplicitly(Expression value, Type type) {
   if (value.type.id != TypeId::kUnknown && !CanCast(value.type.id, type.id, CastContext::kExplicit)) {
     throw Error(sql_state::kCannotCoerce, "cannot cast type {} to {}", FormatTypeName({value.type.id}),
                 FormatTypeName({type.id}));
@@ -425,10 +503,8 @@ Expression Binder::BindCase(const ast::Case& expression) {
 
 Expression Binder::BindCoalesce(ast::List arguments) {
   Expression result = MakeExpression(kCoalesce, {});
-  result.operands.reserve(arguments.size());
-  std::vector<Expression*> items;
-  for (const ast::Node* argument : arguments) items.push_back(&result.operands.emplace_back(BindExpression(*argument)));
-  result.type = UnifyTypes(items, "COALESCE");
+  result.operands = BindList(arguments);
+  result.type = UnifyTypes(result.operands, "COALESCE");
   return result;
 }
 

@@ -9,19 +9,10 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/expression/expression.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 
 namespace hexad::sql {
-
-struct Aggregate {
-  enum class Kind { kCount, kSum, kMin, kMax };
-
-  Kind kind = Kind::kCount;
-  // A constant for count(*).
-  Expression argument;
-  bool is_distinct = false;
-  TypeId result_type = TypeId::kInt8;
-};
 
 // The list of a SELECT or a RETURNING clause.
 struct OutputList {
@@ -79,6 +70,8 @@ class Binder {
   Expression BindColumnValue(const ast::Node& node, const Column& column);
   std::vector<Assignment> BindAssignments(ast::List targets, const Table& table);
   OutputList BindOutputs(ast::List targets);
+  // Takes the direction from `item`.
+  SortKey MakeSortKey(Expression expression, const ast::SortBy& item);
   Type BindType(const ast::TypeName& name);
 
   // Throws 42804, naming `clause`, unless an assignment cast exists.
@@ -95,27 +88,47 @@ class Binder {
   void CountNodes(size_t node_count);
   // The caller has checked that the cast exists.
   Expression Coerce(Expression expression, Type type, CastContext cast_context = CastContext::kImplicit);
+  // Throws 42846 if there is no such cast.
+  Expression CastExplicitly(Expression value, Type type);
   // Converts `items` to their common type, and returns it.
   Type UnifyTypes(const std::vector<Expression*>& items, std::string_view clause);
+  Type UnifyTypes(std::vector<Expression>& items, std::string_view clause);
 
   Expression BindConstant(const ast::Constant& constant);
   Expression BindParameter(int number);
   Expression BindColumnReference(const ast::ColumnReference& reference);
   Expression BindCast(const ast::Node& operand, const ast::TypeName& name);
+  Expression BindCollation(const PgQuery__CollateClause& clause);
   Expression BindBooleanExpression(const ast::BooleanExpression& expression);
   Expression BindCase(const ast::Case& expression);
   Expression BindCoalesce(ast::List arguments);
+  Expression BindNullTest(const PgQuery__NullTest& test);
+  std::vector<Expression> BindList(ast::List nodes);
   void ExpandStar(const ast::ColumnReference& reference, OutputList& outputs);
 
   // In binder_functions.cc.
   Expression BindFunctionCall(const ast::FunctionCall& call);
-  Expression BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& call);
+  Expression BindAggregate(std::string_view name, const ast::FunctionCall& call);
   Expression BindValueFunction(const ast::ValueFunction& function);
+  Expression BindExtreme(const PgQuery__MinMaxExpr& expression);
+  Expression BindBooleanTest(const PgQuery__BooleanTest& test);
+  // Throws 42883 if no function or operator `name` accepts the operands.
+  Expression MakeCall(std::string_view name, std::vector<Expression> operands);
+
+  // In binder_arrays.cc.
+  // `element_type` is that of an enclosing cast, if any.
+  Expression BindArray(ast::List elements, std::optional<Type> element_type);
+  Expression BindIndirection(const PgQuery__AIndirection& indirection);
+  Expression BindQuantifier(const ast::Operation& operation);
 
   // In binder_operators.cc.
   Expression BindOperation(const ast::Operation& operation);
   Expression BindIn(const ast::Operation& operation);
   Expression BindBetween(const ast::Operation& operation, bool is_negated);
+  Expression BindNullIf(const ast::Operation& operation);
+  // Either side may be a row constructor. `name` may also be "IS DISTINCT FROM".
+  Expression BindBinaryOperation(std::string_view name, const ast::Node& left, const ast::Node& right);
+  Expression MakeRowComparison(std::string_view name, std::vector<Expression> left, std::vector<Expression> right);
   Expression MakeBinaryOperation(std::string_view name, Expression left, Expression right);
   Expression MakePrefixOperation(std::string_view name, Expression operand);
   Expression MakeArithmetic(ArithmeticOperator arithmetic, std::string_view name, Expression left, Expression right);
@@ -132,6 +145,10 @@ class Binder {
   size_t expression_depth_ = 0;
 };
 
+// PostgreSQL has operators for each pair of integer types, of floats, and of date and timestamp types.
+bool HasMixedTypeOperators(TypeId left, TypeId right);
+// Throws 42883 unless values of `type` can be sorted and grouped.
+void CheckComparable(Type type);
 // The column's DEFAULT, or NULL.
 Expression GetDefaultValue(const Column& column);
 // Such as "current_date". Throws 0A000 for an unsupported one.

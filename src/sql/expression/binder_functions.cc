@@ -5,7 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "sql/expression/binder.h"
 #include "sql/expression/coercion.h"
-#include "sql/expression/functions.h"
+#include "sql/functions/registry.h"
 #include "sql/limits.h"
 
 namespace hexad::sql {
@@ -13,25 +13,20 @@ namespace {
 
 using enum ExpressionKind;
 
-std::optional<Aggregate::Kind> FindAggregate(std::string_view name) {
-  if (name == "count") return Aggregate::Kind::kCount;
-  if (name == "sum") return Aggregate::Kind::kSum;
-  if (name == "min") return Aggregate::Kind::kMin;
-  if (name == "max") return Aggregate::Kind::kMax;
-  return std::nullopt;
+bool IsAggregateName(std::string_view name) {
+  const std::span<const int32_t> overloads = ListOverloads(name);
+  return !overloads.empty() && GetFunction(overloads.front()).aggregate != nullptr;
 }
 
-std::optional<TypeId> FindAggregateType(Aggregate::Kind kind, TypeId argument) {
-  if (kind == Aggregate::Kind::kCount) return TypeId::kInt8;
-  const TypeCategory category = GetCategory(argument);
-  if (kind == Aggregate::Kind::kSum) {
-    if (category != TypeCategory::kNumber) return std::nullopt;
-    return argument == TypeId::kInt2 || argument == TypeId::kInt4 ? TypeId::kInt8 : TypeId::kNumeric;
-  }
-  if (category != TypeCategory::kNumber && category != TypeCategory::kString && category != TypeCategory::kDateTime) {
-    return std::nullopt;
-  }
-  return argument == TypeId::kVarchar ? TypeId::kText : argument;
+bool AreAggregatesEqual(const Aggregate& left, const Aggregate& right) {
+  return left.is_distinct == right.is_distinct && AreExpressionsEqual(left.call, right.call) &&
+         left.filter.has_value() == right.filter.has_value() &&
+         (!left.filter || AreExpressionsEqual(*left.filter, *right.filter)) &&
+         std::ranges::equal(left.order, right.order, AreSortKeysEqual);
+}
+
+bool IsVolatileAggregate(const Aggregate& aggregate) {
+  return CallsVolatileFunction(aggregate.call) || (aggregate.filter && CallsVolatileFunction(*aggregate.filter));
 }
 
 }  // namespace
@@ -59,89 +54,107 @@ std::string_view GetValueFunctionKeyword(const ast::ValueFunction& function) {
   }
 }
 
-Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
-  RejectFeatureIf(call.over != nullptr, "a window function");
-  RejectFeatureIf(call.agg_filter != nullptr, "FILTER");
-  RejectFeatureIf(call.n_agg_order > 0, "ORDER BY in a function call");
-  RejectFeatureIf(call.func_variadic != 0, "VARIADIC");
-  const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(call, funcname));
-  if (const std::optional<Aggregate::Kind> kind = FindAggregate(name)) return BindAggregate(*kind, call);
-
-  const std::optional<int32_t> index = FindFunction(name);
-  if (!index || GetFunction(*index).IsKeyword()) RejectFeature(fmt::format("function {}", name));
-  if (call.agg_star != 0 || call.agg_distinct != 0) {
-    throw Error(sql_state::kWrongObjectType, "{} is not an aggregate function", name);
+Expression Binder::MakeCall(std::string_view name, std::vector<Expression> operands) {
+  std::vector<TypeId> types;
+  types.reserve(operands.size());
+  for (const Expression& operand : operands) types.push_back(operand.type.id);
+  const bool is_operator = !absl::ascii_isalpha(name.front()) && name.front() != '_';
+  const std::string_view noun = is_operator ? "operator" : "function";
+  if (ListOverloads(name).empty()) RejectFeature(fmt::format("{} {}", noun, name));
+  const std::optional<Overload> overload = ResolveOverload(name, types);
+  if (!overload) throw Error(sql_state::kUndefinedFunction, "{} {} does not exist", noun, FormatSignature(name, types));
+  const Function& function = GetFunction(overload->index);
+  if (!function.IsSupported()) RejectFeature(fmt::format("{} {}", noun, FormatSignature(name, types)));
+  Expression call = MakeExpression(kFunction, {overload->result_type}, overload->index);
+  call.operands = std::move(operands);
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (types[index] == overload->argument_types[index]) continue;
+    call.operands[index] = Coerce(std::move(call.operands[index]), {overload->argument_types[index]},
+                                  function.uses_assignment_casts ? CastContext::kAssignment : CastContext::kImplicit);
   }
-  const Function& function = GetFunction(*index);
-  const size_t argument_count = function.argument_type ? 1 : 0;
-  if (call.n_args == 2 && (name == "current_setting" || name == "pg_terminate_backend")) {
-    RejectFeature(fmt::format("function {} with two arguments", name));
-  }
-  if (call.n_args != argument_count) {
-    throw Error(sql_state::kUndefinedFunction, "function {} takes {} arguments, not {}", name, argument_count,
-                call.n_args);
-  }
-  if (!function.argument_type) return MakeExpression(kFunction, {function.result_type}, *index);
-  Expression argument = BindExpression(*call.args[0]);
-  // Like any missing feature, this must be found before an earlier statement of the query commits.
-  if (const auto* text = std::get_if<std::string>(&argument.value); text != nullptr && name == "current_setting") {
-    RejectUnsupportedSetting(*text);
-  }
-  // The assignment cast would round a fraction to the process id of another session.
-  if (function.argument_type == TypeId::kInt4 && argument.type.id != TypeId::kUnknown && !IsInteger(argument.type.id)) {
-    throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name,
-                FormatTypeName({argument.type.id}));
-  }
-  return MakeExpression(kFunction, {function.result_type}, *index,
-                        CoerceArgument(std::move(argument), *function.argument_type, name));
+  if (function.check_constants != nullptr) function.check_constants(call);
+  return call;
 }
 
-Expression Binder::BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& call) {
+Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
+  RejectFeatureIf(call.over != nullptr, "a window function");
+  RejectFeatureIf(call.agg_within_group != 0, "WITHIN GROUP");
+  RejectFeatureIf(call.func_variadic != 0, "VARIADIC");
   const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(call, funcname));
-  Aggregate aggregate{.kind = kind, .is_distinct = call.agg_distinct != 0};
-  std::vector<Aggregate>* const aggregates = std::exchange(aggregates_, nullptr);
-  if (kind == Aggregate::Kind::kCount && call.agg_star != 0) {
-    aggregate.argument = MakeConstant(TypeId::kBoolean, int64_t{1});
-  } else if (call.n_args == 1) {
-    aggregate.argument = BindExpression(*call.args[0]);
-  } else if (kind == Aggregate::Kind::kCount && call.n_args == 0) {
+  if (IsAggregateName(name)) return BindAggregate(name, call);
+  const std::optional<TypeId> cast_type =
+      call.n_args == 1 && ListOverloads(name).empty() ? FindTypeByName(name) : std::nullopt;
+  if (!cast_type && (!(absl::ascii_islower(name.front()) || name.front() == '_') || ListOverloads(name).empty())) {
+    RejectFeature(fmt::format("function {}", name));
+  }
+  if (call.agg_star != 0 || call.agg_distinct != 0 || call.agg_filter != nullptr || call.n_agg_order > 0) {
+    throw Error(sql_state::kWrongObjectType, "{} is not an aggregate function", name);
+  }
+  if (cast_type) return CastExplicitly(BindExpression(*call.args[0]), {*cast_type});
+  Expression result = MakeCall(name, BindList(HEXAD_AST_LIST(call, args)));
+  RejectFeatureIf(GetFunction(result.detail).create_generator != nullptr, "a set-returning function");
+  return result;
+}
+
+Expression Binder::BindAggregate(std::string_view name, const ast::FunctionCall& call) {
+  if (name == "count" && call.n_args == 0 && call.agg_star == 0) {
     throw Error(sql_state::kWrongObjectType, "count without an argument must be written as count(*)");
-  } else {
-    throw Error(sql_state::kUndefinedFunction, "function {} takes one argument", name);
+  }
+  std::vector<Aggregate>* const aggregates = std::exchange(aggregates_, nullptr);
+  std::vector<Expression> arguments = BindList(HEXAD_AST_LIST(call, args));
+  Aggregate aggregate{.is_distinct = call.agg_distinct != 0, .filter = BindCondition(call.agg_filter, "FILTER")};
+  aggregate.call = MakeCall(name, std::move(arguments));
+  for (const ast::Node* node : HEXAD_AST_LIST(call, agg_order)) {
+    const SortKey& key =
+        aggregate.order.emplace_back(MakeSortKey(BindExpression(*node->sort_by->node), *node->sort_by));
+    const auto is_key = [&key](const Expression& operand) { return AreExpressionsEqual(operand, key.expression); };
+    if (aggregate.is_distinct && std::ranges::none_of(aggregate.call.operands, is_key)) {
+      throw Error(sql_state::kInvalidColumnReference,
+                  "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+  }
+  for (size_t index = 0; aggregate.is_distinct && index < aggregate.call.operands.size(); ++index) {
+    const Expression& operand = aggregate.call.operands[index];
+    CheckComparable(operand.type);
+    // PostgreSQL finds the distinct values by sorting them.
+    if (GetFunction(aggregate.call.detail).aggregate->is_order_sensitive)
+      aggregate.order.push_back({CopyExpression(operand)});
   }
   aggregates_ = aggregates;
-
-  if (kind == Aggregate::Kind::kSum && aggregate.argument.type.id == TypeId::kUnknown) {
-    throw Error(sql_state::kAmbiguousFunction, "function sum(unknown) is not unique");
-  }
-  aggregate.argument = ResolveUnknown(std::move(aggregate.argument));
-  RejectFeatureIf(kind == Aggregate::Kind::kSum && IsFloat(aggregate.argument.type.id), "the sum of a float");
-  const std::optional<TypeId> type = FindAggregateType(kind, aggregate.argument.type.id);
-  if (!type) {
-    throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name,
-                FormatTypeName({aggregate.argument.type.id}));
-  }
   if (aggregates == nullptr) throw Error(sql_state::kGroupingError, "aggregate function {} is not allowed here", name);
-  aggregate.result_type = *type;
 
-  const bool can_share = shares_volatile_aggregates_ || !CallsVolatileFunction(aggregate.argument);
-  const auto duplicate = std::ranges::find_if(*aggregates, [&](const Aggregate& other) {
-    return can_share && other.kind == aggregate.kind && other.is_distinct == aggregate.is_distinct &&
-           AreExpressionsEqual(other.argument, aggregate.argument);
-  });
+  const Type type = aggregate.call.type;
+  const bool can_share = shares_volatile_aggregates_ || !IsVolatileAggregate(aggregate);
+  const auto duplicate = std::ranges::find_if(
+      *aggregates, [&](const Aggregate& other) { return can_share && AreAggregatesEqual(other, aggregate); });
   const size_t index = duplicate - aggregates->begin();
   if (index == kMaxResultColumns) {
     throw Error(sql_state::kStatementTooComplex, "statement exceeds the limit of {} aggregates", kMaxResultColumns);
   }
   if (index == aggregates->size()) aggregates->push_back(std::move(aggregate));
-  return MakeExpression(kAggregate, {*type}, index);
+  return MakeExpression(kAggregate, type, index);
+}
+
+Expression Binder::BindExtreme(const PgQuery__MinMaxExpr& expression) {
+  const std::string_view name = expression.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "GREATEST" : "LEAST";
+  std::vector<Expression> operands = BindList(HEXAD_AST_LIST(expression, args));
+  const Type type = UnifyTypes(operands, name);
+  CheckComparable(type);
+  Expression call = MakeCall(name, std::move(operands));
+  call.type = type;
+  return call;
+}
+
+Expression Binder::BindBooleanTest(const PgQuery__BooleanTest& test) {
+  const std::string name = FormatEnumerator(pg_query__bool_test_type__descriptor, test.booltesttype, "");
+  return MakeCall(name, MakeList(*BindCondition(test.arg, name)));
 }
 
 Expression Binder::BindValueFunction(const ast::ValueFunction& function) {
-  const int32_t index = *FindFunction(absl::AsciiStrToUpper(std::string(GetValueFunctionKeyword(function))));
-  Type type{GetFunction(index).keyword_type};
+  Expression call = MakeCall(absl::AsciiStrToUpper(std::string(GetValueFunctionKeyword(function))), {});
+  Type type{GetFunction(call.detail).keyword_type};
   if (function.typmod >= 0) type = MakeType(type.id, std::array{int64_t{function.typmod}});
-  return Coerce(MakeExpression(kFunction, {GetFunction(index).result_type}, index), type, CastContext::kExplicit);
+  return Coerce(std::move(call), type, CastContext::kExplicit);
 }
 
 }  // namespace hexad::sql

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
-#include "sql/expression/coercion.h"
-#include "sql/expression/functions.h"
+#include "absl/strings/ascii.h"
+#include "sql/expression/binder.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/identifier.h"
 #include "sql/parser/syntax.h"
+#include "sql/types/array.h"
 #include "sql/types/conversion.h"
 
 namespace hexad::sql {
@@ -15,22 +17,13 @@ using enum ExpressionKind;
 
 constexpr size_t kIndentWidth = 4;
 
-// Without a modifier, "character" would be read as character(1).
-std::string FormatCastTarget(Type type) { return type == Type{TypeId::kChar} ? "bpchar" : FormatTypeName(type); }
-
 bool IsKeywordFunction(const Expression& expression) {
   return expression.kind == kFunction && GetFunction(expression.detail).IsKeyword();
 }
 
-// PostgreSQL has operators for each pair of integer types, and for each pair of date and timestamp types.
-bool HasMixedTypeOperators(TypeId left, TypeId right) {
-  return (IsInteger(left) && IsInteger(right)) ||
-         (GetCategory(left) == TypeCategory::kDateTime && GetCategory(right) == TypeCategory::kDateTime);
-}
-
 class Deparser {
  public:
-  Deparser(const Table& table, const TimeZone& time_zone) : table_(table), time_zone_(time_zone) {}
+  Deparser(const Table& table, const ValueContext& context) : table_(table), context_(context) {}
 
   std::string FormatWithoutImplicitCast(const Expression& expression) {
     if (IsImplicitCast(expression)) return FormatWithoutImplicitCast(expression.operands[0]);
@@ -42,6 +35,12 @@ class Deparser {
  private:
   static bool IsImplicitCast(const Expression& expression) {
     return expression.kind == kCast && CastContext{expression.detail} != CastContext::kExplicit;
+  }
+
+  // Without a modifier, "character" would be read as character(1).
+  [[nodiscard]] std::string FormatCastTarget(Type type) const {
+    if (type.modifier < 0 && GetScalarType(type.id) == TypeId::kChar) return IsArray(type.id) ? "bpchar[]" : "bpchar";
+    return FormatTypeName(type, context_.resolver);
   }
 
   // The type before an implicit conversion, which for a column or a constant may have left no node.
@@ -78,7 +77,7 @@ class Deparser {
     if (IsNull(value)) return "NULL" + label;
     if (type == TypeId::kBoolean) return IsTrue(value) ? "true" : "false";
     std::string text;
-    AppendEncodedValue(type == TypeId::kUnknown ? TypeId::kText : type, Format::kText, value, time_zone_, text);
+    AppendEncodedValue(type == TypeId::kUnknown ? TypeId::kText : type, Format::kText, value, context_, text);
     const bool is_number_token =
         type == TypeId::kInt4 || (type == TypeId::kNumeric && text.find('.') != std::string::npos);
     return is_number_token && IsDigit(text.front()) ? text : QuoteLiteral(text) + label;
@@ -134,6 +133,30 @@ class Deparser {
     return text;
   }
 
+  std::string FormatCall(const Expression& call) {
+    const Function& function = GetFunction(call.detail);
+    const std::string name(function.name);
+    const std::span<const Expression> operands = call.operands;
+    if (function.IsKeyword()) return std::string(function.name);
+    if (function.IsOperator() || name.starts_with("IS ")) {
+      if (operands.size() == 2) return FormatInfix(call, name);
+      const std::string operand = FormatArgument(operands[0]);
+      return function.IsOperator() ? fmt::format("({} {})", name, operand) : fmt::format("({} {})", operand, name);
+    }
+    if (name == "ARRAY") return fmt::format("ARRAY[{}]", FormatList(operands, ", "));
+    if (name == "SUBSCRIPT" || name == "SLICE") {
+      const std::string array = FormatArgument(operands[0]);
+      return fmt::format("{}[{}]", operands[0].kind == kColumn ? array : "(" + array + ")",
+                         FormatList(operands.subspan(1), ":"));
+    }
+    if (name == "extract" && FindConstantText(call, 0) != nullptr) {
+      return fmt::format("EXTRACT({} FROM {})", QuoteIdentifier(*FindConstantText(call, 0)),
+                         FormatArgument(operands[1]));
+    }
+    return fmt::format("{}({})", absl::ascii_isupper(name.front()) ? name : QuoteIdentifier(name),
+                       FormatList(operands, ", "));
+  }
+
   std::string FormatOperator(const Expression& expression) {
     const std::span<const Expression> operands = expression.operands;
     switch (expression.kind) {
@@ -161,23 +184,29 @@ class Deparser {
         if (expression.detail == kIsSharedOperand) return FormatArgument(operands[0]);
         return fmt::format("COALESCE({})", FormatList(operands, ", "));
       case kFunction:
-        if (IsKeywordFunction(expression)) return std::string(GetFunction(expression.detail).name);
-        return fmt::format("{}({})", QuoteIdentifier(std::string(GetFunction(expression.detail).name)),
-                           FormatList(operands, ", "));
+        return FormatCall(expression);
+      case kAny:
+      case kAll: {
+        const Expression& test = operands[2];
+        const std::string_view name =
+            test.kind == kComparison ? kComparisonNames.at(test.detail) : GetFunction(test.detail).name;
+        return fmt::format("({} {} {} ({}))", FormatOperand(operands[0]), name, expression.kind == kAny ? "ANY" : "ALL",
+                           FormatArgument(operands[1]));
+      }
       default:
         RejectFeature("showing an expression with a parameter or an aggregate");
     }
   }
 
   const Table& table_;
-  const TimeZone& time_zone_;
+  const ValueContext& context_;
   size_t case_depth_ = 0;
 };
 
 }  // namespace
 
-std::string FormatExpression(const Expression& expression, const Table& table, const TimeZone& time_zone) {
-  return Deparser(table, time_zone).FormatWithoutImplicitCast(expression);
+std::string FormatExpression(const Expression& expression, const Table& table, const ValueContext& context) {
+  return Deparser(table, context).FormatWithoutImplicitCast(expression);
 }
 
 std::string QuoteLiteral(std::string_view text) {

@@ -7,8 +7,8 @@
 
 namespace hexad::sql {
 
-// `table` names the columns. A timestamptz constant is shown in `time_zone`.
-std::string FormatExpression(const Expression& expression, const Table& table, const TimeZone& time_zone);
+// `table` names the columns.
+std::string FormatExpression(const Expression& expression, const Table& table, const ValueContext& context);
 
 // In single quotes, for standard_conforming_strings.
 std::string QuoteLiteral(std::string_view text);

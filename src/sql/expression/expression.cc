@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <functional>
 
+#include "absl/cleanup/cleanup.h"
+#include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
-#include "sql/expression/functions.h"
+#include "sql/functions/registry.h"
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
-#include "sql/types/conversion.h"
 
 namespace hexad::sql {
 namespace {
@@ -45,9 +46,9 @@ void AccountForResult(const Expression& expression, size_t old_bytes, ExecutionC
 [[gnu::always_inline]] inline bool AreNonNullEqual(TypeId type, const Value& left, const Value& right) {
   const auto* left_text = std::get_if<std::string>(&left);
   if (left_text == nullptr) return std::is_eq(CompareNonNull(type, left, right));
-  // Strings of different sizes need no comparison of their bytes.
-  const auto& right_text = std::get<std::string>(right);
-  return type == TypeId::kChar ? TrimPadding(*left_text) == TrimPadding(right_text) : *left_text == right_text;
+  // Texts of different sizes need no comparison of their bytes.
+  return type == TypeId::kText ? *left_text == std::get<std::string>(right)
+                               : std::is_eq(CompareValues(type, left, right));
 }
 
 [[gnu::always_inline]] inline bool MatchesComparison(const Expression& expression, const Value& left,
@@ -107,19 +108,43 @@ const Value& EvaluateUnaryOperator(const Expression& expression, std::span<const
   const size_t old_bytes = GetChargedBytes(expression.value);
   expression.value = operand;
   CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
-            context.GetTimeZone(), expression.value);
+            context.GetValueContext(), expression.value);
   AccountForResult(expression, old_bytes, context);
   return expression.value;
 }
 
 const Value& EvaluateFunction(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
-  const bool has_argument = !expression.operands.empty();
-  const Value& argument = has_argument ? EvaluateExpression(expression.operands[0], row, context) : kNull;
-  if (has_argument && IsNull(argument)) return kNull;
+  const Function& function = GetFunction(expression.detail);
+  absl::InlinedVector<const Value*, 4> values;
+  bool has_null = false;
+  for (const Expression& operand : expression.operands) {
+    has_null |= IsNull(*values.emplace_back(&EvaluateExpression(operand, row, context)));
+  }
+  if (has_null && function.is_strict) return kNull;
   const size_t old_bytes = GetChargedBytes(expression.value);
-  expression.value = GetFunction(expression.detail).call(context, argument);
+  expression.value = function.call({context, expression, values});
   AccountForResult(expression, old_bytes, context);
   return expression.value;
+}
+
+const Value& EvaluateQuantifier(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
+  const Value& subject = EvaluateExpression(expression.operands[0], row, context);
+  const Value& array = EvaluateExpression(expression.operands[1], row, context);
+  if (IsNull(array)) return kNull;
+  const Expression& test = expression.operands[2];
+  const Expression& element = test.operands[1];
+  const absl::Cleanup release_values = [&test] {
+    for (const Expression& placeholder : test.operands) placeholder.value = Value();
+  };
+  test.operands[0].value = subject;
+  bool has_null = false;
+  for (std::string_view elements = std::get<std::string>(array); !elements.empty();) {
+    ReadRowColumn(element.type.id, elements, element.value);
+    const Value& result = EvaluateOperator(test, row, context);
+    if (expression.kind == kAny ? IsTrue(result) : IsFalse(result)) return result;
+    has_null |= IsNull(result);
+  }
+  return has_null ? kNull : StoreBoolean(expression, expression.kind == kAll);
 }
 
 const Value& EvaluateIn(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
@@ -244,10 +269,18 @@ void MoveConjuncts(Expression& conjunction, std::vector<Expression>& conditions)
   }
 }
 
-bool DependsOnSession(const Expression& expression) {
-  return expression.kind == kFunction ||
-         (expression.kind == kCast &&
-          (expression.type.id == TypeId::kTimestampTz || expression.operands[0].type.id == TypeId::kTimestampTz));
+// Of the node itself, without its operands.
+Volatility GetVolatility(const Expression& expression) {
+  if (expression.kind == kFunction) return GetFunction(expression.detail).volatility;
+  const bool is_stable =
+      expression.kind == kParameter ||
+      (expression.kind == kCast && IsCastSessionDependent(expression.operands[0].type.id, expression.type.id));
+  return is_stable ? Volatility::kStable : Volatility::kImmutable;
+}
+
+bool IsStrict(const Expression& expression) {
+  if (expression.kind == kFunction) return GetFunction(expression.detail).is_strict;
+  return expression.kind != kIsNull && expression.kind != kIn && expression.kind != kAny && expression.kind != kAll;
 }
 
 }  // namespace
@@ -281,6 +314,11 @@ const Value& EvaluateOperator(const Expression& expression, std::span<const Valu
       return EvaluateCase(expression, row, context);
     case kFunction:
       return EvaluateFunction(expression, row, context);
+    case kAny:
+    case kAll:
+      return EvaluateQuantifier(expression, row, context);
+    case kPlaceholder:
+      return expression.value;
     default:
       HEXAD_CHECK(expression.kind == kAggregate);
       return row[expression.detail];
@@ -312,6 +350,18 @@ void ProjectRow(std::span<const Expression> expressions, std::span<const Value> 
   }
 }
 
+// Encodings are prefix-free, so inverting their bytes reverses their order.
+void AppendSortKey(std::span<const SortKey> keys, std::span<const Value> row, ExecutionContext& context,
+                   std::string& bytes) {
+  for (const SortKey& key : keys) {
+    const Value& value = EvaluateExpression(key.expression, row, context);
+    if (key.are_nulls_first != key.is_descending) bytes += IsNull(value) == key.are_nulls_first ? '\0' : '\1';
+    const size_t start = bytes.size();
+    AppendKeyColumn(key.expression.type.id, value, bytes);
+    if (key.is_descending) std::transform(bytes.begin() + start, bytes.end(), bytes.begin() + start, std::bit_not());
+  }
+}
+
 void FoldConstants(Expression& expression, ExecutionContext& context) {
   const ExpressionKind kind = expression.kind;
   if (kind == kCase) {
@@ -320,11 +370,11 @@ void FoldConstants(Expression& expression, ExecutionContext& context) {
     FoldShortCircuit(expression, context);
   } else {
     for (Expression& operand : expression.operands) FoldConstants(operand, context);
-    const bool is_strict = kind != kIsNull && kind != kIn;
-    if (is_strict && std::ranges::any_of(expression.operands, IsNullConstant)) ReplaceByConstant(expression, kNull);
+    if (IsStrict(expression) && std::ranges::any_of(expression.operands, IsNullConstant))
+      ReplaceByConstant(expression, kNull);
   }
   if (!expression.operands.empty() && std::ranges::all_of(expression.operands, IsConstant) &&
-      !DependsOnSession(expression)) {
+      GetVolatility(expression) == Volatility::kImmutable) {
     ReplaceByConstant(expression, EvaluateOperator(expression, {}, context));
   }
 }
@@ -365,13 +415,17 @@ bool ContainsKind(const Expression& expression, ExpressionKind kind) {
 }
 
 bool CallsVolatileFunction(const Expression& expression) {
-  return (expression.kind == kFunction && GetFunction(expression.detail).is_volatile) ||
+  return GetVolatility(expression) == Volatility::kVolatile ||
          std::ranges::any_of(expression.operands, CallsVolatileFunction);
+}
+
+bool IsImmutable(const Expression& expression) {
+  return GetVolatility(expression) == Volatility::kImmutable && std::ranges::all_of(expression.operands, IsImmutable);
 }
 
 bool IsRowIndependent(const Expression& expression) {
   if (expression.kind == kColumn || expression.kind == kAggregate) return false;
-  if (expression.kind == kFunction && GetFunction(expression.detail).is_volatile) return false;
+  if (GetVolatility(expression) == Volatility::kVolatile) return false;
   return std::ranges::all_of(expression.operands, IsRowIndependent);
 }
 
@@ -385,6 +439,11 @@ bool AreExpressionsEqual(const Expression& left, const Expression& right) {
   AppendRowColumn(left.type.id, left.value, left_bytes);
   AppendRowColumn(right.type.id, right.value, right_bytes);
   return left_bytes == right_bytes;
+}
+
+bool AreSortKeysEqual(const SortKey& left, const SortKey& right) {
+  return left.is_descending == right.is_descending && left.are_nulls_first == right.are_nulls_first &&
+         AreExpressionsEqual(left.expression, right.expression);
 }
 
 void CollectColumns(const Expression& expression, ColumnSet& columns) {

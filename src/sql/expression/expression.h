@@ -47,6 +47,11 @@ enum class ExpressionKind {
   kCase,
   // `detail` is 0 or kIsSharedOperand.
   kCoalesce,
+  // A value, an array, and a test whose two operands are kPlaceholder: for the value, and for each element.
+  kAny,
+  kAll,
+  // Its parent sets its `value`.
+  kPlaceholder,
 };
 
 // These make volatile functions run as often as in PostgreSQL. They are flags rather than kinds, so that a release that
@@ -73,6 +78,20 @@ struct Expression {
   mutable Value value;
 };
 
+struct SortKey {
+  Expression expression;
+  bool is_descending = false;
+  bool are_nulls_first = false;
+};
+
+struct Aggregate {
+  // A kFunction that is never evaluated as a whole.
+  Expression call;
+  bool is_distinct = false;
+  std::optional<Expression> filter;
+  std::vector<SortKey> order;
+};
+
 inline Expression MakeConstant(TypeId type, Value value) { return {.type = {type}, .value = std::move(value)}; }
 
 template <typename Detail = int32_t, typename... Operands>
@@ -81,6 +100,12 @@ Expression MakeExpression(ExpressionKind kind, Type type, Detail detail = {}, Op
   expression.operands.reserve(sizeof...(operands));
   (expression.operands.push_back(std::move(operands)), ...);
   return expression;
+}
+
+// Unlike an initializer list, it moves its items.
+template <typename... Items>
+std::vector<Expression> MakeList(Items... items) {
+  return MakeExpression(ExpressionKind::kAnd, {}, 0, std::move(items)...).operands;
 }
 
 // Counts memory that the current statement holds until it ends. Throws 53200 beyond the work memory limit.
@@ -112,6 +137,10 @@ inline bool IsSatisfied(const std::optional<Expression>& condition, std::span<co
 void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
                 Row& output);
 
+// Appends bytes whose memcmp order is that of `keys`.
+void AppendSortKey(std::span<const SortKey> keys, std::span<const Value> row, ExecutionContext& context,
+                   std::string& bytes);
+
 inline size_t GetAllocatedStringBytes(const Row& row) {
   size_t byte_count = 0;
   for (const Value& value : row) {
@@ -140,9 +169,12 @@ std::vector<Expression> ListRowIndependentConditions(const Expression& filter);
 
 bool ContainsKind(const Expression& expression, ExpressionKind kind);
 bool CallsVolatileFunction(const Expression& expression);
+// Whether the value depends only on the row.
+bool IsImmutable(const Expression& expression);
 // Whether the value is the same for all rows of one execution.
 bool IsRowIndependent(const Expression& expression);
 bool AreExpressionsEqual(const Expression& left, const Expression& right);
+bool AreSortKeysEqual(const SortKey& left, const SortKey& right);
 void CollectColumns(const Expression& expression, ColumnSet& columns);
 
 }  // namespace hexad::sql

@@ -1,6 +1,8 @@
 #include "sql/functions/registry.h"
+#include "sql/types/array.h"
 #include "sql/types/float.h"
 #include "sql/types/integer.h"
+#include "sql/types/interval.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
 
@@ -70,15 +72,35 @@ void AppendString(const Arguments& arguments, AggregateState& state) {
   CheckValueSize(text.size());
 }
 
+void AppendElement(const Arguments& arguments, AggregateState& state) {
+  if (IsNull(state.value)) state.value = std::string();
+  AppendArrayElement(arguments.GetType(0), arguments[0], std::get<std::string>(state.value));
+  CheckValueSize(std::get<std::string>(state.value).size());
+}
+
+void AddInterval(const Arguments& arguments, AggregateState& state) {
+  const Interval sum = IsNull(state.value) ? Interval() : DecodeInterval(state.value);
+  state.value = EncodeInterval(AddIntervals(sum, DecodeInterval(arguments[0])));
+}
+
+Value GetIntervalAverage(const Arguments&, const AggregateState& state) {
+  if (state.row_count == 0) return {};
+  const auto divisor = static_cast<double>(state.row_count);
+  return EncodeInterval(ScaleInterval(DecodeInterval(state.value), ArithmeticOperator::kDivide, divisor));
+}
+
 constexpr AggregateCallbacks kCount{IgnoreRow, GetRowCount};
 constexpr AggregateCallbacks kIntegerSum{AddInteger, GetIntegerSum};
 constexpr AggregateCallbacks kIntegerAverage{AddInteger, GetIntegerAverage};
 constexpr AggregateCallbacks kSum{AddNumber, GetValue};
 constexpr AggregateCallbacks kNumericAverage{AddNumber, GetNumericAverage};
 constexpr AggregateCallbacks kFloatAverage{AddNumber, GetFloatAverage};
+constexpr AggregateCallbacks kIntervalSum{AddInterval, GetValue};
+constexpr AggregateCallbacks kIntervalAverage{AddInterval, GetIntervalAverage};
 constexpr AggregateCallbacks kMin{UpdateExtreme<false>, GetValue};
 constexpr AggregateCallbacks kMax{UpdateExtreme<true>, GetValue};
 constexpr AggregateCallbacks kConcatenation{AppendString, GetValue, /*is_order_sensitive=*/true};
+constexpr AggregateCallbacks kArray{AppendElement, GetValue, /*is_order_sensitive=*/true};
 
 }  // namespace
 
@@ -101,8 +123,10 @@ void AddAggregateFunctions(FunctionList& list) {
     add("sum", {type}, type, kSum);
     add("avg", {type}, type == kNumeric ? kNumeric : kFloat8, type == kNumeric ? kNumericAverage : kFloatAverage);
   }
-  for (const TypeId type :
-       {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kChar, kDate, kTimestamp, kTimestampTz}) {
+  add("sum", {kInterval}, kInterval, kIntervalSum);
+  add("avg", {kInterval}, kInterval, kIntervalAverage);
+  for (const TypeId type : {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kOid, kText, kChar, kDate, kTime,
+                            kTimestamp, kTimestampTz, kInterval, kAnyArray, kAnyEnum}) {
     add("min", {type}, type, kMin);
     add("max", {type}, type, kMax);
   }
@@ -110,6 +134,7 @@ void AddAggregateFunctions(FunctionList& list) {
   add("every", {kBoolean}, kBoolean, kMin);
   add("bool_or", {kBoolean}, kBoolean, kMax);
   for (const TypeId type : {kText, kBytea}) add("string_agg", {type, type}, type, kConcatenation);
+  add("array_agg", {kAnyElement}, kAnyArray, kArray);
 }
 
 }  // namespace hexad::sql

@@ -143,7 +143,7 @@ void AddBinaryFunctions(FunctionList& list) {
   for (const TypeId type : {kText, kBytea}) {
     list.push_back({"md5", {type}, kText, ComputeDigest<EVP_md5>});
     list.push_back({.name = type == kText ? "convert_to" : "convert_from",
-                    .argument_types = {type, kText},
+                    .argument_types = {type, kName},
                     .result_type = type == kText ? kBytea : kText,
                     .call = ConvertCharacterSet,
                     .volatility = Volatility::kStable,

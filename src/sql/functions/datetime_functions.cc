@@ -117,7 +117,8 @@ Value TruncateTimestamp(const Arguments& arguments) {
   if (IsInfinite(type, arguments.GetInteger(1))) return arguments[1];
   const TimeZone& zone = arguments.GetCount() > 2 ? FindZone(arguments.GetText(2)) : arguments.context.GetTimeZone();
   const Field field = ParseField(arguments.GetText(0));
-  if (field >= kEpoch) throw Error(sql_state::kInvalidParameterValue, "date_trunc has no unit {}", arguments.GetText(0));
+  if (field >= kEpoch)
+    throw Error(sql_state::kInvalidParameterValue, "date_trunc has no unit {}", arguments.GetText(0));
   if (field > kMicrosecond) RejectField(arguments);
   const LocalTime local(type, arguments.GetInteger(1), zone);
   const absl::CivilSecond time = TruncateTime(local, field);

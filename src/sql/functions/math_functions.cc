@@ -56,7 +56,9 @@ Value TruncateToScale(const Value& value, int32_t scale) {
                       std::max(scale, 0));
 }
 
-Value TruncateNumeric(const Arguments& arguments) { return TruncateToScale(arguments[0], GetRequestedScale(arguments)); }
+Value TruncateNumeric(const Arguments& arguments) {
+  return TruncateToScale(arguments[0], GetRequestedScale(arguments));
+}
 
 Value RoundToScale(const Arguments& arguments) {
   const int32_t scale = GetRequestedScale(arguments);

@@ -4,6 +4,7 @@
 #include "sql/expression/coercion.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/syntax.h"
+#include "sql/types/array.h"
 
 namespace hexad::sql {
 namespace {
@@ -11,7 +12,12 @@ namespace {
 using enum TypeId;
 using Types = std::span<const TypeId>;
 
-bool IsPreferred(TypeId type) { return type == kText || type == kFloat8 || type == kTimestampTz || type == kBoolean; }
+bool IsPreferred(TypeId type) {
+  return type == kText || type == kFloat8 || type == kTimestampTz || type == kBoolean || type == kInterval ||
+         type == kOid;
+}
+
+bool IsPolymorphic(TypeId type) { return type == kAnyElement || type == kAnyEnum || type == kAnyArray; }
 
 TypeId GetDeclaredType(const Function& function, size_t position) {
   return function.argument_types[std::min(position, function.argument_types.size() - 1)];
@@ -19,9 +25,16 @@ TypeId GetDeclaredType(const Function& function, size_t position) {
 
 // The type that kAnyElement stands for: kUnknown if no argument tells, and std::nullopt if they disagree.
 std::optional<TypeId> UnifyElementTypes(const Function& function, Types types) {
+  const bool has_array_argument = std::ranges::count(function.argument_types, kAnyArray) > 0;
   std::optional<TypeId> element_type = kUnknown;
   for (size_t position = 0; position < types.size() && element_type; ++position) {
-    if (GetDeclaredType(function, position) == kAnyElement) element_type = FindCommonType(*element_type, types[position]);
+    const TypeId declared_type = GetDeclaredType(function, position);
+    const TypeId type = types[position];
+    if (declared_type == kAnyEnum && !IsEnum(type)) return std::nullopt;
+    if (type == kUnknown || !IsPolymorphic(declared_type)) continue;
+    // There are no arrays of arrays.
+    if (declared_type == kAnyArray ? !IsArray(type) : IsArray(type) && has_array_argument) return std::nullopt;
+    element_type = FindCommonType(*element_type, declared_type == kAnyArray ? GetElementType(type) : type);
   }
   return element_type;
 }
@@ -34,14 +47,18 @@ std::optional<Overload> MatchSignature(int32_t index, Types types) {
   const std::optional<TypeId> element_type = UnifyElementTypes(function, types);
   if (!element_type) return std::nullopt;
   const auto substitute = [&](TypeId declared_type, TypeId actual_type) {
-    if (declared_type == kAnyElement) actual_type = *element_type;
-    if (declared_type != kAnyElement && declared_type != kAnyType) return declared_type;
-    return actual_type == kUnknown ? kText : actual_type;
+    if (declared_type == kAnyType) return actual_type == kUnknown ? kText : actual_type;
+    if (!IsPolymorphic(declared_type)) return declared_type;
+    const TypeId type = *element_type == kUnknown ? kText : *element_type;
+    if (declared_type != kAnyArray) return type;
+    // A vector keeps its own type, whose subscripts start at 0.
+    return IsArray(actual_type) && GetElementType(actual_type) == type ? actual_type : GetArrayType(type);
   };
+  const CastContext cast_context = function.uses_assignment_casts ? CastContext::kAssignment : CastContext::kImplicit;
   Overload overload{.index = index, .result_type = substitute(function.result_type, kUnknown)};
   for (size_t position = 0; position < types.size(); ++position) {
     const TypeId type = substitute(GetDeclaredType(function, position), types[position]);
-    if (types[position] != kUnknown && !CanCast(types[position], type, CastContext::kImplicit)) return std::nullopt;
+    if (types[position] != kUnknown && !CanCast(types[position], type, cast_context)) return std::nullopt;
     overload.argument_types.push_back(type);
   }
   return overload;
@@ -67,15 +84,18 @@ void KeepCandidatesForUnknowns(std::vector<Overload>& candidates, Types types) {
   std::vector<Overload> remaining_candidates = candidates;
   for (size_t position = 0; position < types.size(); ++position) {
     if (types[position] != kUnknown) continue;
-    const auto get_type = [position](const Overload& item) { return GetDeclaredType(GetFunction(item.index), position); };
+    const auto get_type = [position](const Overload& item) {
+      return GetDeclaredType(GetFunction(item.index), position);
+    };
     const auto get_category = [&](const Overload& item) { return GetCategory(get_type(item)); };
     TypeCategory category = TypeCategory::kString;
     if (std::ranges::count(candidates, category, get_category) == 0) {
       category = get_category(candidates.front());
       if (std::ranges::count(candidates, category, get_category) < std::ssize(candidates)) return;
     }
-    const bool has_preferred_type = std::ranges::any_of(
-        candidates, [&](const Overload& item) { return get_category(item) == category && IsPreferred(get_type(item)); });
+    const bool has_preferred_type = std::ranges::any_of(candidates, [&](const Overload& item) {
+      return get_category(item) == category && IsPreferred(get_type(item));
+    });
     std::erase_if(remaining_candidates, [&](const Overload& item) {
       return get_category(item) != category || (has_preferred_type && !IsPreferred(get_type(item)));
     });
@@ -111,7 +131,8 @@ std::optional<Overload> ResolveOverload(std::string_view name, Types types) {
   });
   KeepCandidatesForUnknowns(candidates, types);
   if (candidates.size() > 1) {
-    std::erase_if(candidates, [&](const Overload& candidate) { return !MatchSignature(candidate.index, uniform_types); });
+    std::erase_if(candidates,
+                  [&](const Overload& candidate) { return !MatchSignature(candidate.index, uniform_types); });
   }
   if (candidates.size() == 1) return std::move(candidates.front());
   const bool is_operator = GetFunction(ListOverloads(name).front()).IsOperator();

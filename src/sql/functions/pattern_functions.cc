@@ -43,8 +43,8 @@ bool MatchesLike(std::string_view text, std::string_view pattern, bool ignores_c
     if (ConsumeCharacter(pattern, '\\') && pattern.empty()) {
       throw Error(kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
     }
-    if (!pattern.empty() && (ignores_case ? absl::ascii_tolower(text[0]) == absl::ascii_tolower(pattern[0])
-                                          : text[0] == pattern[0])) {
+    if (!pattern.empty() &&
+        (ignores_case ? absl::ascii_tolower(text[0]) == absl::ascii_tolower(pattern[0]) : text[0] == pattern[0])) {
       text.remove_prefix(1);
       pattern.remove_prefix(1);
     } else if (retry_pattern) {
@@ -119,9 +119,9 @@ std::string TranslateRegex(std::string_view pattern, RegexOptions options) {
     }
     size_t size = 1;
     if (bracket_start) {
-      RejectFeatureIf(rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") ||
-                          rest.starts_with("[:>"),
-                      "a collating element or a word constraint in a regular expression");
+      RejectFeatureIf(
+          rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") || rest.starts_with("[:>"),
+          "a collating element or a word constraint in a regular expression");
       if (rest.starts_with("[:")) size = std::min(rest.find(":]"), rest.size() - 2) + 2;
       if (rest[0] == ']' && index > *bracket_start) bracket_start.reset();
     } else if (rest[0] == '[') {
@@ -251,7 +251,7 @@ void AddPatternFunctions(FunctionList& list) {
     list.push_back(std::move(function));
   };
   // A char(n) value is matched with its padding.
-  for (const TypeId type : {kText, kChar}) {
+  for (const TypeId type : {kText, kChar, kName}) {
     list.push_back({"~~", {type, kText}, kBoolean, ApplyLike<false, true>});
     list.push_back({"!~~", {type, kText}, kBoolean, ApplyLike<false, false>});
     list.push_back({"~~*", {type, kText}, kBoolean, ApplyLike<true, true>});
@@ -267,9 +267,9 @@ void AddPatternFunctions(FunctionList& list) {
   list.push_back({"substring", {kText, kText, kText}, kText});
   add_regex_function({"regexp_replace", {kText, kText, kText}, kText, ReplaceMatches}, CheckReplacement);
   add_regex_function({"regexp_replace", {kText, kText, kText, kText}, kText, ReplaceMatches}, CheckReplacement);
-  for (const std::vector<TypeId>& types : {std::vector{kText, kText, kText, kInt4},
-                                           std::vector{kText, kText, kText, kInt4, kInt4},
-                                           std::vector{kText, kText, kText, kInt4, kInt4, kText}}) {
+  for (const std::vector<TypeId>& types :
+       {std::vector{kText, kText, kText, kInt4}, std::vector{kText, kText, kText, kInt4, kInt4},
+        std::vector{kText, kText, kText, kInt4, kInt4, kText}}) {
     list.push_back({"regexp_replace", types, kText});
   }
 }

@@ -10,12 +10,12 @@ struct Registry {
   Registry() {
     AddAggregateFunctions(functions);
     AddBinaryFunctions(functions);
-    AddConditionalFunctions(functions);
     AddDatetimeFunctions(functions);
     AddMathFunctions(functions);
     AddPatternFunctions(functions);
     AddSessionFunctions(functions);
     AddStringFunctions(functions);
+    AddSyntaxFunctions(functions);
     for (size_t index = 0; index < functions.size(); ++index) {
       overloads[functions[index].name].push_back(static_cast<int32_t>(index));
     }
@@ -34,7 +34,7 @@ const Registry& GetRegistry() {
 
 std::string Arguments::FormatText(size_t index) const {
   std::string text;
-  AppendEncodedValue(GetType(index), Format::kText, *values[index], context.GetTimeZone(), text);
+  AppendEncodedValue(GetType(index), Format::kText, *values[index], context.GetValueContext(), text);
   return text;
 }
 

@@ -18,6 +18,8 @@ namespace hexad::sql {
 inline constexpr TypeId kAnyType{2276};
 inline constexpr TypeId kAnyArray{2277};
 inline constexpr TypeId kAnyElement{2283};
+// A kAnyElement that is an enum type.
+inline constexpr TypeId kAnyEnum{3500};
 
 // The values of one call, converted to the signature's types.
 struct Arguments {
@@ -84,6 +86,8 @@ struct Function {
   bool is_strict = true;
   // The last argument occurs one or more times.
   bool is_variadic = false;
+  // Arguments are converted as for a column, not only by implicit casts.
+  bool uses_assignment_casts = false;
   // Set if SQL spells the function as the keyword `name`, which stands for a cast of the result to this type.
   TypeId keyword_type = TypeId::kUnknown;
   // Throws 0A000 for an unsupported constant operand of `call`, so that the refusal precedes any execution.
@@ -106,12 +110,12 @@ using FunctionList = std::vector<Function>;
 // One for each file of this directory.
 void AddAggregateFunctions(FunctionList& list);
 void AddBinaryFunctions(FunctionList& list);
-void AddConditionalFunctions(FunctionList& list);
 void AddDatetimeFunctions(FunctionList& list);
 void AddMathFunctions(FunctionList& list);
 void AddPatternFunctions(FunctionList& list);
 void AddSessionFunctions(FunctionList& list);
 void AddStringFunctions(FunctionList& list);
+void AddSyntaxFunctions(FunctionList& list);
 
 // An index is valid only within this process.
 const Function& GetFunction(int32_t index);

@@ -1,11 +1,10 @@
-#include "sql/expression/functions.h"
-
+// Functions on the session, the server and the clock.
 #include <algorithm>
-#include <array>
 
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog.h"
+#include "sql/functions/registry.h"
 #include "sql/session/session_registry.h"
 
 namespace hexad::sql {
@@ -15,45 +14,49 @@ namespace {
 constexpr Duration kInterruptCheckPeriod = 10ms;
 constexpr std::chrono::microseconds kMaxSleepDuration = 24h * 365;
 
-Value ConvertBoolean(bool value) { return static_cast<int64_t>(value); }
-
-Value GetTransactionTime(ExecutionContext& context, const Value&) {
-  return ConvertToTimestamp(context.transaction_start_time);
+Value GetTransactionTime(const Arguments& arguments) {
+  return ConvertToTimestamp(arguments.context.transaction_start_time);
 }
 
-Value GetClockTime(ExecutionContext& context, const Value&) {
-  return ConvertToTimestamp(context.environment.GetClock().GetWallTime());
+Value GetClockTime(const Arguments& arguments) {
+  return ConvertToTimestamp(arguments.context.environment.GetClock().GetWallTime());
 }
 
-Value GetVersion(ExecutionContext&, const Value&) { return fmt::format("PostgreSQL {}", kServerVersion); }
-Value GetSchema(ExecutionContext&, const Value&) { return std::string(kUserSchema); }
-Value GetDatabase(ExecutionContext& context, const Value&) { return context.session_options.database; }
-Value GetUser(ExecutionContext& context, const Value&) { return context.session_options.user; }
-Value GetSessionId(ExecutionContext& context, const Value&) { return int64_t{context.session_id}; }
+Value GetVersion(const Arguments&) { return fmt::format("PostgreSQL {}", kServerVersion); }
+Value GetSchema(const Arguments&) { return std::string(kUserSchema); }
+Value GetDatabase(const Arguments& arguments) { return arguments.context.session_options.database; }
+Value GetUser(const Arguments& arguments) { return arguments.context.session_options.user; }
+Value GetSessionId(const Arguments& arguments) { return int64_t{arguments.context.session_id}; }
 
-Value GetSetting(ExecutionContext& context, const Value& name) {
-  return context.settings.GetText(FindSetting(std::get<std::string>(name)));
+Value GetSetting(const Arguments& arguments) {
+  return arguments.context.settings.GetText(FindSetting(arguments.GetText(0)));
 }
 
-Value IsInRecovery(ExecutionContext& context, const Value&) {
-  return ConvertBoolean(context.engine.GetRole() != engine::Role::kWriter);
+void CheckSettingName(const Expression& call) {
+  if (const std::string* name = FindConstantText(call, 0)) RejectUnsupportedSetting(*name);
+}
+
+Value IsInRecovery(const Arguments& arguments) {
+  return ConvertBoolean(arguments.context.engine.GetRole() != engine::Role::kWriter);
 }
 
 template <SessionRegistry::Signal SignalKind>
-Value SignalSession(ExecutionContext& context, const Value& target) {
-  const int64_t session_id = std::get<int64_t>(target);
+Value SignalSession(const Arguments& arguments) {
+  ExecutionContext& context = arguments.context;
+  const int64_t session_id = arguments.GetInteger(0);
   const bool exists = context.sessions.SendSignal(context.session_options, session_id, SignalKind);
   if (!exists) context.SendWarning(sql_state::kWarning, fmt::format("no session has process id {}", session_id));
   return ConvertBoolean(exists);
 }
 
 // Not the session's own last commit: behind a connection pool, the caller's commit was made by another session.
-Value GetLastCommitLsn(ExecutionContext& context, const Value&) {
-  return static_cast<int64_t>(context.transaction.ObserveLastCommit().GetValue());
+Value GetLastCommitLsn(const Arguments& arguments) {
+  return static_cast<int64_t>(arguments.context.transaction.ObserveLastCommit().GetValue());
 }
 
-Value WaitForLsn(ExecutionContext& context, const Value& argument) {
-  const Lsn lsn = Lsn::FromValue(std::get<int64_t>(argument));
+Value WaitForLsn(const Arguments& arguments) {
+  ExecutionContext& context = arguments.context;
+  const Lsn lsn = Lsn::FromValue(arguments.GetInteger(0));
   while (true) {
     const TimePoint check_time = GetTime() + kInterruptCheckPeriod;
     if (context.engine.WaitUntilVisible(lsn, check_time)) break;
@@ -66,57 +69,64 @@ Value WaitForLsn(ExecutionContext& context, const Value& argument) {
 }
 
 // Connection pools call this. There is no function that takes an advisory lock.
-Value ReleaseAdvisoryLocks(ExecutionContext&, const Value&) { return std::string(); }
+Value ReleaseAdvisoryLocks(const Arguments&) { return std::string(); }
 
-Value SleepForSeconds(ExecutionContext& context, const Value& seconds) {
-  Value microseconds = seconds;
+Value SleepForSeconds(const Arguments& arguments) {
+  Value microseconds = arguments[0];
   ApplyArithmetic(ArithmeticOperator::kMultiply, TypeId::kNumeric, microseconds, Numeric{.coefficient = 1'000'000});
-  CastValue(TypeId::kNumeric, {TypeId::kInt8}, CastContext::kExplicit, TimeZone(), microseconds);
+  CastValue(TypeId::kNumeric, {TypeId::kInt8}, CastContext::kExplicit, ValueContext(), microseconds);
   const TimePoint end =
       GetTime() + std::clamp(std::chrono::microseconds(std::get<int64_t>(microseconds)), 0us, kMaxSleepDuration);
   while (GetTime() < end) {
     SleepUntil(std::min(end, GetTime() + kInterruptCheckPeriod));
-    context.transaction.CheckForInterruptAfterWait();
+    arguments.context.transaction.CheckForInterruptAfterWait();
   }
   return std::string();
 }
 
-using enum TypeId;
-
-constexpr std::array kFunctions = std::to_array<Function>({
-    {"now", kTimestampTz, GetTransactionTime},
-    {"transaction_timestamp", kTimestampTz, GetTransactionTime},
-    {"clock_timestamp", kTimestampTz, GetClockTime, std::nullopt, true},
-    {"version", kText, GetVersion},
-    {"current_schema", kText, GetSchema},
-    {"current_database", kText, GetDatabase},
-    {"current_user", kText, GetUser},
-    {"current_setting", kText, GetSetting, kText},
-    {"pg_backend_pid", kInt4, GetSessionId},
-    {"pg_is_in_recovery", kBoolean, IsInRecovery, std::nullopt, true},
-    {"pg_cancel_backend", kBoolean, SignalSession<SessionRegistry::Signal::kCancel>, kInt4, true},
-    {"pg_terminate_backend", kBoolean, SignalSession<SessionRegistry::Signal::kTerminate>, kInt4, true},
-    {"pg_sleep", kText, SleepForSeconds, kNumeric, true},
-    {"pg_advisory_unlock_all", kText, ReleaseAdvisoryLocks, std::nullopt, true},
-    {"hexad_last_commit_lsn", kInt8, GetLastCommitLsn, std::nullopt, true},
-    {"hexad_wait_for_lsn", kBoolean, WaitForLsn, kInt8, true},
-    {"CURRENT_DATE", kTimestampTz, GetTransactionTime, std::nullopt, false, kDate},
-    {"CURRENT_TIMESTAMP", kTimestampTz, GetTransactionTime, std::nullopt, false, kTimestampTz},
-    {"LOCALTIMESTAMP", kTimestampTz, GetTransactionTime, std::nullopt, false, kTimestamp},
-    {"CURRENT_USER", kText, GetUser, std::nullopt, false, kText},
-    {"SESSION_USER", kText, GetUser, std::nullopt, false, kText},
-    {"CURRENT_CATALOG", kText, GetDatabase, std::nullopt, false, kText},
-    {"CURRENT_SCHEMA", kText, GetSchema, std::nullopt, false, kText},
-});
-
 }  // namespace
 
-std::optional<int32_t> FindFunction(std::string_view name) {
-  const auto* function = std::ranges::find(kFunctions, name, &Function::name);
-  if (function == kFunctions.end()) return std::nullopt;
-  return static_cast<int32_t>(function - kFunctions.begin());
-}
+void AddSessionFunctions(FunctionList& list) {
+  using enum TypeId;
+  using enum Volatility;
+  using enum SessionRegistry::Signal;
+  for (const char* name : {"now", "transaction_timestamp"}) {
+    list.push_back({name, {}, kTimestampTz, GetTransactionTime, kStable});
+  }
+  list.push_back({"clock_timestamp", {}, kTimestampTz, GetClockTime, kVolatile});
+  list.push_back({"version", {}, kText, GetVersion, kStable});
+  list.push_back({"current_schema", {}, kText, GetSchema, kStable});
+  list.push_back({"current_database", {}, kText, GetDatabase, kStable});
+  list.push_back({"current_user", {}, kText, GetUser, kStable});
+  list.push_back({"current_setting", {kText}, kText, GetSetting, kStable});
+  list.back().check_constants = CheckSettingName;
+  list.push_back({"current_setting", {kText, kBoolean}, kText});
+  list.push_back({"pg_backend_pid", {}, kInt4, GetSessionId, kStable});
+  list.push_back({"pg_is_in_recovery", {}, kBoolean, IsInRecovery, kVolatile});
+  list.push_back({"pg_cancel_backend", {kInt4}, kBoolean, SignalSession<kCancel>, kVolatile});
+  list.push_back({"pg_terminate_backend", {kInt4}, kBoolean, SignalSession<kTerminate>, kVolatile});
+  list.push_back({"pg_terminate_backend", {kInt4, kInt8}, kBoolean});
+  list.push_back({"pg_sleep", {kNumeric}, kText, SleepForSeconds, kVolatile});
+  list.push_back({"pg_advisory_unlock_all", {}, kText, ReleaseAdvisoryLocks, kVolatile});
+  list.push_back({"hexad_last_commit_lsn", {}, kInt8, GetLastCommitLsn, kVolatile});
+  list.push_back({"hexad_wait_for_lsn", {kInt8}, kBoolean, WaitForLsn, kVolatile});
 
-const Function& GetFunction(int32_t index) { return kFunctions.at(index); }
+  // Drivers declare a parameter as a numeric or a float by the type that it has in their language.
+  for (Function& function : list) {
+    if (function.call == SleepForSeconds || function.call == WaitForLsn) function.uses_assignment_casts = true;
+  }
+
+  const auto add_keyword = [&list](std::string_view name, TypeId type, decltype(Function::call) call,
+                                   TypeId cast_type) {
+    list.push_back({.name = name, .result_type = type, .call = call, .volatility = kStable, .keyword_type = cast_type});
+  };
+  add_keyword("CURRENT_DATE", kTimestampTz, GetTransactionTime, kDate);
+  add_keyword("CURRENT_TIMESTAMP", kTimestampTz, GetTransactionTime, kTimestampTz);
+  add_keyword("LOCALTIMESTAMP", kTimestampTz, GetTransactionTime, kTimestamp);
+  add_keyword("CURRENT_USER", kText, GetUser, kText);
+  add_keyword("SESSION_USER", kText, GetUser, kText);
+  add_keyword("CURRENT_CATALOG", kText, GetDatabase, kText);
+  add_keyword("CURRENT_SCHEMA", kText, GetSchema, kText);
+}
 
 }  // namespace hexad::sql

@@ -18,7 +18,6 @@ namespace {
 
 using enum TypeId;
 
-constexpr char kNullValueNotAllowed[] = "22004";
 constexpr char kSubstringError[] = "22011";
 
 bool IsBinary(const Arguments& arguments) { return arguments.GetType(0) == kBytea; }
@@ -268,7 +267,8 @@ void ParseFormat(std::string_view format, Visitor visit) {
 }
 
 void CheckFormat(const Expression& call) {
-  if (const std::string* format = FindConstantText(call, 0)) ParseFormat(*format, [](std::string_view, char, size_t) {});
+  if (const std::string* format = FindConstantText(call, 0))
+    ParseFormat(*format, [](std::string_view, char, size_t) {});
 }
 
 Value FormatValues(const Arguments& arguments) {
@@ -284,7 +284,7 @@ Value FormatValues(const Arguments& arguments) {
     if (!IsNull(arguments[index])) {
       AppendChecked(type == 'I' ? QuoteIdentifier(arguments.FormatText(index)) : arguments.FormatText(index), result);
     } else if (type == 'I') {
-      throw Error(kNullValueNotAllowed, "null values cannot be formatted as an SQL identifier");
+      throw Error(sql_state::kNullValueNotAllowed, "null values cannot be formatted as an SQL identifier");
     }
   });
   return result;

@@ -2,6 +2,7 @@
 
 #include "sql/access/speculation.h"
 #include "sql/catalog/system_views.h"
+#include "sql/functions/registry.h"
 #include "sql/limits.h"
 #include "sql/statements/select_query.h"
 
@@ -18,16 +19,19 @@ std::vector<ScanPlan> PlanExtremeScans(const Table& table, const std::optional<E
   if (filter && CallsVolatileFunction(*filter)) return {};
   std::vector<ScanPlan> scans;
   for (const Aggregate& aggregate : aggregates) {
-    const bool is_max = aggregate.kind == Aggregate::Kind::kMax;
-    if ((!is_max && aggregate.kind != Aggregate::Kind::kMin) || aggregate.argument.kind != kColumn) return {};
-    const SortKey order{aggregate.argument, is_max, is_max};
-    Expression condition = MakeExpression(kNot, kBoolean, 0, MakeExpression(kIsNull, kBoolean, 0, aggregate.argument));
+    const std::string_view name = GetFunction(aggregate.call.detail).name;
+    const bool is_max = name == "max";
+    if ((!is_max && name != "min") || aggregate.filter || !aggregate.order.empty()) return {};
+    const Expression& argument = aggregate.call.operands[0];
+    if (argument.kind != kColumn) return {};
+    const SortKey order{argument, is_max, is_max};
+    Expression condition = MakeExpression(kNot, kBoolean, 0, MakeExpression(kIsNull, kBoolean, 0, argument));
     if (filter) condition = MakeExpression(kAnd, kBoolean, 0, *filter, std::move(condition));
     ScanRequest request{.filter = std::move(condition),
                         .columns = ColumnSet(table.columns.size()),
                         .order = {&order, 1},
                         .is_limited = true};
-    CollectColumns(aggregate.argument, request.columns);
+    CollectColumns(argument, request.columns);
     if (!scans.emplace_back(table, std::move(request), context).path.is_ordered) return {};
   }
   return scans;
@@ -54,7 +58,11 @@ class SelectPlan final : public Plan {
       CollectColumns(expression, request.columns);
     };
     std::ranges::for_each(query_.outputs, add_expression);
-    std::ranges::for_each(query_.aggregates, add_expression, &Aggregate::argument);
+    for (Aggregate& aggregate : query_.aggregates) {
+      std::ranges::for_each(aggregate.call.operands, add_expression);
+      std::ranges::for_each(aggregate.order, add_expression, &SortKey::expression);
+      if (aggregate.filter) add_expression(*aggregate.filter);
+    }
     std::ranges::for_each(query_.sort_keys, add_expression, &SortKey::expression);
     // DISTINCT evaluates a volatile output for every row, even if an index gives the order.
     const bool can_use_scan_order = query_.aggregates.empty() &&
@@ -163,15 +171,9 @@ std::vector<SortKey> BindSortKeys(Binder& binder, const ast::Select& select, con
   std::vector<SortKey> keys;
   for (const ast::Node* node : HEXAD_AST_LIST(select, sort_clause)) {
     const ast::SortBy& item = *node->sort_by;
-    RejectFeatureIf(item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY with USING");
     const Expression* output = FindSortedOutput(binder, *item.node, outputs);
-    SortKey& key = keys.emplace_back();
-    key.expression =
-        output != nullptr ? binder.CopyExpression(*output) : binder.ResolveUnknown(binder.BindExpression(*item.node));
-    key.is_descending = item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
-    key.are_nulls_first = item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
-                              ? key.is_descending
-                              : item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+    const SortKey& key = keys.emplace_back(binder.MakeSortKey(
+        output != nullptr ? binder.CopyExpression(*output) : binder.BindExpression(*item.node), item));
     const auto is_key = [&key](const Expression& other) { return AreExpressionsEqual(key.expression, other); };
     const size_t output_index = output != nullptr
                                     ? output - outputs.expressions.data()
@@ -231,6 +233,7 @@ std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Select& select) {
   query.offset = BindRowCount(binder, select.limit_offset, "OFFSET");
   query.limit = BindRowCount(binder, select.limit_count, "LIMIT");
   query.outputs = std::move(outputs.expressions);
+  if (query.is_distinct) std::ranges::for_each(query.outputs, CheckComparable, &Expression::type);
 
   const PgQuery__LockingClause* locking =
       select.n_locking_clause > 0 ? select.locking_clause[0]->locking_clause : nullptr;

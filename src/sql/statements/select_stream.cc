@@ -1,72 +1,13 @@
 #include <algorithm>
-#include <limits>
+#include <list>
 
+#include "sql/executor/aggregator.h"
 #include "sql/row_codec.h"
 #include "sql/statements/row_buffer.h"
 #include "sql/statements/select_query.h"
 
 namespace hexad::sql {
 namespace {
-
-class Accumulator {
- public:
-  Accumulator(const Aggregate& aggregate, ExecutionContext& context) : aggregate_(aggregate), context_(context) {
-    if (aggregate.is_distinct) seen_values_.emplace(context, "an aggregate with DISTINCT");
-  }
-
-  [[gnu::always_inline]] void AddRow(std::span<const Value> row) {
-    const Value& value = EvaluateExpression(aggregate_.argument, row, context_);
-    if (IsNull(value) || (seen_values_ && !IsNewValue(value))) return;
-    ++value_count_;
-    if (aggregate_.kind == Aggregate::Kind::kCount) return;
-    if (aggregate_.kind == Aggregate::Kind::kSum && std::holds_alternative<int64_t>(value)) {
-      integer_sum_ += std::get<int64_t>(value);
-    } else {
-      UpdateResult(value);
-    }
-  }
-
-  Value TakeResult() {
-    if (aggregate_.kind == Aggregate::Kind::kCount) return value_count_;
-    if (value_count_ == 0 || !IsNull(result_)) return std::move(result_);
-    Value sum = Numeric{.coefficient = integer_sum_};
-    CastValue(TypeId::kNumeric, {aggregate_.result_type}, CastContext::kAssignment, TimeZone(), sum);
-    return sum;
-  }
-
- private:
-  // These two are not inlined, so that AddRow is.
-  [[gnu::noinline]] void UpdateResult(const Value& value) {
-    const bool is_first = value_count_ == 1;
-    if (aggregate_.kind == Aggregate::Kind::kSum && !is_first) {
-      ApplyArithmetic(ArithmeticOperator::kAdd, TypeId::kNumeric, result_, value);
-    } else if (is_first || IsNewExtreme(value)) {
-      result_ = value;
-    }
-  }
-
-  [[gnu::noinline]] bool IsNewValue(const Value& value) {
-    key_.clear();
-    AppendKeyColumn(aggregate_.argument.type.id, value, key_);
-    return seen_values_->AddKey(key_);
-  }
-
-  [[nodiscard]] bool IsNewExtreme(const Value& value) const {
-    const std::strong_ordering order = CompareNonNull(aggregate_.result_type, value, result_);
-    // PostgreSQL returns the last of equal numerics, which may differ in scale, but the first of equal bpchar values.
-    if (std::is_eq(order)) return aggregate_.result_type == TypeId::kNumeric;
-    return aggregate_.kind == Aggregate::Kind::kMin ? std::is_lt(order) : std::is_gt(order);
-  }
-
-  const Aggregate& aggregate_;
-  ExecutionContext& context_;
-  std::optional<KeySet> seen_values_;
-  std::string key_;
-  int64_t value_count_ = 0;
-  // Cannot overflow before 2^64 rows.
-  __int128 integer_sum_ = 0;
-  Value result_;
-};
 
 std::optional<uint64_t> EvaluateRowCount(const std::optional<Expression>& expression, std::string_view clause,
                                          const char* sql_state, ExecutionContext& context) {
@@ -169,38 +110,28 @@ class SelectStream final : public RowStream {
 
   bool ComputeAggregates() {
     if (std::exchange(has_aggregated_, true)) return false;
-    std::vector<Accumulator> accumulators;
-    accumulators.reserve(query_.aggregates.size());
-    for (const Aggregate& aggregate : query_.aggregates) accumulators.emplace_back(aggregate, context_);
+    QueryMemory memory(context_);
+    std::list<Aggregator> aggregators;
+    for (const Aggregate& aggregate : query_.aggregates)
+      aggregators.emplace_back(aggregate, context_, memory).AddGroup();
     if (query_.has_scan_per_aggregate) {
-      for (size_t index = 0; index < accumulators.size(); ++index) {
-        TableScanner scanner(query_.scans[index], context_);
+      for (auto scan = query_.scans.begin(); Aggregator & aggregator : aggregators) {
+        TableScanner scanner(*scan++, context_);
         scanner.Open(/*row_limit=*/1);
-        if (scanner.ReadRow()) accumulators[index].AddRow(scanner.GetRow());
+        if (scanner.ReadRow()) aggregator.AddRow(scanner.GetRow(), 0);
       }
     } else {
       while (scanner_.ReadRow()) {
-        for (Accumulator& accumulator : accumulators) accumulator.AddRow(scanner_.GetRow());
+        for (Aggregator& aggregator : aggregators) aggregator.AddRow(scanner_.GetRow(), 0);
       }
     }
     Row results;
-    for (Accumulator& accumulator : accumulators) results.push_back(accumulator.TakeResult());
+    for (Aggregator& aggregator : aggregators) {
+      aggregator.FinishInput();
+      results.push_back(aggregator.GetResult(0));
+    }
     ProjectOutput(ProjectSortInputs(results));
     return true;
-  }
-
-  // Encodings are prefix-free, so inverting their bytes reverses their order.
-  void EncodeSortKey(std::span<const Value> row, std::string& key) {
-    key.clear();
-    for (const SortKey& sort_key : query_.sort_keys) {
-      const Value& value = EvaluateExpression(sort_key.expression, row, context_);
-      if (sort_key.are_nulls_first != sort_key.is_descending) {
-        key += IsNull(value) == sort_key.are_nulls_first ? '\0' : '\1';
-      }
-      const size_t start = key.size();
-      AppendKeyColumn(sort_key.expression.type.id, value, key);
-      if (sort_key.is_descending) std::transform(key.begin() + start, key.end(), key.begin() + start, std::bit_not());
-    }
   }
 
   // FOR UPDATE sorts row keys and locks in the sorted order, only as many rows as it returns. It needs them all,
@@ -210,7 +141,8 @@ class SelectStream final : public RowStream {
     sorter_.emplace(context_, has_bound ? std::optional(skip_count_ + *remaining_count_) : std::nullopt);
     for (std::string key; scanner_.ReadRow();) {
       const std::span<const Value> row = ProjectSortInputs(scanner_.GetRow());
-      EncodeSortKey(row, key);
+      key.clear();
+      AppendSortKey(query_.sort_keys, row, context_, key);
       if (sorter_->IsCandidate(key) && EncodePayload(row)) sorter_->AddEntry(key, bytes_);
     }
     sorter_->SortEntries();

@@ -84,7 +84,8 @@ class ArrayLiteralParser {
   }
 
   int64_t ParseBound() {
-    const std::string_view number = ConsumeWhile(rest_, [](char byte) { return IsDigit(byte) || byte == '-' || byte == '+'; });
+    const std::string_view number =
+        ConsumeWhile(rest_, [](char byte) { return IsDigit(byte) || byte == '-' || byte == '+'; });
     if (number.empty()) ThrowMalformed();
     return ParseInteger(TypeId::kInt4, number);
   }
@@ -187,7 +188,8 @@ std::optional<TypeId> FindArrayType(TypeId element_type) {
 TypeId GetArrayType(TypeId element_type) {
   if (const std::optional<TypeId> type = FindArrayType(element_type)) return *type;
   if (IsArray(element_type)) ThrowMultipleDimensions();
-  throw engine::Error(sql_state::kUndefinedObject, "could not find array type for data type {}", FormatTypeName({element_type}));
+  throw engine::Error(sql_state::kUndefinedObject, "could not find array type for data type {}",
+                      FormatTypeName({element_type}));
 }
 
 std::vector<Value> DecodeArray(TypeId array_type, const Value& array) {
@@ -236,8 +238,8 @@ Value DecodeBinaryArray(TypeId array_type, std::string_view bytes, const ValueCo
   const int32_t flags = ConsumeInteger(bytes);
   if (dimension_count < 0 || flags < 0 || flags > 1) ThrowInvalidBinary("wrong number of dimensions or flags");
   if (const auto oid = static_cast<Oid>(ConsumeInteger(bytes)); TypeId{oid} != element_type) {
-    throw engine::Error(sql_state::kDatatypeMismatch, "binary data has array element type {} instead of expected {}", oid,
-                        static_cast<Oid>(element_type));
+    throw engine::Error(sql_state::kDatatypeMismatch, "binary data has array element type {} instead of expected {}",
+                        oid, static_cast<Oid>(element_type));
   }
   if (dimension_count > 1) ThrowMultipleDimensions();
   const int32_t element_count = dimension_count == 0 ? 0 : ConsumeInteger(bytes);

@@ -8,15 +8,15 @@
 #include "sql/types.h"
 #include "sql/types/array.h"
 #include "sql/types/conversion.h"
-#include "sql/types/interval.h"
-#include "sql/types/json.h"
-#include "sql/types/system_types.h"
-#include "sql/types/time_of_day.h"
 #include "sql/types/datetime.h"
 #include "sql/types/float.h"
 #include "sql/types/integer.h"
+#include "sql/types/interval.h"
+#include "sql/types/json.h"
 #include "sql/types/numeric.h"
+#include "sql/types/system_types.h"
 #include "sql/types/text.h"
+#include "sql/types/time_of_day.h"
 
 namespace hexad::sql {
 namespace {
@@ -66,7 +66,9 @@ bool IsIntegerType(TypeId type) { return type == TypeId::kInt2 || type == TypeId
 std::optional<CastContext> FindSpecialCast(TypeId source, TypeId target) {
   using enum CastContext;
   using enum TypeId;
-  const auto is_between = [&](TypeId first, TypeId second) { return std::minmax(source, target) == std::minmax(first, second); };
+  const auto is_between = [&](TypeId first, TypeId second) {
+    return std::minmax(source, target) == std::minmax(first, second);
+  };
   if (is_between(kInt4, kBoolean) || is_between(kInt4, kInternalChar)) return kExplicit;
   if (is_between(kJson, kJsonb)) return kAssignment;
   if (source == kJsonb && (target == kBoolean || Classify(target).category == Category::kNumber)) return kExplicit;
@@ -166,7 +168,8 @@ void Convert(TypeId source, TypeId target, const ValueContext& context, Value& v
   } else if (source == TypeId::kJsonb) {
     value = ConvertJsonbScalar(std::get<std::string>(value), target);
     if (target != TypeId::kBoolean && target != TypeId::kNumeric) ConvertToNumber(TypeId::kNumeric, target, value);
-  } else if (IsObjectId(source) || IsObjectId(target) || source == TypeId::kInternalChar || target == TypeId::kInternalChar) {
+  } else if (IsObjectId(source) || IsObjectId(target) || source == TypeId::kInternalChar ||
+             target == TypeId::kInternalChar) {
     value = CastSystemValue(source, target, value);
   } else if (target_category == Category::kNumber) {
     ConvertToNumber(source, target, value);

@@ -34,7 +34,8 @@ size_t EnumType::FindLabel(std::string_view label) const {
 
 const std::string& EnumType::ParseLabel(std::string_view label) const {
   if (const size_t index = FindLabel(label); index < labels.size()) return labels[index].sort_key;
-  throw engine::Error(sql_state::kInvalidTextRepresentation, "invalid input value for enum {}: {}", name, QuoteInput(label));
+  throw engine::Error(sql_state::kInvalidTextRepresentation, "invalid input value for enum {}: {}", name,
+                      QuoteInput(label));
 }
 
 const std::string& EnumType::GetLabel(std::string_view sort_key) const {

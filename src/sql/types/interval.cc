@@ -34,7 +34,9 @@ constexpr auto kFields = std::to_array<NamedField>({{IntervalField::kYear, "year
 
 template <typename Iterator>
 const NamedField& FindAllowedField(int32_t modifier, Iterator begin, Iterator end) {
-  const auto is_allowed = [modifier](const NamedField& named) { return (modifier >> 16 & static_cast<int32_t>(named.field)) != 0; };
+  const auto is_allowed = [modifier](const NamedField& named) {
+    return (modifier >> 16 & static_cast<int32_t>(named.field)) != 0;
+  };
   return *std::find_if(begin, std::prev(end), is_allowed);
 }
 
@@ -117,7 +119,8 @@ Interval DecodeInterval(const Value& value) { return DecodeBinaryInterval(std::g
 
 Interval DecodeBinaryInterval(std::string_view bytes) {
   CheckBinarySize(TypeId::kInterval, bytes, kIntervalBytes);
-  return {LoadBigEndian<int64_t>(bytes), LoadBigEndian<int32_t>(bytes.substr(8)), LoadBigEndian<int32_t>(bytes.substr(12))};
+  return {LoadBigEndian<int64_t>(bytes), LoadBigEndian<int32_t>(bytes.substr(8)),
+          LoadBigEndian<int32_t>(bytes.substr(12))};
 }
 
 Interval MakeInterval(__int128 microseconds, __int128 days, __int128 months) {
@@ -135,7 +138,9 @@ int32_t MakeIntervalModifier(std::span<const int64_t> arguments) {
     throw engine::Error(sql_state::kInvalidParameterValue, "invalid INTERVAL type modifier");
   }
   const int64_t precision = arguments.size() == 2 ? std::min<int64_t>(arguments[1], kMaxPrecision) : kFullPrecision;
-  return arguments[0] == kAllFields && precision == kFullPrecision ? -1 : static_cast<int32_t>(arguments[0] << 16 | precision);
+  return arguments[0] == kAllFields && precision == kFullPrecision
+             ? -1
+             : static_cast<int32_t>(arguments[0] << 16 | precision);
 }
 
 std::string FormatIntervalModifier(int32_t modifier) {
@@ -149,9 +154,13 @@ std::string FormatIntervalModifier(int32_t modifier) {
   return precision == kFullPrecision ? text : fmt::format("{}({})", text, precision);
 }
 
-IntervalField GetFirstField(int32_t modifier) { return FindAllowedField(modifier, kFields.begin(), kFields.end()).field; }
+IntervalField GetFirstField(int32_t modifier) {
+  return FindAllowedField(modifier, kFields.begin(), kFields.end()).field;
+}
 
-IntervalField GetLastField(int32_t modifier) { return FindAllowedField(modifier, kFields.rbegin(), kFields.rend()).field; }
+IntervalField GetLastField(int32_t modifier) {
+  return FindAllowedField(modifier, kFields.rbegin(), kFields.rend()).field;
+}
 
 Interval ApplyIntervalModifier(Interval interval, int32_t modifier) {
   switch (GetLastField(modifier)) {
@@ -192,16 +201,20 @@ Interval NegateInterval(const Interval& interval) {
 Interval ScaleInterval(const Interval& interval, ArithmeticOperator operation, double factor) {
   const bool is_division = operation == ArithmeticOperator::kDivide;
   if (is_division && factor == 0) ThrowDivisionByZero();
-  const auto scale = [&](auto number) { return is_division ? static_cast<double>(number) / factor : static_cast<double>(number) * factor; };
-  const Interval whole = MakeInterval(0, ConvertToInteger(scale(interval.days)), ConvertToInteger(scale(interval.months)));
+  const auto scale = [&](auto number) {
+    return is_division ? static_cast<double>(number) / factor : static_cast<double>(number) * factor;
+  };
+  const Interval whole =
+      MakeInterval(0, ConvertToInteger(scale(interval.days)), ConvertToInteger(scale(interval.months)));
   // The rounding keeps results such as 1 month * (1/3) from falling just short of a day.
   const double month_remainder_days = RoundToSixDigits((scale(interval.months) - whole.months) * kDaysPerMonth);
   double remainder_seconds = RoundToSixDigits(
       (scale(interval.days) - whole.days + month_remainder_days - std::trunc(month_remainder_days)) * kSecondsPerDay);
   const double remainder_days = std::trunc(remainder_seconds / kSecondsPerDay);
   remainder_seconds -= remainder_days * kSecondsPerDay;
-  return MakeInterval(ConvertToInteger(std::rint(scale(interval.microseconds) + remainder_seconds * kMicrosecondsPerSecond)),
-                      whole.days + ConvertToInteger(remainder_days) + ConvertToInteger(month_remainder_days), whole.months);
+  return MakeInterval(
+      ConvertToInteger(std::rint(scale(interval.microseconds) + remainder_seconds * kMicrosecondsPerSecond)),
+      whole.days + ConvertToInteger(remainder_days) + ConvertToInteger(month_remainder_days), whole.months);
 }
 
 int64_t AddIntervalToTimestamp(TypeId type, int64_t timestamp, const Interval& interval, const TimeZone& time_zone) {

@@ -96,8 +96,11 @@ class IntervalParser {
   }
 
   void CheckFields(int sign = 1) const {
-    const auto fits = [sign](__int128 field, __int128 limit) { return sign * field >= -limit - 1 && sign * field <= limit; };
-    if (!fits(microseconds_, INT64_MAX) || !fits(days_, INT32_MAX) || !fits(months_, INT32_MAX) || !fits(years_, INT32_MAX)) {
+    const auto fits = [sign](__int128 field, __int128 limit) {
+      return sign * field >= -limit - 1 && sign * field <= limit;
+    };
+    if (!fits(microseconds_, INT64_MAX) || !fits(days_, INT32_MAX) || !fits(months_, INT32_MAX) ||
+        !fits(years_, INT32_MAX)) {
       ThrowFieldOverflow();
     }
   }
@@ -147,7 +150,8 @@ class IntervalParser {
           if (rest.empty() || !IsDigit(rest.front())) ThrowInvalidFormat();
           token = first;
         }
-        token += ConsumeWhile(rest, [](char byte) { return IsDigit(byte) || byte == ':' || byte == '.' || byte == '-' || byte == '/'; });
+        token += ConsumeWhile(
+            rest, [](char byte) { return IsDigit(byte) || byte == ':' || byte == '.' || byte == '-' || byte == '/'; });
       } else if (IsSpace(first) || absl::ascii_ispunct(first)) {
         rest.remove_prefix(1);
         continue;
@@ -172,7 +176,8 @@ class IntervalParser {
   [[nodiscard]] double ParseFraction(std::string_view rest) const {
     double fraction = 0;
     if (rest.empty() || rest == ".") return fraction;
-    if (rest.front() != '.' || std::from_chars(rest.begin(), rest.end(), fraction).ptr != rest.end()) ThrowInvalidFormat();
+    if (rest.front() != '.' || std::from_chars(rest.begin(), rest.end(), fraction).ptr != rest.end())
+      ThrowInvalidFormat();
     return fraction;
   }
 
@@ -187,7 +192,8 @@ class IntervalParser {
     const auto fraction = static_cast<int64_t>(std::rint(ParseFraction(token) * kMicrosecondsPerSecond));
     if (parts.size() == 2) parts.insert(starts_with_minutes ? parts.begin() : parts.end(), 0);
     if (parts[1] < 0 || parts[1] > 59 || parts[2] < 0 || parts[2] > 60) ThrowFieldOverflow();
-    microseconds_ += sign * (((__int128{parts[0]} * 60 + parts[1]) * 60 + parts[2]) * kMicrosecondsPerSecond + fraction);
+    microseconds_ +=
+        sign * (((__int128{parts[0]} * 60 + parts[1]) * 60 + parts[2]) * kMicrosecondsPerSecond + fraction);
     CheckFields();
   }
 
@@ -217,7 +223,9 @@ class IntervalParser {
       uint32_t new_units = 0;
       if (IsLetter(token.front())) {
         const std::string name = fmt::format(" {} ", token.substr(0, kSignificantLetterCount));
-        const auto has_name = [&name](const Unit& candidate) { return candidate.names.find(name) != std::string_view::npos; };
+        const auto has_name = [&name](const Unit& candidate) {
+          return candidate.names.find(name) != std::string_view::npos;
+        };
         unit = std::ranges::find_if(kUnits, has_name) - kUnits.begin();
         if (unit == kUnits.size() && token != "ago") ThrowInvalidFormat();
         is_ago_ |= token == "ago";
@@ -245,7 +253,8 @@ class IntervalParser {
   }
 
   // Either numbers that are each followed by one of `designators`, or numbers with `separator` between them.
-  void ParseIsoPart(std::string_view part, std::string_view designators, std::span<const UnitIndex> units, char separator) {
+  void ParseIsoPart(std::string_view part, std::string_view designators, std::span<const UnitIndex> units,
+                    char separator) {
     const bool has_designators = part.find_first_of(designators) != std::string_view::npos;
     const size_t basic_size = separator == '-' ? 8 : 6;
     if (part.size() == basic_size && std::ranges::all_of(part, IsDigit)) {
@@ -270,7 +279,8 @@ class IntervalParser {
     if (text_.size() == 1) ThrowInvalidFormat();
     const size_t time_start = std::min(text_.find('T'), text_.size());
     ParseIsoPart(text_.substr(1, time_start - 1), "YMDW", std::array{kYear, kMonth, kDay, kWeek}, '-');
-    if (time_start < text_.size()) ParseIsoPart(text_.substr(time_start + 1), "HMS", std::array{kHour, kMinute, kSecond}, ':');
+    if (time_start < text_.size())
+      ParseIsoPart(text_.substr(time_start + 1), "HMS", std::array{kHour, kMinute, kSecond}, ':');
   }
 
   std::string_view text_;

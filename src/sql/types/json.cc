@@ -23,11 +23,14 @@ constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
 constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t/";
 constexpr size_t kCodeUnitDigits = 4;
 
-bool IsJsonSpace(char character) { return character == ' ' || character == '\n' || character == '\t' || character == '\r'; }
+bool IsJsonSpace(char character) {
+  return character == ' ' || character == '\n' || character == '\t' || character == '\r';
+}
 
 void CheckDepth(size_t depth) {
   if (depth <= kMaxJsonDepth) return;
-  throw engine::Error(sql_state::kStatementTooComplex, "JSON value exceeds the limit of {} nested levels", kMaxJsonDepth);
+  throw engine::Error(sql_state::kStatementTooComplex, "JSON value exceeds the limit of {} nested levels",
+                      kMaxJsonDepth);
 }
 
 // Returns -1 unless `text` starts with four hexadecimal digits.
@@ -50,7 +53,8 @@ void ConsumeUnicodeEscape(std::string_view& text, std::string& output) {
   }
   if (code_point == 0) throw engine::Error(sql_state::kUntranslatableCharacter, "\\u0000 cannot be converted to text");
   if (code_point < 0 || U_IS_SURROGATE(code_point)) {
-    throw engine::Error(sql_state::kInvalidTextRepresentation, "invalid input syntax for type json: unpaired Unicode surrogate");
+    throw engine::Error(sql_state::kInvalidTextRepresentation,
+                        "invalid input syntax for type json: unpaired Unicode surrogate");
   }
   std::array<uint8_t, U8_MAX_LENGTH> bytes{};
   size_t size = 0;
@@ -61,7 +65,8 @@ void ConsumeUnicodeEscape(std::string_view& text, std::string& output) {
 // Removes one value, which is not validated, from the front of `text`.
 std::string_view ConsumeValue(std::string_view& text) {
   if (text.find_first_of("\"[{") != 0) {
-    return ConsumeWhile(text, [](char byte) { return byte != ',' && byte != ']' && byte != '}' && !IsJsonSpace(byte); });
+    return ConsumeWhile(text,
+                        [](char byte) { return byte != ',' && byte != ']' && byte != '}' && !IsJsonSpace(byte); });
   }
   size_t depth = 0;
   bool is_in_string = false;
@@ -178,7 +183,8 @@ class JsonParser {
 
   // Shorter keys come first, and the last of equal keys wins.
   static void AppendMembers(std::vector<Member>& members, std::string& output) {
-    std::ranges::stable_sort(members, {}, [](const Member& member) { return std::pair(member.key.size(), std::string_view(member.key)); });
+    std::ranges::stable_sort(
+        members, {}, [](const Member& member) { return std::pair(member.key.size(), std::string_view(member.key)); });
     output += '{';
     for (size_t index = 0; index < members.size(); ++index) {
       const bool is_last = index + 1 == members.size();
@@ -250,7 +256,9 @@ JsonKind GetJsonKind(std::string_view json) {
 }
 
 bool JsonReader::ReadNext(JsonItem& item) {
-  const auto skip = [this](char separator) { ConsumeWhile(rest_, [separator](char byte) { return byte == separator || IsJsonSpace(byte); }); };
+  const auto skip = [this](char separator) {
+    ConsumeWhile(rest_, [separator](char byte) { return byte == separator || IsJsonSpace(byte); });
+  };
   skip(',');
   item.key = is_object_ ? ConsumeValue(rest_) : std::string_view();
   skip(':');

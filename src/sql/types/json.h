@@ -1,5 +1,5 @@
-// json and jsonb. A json value is its input text. A jsonb value is its output text, in which keys are unique and sorted,
-// and spaces, numbers and escapes are normalized. So one reader serves both, and output costs nothing.
+// json and jsonb. A json value is its input text. A jsonb value is its output text, in which keys are unique and
+// sorted, and spaces, numbers and escapes are normalized. So one reader serves both, and output costs nothing.
 #pragma once
 
 #include <cstdint>

@@ -51,14 +51,16 @@ std::string DecodeInternalChar(Format format, std::string_view bytes) {
 
 char GetInternalCharByte(std::string_view text) {
   unsigned byte = 0;
-  if (text.size() == 4 && text.front() == '\\' && std::from_chars(text.begin() + 1, text.end(), byte, 8).ptr == text.end()) {
+  if (text.size() == 4 && text.front() == '\\' &&
+      std::from_chars(text.begin() + 1, text.end(), byte, 8).ptr == text.end()) {
     return static_cast<char>(byte);
   }
   return text.empty() ? '\0' : text.front();
 }
 
 Value CastSystemValue(TypeId source, TypeId target, const Value& value) {
-  if (source == TypeId::kInternalChar) return int64_t{static_cast<int8_t>(GetInternalCharByte(std::get<std::string>(value)))};
+  if (source == TypeId::kInternalChar)
+    return int64_t{static_cast<int8_t>(GetInternalCharByte(std::get<std::string>(value)))};
   const int64_t integer = std::get<int64_t>(value);
   if (target == TypeId::kInternalChar) {
     if (!std::in_range<int8_t>(integer)) ThrowOutOfRange("\"char\"");

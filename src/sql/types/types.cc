@@ -9,16 +9,16 @@
 #include "sql/row_codec.h"
 #include "sql/types/array.h"
 #include "sql/types/conversion.h"
-#include "sql/types/enum_type.h"
-#include "sql/types/interval.h"
-#include "sql/types/json.h"
-#include "sql/types/system_types.h"
-#include "sql/types/time_of_day.h"
 #include "sql/types/datetime.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/float.h"
 #include "sql/types/integer.h"
+#include "sql/types/interval.h"
+#include "sql/types/json.h"
 #include "sql/types/numeric.h"
+#include "sql/types/system_types.h"
 #include "sql/types/text.h"
+#include "sql/types/time_of_day.h"
 
 namespace hexad::sql {
 namespace {
@@ -73,7 +73,8 @@ std::string FormatModifier(Type type) {
 bool IsPlainText(TypeId type) { return type == TypeId::kText || type == TypeId::kVarchar || type == TypeId::kChar; }
 
 // For the types that DecodeValue does not handle itself.
-[[gnu::noinline]] Value DecodeOtherValue(TypeId type, Format format, std::string_view bytes, const ValueContext& context) {
+[[gnu::noinline]] Value DecodeOtherValue(TypeId type, Format format, std::string_view bytes,
+                                         const ValueContext& context) {
   const bool is_text = format == Format::kText;
   if (IsArray(type)) return is_text ? ParseArray(type, bytes, context) : DecodeBinaryArray(type, bytes, context);
   if (IsObjectId(type)) return DecodeObjectId(type, format, bytes, context);
@@ -96,7 +97,8 @@ bool IsPlainText(TypeId type) { return type == TypeId::kText || type == TypeId::
   const auto& bytes = std::get<std::string>(value);
   if (is_text && type == TypeId::kBytea) return AppendByteaText(bytes, output);
   if (is_text && type == TypeId::kUuid) return AppendUuidText(bytes, output);
-  if (is_text && type == TypeId::kInterval) return AppendIntervalText(DecodeInterval(value), context.interval_style, output);
+  if (is_text && type == TypeId::kInterval)
+    return AppendIntervalText(DecodeInterval(value), context.interval_style, output);
   if (IsArray(type)) return (is_text ? AppendArrayText : AppendBinaryArray)(type, value, context, output);
   if (!is_text && type == TypeId::kInternalChar) return output.push_back(GetInternalCharByte(bytes));
   if (!is_text && type == TypeId::kJsonb) output.push_back(kJsonbBinaryVersion);
@@ -237,7 +239,8 @@ std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& 
   const std::string_view left_text = std::get<std::string>(left);
   const std::string_view right_text = std::get<std::string>(right);
   if (IsKeyEncodingLossless(type)) return left_text <=> right_text;
-  return type == TypeId::kChar ? TrimPadding(left_text) <=> TrimPadding(right_text) : CompareKeyEncodings(type, left, right);
+  return type == TypeId::kChar ? TrimPadding(left_text) <=> TrimPadding(right_text)
+                               : CompareKeyEncodings(type, left, right);
 }
 
 void ApplyArithmetic(ArithmeticOperator arithmetic_operator, TypeId type, Value& left, const Value& right) {

@@ -1,5 +1,9 @@
-// The SQL syntax that examines NULLs. The binder converts the operands to one type.
+// The functions behind SQL's own syntax: tests that accept NULL, array constructors and subscripts.
+#include <algorithm>
+
 #include "sql/functions/registry.h"
+#include "sql/types/array.h"
+#include "sql/types/text.h"
 
 namespace hexad::sql {
 namespace {
@@ -36,10 +40,36 @@ Value CountArguments(const Arguments& arguments) {
   return count;
 }
 
+Value ConstructArray(const Arguments& arguments) {
+  std::string array;
+  for (const Value* element : arguments.values) AppendArrayElement(arguments.GetType(0), *element, array);
+  CheckValueSize(array.size());
+  return array;
+}
+
+int64_t ConvertSubscript(const Arguments& arguments, size_t index) {
+  return arguments.GetInteger(index) - (IsVector(arguments.GetType(0)) ? 0 : 1);
+}
+
+Value GetElement(const Arguments& arguments) {
+  std::vector<Value> elements = DecodeArray(arguments.GetType(0), arguments[0]);
+  const int64_t index = ConvertSubscript(arguments, 1);
+  return index >= 0 && index < std::ssize(elements) ? std::move(elements[index]) : Value();
+}
+
+Value GetSlice(const Arguments& arguments) {
+  const std::vector<Value> elements = DecodeArray(arguments.GetType(0), arguments[0]);
+  const int64_t start = std::clamp<int64_t>(ConvertSubscript(arguments, 1), 0, std::ssize(elements));
+  const int64_t end = std::clamp<int64_t>(ConvertSubscript(arguments, 2) + 1, start, std::ssize(elements));
+  return EncodeArray(arguments.GetResultType(), std::span(elements).subspan(start, end - start));
+}
+
 }  // namespace
 
-void AddConditionalFunctions(FunctionList& list) {
+void AddSyntaxFunctions(FunctionList& list) {
   using enum TypeId;
+  list.push_back({"SUBSCRIPT", {kAnyArray, kInt4}, kAnyElement, GetElement});
+  list.push_back({"SLICE", {kAnyArray, kInt4, kInt4}, kAnyArray, GetSlice});
   const size_t first_index = list.size();
   list.push_back({"IS DISTINCT FROM", {kAnyElement, kAnyElement}, kBoolean, IsDistinct});
   list.push_back({"NULLIF", {kAnyElement, kAnyElement}, kAnyElement, ReplaceEqualByNull});
@@ -50,6 +80,7 @@ void AddConditionalFunctions(FunctionList& list) {
   list.push_back({"IS UNKNOWN", {kBoolean}, kBoolean, TestBoolean<IsNull, true>});
   list.push_back({"IS NOT UNKNOWN", {kBoolean}, kBoolean, TestBoolean<IsNull, false>});
   const size_t first_variadic_index = list.size();
+  list.push_back({"ARRAY", {kAnyElement}, kAnyArray, ConstructArray});
   list.push_back({"GREATEST", {kAnyElement}, kAnyElement, FindExtreme<true>});
   list.push_back({"LEAST", {kAnyElement}, kAnyElement, FindExtreme<false>});
   list.push_back({"num_nulls", {kAnyType}, kInt4, CountArguments<true>});
