@@ -20,6 +20,11 @@ struct Conjunct {
   const Expression* operand = nullptr;
   std::span<const Expression> values;
   bool is_inclusive = false;
+  // The only value is an array of the allowed ones.
+  bool is_array = false;
+
+  // An array counts as a list.
+  [[nodiscard]] size_t GetValueCount() const { return is_array ? 2 : values.size(); }
 };
 
 // How one index can serve the statement.
@@ -61,6 +66,11 @@ Conjunct AnalyzeConjunct(const Expression& expression) {
       std::ranges::all_of(operands.subspan(1), IsRowIndependent)) {
     return {&expression, Conjunct::Kind::kEquality, operands.data(), operands.subspan(1)};
   }
+  const auto is_placeholder = [](const Expression& operand) { return operand.kind == kPlaceholder; };
+  if (expression.kind == kAny && IsRowIndependent(operands[1]) && operands[2].kind == kComparison &&
+      Comparison{operands[2].detail} == Comparison::kEqual && std::ranges::all_of(operands[2].operands, is_placeholder)) {
+    return {&expression, Conjunct::Kind::kEquality, operands.data(), operands.subspan(1, 1), true, /*is_array=*/true};
+  }
   if (expression.kind == kNot && operands[0].kind == kIsNull) {
     return {&expression, Conjunct::Kind::kNotNull, operands[0].operands.data()};
   }
@@ -77,7 +87,7 @@ const Conjunct* FindConjunct(std::span<const Conjunct> conjuncts, Conjunct::Kind
   const Conjunct* best = nullptr;
   for (const Conjunct& conjunct : conjuncts) {
     if (conjunct.kind != kind || !IsSameComputation(*conjunct.operand, key)) continue;
-    if (best == nullptr || conjunct.values.size() < best->values.size()) best = &conjunct;
+    if (best == nullptr || conjunct.GetValueCount() < best->GetValueCount()) best = &conjunct;
   }
   return best;
 }
@@ -96,7 +106,7 @@ std::optional<bool> FindScanDirection(const Table& table, std::vector<Expression
                                       std::span<const SortKey> order) {
   const auto is_fixed = [conjuncts](const Expression& key) {
     const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, key);
-    return equality != nullptr && equality->values.size() == 1;
+    return equality != nullptr && equality->GetValueCount() == 1;
   };
   std::erase_if(keys, is_fixed);
 
@@ -122,13 +132,13 @@ Candidate MatchIndex(const Table& table, const Index& index, std::span<const Con
   for (const Expression& key : keys) {
     const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, key);
     // A second list would multiply the number of ranges.
-    if (equality == nullptr || (has_list && equality->values.size() > 1)) {
+    if (equality == nullptr || (has_list && equality->GetValueCount() > 1)) {
       candidate.lower_bound = FindConjunct(conjuncts, Conjunct::Kind::kLowerBound, key);
       candidate.upper_bound = FindConjunct(conjuncts, Conjunct::Kind::kUpperBound, key);
       candidate.not_null = FindConjunct(conjuncts, Conjunct::Kind::kNotNull, key);
       break;
     }
-    has_list |= equality->values.size() > 1;
+    has_list |= equality->GetValueCount() > 1;
     candidate.equalities.push_back(equality);
   }
   if (order.empty()) return candidate;
@@ -178,6 +188,7 @@ AccessPath ChooseAccessPath(const Table& table, std::span<const Index> indexes, 
       .is_ordered = best.is_reverse.has_value(),
   };
   for (const Conjunct* equality : best.equalities) {
+    if (equality->is_array) path.array_position = path.equalities.size();
     path.equalities.emplace_back(equality->values.begin(), equality->values.end());
   }
   Expression residual = MakeExpression(kAnd, {TypeId::kBoolean});

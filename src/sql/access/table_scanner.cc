@@ -8,6 +8,7 @@
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
+#include "sql/types/array.h"
 #include "sql/types/conversion.h"
 
 namespace hexad::sql {
@@ -15,7 +16,7 @@ namespace {
 
 // Sorts after the encoding of any column.
 constexpr char kAfterAllColumns = '\xff';
-// A lookup through an index costs about as much as scanning this many rows (journal/sql_execution.md).
+// A lookup through an index costs about as much as scanning this many rows (journal/decisions/sql_execution.md).
 constexpr double kScannedRowsPerLookup = 12;
 // While the rows are cached, each batch of prefetched ones is twice the previous one, so a LIMIT wastes at most as many
 // lookups as it uses.
@@ -184,6 +185,13 @@ void TableScanner::ComputePrefixes() {
   const AccessPath& path = plan_.path;
   size_t combination_count = 1;
   for (const std::vector<Expression>& values : path.equalities) combination_count *= values.size();
+  const Expression* array = nullptr;
+  std::vector<Value> elements;
+  if (path.array_position) [[unlikely]] {
+    array = path.equalities[*path.array_position].data();
+    if (const Value& value = EvaluateExpression(*array, {}, context_); !IsNull(value)) elements = DecodeArray(array->type.id, value);
+    combination_count = elements.size();
+  }
   element_bytes_.reset();
   prefixes_.resize(combination_count);
   for (size_t combination = 0; combination < combination_count; ++combination) {
@@ -192,9 +200,10 @@ void TableScanner::ComputePrefixes() {
     bool can_match = true;
     for (const std::vector<Expression>& values : path.equalities) {
       const Expression& expression = values[values.size() == 1 ? 0 : combination];
-      const Value& value = EvaluateExpression(expression, {}, context_);
-      can_match = can_match && CanEqualKeyColumn(expression.type.id, value);
-      if (can_match) AppendKeyColumn(expression.type.id, value, prefix);
+      const Value& value = &expression == array ? elements[combination] : EvaluateExpression(expression, {}, context_);
+      const TypeId type = &expression == array ? GetElementType(expression.type.id) : expression.type.id;
+      can_match = can_match && CanEqualKeyColumn(type, value);
+      if (can_match) AppendKeyColumn(type, value, prefix);
     }
     if (!can_match || prefix.size() > engine::kMaxKeyBytes) continue;
     ++prefix_count_;

@@ -33,13 +33,13 @@ struct ScanPlan {
 
   // The first value that the path allows for the index's column at `position`, or null.
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const {
-    const bool is_known = path.index == &index && position < path.equalities.size() && !skips_locked_rows;
+    const bool is_known = path.index == &index && position < path.equalities.size() && !skips_locked_rows && !path.array_position;
     return is_known ? path.equalities[position].data() : nullptr;
   }
 
   // Whether the path is one whole key of its index.
   [[nodiscard]] bool HasOneKey() const {
-    return path.IsPointLookup() &&
+    return path.IsPointLookup() && !path.array_position &&
            std::ranges::all_of(path.equalities, [](const auto& values) { return values.size() == 1; });
   }
   // Whether the scan reads that key and nothing else.

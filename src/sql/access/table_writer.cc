@@ -6,7 +6,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "sql/expression/deparse.h"
-#include "sql/expression/functions.h"
+#include "sql/functions/registry.h"
 
 namespace hexad::sql {
 namespace {

@@ -27,10 +27,10 @@ Value MakeOptionalValue(bool is_present, Type value) {
 std::vector<Row> ListStandardTables(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
+  for (const auto& [key, table] : catalog->tables) {
     rows.push_back({context.session_options.database,
-                    std::string(kUserSchema),
-                    name,
+                    table.schema,
+                    table.name,
                     "BASE TABLE",
                     {},
                     {},
@@ -47,9 +47,9 @@ std::vector<Row> ListStandardTables(ExecutionContext& context) {
 std::vector<Row> ListPostgresTables(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
-    rows.push_back({std::string(kUserSchema),
-                    name,
+  for (const auto& [key, table] : catalog->tables) {
+    rows.push_back({table.schema,
+                    table.name,
                     {},
                     static_cast<int64_t>(!table.ListIndexes().empty()),
                     int64_t{0},
@@ -88,8 +88,8 @@ Row DescribeColumn(const Table& table, size_t index, const ExecutionContext& con
   const std::string& database = context.session_options.database;
   const auto position = static_cast<int64_t>(index + 1);
   // clang-format off
-  return {database, std::string(kUserSchema), table.name, column.name, position,
-          FormatDefault(table, column, context.GetTimeZone()), column.is_not_null ? "NO" : "YES",
+  return {database, table.schema, table.name, column.name, position,
+          FormatDefault(table, column, context.GetValueContext()), column.is_not_null ? "NO" : "YES",
           FormatTypeName({type.id}), convert(dimensions.length),
           MakeOptionalValue(category == TypeCategory::kString, max_bytes), convert(dimensions.precision),
           MakeOptionalValue(category == TypeCategory::kNumber, int64_t{type.id == kNumeric ? 10 : 2}),
@@ -103,24 +103,32 @@ Row DescribeColumn(const Table& table, size_t index, const ExecutionContext& con
 std::vector<Row> ListColumns(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
+  for (const auto& [key, table] : catalog->tables) {
     for (size_t index = 0; index < table.columns.size(); ++index) rows.push_back(DescribeColumn(table, index, context));
   }
   return rows;
 }
 
+std::string FormatIndexKeys(const Table& table, const Index& index, const ValueContext& context) {
+  std::string keys;
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    keys += (position == 0 ? "" : ", ") + FormatExpression(table.MakeKeyExpression(index, position), table, context);
+  }
+  return keys;
+}
+
 std::vector<Row> ListIndexes(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
+  for (const auto& [key, table] : catalog->tables) {
     for (const Index* index : table.ListIndexes()) {
-      rows.push_back({std::string(kUserSchema),
-                      name,
+      rows.push_back({table.schema,
+                      table.name,
                       index->name,
                       {},
                       fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",
-                                  QuoteIdentifier(index->name), kUserSchema, QuoteIdentifier(name),
-                                  table.FormatColumnNames(*index, ", "))});
+                                  QuoteIdentifier(index->name), QuoteIdentifier(table.schema), QuoteIdentifier(table.name),
+                                  FormatIndexKeys(table, *index, context.GetValueContext()))});
     }
   }
   return rows;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/expression/functions.h"
 #include "sql/limits.h"
 
 namespace hexad::sql {
@@ -25,12 +24,6 @@ bool IsColumnProperty(const ast::Constraint& constraint) {
                                        PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT, PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY,
                                        PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE, PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_IMMEDIATE},
                             constraint.contype) > 0;
-}
-
-bool IsImmutable(const Expression& expression) {
-  if (expression.kind == ExpressionKind::kFunction) return false;  // REGISTRY
-  if (expression.kind == ExpressionKind::kCast && IsCastSessionDependent(expression.operands[0].type.id, expression.type.id)) return false;
-  return std::ranges::all_of(expression.operands, IsImmutable);
 }
 
 // As in PostgreSQL, a name that has already occurred gets a number.

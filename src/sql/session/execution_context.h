@@ -3,6 +3,7 @@
 #include <span>
 #include <string_view>
 
+#include "absl/container/flat_hash_map.h"
 #include "engine/engine.h"
 #include "engine/memory_quota.h"
 #include "engine/speculative_reader.h"
@@ -36,6 +37,9 @@ struct ExecutionContext {
   ObjectResolver& cached_object_resolver;
   const PortalSet& portals;
   Lsn last_commit_lsn;
+  // For currval, by the sequence's OID, and for lastval.
+  absl::flat_hash_map<Oid, int64_t> sequence_values;
+  Oid last_sequence = 0;
 
   // Of the current transaction.
   engine::Isolation isolation = engine::Isolation::kReadCommitted;

@@ -190,14 +190,20 @@ std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view nam
 }
 
 std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardMode mode) {
-  // Plans are never stale, and there are no sequences or temporary tables.
+  const auto discard_sequences = [&context = session.context] {
+    context.sequence_values.clear();
+    context.last_sequence = 0;
+  };
+  // Plans are never stale, and there are no temporary tables.
   if (mode == PG_QUERY__DISCARD_MODE__DISCARD_PLANS) return MakeCommand("DISCARD PLANS", [] {});
-  if (mode == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) return MakeCommand("DISCARD SEQUENCES", [] {});
+  if (mode == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) return MakeCommand("DISCARD SEQUENCES", discard_sequences);
   if (mode == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return MakeCommand("DISCARD TEMP", [] {});
-  return MakeCommand("DISCARD ALL", [session] {
+  return MakeCommand("DISCARD ALL", [session, discard_sequences] {
     session.block.CheckOutsideBlock("DISCARD ALL");
     session.context.settings.ResetAll();
     session.named_statements.clear();
+    session.context.transaction.ReleaseAdvisoryLocks();
+    discard_sequences();
     // As in PostgreSQL, it does not wait for Sync. This closes the portals.
     session.block.CommitImplicit();
   });
