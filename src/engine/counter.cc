@@ -31,7 +31,8 @@ std::optional<int64_t> FindNextValue(CounterState state, const CounterRules& rul
 }  // namespace
 
 CounterState DecodeCounterState(std::string_view value) {
-  if (value.size() != kStateBytes) throw Error(sql_state::kDataCorrupted, "a stored counter has {} bytes, not {}", value.size(), kStateBytes);
+  if (value.size() != kStateBytes)
+    throw Error(sql_state::kDataCorrupted, "a stored counter has {} bytes, not {}", value.size(), kStateBytes);
   return {boost::endian::load_little_s64(reinterpret_cast<const unsigned char*>(value.data())), value.back() != 0};
 }
 
@@ -96,7 +97,10 @@ Lsn Counter::StoreState(const CallContext& context, CounterState state) {
   std::array<unsigned char, kStateBytes> bytes{};
   boost::endian::store_little_s64(bytes.data(), state.value);
   bytes.back() = state.is_used ? 1 : 0;
-  TreeWrite write{.tree = tree_, .root = root_, .key = kCounterKey, .value = {reinterpret_cast<const char*>(bytes.data()), bytes.size()}};
+  TreeWrite write{.tree = tree_,
+                  .root = root_,
+                  .key = kCounterKey,
+                  .value = {reinterpret_cast<const char*>(bytes.data()), bytes.size()}};
   return writer_.CommitWrites(context, {&write, 1}, [](AtomicWrite&) {});
 }
 

@@ -242,8 +242,8 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
   const std::string_view statement_name = fields.ReadString();
   const StatementPointer& statement = FindStatement(statement_name);
   BoundPortal& bound = BindPortal(portal_name, statement);
-  ReadParameters(fields, statement_name, statement->GetParameterTypes(), session_.GetValueContext(/*is_speculative=*/false), parameter_formats_,
-                 bound.portal->GetParameters());
+  ReadParameters(fields, statement_name, statement->GetParameterTypes(),
+                 session_.GetValueContext(/*is_speculative=*/false), parameter_formats_, bound.portal->GetParameters());
   ReadFormats(fields, result_formats_);
   fields.ExpectEnd();
   if (!statement->ReturnsRows()) result_formats_.clear();
@@ -350,7 +350,8 @@ void QueryProcessor::FinishDeferredStatements() {
     const std::string_view statement_name = fields.ReadString();
     const StatementPointer& statement = FindStatement(statement_name);
     session_.Bind(*retry_portal_, statement);
-    ReadParameters(fields, statement_name, statement->GetParameterTypes(), session_.GetValueContext(/*is_speculative=*/false), parameter_formats_,
+    ReadParameters(fields, statement_name, statement->GetParameterTypes(),
+                   session_.GetValueContext(/*is_speculative=*/false), parameter_formats_,
                    retry_portal_->GetParameters());
     session_.ExecuteDeferred(*retry_portal_);
   });

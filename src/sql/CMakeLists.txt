@@ -14,11 +14,13 @@ hexad_add_library(sql
     catalog/catalog_entry.cc
     catalog/names.cc
     catalog/object_resolver.cc
+    catalog/sequence_state.cc
     catalog/system_views.cc
     catalog/table.cc
     catalog/type_names.cc
     copy_format.cc
     ddl/alter_table.cc
+    ddl/bulk_copy.cc
     ddl/concurrent_index_build.cc
     ddl/constraints.cc
     ddl/create_index.cc

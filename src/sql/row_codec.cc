@@ -338,7 +338,7 @@ void SkipRowColumn(TypeId type, std::string_view& row) { SkipField(GetRowEncodin
 
 // Flattened, so that the position in `row` stays in registers.
 [[gnu::flatten]] std::string_view ReadRowColumns(std::span<const StoredField> fields, std::string_view row,
-                                     std::span<Value> values) {
+                                                 std::span<Value> values) {
   for (const StoredField& field : fields) {
     if (field.is_needed) {
       ReadField(field.encoding, row, values[field.column]);

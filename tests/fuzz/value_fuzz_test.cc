@@ -7,6 +7,7 @@
 #include "sql/copy_format.h"
 #include "sql/row_codec.h"
 #include "sql/types.h"
+#include "sql/types/array.h"
 
 namespace hexad::sql {
 namespace {
@@ -35,6 +36,18 @@ std::vector<TypeSamples> ListTypeSamples() {
       {TypeId::kDate, datetimes},
       {TypeId::kTimestamp, datetimes},
       {TypeId::kTimestampTz, datetimes},
+      {TypeId::kTime, {"23:59:59.999999", "2024-01-01 4:05 PM"}},
+      {TypeId::kInterval,
+       {"1 year 2 mons -3 days +04:05:06.7", "@ 1.5 weeks 2h ago", "1-2 3 4:05", "P1Y2.5M3DT4H5M6S",
+        "P0001-02-03T04:05:06"}},
+      {TypeId::kJson, {R"( {"b": [1.50, -2e3, true], "a": {"b": null}, "b": "\ud83d\ude00\n"})"}},
+      {TypeId::kJsonb, {R"( {"b": [1.50, -2e3, true], "a": {"b": null}, "c": "\ud83d\ude00\n"})", "[[], {}, 0]"}},
+      {TypeId::kTextArray, {R"({a b, "c\"d", NULL, \NULL, ""})", "[1:2]={x,y}", "{}"}},
+      {GetArrayType(TypeId::kNumeric), {"{1.50,NULL,-1e30}"}},
+      {GetArrayType(TypeId::kJsonb), {R"({"[1, {}]",null})"}},
+      {TypeId::kInt2Vector, {"1 -2 3"}},
+      {TypeId::kOid, {"4294967295", "-1"}},
+      {TypeId::kInternalChar, {"r", "\\377"}},
   };
 }
 
@@ -52,13 +65,13 @@ class ValueFuzzTest : public testing::TestWithParam<TypeSamples> {
  protected:
   [[nodiscard]] Value Decode(Format format, std::string_view bytes) const {
     Value value;
-    DecodeValue(type_, format, bytes, time_zone_, value);
+    DecodeValue(type_, format, bytes, context_, value);
     return value;
   }
 
   [[nodiscard]] std::string Encode(Format format, const Value& value) const {
     std::string bytes;
-    AppendEncodedValue(type_, format, value, time_zone_, bytes);
+    AppendEncodedValue(type_, format, value, context_, bytes);
     return bytes;
   }
 
@@ -73,14 +86,15 @@ class ValueFuzzTest : public testing::TestWithParam<TypeSamples> {
     std::string_view rest = stored;
     Value decoded;
     ReadKeyColumn(type_, rest, decoded);
-    EXPECT_TRUE(CompareValues(type_, decoded, value) == 0);
+    // The key of an interval, a jsonb or an array only orders it.
+    EXPECT_TRUE(IsNull(decoded) ? !IsKeyEncodingLossless(type_) : CompareValues(type_, decoded, value) == 0);
     ReadRowColumn(type_, rest, decoded);
     EXPECT_EQ(Encode(Format::kBinary, decoded), binary);
 
     // These may fail, but must have no undefined behavior.
     for (const TypeId target : {TypeId::kInt4, TypeId::kDate, TypeId::kTimestampTz}) {
       if (!CanCast(type_, target, CastContext::kAssignment)) continue;
-      Succeeds([&] { CastValue(type_, {target, 0}, CastContext::kAssignment, time_zone_, decoded = value); });
+      Succeeds([&] { CastValue(type_, {target, 0}, CastContext::kAssignment, context_, decoded = value); });
     }
     ApplyAllOperators(value);
   }
@@ -95,7 +109,7 @@ class ValueFuzzTest : public testing::TestWithParam<TypeSamples> {
   }
 
   const TypeId type_ = GetParam().type;
-  const TimeZone time_zone_ = TimeZone::Load("Europe/Amsterdam");
+  const ValueContext context_{TimeZone::Load("Europe/Amsterdam")};
 };
 
 TEST_P(ValueFuzzTest, DecodesTextAndBinary) {
@@ -141,13 +155,13 @@ TEST_P(ValueFuzzTest, ComputesWithTheStoredColumnsOfAnyType) {
     Value value;
     if (!Succeeds([&] { read_column(type_, input, value); }) || IsNull(value)) return false;
     std::string key;
-    AppendKeyColumn(type_, value, key);
+    if (!Succeeds([&] { AppendKeyColumn(type_, value, key); })) return false;
     EXPECT_TRUE(CompareValues(type_, value, value) == 0);
     for (const TypeSamples& target : ListTypeSamples()) {
       if (!CanCast(type_, target.type, CastContext::kExplicit)) continue;
       for (const int32_t modifier : {-1, 6}) {
         Value result = value;
-        Succeeds([&] { CastValue(type_, {target.type, modifier}, CastContext::kExplicit, time_zone_, result); });
+        Succeeds([&] { CastValue(type_, {target.type, modifier}, CastContext::kExplicit, context_, result); });
       }
     }
     ApplyAllOperators(value);
@@ -160,7 +174,7 @@ TEST_P(ValueFuzzTest, ComputesWithTheStoredColumnsOfAnyType) {
   for (const auto& [type, texts] : ListTypeSamples()) {
     for (const std::string& text : texts) {
       Value value;
-      DecodeValue(type, Format::kText, text, time_zone_, value);
+      DecodeValue(type, Format::kText, text, context_, value);
       AppendKeyColumn(type, value, samples.emplace_back("k"));
       AppendRowColumn(type, value, samples.emplace_back("r"));
     }

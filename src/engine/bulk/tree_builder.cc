@@ -26,8 +26,8 @@ std::string_view CopyBytes(std::string_view bytes, std::pmr::memory_resource& me
 
 }  // namespace
 
-TreeBuilder::TreeBuilder(Components& engine, Transaction& transaction, SnapshotReader& reader, const CallContext& context,
-                         size_t max_memory_bytes, DuplicateHandler handle_duplicate)
+TreeBuilder::TreeBuilder(Components& engine, Transaction& transaction, SnapshotReader& reader,
+                         const CallContext& context, size_t max_memory_bytes, DuplicateHandler handle_duplicate)
     : engine_(engine),
       transaction_(transaction),
       reader_(reader),
@@ -79,7 +79,8 @@ void TreeBuilder::MergeRuns(size_t run_count, TreeLocation location) {
   const auto is_later = [](const RunReader& left, const RunReader& right) { return left.key > right.key; };
   std::vector<RunReader> heap;
   for (const Run& run : std::span(runs_).last(run_count)) {
-    RunReader reader{std::make_unique<TreeCursor>(reader_, run.location.tree, run.location.root, kCurrentVersion, KeyRange(), false)};
+    RunReader reader{std::make_unique<TreeCursor>(reader_, run.location.tree, run.location.root, kCurrentVersion,
+                                                  KeyRange(), false)};
     if (reader.cursor->ReadNext(reader.key, reader.value)) heap.push_back(std::move(reader));
   }
   std::ranges::make_heap(heap, is_later);
@@ -99,7 +100,8 @@ void TreeBuilder::MergeRuns(size_t run_count, TreeLocation location) {
       loader.AddEntry(CopyBytes(next.key, batch_memory), CopyBytes(next.value, batch_memory));
       if (loader.IsFlushed()) batch_memory.release();
     }
-    next.cursor->ReadNext(next.key, next.value) ? static_cast<void>(std::ranges::push_heap(heap, is_later)) : heap.pop_back();
+    next.cursor->ReadNext(next.key, next.value) ? static_cast<void>(std::ranges::push_heap(heap, is_later))
+                                                : heap.pop_back();
   }
   loader.Flush();
   for (; run_count > 0; --run_count, runs_.pop_back()) engine_.maintenance.AddDroppedTree(runs_.back().location.tree);

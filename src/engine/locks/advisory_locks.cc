@@ -5,7 +5,9 @@
 namespace hexad::engine {
 namespace {
 
-TreeLockMode GetMode(const AdvisoryLock& lock) { return lock.is_shared ? TreeLockMode::kRead : TreeLockMode::kExclusive; }
+TreeLockMode GetMode(const AdvisoryLock& lock) {
+  return lock.is_shared ? TreeLockMode::kRead : TreeLockMode::kExclusive;
+}
 
 // Does not wake `current_owner`, which is running.
 void GrantRequests(TreeLockQueue& queue, const LockOwner* current_owner) {
@@ -65,7 +67,8 @@ bool SessionAdvisoryLocks::AcquireLock(const AdvisoryLock& lock, const LockWaitL
   auto holding = holdings_.find(lock);
   if (holding == holdings_.end()) {
     if (holdings_.size() == kMaxAdvisoryLockCount) {
-      throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} advisory locks", kMaxAdvisoryLockCount);
+      throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} advisory locks",
+                  kMaxAdvisoryLockCount);
     }
     if (!locks_.AcquireLock(owner_, lock, limits)) return false;
     holding = holdings_.try_emplace(lock).first;

@@ -141,7 +141,8 @@ void WaitForGrant(WaitGraph& graph, std::mutex& mutex, TreeLockQueue& queue, Tre
   const auto list_blockers = [&](BlockerSearch& search) {
     const std::scoped_lock lock(mutex);
     if (request.is_granted) return;
-    if (search.goal == BlockerSearch::Goal::kGrantOrListOne && queue.TryGrantOutOfTurn(request)) return complete_grant();
+    if (search.goal == BlockerSearch::Goal::kGrantOrListOne && queue.TryGrantOutOfTurn(request))
+      return complete_grant();
     queue.ListBlockers(request, search);
   };
   LockWaiter waiter(graph, request.owner, limits, list_blockers);

@@ -117,7 +117,8 @@ void SessionTransaction::DropBoundedTree(TreeId tree, size_t max_entry_bytes) {
 
 void SessionTransaction::LoadTree(TreeId tree, Cursor& source, DuplicateHandler handle_duplicate) {
   HEXAD_CHECK(FindCreatedTree(tree) != nullptr, "tree {} was not created by this transaction", tree);
-  TreeBuilder builder(engine_, *this, reader_, context_, std::min(kMaxSortBytes, write_set_.GetMaxBytes() / 2), handle_duplicate);
+  TreeBuilder builder(engine_, *this, reader_, context_, std::min(kMaxSortBytes, write_set_.GetMaxBytes() / 2),
+                      handle_duplicate);
   for (std::string_view key, value; source.ReadNext(key, value);) {
     CheckKeyIsWritable(key);
     CheckValueSize(value);

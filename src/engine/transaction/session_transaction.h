@@ -69,7 +69,9 @@ class SessionTransaction final : public Transaction {
   TreeId CreateTree() override;
   void DropBoundedTree(TreeId tree, size_t max_entry_bytes) override;
   void LoadTree(TreeId tree, Cursor& source, DuplicateHandler handle_duplicate) override;
-  [[nodiscard]] bool IsWriteSetHalfFull() const override { return write_set_.GetPosition().total_bytes > write_set_.GetMaxBytes() / 2; }
+  [[nodiscard]] bool IsWriteSetHalfFull() const override {
+    return write_set_.GetPosition().total_bytes > write_set_.GetMaxBytes() / 2;
+  }
   uint64_t GetCatalogVersion() override;
   std::unique_ptr<Cursor> ScanCatalog() override;
   bool GetCatalogEntry(std::string_view key, std::string& value) override;

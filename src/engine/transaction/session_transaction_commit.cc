@@ -86,8 +86,13 @@ void SessionTransaction::EndTransaction() {
 }
 
 SessionTransaction::Savepoint SessionTransaction::GetPosition() const {
-  return {write_set_.GetPosition(), locked_rows_.size(),   owner_.shared_trees.size(),
-          exclusive_trees_.size(),  created_trees_.size(), dropped_trees_.size(), advisory_locks_.GetTransactionLockCount()};
+  return {write_set_.GetPosition(),
+          locked_rows_.size(),
+          owner_.shared_trees.size(),
+          exclusive_trees_.size(),
+          created_trees_.size(),
+          dropped_trees_.size(),
+          advisory_locks_.GetTransactionLockCount()};
 }
 
 Lsn SessionTransaction::CommitWrites() {

@@ -47,7 +47,8 @@ Counter& SessionTransaction::GetCounter(TreeId tree) {
       reader_.ReadEntry(GetLatestRoot(tree), kCounterKey, snapshot.GetLsn(), value);
       state = DecodeCounterState(value);
     }
-    counter = engine_.counters.AddCounter(tree, std::make_shared<Counter>(engine_.writer, tree, GetLatestRoot(tree), state));
+    counter =
+        engine_.counters.AddCounter(tree, std::make_shared<Counter>(engine_.writer, tree, GetLatestRoot(tree), state));
   }
   if (counters_.size() == kMaxSessionCounterCount) counters_.clear();
   return *(counters_[tree] = std::move(counter));

@@ -62,13 +62,13 @@ Conjunct AnalyzeComparison(const Expression& expression) {
 Conjunct AnalyzeConjunct(const Expression& expression) {
   const std::span<const Expression> operands = expression.operands;
   if (expression.kind == kComparison) return AnalyzeComparison(expression);
-  if (expression.kind == kIn &&
-      std::ranges::all_of(operands.subspan(1), IsRowIndependent)) {
+  if (expression.kind == kIn && std::ranges::all_of(operands.subspan(1), IsRowIndependent)) {
     return {&expression, Conjunct::Kind::kEquality, operands.data(), operands.subspan(1)};
   }
   const auto is_placeholder = [](const Expression& operand) { return operand.kind == kPlaceholder; };
   if (expression.kind == kAny && IsRowIndependent(operands[1]) && operands[2].kind == kComparison &&
-      Comparison{operands[2].detail} == Comparison::kEqual && std::ranges::all_of(operands[2].operands, is_placeholder)) {
+      Comparison{operands[2].detail} == Comparison::kEqual &&
+      std::ranges::all_of(operands[2].operands, is_placeholder)) {
     return {&expression, Conjunct::Kind::kEquality, operands.data(), operands.subspan(1, 1), true, /*is_array=*/true};
   }
   if (expression.kind == kNot && operands[0].kind == kIsNull) {
@@ -102,8 +102,8 @@ std::vector<Expression> ListKeys(const Table& table, const Index& index, Executi
 }
 
 // `keys` give the order of an index's entries.
-std::optional<bool> FindScanDirection(const Table& table, std::vector<Expression> keys, std::span<const Conjunct> conjuncts,
-                                      std::span<const SortKey> order) {
+std::optional<bool> FindScanDirection(const Table& table, std::vector<Expression> keys,
+                                      std::span<const Conjunct> conjuncts, std::span<const SortKey> order) {
   const auto is_fixed = [conjuncts](const Expression& key) {
     const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, key);
     return equality != nullptr && equality->GetValueCount() == 1;

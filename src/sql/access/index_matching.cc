@@ -40,8 +40,9 @@ class ImplicationProver {
   static bool ImpliesNotNull(const Expression& condition, const Expression& goal) {
     if (goal.kind != kNot || goal.operands[0].kind != kIsNull) return false;
     const size_t operand_count = condition.kind == kComparison ? 2 : condition.kind == kIn ? 1 : 0;
-    return std::ranges::any_of(std::span(condition.operands).first(operand_count),
-                               [&](const Expression& operand) { return IsSameComputation(operand, goal.operands[0].operands[0]); });
+    return std::ranges::any_of(std::span(condition.operands).first(operand_count), [&](const Expression& operand) {
+      return IsSameComputation(operand, goal.operands[0].operands[0]);
+    });
   }
 
   // `condition` restricts a column to constants, for each of which `goal` holds.
@@ -51,7 +52,8 @@ class ImplicationProver {
     const Expression& column = SkipRelabeling(condition.operands[0]);
     const std::span values = std::span(condition.operands).subspan(1);
     // The goal could tell equal values of another type apart, such as 1.0 and 1.00.
-    if (column.kind != kColumn || !IsKeyEncodingLossless(column.type.id) || !std::ranges::all_of(values, IsConstant)) return false;
+    if (column.kind != kColumn || !IsKeyEncodingLossless(column.type.id) || !std::ranges::all_of(values, IsConstant))
+      return false;
     ColumnSet other_columns(table_.columns.size());
     CollectColumns(goal, other_columns);
     other_columns[column.detail] = false;
@@ -76,10 +78,13 @@ class ImplicationProver {
       return comparison == Comparison::kGreater || comparison == Comparison::kGreaterOrEqual ? 1 : 0;
     };
     const int side = find_side(goal);
-    if (side == 0 || find_side(condition) != side || !IsSameComputation(condition.operands[0], goal.operands[0])) return false;
-    const std::strong_ordering order = CompareValues(goal.operands[1].type.id, condition.operands[1].value, goal.operands[1].value);
+    if (side == 0 || find_side(condition) != side || !IsSameComputation(condition.operands[0], goal.operands[0]))
+      return false;
+    const std::strong_ordering order =
+        CompareValues(goal.operands[1].type.id, condition.operands[1].value, goal.operands[1].value);
     if (std::is_neq(order)) return std::is_gt(order) == (side > 0);
-    return Comparison{goal.detail} == Comparison::kLessOrEqual || Comparison{goal.detail} == Comparison::kGreaterOrEqual;
+    return Comparison{goal.detail} == Comparison::kLessOrEqual ||
+           Comparison{goal.detail} == Comparison::kGreaterOrEqual;
   }
 
   const Table& table_;
@@ -94,15 +99,18 @@ bool IsSameComputation(const Expression& left, const Expression& right) {
   if (first.kind != second.kind) return false;
   if (first.kind == kColumn) return first.detail == second.detail;
   if (first.type.id != second.type.id) return false;
-  if (IsConstant(first)) return AreExpressionsEqual(MakeConstant(first.type.id, first.value), MakeConstant(second.type.id, second.value));
-  const bool is_same_operation = first.kind == kCast && first.type.modifier < 0 ? second.type.modifier < 0
-                                                                                : first.detail == second.detail && first.type == second.type;
+  if (IsConstant(first))
+    return AreExpressionsEqual(MakeConstant(first.type.id, first.value), MakeConstant(second.type.id, second.value));
+  const bool is_same_operation = first.kind == kCast && first.type.modifier < 0
+                                     ? second.type.modifier < 0
+                                     : first.detail == second.detail && first.type == second.type;
   return is_same_operation && std::ranges::equal(first.operands, second.operands, IsSameComputation);
 }
 
 bool HasSameKeys(const Table& table, const Index& index, std::span<const Expression> keys) {
   std::vector<Expression> index_keys;
-  for (size_t position = 0; position < index.columns.size(); ++position) index_keys.push_back(table.MakeKeyExpression(index, position));
+  for (size_t position = 0; position < index.columns.size(); ++position)
+    index_keys.push_back(table.MakeKeyExpression(index, position));
   const auto includes = [](std::span<const Expression> all, std::span<const Expression> part) {
     return std::ranges::all_of(part, [all](const Expression& key) {
       return std::ranges::any_of(all, [&key](const Expression& other) { return IsSameComputation(key, other); });

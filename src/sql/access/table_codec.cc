@@ -111,13 +111,16 @@ IndexChange DecodeIndexChange(std::string_view log_key, std::string_view log_val
   Value header;
   ReadRowColumn(TypeId::kInt8, log_value, header);
   const auto key_size = static_cast<size_t>(std::get<int64_t>(header) / 2);
-  return {std::string(log_key), {std::string(log_key.substr(0, key_size)), std::string(log_key.substr(key_size))}, std::get<int64_t>(header) % 2 == 1};
+  return {std::string(log_key),
+          {std::string(log_key.substr(0, key_size)), std::string(log_key.substr(key_size))},
+          std::get<int64_t>(header) % 2 == 1};
 }
 
 IndexEncoder::IndexEncoder(const Table& table, const Index& index, ExecutionContext& context)
     : table_(&table), index_(&index), context_(&context), predicate_(index.predicate) {
   if (index.IsPlain()) return;
-  for (size_t position = 0; position < index.columns.size(); ++position) keys_.push_back(table.MakeKeyExpression(index, position));
+  for (size_t position = 0; position < index.columns.size(); ++position)
+    keys_.push_back(table.MakeKeyExpression(index, position));
 }
 
 bool IndexEncoder::EncodeKey(std::span<const Value> row, std::string& key) const {
@@ -146,7 +149,8 @@ void IndexEncoder::EncodeEntry(std::span<const Value> row, std::string_view row_
 Row IndexEncoder::ComputeKeyValues(std::span<const Value> row) const {
   Row values;
   for (size_t position = 0; position < index_->columns.size(); ++position) {
-    values.push_back(keys_.empty() ? row[index_->columns[position]] : EvaluateExpression(keys_[position], row, *context_));
+    values.push_back(keys_.empty() ? row[index_->columns[position]]
+                                   : EvaluateExpression(keys_[position], row, *context_));
   }
   return values;
 }
@@ -170,7 +174,8 @@ RowCodec::RowCodec(const Table& table) { AddFields(table, ColumnSet(table.column
 RowCodec::RowCodec(const Table& table, const ColumnSet& columns) {
   AddFields(table, columns);
   while (!optional_fields_.empty() && !optional_fields_.back().field.is_needed) optional_fields_.pop_back();
-  while (optional_fields_.empty() && !required_fields_.empty() && !required_fields_.back().is_needed) required_fields_.pop_back();
+  while (optional_fields_.empty() && !required_fields_.empty() && !required_fields_.back().is_needed)
+    required_fields_.pop_back();
 }
 
 void RowCodec::AddFields(const Table& table, const ColumnSet& columns) {
@@ -182,17 +187,20 @@ void RowCodec::AddFields(const Table& table, const ColumnSet& columns) {
   while (!key_fields_.empty() && !key_fields_.back().is_needed) key_fields_.pop_back();
 
   const auto add_field = [&](uint32_t id, StoredField field, const Value* missing_value) {
-    id <= table.last_required_column_id ? required_fields_.push_back(field) : optional_fields_.push_back({field, missing_value});
+    id <= table.last_required_column_id ? required_fields_.push_back(field)
+                                        : optional_fields_.push_back({field, missing_value});
   };
   auto dropped = table.dropped_columns.begin();
   const auto add_dropped_fields_before = [&](uint32_t id) {
-    for (; dropped != table.dropped_columns.end() && dropped->id < id; ++dropped) add_field(dropped->id, {0, dropped->type.id, false}, nullptr);
+    for (; dropped != table.dropped_columns.end() && dropped->id < id; ++dropped)
+      add_field(dropped->id, {0, dropped->type.id, false}, nullptr);
   };
   required_fields_.reserve(table.columns.size());
   for (size_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     add_dropped_fields_before(column.id);
-    if (IsKeyEncodingLossless(column.type.id) && std::ranges::find(key_columns, position) != key_columns.end()) continue;
+    if (IsKeyEncodingLossless(column.type.id) && std::ranges::find(key_columns, position) != key_columns.end())
+      continue;
     add_field(column.id, {position, column.type.id, columns[position]}, &column.missing_value);
   }
   add_dropped_fields_before(UINT32_MAX);
@@ -210,7 +218,8 @@ void RowCodec::DecodeOptionalFields(std::string_view rest, std::span<Value> row)
 
 void RowCodec::EncodeStoredValue(std::span<const Value> row, std::string& stored_value) const {
   const auto append_field = [&](const StoredField& field) {
-    field.is_needed ? AppendRowColumn(field.type, row[field.column], stored_value) : AppendRowColumn(field.type, {}, stored_value);
+    field.is_needed ? AppendRowColumn(field.type, row[field.column], stored_value)
+                    : AppendRowColumn(field.type, {}, stored_value);
   };
   stored_value.clear();
   std::ranges::for_each(required_fields_, append_field);

@@ -17,7 +17,8 @@
 
 namespace hexad::sql {
 
-// Replaces `key` by the encoding of the columns of an index without expressions. Returns false if one is NULL. Throws 54000 if it is too long.
+// Replaces `key` by the encoding of the columns of an index without expressions. Returns false if one is NULL. Throws
+// 54000 if it is too long.
 bool EncodeIndexColumns(const Table& table, const Index& index, std::span<const Value> row, std::string& key);
 void EncodeGeneratedKey(uint64_t unique_id, std::string& key);
 

@@ -43,7 +43,10 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 }  // namespace
 
 ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
-    : table(table), filter(std::move(request.filter)), locks_rows(request.locks_rows), skips_locked_rows(request.skips_locked_rows) {
+    : table(table),
+      filter(std::move(request.filter)),
+      locks_rows(request.locks_rows),
+      skips_locked_rows(request.skips_locked_rows) {
   FoldConstants(filter, context);
   if (filter) {
     PrioritizeSimpleConditions(*filter);
@@ -56,7 +59,8 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
   if (path.index != &table.primary_key) {
     is_index_only = !request.locks_rows && IsCovering(table, *path.index, request.columns);
     const bool provides_order = path.is_ordered && !request.order.empty();
-    can_bypass_index = !is_index_only && !path.IsPointLookup() && !provides_order && !request.is_limited && !path.index->predicate;
+    can_bypass_index =
+        !is_index_only && !path.IsPointLookup() && !provides_order && !request.is_limited && !path.index->predicate;
   }
   if (filter && (request.locks_rows || can_bypass_index)) CollectColumns(*filter, request.columns);
   codec = RowCodec(table, request.columns);
@@ -189,7 +193,8 @@ void TableScanner::ComputePrefixes() {
   std::vector<Value> elements;
   if (path.array_position) [[unlikely]] {
     array = path.equalities[*path.array_position].data();
-    if (const Value& value = EvaluateExpression(*array, {}, context_); !IsNull(value)) elements = DecodeArray(array->type.id, value);
+    if (const Value& value = EvaluateExpression(*array, {}, context_); !IsNull(value))
+      elements = DecodeArray(array->type.id, value);
     combination_count = elements.size();
   }
   element_bytes_.reset();
@@ -339,7 +344,8 @@ bool TableScanner::ReadLockedRow() {
   // With more keys it would act on a different state for each. REPEATABLE READ, and a portal that has a snapshot, must
   // see the row at that snapshot.
   if (prefix_count_ == 1 && IsByPrimaryKey() && plan_.path.IsPointLookup() &&
-      context_.isolation == engine::Isolation::kReadCommitted && !context_.has_restored_view && !plan_.skips_locked_rows) {
+      context_.isolation == engine::Isolation::kReadCommitted && !context_.has_restored_view &&
+      !plan_.skips_locked_rows) {
     if (next_prefix_ == prefix_count_) return false;
     LoadPrefixPagesIfDue();
     const ProvisionalLockScope provisional_locks(transaction);

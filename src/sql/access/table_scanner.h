@@ -33,7 +33,8 @@ struct ScanPlan {
 
   // The first value that the path allows for the index's column at `position`, or null.
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const {
-    const bool is_known = path.index == &index && position < path.equalities.size() && !skips_locked_rows && !path.array_position;
+    const bool is_known =
+        path.index == &index && position < path.equalities.size() && !skips_locked_rows && !path.array_position;
     return is_known ? path.equalities[position].data() : nullptr;
   }
 

@@ -19,7 +19,8 @@ std::string FormatValue(TypeId type, const Value& value, const ValueContext& con
   if (IsNull(value)) return "null";
   std::string text;
   AppendEncodedValue(type, Format::kText, value, context, text);
-  return fmt::format("{}{}", TruncateText(text, kMaxDisplayedValueBytes), text.size() > kMaxDisplayedValueBytes ? "..." : "");
+  return fmt::format("{}{}", TruncateText(text, kMaxDisplayedValueBytes),
+                     text.size() > kMaxDisplayedValueBytes ? "..." : "");
 }
 
 void DescribeFailingRow(const Table& table, std::span<const Value> row, const ValueContext& context, Error& error) {
@@ -32,7 +33,8 @@ void DescribeFailingRow(const Table& table, std::span<const Value> row, const Va
 
 }  // namespace
 
-Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row, ExecutionContext& context) {
+Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row,
+                          ExecutionContext& context) {
   std::vector<std::string> keys;
   std::vector<std::string> values;
   for (const Value& value : IndexEncoder(table, index, context).ComputeKeyValues(row)) {
@@ -78,13 +80,15 @@ bool TableWriter::CanChangeEntries(const Index& index) const {
   if (can_change_key_ || assignments_.empty()) return can_change_key_;
   ColumnSet columns(table_.columns.size());
   index.CollectColumns(columns);
-  return std::ranges::any_of(assignments_, [&columns](const Assignment& assignment) -> bool { return columns[assignment.column]; });
+  return std::ranges::any_of(assignments_,
+                             [&columns](const Assignment& assignment) -> bool { return columns[assignment.column]; });
 }
 
 bool TableWriter::CanDeferLocks() const {
   return !can_change_key_ && std::ranges::none_of(assignments_, CallsVolatileFunction, &Assignment::value) &&
          std::ranges::none_of(checks_, CallsVolatileFunction, &Check::condition) &&
-         std::ranges::none_of(changed_indexes_, [](const ChangedIndex& changed) { return changed.encoder->GetIndex().is_unique; });
+         std::ranges::none_of(changed_indexes_,
+                              [](const ChangedIndex& changed) { return changed.encoder->GetIndex().is_unique; });
 }
 
 void TableWriter::ValidateRow(std::span<const Value> row) {
@@ -215,7 +219,8 @@ bool TableWriter::TryInsertEntry(const Index& index) {
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return;
-  if (index.state == IndexState::kBuilding) return LogIndexChange(context_.transaction, index, entry, /*is_insertion=*/false);
+  if (index.state == IndexState::kBuilding)
+    return LogIndexChange(context_.transaction, index, entry, /*is_insertion=*/false);
   // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
   // The row has passed the check against the snapshot. Its entry would fail it if the index is newer.
   if (entry.CanConflict()) context_.transaction.LockAndGetLatest(index.tree, entry.key, discarded_value_);

@@ -34,8 +34,7 @@ std::shared_ptr<const Catalog> CatalogCache::FindCatalog(uint64_t version, std::
   return version == version_ && entry != catalogs_.end() ? entry->second : nullptr;
 }
 
-void CatalogCache::StoreCatalog(uint64_t version, std::string_view key,
-                                const std::shared_ptr<const Catalog>& catalog) {
+void CatalogCache::StoreCatalog(uint64_t version, std::string_view key, const std::shared_ptr<const Catalog>& catalog) {
   // Destroyed without the lock.
   CatalogMap outdated_catalogs;
   const std::scoped_lock lock(mutex_);
@@ -77,8 +76,7 @@ std::shared_ptr<const Catalog> SessionCatalog::LoadCatalog(
   std::shared_ptr<const Catalog> catalog = read_catalog();
   // If the version moved, the read may have been of the later one. Absent names are not stored, as they have no bound.
   const bool is_present = key.empty() || !catalog->stored_entry.empty() || !catalog->schemas.empty();
-  if (is_present && transaction_.GetCatalogVersion() == version_)
-    cache_.StoreCatalog(version_, key, catalog);
+  if (is_present && transaction_.GetCatalogVersion() == version_) cache_.StoreCatalog(version_, key, catalog);
   return catalog;
 }
 
@@ -127,7 +125,9 @@ Oid SessionCatalog::ResolveType(QualifiedName name) {
   return GetPart(key)->FindNamedOid(key);
 }
 
-const Schema* SessionCatalog::FindSchema(std::string_view name) { return FindValue(GetPart(MakeSchemaKey(name))->schemas, name); }
+const Schema* SessionCatalog::FindSchema(std::string_view name) {
+  return FindValue(GetPart(MakeSchemaKey(name))->schemas, name);
+}
 
 const Sequence* SessionCatalog::FindSequence(Oid oid) { return FindValue(GetObjectPart(oid).sequences, oid); }
 
@@ -164,7 +164,8 @@ size_t SessionCatalog::CountIndexesInSnapshot(const Table& table) {
     for (size_t position = 0; position < table.indexes.size(); ++position) {
       const Index& index = table.indexes[position];
       if (index.state != IndexState::kReady) continue;
-      if (!transaction_.ExistsAtSnapshot(index.auxiliary_trees.empty() ? index.tree : index.auxiliary_trees.front())) return position;
+      if (!transaction_.ExistsAtSnapshot(index.auxiliary_trees.empty() ? index.tree : index.auxiliary_trees.front()))
+        return position;
     }
   } else if (std::string entry; transaction_.Get(engine::kCatalogTree, table.key, entry)) {
     ThrowConcurrentChange(table);

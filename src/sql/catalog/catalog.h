@@ -42,7 +42,8 @@ class CatalogCache {
 // it.
 class SessionCatalog {
  public:
-  SessionCatalog(CatalogCache& cache, engine::Transaction& transaction, const Settings& settings, const std::string& user)
+  SessionCatalog(CatalogCache& cache, engine::Transaction& transaction, const Settings& settings,
+                 const std::string& user)
       : cache_(cache), transaction_(transaction), settings_(settings), user_(user) {}
 
   // The part of the current statement's catalog that `key` holds, which may be empty. A repeated call returns the same
@@ -91,6 +92,10 @@ class SessionCatalog {
   size_t CountIndexesInSnapshot(const Table& table);
   // Throws 40001 unless all of them do.
   void CheckSnapshotCoversTable(const Table& table);
+
+  // Locks a schema, type or sequence until the transaction ends: with kRead to refer to it, with kShared to draw values
+  // from it, with kWriteExclusive to change it, and with kExclusive to drop it. No tree has the ids of these locks.
+  void LockObject(Oid oid, engine::TreeLockMode mode) { transaction_.LockTree((engine::TreeId{1} << 63) + oid, mode); }
 
   // Locks a new key, waiting for a concurrent creator, and stores `entry`. Returns false if the key is taken.
   bool InsertEntry(std::string_view key, std::string_view entry);

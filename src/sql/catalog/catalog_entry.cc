@@ -4,6 +4,7 @@
 
 #include "protocol/format_version.h"
 #include "sql/catalog.pb.h"
+#include "sql/catalog/sequence_state.h"
 
 namespace hexad::sql {
 namespace {
@@ -26,14 +27,15 @@ stored::Object& EncodeObject(const Object& object, std::string_view schema, stor
 
 Sequence DecodeSequence(const stored::Object& object) {
   const stored::Sequence& message = object.sequence();
-  return {object.oid(),        object.schema_name(),    object.name(),        object.owner(),      object.comment(),
-          message.tree(),      TypeId{message.type()}, message.start(),      message.increment(), message.min_value(),
-          message.max_value(), message.cache_size(),    message.cycles()};
+  return {object.oid(),        object.schema_name(),   object.name(),   object.owner(),      object.comment(),
+          message.tree(),      TypeId{message.type()}, message.start(), message.increment(), message.min_value(),
+          message.max_value(), message.cache_size(),   message.cycles()};
 }
 
 EnumType DecodeEnumType(const stored::Object& object) {
   EnumType type{object.oid(), object.schema_name(), object.name(), object.owner(), object.comment()};
-  for (const stored::EnumLabel& label : object.enum_type().labels()) type.labels.push_back({label.name(), label.sort_key()});
+  for (const stored::EnumLabel& label : object.enum_type().labels())
+    type.labels.push_back({label.name(), label.sort_key()});
   return type;
 }
 
@@ -82,8 +84,9 @@ void Catalog::AddEntry(std::string_view entry_key, std::string_view entry) {
     throw Error(sql_state::kDataCorrupted, R"(catalog entry of relation "{}" is malformed)", FormatKey(entry_key));
   }
   if (!IsReadableFormatVersion(message.format_version())) {
-    throw Error(sql_state::kFeatureNotSupported, R"(relation "{}" has format version {}, but this server reads at most {})",
-                FormatKey(entry_key), message.format_version(), kFormatVersion);
+    throw Error(sql_state::kFeatureNotSupported,
+                R"(relation "{}" has format version {}, but this server reads at most {})", FormatKey(entry_key),
+                message.format_version(), kFormatVersion);
   }
   if (message.has_table()) {
     const Table& table = tables.emplace(entry_key, DecodeTable(entry_key, message.table())).first->second;
@@ -96,13 +99,16 @@ void Catalog::AddEntry(std::string_view entry_key, std::string_view entry) {
     AddObject(message.object(), *this);
   } else if (message.named_oid() != 0) {
     named_oids.emplace(entry_key, message.named_oid());
+    if (!entry_key.starts_with('\0'))
+      sequence_views.emplace(entry_key, MakeSequenceView(entry_key, message.named_oid()));
   } else {
     index_tables.emplace(entry_key, nullptr);
   }
 }
 
 void Catalog::AddInitialSchema() {
-  schemas.emplace(kUserSchema, Schema{.oid = kUserSchemaOid, .name = std::string(kUserSchema), .comment = "standard public schema"});
+  schemas.emplace(kUserSchema,
+                  Schema{.oid = kUserSchemaOid, .name = std::string(kUserSchema), .comment = "standard public schema"});
 }
 
 std::string EncodeEntry(const Table& table) {

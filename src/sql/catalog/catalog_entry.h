@@ -48,6 +48,8 @@ struct Catalog {
   NameMap<const Table*> index_tables;
   // The names of sequences and types.
   NameMap<Oid> named_oids;
+  // By key: what a SELECT from a sequence reads.
+  NameMap<Table> sequence_views;
   // The keys of tables and indexes.
   std::map<Oid, std::string> relation_keys;
   std::map<Oid, Sequence> sequences;

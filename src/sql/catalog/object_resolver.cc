@@ -12,7 +12,9 @@ namespace {
   throw Error(sql_state::kInvalidName, R"(invalid name syntax: "{}")", TruncateText(text, 200));
 }
 
-[[noreturn]] void ThrowUncached() { throw Error(sql_state::kInternalError, "speculation needs an uncached catalog entry"); }
+[[noreturn]] void ThrowUncached() {
+  throw Error(sql_state::kInternalError, "speculation needs an uncached catalog entry");
+}
 
 std::string QuoteName(const std::string& schema, const std::string& name, bool is_visible) {
   return is_visible ? QuoteIdentifier(name) : fmt::format("{}.{}", QuoteIdentifier(schema), QuoteIdentifier(name));
@@ -68,7 +70,8 @@ std::optional<std::string> CatalogObjectResolver::FormatObjectName(TypeId type, 
     if (IsUserType(TypeId{oid})) return FormatUserTypeName(TypeId{oid});
     return FindTypeByOid(oid) ? std::optional(FormatTypeName({TypeId{oid}})) : std::nullopt;
   }
-  if (oid == kPgCatalogOid || oid == kInformationSchemaOid) return oid == kPgCatalogOid ? "pg_catalog" : "information_schema";
+  if (oid == kPgCatalogOid || oid == kInformationSchemaOid)
+    return oid == kPgCatalogOid ? "pg_catalog" : "information_schema";
   const std::shared_ptr<const Catalog> catalog = catalog_.GetWhole();
   for (const auto& [name, schema] : catalog->schemas) {
     if (schema.oid == oid) return QuoteIdentifier(name);

@@ -22,7 +22,8 @@ class CatalogObjectResolver final : public ObjectResolver {
   SessionCatalog& catalog_;
 };
 
-// For speculation, which must not suspend and may run outside a transaction. Throws for what the session has not cached.
+// For speculation, which must not suspend and may run outside a transaction. Throws for what the session has not
+// cached.
 class CachedObjectResolver final : public ObjectResolver {
  public:
   explicit CachedObjectResolver(const SessionCatalog& catalog) : catalog_(catalog) {}

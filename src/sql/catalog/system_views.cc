@@ -60,10 +60,10 @@ std::vector<Row> ListPostgresTables(ExecutionContext& context) {
 }
 
 // As in PostgreSQL, DEFAULT NULL is no default.
-Value FormatDefault(const Table& table, const Column& column, const TimeZone& time_zone) {
+Value FormatDefault(const Table& table, const Column& column, const ValueContext& value_context) {
   const std::optional<Expression>& value = column.default_value;
   if (!value || (value->kind == ExpressionKind::kConstant && IsNull(value->value))) return {};
-  return FormatExpression(*value, table, time_zone);
+  return FormatExpression(*value, table, value_context);
 }
 
 // The name in pg_type.
@@ -122,13 +122,14 @@ std::vector<Row> ListIndexes(ExecutionContext& context) {
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
   for (const auto& [key, table] : catalog->tables) {
     for (const Index* index : table.ListIndexes()) {
-      rows.push_back({table.schema,
-                      table.name,
-                      index->name,
-                      {},
-                      fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",
-                                  QuoteIdentifier(index->name), QuoteIdentifier(table.schema), QuoteIdentifier(table.name),
-                                  FormatIndexKeys(table, *index, context.GetValueContext()))});
+      rows.push_back(
+          {table.schema,
+           table.name,
+           index->name,
+           {},
+           fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",
+                       QuoteIdentifier(index->name), QuoteIdentifier(table.schema), QuoteIdentifier(table.name),
+                       FormatIndexKeys(table, *index, context.GetValueContext()))});
     }
   }
   return rows;
@@ -217,8 +218,9 @@ bool IsOmittedViewColumn(const Table& table, std::string_view name) {
   constexpr auto kOmittedActivityColumns = std::to_array<std::string_view>(
       {"datid", "leader_pid", "usesysid", "client_hostname", "client_port", "query_start", "state_change", "wait_event",
        "backend_xid", "backend_xmin", "query_id", "backend_type"});
-  if (table.generate_rows == ListPostgresTables) return name == "tableowner";
-  return table.generate_rows == ListSessions && std::ranges::count(kOmittedActivityColumns, name) > 0;
+  if (table.generate_rows == nullptr) return false;
+  if (table.name == "pg_tables") return name == "tableowner";
+  return table.name == "pg_stat_activity" && std::ranges::count(kOmittedActivityColumns, name) > 0;
 }
 
 const Table& GetSingleRowTable() {

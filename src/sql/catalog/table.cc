@@ -68,7 +68,8 @@ void EncodeColumn(const Column& column, stored::Column& message) {
   message.set_is_not_null(column.is_not_null);
   if (column.default_value) EncodeExpression(*column.default_value, *message.mutable_default_value());
   message.set_id(column.id);
-  if (!IsNull(column.missing_value)) AppendRowColumn(column.type.id, column.missing_value, *message.mutable_missing_value());
+  if (!IsNull(column.missing_value))
+    AppendRowColumn(column.type.id, column.missing_value, *message.mutable_missing_value());
   message.set_identity(static_cast<uint32_t>(column.identity));
   message.mutable_owned_sequences()->Assign(column.owned_sequences.begin(), column.owned_sequences.end());
   message.set_comment(column.comment);
@@ -83,7 +84,8 @@ Column DecodeColumn(const stored::Column& message) {
                 .identity = static_cast<Identity>(message.identity()),
                 .owned_sequences = {message.owned_sequences().begin(), message.owned_sequences().end()},
                 .comment = message.comment()};
-  if (std::string_view bytes = message.missing_value(); !bytes.empty()) ReadRowColumn(column.type.id, bytes, column.missing_value);
+  if (std::string_view bytes = message.missing_value(); !bytes.empty())
+    ReadRowColumn(column.type.id, bytes, column.missing_value);
   return column;
 }
 
@@ -94,7 +96,8 @@ void EncodeIndex(const Index& index, stored::Index& message) {
   message.set_is_unique(index.is_unique);
   message.set_is_constraint(index.is_constraint);
   message.set_oid(index.oid);
-  for (const Expression& expression : index.expressions) EncodeExpression(expression, *message.add_expressions()->mutable_nodes());
+  for (const Expression& expression : index.expressions)
+    EncodeExpression(expression, *message.add_expressions()->mutable_nodes());
   if (index.predicate) EncodeExpression(*index.predicate, *message.mutable_predicate());
   for (const size_t column : index.included_columns) message.add_included_columns(column);
   for (const KeyOptions& options : index.options) {
@@ -124,7 +127,8 @@ Index DecodeIndex(const stored::Index& message) {
               .auxiliary_trees = {message.auxiliary_trees().begin(), message.auxiliary_trees().end()},
               .comment = message.comment(),
               .constraint_comment = message.constraint_comment()};
-  for (const stored::Expression& expression : message.expressions()) index.expressions.push_back(DecodeExpression(expression.nodes()));
+  for (const stored::Expression& expression : message.expressions())
+    index.expressions.push_back(DecodeExpression(expression.nodes()));
   for (const stored::KeyOptions& options : message.options()) {
     index.options.push_back({options.is_descending(), options.are_nulls_first(), options.operator_class()});
   }
@@ -206,7 +210,8 @@ Oid MakeOid(uint64_t unique_id) { return kFirstUserOid + 2 * static_cast<Oid>(un
 
 void EncodeTable(const Table& table, stored::Table& message) {
   for (const Column& column : table.columns) EncodeColumn(column, *message.add_columns());
-  for (const auto& [id, type] : table.dropped_columns) EncodeColumn({.type = type, .id = id}, *message.add_dropped_columns());
+  for (const auto& [id, type] : table.dropped_columns)
+    EncodeColumn({.type = type, .id = id}, *message.add_dropped_columns());
   EncodeIndex(table.primary_key, *message.mutable_primary_key());
   for (const Index& index : table.indexes) EncodeIndex(index, *message.add_indexes());
   for (const Check& check : table.checks) {
@@ -236,10 +241,12 @@ Table DecodeTable(std::string_view key, const stored::Table& message) {
               .last_column_id = message.last_column_id(),
               .last_required_column_id = message.last_required_column_id()};
   for (const stored::Column& column : message.columns()) table.columns.push_back(DecodeColumn(column));
-  for (const stored::Column& column : message.dropped_columns()) table.dropped_columns.push_back({column.id(), DecodeColumn(column).type});
+  for (const stored::Column& column : message.dropped_columns())
+    table.dropped_columns.push_back({column.id(), DecodeColumn(column).type});
   for (const stored::Index& index : message.indexes()) table.indexes.push_back(DecodeIndex(index));
   for (const stored::Check& check : message.checks()) {
-    table.checks.push_back({check.name(), DecodeExpression(check.condition()), check.oid(), !check.is_unvalidated(), check.comment()});
+    table.checks.push_back(
+        {check.name(), DecodeExpression(check.condition()), check.oid(), !check.is_unvalidated(), check.comment()});
   }
   if (table.oid == 0) DeriveIds(table);
   return table;

@@ -77,8 +77,8 @@ struct Index {
   // NULLS NOT DISTINCT.
   bool are_nulls_equal = false;
   IndexState state = IndexState::kReady;
-  // While it is being built: the tree that will hold its entries, and the log that is being applied to that. Afterwards:
-  // an empty tree, which a snapshot has only if it has the finished index.
+  // While it is being built: the tree that will hold its entries, and the log that is being applied to that.
+  // Afterwards: an empty tree, which a snapshot has only if it has the finished index.
   std::vector<engine::TreeId> auxiliary_trees;
   std::string comment;
   std::string constraint_comment;

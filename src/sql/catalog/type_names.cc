@@ -10,8 +10,10 @@ namespace {
 
 // Each between spaces. The last two come from extensions.
 constexpr std::string_view kUnsupportedTypeNames =
-    " aclitem anyarray anyelement bit box cid cidr circle cstring datemultirange daterange inet int4multirange int4range"
-    " int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path pg_lsn pg_node_tree"
+    " aclitem anyarray anyelement bit box cid cidr circle cstring datemultirange daterange inet int4multirange "
+    "int4range"
+    " int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path pg_lsn "
+    "pg_node_tree"
     " pg_snapshot point polygon record refcursor regcollation regconfig regdictionary regoper regoperator regproc"
     " regprocedure regrole tid timetz trigger tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector"
     " txid_snapshot unknown varbit void xid xid8 xml citext hstore ";
@@ -21,7 +23,8 @@ TypeId ResolveTypeId(QualifiedName name, SessionCatalog& catalog) {
   if (const std::optional<TypeId> id = may_be_builtin ? FindTypeByName(name.name) : std::nullopt) return *id;
   if (const Oid oid = catalog.ResolveType(name); oid != 0) return TypeId{oid};
   if (name.name.starts_with('_')) {
-    if (const Oid oid = catalog.ResolveType({name.schema, name.name.substr(1)}); oid != 0) return GetArrayType(TypeId{oid});
+    if (const Oid oid = catalog.ResolveType({name.schema, name.name.substr(1)}); oid != 0)
+      return GetArrayType(TypeId{oid});
   }
   CheckSchemaExists(name.schema, catalog);
   const std::shared_ptr<const Catalog>& relation = catalog.ResolveRelation(name);
@@ -58,7 +61,8 @@ Type ResolveType(const ParsedStatement& statement, const ast::TypeName& name, Se
   RejectFeatureIf(name.setof != 0, "SETOF");
   const TypeId id = ResolveTypeId(GetQualifiedName(HEXAD_AST_LIST(name, names)), catalog);
   std::vector<int64_t> arguments;
-  for (const ast::Node* node : HEXAD_AST_LIST(name, typmods)) arguments.push_back(ReadModifierArgument(statement, *node));
+  for (const ast::Node* node : HEXAD_AST_LIST(name, typmods))
+    arguments.push_back(ReadModifierArgument(statement, *node));
   // As in PostgreSQL, declared sizes and dimensions have no effect.
   return {name.n_array_bounds > 0 ? GetArrayType(id) : id, MakeType(GetScalarType(id), arguments).modifier};
 }

@@ -27,7 +27,10 @@ class TableAlterer {
   static const Handler& GetHandler(const Command& command);
 
   TableAlterer(Binder& binder, Table table)
-      : binder_(binder), context_(binder.GetContext()), change_(context_, std::move(table)), table_(change_.GetTable()) {}
+      : binder_(binder),
+        context_(binder.GetContext()),
+        change_(context_, std::move(table)),
+        table_(change_.GetTable()) {}
 
   void RunCommands(ast::List commands) {
     for (const Pass pass : {Pass::kDrop, Pass::kAlterType, Pass::kAddColumn, Pass::kAddConstraint, Pass::kOther}) {
@@ -35,7 +38,8 @@ class TableAlterer {
       for (const ast::Node* node : commands) {
         const Command& command = *node->alter_table_cmd;
         const Handler& handler = GetHandler(command);
-        const bool drops_default = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault && command.def == nullptr;
+        const bool drops_default =
+            command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault && command.def == nullptr;
         if ((drops_default ? Pass::kDrop : handler.pass) == pass) (this->*handler.run)(command);
       }
     }
@@ -48,28 +52,33 @@ class TableAlterer {
   Column& GetColumnWithoutIdentity(const Command& command) {
     Column& column = GetColumn(command);
     if (column.identity == Identity::kNone) return column;
-    throw Error(sql_state::kSyntaxError, R"(column "{}" of relation "{}" is an identity column)", column.name, table_.name);
+    throw Error(sql_state::kSyntaxError, R"(column "{}" of relation "{}" is an identity column)", column.name,
+                table_.name);
   }
 
   [[nodiscard]] Error MakeColumnStateError(const Column& column, std::string_view state) const {
-    return {sql_state::kObjectNotInPrerequisiteState, R"(column "{}" of relation "{}" {})", column.name, table_.name, state};
+    return {sql_state::kObjectNotInPrerequisiteState, R"(column "{}" of relation "{}" {})", column.name, table_.name,
+            state};
   }
 
   // With IF EXISTS or IF NOT EXISTS, the error becomes a notice.
   void ReportError(const Command& command, const Error& error) const {
     if (command.missing_ok == 0) throw error;
     const bool is_duplicate = error.sql_state == std::string_view(sql_state::kDuplicateColumn);
-    context_.SendNotice(is_duplicate ? error.sql_state : sql_state::kSuccessfulCompletion, fmt::format("{}, skipping", error.what()));
+    context_.SendNotice(is_duplicate ? error.sql_state : sql_state::kSuccessfulCompletion,
+                        fmt::format("{}, skipping", error.what()));
   }
 
   void AddNewColumn(const Command& command) {
     const ast::ColumnDefinition& definition = *command.def->column_def;
     if (table_.FindColumn(definition.colname)) {
-      return ReportError(command, {sql_state::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", definition.colname, table_.name});
+      return ReportError(command, {sql_state::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)",
+                                   definition.colname, table_.name});
     }
     Declarations declarations;
     AddColumn(binder_, definition, table_, declarations);
-    for (const auto& [column, options] : declarations.sequences) CreateColumnSequence(binder_, table_, table_.columns[column], options);
+    for (const auto& [column, options] : declarations.sequences)
+      CreateColumnSequence(binder_, table_, table_.columns[column], options);
     change_.FillLastColumn();
     std::ranges::copy(declarations.constraints, std::back_inserter(column_constraints_));
   }
@@ -78,7 +87,8 @@ class TableAlterer {
     if (const std::optional<size_t> position = table_.FindColumn(command.name)) {
       return change_.DropColumn(*position, command.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
     }
-    ReportError(command, {sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", command.name, table_.name});
+    ReportError(command, {sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", command.name,
+                          table_.name});
   }
 
   void ChangeColumnType(const Command& command) {
@@ -88,9 +98,10 @@ class TableAlterer {
     const Column target{.name = command.name, .type = binder_.BindType(*definition.type_name)};
     Binder row_binder = MakeTableBinder(binder_, old_table);
     const size_t old_position = old_table.GetColumnIndex(command.name);
-    Expression value = definition.raw_default != nullptr
-                           ? row_binder.BindExpression(*definition.raw_default)
-                           : MakeExpression(ExpressionKind::kColumn, old_table.columns[old_position].type, old_position);
+    Expression value =
+        definition.raw_default != nullptr
+            ? row_binder.BindExpression(*definition.raw_default)
+            : MakeExpression(ExpressionKind::kColumn, old_table.columns[old_position].type, old_position);
     value = row_binder.CoerceToColumn(std::move(value), target);
     if (table_.columns[position].identity != Identity::kNone) {
       ChangeIdentitySequence(binder_, table_.columns[position], {}, target.type.id);
@@ -116,7 +127,8 @@ class TableAlterer {
 
   void AddIdentity(const Command& command) {
     Column& column = GetColumn(command);
-    if (!column.is_not_null) throw MakeColumnStateError(column, "must be declared NOT NULL before identity can be added");
+    if (!column.is_not_null)
+      throw MakeColumnStateError(column, "must be declared NOT NULL before identity can be added");
     if (column.identity != Identity::kNone) throw MakeColumnStateError(column, "is already an identity column");
     if (column.default_value) throw MakeColumnStateError(column, "already has a default value");
     column.identity = GetIdentity(*command.def->constraint);
@@ -139,7 +151,8 @@ class TableAlterer {
 
   void DropIdentity(const Command& command) {
     Column& column = GetColumn(command);
-    if (column.identity == Identity::kNone) return ReportError(command, MakeColumnStateError(column, "is not an identity column"));
+    if (column.identity == Identity::kNone)
+      return ReportError(command, MakeColumnStateError(column, "is not an identity column"));
     column.identity = Identity::kNone;
     column.default_value.reset();
     change_.DropSequenceLater(column.owned_sequences.front(), /*is_cascade=*/false);
@@ -174,11 +187,15 @@ class TableAlterer {
     }
     if (index == nullptr || index->is_constraint || index->state != IndexState::kReady) {
       throw Error(sql_state::kObjectNotInPrerequisiteState,
-                  R"(index "{}" must be a valid index of table "{}" that belongs to no constraint)", index_name, table_.name);
+                  R"(index "{}" must be a valid index of table "{}" that belongs to no constraint)", index_name,
+                  table_.name);
     }
-    const auto is_reordered = [](const KeyOptions& options) { return options.is_descending || options.are_nulls_first; };
+    const auto is_reordered = [](const KeyOptions& options) {
+      return options.is_descending || options.are_nulls_first;
+    };
     if (!index->is_unique || !index->IsPlain() || std::ranges::any_of(index->options, is_reordered)) {
-      throw Error(sql_state::kWrongObjectType, R"(index "{}" must be unique and ascending, without expressions or a predicate)", index_name);
+      throw Error(sql_state::kWrongObjectType,
+                  R"(index "{}" must be unique and ascending, without expressions or a predicate)", index_name);
     }
     if (is_primary) CheckLacksPrimaryKey(table_);
     if (IsPresent(constraint.conname) && constraint.conname != index_name) {
@@ -208,13 +225,15 @@ class TableAlterer {
       return;
     }
     if (!HasConstraint(table_, command.name)) throw MakeUndefinedConstraintError(table_, command.name);
-    throw Error(sql_state::kWrongObjectType, R"(constraint "{}" of relation "{}" is not a check constraint)", command.name, table_.name);
+    throw Error(sql_state::kWrongObjectType, R"(constraint "{}" of relation "{}" is not a check constraint)",
+                command.name, table_.name);
   }
 
   void ChangeOwner(const Command& command) {
     table_.owner = ResolveRole(context_, *command.newowner);
     for (const Column& column : table_.columns) {
-      for (const Oid oid : column.owned_sequences) ChangeSequence(context_, oid, [this](Sequence& sequence) { sequence.owner = table_.owner; });
+      for (const Oid oid : column.owned_sequences)
+        ChangeSequence(context_, oid, [this](Sequence& sequence) { sequence.owner = table_.owner; });
     }
   }
 
@@ -255,15 +274,18 @@ const TableAlterer::Handler& TableAlterer::GetHandler(const Command& command) {
 }
 
 bool HasOnlyCommands(const ast::AlterTable& statement, PgQuery__AlterTableType type) {
-  return std::ranges::all_of(HEXAD_AST_LIST(statement, cmds), [type](const ast::Node* node) { return node->alter_table_cmd->subtype == type; });
+  return std::ranges::all_of(HEXAD_AST_LIST(statement, cmds),
+                             [type](const ast::Node* node) { return node->alter_table_cmd->subtype == type; });
 }
 
 }  // namespace
 
 void CheckAlterTableSyntax(const ast::AlterTable& statement) {
   const bool is_sequence = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
-  if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && !(is_sequence && HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner))) {
-    RejectFeature("this form of ALTER " + FormatEnumerator(pg_query__object_type__descriptor, statement.objtype, "OBJECT_"));
+  if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE &&
+      !(is_sequence && HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner))) {
+    RejectFeature("this form of ALTER " +
+                  FormatEnumerator(pg_query__object_type__descriptor, statement.objtype, "OBJECT_"));
   }
   GetQualifiedName(*statement.relation);
   for (const ast::Node* node : HEXAD_AST_LIST(statement, cmds)) {
@@ -271,8 +293,10 @@ void CheckAlterTableSyntax(const ast::AlterTable& statement) {
     TableAlterer::GetHandler(command);
     if (command.def == nullptr) continue;
     if (command.def->node_case == HEXAD_AST_KIND(COLUMN_DEF)) CheckColumnSyntax(*command.def->column_def);
-    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint) CheckConstraintSyntax(*command.def->constraint);
-    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) CheckStorageOptions(HEXAD_AST_LIST(*command.def->list, items));
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint)
+      CheckConstraintSyntax(*command.def->constraint);
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions)
+      CheckStorageOptions(HEXAD_AST_LIST(*command.def->list, items));
   }
 }
 
@@ -288,7 +312,8 @@ void CheckAlterTableSupported(Binder& binder, const ast::AlterTable& statement, 
       binder.BindExpression(*command.def);
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
       binder.BindType(*command.def->column_def->type_name);
-      if (const ast::Node* value = command.def->column_def->raw_default) MakeTableBinder(binder, table).BindExpression(*value);
+      if (const ast::Node* value = command.def->column_def->raw_default)
+        MakeTableBinder(binder, table).BindExpression(*value);
     }
   }
   for (const DeclaredConstraint& declared : declarations.constraints) {
@@ -301,7 +326,8 @@ void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
   const QualifiedName name = GetQualifiedName(*statement.relation);
   // pg_dump changes the owner of a sequence with ALTER TABLE.
   if (HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) &&
-      (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE || FindRelationKind(context, name) == RelationKind::kSequence)) {
+      (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
+       FindRelationKind(context, name) == RelationKind::kSequence)) {
     std::optional<Sequence> sequence = LockSequence(context, name);
     if (!sequence) return ReportMissingRelation(context, name, statement.missing_ok != 0);
     sequence->owner = ResolveRole(context, *statement.cmds[statement.n_cmds - 1]->alter_table_cmd->newowner);
@@ -309,7 +335,8 @@ void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
   }
   // Writers enforce a constraint from the moment it is added, so its validation need not exclude them.
   const bool only_validates = HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint);
-  std::optional<Table> table = LockTable(context, name, only_validates ? engine::TreeLockMode::kShared : engine::TreeLockMode::kExclusive);
+  std::optional<Table> table =
+      LockTable(context, name, only_validates ? engine::TreeLockMode::kShared : engine::TreeLockMode::kExclusive);
   if (!table) return ReportMissingRelation(context, name, statement.missing_ok != 0);
   TableAlterer(binder, std::move(*table)).RunCommands(HEXAD_AST_LIST(statement, cmds));
 }

@@ -27,13 +27,18 @@ constexpr size_t kMaxConflictBytes = size_t{16} << 20;
 class ConcurrentBuild {
  public:
   ConcurrentBuild(ExecutionContext& context, TransactionBlock& block, Table table, Oid index_oid)
-      : context_(context), transaction_(context.transaction), block_(block), table_(std::move(table)), index_oid_(index_oid) {}
+      : context_(context),
+        transaction_(context.transaction),
+        block_(block),
+        table_(std::move(table)),
+        index_oid_(index_oid) {}
 
   void Run() {
     CommitStep();
     const Table scanned_table = table_;
     Index loaded_index = GetIndex();
-    BuildIndex(context_, scanned_table, loaded_index, [this](std::string_view key, std::string_view row_key) { AddConflict(key, row_key); });
+    BuildIndex(context_, scanned_table, loaded_index,
+               [this](std::string_view key, std::string_view row_key) { AddConflict(key, row_key); });
     if (!LockIndex()) return transaction_.DropTree(loaded_index.tree);
     GetIndex().auxiliary_trees = {loaded_index.tree};
 
@@ -74,9 +79,11 @@ class ConcurrentBuild {
   // Reads the table again. Returns false if a rewrite or TRUNCATE has finished the index. Throws if it is gone.
   bool RefreshTable() {
     const Table* table = context_.catalog.GetPart(table_.key)->FindTable(table_.key);
-    if (table == nullptr || table->oid != table_.oid || std::ranges::count(table->indexes, index_oid_, &Index::oid) == 0) {
+    if (table == nullptr || table->oid != table_.oid ||
+        std::ranges::count(table->indexes, index_oid_, &Index::oid) == 0) {
       throw Error(sql_state::kObjectNotInPrerequisiteState,
-                  R"(table "{}" was renamed or dropped, or lost the index, while CREATE INDEX CONCURRENTLY ran)", table_.name);
+                  R"(table "{}" was renamed or dropped, or lost the index, while CREATE INDEX CONCURRENTLY ran)",
+                  table_.name);
     }
     table_ = *table;
     return GetIndex().state == IndexState::kBuilding;
@@ -124,13 +131,16 @@ class ConcurrentBuild {
     RecordProbe("sql.index_change_applied");
     const bool is_key_used = transaction_.LockAndGetLatest(tree, entry.key, stored_value_);
     const bool is_present = is_key_used && stored_value_ == entry.value;
-    if (entry.CanConflict() && conflicts_.erase({entry.key, entry.value}) > 0) conflict_bytes_ -= GetConflictBytes(entry.key, entry.value);
+    if (entry.CanConflict() && conflicts_.erase({entry.key, entry.value}) > 0)
+      conflict_bytes_ -= GetConflictBytes(entry.key, entry.value);
     if (is_insertion == is_present) return;
     if (!is_insertion) return transaction_.Erase(tree, entry.key);
     is_key_used ? AddConflict(entry.key, entry.value) : transaction_.Put(tree, entry.key, entry.value);
   }
 
-  static size_t GetConflictBytes(std::string_view key, std::string_view row_key) { return 2 * sizeof(IndexEntry) + key.size() + row_key.size(); }
+  static size_t GetConflictBytes(std::string_view key, std::string_view row_key) {
+    return 2 * sizeof(IndexEntry) + key.size() + row_key.size();
+  }
 
   void AddConflict(std::string_view key, std::string_view row_key) {
     RecordProbe("sql.index_build_conflict");

@@ -1,11 +1,11 @@
-// CREATE INDEX CONCURRENTLY. While the index is in the state kBuilding, writers record the entries that they would add or
-// remove in a *change log*, which is a tree of its own. The build loads the index from a scan without locks, and then
-// applies logs, each shorter than the last, until one is short enough to apply with the writers excluded.
-// See journal/decisions/index_builds.md.
+// CREATE INDEX CONCURRENTLY. While the index is in the state kBuilding, writers record the entries that they would add
+// or remove in a *change log*, which is a tree of its own. The build loads the index from a scan without locks, and
+// then applies logs, each shorter than the last, until one is short enough to apply with the writers excluded. See
+// journal/decisions/index_builds.md.
 #pragma once
 
-#include "sql/session/transaction_block.h"
 #include "sql/ddl/schema_change.h"
+#include "sql/session/transaction_block.h"
 
 namespace hexad::sql {
 

@@ -22,26 +22,31 @@ std::optional<TypeId> FindSerialType(const ast::TypeName& type_name) {
 bool IsColumnProperty(const ast::Constraint& constraint) {
   return std::ranges::count(std::array{PG_QUERY__CONSTR_TYPE__CONSTR_NULL, PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL,
                                        PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT, PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY,
-                                       PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE, PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_IMMEDIATE},
+                                       PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE,
+                                       PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_IMMEDIATE},
                             constraint.contype) > 0;
 }
 
 // As in PostgreSQL, a name that has already occurred gets a number.
-std::string JoinDistinctKeyNames(const Table& table, const Index& index, std::span<const std::string_view> expression_names) {
+std::string JoinDistinctKeyNames(const Table& table, const Index& index,
+                                 std::span<const std::string_view> expression_names) {
   std::vector<std::string> names;
   auto expression_name = expression_names.begin();
   for (const std::vector<size_t>* columns : {&index.columns, &index.included_columns}) {
     for (const size_t column : *columns) {
       const std::string_view base_name = column == Index::kExpression ? *expression_name++ : table.columns[column].name;
       std::string name(base_name);
-      for (int number = 1; std::ranges::find(names, name) != names.end(); ++number) name = fmt::format("{}{}", base_name, number);
+      for (int number = 1; std::ranges::find(names, name) != names.end(); ++number)
+        name = fmt::format("{}{}", base_name, number);
       names.push_back(std::move(name));
     }
   }
   return fmt::to_string(fmt::join(names, "_"));
 }
 
-bool HasCheck(const Table& table, std::string_view name) { return std::ranges::count(table.checks, name, &Check::name) > 0; }
+bool HasCheck(const Table& table, std::string_view name) {
+  return std::ranges::count(table.checks, name, &Check::name) > 0;
+}
 
 }  // namespace
 
@@ -71,14 +76,16 @@ void CheckConstraintSyntax(const ast::Constraint& constraint) {
 }
 
 void CheckNewColumnName(const Table& table, std::string_view name) {
-  if (table.FindColumn(name)) throw Error(sql_state::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", name, table.name);
+  if (table.FindColumn(name))
+    throw Error(sql_state::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", name, table.name);
 }
 
 void AddColumn(Binder& binder, const ast::ColumnDefinition& definition, Table& table, Declarations& declarations) {
   CheckColumnSyntax(definition);
   CheckNewColumnName(table, definition.colname);
   // As in PostgreSQL, dropped columns count.
-  if (table.last_column_id == kMaxTableColumns) throw Error(sql_state::kTooManyColumns, "tables can have at most {} columns", kMaxTableColumns);
+  if (table.last_column_id == kMaxTableColumns)
+    throw Error(sql_state::kTooManyColumns, "tables can have at most {} columns", kMaxTableColumns);
   const std::optional<TypeId> serial_type = FindSerialType(*definition.type_name);
   RejectFeatureIf(serial_type && definition.type_name->n_array_bounds > 0, "an array of serial");
   Column column{.name = definition.colname,
@@ -103,23 +110,28 @@ void AddColumn(Binder& binder, const ast::ColumnDefinition& definition, Table& t
       declarations.constraints.push_back({&constraint, table.columns.size()});
     }
   }
-  if (default_count > 1) throw Error(sql_state::kSyntaxError, R"(multiple default values specified for column "{}")", column.name);
+  if (default_count > 1)
+    throw Error(sql_state::kSyntaxError, R"(multiple default values specified for column "{}")", column.name);
   if (is_declared_null && column.is_not_null) {
     throw Error(sql_state::kSyntaxError, R"(conflicting NULL/NOT NULL declarations for column "{}")", column.name);
   }
   table.columns.push_back(std::move(column));
 }
 
-Identity GetIdentity(const ast::Constraint& constraint) { return *constraint.generated_when == 'a' ? Identity::kAlways : Identity::kByDefault; }
+Identity GetIdentity(const ast::Constraint& constraint) {
+  return *constraint.generated_when == 'a' ? Identity::kAlways : Identity::kByDefault;
+}
 
 void CheckIndexColumnCount(size_t column_count) {
-  if (column_count > kMaxIndexColumns) throw Error(sql_state::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexColumns);
+  if (column_count > kMaxIndexColumns)
+    throw Error(sql_state::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexColumns);
 }
 
 void CheckKeyTypes(const Table& table, const Index& index) {
   for (size_t position = 0; position < index.columns.size(); ++position) {
     if (const TypeId type = table.GetKeyType(index, position).id; !HasOrdering(type)) {
-      throw Error(sql_state::kUndefinedObject, R"(data type {} has no default operator class for access method "btree")", FormatTypeName({type}));
+      throw Error(sql_state::kUndefinedObject,
+                  R"(data type {} has no default operator class for access method "btree")", FormatTypeName({type}));
     }
   }
 }
@@ -127,13 +139,17 @@ void CheckKeyTypes(const Table& table, const Index& index) {
 void CheckIndexIsImmutable(const Index& index) {
   const bool has_immutable_keys = std::ranges::all_of(index.expressions, IsImmutable);
   if (has_immutable_keys && (!index.predicate || IsImmutable(*index.predicate))) return;
-  throw Error(sql_state::kInvalidObjectDefinition, "functions in index {} must be marked IMMUTABLE", has_immutable_keys ? "predicate" : "expression");
+  throw Error(sql_state::kInvalidObjectDefinition, "functions in index {} must be marked IMMUTABLE",
+              has_immutable_keys ? "predicate" : "expression");
 }
 
 Index DescribeKeyConstraint(const Table& table, const DeclaredConstraint& declared) {
   const ast::Constraint& constraint = *declared.constraint;
   RejectFeatureIf(IsPresent(constraint.indexname), "USING INDEX in CREATE TABLE");
-  Index index{.name = constraint.conname, .is_unique = true, .is_constraint = true, .are_nulls_equal = constraint.nulls_not_distinct != 0};
+  Index index{.name = constraint.conname,
+              .is_unique = true,
+              .is_constraint = true,
+              .are_nulls_equal = constraint.nulls_not_distinct != 0};
   if (declared.column) index.columns.push_back(*declared.column);
   CheckIndexColumnCount(constraint.n_keys + constraint.n_including);
   for (const std::string_view name : GetNames(HEXAD_AST_LIST(constraint, keys))) {
@@ -143,14 +159,16 @@ Index DescribeKeyConstraint(const Table& table, const DeclaredConstraint& declar
     }
     index.columns.push_back(key_column);
   }
-  for (const std::string_view name : GetNames(HEXAD_AST_LIST(constraint, including))) index.included_columns.push_back(table.GetColumnIndex(name));
+  for (const std::string_view name : GetNames(HEXAD_AST_LIST(constraint, including)))
+    index.included_columns.push_back(table.GetColumnIndex(name));
   CheckKeyTypes(table, index);
   return index;
 }
 
 void CheckLacksPrimaryKey(const Table& table) {
   if (!table.HasPrimaryKey()) return;
-  throw Error(sql_state::kInvalidTableDefinition, R"(multiple primary keys for table "{}" are not allowed)", table.name);
+  throw Error(sql_state::kInvalidTableDefinition, R"(multiple primary keys for table "{}" are not allowed)",
+              table.name);
 }
 
 void NameIndex(ExecutionContext& context, const Table& table, Index& index, std::string_view label,
@@ -158,11 +176,12 @@ void NameIndex(ExecutionContext& context, const Table& table, Index& index, std:
   index.oid = GenerateOid(context);
   const auto conflicts_with_check = [&](std::string_view name) { return index.is_constraint && HasCheck(table, name); };
   if (index.name.empty()) {
-    index.name = GenerateName(context, table.name, label == "pkey" ? "" : JoinDistinctKeyNames(table, index, expression_names), label,
-                              [&](std::string_view name) {
-                                return !conflicts_with_check(name) &&
-                                       context.catalog.InsertEntry(MakeRelationKey({table.schema, name}), EncodeNameEntry(0));
-                              });
+    index.name =
+        GenerateName(context, table.name, label == "pkey" ? "" : JoinDistinctKeyNames(table, index, expression_names),
+                     label, [&](std::string_view name) {
+                       return !conflicts_with_check(name) &&
+                              context.catalog.InsertEntry(MakeRelationKey({table.schema, name}), EncodeNameEntry(0));
+                     });
     return;
   }
   ReserveRelationName(context, {table.schema, index.name});
@@ -170,8 +189,9 @@ void NameIndex(ExecutionContext& context, const Table& table, Index& index, std:
 }
 
 bool HasConstraint(const Table& table, std::string_view name) {
-  return HasCheck(table, name) ||
-         std::ranges::any_of(table.ListIndexes(), [name](const Index* index) { return index->is_constraint && index->name == name; });
+  return HasCheck(table, name) || std::ranges::any_of(table.ListIndexes(), [name](const Index* index) {
+           return index->is_constraint && index->name == name;
+         });
 }
 
 void CheckLacksConstraint(const Table& table, std::string_view name) {
@@ -184,12 +204,14 @@ Error MakeUndefinedConstraintError(const Table& table, std::string_view name) {
 }
 
 Check& AddCheckConstraint(const Binder& statement_binder, Table& table, const ast::Constraint& constraint) {
-  Check check{constraint.conname, *MakeTableBinder(statement_binder, table).BindCondition(constraint.raw_expr, "CHECK")};
+  Check check{constraint.conname,
+              *MakeTableBinder(statement_binder, table).BindCondition(constraint.raw_expr, "CHECK")};
   if (check.name.empty()) {
     ColumnSet columns(table.columns.size());
     CollectColumns(check.condition, columns);
     std::string_view column_name;
-    if (std::ranges::count(columns, true) == 1) column_name = table.columns[std::ranges::find(columns, true) - columns.begin()].name;
+    if (std::ranges::count(columns, true) == 1)
+      column_name = table.columns[std::ranges::find(columns, true) - columns.begin()].name;
     check.name = GenerateName(statement_binder.GetContext(), table.name, column_name, "check",
                               [&table](std::string_view candidate) { return !HasConstraint(table, candidate); });
   }

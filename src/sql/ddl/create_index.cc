@@ -24,7 +24,8 @@ const std::array<TypeId, 2>* FindAcceptedTypes(const ast::IndexElement& element)
   if (element.n_opclass == 0) return nullptr;
   const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(element, opclass));
   const auto* entry = std::ranges::find(kOperatorClasses, name, [](const auto& candidate) { return candidate.first; });
-  if (entry == kOperatorClasses.end() || element.n_opclassopts > 0) RejectFeature(fmt::format("operator class {}", name));
+  if (entry == kOperatorClasses.end() || element.n_opclassopts > 0)
+    RejectFeature(fmt::format("operator class {}", name));
   return &entry->second;
 }
 
@@ -36,7 +37,8 @@ KeyOptions DescribeKeyOptions(const ast::IndexElement& element, TypeId type) {
   if (const std::array<TypeId, 2>* types = FindAcceptedTypes(element)) {
     options.operator_class = GetBuiltinName(HEXAD_AST_LIST(element, opclass));
     if (std::ranges::count(*types, type) == 0) {
-      throw Error(sql_state::kDatatypeMismatch, R"(operator class "{}" does not accept data type {})", options.operator_class, FormatTypeName({type}));
+      throw Error(sql_state::kDatatypeMismatch, R"(operator class "{}" does not accept data type {})",
+                  options.operator_class, FormatTypeName({type}));
     }
   }
   return options;
@@ -54,7 +56,8 @@ Index DescribeNamedKeys(const Binder& statement_binder, const ast::CreateIndex& 
     const ast::IndexElement& element = *node->index_elem;
     if (element.expr == nullptr) {
       index.columns.push_back(table.GetColumnIndex(element.name));
-    } else if (Expression key = binder.ResolveUnknown(binder.BindExpression(*element.expr)); key.kind == ExpressionKind::kColumn) {
+    } else if (Expression key = binder.ResolveUnknown(binder.BindExpression(*element.expr));
+               key.kind == ExpressionKind::kColumn) {
       index.columns.push_back(key.detail);
     } else {
       index.columns.push_back(Index::kExpression);

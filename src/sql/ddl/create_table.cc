@@ -40,7 +40,8 @@ void AddConstraints(Binder& binder, std::span<const DeclaredConstraint> constrai
   for (Index& index : unique_indexes) {
     binder.GetContext().transaction.CheckForInterrupt();
     const auto is_equal = [&index](const Index& other) {
-      return other.columns == index.columns && other.included_columns == index.included_columns && other.are_nulls_equal == index.are_nulls_equal;
+      return other.columns == index.columns && other.included_columns == index.included_columns &&
+             other.are_nulls_equal == index.are_nulls_equal;
     };
     const auto earlier = std::ranges::find_if(table.indexes, is_equal);
     Index* duplicate = earlier == table.indexes.end() ? nullptr : &*earlier;
@@ -54,7 +55,9 @@ void AddConstraints(Binder& binder, std::span<const DeclaredConstraint> constrai
 }
 
 Table DescribeTable(Binder& binder, const ast::CreateTable& statement, std::string schema, Declarations& declarations) {
-  Table table{.name = statement.relation->relname, .schema = std::move(schema), .owner = binder.GetContext().session_options.user};
+  Table table{.name = statement.relation->relname,
+              .schema = std::move(schema),
+              .owner = binder.GetContext().session_options.user};
   table.key = MakeRelationKey({table.schema, table.name});
   for (const ast::Node* element : HEXAD_AST_LIST(statement, table_elts)) {
     if (element->node_case == HEXAD_AST_KIND(COLUMN_DEF)) {
@@ -74,7 +77,9 @@ Table DescribeTable(Binder& binder, const ast::CreateTable& statement, std::stri
 Table DescribeNewTable(Binder& binder, const ast::CreateTable& statement) {
   RejectUnsupportedClauses(statement);
   Declarations declarations;
-  return DescribeTable(binder, statement, FindCreationSchema(binder.GetContext(), GetQualifiedName(*statement.relation).schema), declarations);
+  return DescribeTable(binder, statement,
+                       FindCreationSchema(binder.GetContext(), GetQualifiedName(*statement.relation).schema),
+                       declarations);
 }
 
 void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement) {
@@ -87,7 +92,8 @@ void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement) {
   Declarations declarations;
   Table table = DescribeTable(binder, statement, schema, declarations);
   table.oid = GenerateOid(context);
-  for (const auto& [column, options] : declarations.sequences) CreateColumnSequence(binder, table, table.columns[column], options);
+  for (const auto& [column, options] : declarations.sequences)
+    CreateColumnSequence(binder, table, table.columns[column], options);
   for (Check& check : table.checks) check.oid = GenerateOid(context);
   if (table.HasPrimaryKey()) NameIndex(context, table, table.primary_key, "pkey");
   for (Index& index : table.indexes) NameIndex(context, table, index, "key");

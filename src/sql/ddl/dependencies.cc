@@ -15,7 +15,8 @@ void CollectObjects(TypeId type, std::set<Oid>& oids) {
 void CollectObjects(const Expression& expression, std::set<Oid>& oids) {
   CollectObjects(expression.type.id, oids);
   const bool is_relation = expression.kind == ExpressionKind::kConstant && expression.type.id == TypeId::kRegclass;
-  if (const auto* oid = std::get_if<int64_t>(&expression.value); is_relation && oid != nullptr && *oid >= kFirstUserOid) {
+  if (const auto* oid = std::get_if<int64_t>(&expression.value);
+      is_relation && oid != nullptr && *oid >= kFirstUserOid) {
     oids.insert(static_cast<Oid>(*oid));
   }
   for (const Expression& operand : expression.operands) CollectObjects(operand, oids);

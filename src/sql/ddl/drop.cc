@@ -23,9 +23,11 @@ class ObjectDropper {
     const std::optional<Table> table = LockTable(context_, name);
     if (!table) return false;
     DropTrees(context_.transaction, *table);
-    for (const Index* index : table->ListIndexes()) context_.catalog.EraseEntry(MakeRelationKey({table->schema, index->name}));
+    for (const Index* index : table->ListIndexes())
+      context_.catalog.EraseEntry(MakeRelationKey({table->schema, index->name}));
     context_.catalog.EraseEntry(table->key);
-    for (const Column& column : table->columns) std::ranges::copy(column.owned_sequences, std::back_inserter(owned_sequences_));
+    for (const Column& column : table->columns)
+      std::ranges::copy(column.owned_sequences, std::back_inserter(owned_sequences_));
     return true;
   }
 
@@ -38,7 +40,8 @@ class ObjectDropper {
     std::optional<Table> table = LockTableOfIndex(context_, name);
     if (!table) return false;
     if (table->FindIndex(name.name)->is_constraint) {
-      throw Error(sql_state::kDependentObjectsStillExist, "cannot drop index {0} because constraint {0} on table {1} requires it", name.name, table->name);
+      throw Error(sql_state::kDependentObjectsStillExist,
+                  "cannot drop index {0} because constraint {0} on table {1} requires it", name.name, table->name);
     }
     TableChange change(context_, std::move(*table));
     change.DropIndexesIf([name](const Index& index) { return index.name == name.name; });
@@ -53,7 +56,8 @@ class ObjectDropper {
   }
 
   bool DropType(QualifiedName name) {
-    const std::optional<EnumType> type = LockEnumType(context_, name, TreeLockMode::kExclusive, sql_state::kDependentObjectsStillExist);
+    const std::optional<EnumType> type =
+        LockEnumType(context_, name, TreeLockMode::kExclusive, sql_state::kDependentObjectsStillExist);
     if (type) DropEnumType(context_, *type, is_cascade_);
     return type.has_value();
   }
@@ -63,7 +67,8 @@ class ObjectDropper {
     const SchemaContents contents = ListSchemaContents(context_, name.name);
     const auto drop_all = [&](const std::vector<std::string>& names, std::string_view kind, auto drop) {
       for (const std::string& object_name : names) {
-        if (!is_cascade_) ThrowDependentsExist(fmt::format("schema {}", name.name), fmt::format("{} {}", kind, object_name));
+        if (!is_cascade_)
+          ThrowDependentsExist(fmt::format("schema {}", name.name), fmt::format("{} {}", kind, object_name));
         (this->*drop)({name.name, object_name});
       }
     };
@@ -123,7 +128,8 @@ void ExecuteDrop(Binder& binder, const ast::Drop& statement) {
     if ((dropper.*kind.drop)(name)) {
       last_dropped_name = name.schema.empty() ? name.name : "";
     } else if (statement.missing_ok != 0) {
-      context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format(R"({} "{}" does not exist, skipping)", kind.name, name.name));
+      context.SendNotice(sql_state::kSuccessfulCompletion,
+                         fmt::format(R"({} "{}" does not exist, skipping)", kind.name, name.name));
     } else if (name.name != last_dropped_name) {
       CheckSchemaExists(name.schema, context.catalog);
       throw Error(kind.missing_sql_state, R"({} "{}" does not exist)", kind.name, name.name);

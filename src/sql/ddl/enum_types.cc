@@ -10,25 +10,31 @@ namespace {
 
 constexpr size_t kMaxLabelCount = 10'000;
 
-[[noreturn]] void ThrowDuplicateType(QualifiedName name) { throw Error(sql_state::kDuplicateObject, R"(type "{}" already exists)", name.name); }
+[[noreturn]] void ThrowDuplicateType(QualifiedName name) {
+  throw Error(sql_state::kDuplicateObject, R"(type "{}" already exists)", name.name);
+}
 
 void CheckLabelSize(std::string_view label) {
   if (label.size() <= kMaxNameBytes) return;
-  throw Error(sql_state::kInvalidName, "enum label of {} bytes exceeds the limit of {} bytes", label.size(), kMaxNameBytes);
+  throw Error(sql_state::kInvalidName, "enum label of {} bytes exceeds the limit of {} bytes", label.size(),
+              kMaxNameBytes);
 }
 
 void CheckLabelCount(size_t label_count) {
-  if (label_count > kMaxLabelCount) throw Error(sql_state::kProgramLimitExceeded, "enum exceeds the limit of {} labels", kMaxLabelCount);
+  if (label_count > kMaxLabelCount)
+    throw Error(sql_state::kProgramLimitExceeded, "enum exceeds the limit of {} labels", kMaxLabelCount);
 }
 
 size_t GetLabelIndex(const EnumType& type, std::string_view label) {
   if (const size_t index = type.FindLabel(label); index < type.labels.size()) return index;
-  throw Error(sql_state::kInvalidParameterValue, R"("{}" is not an existing enum label)", TruncateText(label, kMaxNameBytes));
+  throw Error(sql_state::kInvalidParameterValue, R"("{}" is not an existing enum label)",
+              TruncateText(label, kMaxNameBytes));
 }
 
 }  // namespace
 
-std::optional<EnumType> LockEnumType(ExecutionContext& context, QualifiedName name, engine::TreeLockMode mode, const char* builtin_sql_state) {
+std::optional<EnumType> LockEnumType(ExecutionContext& context, QualifiedName name, engine::TreeLockMode mode,
+                                     const char* builtin_sql_state) {
   const bool is_builtin = (name.schema.empty() || name.schema == "pg_catalog") && FindTypeByName(name.name);
   for (Oid locked_oid = 0;;) {
     const Oid oid = context.catalog.ResolveType(name);
@@ -37,24 +43,28 @@ std::optional<EnumType> LockEnumType(ExecutionContext& context, QualifiedName na
     }
     if (oid == 0) return std::nullopt;
     if (std::exchange(locked_oid, oid) == oid) return context.object_resolver.GetEnumType(TypeId{oid});
-    LockObject(context, oid, mode);
+    context.catalog.LockObject(oid, mode);
   }
 }
 
 EnumType LockExistingEnumType(ExecutionContext& context, QualifiedName name) {
-  if (std::optional<EnumType> type = LockEnumType(context, name, engine::TreeLockMode::kWriteExclusive)) return std::move(*type);
+  if (std::optional<EnumType> type = LockEnumType(context, name, engine::TreeLockMode::kWriteExclusive))
+    return std::move(*type);
   CheckSchemaExists(name.schema, context.catalog);
   throw Error(sql_state::kUndefinedObject, R"(type "{}" does not exist)", FormatName(name));
 }
 
-void StoreEnumType(ExecutionContext& context, const EnumType& type) { context.catalog.PutEntry(MakeObjectKey(type.oid), EncodeEntry(type)); }
+void StoreEnumType(ExecutionContext& context, const EnumType& type) {
+  context.catalog.PutEntry(MakeObjectKey(type.oid), EncodeEntry(type));
+}
 
 void CheckLacksType(ExecutionContext& context, QualifiedName name) {
   if (context.catalog.ResolveType(name) != 0) ThrowDuplicateType(name);
 }
 
 void ReserveTypeName(ExecutionContext& context, QualifiedName name, Oid oid) {
-  if (FindRelationKind(context, name) == RelationKind::kTable || !context.catalog.InsertEntry(MakeTypeKey(name), EncodeNameEntry(oid))) {
+  if (FindRelationKind(context, name) == RelationKind::kTable ||
+      !context.catalog.InsertEntry(MakeTypeKey(name), EncodeNameEntry(oid))) {
     ThrowDuplicateType(name);
   }
 }
@@ -68,14 +78,17 @@ void DropEnumType(ExecutionContext& context, const EnumType& type, bool is_casca
 void ExecuteCreateEnum(Binder& binder, const PgQuery__CreateEnumStmt& statement) {
   ExecutionContext& context = binder.GetContext();
   const QualifiedName name = GetQualifiedName(HEXAD_AST_LIST(statement, type_name));
-  EnumType type{.schema = LockCreationSchema(context, name.schema), .name = std::string(name.name), .owner = context.session_options.user};
+  EnumType type{.schema = LockCreationSchema(context, name.schema),
+                .name = std::string(name.name),
+                .owner = context.session_options.user};
   type.oid = ReserveObjectOid(context);
   ReserveTypeName(context, {type.schema, type.name}, type.oid);
   CheckLabelCount(statement.n_vals);
   for (const std::string_view label : GetNames(HEXAD_AST_LIST(statement, vals))) {
     context.transaction.CheckForInterrupt();
     CheckLabelSize(label);
-    if (type.FindLabel(label) < type.labels.size()) throw Error(sql_state::kUniqueViolation, R"(enum label "{}" is given twice)", label);
+    if (type.FindLabel(label) < type.labels.size())
+      throw Error(sql_state::kUniqueViolation, R"(enum label "{}" is given twice)", label);
     type.InsertLabel(type.labels.size(), std::string(label));
   }
   StoreEnumType(context, type);
@@ -87,8 +100,10 @@ void ExecuteAlterEnum(Binder& binder, const PgQuery__AlterEnumStmt& statement) {
   const std::string_view label = statement.new_val;
   CheckLabelSize(label);
   // The parse tree shows an empty label as an absent one. ADD VALUE sets new_val_is_after unless it has BEFORE.
-  const bool is_rename = IsPresent(statement.old_val) || (statement.new_val_is_after == 0 && !IsPresent(statement.new_val_neighbor));
-  RejectFeatureIf(is_rename && !IsPresent(statement.old_val), "an empty label as the one to rename or to insert before");
+  const bool is_rename =
+      IsPresent(statement.old_val) || (statement.new_val_is_after == 0 && !IsPresent(statement.new_val_neighbor));
+  RejectFeatureIf(is_rename && !IsPresent(statement.old_val),
+                  "an empty label as the one to rename or to insert before");
   const size_t old_index = is_rename ? GetLabelIndex(type, statement.old_val) : 0;
   if (type.FindLabel(label) < type.labels.size()) {
     const std::string message = fmt::format(R"(enum label "{}" already exists)", label);
@@ -99,9 +114,9 @@ void ExecuteAlterEnum(Binder& binder, const PgQuery__AlterEnumStmt& statement) {
     type.labels[old_index].name = label;
   } else {
     CheckLabelCount(type.labels.size() + 1);
-    const size_t index = IsPresent(statement.new_val_neighbor)
-                             ? GetLabelIndex(type, statement.new_val_neighbor) + (statement.new_val_is_after != 0 ? 1 : 0)
-                             : type.labels.size();
+    const size_t index = IsPresent(statement.new_val_neighbor) ? GetLabelIndex(type, statement.new_val_neighbor) +
+                                                                     (statement.new_val_is_after != 0 ? 1 : 0)
+                                                               : type.labels.size();
     type.InsertLabel(index, std::string(label));
   }
   StoreEnumType(context, type);

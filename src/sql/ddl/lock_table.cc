@@ -28,7 +28,7 @@ void LockNamedTable(ExecutionContext& context, QualifiedName name, int mode) {
     }
     if (std::exchange(locked_tree, table->primary_key.tree) == table->primary_key.tree) return;
     context.transaction.LockTree(*locked_tree, ConvertMode(mode));
-    if (mode == kShareUpdateExclusive) LockObject(context, table->oid, engine::TreeLockMode::kExclusive);
+    if (mode == kShareUpdateExclusive) context.catalog.LockObject(table->oid, engine::TreeLockMode::kExclusive);
     if (mode > kAccessShare) context.transaction.ObserveExclusiveHolders(*locked_tree);
   }
 }
@@ -43,12 +43,15 @@ std::unique_ptr<Plan> PlanLockTable(const SessionState& session, const PgQuery__
       throw Error(sql_state::kNoActiveSqlTransaction, "LOCK TABLE can only be used in transaction blocks");
     }
     if (statement.mode > kRowExclusive && context.settings.IsWritingForbidden()) {
-      throw Error(sql_state::kReadOnlySqlTransaction, "a read-only session cannot lock a table in a mode above ROW EXCLUSIVE");
+      throw Error(sql_state::kReadOnlySqlTransaction,
+                  "a read-only session cannot lock a table in a mode above ROW EXCLUSIVE");
     }
     session.block.BeginEngineTransaction();
-    context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline,
-                                       statement.nowait != 0 ? engine::kNoWaitLockTimeout : context.settings.GetValues().lock_timeout);
-    for (const ast::Node* node : HEXAD_AST_LIST(statement, relations)) LockNamedTable(context, GetQualifiedName(*node->range_var), statement.mode);
+    context.transaction.BeginStatement(
+        engine::Isolation::kReadCommitted, context.deadline,
+        statement.nowait != 0 ? engine::kNoWaitLockTimeout : context.settings.GetValues().lock_timeout);
+    for (const ast::Node* node : HEXAD_AST_LIST(statement, relations))
+      LockNamedTable(context, GetQualifiedName(*node->range_var), statement.mode);
   });
 }
 

@@ -31,10 +31,12 @@ void MoveTable(ExecutionContext& context, Table table, const std::string& schema
   MoveName(context, {table.schema, table.name}, {schema, name});
   CheckLacksType(context, {schema, name});
   if (schema != table.schema) {
-    for (const Index* index : table.ListIndexes()) MoveName(context, {table.schema, index->name}, {schema, index->name});
+    for (const Index* index : table.ListIndexes())
+      MoveName(context, {table.schema, index->name}, {schema, index->name});
     for (const Column& column : table.columns) {
       for (const Oid oid : column.owned_sequences) {
-        ChangeSequence(context, oid, [&](Sequence& sequence) { MoveSequence(context, sequence, schema, sequence.name); });
+        ChangeSequence(context, oid,
+                       [&](Sequence& sequence) { MoveSequence(context, sequence, schema, sequence.name); });
       }
     }
   }
@@ -65,7 +67,8 @@ bool RenameRelation(ExecutionContext& context, const PgQuery__RenameStmt& statem
     if (sequence) MoveSequence(context, *sequence, sequence->schema, statement.newname);
     return sequence.has_value();
   }
-  std::optional<Table> table = kind == RelationKind::kIndex ? LockTableOfIndex(context, name, TreeLockMode::kShared) : LockTable(context, name);
+  std::optional<Table> table =
+      kind == RelationKind::kIndex ? LockTableOfIndex(context, name, TreeLockMode::kShared) : LockTable(context, name);
   if (!table) return false;
   if (kind == RelationKind::kIndex) {
     RenameIndex(context, *table, *table->FindIndex(name.name), statement.newname);
@@ -87,7 +90,8 @@ bool RenameTablePart(ExecutionContext& context, const PgQuery__RenameStmt& state
     column.name = statement.newname;
   } else if (!HasConstraint(*table, old_name)) {
     throw MakeUndefinedConstraintError(*table, old_name);
-  } else if (const auto check = std::ranges::find(table->checks, old_name, &Check::name); check != table->checks.end()) {
+  } else if (const auto check = std::ranges::find(table->checks, old_name, &Check::name);
+             check != table->checks.end()) {
     CheckLacksConstraint(*table, statement.newname);
     check->name = statement.newname;
     std::ranges::sort(table->checks, {}, &Check::name);
@@ -102,15 +106,19 @@ bool RenameTablePart(ExecutionContext& context, const PgQuery__RenameStmt& state
 void RenameSchema(ExecutionContext& context, const std::string& old_name, const std::string& new_name) {
   Schema schema = LockExistingSchema(context, old_name, TreeLockMode::kExclusive);
   schema.name = new_name;
-  if (!InsertSchema(context, schema)) throw Error(sql_state::kDuplicateSchema, R"(schema "{}" already exists)", new_name);
+  if (!InsertSchema(context, schema))
+    throw Error(sql_state::kDuplicateSchema, R"(schema "{}" already exists)", new_name);
   const SchemaContents contents = ListSchemaContents(context, old_name);
   for (const std::string& name : contents.tables) {
-    if (std::optional<Table> table = LockTable(context, {old_name, name})) MoveTable(context, std::move(*table), new_name, name);
+    if (std::optional<Table> table = LockTable(context, {old_name, name}))
+      MoveTable(context, std::move(*table), new_name, name);
   }
   for (const std::string& name : contents.sequences) {
-    if (std::optional<Sequence> sequence = LockSequence(context, {old_name, name})) MoveSequence(context, *sequence, new_name, name);
+    if (std::optional<Sequence> sequence = LockSequence(context, {old_name, name}))
+      MoveSequence(context, *sequence, new_name, name);
   }
-  for (const std::string& name : contents.types) MoveType(context, LockExistingEnumType(context, {old_name, name}), new_name, name);
+  for (const std::string& name : contents.types)
+    MoveType(context, LockExistingEnumType(context, {old_name, name}), new_name, name);
   EraseSchema(context, old_name);
 }
 
@@ -142,7 +150,8 @@ std::string& FindComment(Table& table, PgQuery__ObjectType kind, std::string_vie
 
 void ExecuteRename(Binder& binder, const PgQuery__RenameStmt& statement) {
   ExecutionContext& context = binder.GetContext();
-  if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) return RenameSchema(context, statement.subname, statement.newname);
+  if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
+    return RenameSchema(context, statement.subname, statement.newname);
   if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
     const EnumType type = LockExistingEnumType(context, GetObjectName(*statement.object));
     return MoveType(context, type, type.schema, statement.newname);
@@ -154,18 +163,22 @@ void ExecuteRename(Binder& binder, const PgQuery__RenameStmt& statement) {
 
 void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& statement) {
   ExecutionContext& context = binder.GetContext();
-  const auto is_moved = [&](const auto& object) { return LockCreationSchema(context, statement.newschema) != object.schema; };
+  const auto is_moved = [&](const auto& object) {
+    return LockCreationSchema(context, statement.newschema) != object.schema;
+  };
   if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
     const EnumType type = LockExistingEnumType(context, GetObjectName(*statement.object));
     if (is_moved(type)) MoveType(context, type, statement.newschema, type.name);
     return;
   }
   const QualifiedName name = GetQualifiedName(*statement.relation);
-  if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE || FindRelationKind(context, name) == RelationKind::kSequence) {
+  if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
+      FindRelationKind(context, name) == RelationKind::kSequence) {
     std::optional<Sequence> sequence = LockSequence(context, name);
     if (!sequence) return ReportMissingRelation(context, name, statement.missing_ok != 0);
-    RejectFeatureIf(!LockMatchingTables(context, [&](const Table& table) { return OwnsSequence(table, sequence->oid); }).empty(),
-                    "moving a column's sequence to another schema");
+    RejectFeatureIf(
+        !LockMatchingTables(context, [&](const Table& table) { return OwnsSequence(table, sequence->oid); }).empty(),
+        "moving a column's sequence to another schema");
     if (is_moved(*sequence)) MoveSequence(context, *sequence, statement.newschema, sequence->name);
     return;
   }
@@ -176,7 +189,8 @@ void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& stat
 
 void ExecuteChangeOwner(Binder& binder, const PgQuery__AlterOwnerStmt& statement) {
   ExecutionContext& context = binder.GetContext();
-  ChangeTypeOrSchema(context, statement.object_type, *statement.object, [&](auto& object) { object.owner = ResolveRole(context, *statement.newowner); });
+  ChangeTypeOrSchema(context, statement.object_type, *statement.object,
+                     [&](auto& object) { object.owner = ResolveRole(context, *statement.newowner); });
 }
 
 void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement) {
@@ -188,7 +202,8 @@ void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement) {
     return ChangeTypeOrSchema(context, kind, *statement.object, [comment](auto& object) { object.comment = comment; });
   }
   const std::vector<std::string_view> names = GetNames(HEXAD_AST_LIST(*statement.object->list, items));
-  const bool is_part = kind == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN || kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT;
+  const bool is_part =
+      kind == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN || kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT;
   if (is_part && names.size() == 1) throw Error(sql_state::kSyntaxError, "column name must be qualified");
   const QualifiedName name = GetQualifiedName(std::span(names).first(names.size() - (is_part ? 1 : 0)));
   if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
@@ -197,7 +212,8 @@ void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement) {
     sequence->comment = comment;
     return StoreSequence(context, *sequence);
   }
-  std::optional<Table> table = (kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ? LockTableOfIndex : LockTable)(context, name, TreeLockMode::kShared);
+  std::optional<Table> table = (kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ? LockTableOfIndex : LockTable)(
+      context, name, TreeLockMode::kShared);
   if (!table) return ReportMissingRelation(context, name, /*may_be_missing=*/false);
   FindComment(*table, kind, names.back()) = comment;
   context.catalog.StoreTable(*table);

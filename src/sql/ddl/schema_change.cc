@@ -12,9 +12,6 @@ namespace {
 
 using engine::TreeLockMode;
 
-// No tree has such an id, so these locks belong to objects alone.
-constexpr engine::TreeId kFirstObjectLock = engine::TreeId{1} << 63;
-
 // Returns the table that `find_table` returns once that is locked. During a wait it may be dropped or get other trees.
 std::optional<Table> LockFoundTable(ExecutionContext& context, TreeLockMode mode,
                                     absl::FunctionRef<std::optional<Table>()> find_table) {
@@ -22,11 +19,12 @@ std::optional<Table> LockFoundTable(ExecutionContext& context, TreeLockMode mode
     std::optional<Table> table = find_table();
     if (!table || table->primary_key.tree == locked_tree) return table;
     if (mode > TreeLockMode::kShared && context.portals.HasLockingPortal(table->oid)) {
-      throw Error(sql_state::kObjectInUse, R"(cannot change table "{}" while a FOR UPDATE portal of this session uses it)", table->name);
+      throw Error(sql_state::kObjectInUse,
+                  R"(cannot change table "{}" while a FOR UPDATE portal of this session uses it)", table->name);
     }
     locked_tree = table->primary_key.tree;
     context.transaction.LockTree(*locked_tree, mode);
-    if (mode == TreeLockMode::kShared) LockObject(context, table->oid, TreeLockMode::kExclusive);
+    if (mode == TreeLockMode::kShared) context.catalog.LockObject(table->oid, TreeLockMode::kExclusive);
     BeginLatestSnapshot(context);
   }
 }
@@ -36,10 +34,9 @@ std::optional<Table> CopyTable(const Table* table) { return table == nullptr ? s
 }  // namespace
 
 void BeginLatestSnapshot(ExecutionContext& context) {
-  context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline, context.settings.GetValues().lock_timeout);
+  context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline,
+                                     context.settings.GetValues().lock_timeout);
 }
-
-void LockObject(ExecutionContext& context, Oid oid, TreeLockMode mode) { context.transaction.LockTree(kFirstObjectLock + oid, mode); }
 
 RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name) {
   const Catalog& part = *context.catalog.ResolveRelation(name);
@@ -52,7 +49,8 @@ std::optional<Table> LockTable(ExecutionContext& context, QualifiedName name, Tr
   return LockFoundTable(context, mode, [&] {
     const Catalog& part = *context.catalog.ResolveRelation(name);
     const Table* table = part.FindTable(part.key);
-    if (table == nullptr && part.HasRelation(part.key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
+    if (table == nullptr && part.HasRelation(part.key))
+      throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
     return CopyTable(table);
   });
 }
@@ -61,7 +59,8 @@ std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName i
   return LockFoundTable(context, mode, [&]() -> std::optional<Table> {
     const std::shared_ptr<const Catalog> part = context.catalog.ResolveRelation(index_name);
     if (!part->HasRelation(part->key)) return std::nullopt;
-    if (!part->index_tables.contains(part->key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not an index)", index_name.name);
+    if (!part->index_tables.contains(part->key))
+      throw Error(sql_state::kWrongObjectType, R"("{}" is not an index)", index_name.name);
     // An index's entry does not name its table.
     return CopyTable(context.catalog.GetWhole()->FindTableOfIndex(part->key));
   });
@@ -80,14 +79,15 @@ std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionR
   for (const auto& [key, candidate] : catalog->tables) {
     context.transaction.CheckForInterrupt();
     if (!predicate(candidate)) continue;
-    std::optional<Table> table = LockFoundTable(context, TreeLockMode::kExclusive, [&, oid = candidate.oid, &old_key = key] {
-      const Table* current = context.catalog.GetPart(old_key)->FindTable(old_key);
-      if (current != nullptr && current->oid == oid) return CopyTable(current);
-      // It has been renamed or dropped.
-      const std::shared_ptr<const Catalog> latest = context.catalog.GetWhole();
-      const auto new_key = latest->relation_keys.find(oid);
-      return CopyTable(new_key == latest->relation_keys.end() ? nullptr : latest->FindTable(new_key->second));
-    });
+    std::optional<Table> table =
+        LockFoundTable(context, TreeLockMode::kExclusive, [&, oid = candidate.oid, &old_key = key] {
+          const Table* current = context.catalog.GetPart(old_key)->FindTable(old_key);
+          if (current != nullptr && current->oid == oid) return CopyTable(current);
+          // It has been renamed or dropped.
+          const std::shared_ptr<const Catalog> latest = context.catalog.GetWhole();
+          const auto new_key = latest->relation_keys.find(oid);
+          return CopyTable(new_key == latest->relation_keys.end() ? nullptr : latest->FindTable(new_key->second));
+        });
     if (table && predicate(*table)) tables.push_back(std::move(*table));
   }
   return tables;
@@ -95,7 +95,8 @@ std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionR
 
 void ReportMissingRelation(ExecutionContext& context, QualifiedName name, bool may_be_missing) {
   if (may_be_missing) {
-    return context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format(R"(relation "{}" does not exist, skipping)", name.name));
+    return context.SendNotice(sql_state::kSuccessfulCompletion,
+                              fmt::format(R"(relation "{}" does not exist, skipping)", name.name));
   }
   CheckSchemaExists(name.schema, context.catalog);
   throw MakeUndefinedRelationError(name);
@@ -103,18 +104,22 @@ void ReportMissingRelation(ExecutionContext& context, QualifiedName name, bool m
 
 void StoreTable(ExecutionContext& context, const Table& table) {
   for (const Oid oid : ListReferencedObjects(table)) {
-    const auto exists = [&] { return context.catalog.FindEnumType(oid) != nullptr || context.catalog.FindSequence(oid) != nullptr; };
-    LockObject(context, oid, TreeLockMode::kRead);
+    const auto exists = [&] {
+      return context.catalog.FindEnumType(oid) != nullptr || context.catalog.FindSequence(oid) != nullptr;
+    };
+    context.catalog.LockObject(oid, TreeLockMode::kRead);
     // A regclass constant may also name a table or an index.
     if (!exists() && !context.catalog.GetWhole()->relation_keys.contains(oid) && oid != table.oid) {
-      throw Error(sql_state::kUndefinedObject, R"(table "{}" refers to the object with OID {}, which does not exist)", table.name, oid);
+      throw Error(sql_state::kUndefinedObject, R"(table "{}" refers to the object with OID {}, which does not exist)",
+                  table.name, oid);
     }
   }
   context.catalog.StoreTable(table);
 }
 
 std::string FindCreationSchema(ExecutionContext& context, std::string_view schema) {
-  if (IsSystemSchema(schema)) throw Error(sql_state::kInsufficientPrivilege, R"(cannot create an object in system schema "{}")", schema);
+  if (IsSystemSchema(schema))
+    throw Error(sql_state::kInsufficientPrivilege, R"(cannot create an object in system schema "{}")", schema);
   RejectFeatureIf(schema == "pg_temp", "a TEMPORARY object");
   if (!schema.empty()) return std::string(schema);
   const std::vector<std::string>& schemas = context.catalog.GetSearchPath();
@@ -128,7 +133,7 @@ std::string LockCreationSchema(ExecutionContext& context, std::string_view schem
     const Schema* definition = context.catalog.FindSchema(name);
     if (definition == nullptr) throw Error(sql_state::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
     if (std::exchange(locked_oid, definition->oid) == definition->oid) return name;
-    LockObject(context, locked_oid, TreeLockMode::kRead);
+    context.catalog.LockObject(locked_oid, TreeLockMode::kRead);
   }
 }
 
@@ -143,7 +148,8 @@ Oid ReserveObjectOid(ExecutionContext& context) {
 }
 
 std::string ResolveRole(const ExecutionContext& context, const PgQuery__RoleSpec& role) {
-  if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) throw Error(sql_state::kUndefinedObject, R"(role "public" does not exist)");
+  if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC)
+    throw Error(sql_state::kUndefinedObject, R"(role "public" does not exist)");
   return role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING ? role.rolename : context.session_options.user;
 }
 
@@ -178,7 +184,8 @@ void CheckPersistence(const ast::Relation& relation) {
 void CheckStorageOptions(ast::List options) {
   for (const ast::Node* node : options) {
     const std::string_view name = node->def_elem->defname;
-    if (name != "fillfactor" && !name.starts_with("autovacuum_")) RejectFeature(fmt::format("storage parameter {}", name));
+    if (name != "fillfactor" && !name.starts_with("autovacuum_"))
+      RejectFeature(fmt::format("storage parameter {}", name));
   }
 }
 

@@ -13,10 +13,6 @@ namespace hexad::sql {
 // Starts a new snapshot, which includes every commit to the tables that the transaction has locked exclusively.
 void BeginLatestSnapshot(ExecutionContext& context);
 
-// Locks a schema, type or sequence until the transaction ends: with kRead to refer to it, with kShared to draw values
-// from it, with kWriteExclusive to change it, and with kExclusive to drop it.
-void LockObject(ExecutionContext& context, Oid oid, engine::TreeLockMode mode);
-
 enum class RelationKind { kAbsent, kTable, kIndex, kSequence };
 RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name);
 

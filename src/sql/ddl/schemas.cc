@@ -5,12 +5,13 @@
 namespace hexad::sql {
 
 std::optional<Schema> LockSchema(ExecutionContext& context, std::string_view name, engine::TreeLockMode mode) {
-  if (IsSystemSchema(name)) throw Error(sql_state::kInsufficientPrivilege, R"(system schema "{}" cannot be changed)", name);
+  if (IsSystemSchema(name))
+    throw Error(sql_state::kInsufficientPrivilege, R"(system schema "{}" cannot be changed)", name);
   for (Oid locked_oid = 0;;) {
     const Schema* schema = context.catalog.FindSchema(name);
     if (schema == nullptr) return std::nullopt;
     if (std::exchange(locked_oid, schema->oid) == schema->oid) return *schema;
-    LockObject(context, locked_oid, mode);
+    context.catalog.LockObject(locked_oid, mode);
   }
 }
 
@@ -21,18 +22,21 @@ Schema LockExistingSchema(ExecutionContext& context, std::string_view name, engi
 
 bool InsertSchema(ExecutionContext& context, const Schema& schema) {
   if (schema.name.starts_with("pg_")) {
-    throw Error(sql_state::kReservedName, R"(unacceptable schema name "{}": the prefix "pg_" is reserved)", schema.name);
+    throw Error(sql_state::kReservedName, R"(unacceptable schema name "{}": the prefix "pg_" is reserved)",
+                schema.name);
   }
   if (IsSystemSchema(schema.name) || context.catalog.FindSchema(schema.name) != nullptr) return false;
   if (schema.name != kUserSchema) return context.catalog.InsertEntry(MakeSchemaKey(schema.name), EncodeEntry(schema));
   // This schema has an entry while it is dropped.
-  LockObject(context, kUserSchemaOid, engine::TreeLockMode::kExclusive);
+  context.catalog.LockObject(kUserSchemaOid, engine::TreeLockMode::kExclusive);
   if (context.catalog.FindSchema(schema.name) != nullptr) return false;
   StoreSchema(context, schema);
   return true;
 }
 
-void StoreSchema(ExecutionContext& context, const Schema& schema) { context.catalog.PutEntry(MakeSchemaKey(schema.name), EncodeEntry(schema)); }
+void StoreSchema(ExecutionContext& context, const Schema& schema) {
+  context.catalog.PutEntry(MakeSchemaKey(schema.name), EncodeEntry(schema));
+}
 
 void EraseSchema(ExecutionContext& context, std::string_view name) {
   const std::string key = MakeSchemaKey(name);
@@ -53,10 +57,14 @@ SchemaContents ListSchemaContents(ExecutionContext& context, std::string_view na
 
 void ExecuteCreateSchema(Binder& binder, const PgQuery__CreateSchemaStmt& statement) {
   ExecutionContext& context = binder.GetContext();
-  const std::string owner = statement.authrole == nullptr ? context.session_options.user : ResolveRole(context, *statement.authrole);
-  const Schema schema{.oid = GenerateOid(context), .name = IsPresent(statement.schemaname) ? statement.schemaname : owner, .owner = owner};
+  const std::string owner =
+      statement.authrole == nullptr ? context.session_options.user : ResolveRole(context, *statement.authrole);
+  const Schema schema{.oid = GenerateOid(context),
+                      .name = IsPresent(statement.schemaname) ? statement.schemaname : owner,
+                      .owner = owner};
   if (InsertSchema(context, schema)) return;
-  if (statement.if_not_exists == 0) throw Error(sql_state::kDuplicateSchema, R"(schema "{}" already exists)", schema.name);
+  if (statement.if_not_exists == 0)
+    throw Error(sql_state::kDuplicateSchema, R"(schema "{}" already exists)", schema.name);
   context.SendNotice(sql_state::kDuplicateSchema, fmt::format(R"(schema "{}" already exists, skipping)", schema.name));
 }
 

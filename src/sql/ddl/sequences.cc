@@ -27,18 +27,23 @@ class SequenceOptions {
   [[nodiscard]] bool HasOption(std::string_view name) const { return arguments_.contains(name); }
   [[nodiscard]] bool ChangesCounter() const { return arguments_.size() > (HasOption("owned_by") ? 1 : 0); }
   // Null if the option is absent or has no argument, as in NO MAXVALUE.
-  [[nodiscard]] const ast::Node* FindArgument(std::string_view name) const { return HasOption(name) ? arguments_.at(name) : nullptr; }
+  [[nodiscard]] const ast::Node* FindArgument(std::string_view name) const {
+    return HasOption(name) ? arguments_.at(name) : nullptr;
+  }
   [[nodiscard]] std::optional<int64_t> FindNumber(std::string_view name) const {
     const ast::Node* argument = FindArgument(name);
     if (argument == nullptr) return std::nullopt;
-    return argument->node_case == HEXAD_AST_KIND(INTEGER) ? argument->integer->ival : ParseInteger(TypeId::kInt8, argument->float_->fval);
+    return argument->node_case == HEXAD_AST_KIND(INTEGER) ? argument->integer->ival
+                                                          : ParseInteger(TypeId::kInt8, argument->float_->fval);
   }
 
  private:
   std::map<std::string_view, const ast::Node*> arguments_;
 };
 
-int64_t GetMaxValue(TypeId type) { return type == TypeId::kInt2 ? INT16_MAX : type == TypeId::kInt4 ? INT32_MAX : INT64_MAX; }
+int64_t GetMaxValue(TypeId type) {
+  return type == TypeId::kInt2 ? INT16_MAX : type == TypeId::kInt4 ? INT32_MAX : INT64_MAX;
+}
 int64_t GetMinValue(TypeId type) { return -GetMaxValue(type) - 1; }
 
 template <typename... Arguments>
@@ -59,15 +64,18 @@ void ApplyOptions(const SequenceOptions& options, std::optional<TypeId> type, Se
   if (const ast::Node* cycles = options.FindArgument("cycle")) sequence.cycles = cycles->boolean->boolval != 0;
   const bool is_ascending = sequence.increment > 0;
   if (is_new || has_type_max || options.HasOption("maxvalue")) {
-    sequence.max_value = options.FindNumber("maxvalue").value_or(is_ascending || has_type_max ? GetMaxValue(sequence.type) : -1);
+    sequence.max_value =
+        options.FindNumber("maxvalue").value_or(is_ascending || has_type_max ? GetMaxValue(sequence.type) : -1);
   }
   if (is_new || has_type_min || options.HasOption("minvalue")) {
-    sequence.min_value = options.FindNumber("minvalue").value_or(!is_ascending || has_type_min ? GetMinValue(sequence.type) : 1);
+    sequence.min_value =
+        options.FindNumber("minvalue").value_or(!is_ascending || has_type_min ? GetMinValue(sequence.type) : 1);
   }
   Require(IsInRange(sequence.type, sequence.min_value) && IsInRange(sequence.type, sequence.max_value),
-          "MINVALUE ({}) or MAXVALUE ({}) is out of range for sequence data type {}", sequence.min_value, sequence.max_value,
-          FormatTypeName({sequence.type}));
-  Require(sequence.min_value < sequence.max_value, "MINVALUE ({}) must be less than MAXVALUE ({})", sequence.min_value, sequence.max_value);
+          "MINVALUE ({}) or MAXVALUE ({}) is out of range for sequence data type {}", sequence.min_value,
+          sequence.max_value, FormatTypeName({sequence.type}));
+  Require(sequence.min_value < sequence.max_value, "MINVALUE ({}) must be less than MAXVALUE ({})", sequence.min_value,
+          sequence.max_value);
   if (is_new) sequence.start = is_ascending ? sequence.min_value : sequence.max_value;
   sequence.start = options.FindNumber("start").value_or(sequence.start);
   sequence.cache_size = options.FindNumber("cache").value_or(sequence.cache_size);
@@ -77,8 +85,9 @@ void ApplyOptions(const SequenceOptions& options, std::optional<TypeId> type, Se
 // Gives the sequence a new counter. The old one stays as it is, for a rollback.
 void ReplaceCounter(ExecutionContext& context, Sequence& sequence, engine::CounterState state) {
   for (const auto& [name, value] : {std::pair("START", sequence.start), std::pair("RESTART", state.value)}) {
-    Require(value >= sequence.min_value && value <= sequence.max_value, "{} value ({}) must be between MINVALUE ({}) and MAXVALUE ({})",
-            name, value, sequence.min_value, sequence.max_value);
+    Require(value >= sequence.min_value && value <= sequence.max_value,
+            "{} value ({}) must be between MINVALUE ({}) and MAXVALUE ({})", name, value, sequence.min_value,
+            sequence.max_value);
   }
   if (sequence.tree != 0) context.transaction.DropTree(sequence.tree);
   sequence.tree = context.transaction.CreateTree();
@@ -93,16 +102,19 @@ void DefineSequence(Binder& binder, const SequenceOptions& options, std::optiona
   }
   ApplyOptions(options, type, sequence);
   const bool restarts = sequence.tree == 0 || options.HasOption("restart");
-  ReplaceCounter(context, sequence, restarts ? engine::CounterState{options.FindNumber("restart").value_or(sequence.start)}
-                                             : context.transaction.ReadCounter(sequence.tree));
+  ReplaceCounter(context, sequence,
+                 restarts ? engine::CounterState{options.FindNumber("restart").value_or(sequence.start)}
+                          : context.transaction.ReadCounter(sequence.tree));
 }
 
 // Removes the sequence from the column that owns it, if any. For an identity column's, throws `sql_state`.
 void DisownSequence(ExecutionContext& context, const Sequence& sequence, const char* sql_state) {
-  for (Table& table : LockMatchingTables(context, [&](const Table& owner) { return OwnsSequence(owner, sequence.oid); })) {
+  for (Table& table :
+       LockMatchingTables(context, [&](const Table& owner) { return OwnsSequence(owner, sequence.oid); })) {
     for (Column& column : table.columns) {
       if (column.identity != Identity::kNone && column.owned_sequences.front() == sequence.oid) {
-        throw Error(sql_state, R"(sequence "{}" belongs to identity column "{}" of table "{}")", sequence.name, column.name, table.name);
+        throw Error(sql_state, R"(sequence "{}" belongs to identity column "{}" of table "{}")", sequence.name,
+                    column.name, table.name);
       }
       std::erase(column.owned_sequences, sequence.oid);
     }
@@ -112,10 +124,12 @@ void DisownSequence(ExecutionContext& context, const Sequence& sequence, const c
 
 void SetOwningColumn(ExecutionContext& context, const Sequence& sequence, const ast::Node& argument, bool is_new) {
   const std::vector<std::string_view> names = GetNames(HEXAD_AST_LIST(*argument.list, items));
-  if (names.size() == 1 && names[0] != "none") throw Error(sql_state::kSyntaxError, "OWNED BY needs table.column or NONE");
+  if (names.size() == 1 && names[0] != "none")
+    throw Error(sql_state::kSyntaxError, "OWNED BY needs table.column or NONE");
   if (!is_new) DisownSequence(context, sequence, sql_state::kFeatureNotSupported);
   if (names.size() == 1) return;
-  Table table = LockExistingTable(context, GetQualifiedName(std::span(names).first(names.size() - 1)), TreeLockMode::kShared);
+  Table table =
+      LockExistingTable(context, GetQualifiedName(std::span(names).first(names.size() - 1)), TreeLockMode::kShared);
   if (table.schema != sequence.schema) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to");
   }
@@ -135,7 +149,7 @@ void EraseSequence(ExecutionContext& context, const Sequence& sequence, bool is_
 }
 
 Sequence LockOwnedSequence(ExecutionContext& context, Oid oid, TreeLockMode mode) {
-  LockObject(context, oid, mode);
+  context.catalog.LockObject(oid, mode);
   if (const Sequence* sequence = context.catalog.FindSequence(oid)) return *sequence;
   throw Error(sql_state::kUndefinedTable, "sequence with OID {} does not exist", oid);
 }
@@ -149,7 +163,7 @@ std::optional<Sequence> LockSequence(ExecutionContext& context, QualifiedName na
     const Oid oid = part->FindNamedOid(part->key);
     if (oid == 0) throw Error(sql_state::kWrongObjectType, R"("{}" is not a sequence)", name.name);
     if (std::exchange(locked_oid, oid) == oid) return LockOwnedSequence(context, oid, mode);
-    LockObject(context, oid, mode);
+    context.catalog.LockObject(oid, mode);
   }
 }
 
@@ -173,7 +187,8 @@ void CreateColumnSequence(Binder& binder, const Table& table, Column& column, as
   Sequence sequence{.oid = ReserveObjectOid(context), .schema = table.schema, .owner = table.owner};
   if (const ast::Node* argument = options.FindArgument("sequence_name")) {
     const QualifiedName name = GetQualifiedName(HEXAD_AST_LIST(*argument->list, items));
-    RejectFeatureIf(!name.schema.empty() && name.schema != table.schema, "an identity sequence in another schema than its table");
+    RejectFeatureIf(!name.schema.empty() && name.schema != table.schema,
+                    "an identity sequence in another schema than its table");
     sequence.name = name.name;
     ReserveRelationName(context, {table.schema, sequence.name}, /*if_not_exists=*/false, sequence.oid);
   } else {
@@ -184,8 +199,9 @@ void CreateColumnSequence(Binder& binder, const Table& table, Column& column, as
   DefineSequence(binder, options, column.type.id, sequence);
   StoreSequence(context, sequence);
   column.owned_sequences.insert(column.owned_sequences.begin(), sequence.oid);
-  column.default_value = BindExpressionText(context, fmt::format("nextval('{}'::regclass)", sequence.oid), nullptr,
-                                            [&column](Binder& text_binder, const ast::Node& node) { return text_binder.BindColumnValue(node, column); });
+  column.default_value = BindExpressionText(
+      context, fmt::format("nextval('{}'::regclass)", sequence.oid), nullptr,
+      [&column](Binder& text_binder, const ast::Node& node) { return text_binder.BindColumnValue(node, column); });
 }
 
 void ChangeIdentitySequence(Binder& binder, const Column& column, ast::List options, std::optional<TypeId> type) {
@@ -203,7 +219,8 @@ void DropOwnedSequence(ExecutionContext& context, Oid oid, bool is_cascade) {
 }
 
 bool OwnsSequence(const Table& table, Oid oid) {
-  return std::ranges::any_of(table.columns, [oid](const Column& column) { return std::ranges::count(column.owned_sequences, oid) > 0; });
+  return std::ranges::any_of(
+      table.columns, [oid](const Column& column) { return std::ranges::count(column.owned_sequences, oid) > 0; });
 }
 
 void ExecuteCreateSequence(Binder& binder, const PgQuery__CreateSeqStmt& statement) {
@@ -220,7 +237,8 @@ void ExecuteCreateSequence(Binder& binder, const PgQuery__CreateSeqStmt& stateme
   sequence.oid = ReserveObjectOid(context);
   context.catalog.PutEntry(MakeRelationKey(name), EncodeNameEntry(sequence.oid));
   StoreSequence(context, sequence);
-  if (const ast::Node* column = options.FindArgument("owned_by")) SetOwningColumn(context, sequence, *column, /*is_new=*/true);
+  if (const ast::Node* column = options.FindArgument("owned_by"))
+    SetOwningColumn(context, sequence, *column, /*is_new=*/true);
 }
 
 void ExecuteAlterSequence(Binder& binder, const PgQuery__AlterSeqStmt& statement) {
@@ -234,7 +252,8 @@ void ExecuteAlterSequence(Binder& binder, const PgQuery__AlterSeqStmt& statement
     DefineSequence(binder, options, std::nullopt, *sequence);
     StoreSequence(context, *sequence);
   }
-  if (const ast::Node* column = options.FindArgument("owned_by")) SetOwningColumn(context, *sequence, *column, /*is_new=*/false);
+  if (const ast::Node* column = options.FindArgument("owned_by"))
+    SetOwningColumn(context, *sequence, *column, /*is_new=*/false);
 }
 
 }  // namespace hexad::sql

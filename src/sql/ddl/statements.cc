@@ -34,11 +34,12 @@ const ObjectKind& GetObjectKind(std::string_view command, PgQuery__ObjectType ty
 std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const ParsedStatement& statement) {
   // `execute` gets a Binder that accepts no parameters.
   const auto make_plan = [&](std::string_view tag, auto execute, const auto* syntax) {
-    return std::make_unique<CommandPlan>(StatementClass::kSchema, tag, [&context = session.context, &statement, execute, syntax] {
-      BeginLatestSnapshot(context);
-      Binder binder(statement, context, nullptr);
-      execute(binder, *syntax);
-    });
+    return std::make_unique<CommandPlan>(StatementClass::kSchema, tag,
+                                         [&context = session.context, &statement, execute, syntax] {
+                                           BeginLatestSnapshot(context);
+                                           Binder binder(statement, context, nullptr);
+                                           execute(binder, *syntax);
+                                         });
   };
   const ast::Node& root = statement.GetRoot();
   switch (root.node_case) {
@@ -51,7 +52,9 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
     }
     case HEXAD_AST_KIND(INDEX_STMT): {
       CheckCreateIndexSyntax(*root.index_stmt);
-      const auto execute = [&block = session.block](Binder& binder, const ast::CreateIndex& index) { ExecuteCreateIndex(binder, index, block); };
+      const auto execute = [&block = session.block](Binder& binder, const ast::CreateIndex& index) {
+        ExecuteCreateIndex(binder, index, block);
+      };
       return make_plan("CREATE INDEX", execute, root.index_stmt);
     }
     case HEXAD_AST_KIND(CREATE_SEQ_STMT):
@@ -76,12 +79,16 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
       return make_plan(GetObjectKind("DROP", root.drop_stmt->remove_type).drop_tag, execute, root.drop_stmt);
     }
     case HEXAD_AST_KIND(RENAME_STMT):
-      if (root.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) GetObjectKind("ALTER", root.rename_stmt->relation_type);
-      return make_plan(GetObjectKind("ALTER", root.rename_stmt->rename_type).alter_tag, ExecuteRename, root.rename_stmt);
+      if (root.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN)
+        GetObjectKind("ALTER", root.rename_stmt->relation_type);
+      return make_plan(GetObjectKind("ALTER", root.rename_stmt->rename_type).alter_tag, ExecuteRename,
+                       root.rename_stmt);
     case HEXAD_AST_KIND(ALTER_OBJECT_SCHEMA_STMT):
-      return make_plan(GetObjectKind("ALTER", root.alter_object_schema_stmt->object_type).alter_tag, ExecuteSetSchema, root.alter_object_schema_stmt);
+      return make_plan(GetObjectKind("ALTER", root.alter_object_schema_stmt->object_type).alter_tag, ExecuteSetSchema,
+                       root.alter_object_schema_stmt);
     case HEXAD_AST_KIND(ALTER_OWNER_STMT):
-      return make_plan(GetObjectKind("ALTER", root.alter_owner_stmt->object_type).alter_tag, ExecuteChangeOwner, root.alter_owner_stmt);
+      return make_plan(GetObjectKind("ALTER", root.alter_owner_stmt->object_type).alter_tag, ExecuteChangeOwner,
+                       root.alter_owner_stmt);
     case HEXAD_AST_KIND(COMMENT_STMT):
       GetObjectKind("COMMENT ON", root.comment_stmt->objtype);
       return make_plan("COMMENT", ExecuteComment, root.comment_stmt);

@@ -67,7 +67,8 @@ const Row* RowReader::ReadRow() {
   return &row_;
 }
 
-void BuildIndex(ExecutionContext& context, const Table& table, Index& index, engine::DuplicateHandler handle_duplicate) {
+void BuildIndex(ExecutionContext& context, const Table& table, Index& index,
+                engine::DuplicateHandler handle_duplicate) {
   ColumnSet columns(table.columns.size());
   index.CollectColumns(columns);
   RowReader rows(context, table, columns);
@@ -85,7 +86,8 @@ void BuildIndex(ExecutionContext& context, const Table& table, Index& index, eng
 
 void BuildIndex(ExecutionContext& context, const Table& table, Index& index) {
   // The value of a unique entry is its row's key.
-  BuildIndex(context, table, index, [&](std::string_view, std::string_view row_key) { ThrowDuplicateRow(context, table, index, row_key); });
+  BuildIndex(context, table, index,
+             [&](std::string_view, std::string_view row_key) { ThrowDuplicateRow(context, table, index, row_key); });
 }
 
 void ThrowDuplicateRow(ExecutionContext& context, const Table& table, const Index& index, std::string_view row_key) {

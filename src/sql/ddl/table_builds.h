@@ -29,7 +29,8 @@ class RowReader {
  public:
   RowReader(ExecutionContext& context, const Table& table, const ColumnSet& columns)
       : cursor_(context, table.primary_key.tree), codec_(table, columns), row_(table.columns.size()) {}
-  RowReader(ExecutionContext& context, const Table& table) : RowReader(context, table, ColumnSet(table.columns.size(), true)) {}
+  RowReader(ExecutionContext& context, const Table& table)
+      : RowReader(context, table, ColumnSet(table.columns.size(), true)) {}
 
   // Returns null after the last row.
   const Row* ReadRow();
@@ -47,7 +48,8 @@ void BuildIndex(ExecutionContext& context, const Table& table, Index& index, eng
 // For a table that nobody else writes. Throws 23505 for a duplicate.
 void BuildIndex(ExecutionContext& context, const Table& table, Index& index);
 // The 23505 error for the row that has `row_key`.
-[[noreturn]] void ThrowDuplicateRow(ExecutionContext& context, const Table& table, const Index& index, std::string_view row_key);
+[[noreturn]] void ThrowDuplicateRow(ExecutionContext& context, const Table& table, const Index& index,
+                                    std::string_view row_key);
 
 // Gives `table` new trees, which hold the rows that `read_row` returns until it returns null. Does not validate them,
 // except that it throws 23505 for a duplicate.

@@ -17,12 +17,14 @@ using enum ExpressionKind;
 
 bool UsesColumn(const Expression& expression, size_t position) {
   if (expression.kind == kColumn) return static_cast<size_t>(expression.detail) == position;
-  return std::ranges::any_of(expression.operands, [position](const Expression& operand) { return UsesColumn(operand, position); });
+  return std::ranges::any_of(expression.operands,
+                             [position](const Expression& operand) { return UsesColumn(operand, position); });
 }
 
 bool ComputesWithColumn(const Index& index, size_t position) {
   return (index.predicate && UsesColumn(*index.predicate, position)) ||
-         std::ranges::any_of(index.expressions, [position](const Expression& key) { return UsesColumn(key, position); });
+         std::ranges::any_of(index.expressions,
+                             [position](const Expression& key) { return UsesColumn(key, position); });
 }
 
 bool UsesColumn(const Index& index, size_t position) {
@@ -53,7 +55,8 @@ bool IsWidening(Type source, Type target) {
   if (!IsRelabeling(source.id, target.id)) return false;
   if (target.modifier < 0) return true;
   if (source.modifier < 0 || target.id == TypeId::kChar || target.id == TypeId::kInterval) return false;
-  if (target.id == TypeId::kNumeric && NumericModifier::Decode(source.modifier).scale != NumericModifier::Decode(target.modifier).scale) {
+  if (target.id == TypeId::kNumeric &&
+      NumericModifier::Decode(source.modifier).scale != NumericModifier::Decode(target.modifier).scale) {
     return false;
   }
   return source.modifier <= target.modifier;
@@ -69,7 +72,8 @@ bool IsIdentityConversion(const Expression& conversion, const Table& table, uint
 // Whether a row on which `condition` is not false has no NULL in the column.
 bool ExcludesNull(const Expression& condition, size_t position) {
   if (condition.kind == kAnd) {
-    return std::ranges::any_of(condition.operands, [position](const Expression& part) { return ExcludesNull(part, position); });
+    return std::ranges::any_of(condition.operands,
+                               [position](const Expression& part) { return ExcludesNull(part, position); });
   }
   if (condition.kind != kNot || condition.operands[0].kind != kIsNull) return false;
   const Expression& operand = condition.operands[0].operands[0];
@@ -102,7 +106,8 @@ void TableChange::DropColumn(size_t position, bool is_cascade) {
   std::erase_if(table_.checks, [position](const Check& check) { return UsesColumn(check.condition, position); });
   DropIndexesIf([position](const Index& index) { return UsesColumn(index, position); });
   for (const Oid oid : column.owned_sequences) DropSequenceLater(oid, is_cascade);
-  table_.dropped_columns.insert(std::ranges::upper_bound(table_.dropped_columns, column.id, {}, &DroppedColumn::id), {column.id, column.type});
+  table_.dropped_columns.insert(std::ranges::upper_bound(table_.dropped_columns, column.id, {}, &DroppedColumn::id),
+                                {column.id, column.type});
   table_.columns.erase(table_.columns.begin() + static_cast<ptrdiff_t>(position));
 
   table_.VisitExpressions([position](Expression& expression) { ShiftColumns(expression, position); });
@@ -126,10 +131,13 @@ void TableChange::DropIndexesIf(absl::FunctionRef<bool(const Index&)> predicate)
 void TableChange::ConvertColumn(size_t position, Type type, Expression conversion) {
   const Table previous_table = table_;
   Column& column = table_.columns[position];
-  if (conversions_.contains(column.id)) RejectFeature(fmt::format(R"(changing the type of column "{}" twice)", column.name));
+  if (conversions_.contains(column.id))
+    RejectFeature(fmt::format(R"(changing the type of column "{}" twice)", column.name));
   // Binding may have relabeled the column itself.
   const bool is_in_place = IsIdentityConversion(conversion, old_table_, column.id) && IsWidening(column.type, type) &&
-                           std::ranges::none_of(table_.indexes, [position](const Index& index) { return ComputesWithColumn(index, position); });
+                           std::ranges::none_of(table_.indexes, [position](const Index& index) {
+                             return ComputesWithColumn(index, position);
+                           });
   column.type = type;
   conversions_.emplace(column.id, std::move(conversion));
   RebindExpressions(previous_table, position);
@@ -144,12 +152,17 @@ void TableChange::ConvertColumn(size_t position, Type type, Expression conversio
 
 // As in PostgreSQL, an expression means what its text would mean with the new type.
 void TableChange::RebindExpressions(const Table& previous_table, size_t position) {
-  const auto rebind = [&](Expression& expression, const Table* scope, absl::FunctionRef<Expression(Binder&, const ast::Node&)> bind) {
-    expression = BindExpressionText(context_, FormatExpression(expression, previous_table, context_.GetValueContext()), scope, bind);
+  const auto rebind = [&](Expression& expression, const Table* scope,
+                          absl::FunctionRef<Expression(Binder&, const ast::Node&)> bind) {
+    expression = BindExpressionText(context_, FormatExpression(expression, previous_table, context_.GetValueContext()),
+                                    scope, bind);
   };
-  const auto bind_condition = [](Binder& binder, const ast::Node& node) { return *binder.BindCondition(&node, "CHECK"); };
+  const auto bind_condition = [](Binder& binder, const ast::Node& node) {
+    return *binder.BindCondition(&node, "CHECK");
+  };
   if (Column& column = table_.columns[position]; column.default_value) {
-    rebind(*column.default_value, nullptr, [&column](Binder& binder, const ast::Node& node) { return binder.BindColumnValue(node, column); });
+    rebind(*column.default_value, nullptr,
+           [&column](Binder& binder, const ast::Node& node) { return binder.BindColumnValue(node, column); });
   }
   for (Check& check : table_.checks) {
     if (UsesColumn(check.condition, position)) rebind(check.condition, &table_, bind_condition);
@@ -157,7 +170,8 @@ void TableChange::RebindExpressions(const Table& previous_table, size_t position
   for (Index& index : table_.indexes) {
     if (!ComputesWithColumn(index, position)) continue;
     for (Expression& key : index.expressions) {
-      rebind(key, &table_, [](Binder& binder, const ast::Node& node) { return binder.ResolveUnknown(binder.BindExpression(node)); });
+      rebind(key, &table_,
+             [](Binder& binder, const ast::Node& node) { return binder.ResolveUnknown(binder.BindExpression(node)); });
     }
     if (index.predicate) rebind(*index.predicate, &table_, bind_condition);
     CheckIndexIsImmutable(index);
@@ -169,7 +183,8 @@ void TableChange::SetNotNull(size_t position) {
   const auto is_proof = [&](const Check& check) {
     return check.is_validated && !unvalidated_checks_.contains(check.name) && ExcludesNull(check.condition, position);
   };
-  if (!std::exchange(column.is_not_null, true) && std::ranges::none_of(table_.checks, is_proof)) unvalidated_columns_.insert(column.id);
+  if (!std::exchange(column.is_not_null, true) && std::ranges::none_of(table_.checks, is_proof))
+    unvalidated_columns_.insert(column.id);
 }
 
 void TableChange::AddPrimaryKey(Index index) {
@@ -190,7 +205,8 @@ void TableChange::Finish() {
       if (index.tree == 0) BuildIndex(context_, table_, index);
     }
     for (const Index& index : old_table_.indexes) {
-      if (std::ranges::count(table_.indexes, index.tree, &Index::tree) == 0) DropIndexTrees(context_.transaction, old_table_, index);
+      if (std::ranges::count(table_.indexes, index.tree, &Index::tree) == 0)
+        DropIndexTrees(context_.transaction, old_table_, index);
     }
   }
   StoreTable(context_, table_);
@@ -201,8 +217,10 @@ void TableChange::RewriteRows() {
   std::vector<Expression> values;
   for (const Column& column : table_.columns) {
     const auto conversion = conversions_.find(column.id);
-    const auto old_position = std::ranges::find(old_table_.columns, column.id, &Column::id) - old_table_.columns.begin();
-    values.push_back(conversion != conversions_.end() ? conversion->second : MakeExpression(kColumn, column.type, old_position));
+    const auto old_position =
+        std::ranges::find(old_table_.columns, column.id, &Column::id) - old_table_.columns.begin();
+    values.push_back(conversion != conversions_.end() ? conversion->second
+                                                      : MakeExpression(kColumn, column.type, old_position));
   }
   RowReader old_rows(context_, old_table_);
   Row row(values.size());
@@ -225,13 +243,16 @@ void TableChange::ValidateRow(const Row& row) const {
   for (size_t position = 0; position < row.size(); ++position) {
     const Column& column = table_.columns[position];
     if (!IsNull(row[position]) || !column.is_not_null || !unvalidated_columns_.contains(column.id)) continue;
-    Error error(sql_state::kNotNullViolation, R"(column "{}" of relation "{}" contains null values)", column.name, table_.name);
+    Error error(sql_state::kNotNullViolation, R"(column "{}" of relation "{}" contains null values)", column.name,
+                table_.name);
     error.column_name = column.name;
     throw DescribeTable(std::move(error), table_);
   }
   for (const Check& check : table_.checks) {
-    if (!unvalidated_checks_.contains(check.name) || !IsFalse(EvaluateExpression(check.condition, row, context_))) continue;
-    Error error(sql_state::kCheckViolation, R"(check constraint "{}" of relation "{}" is violated by some row)", check.name, table_.name);
+    if (!unvalidated_checks_.contains(check.name) || !IsFalse(EvaluateExpression(check.condition, row, context_)))
+      continue;
+    Error error(sql_state::kCheckViolation, R"(check constraint "{}" of relation "{}" is violated by some row)",
+                check.name, table_.name);
     error.constraint_name = check.name;
     throw DescribeTable(std::move(error), table_);
   }

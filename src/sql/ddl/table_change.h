@@ -1,5 +1,5 @@
-// Collects changes to one table's definition, and then does the least work on its rows that they need: none, a scan that
-// validates them, index builds, or one rewrite. See journal/decisions/catalog.md.
+// Collects changes to one table's definition, and then does the least work on its rows that they need: none, a scan
+// that validates them, index builds, or one rewrite. See journal/decisions/catalog.md.
 #pragma once
 
 #include <map>
@@ -15,7 +15,8 @@ namespace hexad::sql {
 class TableChange {
  public:
   // The transaction has locked `table` against everything that the changes affect.
-  TableChange(ExecutionContext& context, Table table) : context_(context), old_table_(table), table_(std::move(table)) {}
+  TableChange(ExecutionContext& context, Table table)
+      : context_(context), old_table_(table), table_(std::move(table)) {}
 
   [[nodiscard]] const Table& GetOldTable() const { return old_table_; }
   // The caller may change what no stored row or tree depends on, and may add indexes without trees.

@@ -10,8 +10,8 @@
 #include "sql/catalog/type_names.h"
 #include "sql/expression/coercion.h"
 #include "sql/limits.h"
-#include "sql/types/interval.h"
 #include "sql/types/array.h"
+#include "sql/types/interval.h"
 
 namespace hexad::sql {
 namespace {
@@ -104,7 +104,12 @@ const Table& Binder::ResolveRelation(const ast::Relation& relation) {
   const std::shared_ptr<const Catalog>& part = context_.catalog.ResolveRelation(name);
   if (catalog_ == nullptr || catalog_->key != part->key) catalog_ = part;
   if (const Table* table = catalog_->FindTable(catalog_->key)) return *table;
-  if (catalog_->HasRelation(catalog_->key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
+  if (const auto view = catalog_->sequence_views.find(catalog_->key); view != catalog_->sequence_views.end()) {
+    context_.catalog.RecordDependencyOnAllObjects();
+    return view->second;
+  }
+  if (catalog_->HasRelation(catalog_->key))
+    throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
   if (name.schema.empty() && name.name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name.name));
   Error error = MakeUndefinedRelationError(name);
   error.position = statement_.GetPosition(relation.location);
@@ -114,7 +119,7 @@ const Table& Binder::ResolveRelation(const ast::Relation& relation) {
 const Table& Binder::ResolveTable(const ast::Relation& relation) {
   const Table& table = ResolveRelation(relation);
   if (table.generate_rows != nullptr) {
-    throw Error(sql_state::kWrongObjectType, R"("{}" is a read-only system view, not a table)", table.name);
+    throw Error(sql_state::kWrongObjectType, R"("{}" is a sequence or a system view, not a table)", table.name);
   }
   return table;
 }
@@ -227,7 +232,8 @@ Expression Binder::BindColumnValue(const ast::Node& node, const Column& column) 
 Expression Binder::CoerceToColumn(Expression value, const Column& column) {
   if (value.type.id != TypeId::kUnknown && !CanCast(value.type.id, column.type.id, CastContext::kAssignment)) {
     throw Error(sql_state::kDatatypeMismatch, R"(column "{}" is of type {} but expression is of type {})", column.name,
-                FormatTypeName({column.type.id}, &context_.object_resolver), FormatTypeName({value.type.id}, &context_.object_resolver));
+                FormatTypeName({column.type.id}, &context_.object_resolver),
+                FormatTypeName({value.type.id}, &context_.object_resolver));
   }
   return Coerce(std::move(value), column.type, CastContext::kAssignment);
 }
@@ -242,7 +248,8 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
       throw Error(sql_state::kSyntaxError, R"(multiple assignments to same column "{}")", target.name);
     }
     assignments.push_back({column, BindColumnValue(*target.val, table.columns[column])});
-    if (table.columns[column].identity == Identity::kAlways && target.val->node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
+    if (table.columns[column].identity == Identity::kAlways &&
+        target.val->node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
       throw Error(sql_state::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)", target.name);
     }
   }

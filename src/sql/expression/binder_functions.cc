@@ -29,6 +29,32 @@ bool IsVolatileAggregate(const Aggregate& aggregate) {
   return CallsVolatileFunction(aggregate.call) || (aggregate.filter && CallsVolatileFunction(*aggregate.filter));
 }
 
+// Puts the arguments in the order of `names`.
+std::vector<Expression> BindNamedArguments(Binder& binder, const ast::FunctionCall& call,
+                                           std::span<const std::string_view> names) {
+  std::vector<Expression> operands(std::max(names.size(), call.n_args), MakeConstant(TypeId::kInt4, int64_t{0}));
+  std::vector<bool> are_given(operands.size());
+  bool has_named_argument = false;
+  for (size_t index = 0; index < call.n_args; ++index) {
+    const ast::Node* node = call.args[index];
+    size_t position = index;
+    if (node->node_case == HEXAD_AST_KIND(NAMED_ARG_EXPR)) {
+      has_named_argument = true;
+      position = std::ranges::find(names, std::string_view(node->named_arg_expr->name)) - names.begin();
+      if (position == names.size())
+        throw Error(sql_state::kUndefinedFunction, R"(function has no argument "{}")", node->named_arg_expr->name);
+      node = node->named_arg_expr->arg;
+    } else if (has_named_argument) {
+      throw Error(sql_state::kSyntaxError, "positional argument cannot follow named argument");
+    }
+    if (are_given[position])
+      throw Error(sql_state::kSyntaxError, R"(argument "{}" is given more than once)", names[position]);
+    are_given[position] = true;
+    operands[position] = binder.BindExpression(*node);
+  }
+  return operands;
+}
+
 }  // namespace
 
 std::string_view GetValueFunctionKeyword(const ast::ValueFunction& function) {
@@ -91,7 +117,9 @@ Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
     throw Error(sql_state::kWrongObjectType, "{} is not an aggregate function", name);
   }
   if (cast_type) return CastExplicitly(BindExpression(*call.args[0]), {*cast_type});
-  Expression result = MakeCall(name, BindList(HEXAD_AST_LIST(call, args)));
+  const std::vector<std::string_view>& argument_names = GetFunction(ListOverloads(name).front()).argument_names;
+  Expression result = MakeCall(name, argument_names.empty() ? BindList(HEXAD_AST_LIST(call, args))
+                                                            : BindNamedArguments(*this, call, argument_names));
   RejectFeatureIf(GetFunction(result.detail).create_generator != nullptr, "a set-returning function");
   return result;
 }

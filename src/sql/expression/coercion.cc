@@ -96,7 +96,8 @@ bool IsInteger(TypeId type) { return type == kInt2 || type == kInt4 || type == k
 
 bool IsRelabeling(TypeId source, TypeId target) {
   return source == target || (IsInteger(source) && IsInteger(target) && GetRank(source) < GetRank(target)) ||
-         ((source == kVarchar || source == kName) && target == kText) || (IsObjectId(source) && target == kOid) || (source == kText && target == kVarchar);
+         ((source == kVarchar || source == kName) && target == kText) || (IsObjectId(source) && target == kOid) ||
+         (source == kText && target == kVarchar);
 }
 
 std::optional<TypeId> FindOperandType(TypeId left, TypeId right) {
@@ -104,7 +105,9 @@ std::optional<TypeId> FindOperandType(TypeId left, TypeId right) {
   if (right == kUnknown) right = left;
   if (!HasOrdering(left)) return std::nullopt;
   if (IsObjectId(left) || IsObjectId(right)) {
-    return CanCast(left, kOid, CastContext::kImplicit) && CanCast(right, kOid, CastContext::kImplicit) ? std::optional(kOid) : std::nullopt;
+    return CanCast(left, kOid, CastContext::kImplicit) && CanCast(right, kOid, CastContext::kImplicit)
+               ? std::optional(kOid)
+               : std::nullopt;
   }
   if (left == right) return left == kVarchar || left == kUnknown ? kText : left;
   if (std::minmax(left, right) == std::minmax(kTime, kInterval)) return kInterval;

@@ -8,12 +8,29 @@
 
 namespace hexad::sql {
 
-enum class TypeCategory { kUnknown, kBoolean, kNumber, kString, kDateTime, kBytea, kUuid, kTime, kInterval, kJson, kEnum, kArray, kObjectId, kInternalChar };
+enum class TypeCategory {
+  kUnknown,
+  kBoolean,
+  kNumber,
+  kString,
+  kDateTime,
+  kBytea,
+  kUuid,
+  kTime,
+  kInterval,
+  kJson,
+  kEnum,
+  kArray,
+  kObjectId,
+  kInternalChar
+};
 
 TypeCategory GetCategory(TypeId type);
 // pg_type.typcategory, which is coarser.
 char GetPostgresCategory(TypeId type);
-inline bool AreInOneCategory(TypeId left, TypeId right) { return GetPostgresCategory(left) == GetPostgresCategory(right); }
+inline bool AreInOneCategory(TypeId left, TypeId right) {
+  return GetPostgresCategory(left) == GetPostgresCategory(right);
+}
 bool IsInteger(TypeId type);
 // Whether every value of `source` is also a value of `target`, with the same representation and order.
 bool IsRelabeling(TypeId source, TypeId target);

@@ -8,6 +8,21 @@
 
 namespace hexad::sql {
 
+struct Arguments;
+
+// date_trunc accepts the fields up to kMicrosecond, and a date has none of those from kHour to kTimeZoneMinute.
+// clang-format off
+enum class DatetimeField {
+  kMillennium, kCentury, kDecade, kYear, kQuarter, kMonth, kWeek, kDay, kHour, kMinute, kSecond, kMillisecond,
+  kMicrosecond, kTimeZone, kTimeZoneHour, kTimeZoneMinute, kEpoch, kDayOfWeek, kIsoDayOfWeek, kDayOfYear, kIsoYear,
+};
+// clang-format on
+
+// Throws 22023 for an unknown name.
+DatetimeField ParseDatetimeField(std::string_view name);
+// Throws 0A000 for the field and the type of the first two arguments.
+[[noreturn]] void RejectDatetimeField(const Arguments& arguments);
+
 // A finite date or timestamp as a clock in the session's time zone shows it.
 struct LocalTime {
   LocalTime(TypeId type, int64_t value, const TimeZone& time_zone);

@@ -20,14 +20,10 @@ using enum TypeId;
 constexpr absl::CivilSecond kEpochSecond = kEpochDay;
 constexpr int64_t kEpochUnixSeconds = kEpochSecond - absl::CivilSecond(1970);
 
-// date_trunc accepts the fields up to kMicrosecond, and a date has none of those from kHour to kTimeZoneMinute.
-// clang-format off
-enum class Field {
-  kMillennium, kCentury, kDecade, kYear, kQuarter, kMonth, kWeek, kDay, kHour, kMinute, kSecond, kMillisecond,
-  kMicrosecond, kTimeZone, kTimeZoneHour, kTimeZoneMinute, kEpoch, kDayOfWeek, kIsoDayOfWeek, kDayOfYear, kIsoYear,
-};
-using enum Field;
+using Field = DatetimeField;
+using enum DatetimeField;
 
+// clang-format off
 constexpr auto kFieldNames = std::to_array<std::pair<std::string_view, Field>>({
     {"day", kDay}, {"month", kMonth}, {"year", kYear}, {"hour", kHour}, {"epoch", kEpoch}, {"week", kWeek},
     {"minute", kMinute}, {"second", kSecond}, {"quarter", kQuarter}, {"dow", kDayOfWeek}, {"isodow", kIsoDayOfWeek},
@@ -55,18 +51,6 @@ int64_t DivideRoundingDown(int64_t dividend, int64_t divisor) {
 }
 
 bool IsInfinite(TypeId type, int64_t value) { return value == GetInfinity(type, value < 0); }
-
-Field ParseField(std::string_view name) {
-  for (const auto& [field_name, field] : kFieldNames) {
-    if (field_name.size() == name.size() && EqualsIgnoringCase(field_name, name)) return field;
-  }
-  RejectFeatureIf(EqualsIgnoringCase(name, "julian"), "the field julian");
-  throw Error(sql_state::kInvalidParameterValue, "unit {} not recognized", QuoteInput(name));
-}
-
-[[noreturn]] void RejectField(const Arguments& arguments) {
-  RejectFeature(fmt::format("unit \"{}\" for type {}", arguments.GetText(0), FormatTypeName({arguments.GetType(1)})));
-}
 
 // Unlike in the TimeZone setting, a bare number counts west of UTC.
 const TimeZone& FindZone(const std::string& name) {
@@ -116,10 +100,10 @@ Value TruncateTimestamp(const Arguments& arguments) {
   const TypeId type = arguments.GetType(1);
   if (IsInfinite(type, arguments.GetInteger(1))) return arguments[1];
   const TimeZone& zone = arguments.GetCount() > 2 ? FindZone(arguments.GetText(2)) : arguments.context.GetTimeZone();
-  const Field field = ParseField(arguments.GetText(0));
+  const Field field = ParseDatetimeField(arguments.GetText(0));
   if (field >= kEpoch)
     throw Error(sql_state::kInvalidParameterValue, "date_trunc has no unit {}", arguments.GetText(0));
-  if (field > kMicrosecond) RejectField(arguments);
+  if (field > kMicrosecond) RejectDatetimeField(arguments);
   const LocalTime local(type, arguments.GetInteger(1), zone);
   const absl::CivilSecond time = TruncateTime(local, field);
   const int64_t unit = field == kMicrosecond ? 1 : field == kMillisecond ? 1000 : kMicrosecondsPerSecond;
@@ -182,9 +166,9 @@ Value ExtractField(const Arguments& arguments) {
   const TypeId type = arguments.GetType(1);
   const int64_t value = arguments.GetInteger(1);
   const bool is_exact = arguments.GetResultType() == kNumeric;
-  const Field field = ParseField(arguments.GetText(0));
+  const Field field = ParseDatetimeField(arguments.GetText(0));
   const Field first_missing_field = type == kDate && is_exact ? kHour : type == kTimestampTz ? kEpoch : kTimeZone;
-  if (field >= first_missing_field && field < kEpoch) RejectField(arguments);
+  if (field >= first_missing_field && field < kEpoch) RejectDatetimeField(arguments);
   if (IsInfinite(type, value)) {
     if (field > kYear && field != kEpoch && field != kIsoYear) return {};
     if (is_exact) throw Error(sql_state::kNumericValueOutOfRange, "type numeric has no infinity");
@@ -250,6 +234,18 @@ Value IsFinite(const Arguments& arguments) {
 }
 
 }  // namespace
+
+DatetimeField ParseDatetimeField(std::string_view name) {
+  for (const auto& [field_name, field] : kFieldNames) {
+    if (field_name.size() == name.size() && EqualsIgnoringCase(field_name, name)) return field;
+  }
+  RejectFeatureIf(EqualsIgnoringCase(name, "julian"), "the field julian");
+  throw Error(sql_state::kInvalidParameterValue, "unit {} not recognized", QuoteInput(name));
+}
+
+void RejectDatetimeField(const Arguments& arguments) {
+  RejectFeature(fmt::format("unit \"{}\" for type {}", arguments.GetText(0), FormatTypeName({arguments.GetType(1)})));
+}
 
 LocalTime::LocalTime(TypeId type, int64_t value, const TimeZone& time_zone) {
   if (type == kDate) {

@@ -97,6 +97,8 @@ struct Function {
   std::unique_ptr<RowGenerator> (*create_generator)(const Arguments& arguments) = nullptr;
   // Of a set-returning function that names its columns. Otherwise it has one, of `result_type`.
   std::vector<std::pair<std::string_view, TypeId>> result_columns;
+  // Set for a function without overloads whose arguments can be named or omitted. An omitted one is zero.
+  std::vector<std::string_view> argument_names;
 
   [[nodiscard]] bool IsKeyword() const { return keyword_type != TypeId::kUnknown; }
   [[nodiscard]] bool IsOperator() const;

@@ -43,7 +43,8 @@ Value SetSetting(const Arguments& arguments) {
   const std::string& name = arguments.GetText(0);
   RejectFeatureIf(ConvertToLowerCase(name).starts_with("transaction_"), "set_config of a transaction's mode");
   Settings& settings = arguments.context.settings;
-  settings.SetValue(name, IsNull(arguments[1]) ? std::nullopt : std::optional<std::string_view>(arguments.GetText(1)), IsTrue(arguments[2]));
+  settings.SetValue(name, IsNull(arguments[1]) ? std::nullopt : std::optional<std::string_view>(arguments.GetText(1)),
+                    IsTrue(arguments[2]));
   return *settings.FindText(name, /*may_be_missing=*/false);
 }
 

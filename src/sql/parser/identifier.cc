@@ -33,7 +33,8 @@ bool IsRestrictedKeyword(const std::string& word) {
 
 std::optional<std::string> ConsumeIdentifier(std::string_view& text, char separator) {
   if (!text.starts_with('"')) {
-    const std::string_view word = ConsumeWhile(text, [separator](char byte) { return byte != separator && !IsSpace(byte); });
+    const std::string_view word =
+        ConsumeWhile(text, [separator](char byte) { return byte != separator && !IsSpace(byte); });
     return word.empty() ? std::nullopt : std::optional(ConvertToLowerCase(word));
   }
   std::string name;

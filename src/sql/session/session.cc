@@ -294,7 +294,9 @@ class SqlSession final : public Session {
 
   [[nodiscard]] TransactionStatus GetTransactionStatus() const override { return block_.GetStatus(); }
   [[nodiscard]] Lsn GetLastCommitLsn() const override { return context_.last_commit_lsn; }
-  [[nodiscard]] ValueContext GetValueContext(bool is_speculative) const override { return context_.GetValueContext(is_speculative); }
+  [[nodiscard]] ValueContext GetValueContext(bool is_speculative) const override {
+    return context_.GetValueContext(is_speculative);
+  }
   [[nodiscard]] Duration GetIdleInTransactionTimeout() const override {
     return settings_.GetValues().idle_in_transaction_timeout;
   }
@@ -512,7 +514,7 @@ class SqlSession final : public Session {
   bool TryLockPlannedTable(const Plan& plan) {
     return transaction_->TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
            plan.catalog->IsEquivalentTo(*catalog_.GetPart(plan.table->key)) && !plan.is_temporary &&
- catalog_.IsCurrent(plan.catalog_stamp);
+           catalog_.IsCurrent(plan.catalog_stamp);
   }
 
   // Locks the statement's table, and brings its plan up to date.
@@ -547,7 +549,8 @@ class SqlSession final : public Session {
     // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
     while (true) {
       const std::shared_ptr<const Catalog> catalog = catalog_.ResolveRelation(table_name);
-      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary || !catalog_.IsCurrent(statement.plan->catalog_stamp)) {
+      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary ||
+          !catalog_.IsCurrent(statement.plan->catalog_stamp)) {
         PlanStatementAgain(statement, catalog);
       }
       if (statement.plan->table == nullptr) return;

@@ -256,9 +256,12 @@ static_assert(kDefinitions.size() == SettingValues::kCount);
 
 // Two or more identifiers, with dots between them.
 void CheckCustomName(std::string_view name) {
-  const auto is_plain = [](char byte) { return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte); };
+  const auto is_plain = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte);
+  };
   for (const absl::string_view part : absl::StrSplit(absl::string_view(name.data(), name.size()), '.')) {
-    if (part.empty() || part.size() > kMaxNameBytes || IsDigit(part.front()) || part.front() == '$' || !std::ranges::all_of(part, is_plain)) {
+    if (part.empty() || part.size() > kMaxNameBytes || IsDigit(part.front()) || part.front() == '$' ||
+        !std::ranges::all_of(part, is_plain)) {
       throw Error(sql_state::kInvalidName, "invalid configuration parameter name {}", QuoteInput(name));
     }
   }
@@ -272,7 +275,8 @@ std::shared_ptr<const SettingValues> CopyWithValue(const SettingValues& original
     CheckCustomName(name);
     values->custom_texts[ConvertToLowerCase(name)] = text;
     size_t custom_bytes = 0;
-    for (const auto& [custom_name, custom_text] : values->custom_texts) custom_bytes += custom_name.size() + custom_text.size();
+    for (const auto& [custom_name, custom_text] : values->custom_texts)
+      custom_bytes += custom_name.size() + custom_text.size();
     CheckValueSize(custom_bytes);
     return values;
   }
@@ -372,7 +376,8 @@ bool Settings::IsWritingForbidden() const {
 
 std::optional<std::string> Settings::FindText(std::string_view name, bool may_be_missing) const {
   const std::string key = ConvertToLowerCase(name);
-  if (custom_names_.contains(key) || GetValues().custom_texts.contains(key)) return std::string(GetStoredText(GetValues(), key));
+  if (custom_names_.contains(key) || GetValues().custom_texts.contains(key))
+    return std::string(GetStoredText(GetValues(), key));
   if (may_be_missing && FindDefinition(name) == kDefinitions.end() && !IsPostgresSetting(name)) return std::nullopt;
   return GetText(FindSetting(name));
 }
@@ -388,7 +393,8 @@ void Settings::SetValue(std::string_view name, std::optional<std::string_view> t
   std::shared_ptr<const SettingValues> values = CopyWithValue(*state_.current, name, new_text);
   if (IsCustomSetting(name) && !custom_names_.contains(ConvertToLowerCase(name))) {
     if (custom_names_.size() == kMaxCustomSettingCount) {
-      throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} custom settings", kMaxCustomSettingCount);
+      throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} custom settings",
+                  kMaxCustomSettingCount);
     }
     custom_names_.insert(ConvertToLowerCase(name));
   }

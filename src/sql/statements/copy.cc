@@ -1,4 +1,5 @@
 #include "sql/access/table_writer.h"
+#include "sql/ddl/bulk_copy.h"
 #include "sql/statements/copy_options.h"
 #include "sql/statements/write_plan.h"
 
@@ -33,12 +34,16 @@ class CopyFromPlan final : public WritePlan {
     const size_t max_row_count = writer_.GetMaxAnnouncedRowCount();
     std::vector<Row> batch;
     std::vector<uint64_t> line_numbers(max_row_count);
+    bool may_rebuild_table = true;
     for (bool has_input = true; has_input;) {
+      if (GetContext().transaction.IsWriteSetHalfFull() && std::exchange(may_rebuild_table, false) &&
+          TryRebuildTable(reader))
+        return;
       size_t row_count = 0;
       size_t byte_count = 0;
       while (row_count < max_row_count && byte_count < kMaxBatchBytes) {
         if (row_count == batch.size()) batch.emplace_back(table->columns.size());
-        has_input = ReadRow(reader, batch[row_count]);
+        has_input = ReadRow(reader, batch[row_count], /*announces_row=*/true);
         if (!has_input) break;
         line_numbers[row_count] = reader.GetLineNumber();
         byte_count += GetAllocatedStringBytes(batch[row_count++]);
@@ -47,6 +52,15 @@ class CopyFromPlan final : public WritePlan {
       // Otherwise every row of the batch could come to keep a large buffer.
       if (byte_count >= kMaxBatchBytes) batch.resize(row_count - 1);
     }
+  }
+
+  bool TryRebuildTable(CopyReader& reader) {
+    Row row(table->columns.size());
+    return TryRebuildWithRows(GetContext(), *table, GetRowCount(), [&]() -> const Row* {
+      if (!ReadRow(reader, row, /*announces_row=*/false)) return nullptr;
+      OnRowWritten(row);
+      return &row;
+    });
   }
 
   void InsertRows(std::span<const Row> rows, std::span<const uint64_t> line_numbers) {
@@ -83,13 +97,13 @@ class CopyFromPlan final : public WritePlan {
   }
 
   // Reads and validates `row`. Returns false at the end of the input.
-  bool ReadRow(CopyReader& reader, Row& row) {
+  bool ReadRow(CopyReader& reader, Row& row, bool announces_row) {
     try {
       const auto fields = ReadFields(reader, /*is_header=*/false);
       if (!fields) return false;
       DecodeFields(*fields, row);
       writer_.ValidateRow(row);
-      writer_.AnnounceRow(row);
+      if (announces_row) writer_.AnnounceRow(row);
       return true;
     } catch (Error& error) {
       AppendLineNumber(error, reader.GetLineNumber());
@@ -191,7 +205,8 @@ class CopyToPlan final : public Plan {
         fields_[index].reset();
         if (IsNull((*row)[index])) continue;
         texts_[index].clear();
-        AppendEncodedValue(columns[index].type.id, Format::kText, (*row)[index], context_.GetValueContext(), texts_[index]);
+        AppendEncodedValue(columns[index].type.id, Format::kText, (*row)[index], context_.GetValueContext(),
+                           texts_[index]);
         fields_[index] = texts_[index];
       }
       SendFields();

@@ -33,9 +33,11 @@ void FeatureChecker::CheckStatement(const ParsedStatement& statement) {
   };
   switch (root.node_case) {
     case HEXAD_AST_KIND(ALTER_TABLE_STMT):
-      return check_table(*root.alter_table_stmt->relation, [&](const Table& table) { CheckAlterTableSupported(binder, *root.alter_table_stmt, table); });
+      return check_table(*root.alter_table_stmt->relation,
+                         [&](const Table& table) { CheckAlterTableSupported(binder, *root.alter_table_stmt, table); });
     case HEXAD_AST_KIND(INDEX_STMT):
-      return check_table(*root.index_stmt->relation, [&](const Table& table) { DescribeIndex(binder, *root.index_stmt, table); });
+      return check_table(*root.index_stmt->relation,
+                         [&](const Table& table) { DescribeIndex(binder, *root.index_stmt, table); });
     case HEXAD_AST_KIND(TRUNCATE_STMT):
       for (const ast::Node* node : HEXAD_AST_LIST(*root.truncate_stmt, relations)) GetQualifiedName(*node->range_var);
       return;
@@ -51,7 +53,9 @@ void FeatureChecker::CheckStatement(const ParsedStatement& statement) {
 }
 
 void FeatureChecker::CheckDrop(const ast::Drop& statement) {
-  if (statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return;
+  if (statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE &&
+      statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_INDEX)
+    return;
   for (const QualifiedName name : GetDroppedNames(statement)) {
     if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) AddChange(Catalog{.key = FindCatalog(name)->key});
   }

@@ -44,7 +44,8 @@ std::vector<const Index*> FindArbiters(const Table& table, ConflictClause& confl
   }
   FoldConstants(conflict.target_predicate, context);
   std::erase_if(indexes, [&](const Index* index) {
-    return !HasSameKeys(table, *index, conflict.target_keys) || !ImpliesPredicate(conflict.target_predicate, table, *index, context);
+    return !HasSameKeys(table, *index, conflict.target_keys) ||
+           !ImpliesPredicate(conflict.target_predicate, table, *index, context);
   });
   if (!indexes.empty()) return indexes;
   throw Error(sql_state::kInvalidColumnReference,
@@ -78,7 +79,8 @@ class InsertPlan final : public WritePlan {
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     const auto column = std::ranges::find(values_.columns, index.columns[position]);
-    return column == values_.columns.end() || index.predicate ? nullptr : &values_.values[column - values_.columns.begin()];
+    return column == values_.columns.end() || index.predicate ? nullptr
+                                                              : &values_.values[column - values_.columns.begin()];
   }
 
   void RequestReads() override { RequestRowReads(0); }
@@ -244,12 +246,15 @@ class InsertPlan final : public WritePlan {
   std::string entry_value_;
 };
 
-Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column, PgQuery__OverridingKind overriding) {
+Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column,
+                             PgQuery__OverridingKind overriding) {
   Expression value = binder.BindColumnValue(node, column);
   if (column.identity == Identity::kNone || node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return value;
-  if (overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return binder.CopyExpression(GetDefaultValue(column));
+  if (overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
+    return binder.CopyExpression(GetDefaultValue(column));
   if (column.identity == Identity::kAlways && overriding != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
-    throw Error(sql_state::kGeneratedAlways, R"(cannot insert a non-DEFAULT value into column "{}", which is GENERATED ALWAYS)", column.name);
+    throw Error(sql_state::kGeneratedAlways,
+                R"(cannot insert a non-DEFAULT value into column "{}", which is GENERATED ALWAYS)", column.name);
   }
   return value;
 }
@@ -281,16 +286,19 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
       throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
     }
     for (size_t index = 0; index < value_count; ++index) {
-      list.values.push_back(BindInsertedValue(binder, *row->list->items[index], table.columns[list.columns[index]], insert.override));
+      list.values.push_back(
+          BindInsertedValue(binder, *row->list->items[index], table.columns[list.columns[index]], insert.override));
     }
   }
   return list;
 }
 
-void BindConflictTarget(Binder& binder, const PgQuery__InferClause& target, const Table& table, ConflictClause& conflict) {
+void BindConflictTarget(Binder& binder, const PgQuery__InferClause& target, const Table& table,
+                        ConflictClause& conflict) {
   for (const ast::Node* node : HEXAD_AST_LIST(target, index_elems)) {
     const ast::IndexElement& element = *node->index_elem;
-    RejectFeatureIf(element.n_collation > 0 || element.n_opclass > 0, "COLLATE or an operator class in a conflict target");
+    RejectFeatureIf(element.n_collation > 0 || element.n_opclass > 0,
+                    "COLLATE or an operator class in a conflict target");
     if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
         element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
       throw Error(sql_state::kInvalidColumnReference, "a conflict target cannot have ASC, DESC or NULLS");

@@ -20,7 +20,8 @@ size_t GetExpressionBytes(const Expression& expression) {
   return byte_count;
 }
 
-// An upper bound of the CHECK constraints, index expressions and defaults that a write's plan copies without its Binder.
+// An upper bound of the CHECK constraints, index expressions and defaults that a write's plan copies without its
+// Binder.
 size_t GetConstraintBytes(const Table& table) {
   size_t byte_count = 0;
   for (const Check& check : table.checks) byte_count += check.name.size() + GetExpressionBytes(check.condition);

@@ -53,7 +53,7 @@ class SelectPlan final : public Plan {
                         .columns = ColumnSet(source.columns.size()),
                         .is_limited = query_.limit && query_.aggregates.empty(),
                         .locks_rows = query_.locks_rows,
-.skips_locked_rows = query_.skips_locked_rows};
+                        .skips_locked_rows = query_.skips_locked_rows};
     const auto add_expression = [&](Expression& expression) {
       FoldConstants(expression, context);
       CollectColumns(expression, request.columns);

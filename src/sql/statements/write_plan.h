@@ -24,6 +24,7 @@ class WritePlan : public Plan {
   void OnRowWritten(std::span<const Value> row);
 
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
+  [[nodiscard]] uint64_t GetRowCount() const { return row_count_; }
   [[nodiscard]] size_t GetReturnedRowBytes() const { return GetAllocatedStringBytes(returned_row_); }
 
  private:

@@ -113,7 +113,8 @@ void TestClient::SendRow(std::span<const Value> row) {
     if (IsNull(row[index])) {
       text += "NULL";
     } else {
-      AppendEncodedValue(columns_[index].type.id, Format::kText, row[index], session_->GetValueContext(/*is_speculative=*/false), text);
+      AppendEncodedValue(columns_[index].type.id, Format::kText, row[index],
+                         session_->GetValueContext(/*is_speculative=*/false), text);
     }
   }
 }

@@ -170,7 +170,8 @@ TEST_F(BulkLoadTest, LoadedTreeIsSortedAndReadableByItsTransaction) {
     const auto transaction = writer->Begin();
     tree = transaction->CreateTree();
     EntryListCursor source(entries);
-    EXPECT_EQ(transaction->LoadTree(tree, source), std::nullopt);
+    transaction->LoadTree(tree, source,
+                          [](std::string_view key, std::string_view) { ADD_FAILURE() << "duplicate " << key; });
     std::ranges::sort(entries);
     EXPECT_TRUE(ReadRemainingEntries(*transaction->Scan(tree, {}, false)) == entries);
     EXPECT_FALSE(transaction->Insert(tree, MakeKey(5), "duplicate"));
@@ -180,14 +181,43 @@ TEST_F(BulkLoadTest, LoadedTreeIsSortedAndReadableByItsTransaction) {
   });
 }
 
-TEST_F(BulkLoadTest, LoadReportsADuplicateKeyAndItsSizeLimit) {
+TEST_F(BulkLoadTest, LoadMergesMoreRunsThanItsWidthAndReportsEachDuplicate) {
+  options.max_transaction_bytes = size_t{32} << 10;
+  RunTest([&] {
+    // Each of about 100 runs has 16 KiB. One duplicate is within a run, and one is between the first and the last.
+    constexpr uint64_t kEntryCount = 15000;
+    const std::string value(100, 'v');
+    Entries entries;
+    for (uint64_t row = 0; row < kEntryCount; ++row) entries.emplace_back(MakeKey(row * 7919 % kEntryCount), value);
+    Entries source_entries = entries;
+    source_entries.insert(source_entries.begin(), entries[1]);
+    source_entries.push_back(entries[0]);
+    const auto transaction = writer->Begin();
+    tree = transaction->CreateTree();
+    EntryListCursor source(source_entries);
+    Entries duplicates;
+    transaction->LoadTree(tree, source,
+                          [&](std::string_view key, std::string_view row) { duplicates.emplace_back(key, row); });
+    EXPECT_TRUE(duplicates == Entries({entries[1], entries[0]}));
+    std::ranges::sort(entries);
+    EXPECT_TRUE(ReadRemainingEntries(*transaction->Scan(tree, {}, false)) == entries);
+    transaction->Commit();
+    ExpectEntryCount(entries.size());
+  });
+}
+
+TEST_F(BulkLoadTest, FailedLoadFreesItsRuns) {
+  options.max_transaction_bytes = size_t{32} << 10;
   RunTest([&] {
     const auto transaction = writer->Begin();
-    EntryListCursor duplicates({{"b", "twice"}, {"a", "once"}, {"b", "twice"}});
-    EXPECT_EQ(transaction->LoadTree(transaction->CreateTree(), duplicates), "twice");
-    EntryListCursor oversized(Entries(options.cache_bytes / kRow.size(), {"key", kRow}));
-    EXPECT_EQ(GetSqlState([&] { transaction->LoadTree(transaction->CreateTree(), oversized); }),
-              sql_state::kProgramLimitExceeded);
+    Entries entries;
+    for (uint64_t row = 0; row <= 200; ++row) entries.emplace_back(MakeKey(row % 200), kRow);
+    EntryListCursor source(entries);
+    const auto refuse = [](std::string_view, std::string_view) {
+      throw Error(sql_state::kUniqueViolation, "duplicate key");
+    };
+    EXPECT_EQ(GetSqlState([&] { transaction->LoadTree(transaction->CreateTree(), source, refuse); }),
+              sql_state::kUniqueViolation);
     transaction->Rollback();
     ExpectEntryCount(0);
   });

@@ -160,7 +160,8 @@ class ModelChecker {
       if (is_new) entries.emplace_back(BuildKey(entry->first), entry->second.BuildValue());
     }
     EntryListCursor source(std::move(entries));
-    EXPECT_EQ(session_->LoadTree(tree, source), std::nullopt);
+    session_->LoadTree(tree, source,
+                       [](std::string_view key, std::string_view) { ADD_FAILURE() << "duplicate " << key; });
   }
 
   void RunStatements(Model& model) {

@@ -16,13 +16,13 @@ using enum ArithmeticOperator;
 
 Value Parse(TypeId type, std::string_view text, const TimeZone& zone = {}) {
   Value value;
-  DecodeValue(type, Format::kText, text, zone, value);
+  DecodeValue(type, Format::kText, text, {zone}, value);
   return value;
 }
 
 std::string Encode(TypeId type, const Value& value, const TimeZone& zone = {}, Format format = Format::kText) {
   std::string output;
-  AppendEncodedValue(type, format, value, zone, output);
+  AppendEncodedValue(type, format, value, {zone}, output);
   return output;
 }
 
@@ -41,7 +41,7 @@ std::string Normalize(TypeId type, std::string_view text, std::string_view zone_
   return CaptureResult([&] {
     const TimeZone zone = TimeZone::Load(zone_name);
     Value value;
-    DecodeValue(type, Format::kBinary, Encode(type, Parse(type, text, zone), zone, Format::kBinary), zone, value);
+    DecodeValue(type, Format::kBinary, Encode(type, Parse(type, text, zone), zone, Format::kBinary), {zone}, value);
     return Encode(type, value, zone);
   });
 }
@@ -58,7 +58,7 @@ std::string Cast(TypeId source, std::string_view text, Type target, CastContext 
   return CaptureResult([&] {
     const TimeZone zone = TimeZone::Load("Europe/Berlin");
     Value value = Parse(source, text, zone);
-    CastValue(source, target, context, zone, value);
+    CastValue(source, target, context, {zone}, value);
     return Encode(target.id, value, zone);
   });
 }

@@ -1,0 +1,34 @@
+#include "sql/catalog/sequence_state.h"
+
+#include "sql/catalog/catalog.h"
+
+namespace hexad::sql {
+
+const Sequence& GetSequence(ExecutionContext& context, Oid oid) {
+  if (const Sequence* sequence = context.catalog.FindSequence(oid)) return *sequence;
+  if (const std::optional<std::string> name = context.object_resolver.FormatObjectName(TypeId::kRegclass, oid)) {
+    throw Error(sql_state::kWrongObjectType, "{} is not a sequence", *name);
+  }
+  throw Error(sql_state::kUndefinedTable, "sequence with OID {} does not exist", oid);
+}
+
+engine::CounterState ReadSequenceState(ExecutionContext& context, Oid oid) {
+  context.catalog.LockObject(oid, engine::TreeLockMode::kShared);
+  return context.transaction.ReadCounter(GetSequence(context, oid).tree);
+}
+
+Table MakeSequenceView(std::string_view key, Oid oid) {
+  const QualifiedName name = SplitRelationKey(key);
+  return {.name = std::string(name.name),
+          .columns = {{"last_value", {TypeId::kInt8}}, {"log_cnt", {TypeId::kInt8}}, {"is_called", {TypeId::kBoolean}}},
+          .generate_rows =
+              [oid](ExecutionContext& context) {
+                const engine::CounterState state = ReadSequenceState(context, oid);
+                return std::vector<Row>{{state.value, int64_t{0}, int64_t{state.is_used}}};
+              },
+          .oid = oid,
+          .schema = std::string(name.schema),
+          .key = std::string(key)};
+}
+
+}  // namespace hexad::sql

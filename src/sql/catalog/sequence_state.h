@@ -1,0 +1,15 @@
+// Reads the state of a sequence.
+#pragma once
+
+#include "sql/catalog/catalog_entry.h"
+
+namespace hexad::sql {
+
+// Valid until the session's next use of its catalog. Throws 42809 for another relation, and 42P01 for none.
+const Sequence& GetSequence(ExecutionContext& context, Oid oid);
+engine::CounterState ReadSequenceState(ExecutionContext& context, Oid oid);
+
+// A view of one row, with the columns last_value, log_cnt and is_called. `key` is that of the sequence's name.
+Table MakeSequenceView(std::string_view key, Oid oid);
+
+}  // namespace hexad::sql
