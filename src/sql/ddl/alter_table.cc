@@ -5,6 +5,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_change.h"
+#include "sql/expression/coercion.h"
 
 namespace hexad::sql {
 namespace {

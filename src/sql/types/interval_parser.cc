@@ -150,8 +150,9 @@ class IntervalParser {
           if (rest.empty() || !IsDigit(rest.front())) ThrowInvalidFormat();
           token = first;
         }
-        token += ConsumeWhile(
-            rest, [](char byte) { return IsDigit(byte) || byte == ':' || byte == '.' || byte == '-' || byte == '/'; });
+        // Only a signed number or a time continues with a colon.
+        const bool has_colons = !token.empty() || rest.find_first_not_of("0123456789") == rest.find(':');
+        token += ConsumeWhile(rest, [has_colons](char byte) { return IsDigit(byte) || (byte == ':' && has_colons) || byte == '.' || byte == '-' || byte == '/'; });
       } else if (IsSpace(first) || absl::ascii_ispunct(first)) {
         rest.remove_prefix(1);
         continue;
@@ -183,6 +184,7 @@ class IntervalParser {
 
   // H:M, H:M:S[.F] or M:S.F, with an optional sign.
   void AddTime(std::string_view token) {
+    const bool has_sign = token.find_first_of("+-") == 0;
     const int sign = ConsumeCharacter(token, '-') ? -1 : 1;
     std::vector<int64_t> parts = {ConsumeInteger(token)};
     while (parts.size() < 3 && ConsumeCharacter(token, ':')) parts.push_back(ConsumeInteger(token));
@@ -191,7 +193,7 @@ class IntervalParser {
                                                         GetLastField(modifier_) == IntervalField::kSecond);
     const auto fraction = static_cast<int64_t>(std::rint(ParseFraction(token) * kMicrosecondsPerSecond));
     if (parts.size() == 2) parts.insert(starts_with_minutes ? parts.begin() : parts.end(), 0);
-    if (parts[1] < 0 || parts[1] > 59 || parts[2] < 0 || parts[2] > 60) ThrowFieldOverflow();
+    if (parts[1] < 0 || parts[1] > 59 || parts[2] < 0 || parts[2] > 60) has_sign ? ThrowInvalidFormat() : ThrowFieldOverflow();
     microseconds_ +=
         sign * (((__int128{parts[0]} * 60 + parts[1]) * 60 + parts[2]) * kMicrosecondsPerSecond + fraction);
     CheckFields();

@@ -191,7 +191,7 @@ TEST(SchemaTest, ConstraintsReachAReplicaAndSurviveFailover) {
 
 TEST(SchemaTest, RefusesAnotherFormatVersion) {
   RunWithServer([](TestServer& server) {
-    stored::Relation relation;
+    stored::Entry relation;
     relation.set_format_version(4);
     const auto transaction = server.engine->CreateTransaction(1000);
     transaction->Begin();

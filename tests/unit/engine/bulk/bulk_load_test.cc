@@ -1,6 +1,7 @@
 // Loading a tree, and prewriting the leaves of a bulk insertion.
 #include <gmock/gmock.h>
 
+#include "engine/error.h"
 #include "engine/sql_state.h"
 #include "unit/engine/test_database.h"
 

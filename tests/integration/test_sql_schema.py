@@ -1,0 +1,91 @@
+"""Compares schema changes, sequences and the types beyond the scalars with PostgreSQL's.
+
+HEXAD_SCHEMA_SEEDS=FIRST:COUNT chooses the seeds.
+"""
+
+import os
+import pathlib
+import subprocess
+import sys
+
+import pytest
+
+from schema_generator import SchemaChangeGenerator, ValueExpressionGenerator
+from sql_client import SqlClient, create_reference_database
+from sql_generator import Statement
+from test_sql_differential import normalize_response
+
+FIRST_SEED, SEED_COUNT = map(int, os.environ.get("HEXAD_SCHEMA_SEEDS", "1:6").split(":"))
+SEEDS = range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+STATEMENTS_PER_SEED = 400
+FIRST_USER_OID = 16384
+DIRECTORY = pathlib.Path(__file__).parent
+
+
+def execute_statement(client, statement, is_prepared):
+    if is_prepared:
+        response = client.execute_prepared(*statement.extract_parameters())
+    else:
+        response = client.execute_query(statement.get_text())
+    # Each server gives its own OIDs to the types that users create.
+    response.columns = [(name, min(oid, FIRST_USER_OID), modifier) for name, oid, modifier in response.columns]
+    return normalize_response(response, statement)
+
+
+def compare_responses(clients, statement, is_prepared=False):
+    actual, expected = (execute_statement(client, statement, is_prepared) for client in clients)
+    print(f"{statement.get_text()}; -- {expected.sql_state or ''}")
+    assert actual == expected, f"{is_prepared=}: {statement.get_text()}\n{actual}\n{expected}"
+    return expected
+
+
+@pytest.fixture
+def clients(cluster, postgres):
+    with SqlClient(cluster.dsn) as hexad, SqlClient(create_reference_database(postgres.dsn)) as reference:
+        yield hexad, reference
+        for client in hexad, reference:
+            client.execute_checked("ROLLBACK; DROP SCHEMA IF EXISTS public CASCADE; CREATE SCHEMA public")
+
+
+def test_edge_cases_match_postgres(clients):
+    for line in (DIRECTORY / "schema_edge_cases.sql").read_text(encoding="utf-8").splitlines():
+        compare_responses(clients, Statement(line, is_ordered="ORDER BY" in line))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_schema_changes_match_postgres(clients, seed):
+    generator = SchemaChangeGenerator(seed)
+    for text in generator.list_setup_statements():
+        assert compare_responses(clients, Statement(text)).sql_state is None
+    success_count = 0
+    for _ in range(STATEMENTS_PER_SEED):
+        statement, column_types = generator.generate_statement()
+        is_schema_change = statement.marked_text.startswith(("ALTER", "CREATE", "DROP"))
+        is_rolled_back = is_schema_change and "CONCURRENTLY" not in statement.marked_text \
+            and generator.random.random() < 0.15
+        if is_rolled_back:
+            compare_responses(clients, Statement("BEGIN"))
+        response = compare_responses(clients, statement, not is_schema_change and generator.random.random() < 0.5)
+        if is_rolled_back:
+            compare_responses(clients, Statement("SELECT * FROM t"))
+            compare_responses(clients, Statement("ROLLBACK"))
+        elif response.sql_state is None:
+            generator.column_types = column_types
+            success_count += 1
+    assert success_count > STATEMENTS_PER_SEED / 3
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_value_expressions_match_postgres(clients, seed):
+    generator = ValueExpressionGenerator(seed)
+    compare_responses(clients, Statement("SET TimeZone = 'America/New_York'"))
+    compare_responses(clients, Statement(f"SET IntervalStyle = {'iso_8601' if seed % 3 == 0 else 'postgres'}"))
+    responses = [compare_responses(clients, generator.generate_statement(), is_prepared=index % 2 == 0)
+                 for index in range(STATEMENTS_PER_SEED)]
+    assert sum(response.sql_state is None for response in responses) > STATEMENTS_PER_SEED / 2
+
+
+def test_ledger_statements_pass(cluster):
+    command = [sys.executable, DIRECTORY / "ledger_sql.py", cluster.dsn, "--max-tier", "1"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
