@@ -10,6 +10,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [What a certificate permits](decisions/authorization.md)
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
+- [A catalog with ids, and changes that rewrite no rows](decisions/catalog.md)
 - [Reading one cell instead of a leaf](decisions/cell_reads.md)
 - [The commit path](decisions/commit_path.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
@@ -20,6 +21,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [etcd members with old disks](decisions/etcd_members.md)
 - [Testing the whole fault model](decisions/fault_model_testing.md)
 - [Holding client output until it is durable](decisions/held_output.md)
+- [Index builds of any size, beside writers](decisions/index_builds.md)
 - [I/O model](decisions/io_model.md)
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
@@ -28,6 +30,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A storage node's reads](decisions/node_reads.md)
 - [Old disks](decisions/old_disks.md)
 - [Overload that feeds itself, and what clients can hold](decisions/overload.md)
+- [Sequences](decisions/sequences.md)
 - [An overloaded node that the quorum suddenly needs](decisions/overloaded_node.md)
 - [The page store](decisions/page_store.md)
 - [One round of reads for each data dependency](decisions/read_rounds.md)

@@ -128,6 +128,8 @@ class TableAlterer {
 
   void AddIdentity(const Command& command) {
     Column& column = GetColumn(command);
+    if (!IsInteger(column.type.id))
+      throw Error(sql_state::kInvalidParameterValue, "identity column type must be smallint, integer, or bigint");
     if (!column.is_not_null)
       throw MakeColumnStateError(column, "must be declared NOT NULL before identity can be added");
     if (column.identity != Identity::kNone) throw MakeColumnStateError(column, "is already an identity column");

@@ -32,7 +32,7 @@ struct SettingDefinition {
   bool is_reported = false;
 };
 
-constexpr size_t kMaxSearchPathLength = 100;
+constexpr size_t kMaxSearchPathLength = 10'000;
 constexpr size_t kMaxCustomSettingCount = 1000;
 
 struct TimeUnit {

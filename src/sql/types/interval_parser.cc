@@ -152,7 +152,9 @@ class IntervalParser {
         }
         // Only a signed number or a time continues with a colon.
         const bool has_colons = !token.empty() || rest.find_first_not_of("0123456789") == rest.find(':');
-        token += ConsumeWhile(rest, [has_colons](char byte) { return IsDigit(byte) || (byte == ':' && has_colons) || byte == '.' || byte == '-' || byte == '/'; });
+        token += ConsumeWhile(rest, [has_colons](char byte) {
+          return IsDigit(byte) || (byte == ':' && has_colons) || byte == '.' || byte == '-' || byte == '/';
+        });
       } else if (IsSpace(first) || absl::ascii_ispunct(first)) {
         rest.remove_prefix(1);
         continue;
@@ -193,7 +195,8 @@ class IntervalParser {
                                                         GetLastField(modifier_) == IntervalField::kSecond);
     const auto fraction = static_cast<int64_t>(std::rint(ParseFraction(token) * kMicrosecondsPerSecond));
     if (parts.size() == 2) parts.insert(starts_with_minutes ? parts.begin() : parts.end(), 0);
-    if (parts[1] < 0 || parts[1] > 59 || parts[2] < 0 || parts[2] > 60) has_sign ? ThrowInvalidFormat() : ThrowFieldOverflow();
+    if (parts[1] < 0 || parts[1] > 59 || parts[2] < 0 || parts[2] > 60)
+      has_sign ? ThrowInvalidFormat() : ThrowFieldOverflow();
     microseconds_ +=
         sign * (((__int128{parts[0]} * 60 + parts[1]) * 60 + parts[2]) * kMicrosecondsPerSecond + fraction);
     CheckFields();

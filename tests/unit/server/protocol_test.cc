@@ -81,7 +81,7 @@ TEST(ExtendedQuery, DescribesAndExecutes) {
               "3 E:26000 Z:I");
     EXPECT_EQ(client.Exchange(EncodeStatement("") + EncodeSync()), "1 2 I Z:I");
     EXPECT_EQ(client.Exchange(EncodeParse("", "SELECT 1; SELECT 2") + EncodeSync()), "E:42601 Z:I");
-    EXPECT_EQ(client.Exchange(EncodeParse("", "SELECT $1", {114}) + EncodeSync()), "E:0A000 Z:I");
+    EXPECT_EQ(client.Exchange(EncodeParse("", "SELECT $1", {142}) + EncodeSync()), "E:0A000 Z:I");
   });
 }
 

@@ -1,0 +1,32 @@
+# Index builds of any size, beside writers
+
+**Problem.** A build sorted in memory, so it failed beyond about 75 million rows on any machine, and it blocked writes throughout.
+A scan at one snapshot also expires after a minute.
+
+## Any size
+
+Sorted runs could go to local files, but a server has no disk of its own to size, encrypt or clean up. They go to temporary trees instead.
+A tree that no commit has published is freed after a failover, so nothing leaks. The price is that a large index is written to the volume twice.
+64 runs of one size are merged into one, which bounds the cursors.
+
+Scans renew their snapshot four times a second. Under a lock the table does not change, and the concurrent build does not need one snapshot.
+
+A `COPY` cannot know its size in advance, and a small one must not take a table lock. So it inserts rows until half of the transaction's
+limit, and only then builds the table anew, from its rows so far and the rest of its input. It does so only if the table had fewer rows
+than it has inserted, which at most doubles the work.
+
+## Beside writers
+
+| Option | Why not |
+|---|---|
+| Writers maintain the index while a backfill inserts row by row | Each entry is a random write, with a lock or a timestamp to order it against writers. A sorted load appends whole leaves |
+| One change log, drained while writers add to it | The build's erasures would have to lock what writers write |
+| **A change log that is replaced at each round** | Chosen. A replaced log no longer changes, and is keyed by entry, so the last change wins and the build applies it in index order |
+
+Replacing the log needs a moment without writers. A waiting lock request makes later writers queue, so the build asks for 20 ms at a time.
+
+The scan is no snapshot, so it can see two rows with one unique key that never coexisted. Such entries wait in memory, and count as
+duplicates only if they remain after the last log.
+
+The index's tree exists before it is complete, so a REPEATABLE READ snapshot that has the tree may lack entries. The last commit creates
+an empty tree as a marker, and a transaction uses the index only if its snapshot has that.
