@@ -110,9 +110,9 @@ std::shared_ptr<Counter> CounterTable::FindCounter(TreeId tree) {
   return entry == counters_.end() ? nullptr : entry->second;
 }
 
-std::shared_ptr<Counter> CounterTable::AddCounter(TreeId tree, std::shared_ptr<Counter> counter) {
+std::shared_ptr<Counter> CounterTable::AddCounter(TreeId tree, const std::shared_ptr<Counter>& counter) {
   const std::scoped_lock lock(mutex_);
-  return counters_.try_emplace(tree, std::move(counter)).first->second;
+  return counters_.try_emplace(tree, counter).first->second;
 }
 
 void CounterTable::RemoveCounter(TreeId tree) {

@@ -56,7 +56,7 @@ class CounterTable {
  public:
   std::shared_ptr<Counter> FindCounter(TreeId tree);
   // Returns the tree's counter, which is `counter` unless another has been added meanwhile.
-  std::shared_ptr<Counter> AddCounter(TreeId tree, std::shared_ptr<Counter> counter);
+  std::shared_ptr<Counter> AddCounter(TreeId tree, const std::shared_ptr<Counter>& counter);
   void RemoveCounter(TreeId tree);
 
  private:

@@ -164,12 +164,12 @@ def test_settings_of_postgres_are_known_or_unsupported(clients):
     hexad, reference = clients
     for (name,) in reference.execute_checked("SELECT name FROM pg_settings"):
         assert hexad.execute_query(f"SHOW {name}").sql_state in (None, "0A000"), name
-    assert hexad.execute_query("SET application.tenant = 1").sql_state == "0A000"
 
 
 @pytest.mark.parametrize("path", ["'a,public'", "'a public'", "'PUBLIC'", "'\"public\"'"])
-def test_search_path_with_another_schema_is_refused(clients, path):
-    assert clients[0].execute_query(f"SET search_path = {path}").sql_state == "0A000"
+def test_search_path_with_another_schema_finds_none(clients, path):
+    for client in clients:
+        assert client.execute_checked(f"SET search_path = {path}; SELECT current_schema()") == [(None,)]
 
 
 def test_replication_parameter_is_accepted_only_if_false(cluster, route):

@@ -16,40 +16,40 @@ CREATE_ENTRIES = "CREATE TABLE entries (id int PRIMARY KEY, note text)"
 UNSUPPORTED = [
     "SELECT current_setting('work_mem')",
     "SELECT ctid, xmin FROM accounts",
-    "ALTER TABLE accounts ADD COLUMN note text",
-    "ALTER TABLE accounts ADD CHECK (abs(balance) < 1000)",
+    "ALTER TABLE accounts ADD COLUMN note xml",
+    "ALTER TABLE accounts ADD CHECK (hashint4(balance) < 1000)",
     "ALTER TABLE accounts ADD UNIQUE (balance) DEFERRABLE",
-    "CREATE TABLE entries (body jsonb)",
-    "CREATE TABLE entries (id serial)",
-    "CREATE TABLE entries (id int DEFAULT abs(1))",
-    "CREATE TABLE entries (account int REFERENCES accounts)",
+    "CREATE TABLE entries (body xml)",
+    "CREATE TABLE entries (id int GENERATED ALWAYS AS (1) STORED)",
+    "CREATE TABLE entries (id int DEFAULT hashint4(1))",
+    "CREATE TABLE entries (id int, EXCLUDE (id WITH =))",
     "CREATE TEMPORARY TABLE scratch (id int)",
-    "CREATE INDEX ON accounts (balance) WHERE balance > 0",
-    "CREATE INDEX ON accounts ((balance + 1))",
+    "CREATE INDEX ON accounts (balance) WHERE hashint4(balance) > 0",
+    "CREATE INDEX ON accounts USING hash (balance)",
     "ANALYZE pg_class",
     "SELECT * FROM accounts a JOIN accounts b USING (id)",
     "SELECT balance FROM accounts GROUP BY balance",
-    "SELECT abs(balance) FROM accounts",
-    "SELECT * FROM accounts FOR UPDATE SKIP LOCKED",
-    "SELECT '{}'::jsonb",
+    "SELECT hashint4(balance) FROM accounts",
+    "SELECT * FROM accounts TABLESAMPLE SYSTEM (1)",
+    "SELECT '::1'::inet",
     "UPDATE accounts SET balance = (SELECT 1)",
-    "DELETE FROM accounts WHERE id::text LIKE '2%'",
+    "DELETE FROM accounts WHERE hashint4(id) = 2",
     "INSERT INTO accounts SELECT 2, 0",
     "COPY accounts TO STDOUT (FORMAT csv, FORCE_QUOTE *)",
     "BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT",
     "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
     "SET client_encoding = 'LATIN1'",
     "SET ROLE pg_monitor",
-    f"{CREATE_ENTRIES}; SELECT upper(note) FROM entries",
-    f"{CREATE_ENTRIES}; COMMIT; ALTER TABLE entries ADD CHECK (note = upper(note))",
-    f"{CREATE_ENTRIES}; DROP TABLE entries; CREATE TABLE entries (body jsonb)",
-    "BEGIN; DROP TABLE accounts; ROLLBACK; SELECT abs(balance) FROM accounts",
-    "BEGIN; SAVEPOINT s; DROP TABLE accounts; ROLLBACK TO s; COMMIT; SELECT abs(balance) FROM accounts",
+    f"{CREATE_ENTRIES}; SELECT hashbpchar(note) FROM entries",
+    f"{CREATE_ENTRIES}; COMMIT; ALTER TABLE entries ADD CHECK (hashbpchar(note) > 0)",
+    f"{CREATE_ENTRIES}; DROP TABLE entries; CREATE TABLE entries (body xml)",
+    "BEGIN; DROP TABLE accounts; ROLLBACK; SELECT hashint4(balance) FROM accounts",
+    "BEGIN; SAVEPOINT s; DROP TABLE accounts; ROLLBACK TO s; COMMIT; SELECT hashint4(balance) FROM accounts",
 ]
 SUPPORTED = [
     f"{CREATE_ENTRIES}; INSERT INTO entries VALUES (1, 'a') ON CONFLICT (id) DO NOTHING; SELECT * FROM entries",
     f"{CREATE_ENTRIES}; CREATE INDEX ON entries (note); ALTER TABLE entries ADD CHECK (id > 0); TRUNCATE entries",
-    "CREATE TABLE IF NOT EXISTS accounts (body jsonb)",
+    "CREATE TABLE IF NOT EXISTS accounts (body xml)",
     f"{CREATE_ENTRIES}; DROP TABLE entries; CREATE TABLE entries (entries int); SELECT entries FROM entries",
     "BEGIN ISOLATION LEVEL REPEATABLE READ; SHOW transaction_isolation; COMMIT",
     "SELECT current_setting('TimeZone'); SET TimeZone = 'Asia/Tokyo'",
@@ -78,7 +78,7 @@ def test_unsupported_statement_after_commit_refuses_the_whole_string(clients, te
 
 def test_table_that_precedes_the_commit_is_known(clients):
     hexad, _ = clients
-    assert hexad.execute_query(f"{CREATE_ENTRIES}; {PAYMENT}; SELECT upper(note) FROM entries").sql_state == "0A000"
+    assert hexad.execute_query(f"{CREATE_ENTRIES}; {PAYMENT}; SELECT hashbpchar(note) FROM entries").sql_state == "0A000"
     assert hexad.execute_query("SELECT * FROM entries").sql_state == "42P01"
 
 

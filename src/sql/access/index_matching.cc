@@ -109,6 +109,7 @@ bool IsSameComputation(const Expression& left, const Expression& right) {
 
 bool HasSameKeys(const Table& table, const Index& index, std::span<const Expression> keys) {
   std::vector<Expression> index_keys;
+  index_keys.reserve(index.columns.size());
   for (size_t position = 0; position < index.columns.size(); ++position)
     index_keys.push_back(table.MakeKeyExpression(index, position));
   const auto includes = [](std::span<const Expression> all, std::span<const Expression> part) {

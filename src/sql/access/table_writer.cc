@@ -25,6 +25,7 @@ std::string FormatValue(TypeId type, const Value& value, const ValueContext& con
 
 void DescribeFailingRow(const Table& table, std::span<const Value> row, const ValueContext& context, Error& error) {
   std::vector<std::string> values;
+  values.reserve(table.columns.size());
   for (const Column& column : table.columns) values.push_back(FormatValue(column.type.id, row[values.size()], context));
   error.schema_name = table.schema;
   error.table_name = table.name;

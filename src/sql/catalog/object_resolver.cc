@@ -80,8 +80,8 @@ std::optional<std::string> CatalogObjectResolver::FormatObjectName(TypeId type, 
 }
 
 std::optional<std::string> CatalogObjectResolver::FormatRelationName(Oid oid) {
-  // By value, because the lookup may discard the part that holds them.
-  const auto format_name = [this](const std::pair<std::string, std::string> qualified_name) {
+  // The names are copies, because the lookup may discard the part that holds them.
+  const auto format_name = [this](const std::pair<std::string, std::string>& qualified_name) {
     const auto& [schema, name] = qualified_name;
     return QuoteName(schema, name, catalog_.ResolveRelation({"", name})->key == MakeRelationKey({schema, name}));
   };

@@ -165,7 +165,7 @@ struct SystemView {
 
 SystemView DefineView(std::string_view schema, std::string name, decltype(Table::generate_rows) generate_rows,
                       std::initializer_list<std::pair<const char*, TypeId>> columns) {
-  SystemView view{schema, {.name = std::move(name), .generate_rows = generate_rows}};
+  SystemView view{schema, {.name = std::move(name), .generate_rows = std::move(generate_rows)}};
   for (const auto& [column_name, type] : columns) view.table.columns.push_back({column_name, {type}});
   return view;
 }

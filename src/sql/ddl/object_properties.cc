@@ -27,7 +27,7 @@ void MoveSequence(ExecutionContext& context, Sequence& sequence, std::string sch
 }
 
 // Its indexes and sequences follow it to another schema.
-void MoveTable(ExecutionContext& context, Table table, const std::string& schema, std::string name) {
+void MoveTable(ExecutionContext& context, Table table, const std::string& schema, const std::string& name) {
   MoveName(context, {table.schema, table.name}, {schema, name});
   CheckLacksType(context, {schema, name});
   if (schema != table.schema) {

@@ -58,7 +58,7 @@ void AppendMember(const Arguments& arguments, size_t index, std::string& json) {
   AppendArgument(arguments, index + 1, json += " : ");
 }
 
-Value FinishJson(const Arguments& arguments, std::string json) {
+Value FinishJson(const Arguments& arguments, const std::string& json) {
   CheckValueSize(json.size());
   // A json is parsed only to check its depth.
   return ParseJson(arguments.GetResultType(), json);
@@ -67,7 +67,7 @@ Value FinishJson(const Arguments& arguments, std::string json) {
 Value ConvertToJson(const Arguments& arguments) {
   std::string json;
   AppendArgument(arguments, 0, json);
-  return FinishJson(arguments, std::move(json));
+  return FinishJson(arguments, json);
 }
 
 Value BuildArray(const Arguments& arguments) {

@@ -33,7 +33,7 @@ constexpr auto kFields = std::to_array<NamedField>({{IntervalField::kYear, "year
 [[noreturn]] void ThrowOutOfRange() { throw engine::Error(sql_state::kDatetimeFieldOverflow, "interval out of range"); }
 
 template <typename Iterator>
-const NamedField& FindAllowedField(int32_t modifier, Iterator begin, Iterator end) {
+const NamedField& FindAllowedField(int32_t modifier, const Iterator& begin, const Iterator& end) {
   const auto is_allowed = [modifier](const NamedField& named) {
     return (modifier >> 16 & static_cast<int32_t>(named.field)) != 0;
   };

@@ -37,7 +37,8 @@ void CheckDepth(size_t depth) {
 int32_t ConsumeCodeUnit(std::string_view& text) {
   uint16_t code_unit = 0;
   if (text.size() < kCodeUnitDigits ||
-      std::from_chars(text.data(), text.data() + kCodeUnitDigits, code_unit, 16).ptr != text.data() + kCodeUnitDigits) {
+      std::from_chars(text.begin(), text.begin() + kCodeUnitDigits, code_unit, 16).ptr !=
+          text.begin() + kCodeUnitDigits) {
     return -1;
   }
   text.remove_prefix(kCodeUnitDigits);
@@ -125,10 +126,10 @@ class JsonParser {
 
   // Follows the opening quote. Returns the decoded text, if it normalizes.
   std::string ParseString() {
-    const char* const start = rest_.data() - 1;
+    const char* const start = rest_.begin() - 1;
     while (true) {
       ConsumeWhile(rest_, [](char byte) { return byte != '"' && byte != '\\' && static_cast<uint8_t>(byte) >= ' '; });
-      if (ConsumeCharacter(rest_, '"')) return normalizes_ ? DecodeJsonString({start, rest_.data()}) : "";
+      if (ConsumeCharacter(rest_, '"')) return normalizes_ ? DecodeJsonString({start, rest_.begin()}) : "";
       if (!ConsumeCharacter(rest_, '\\')) ThrowInvalid();
       if (rest_.find_first_of(kEscapeLetters) == 0) {
         rest_.remove_prefix(1);
@@ -143,7 +144,7 @@ class JsonParser {
   }
 
   void ParseNumber(std::string& output) {
-    const char* const start = rest_.data();
+    const char* const start = rest_.begin();
     ConsumeCharacter(rest_, '-');
     if (!ConsumeCharacter(rest_, '0')) ExpectDigits();
     if (ConsumeCharacter(rest_, '.')) ExpectDigits();
@@ -153,7 +154,7 @@ class JsonParser {
     }
     if (!normalizes_) return;
     const size_t old_size = output.size();
-    AppendNumericText(ParseNumeric({start, rest_.data()}), output);
+    AppendNumericText(ParseNumeric({start, rest_.begin()}), output);
     // An exponent can make a number much longer than its input.
     CheckValueSize(number_bytes_ += output.size() - old_size);
   }
