@@ -78,7 +78,8 @@ def test_unsupported_statement_after_commit_refuses_the_whole_string(clients, te
 
 def test_table_that_precedes_the_commit_is_known(clients):
     hexad, _ = clients
-    assert hexad.execute_query(f"{CREATE_ENTRIES}; {PAYMENT}; SELECT hashbpchar(note) FROM entries").sql_state == "0A000"
+    response = hexad.execute_query(f"{CREATE_ENTRIES}; {PAYMENT}; SELECT hashbpchar(note) FROM entries")
+    assert response.sql_state == "0A000"
     assert hexad.execute_query("SELECT * FROM entries").sql_state == "42P01"
 
 
