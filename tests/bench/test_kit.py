@@ -37,7 +37,8 @@ def readable_directory():
 
 def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory):
     directory = readable_directory
-    subnet = f"127.{random.randrange(2, 255)}.{random.randrange(256)}"
+    # The bug cases use the subnets from 127.100.
+    subnet = f"127.{random.randrange(2, 100)}.{random.randrange(256)}"
     placements = ["a writer", "b replica", "a client", "b client", *(f"{site} Storage" for site in "abcabc")]
     hosts = {f"{subnet}.{index}": placement for index, placement in enumerate(placements, 1)}
     hosts_text = "\ufeff# Saved on Windows\r\n" + "".join(f"{address} {text}\r\n" for address, text in hosts.items())
