@@ -87,3 +87,6 @@ Two of these take hundreds of seeds, so the 200 that CTest runs may miss them. R
 | Seed 31027164 | The same | [A scripted scenario](../bugs/crash_loop_restarts_move_in_site_outage.md) |
 | Nine probes within 200 seeds | The same | `--require-probes` runs up to 1,500 further seeds |
 | Five bug cases that could pass or fail | They asserted nothing | Two already had a known-issue test in virtual time, and two got one. `operator/restarted_node_loses_damage_report` showed its bug in every run, and must now fail |
+
+With the injection points, 15 of the 18 bugs were detected within 300 seeds, `ignore_membership_epoch` at seed 552, and `upgrade_without_pin` at 862.
+`ignore_cut` failed 30 of 173 seeds, but none with a message that it listed: the shadow log detects it first, so it now lists that message too.

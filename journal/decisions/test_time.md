@@ -11,6 +11,8 @@ The figures are from a shared machine at load averages of 60 to 280, so they are
 | The release build in a fresh clone, with a warm ccache | 28 s of CPU. clang-tidy then analyzed no source |
 | The longest CTest test | 145 s. A fresh clone had no costs for CTest to sort by, so they are now kept in the user's cache |
 | 266 bug cases | About 10,000 s of workers' time, at 0.84 to 1.07 cores for each worker |
+| The integration tests | About 4,700 s of workers' time, extrapolated from 17 of 150 tests with their own cluster and 5 of 23 modules that share one |
+| Each shard of the promise check | 168 s |
 | Starting and deleting a cluster of 19 processes | 3.6 s, and 7 s of CPU |
 | That cluster when idle | 0.9 to 1.0 cores, of which its nine etcd members and their supervisors use 85%. Their logs preallocate about 1 GiB |
 
@@ -24,6 +26,8 @@ The figures are from a shared machine at load averages of 60 to 280, so they are
 | Conditions instead of sleeps | `long_report` ends at its first violation, and `statement_memory_unbounded` lost 30 s of sleeps that only preceded diagnostics. The other sleeps were left: together they are about 40 s of the run, and many wait out a documented delay |
 | Three etcd members for cases that inject no etcd fault | Not built: `hexad local up` has no such flag. It would save about half of the cases' CPU time |
 
+From these figures, 24 workers need about 11 minutes for the queue, and the graph before it 2 to 3. The whole run has not been timed on a quiet machine.
+
 Causes of failures on a busy machine:
 
 | Test | Cause | Fix |
@@ -32,6 +36,7 @@ Causes of failures on a busy machine:
 | Four `standalone` cases | They drew a loopback subnet without reserving it. Found by reading | They use the operator cases' cluster |
 | Cases that look for the active controller | [A takeover was not logged](../bugs/takeover_with_lost_reply_is_not_logged.md) | In the controller |
 | `quorum/silent_replica_blocks_urgent_repair`, `quorum/snapshot_blocks_urgent_repair` | The set-up failed unless 400 MiB were written in 30 s, lest the snapshot expire and hide the bug | `max_snapshot_age` is 900 s |
+| `test_interrupted_verify_resumes[True]` | Unknown. In 1 of 7 runs, the resumed verification counted 2,882 pages instead of 2,881 | None |
 | `operator/peer_port_change_after_downtime` | It ran a command for each of 10,000 Raft entries, in 280 s | It writes them on six connections |
 
 ## clang-tidy
