@@ -62,6 +62,13 @@ class LocalCluster(ClusterDirectory):
                 subprocess.run(["umount", "--lazy", mount_point], check=False)
             shutil.rmtree(self.directory, ignore_errors=True)
 
+    def run_check(self, check_case, is_control):
+        """Calls check_case(self, is_control), which starts the cluster itself, and then deletes the cluster."""
+        try:
+            check_case(self, is_control)
+        finally:
+            self.destroy_cluster()
+
     def run_local(self, *arguments, check=True):
         print_log("hexad local", *arguments)
         return self.run_command("local", *arguments, check=check)
