@@ -36,12 +36,14 @@ class WriterTerm {
   [[nodiscard]] LogWriter* GetLogWriter() const { return published_log_writer_.load(std::memory_order_acquire); }
   [[nodiscard]] LeaseKeeper& GetLease() { return lease_; }
 
-  [[nodiscard]] bool MayReadByLease() const { return state_.options.uses_lease_reads && lease_.IsValid(); }
   // Only once GetLogWriter is not null.
   absl::Status ConfirmLeadership(TimePoint deadline);
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
   absl::Status Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply);
   void FillStatus(pb::ServerStatus& status);
+  [[nodiscard]] bool IsServing() const { return is_promoted_ && !is_deposed_; }
+  // Appends a transaction that changes no engine page, unless writes are refused.
+  void AppendEmptyCommit();
 
  private:
   // Stops at the first cut that `missed_redo` does not lead to.
@@ -49,8 +51,6 @@ class WriterTerm {
   void OpenLog(RecoveredLog log);
   [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
   void AdvanceReadPoint();
-  // Appends a transaction that changes no engine page, unless writes are refused.
-  void AppendEmptyCommit();
   // Reads the switchover request alone, in the background. A path that drops large packets passes that and the lease's
   // renewals, but no view with changed memberships.
   void StartSwitchoverRead();
