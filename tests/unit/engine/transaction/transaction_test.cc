@@ -47,7 +47,7 @@ TEST_F(TransactionTest, PlainReadsSeeOnlyDurableAndOwnCommits) {
 
     const auto other = writer->Begin();
     EXPECT_EQ(GetValue(*other, tree, "key"), std::nullopt);
-    EXPECT_TRUE(writer->engine->IsSatisfied(other->TakeOutputBarrier()));
+    EXPECT_TRUE(writer->engine->IsSatisfied({.lsn = other->TakeOutputBarrier().lsn}));
 
     session->Begin();
     EXPECT_EQ(GetValue(*session, tree, "key"), "value");
@@ -55,7 +55,7 @@ TEST_F(TransactionTest, PlainReadsSeeOnlyDurableAndOwnCommits) {
     EXPECT_EQ(barrier.lsn, lsn);
     EXPECT_EQ(GetSqlState([&] { writer->engine->WaitForBarrier(barrier, GetTime() + 1s); }), "08007");
     storage->MakeDurable();
-    EXPECT_TRUE(writer->engine->IsSatisfied(barrier));
+    EXPECT_TRUE(writer->engine->IsSatisfied({.lsn = barrier.lsn}));
   });
 }
 
@@ -88,9 +88,9 @@ TEST_F(TransactionTest, AbsenceRaisesTheBarrierAfterItsLeafIsFreed) {
   });
 }
 
-TEST_F(TransactionTest, ReadsWithoutLeaseNeedLeadership) {
+TEST_F(TransactionTest, ReadsNeedLeadership) {
   RunTest([&] {
-    storage->SetLease(false);
+    storage->SetLeadershipConfirmed(false);
     const auto snapshot_reader = writer->Begin();
     GetValue(*snapshot_reader, tree, "key");
     const auto locking_reader = writer->Begin();
@@ -113,7 +113,7 @@ TEST_F(TransactionTest, ReadsWithoutLeaseNeedLeadership) {
 TEST_F(TransactionTest, ATransactionThatSpansAPromotionNeedsLeadershipFromThenOn) {
   RunTest([&] {
     TestServer& replica = database->StartServer();
-    storage->SetLease(false);
+    storage->SetLeadershipConfirmed(false);
     const auto session = replica.Begin();
     const auto read_needs_leadership = [&] {
       session->BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
