@@ -24,6 +24,8 @@ struct ScanRequest {
   bool is_limited = false;
   // The caller uses ReadLockedRow or LockRow.
   bool locks_rows = false;
+  // SKIP LOCKED: those two pass over a row that another transaction has locked.
+  bool skips_locked_rows = false;
 };
 
 struct ScanPlan {
@@ -31,13 +33,14 @@ struct ScanPlan {
 
   // The first value that the path allows for the index's column at `position`, or null.
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const {
-    const bool is_known = path.index == &index && position < path.equalities.size();
+    const bool is_known =
+        path.index == &index && position < path.equalities.size() && !skips_locked_rows && !path.array_position;
     return is_known ? path.equalities[position].data() : nullptr;
   }
 
   // Whether the path is one whole key of its index.
   [[nodiscard]] bool HasOneKey() const {
-    return path.IsPointLookup() &&
+    return path.IsPointLookup() && !path.array_position &&
            std::ranges::all_of(path.equalities, [](const auto& values) { return values.size() == 1; });
   }
   // Whether the scan reads that key and nothing else.
@@ -52,6 +55,7 @@ struct ScanPlan {
   // The index entries hold every needed column.
   bool is_index_only = false;
   bool locks_rows = false;
+  bool skips_locked_rows = false;
   bool has_volatile_filter = false;
   // Each execution may read the whole table instead, if the index's ranges turn out to be wide.
   bool can_bypass_index = false;
@@ -149,6 +153,8 @@ class TableScanner {
   RowRequester& GetRequester();
   void ReadIndexedRow(std::string_view index_key, std::string_view index_value);
   bool ReadViewRow();
+  // Locks `key_`, and reads its latest version into `locked_row_buffer_`. Returns false if it is gone or skipped.
+  bool LockCurrentKey();
   // Decodes `locked_row_buffer_`, and applies the filter.
   bool RecheckLockedRow();
 

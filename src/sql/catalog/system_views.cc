@@ -27,10 +27,10 @@ Value MakeOptionalValue(bool is_present, Type value) {
 std::vector<Row> ListStandardTables(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
+  for (const auto& [key, table] : catalog->tables) {
     rows.push_back({context.session_options.database,
-                    std::string(kUserSchema),
-                    name,
+                    table.schema,
+                    table.name,
                     "BASE TABLE",
                     {},
                     {},
@@ -47,9 +47,9 @@ std::vector<Row> ListStandardTables(ExecutionContext& context) {
 std::vector<Row> ListPostgresTables(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
-    rows.push_back({std::string(kUserSchema),
-                    name,
+  for (const auto& [key, table] : catalog->tables) {
+    rows.push_back({table.schema,
+                    table.name,
                     {},
                     static_cast<int64_t>(!table.ListIndexes().empty()),
                     int64_t{0},
@@ -60,10 +60,10 @@ std::vector<Row> ListPostgresTables(ExecutionContext& context) {
 }
 
 // As in PostgreSQL, DEFAULT NULL is no default.
-Value FormatDefault(const Table& table, const Column& column, const TimeZone& time_zone) {
+Value FormatDefault(const Table& table, const Column& column, const ValueContext& value_context) {
   const std::optional<Expression>& value = column.default_value;
   if (!value || (value->kind == ExpressionKind::kConstant && IsNull(value->value))) return {};
-  return FormatExpression(*value, table, time_zone);
+  return FormatExpression(*value, table, value_context);
 }
 
 // The name in pg_type.
@@ -88,8 +88,8 @@ Row DescribeColumn(const Table& table, size_t index, const ExecutionContext& con
   const std::string& database = context.session_options.database;
   const auto position = static_cast<int64_t>(index + 1);
   // clang-format off
-  return {database, std::string(kUserSchema), table.name, column.name, position,
-          FormatDefault(table, column, context.GetTimeZone()), column.is_not_null ? "NO" : "YES",
+  return {database, table.schema, table.name, column.name, position,
+          FormatDefault(table, column, context.GetValueContext()), column.is_not_null ? "NO" : "YES",
           FormatTypeName({type.id}), convert(dimensions.length),
           MakeOptionalValue(category == TypeCategory::kString, max_bytes), convert(dimensions.precision),
           MakeOptionalValue(category == TypeCategory::kNumber, int64_t{type.id == kNumeric ? 10 : 2}),
@@ -103,24 +103,33 @@ Row DescribeColumn(const Table& table, size_t index, const ExecutionContext& con
 std::vector<Row> ListColumns(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
+  for (const auto& [key, table] : catalog->tables) {
     for (size_t index = 0; index < table.columns.size(); ++index) rows.push_back(DescribeColumn(table, index, context));
   }
   return rows;
 }
 
+std::string FormatIndexKeys(const Table& table, const Index& index, const ValueContext& context) {
+  std::string keys;
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    keys += (position == 0 ? "" : ", ") + FormatExpression(table.MakeKeyExpression(index, position), table, context);
+  }
+  return keys;
+}
+
 std::vector<Row> ListIndexes(ExecutionContext& context) {
   std::vector<Row> rows;
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(context);
-  for (const auto& [name, table] : catalog->tables) {
+  for (const auto& [key, table] : catalog->tables) {
     for (const Index* index : table.ListIndexes()) {
-      rows.push_back({std::string(kUserSchema),
-                      name,
-                      index->name,
-                      {},
-                      fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",
-                                  QuoteIdentifier(index->name), kUserSchema, QuoteIdentifier(name),
-                                  table.FormatColumnNames(*index, ", "))});
+      rows.push_back(
+          {table.schema,
+           table.name,
+           index->name,
+           {},
+           fmt::format("CREATE {}INDEX {} ON {}.{} USING btree ({})", index->is_unique ? "UNIQUE " : "",
+                       QuoteIdentifier(index->name), QuoteIdentifier(table.schema), QuoteIdentifier(table.name),
+                       FormatIndexKeys(table, *index, context.GetValueContext()))});
     }
   }
   return rows;
@@ -156,7 +165,7 @@ struct SystemView {
 
 SystemView DefineView(std::string_view schema, std::string name, decltype(Table::generate_rows) generate_rows,
                       std::initializer_list<std::pair<const char*, TypeId>> columns) {
-  SystemView view{schema, {.name = std::move(name), .generate_rows = generate_rows}};
+  SystemView view{schema, {.name = std::move(name), .generate_rows = std::move(generate_rows)}};
   for (const auto& [column_name, type] : columns) view.table.columns.push_back({column_name, {type}});
   return view;
 }
@@ -209,8 +218,9 @@ bool IsOmittedViewColumn(const Table& table, std::string_view name) {
   constexpr auto kOmittedActivityColumns = std::to_array<std::string_view>(
       {"datid", "leader_pid", "usesysid", "client_hostname", "client_port", "query_start", "state_change", "wait_event",
        "backend_xid", "backend_xmin", "query_id", "backend_type"});
-  if (table.generate_rows == ListPostgresTables) return name == "tableowner";
-  return table.generate_rows == ListSessions && std::ranges::count(kOmittedActivityColumns, name) > 0;
+  if (table.generate_rows == nullptr) return false;
+  if (table.name == "pg_tables") return name == "tableowner";
+  return table.name == "pg_stat_activity" && std::ranges::count(kOmittedActivityColumns, name) > 0;
 }
 
 const Table& GetSingleRowTable() {

@@ -7,8 +7,11 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "sql/catalog/system_views.h"
+#include "sql/catalog/type_names.h"
 #include "sql/expression/coercion.h"
 #include "sql/limits.h"
+#include "sql/types/array.h"
+#include "sql/types/interval.h"
 
 namespace hexad::sql {
 namespace {
@@ -45,9 +48,20 @@ OutputName DeriveOutputName(const ast::Node* node) {
       return {GetValueFunctionKeyword(*node->sqlvalue_function), true};
     case HEXAD_AST_KIND(COALESCE_EXPR):
       return {"coalesce", true};
+    case HEXAD_AST_KIND(MIN_MAX_EXPR):
+      return {node->min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least", true};
+    case HEXAD_AST_KIND(A_ARRAY_EXPR):
+      return {"array", true};
+    case HEXAD_AST_KIND(A_EXPR):
+      if (node->a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF) return {"nullif", true};
+      return {kAnonymousColumnName};
+    case HEXAD_AST_KIND(A_INDIRECTION):
+      return DeriveOutputName(node->a_indirection->arg);
+    case HEXAD_AST_KIND(COLLATE_CLAUSE):
+      return DeriveOutputName(node->collate_clause->arg);
     case HEXAD_AST_KIND(TYPE_CAST):
       return prefer_inner_name(node->type_cast->arg,
-                               GetBuiltinName(HEXAD_AST_LIST(*node->type_cast->type_name, names)));
+                               GetNames(HEXAD_AST_LIST(*node->type_cast->type_name, names)).back());
     case HEXAD_AST_KIND(CASE_EXPR):
       return prefer_inner_name(node->case_expr->defresult, "case");
     default:
@@ -63,20 +77,18 @@ bool IsStar(const ast::Node& node) {
 // The table name in a reference such as t.a or public.t.a, or an empty string.
 std::string_view GetQualifier(const ast::ColumnReference& reference) {
   const std::vector<std::string_view> names = GetNames({reference.fields, reference.n_fields - 1});
-  RejectFeatureIf(names.size() > 2 || (names.size() == 2 && names[0] != kUserSchema),
-                  "a column name qualified by a database or by a schema other than public");
+  RejectFeatureIf(names.size() > 2, "a column name qualified by a database");
   return names.empty() ? std::string_view() : names.back();
 }
 
 }  // namespace
 
-std::string_view GetUserRelationName(const ast::Relation& relation, const char* sql_state) {
-  RejectFeatureIf(IsPresent(relation.catalogname), "a table name qualified by a database");
-  if (IsPresent(relation.schemaname) && relation.schemaname != kUserSchema) {
-    throw Error(sql_state, R"(relation "{}.{}" does not exist: all tables are in schema "{}")", relation.schemaname,
-                relation.relname, kUserSchema);
-  }
-  return relation.relname;
+std::string_view DeriveColumnName(const ast::Node& node) { return DeriveOutputName(&node).text; }
+
+void CheckComparable(Type type) {
+  if (HasOrdering(type.id)) return;
+  throw Error(sql_state::kUndefinedFunction, "could not identify a comparison operator for type {}",
+              FormatTypeName({type.id}));
 }
 
 Expression GetDefaultValue(const Column& column) {
@@ -85,16 +97,21 @@ Expression GetDefaultValue(const Column& column) {
 
 const Table& Binder::ResolveRelation(const ast::Relation& relation) {
   if (const Table* view = FindSystemView(relation.schemaname, relation.relname)) return *view;
-  const std::string_view schema = relation.schemaname;
-  if (schema == "pg_catalog" || schema == "information_schema") {
-    RejectFeature(fmt::format("system catalog {}.{}", schema, relation.relname));
+  if (IsSystemSchema(relation.schemaname)) {
+    RejectFeature(fmt::format("system catalog {}.{}", relation.schemaname, relation.relname));
   }
-  const std::string_view name = GetUserRelationName(relation, sql_state::kUndefinedTable);
-  if (catalog_ == nullptr) catalog_ = context_.catalog.GetPart(name);
-  if (const Table* table = catalog_->FindTable(name)) return *table;
-  if (catalog_->HasRelation(name)) throw Error(sql_state::kWrongObjectType, R"("{}" is an index)", name);
-  if (name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name));
-  Error error(sql_state::kUndefinedTable, R"(relation "{}" does not exist)", name);
+  const QualifiedName name = GetQualifiedName(relation);
+  const std::shared_ptr<const Catalog>& part = context_.catalog.ResolveRelation(name);
+  if (catalog_ == nullptr || catalog_->key != part->key) catalog_ = part;
+  if (const Table* table = catalog_->FindTable(catalog_->key)) return *table;
+  if (const auto view = catalog_->sequence_views.find(catalog_->key); view != catalog_->sequence_views.end()) {
+    context_.catalog.RecordDependencyOnAllObjects();
+    return view->second;
+  }
+  if (catalog_->HasRelation(catalog_->key))
+    throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
+  if (name.schema.empty() && name.name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name.name));
+  Error error = MakeUndefinedRelationError(name);
   error.position = statement_.GetPosition(relation.location);
   throw std::move(error);
 }
@@ -102,7 +119,7 @@ const Table& Binder::ResolveRelation(const ast::Relation& relation) {
 const Table& Binder::ResolveTable(const ast::Relation& relation) {
   const Table& table = ResolveRelation(relation);
   if (table.generate_rows != nullptr) {
-    throw Error(sql_state::kWrongObjectType, R"("{}" is a read-only system view, not a table)", table.name);
+    throw Error(sql_state::kWrongObjectType, R"("{}" is a sequence or a system view, not a table)", table.name);
   }
   return table;
 }
@@ -164,16 +181,40 @@ Expression Binder::BindExpression(const ast::Node& node) {
       return BindFunctionCall(*node.func_call);
     case HEXAD_AST_KIND(SQLVALUE_FUNCTION):
       return BindValueFunction(*node.sqlvalue_function);
-    case HEXAD_AST_KIND(NULL_TEST): {
-      Expression test = MakeExpression(kIsNull, {TypeId::kBoolean}, 0, BindExpression(*node.null_test->arg));
-      if (node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL) return test;
-      return MakeExpression(kNot, {TypeId::kBoolean}, 0, std::move(test));
-    }
+    case HEXAD_AST_KIND(NULL_TEST):
+      return BindNullTest(*node.null_test);
+    case HEXAD_AST_KIND(BOOLEAN_TEST):
+      return BindBooleanTest(*node.boolean_test);
+    case HEXAD_AST_KIND(MIN_MAX_EXPR):
+      return BindExtreme(*node.min_max_expr);
+    case HEXAD_AST_KIND(A_ARRAY_EXPR):
+      return BindArray(HEXAD_AST_LIST(*node.a_array_expr, elements), std::nullopt);
+    case HEXAD_AST_KIND(A_INDIRECTION):
+      return BindIndirection(*node.a_indirection);
+    case HEXAD_AST_KIND(COLLATE_CLAUSE):
+      return BindCollation(*node.collate_clause);
     case HEXAD_AST_KIND(SET_TO_DEFAULT):
       throw Error(sql_state::kSyntaxError, "DEFAULT is not allowed in this context");
     default:
       RejectNode(node);
   }
+}
+
+std::vector<Expression> Binder::BindList(ast::List nodes) {
+  std::vector<Expression> expressions;
+  expressions.reserve(nodes.size());
+  for (const ast::Node* node : nodes) expressions.push_back(BindExpression(*node));
+  return expressions;
+}
+
+SortKey Binder::MakeSortKey(Expression expression, const ast::SortBy& item) {
+  RejectFeatureIf(item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY with USING");
+  SortKey key{ResolveUnknown(std::move(expression)), item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC};
+  CheckComparable(key.expression.type);
+  key.are_nulls_first = item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
+                            ? key.is_descending
+                            : item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+  return key;
 }
 
 std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::string_view clause) {
@@ -185,10 +226,14 @@ std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::stri
 
 Expression Binder::BindColumnValue(const ast::Node& node, const Column& column) {
   if (node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return CopyExpression(GetDefaultValue(column));
-  Expression value = BindExpression(node);
+  return CoerceToColumn(BindExpression(node), column);
+}
+
+Expression Binder::CoerceToColumn(Expression value, const Column& column) {
   if (value.type.id != TypeId::kUnknown && !CanCast(value.type.id, column.type.id, CastContext::kAssignment)) {
     throw Error(sql_state::kDatatypeMismatch, R"(column "{}" is of type {} but expression is of type {})", column.name,
-                FormatTypeName({column.type.id}), FormatTypeName({value.type.id}));
+                FormatTypeName({column.type.id}, &context_.object_resolver),
+                FormatTypeName({value.type.id}, &context_.object_resolver));
   }
   return Coerce(std::move(value), column.type, CastContext::kAssignment);
 }
@@ -203,6 +248,10 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
       throw Error(sql_state::kSyntaxError, R"(multiple assignments to same column "{}")", target.name);
     }
     assignments.push_back({column, BindColumnValue(*target.val, table.columns[column])});
+    if (table.columns[column].identity == Identity::kAlways &&
+        target.val->node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
+      throw Error(sql_state::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)", target.name);
+    }
   }
   return assignments;
 }
@@ -236,23 +285,7 @@ void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outpu
   }
 }
 
-Type Binder::BindType(const ast::TypeName& name) {
-  RejectFeatureIf(name.n_array_bounds > 0, "an array type");
-  RejectFeatureIf(name.setof != 0, "SETOF");
-  const std::string_view type_name = GetBuiltinName(HEXAD_AST_LIST(name, names));
-  const std::optional<TypeId> id = FindTypeByName(type_name);
-  if (!id || *id == TypeId::kUnknown) RejectFeature(fmt::format("type {}", type_name));
-  std::vector<int64_t> arguments;
-  for (const ast::Node* node : HEXAD_AST_LIST(name, typmods)) {
-    const bool is_constant = node->node_case == HEXAD_AST_KIND(A_CONST);
-    const auto argument = is_constant ? ParseInteger(statement_.GetLiteral(*node->a_const).text) : std::nullopt;
-    if (!argument || !std::in_range<int32_t>(*argument)) {
-      throw Error(sql_state::kSyntaxError, "modifiers of type {} must be integer constants", type_name);
-    }
-    arguments.push_back(*argument);
-  }
-  return MakeType(*id, arguments);
-}
+Type Binder::BindType(const ast::TypeName& name) { return ResolveType(statement_, name, context_.catalog); }
 
 Expression Binder::CoerceArgument(Expression expression, TypeId type, std::string_view clause) {
   if (expression.type.id != TypeId::kUnknown && !CanCast(expression.type.id, type, CastContext::kAssignment)) {
@@ -278,7 +311,12 @@ Expression Binder::Coerce(Expression expression, Type type, CastContext cast_con
       inferred_type = type.id;
     } else if (!IsNull(expression.value)) {
       const std::string text = std::get<std::string>(std::move(expression.value));
-      DecodeValue(type.id, Format::kText, text, context_.GetTimeZone(), expression.value);
+      if (type.id == TypeId::kInterval) {
+        // The modifier gives the unit of a bare number.
+        expression.value = EncodeInterval(ParseInterval(text, type.modifier));
+      } else {
+        DecodeValue(type.id, Format::kText, text, context_.GetValueContext(), expression.value);
+      }
     }
     expression.type = {type.id};
   }
@@ -302,8 +340,8 @@ Type Binder::UnifyTypes(const std::vector<Expression*>& items, std::string_view 
   for (const Expression* item : items) {
     const std::optional<TypeId> common_type = FindCommonType(type.id, item->type.id);
     if (!common_type) {
-      // PostgreSQL puts these two in one category, and so fails only when it converts them.
-      const bool is_one_category = std::minmax(type.id, item->type.id) == std::minmax(TypeId::kBytea, TypeId::kUuid);
+      // Within one category, PostgreSQL fails only when it converts the item.
+      const bool is_one_category = AreInOneCategory(type.id, item->type.id);
       throw Error(is_one_category ? sql_state::kCannotCoerce : sql_state::kDatatypeMismatch,
                   "{} types {} and {} cannot be matched", clause, FormatTypeName({type.id}),
                   FormatTypeName({item->type.id}));
@@ -317,6 +355,13 @@ Type Binder::UnifyTypes(const std::vector<Expression*>& items, std::string_view 
   }
   for (Expression* item : items) *item = Coerce(std::move(*item), type);
   return type;
+}
+
+Type Binder::UnifyTypes(std::vector<Expression>& items, std::string_view clause) {
+  std::vector<Expression*> pointers;
+  pointers.reserve(items.size());
+  for (Expression& item : items) pointers.push_back(&item);
+  return UnifyTypes(pointers, clause);
 }
 
 Expression Binder::BindConstant(const ast::Constant& constant) {
@@ -379,7 +424,36 @@ Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
 
 Expression Binder::BindCast(const ast::Node& operand, const ast::TypeName& name) {
   const Type type = BindType(name);
-  Expression value = BindExpression(operand);
+  if (operand.node_case != HEXAD_AST_KIND(A_ARRAY_EXPR) || !IsArray(type.id)) {
+    return CastExplicitly(BindExpression(operand), type);
+  }
+  const Type element_type{GetElementType(type.id), type.modifier};
+  return CastExplicitly(BindArray(HEXAD_AST_LIST(*operand.a_array_expr, elements), element_type), type);
+}
+
+// Every comparison uses the C collation.
+Expression Binder::BindCollation(const PgQuery__CollateClause& clause) {
+  const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(clause, collname));
+  if (name != "default" && name != "C" && name != "POSIX") RejectFeature(fmt::format("COLLATE {}", name));
+  Expression operand = BindExpression(*clause.arg);
+  const TypeId type = GetScalarType(operand.type.id);
+  if (type == TypeId::kUnknown || GetCategory(type) == TypeCategory::kString) return operand;
+  throw Error(sql_state::kDatatypeMismatch, "collations are not supported by type {}", FormatTypeName({type}));
+}
+
+Expression Binder::BindNullTest(const PgQuery__NullTest& test) {
+  const bool is_row = test.arg->node_case == HEXAD_AST_KIND(ROW_EXPR);
+  Expression result = MakeExpression(kAnd, {TypeId::kBoolean});
+  for (const ast::Node* field : is_row ? HEXAD_AST_LIST(*test.arg->row_expr, args) : ast::List(&test.arg, 1)) {
+    Expression is_null = MakeExpression(kIsNull, {TypeId::kBoolean}, 0, BindExpression(*field));
+    result.operands.push_back(test.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL
+                                  ? std::move(is_null)
+                                  : MakeExpression(kNot, {TypeId::kBoolean}, 0, std::move(is_null)));
+  }
+  return std::move(is_row ? result : result.operands[0]);
+}
+
+Expression Binder::CastExplicitly(Expression value, Type type) {
   if (value.type.id != TypeId::kUnknown && !CanCast(value.type.id, type.id, CastContext::kExplicit)) {
     throw Error(sql_state::kCannotCoerce, "cannot cast type {} to {}", FormatTypeName({value.type.id}),
                 FormatTypeName({type.id}));
@@ -425,10 +499,8 @@ Expression Binder::BindCase(const ast::Case& expression) {
 
 Expression Binder::BindCoalesce(ast::List arguments) {
   Expression result = MakeExpression(kCoalesce, {});
-  result.operands.reserve(arguments.size());
-  std::vector<Expression*> items;
-  for (const ast::Node* argument : arguments) items.push_back(&result.operands.emplace_back(BindExpression(*argument)));
-  result.type = UnifyTypes(items, "COALESCE");
+  result.operands = BindList(arguments);
+  result.type = UnifyTypes(result.operands, "COALESCE");
   return result;
 }
 
