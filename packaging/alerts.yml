@@ -20,6 +20,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A segment has had only 5 live copies for 10 minutes."}
 
+      - alert: HexadLogRedundancyCritical
+        expr: max(hexad_controller_live_log_voters) <= 6 and max(hexad_controller_log_segment_in_use) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The log segment has only {{ $value }} live voters. Writes need 4, with at most 2 from a site."}
+
+      - alert: HexadLogRedundancyReduced
+        expr: max(hexad_controller_live_log_voters) < 9
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The log segment has had only {{ $value }} of 9 live voters for 10 minutes."}
+
       - alert: HexadNoActiveController
         expr: absent(hexad_controller_active == 1)
         for: 1m

@@ -12,10 +12,12 @@ hexad_add_library(controller
     lag_tracker.cc
     leadership.cc
     learner_space.cc
+    log_segment_planner.cc
     membership_change.cc
     node_monitor.cc
     pause_detector.cc
     placement.cc
+    planning_context.cc
     reconciler.cc
     segment_health.cc
     segment_planner.cc

@@ -128,6 +128,12 @@ Segment::Segment(pb::Membership new_membership, TimePoint now)
       learners(SelectCopies(rule, membership.learners())),
       membership_since(now) {}
 
+Segment ClusterState::CreateEmptyLogSegment() {
+  pb::Membership membership;
+  membership.set_segment(kLogSegment);
+  return {std::move(membership), TimePoint()};
+}
+
 absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint now) {
   snapshot_revision_ = 0;
   // The revision is no proof, because an etcd that was restored from a backup soon reaches it again.
@@ -143,6 +149,10 @@ absl::Status ClusterState::ApplyView(const metadata::VolumeView& view, TimePoint
   for (const pb::Membership& membership : view.memberships) {
     HEXAD_RETURN_IF_ERROR(ValidateMembership(membership));
     ApplyMembership(membership, view.revision, now);
+  }
+  if (view.log_membership) {
+    HEXAD_RETURN_IF_ERROR(ValidateMembership(*view.log_membership));
+    ApplyMembership(*view.log_membership, view.revision, now);
   }
   if (view.volume) {
     ApplyVolume(*view.volume, view.volume_revision);
@@ -182,8 +192,8 @@ std::optional<pb::NodeSnapshot> ClusterState::BuildSnapshot(const Node& node) co
   *snapshot.mutable_history() = history_;
   std::set<std::string_view> names = {node.record.name()};
   for (const SegmentId segment : node.segments) {
-    *snapshot.add_memberships() = segments_[segment].membership;
-    for (const pb::Copy& copy : segments_[segment].rule.GetMembers()) {
+    *snapshot.add_memberships() = GetSegment(segment).membership;
+    for (const pb::Copy& copy : GetSegment(segment).rule.GetMembers()) {
       if (names.insert(copy.node()).second) {
         *snapshot.add_peers() = nodes_.at(copy.node()).record;
       }
@@ -194,7 +204,7 @@ std::optional<pb::NodeSnapshot> ClusterState::BuildSnapshot(const Node& node) co
 
 void ClusterState::AddLogOnlyBases(const Node& node, pb::NodeStatusRequest& request) const {
   for (const SegmentId id : node.segments) {
-    const Segment& segment = segments_[id];
+    const Segment& segment = GetSegment(id);
     if (!segment.log_only_base) continue;
     for (const pb::Copy& copy : segment.rule.GetMembers()) {
       if (!copy.log_only() || copy.node() != node.record.name()) continue;
@@ -208,13 +218,28 @@ void ClusterState::AddLogOnlyBases(const Node& node, pb::NodeStatusRequest& requ
   }
 }
 
+bool ClusterState::IsLogSegmentNeeded() const {
+  // Then this etcd is old, or has lost the volume record.
+  const auto is_ahead = [this](const auto& entry) { return entry.second.status.epoch() > GetVolumeEpoch(); };
+  if (std::ranges::any_of(nodes_, is_ahead)) return true;
+  if (GetVolumeEpoch() == 0) return false;
+  const auto& cuts = volume_->volume_epoch().cuts();
+  return UsesLogSegment() || cuts.empty() || cuts.rbegin()->opened_epoch() != GetVolumeEpoch();
+}
+
+size_t ClusterState::CountSegmentsWithoutQuorum(absl::FunctionRef<bool(const Segment&)> has_quorum) const {
+  return segments_.size() - std::ranges::count_if(segments_, has_quorum) +
+         (UsesLogSegment() && !has_quorum(log_segment_) ? 1 : 0);
+}
+
 bool ClusterState::IsAwaitingLostDisks() const {
-  return std::ranges::any_of(segments_, [this](const Segment& segment) {
-    return !segment.rule.IsReadQuorum(segment.rule.SelectMembers([&](size_t index) {
+  const auto has_read_quorum = [this](const Segment& segment) {
+    return segment.rule.IsReadQuorum(segment.rule.SelectMembers([&](size_t index) {
       const pb::Copy& copy = segment.rule.GetMembers()[index];
       return !metadata::IsCopyLost(copy, nodes_.at(copy.node()).record);
     }));
-  });
+  };
+  return CountSegmentsWithoutQuorum(has_read_quorum) > 0;
 }
 
 const Node* ClusterState::FindOldEtcdReporter() const {
@@ -247,7 +272,7 @@ void ClusterState::RequireRevisionEverywhere(metadata::Revision revision) {
 }
 
 absl::Status ClusterState::ValidateMembership(const pb::Membership& membership) const {
-  if (membership.segment() > segments_.size()) {
+  if (!HasSegment(membership.segment()) && membership.segment() != segments_.size()) {
     return MakeError(absl::StatusCode::kDataLoss, "etcd has segment {} but not segment {}", membership.segment(),
                      segments_.size());
   }
@@ -276,13 +301,13 @@ void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::R
   };
   if (id == segments_.size()) {
     update_nodes(segments_.emplace_back(membership, now), /*are_members=*/true);
-  } else if (membership.epoch() > segments_[id].membership.epoch()) {
+  } else if (Segment& segment = GetSegment(id); membership.epoch() > segment.membership.epoch()) {
     Segment next(membership, now);
-    RecordDroppedLearners(segments_[id], next, now);
-    RecordNewLearners(segments_[id], next, now);
-    update_nodes(segments_[id], /*are_members=*/false);
-    segments_[id] = std::move(next);
-    update_nodes(segments_[id], /*are_members=*/true);
+    RecordDroppedLearners(segment, next, now);
+    RecordNewLearners(segment, next, now);
+    update_nodes(segment, /*are_members=*/false);
+    segment = std::move(next);
+    update_nodes(segment, /*are_members=*/true);
   }
   if (volume_sites_.empty()) {
     std::set<std::string> sites;
@@ -335,6 +360,7 @@ void ClusterState::ApplyVolume(const pb::VolumeRecord& volume, metadata::Revisio
     segment.progress = {};
     segment.log_only_base.reset();
   }
+  log_segment_.progress = {};
   lag_tracker_.DiscardVoidLsns(volume.volume_epoch());
 }
 
@@ -361,8 +387,7 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   // The node may have been a member only between two of this controller's reads, and not have been told of its removal.
   if (node.membership_revision <= node.status.revision() &&
       std::ranges::any_of(node.status.copies(), [&](const pb::CopyStatus& copy) {
-        return copy.segment() < segments_.size() &&
-               copy.membership_epoch() < segments_[copy.segment()].membership.epoch();
+        return HasSegment(copy.segment()) && copy.membership_epoch() < GetSegment(copy.segment()).membership.epoch();
       })) {
     RecordProbe("controller.outdated_node");
     node.membership_revision = membership_revision_;
@@ -436,7 +461,7 @@ void ClusterState::RecordFailure(const std::string& node, Liveness liveness, Tim
 bool ClusterState::HasOnlyIntactVoters(const Node& node) const {
   bool has_voter = false;
   for (const SegmentId id : node.segments) {
-    const QuorumRule& rule = segments_[id].rule;
+    const QuorumRule& rule = GetSegment(id).rule;
     for (MemberSet voters = rule.GetVoters(); voters != 0; voters &= voters - 1) {
       const pb::Copy& copy = rule.GetMembers()[std::countr_zero(voters)];
       if (copy.node() != node.record.name()) continue;
@@ -500,8 +525,10 @@ void ClusterState::SetLiveness(Node& node, Liveness liveness, TimePoint now) {
 
 void ClusterState::UpdateSiteLiveness(const std::string& name, TimePoint now) {
   Site& site = sites_.at(name);
-  const bool is_up = std::ranges::any_of(
-      nodes_, [&](const auto& entry) { return entry.second.IsUp() && entry.second.record.site() == name; });
+  const bool is_up = std::ranges::any_of(nodes_, [&](const auto& entry) {
+    const Node& node = entry.second;
+    return node.IsUp() && node.record.site() == name && !node.record.is_log_node();
+  });
   if (std::exchange(site.is_up, is_up) == is_up) {
     return;
   }

@@ -12,6 +12,7 @@
 #include "controller/lag_tracker.h"
 #include "metadata/cluster_store.h"
 #include "metadata/lost_copies.h"
+#include "protocol/log_segment.h"
 #include "protocol/page.h"
 #include "protocol/quorum.h"
 #include "protocol/record_count.h"
@@ -23,6 +24,8 @@ namespace hexad::controller {
 inline constexpr size_t kSiteCount = 3;
 inline constexpr int kCopiesPerSite = 2;
 inline constexpr int kCopiesPerSegment = kSiteCount * kCopiesPerSite;
+inline constexpr int kLogVotersPerSite = 3;
+inline constexpr int kLogVoterCount = kSiteCount * kLogVotersPerSite;
 
 enum class Liveness { kUnknown, kUp, kSilent, kRefusing };
 
@@ -90,7 +93,7 @@ struct Node {
 };
 
 struct Site {
-  // At least one of its nodes is up.
+  // At least one of its data nodes is up.
   bool is_up = false;
   TimePoint liveness_since;
   // When a node with `is_awaited_with_site` last replied.
@@ -114,6 +117,9 @@ struct ChangeProgress {
 struct Segment {
   Segment(pb::Membership new_membership, TimePoint now);
 
+  [[nodiscard]] bool IsLogSegment() const { return membership.segment() == kLogSegment; }
+  // The copies that keep each record for as long as a recovery may need it: the full ones, or all of the log segment.
+  [[nodiscard]] MemberSet GetRetainingCopies() const { return IsLogSegment() ? ~MemberSet{0} : rule.GetFullCopies(); }
   [[nodiscard]] bool IsJoint() const { return !membership.next_voters().empty(); }
   [[nodiscard]] bool IsChanging() const {
     return IsJoint() || !membership.learners().empty() || !membership.retiring_copy_ids().empty();
@@ -172,8 +178,26 @@ class ClusterState {
   [[nodiscard]] Epoch GetVolumeEpoch() const { return volume_ ? volume_->volume_epoch().epoch() : 0; }
   [[nodiscard]] uint32_t GetRequestedSegmentCount() const { return requested_segment_count_; }
 
+  // True if the last opened epoch commits through the log segment.
+  [[nodiscard]] bool UsesLogSegment() const { return volume_ && hexad::UsesLogSegment(volume_->volume_epoch()); }
+  // False if the log segment holds nothing of value, and no recovery can give it any without first changing the volume
+  // record and then reading the membership.
+  [[nodiscard]] bool IsLogSegmentNeeded() const;
+
+  // The data segments.
   [[nodiscard]] const std::vector<Segment>& GetSegments() const { return segments_; }
-  Segment& GetSegment(SegmentId segment) { return segments_[segment]; }
+  // Before the log segment's creation, its membership has epoch 0. Then, and after its removal, it has no voters.
+  [[nodiscard]] const Segment& GetLogSegment() const { return log_segment_; }
+  // These three also take kLogSegment.
+  [[nodiscard]] bool HasSegment(SegmentId segment) const {
+    return segment == kLogSegment || segment < segments_.size();
+  }
+  [[nodiscard]] const Segment& GetSegment(SegmentId segment) const {
+    return segment == kLogSegment ? log_segment_ : segments_[segment];
+  }
+  Segment& GetSegment(SegmentId segment) { return segment == kLogSegment ? log_segment_ : segments_[segment]; }
+  // The segments for which `has_quorum` is false, among those that a recovery needs.
+  [[nodiscard]] size_t CountSegmentsWithoutQuorum(absl::FunctionRef<bool(const Segment&)> has_quorum) const;
   // Every node that a membership names is here, and every node's site.
   [[nodiscard]] const std::map<std::string, Node>& GetNodes() const { return nodes_; }
   [[nodiscard]] const std::map<std::string, Site>& GetSites() const { return sites_; }
@@ -181,6 +205,7 @@ class ClusterState {
   [[nodiscard]] const std::vector<std::string>& GetVolumeSites() const { return volume_sites_; }
 
  private:
+  static Segment CreateEmptyLogSegment();
   [[nodiscard]] absl::Status ValidateMembership(const pb::Membership& membership) const;
   void ApplyMembership(const pb::Membership& membership, metadata::Revision revision, TimePoint now);
   void RecordNewLearners(const Segment& previous, const Segment& next, TimePoint now);
@@ -208,6 +233,7 @@ class ClusterState {
   metadata::Revision volume_revision_ = 0;
   uint32_t requested_segment_count_ = 0;
   std::vector<Segment> segments_;
+  Segment log_segment_ = CreateEmptyLogSegment();
   std::map<std::string, Node> nodes_;
   std::map<std::string, Site> sites_;
   std::vector<std::string> volume_sites_;

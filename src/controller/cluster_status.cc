@@ -6,6 +6,7 @@
 
 #include "controller/learner_space.h"
 #include "controller/placement.h"
+#include "metadata/log_nodes.h"
 #include "protocol/server_role.h"
 
 namespace hexad::controller {
@@ -38,10 +39,10 @@ const char* GetRoleName(const Segment& segment, MemberSet member) {
 }
 
 // The live full voters, except those on exhausted disks: they discard the writer's chunks, and so add no redundancy.
-int CountWritableCopies(const Segment& segment, const SegmentHealth& health) {
-  return CountMembers(health.SelectMembers(
-      health.GetLiveMembers() & segment.voters & segment.rule.GetFullCopies(),
-      [](const SegmentHealth::Member& member) { return member.node->status.space_level() != pb::SPACE_EXHAUSTED; }));
+MemberSet SelectWritableCopies(const Segment& segment, const SegmentHealth& health) {
+  return health.SelectMembers(
+      health.GetLiveMembers() & segment.voters & segment.GetRetainingCopies(),
+      [](const SegmentHealth::Member& member) { return member.node->status.space_level() != pb::SPACE_EXHAUSTED; });
 }
 
 class StorageStatusBuilder {
@@ -86,6 +87,8 @@ class StorageStatusBuilder {
         status_.set_node_report_age_seconds(
             std::max(status_.node_report_age_seconds(), ConvertToSeconds(now_ - node.status_request_time)));
       }
+      entry.set_is_log_node(node.record.is_log_node());
+      if (node.record.is_log_node()) continue;
       pb::ClusterStatus::Site& site = sites[node.record.site()];
       site.set_node_count(site.node_count() + 1);
       site.set_live_node_count(site.live_node_count() + (node.IsUp() ? 1 : 0));
@@ -100,8 +103,9 @@ class StorageStatusBuilder {
     status_.set_segment_count(state_.GetSegments().size());
     status_.mutable_segments_by_live_copies()->Resize(kCopiesPerSegment + 1, 0);
     for (const Segment& segment : state_.GetSegments()) {
-      AddSegment(segment);
+      AddDataSegment(segment);
     }
+    AddLogSegment(state_.GetLogSegment());
     const auto& live_counts = status_.live_copies_by_segment();
     status_.set_min_live_copies(live_counts.empty() ? 0 : *std::ranges::min_element(live_counts));
     status_.mutable_blocking_nodes()->Add(blocking_nodes_.begin(), blocking_nodes_.end());
@@ -111,39 +115,81 @@ class StorageStatusBuilder {
     wait.mutable_damaged_nodes()->Add(damaged_nodes_.begin(), damaged_nodes_.end());
   }
 
-  void AddSegment(const Segment& segment) {
+  void AddDataSegment(const Segment& segment) {
     const SegmentHealth health(state_, segment);
-    const int live_count = CountWritableCopies(segment, health);
+    const int live_count = CountMembers(SelectWritableCopies(segment, health));
     status_.add_live_copies_by_segment(live_count);
     ++status_.mutable_segments_by_live_copies()->at(std::min(live_count, kCopiesPerSegment));
+    status_.set_log_only_copy_count(status_.log_only_copy_count() +
+                                    CountMembers(health.GetAllMembers() & ~segment.rule.GetFullCopies()));
+    for (size_t index = 0; index < health.GetMembers().size(); ++index) {
+      CountCopy(health.GetMembers()[index]);
+      if ((GetMemberBit(index) & segment.rule.GetFullCopies() & ~segment.voters) != 0) {
+        AddRepair(segment, *health.GetMembers()[index].node);
+      }
+    }
+    AddQuorumState(segment, health);
+    CountUnplacedCopies(segment, health);
+    if (!request_.omit_segments()) {
+      AddSegmentDetail(segment, health);
+    }
+  }
+
+  void AddLogSegment(const Segment& segment) {
+    const SegmentHealth health(state_, segment);
+    const MemberSet writable = SelectWritableCopies(segment, health);
+    pb::ClusterStatus::LogSegment& entry = *status_.mutable_log_segment();
+    entry.set_is_in_use(state_.UsesLogSegment());
+    entry.set_should_be_used(metadata::ShouldUseLogSegment(segment.membership, [this](const std::string& name) {
+      return state_.GetNodes().at(name).record.is_draining();
+    }));
+    entry.set_voter_count(CountMembers(segment.voters));
+    entry.set_live_voter_count(CountMembers(writable));
+    for (size_t index = 0; index < health.GetMembers().size(); ++index) {
+      CountCopy(health.GetMembers()[index]);
+      if ((GetMemberBit(index) & segment.voters & ~writable) != 0)
+        entry.add_missing_nodes(health.GetMembers()[index].copy->node());
+    }
+    if (entry.is_in_use()) AddQuorumState(segment, health);
+  }
+
+  // What matters to commits and recovery.
+  void AddQuorumState(const Segment& segment, const SegmentHealth& health) {
     status_.set_changing_segment_count(status_.changing_segment_count() + (segment.IsChanging() ? 1 : 0));
-    const MemberSet full_copies = segment.rule.GetFullCopies();
-    const bool is_blocked = !segment.rule.IsWriteQuorum(health.GetLiveMembers() & full_copies);
+    const MemberSet copies = segment.GetRetainingCopies();
+    const bool is_blocked = !segment.rule.IsWriteQuorum(SelectReachable(segment, health) & copies);
     if (is_blocked) {
       status_.add_blocked_segments(segment.membership.segment());
     }
     for (size_t index = 0; index < health.GetMembers().size(); ++index) {
       const SegmentHealth::Member& member = health.GetMembers()[index];
       const MemberSet bit = GetMemberBit(index);
-      CountCopy(member);
       CountHealth(member);
-      if ((bit & full_copies & segment.voters & health.GetLiveMembers()) != 0) {
+      if ((bit & copies & segment.voters & health.GetLiveMembers()) != 0) {
         CountLag(member);
       }
-      if (is_blocked && (bit & full_copies & segment.rule.GetVoters() & ~health.GetLiveMembers()) != 0) {
+      if (is_blocked && (bit & copies & segment.rule.GetVoters() & ~health.GetLiveMembers()) != 0) {
         blocking_nodes_.insert(member.copy->node());
       }
-      if ((bit & full_copies & ~segment.voters) != 0) {
-        AddRepair(segment, *member.node);
-      }
     }
-    CountUnplacedCopies(segment, health);
     if (!segment.rule.IsTrustedReadQuorum(health.GetReadReplies())) {
       AddReadQuorumWait(segment, health);
     }
-    if (!request_.omit_segments()) {
-      AddSegmentDetail(segment, health);
+  }
+
+  // As in I12: with the log segment and a site down, a data copy that has stalled in another site refuses no write.
+  [[nodiscard]] MemberSet SelectReachable(const Segment& segment, const SegmentHealth& health) const {
+    const auto& sites = state_.GetSites();
+    if (!state_.UsesLogSegment() || segment.IsLogSegment() || health.CountLiveCopies() < kCopiesPerSite ||
+        std::ranges::all_of(sites, [](const auto& site) { return site.second.is_up; })) {
+      return health.GetLiveMembers();
     }
+    return health.GetLiveMembers() |
+           health.SelectMembers(health.GetAllMembers(), [&](const SegmentHealth::Member& member) {
+             return member.health == CopyHealth::kUnreachable && member.node->liveness == Liveness::kSilent &&
+                    sites.at(member.copy->site()).is_up &&
+                    now_ - member.node->liveness_since < state_.GetOptions().stall_timeout;
+           });
   }
 
   void CountUnplacedCopies(const Segment& segment, const SegmentHealth& health) {
@@ -273,7 +319,6 @@ class StorageStatusBuilder {
 
   void CountCopy(const SegmentHealth::Member& member) {
     const pb::Copy& copy = *member.copy;
-    status_.set_log_only_copy_count(status_.log_only_copy_count() + (copy.log_only() ? 1 : 0));
     if (const auto entry = nodes_.find(copy.node()); entry != nodes_.end()) {
       pb::ClusterStatus::Node& node = *entry->second;
       copy.log_only() ? node.set_log_only_copy_count(node.log_only_copy_count() + 1)
@@ -288,7 +333,7 @@ class StorageStatusBuilder {
     pb::ClusterStatus::Segment& entry = *status_.add_segments();
     entry.set_id(segment.membership.segment());
     entry.set_membership_epoch(segment.membership.epoch());
-    entry.set_live_copies(CountWritableCopies(segment, health));
+    entry.set_live_copies(CountMembers(SelectWritableCopies(segment, health)));
     for (size_t index = 0; index < health.GetMembers().size(); ++index) {
       const SegmentHealth::Member& member = health.GetMembers()[index];
       pb::ClusterStatus::Copy& copy = *entry.add_copies();
@@ -464,6 +509,12 @@ void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
                 status.diverged_copy_count());
   sink.AddGauge("hexad_controller_repairs", "Full copies that are being built.", status.repairs_size());
   sink.AddGauge("hexad_controller_log_only_copies", "Log-only copies, in any role.", status.log_only_copy_count());
+  if (status.log_segment().voter_count() > 0) {
+    sink.AddGauge("hexad_controller_log_segment_in_use", "1 if commits go to the log segment.",
+                  status.log_segment().is_in_use());
+    sink.AddGauge("hexad_controller_live_log_voters", "Voters of the log segment that take commits, of nine.",
+                  status.log_segment().live_voter_count());
+  }
   for (const pb::ClusterStatus::Site& site : status.sites()) {
     sink.AddGauge("hexad_controller_nodes", "Registered storage nodes.", site.node_count(), {{"site", site.name()}});
     sink.AddGauge("hexad_controller_live_nodes", "Storage nodes that reply to this controller.", site.live_node_count(),

@@ -24,9 +24,13 @@ struct RepairOptions {
   // Replaces `replacement_delay` for a silent node, which is usually stalled rather than dead. It also applies while
   // a site is down, if extra voters complete the write quorum.
   Duration stall_timeout = 30s;
+  // With the log segment, replaces `stall_timeout` for a segment that has no copy to spare. Added to `node_timeout` and
+  // `node_poll_period`, it must stay below the 16 s by which VDL may lag.
+  Duration outage_stall_timeout = 12s;
 
   // Once a site has been down for `site_outage_delay`, each segment gets this many more voters in each other site, so
-  // that one stalled node does not block every commit. 0 disables them.
+  // that one stalled node does not block every commit. 0 disables them. A volume with the log segment gets none that
+  // are log-only.
   uint32_t extra_voters_per_site = 2;
   // False makes them full copies, which also survive further disk losses, but take minutes to hours to build and
   // double the space used in the surviving sites. Only for small volumes; see

@@ -3,23 +3,30 @@
 #include <algorithm>
 
 #include "protocol/cuts.h"
+#include "protocol/log_segment.h"
 
 namespace hexad::controller {
 namespace {
 
 constexpr Duration kMaxLag = 1s;
 
+size_t GetSegmentIndex(const pb::CopyStatus& status) {
+  return status.segment() == kLogSegment ? 0 : status.segment() + 1;
+}
+
 bool IsBehind(const pb::CopyStatus& status, const std::vector<Lsn>& durable_lsns) {
-  return status.segment() < durable_lsns.size() && Lsn::FromValue(status.scl()) < durable_lsns[status.segment()];
+  const size_t index = GetSegmentIndex(status);
+  return index < durable_lsns.size() && Lsn::FromValue(status.scl()) < durable_lsns[index];
 }
 
 }  // namespace
 
 void LagTracker::RecordReply(const pb::NodeStatus& status, size_t segment_count, TimePoint now) {
-  durable_lsns_.resize(segment_count);
+  durable_lsns_.resize(segment_count + 1);
   for (const pb::CopyStatus& copy : status.copies()) {
-    if (copy.segment() >= segment_count || copy.state() == pb::COPY_FAILED) continue;
-    durable_lsns_[copy.segment()] = std::max(durable_lsns_[copy.segment()], Lsn::FromValue(copy.durable_scl()));
+    const size_t index = GetSegmentIndex(copy);
+    if (index >= durable_lsns_.size() || copy.state() == pb::COPY_FAILED) continue;
+    durable_lsns_[index] = std::max(durable_lsns_[index], Lsn::FromValue(copy.durable_scl()));
   }
   if (now < samples_.front().time + kMaxLag) return;
   std::ranges::rotate(samples_, samples_.end() - 1);

@@ -14,7 +14,7 @@ namespace hexad::controller {
 // controller's loop.
 class LagTracker {
  public:
-  // Ignores the copies of segments from `segment_count` on.
+  // Ignores the copies of data segments from `segment_count` on.
   void RecordReply(const pb::NodeStatus& status, size_t segment_count, TimePoint now);
   // Call in each new volume epoch. A cut voids a durable LSN only beyond the fault model.
   void DiscardVoidLsns(const pb::VolumeEpoch& volume_epoch);
@@ -27,7 +27,7 @@ class LagTracker {
  private:
   struct Sample {
     TimePoint time = TimePoint::min();
-    // For each segment, the highest CopyStatus.durable_scl that had been reported by `time`.
+    // For the log segment and then each other, the highest CopyStatus.durable_scl that had been reported by `time`.
     std::vector<Lsn> durable_lsns;
     // False for the first sample, which holds only one node's reply.
     bool is_complete = false;

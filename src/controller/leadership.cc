@@ -23,8 +23,8 @@ pb::ControllerRecord::Reachability ComputeReachability(const ClusterState& state
     return !entry.second.IsUp() && !entry.second.record.is_removed();
   };
   if (std::ranges::none_of(state.GetNodes(), is_unreachable)) return reachability;
-  reachability.set_unreachable_segment_count(std::ranges::count_if(state.GetSegments(), [&](const Segment& segment) {
-    return !segment.rule.IsReadQuorum(segment.rule.SelectMembers(
+  reachability.set_unreachable_segment_count(state.CountSegmentsWithoutQuorum([&](const Segment& segment) {
+    return segment.rule.IsReadQuorum(segment.rule.SelectMembers(
         [&](size_t index) { return state.GetNodes().at(segment.rule.GetMembers()[index].node()).IsUp(); }));
   }));
   return reachability;

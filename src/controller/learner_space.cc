@@ -59,7 +59,7 @@ bool HasUrgentMove(const Segment& segment, const SegmentHealth& health) {
 
 void AddUrgentSegments(const ClusterState& state, const Node& node, pb::NodeStatusRequest& request) {
   for (const SegmentId id : node.segments) {
-    const Segment& segment = state.GetSegments()[id];
+    const Segment& segment = state.GetSegment(id);
     const auto is_full_copy_on_node = [&](const pb::Copy& copy) {
       return !copy.log_only() && copy.node() == node.record.name();
     };

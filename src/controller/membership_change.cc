@@ -40,8 +40,10 @@ pb::Membership BuildMembership(const Segment& segment, MemberSet voters, MemberS
 //
 // Removing log-only voters does neither, so the log-only voters that stay may count then. That is needed when three
 // full copies are left, or the others lag, and log-only voters occupy every node on which another could be built.
+//
+// The log segment's copies discard only what VDL covers, so all of them count.
 MemberSet SelectCountedCopies(const Segment& segment, const SegmentHealth& health) {
-  const MemberSet full_copies = segment.rule.GetFullCopies();
+  const MemberSet full_copies = segment.GetRetainingCopies();
   const bool only_removes_log_only_voters =
       (segment.next_voters & ~segment.voters) == 0 && (segment.voters & ~segment.next_voters & full_copies) == 0;
   if (only_removes_log_only_voters && !segment.rule.IsNextWriteQuorum(health.SelectAcknowledging() & full_copies)) {
@@ -60,14 +62,14 @@ bool WouldStopCommits(const Segment& segment, const SegmentHealth& health) {
   });
   // A set holds a write quorum of the old voters exactly if its complement is no read quorum.
   const auto is_old_write_quorum = [&](MemberSet members) { return !segment.rule.IsReadQuorum(~members); };
-  return is_old_write_quorum(health.GetLiveMembers() & segment.rule.GetFullCopies()) &&
+  return is_old_write_quorum(health.GetLiveMembers() & segment.GetRetainingCopies()) &&
          is_old_write_quorum(acknowledging) && !segment.rule.IsNextWriteQuorum(acknowledging | joining);
 }
 
 // At or above the start point of every joining log-only copy. Nothing until they are all current.
 std::optional<Lsn> FindJoinLsn(const Segment& segment, const SegmentHealth& health) {
   if (segment.progress.join_lsn) return segment.progress.join_lsn;
-  MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.rule.GetFullCopies();
+  MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.GetRetainingCopies();
   if ((joining_log_only & ~health.GetCurrentMembers()) != 0) return std::nullopt;
   Lsn join_lsn;
   for (; joining_log_only != 0; joining_log_only &= joining_log_only - 1) {
@@ -123,7 +125,7 @@ std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, 
   }
 
   // A log-only copy acknowledges its SCL without holding the records below its start point, so full copies must.
-  const MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.rule.GetFullCopies();
+  const MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.GetRetainingCopies();
   progress.join_lsn = FindJoinLsn(segment, health);
 
   if (!progress.target_lsn || !progress.join_lsn) {
@@ -169,6 +171,14 @@ bool CanFinishJoint(const ClusterState& state, const pb::Membership& joint) {
   return segment.rule.IsTrustedReadQuorum(health.GetReadReplies()) && CanReachNextQuorum(segment, health);
 }
 
+// Removing the voter would not do: with a site down, the rest are no quorum. The copy can then never return, so the
+// other copies must have shown that they hold every commit.
+MemberSet SelectDiscardableVoters(const Segment& segment, const SegmentHealth& health) {
+  if (!segment.rule.IsTrustedReadQuorum(health.GetReadReplies())) return 0;
+  return health.SelectMembers(segment.voters,
+                              [](const Member& member) { return member.health == CopyHealth::kFailed; });
+}
+
 MemberSet SelectCaughtUp(Segment& segment, const SegmentHealth& health, const RepairOptions& options, TimePoint now) {
   ChangeProgress& progress = segment.progress;
   // Replies are not simultaneous, so under load a copy can be compared only with an earlier sample of its peers.
@@ -198,7 +208,7 @@ std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth
     AwaitCatchUp(segment, health, counted & ~reached, *target_lsn, awaited);
     return std::nullopt;
   }
-  if ((counted & ~segment.rule.GetFullCopies()) != 0) {
+  if ((counted & ~segment.GetRetainingCopies()) != 0) {
     RecordProbe("controller.log_only_completes_removal");
   }
   return BuildMembership(segment, segment.next_voters, 0, segment.learners);

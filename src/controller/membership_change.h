@@ -41,6 +41,9 @@ pb::Membership ApplyEdit(const Segment& segment, const MembershipEdit& edit);
 // could complete.
 bool CanFinishJoint(const ClusterState& state, const pb::Membership& joint);
 
+// The failed voters that MembershipEdit::discarded_voters may have.
+MemberSet SelectDiscardableVoters(const Segment& segment, const SegmentHealth& health);
+
 // Step 2's condition. Returns the members that are at most `max_catch_up_lag` behind a write quorum.
 MemberSet SelectCaughtUp(Segment& segment, const SegmentHealth& health, const RepairOptions& options, TimePoint now);
 

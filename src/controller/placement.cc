@@ -31,7 +31,7 @@ bool NeedsTransfer(Placement::Purpose purpose) { return IsRepair(purpose) || IsM
 Placement::Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now)
     : options_(options), random_(seed) {
   for (const auto& [name, node] : state.GetNodes()) {
-    if (node.record.is_removed()) {
+    if (node.record.is_removed() || node.record.is_log_node()) {
       continue;
     }
     Tier tier = Tier::kUsable;
@@ -90,7 +90,7 @@ void Placement::CountCopies(const ClusterState& state, const Segment& segment) {
   for (size_t index = 0; index < copies.size(); ++index) {
     const pb::Copy& copy = copies[index];
     const Node& node = state.GetNodes().at(copy.node());
-    if (node.record.is_removed()) {
+    if (!candidates_.contains(&node)) {
       continue;
     }
     Candidate& candidate = *candidates_.at(&node);
@@ -120,7 +120,7 @@ void Placement::CountIncomingBytes(const ClusterState& state, const Segment& seg
   const uint64_t copy_bytes = EstimateCopyBytes(segment, health);
   for (; learners != 0; learners &= learners - 1) {
     const SegmentHealth::Member& learner = health.GetMembers()[std::countr_zero(learners)];
-    if (learner.health == CopyHealth::kLost || learner.node->record.is_removed()) continue;
+    if (learner.health == CopyHealth::kLost || !candidates_.contains(learner.node)) continue;
     candidates_.at(learner.node)->incoming_bytes += EstimateRemainingBytes(segment, learner, copy_bytes);
   }
 }
@@ -226,18 +226,24 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
   return best;
 }
 
-pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose, uint64_t copy_bytes) {
-  const pb::NodeRecord& record = candidate.node->record;
+pb::Copy Placement::CreateCopyOnNode(const pb::NodeRecord& record, bool is_log_only) {
   pb::Copy copy;
   copy.set_id(random_());
   copy.set_node(record.name());
   copy.set_site(record.site());
+  copy.set_incarnation(record.incarnation());
+  copy.set_log_only(is_log_only);
+  return copy;
+}
+
+pb::Copy Placement::CreateLogCopy(const Node& node) { return CreateCopyOnNode(node.record, /*is_log_only=*/true); }
+
+pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose, uint64_t copy_bytes) {
+  pb::Copy copy = CreateCopyOnNode(candidate.node->record, /*is_log_only=*/purpose == Purpose::kLogOnly);
   // A stopped node may return on either disk. The copy then shares the state of the node's other voters, so that it is
   // no further fault.
-  copy.set_incarnation(candidate.tier == Tier::kDownAndUnproven
-                           ? candidate.lost_incarnation.value_or(record.incarnation())
-                           : record.incarnation());
-  copy.set_log_only(purpose == Purpose::kLogOnly);
+  if (candidate.tier == Tier::kDownAndUnproven && candidate.lost_incarnation)
+    copy.set_incarnation(*candidate.lost_incarnation);
   ++(copy.log_only() ? candidate.log_only_count : candidate.full_count);
   if (NeedsTransfer(purpose)) {
     ++candidate.incoming_count;

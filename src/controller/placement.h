@@ -13,9 +13,9 @@
 
 namespace hexad::controller {
 
-// Chooses nodes for new copies: the least loaded of the site, and randomly among equals, so that a node's peers differ
-// from segment to segment. A node's load is its full copy count, scaled by its capacity. In a large site, a segment's
-// copies go to different relay groups, so that a stalled relay delays only one of them.
+// Chooses data nodes for new copies: the least loaded of the site, and randomly among equals, so that a node's peers
+// differ from segment to segment. A node's load is its full copy count, scaled by its capacity. In a large site, a
+// segment's copies go to different relay groups, so that a stalled relay delays only one of them.
 //
 // A node's registered disk is *unproven* if it holds no voter, and the node is either down or has voters on another
 // disk. It may be a temporary directory, as under a missing mount, whose copies are lost when the real one returns. So
@@ -61,7 +61,9 @@ class Placement {
   // A free, draining node of `site` that could take a repair of `copy_bytes` if its drain were cancelled, or null.
   [[nodiscard]] const Node* FindDrainingSpareNode(const std::string& site, NodeList occupied,
                                                   uint64_t copy_bytes) const;
-  // Requires a node that is not removed.
+  // Returns a copy of the log segment with a new id, on `node`.
+  pb::Copy CreateLogCopy(const Node& node);
+  // Requires a data node that is not removed.
   [[nodiscard]] bool HasProvenDisk(const Node& node) const { return candidates_.at(&node)->HasProvenDisk(); }
 
  private:
@@ -133,6 +135,7 @@ class Placement {
                                 bool allows_backoff) const;
   Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node,
                              uint64_t copy_bytes, bool allows_backoff = false);
+  pb::Copy CreateCopyOnNode(const pb::NodeRecord& record, bool is_log_only);
   pb::Copy CreateCopy(Candidate& candidate, Purpose purpose, uint64_t copy_bytes);
 
   const RepairOptions& options_;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "controller/learner_space.h"
+#include "controller/log_segment_planner.h"
 #include "controller/volume_planner.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -36,7 +37,7 @@ void LogMembership(spdlog::level::level_enum level, const pb::Membership& member
 bool HasNodeForFullCopy(const ClusterState& state, const pb::Membership& membership, const std::string& site) {
   return std::ranges::any_of(state.GetNodes(), [&](const auto& entry) {
     const Node& node = entry.second;
-    return node.record.site() == site && node.IsServing() && !node.record.is_draining() &&
+    return node.record.site() == site && node.IsServing() && !node.record.is_draining() && !node.record.is_log_node() &&
            std::ranges::none_of(membership.voters(), [&](const pb::Copy& voter) {
              return voter.node() == entry.first && !voter.log_only() && !metadata::IsCopyLost(voter, node.record);
            });
@@ -93,9 +94,8 @@ void Reconciler::HandleNodeReply(const Node& node) {
   if (!leadership_.IsActive()) {
     return;
   }
-  const std::vector<Segment>& segments = state_.GetSegments();
   for (const pb::CopyStatus& copy : node.status.copies()) {
-    if (copy.segment() < segments.size() && segments[copy.segment()].IsChanging()) {
+    if (state_.HasSegment(copy.segment()) && state_.GetSegment(copy.segment()).IsChanging()) {
       pending_segments_.insert(copy.segment());
     }
   }
@@ -120,6 +120,12 @@ absl::Status Reconciler::RunRound() {
   HEXAD_RETURN_IF_ERROR(RenewLeadership());
   HEXAD_RETURN_IF_ERROR(CommitMemberships(PlanMemberships()));
   if (std::optional<pb::VolumeRecord> volume = PlanNewVolume(state_, options_, environment_)) {
+    // The first segment has fixed the sites, and the first epoch should have the log segment.
+    AwaitedNodes awaited;
+    if (auto log_membership =
+            PlanLogSegment({state_, options_, *placement_, awaited, GetTime()}, state_.GetSegment(kLogSegment))) {
+      HEXAD_RETURN_IF_ERROR(CommitMemberships({*std::move(log_membership)}));
+    }
     HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate({.volume_revision = 0, .new_volume = std::move(volume)}));
     spdlog::info("created the volume with {} segments", state_.GetSegments().size());
   }
@@ -152,6 +158,7 @@ absl::Status Reconciler::RenewLeadership() {
 std::vector<pb::Membership> Reconciler::PlanMemberships() {
   const TimePoint now = GetTime();
   const bool plans_everything = now >= next_planning_time_;
+  const bool plans_log_segment = pending_segments_.erase(kLogSegment) > 0 || plans_everything;
   std::vector<SegmentId> segments(pending_segments_.begin(), pending_segments_.end());
   pending_segments_.clear();
   if (plans_everything) {
@@ -185,10 +192,13 @@ std::vector<pb::Membership> Reconciler::PlanMemberships() {
       }
     }
   }
+  std::optional<pb::Membership> log_membership =
+      plans_log_segment ? PlanLogSegment(context, state_.GetSegment(kLogSegment)) : std::nullopt;
   node_monitor_.PollAwaitedNodes(std::move(awaited));
 
-  // The writer may be waiting for new segments.
+  // The writer may be waiting for new segments, or for the log segment's quorum.
   std::vector<pb::Membership> memberships = plans_everything ? PlanNewSegments(context) : std::vector<pb::Membership>();
+  if (log_membership) memberships.push_back(*std::move(log_membership));
   for (auto& [live_copy_count, membership] : by_live_copy_count) {
     memberships.push_back(std::move(membership));
   }
@@ -207,7 +217,7 @@ absl::Status Reconciler::CommitMemberships(std::vector<pb::Membership> membershi
     // Step 5 and the creation of a segment are valid only in the volume epoch that they were planned in (I8).
     metadata::ControllerUpdate update{.volume_revision = state_.GetVolumeRevision()};
     for (const pb::Membership& membership : batch) {
-      const bool is_new = membership.segment() >= state_.GetSegments().size();
+      const bool is_new = !state_.HasSegment(membership.segment());
       update.memberships.push_back(
           {is_new ? pb::Membership() : state_.GetSegment(membership.segment()).membership, membership});
     }

@@ -41,6 +41,16 @@ SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment)
       SelectMembers(live_, [&](const Member& member) { return member.node->status.epoch() == state.GetVolumeEpoch(); });
 }
 
+MemberSet SegmentHealth::SelectSite(const std::string& site) const {
+  return SelectMembers(GetAllMembers(), [&](const Member& member) { return member.copy->site() == site; });
+}
+
+MemberSet SegmentHealth::SelectMembersOnSameNodes(MemberSet members) const {
+  return SelectMembers(GetAllMembers(), [&](const Member& member) {
+    return SelectMembers(members, [&](const Member& other) { return other.node == member.node; }) != 0;
+  });
+}
+
 MemberSet SegmentHealth::SelectReached(Lsn lsn) const {
   return SelectMembers(current_, [&](const Member& member) { return member.status->scl() >= lsn.GetValue(); });
 }

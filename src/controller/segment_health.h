@@ -49,6 +49,10 @@ class SegmentHealth {
     return selected;
   }
 
+  [[nodiscard]] MemberSet SelectSite(const std::string& site) const;
+  // Includes `members`.
+  [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
+
   [[nodiscard]] MemberSet GetAllMembers() const { return segment_.rule.GetVoters() | segment_.learners; }
   // Reachable and complete, so they acknowledge writes.
   [[nodiscard]] MemberSet GetLiveMembers() const { return live_; }

@@ -16,7 +16,7 @@ constexpr Duration kMinFillStallTimeout = 10s;
 ptrdiff_t CountUndrainedNodes(const ClusterState& state, const std::string& site) {
   return std::ranges::count_if(state.GetNodes(), [&site](const auto& entry) {
     const pb::NodeRecord& record = entry.second.record;
-    return record.site() == site && !record.is_draining() && !record.is_removed();
+    return record.site() == site && !record.is_draining() && !record.is_removed() && !record.is_log_node();
   });
 }
 
@@ -58,8 +58,8 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
       PlanLogOnlyCopies(site, PlanFullCopies(site));
     } else {
       // Its full copies stay, and catch up when it returns.
-      edit_.dropped_learners |= SelectSite(site) & segment_.learners;
-      edit_.removed_voters |= SelectSite(site) & segment_.voters & ~segment_.rule.GetFullCopies();
+      edit_.dropped_learners |= health_.SelectSite(site) & segment_.learners;
+      edit_.removed_voters |= health_.SelectSite(site) & segment_.voters & ~segment_.rule.GetFullCopies();
     }
   }
   PlanRebalancing();
@@ -79,17 +79,6 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
 
 int SegmentPlanner::CountFreeNodes(const std::string& site) const {
   return context_.placement.CountFreeNodes(site, occupied_);
-}
-
-MemberSet SegmentPlanner::SelectSite(const std::string& site) const {
-  return health_.SelectMembers(health_.GetAllMembers(),
-                               [&](const Member& member) { return member.copy->site() == site; });
-}
-
-MemberSet SegmentPlanner::SelectMembersOnSameNodes(MemberSet members) const {
-  return health_.SelectMembers(health_.GetAllMembers(), [&](const Member& member) {
-    return health_.SelectMembers(members, [&](const Member& other) { return other.node == member.node; }) != 0;
-  });
 }
 
 MemberSet SegmentPlanner::SelectOnImpairedNodes(MemberSet members) const {
@@ -117,23 +106,6 @@ MemberSet SegmentPlanner::SelectStalledLearners(MemberSet learners) const {
 
 bool SegmentPlanner::IsRetiring(const Member& member) const { return controller::IsRetiring(segment_, member); }
 
-bool SegmentPlanner::IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const {
-  if (member.health < CopyHealth::kUnreachable) return true;
-  const Node& node = *member.node;
-  if (member.health > CopyHealth::kUnreachable) {
-    const std::optional<TimePoint> fault_start_time = node.deliveries.GetFaultStartTime();
-    return fault_start_time && context_.now - *fault_start_time >= silent_timeout;
-  }
-  // The nodes of a site return one by one, and the first must not be given the copies of all the others.
-  if (node.is_awaited_with_site &&
-      context_.now - context_.state.GetSites().at(node.record.site()).last_arrival_time < options_.site_return_delay) {
-    return false;
-  }
-  // Only after one polling period is it known whether the whole site went down with the node.
-  const Duration timeout = node.liveness == Liveness::kSilent ? silent_timeout : refusing_timeout;
-  return context_.now - node.liveness_since >= std::max(timeout, context_.options.node_poll_period);
-}
-
 bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
   const Site& site = context_.state.GetSites().at(failed_node.record.site());
   return context_.now - site.last_failure_time < context_.options.node_timeout &&
@@ -150,13 +122,16 @@ MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const 
       CountLiveCopies() == kWriteQuorumSize && (site_members & health_.GetLiveMembers()) == 0;
   // Extra voters give the site its two votes without the silent copy.
   const bool is_covered = CountMembers(site_members & segment_.voters & acknowledging) >= kMaxVotesPerSite;
+  // With the log segment, commits continue while a silent copy delays only VDL.
+  const Duration min_silent_timeout =
+      context_.state.UsesLogSegment() ? std::min(options_.outage_stall_timeout, options_.stall_timeout) : 0s;
   const auto select_expired = [&](MemberSet members, bool tolerates_stall) {
     return health_.SelectMembers(members & site_members & segment_.rule.GetFullCopies(), [&](const Member& member) {
       if (may_be_site_outage && member.health == CopyHealth::kUnreachable && IsFailureSpreading(*member.node)) {
         return false;
       }
-      return IsExpired(member, tolerates_stall ? options_.stall_timeout : 0s,
-                       has_spare_copy ? options_.replacement_delay : 0s);
+      return context_.IsExpired(member, tolerates_stall ? options_.stall_timeout : min_silent_timeout,
+                                has_spare_copy ? options_.replacement_delay : 0s);
     });
   };
   return select_expired(segment_.voters, has_spare_copy || is_covered) |
@@ -189,7 +164,7 @@ MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
 }
 
 bool SegmentPlanner::IsSiteUnusable(const std::string& site) const {
-  const MemberSet voters = SelectSite(site) & segment_.voters & segment_.rule.GetFullCopies();
+  const MemberSet voters = health_.SelectSite(site) & segment_.voters & segment_.rule.GetFullCopies();
   const MemberSet missing = health_.SelectMembers(voters, [&](const Member& member) {
     return member.health <= CopyHealth::kUnreachable &&
            context_.now - member.node->liveness_since >= options_.site_outage_delay;
@@ -209,7 +184,7 @@ SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
       return ExtraVoterPolicy::kAdd;
     }
     if (!site.is_up || elapsed < options_.site_return_delay ||
-        CountMembers(caught_up_ & segment_.voters & segment_.rule.GetFullCopies() & SelectSite(name)) <
+        CountMembers(caught_up_ & segment_.voters & segment_.rule.GetFullCopies() & health_.SelectSite(name)) <
             kCopiesPerSite) {
       policy = ExtraVoterPolicy::kKeep;
     }
@@ -218,6 +193,8 @@ SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
 }
 
 int SegmentPlanner::GetExtraVoterCount(bool is_log_only, int current_count) const {
+  // With the log segment, a stalled data node stops no commit.
+  if (is_log_only && context_.state.UsesLogSegment()) return 0;
   if (extra_voter_policy_ == ExtraVoterPolicy::kAdd && is_log_only == options_.extra_voters_are_log_only) {
     return static_cast<int>(options_.extra_voters_per_site);
   }
@@ -225,7 +202,7 @@ int SegmentPlanner::GetExtraVoterCount(bool is_log_only, int current_count) cons
 }
 
 int SegmentPlanner::PlanFullCopies(const std::string& site) {
-  const MemberSet site_members = SelectSite(site);
+  const MemberSet site_members = health_.SelectSite(site);
   const MemberSet copies = site_members & segment_.rule.GetFullCopies();
   const MemberSet voters = copies & segment_.voters;
   const MemberSet expired = SelectExpiredFullCopies(site_members);
@@ -276,7 +253,7 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   const MemberSet promoted = learners & caught_up_;
   edit_.promoted_learners |= promoted;
   // No set of voters names a node twice, or the failure of that one node would cost its site both votes.
-  const MemberSet superseded = voters & SelectMembersOnSameNodes(promoted);
+  const MemberSet superseded = voters & health_.SelectMembersOnSameNodes(promoted);
   const MemberSet others = voters & ~superseded;
   const int excess_count = CountMembers(others | promoted) - desired_count;
   const MemberSet moved =
@@ -318,7 +295,7 @@ MemberSet SegmentPlanner::PlanFallbackReplacement(const std::string& site, Membe
                                                GetRepairPurpose(), occupied, EstimateCopyBytes(segment_, health_));
   };
   if (has_preferred_node(occupied_)) return learner;
-  for (MemberSet log_only = SelectSite(site) & ~segment_.rule.GetFullCopies(); log_only != 0;
+  for (MemberSet log_only = health_.SelectSite(site) & ~segment_.rule.GetFullCopies(); log_only != 0;
        log_only &= log_only - 1) {
     const size_t index = std::countr_zero(log_only);
     std::vector<const Node*> other_nodes(occupied_.begin(), occupied_.end());
@@ -338,7 +315,7 @@ bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies, boo
   if (copies == 0 || health_.GetMembers().size() + edit_.new_learners.size() >= kMaxMemberCount) {
     return false;
   }
-  const MemberSet log_only = SelectSite(site) & ~segment_.rule.GetFullCopies();
+  const MemberSet log_only = health_.SelectSite(site) & ~segment_.rule.GetFullCopies();
   const auto select_log_only_on = [&](const Node* node) {
     return health_.SelectMembers(log_only, [&](const Member& member) { return member.node == node; });
   };
@@ -370,13 +347,8 @@ bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies, boo
   return false;
 }
 
-// Removing the voter would not do: with a site down, the rest are no quorum. The copy can then never return, so the
-// other copies must have shown that they hold every commit.
 void SegmentPlanner::DiscardFailedVoters(MemberSet voters) {
-  if (segment_.rule.IsTrustedReadQuorum(health_.GetReadReplies())) {
-    edit_.discarded_voters |=
-        health_.SelectMembers(voters, [](const Member& member) { return member.health == CopyHealth::kFailed; });
-  }
+  edit_.discarded_voters |= voters & SelectDiscardableVoters(segment_, health_);
 }
 
 Placement::Purpose SegmentPlanner::GetRepairPurpose() const {
@@ -432,18 +404,18 @@ void SegmentPlanner::RetainVotersWithoutSpace(const std::string& site, MemberSet
 
 bool SegmentPlanner::HasIncomingFullCopy(const std::string& site) const {
   const MemberSet learners = segment_.learners & segment_.rule.GetFullCopies() & ~edit_.dropped_learners;
-  return (SelectSite(site) & (learners | evicted_)) != 0 ||
+  return (health_.SelectSite(site) & (learners | evicted_)) != 0 ||
          std::ranges::any_of(edit_.new_learners,
                              [&](const pb::Copy& copy) { return copy.site() == site && !copy.log_only(); });
 }
 
 void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_full_count) {
-  const MemberSet copies = SelectSite(site) & ~segment_.rule.GetFullCopies();
+  const MemberSet copies = health_.SelectSite(site) & ~segment_.rule.GetFullCopies();
   if (copies == 0 && GetExtraVoterCount(true, 0) == 0) {
     return;
   }
   MemberSet voters = health_.SelectMembers(copies & segment_.voters & ~evicted_, [&](const Member& member) {
-    return !IsRetiring(member) && !IsExpired(member, options_.stall_timeout, 0s) &&
+    return !IsRetiring(member) && !context_.IsExpired(member, options_.stall_timeout, 0s) &&
            !member.node->failures.IsCrashLoop();
   });
   MemberSet learners = health_.SelectMembers(copies & segment_.learners & ~evicted_, [&](const Member& member) {
@@ -464,7 +436,8 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
   edit_.dropped_learners |= copies & segment_.learners & ~learners;
   edit_.removed_voters |= copies & segment_.voters & ~voters;
   // A learner on the node of a lost full voter waits until that one has been replaced.
-  edit_.promoted_learners |= learners & caught_up_ & ~SelectMembersOnSameNodes(segment_.voters & ~edit_.removed_voters);
+  edit_.promoted_learners |=
+      learners & caught_up_ & ~health_.SelectMembersOnSameNodes(segment_.voters & ~edit_.removed_voters);
   AddLearners(site, Placement::Purpose::kLogOnly, desired_count - CountMembers(voters | learners));
 }
 

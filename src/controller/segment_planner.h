@@ -5,20 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "controller/membership_change.h"
-#include "controller/placement.h"
+#include "controller/planning_context.h"
 
 namespace hexad::controller {
-
-struct PlanningContext {
-  const ClusterState& state;
-  const ControllerOptions& options;
-  Placement& placement;
-  AwaitedNodes& awaited;
-  TimePoint now;
-  // While false, a segment with no change in progress keeps its number of extra voters.
-  bool may_start_extra_voter_change = true;
-};
 
 // Plans the next step of one segment. It compares the membership with what it should be, and remembers nothing of
 // why an earlier step was taken, so any controller resumes any change. It belongs to the controller's loop.
@@ -35,16 +24,13 @@ class SegmentPlanner {
 
   enum class ExtraVoterPolicy { kAdd, kKeep, kRemove };
 
-  [[nodiscard]] MemberSet SelectSite(const std::string& site) const;
   [[nodiscard]] int CountFreeNodes(const std::string& site) const;
-  [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnImpairedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectWithDeliveryFault(MemberSet members) const;
   // Those of `learners` whose Node::fill_stall_durations have reached `stall_timeout` and 10 s, unless a transfer runs.
   [[nodiscard]] MemberSet SelectStalledLearners(MemberSet learners) const;
   [[nodiscard]] bool IsRetiring(const Member& member) const;
-  [[nodiscard]] bool IsExpired(const Member& member, Duration silent_timeout, Duration refusing_timeout) const;
   // True while nodes of its site keep failing, for at most `replacement_delay`.
   [[nodiscard]] bool IsFailureSpreading(const Node& failed_node) const;
   [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "controller/segment_planner.h"
+#include "controller/planning_context.h"
 #include "runtime/environment.h"
 
 namespace hexad::controller {

@@ -8,6 +8,7 @@
 #include "metadata/keys.h"
 #include "metadata/utf8.h"
 #include "protocol/format_version.h"
+#include "protocol/log_segment.h"
 #include "runtime/probe.h"
 
 namespace hexad::metadata {
@@ -64,6 +65,10 @@ absl::StatusOr<VolumeView> ParseVolumeView(const KeyValueResult& result) {
       HEXAD_RETURN_IF_ERROR(entry.key.starts_with(kNodePrefix) ? ParseRecord(entry, view.nodes.emplace_back())
                                                                : ParseRecord(entry, view.memberships.emplace_back()));
     }
+  }
+  if (!view.memberships.empty() && view.memberships.back().segment() == kLogSegment) {
+    view.log_membership = std::move(view.memberships.back());
+    view.memberships.pop_back();
   }
   return view;
 }

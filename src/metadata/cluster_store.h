@@ -29,6 +29,8 @@ struct VolumeView {
   // Only those modified after `known_revision`; memberships are in segment order.
   std::vector<pb::Membership> memberships;
   std::vector<pb::NodeRecord> nodes;
+  // That of kLogSegment, which `memberships` omits. One without voters means that there is no log segment any more.
+  std::optional<pb::Membership> log_membership;
   pb::MetadataHistory history;
 };
 

@@ -90,6 +90,11 @@ absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, co
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "node {} has been removed from the cluster. `hexad node add` adds it again", node.name());
   }
+  if (previous->is_log_node() != node.is_log_node()) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "node {} is registered as a {} node. To change its role, drain it, remove it and add it again",
+                     node.name(), previous->is_log_node() ? "log" : "data");
+  }
   if (previous->incarnation() == node.incarnation() && previous->site() != node.site()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "node {} is registered in site {}. To move it to site {}, drain it, remove it and add it again",

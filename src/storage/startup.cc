@@ -256,6 +256,7 @@ class Startup {
     pb::NodeRecord node;
     node.set_name(options_.name);
     node.set_site(options_.site);
+    node.set_is_log_node(options_.is_log_node);
     node.set_address(options_.address);
     node.set_incarnation(store.ok() ? (*store)->GetIncarnation() : std::max<uint64_t>(environment_.DrawRandom(), 1));
     HEXAD_RETURN_IF_ERROR(metadata::CheckRegistration(registration_.node, node));

@@ -12,6 +12,8 @@ namespace hexad::storage {
 struct StorageOptions {
   std::string name;
   std::string site;
+  // See pb::NodeRecord.
+  bool is_log_node = false;
   // If set, a start is refused once pb::HostRecord shows that the node has moved from this host.
   std::string host;
   // The "host:port" at which servers, controllers and peers reach the node.

@@ -90,6 +90,8 @@ void AddUnregisteredNodes(const ClusterConfig& config, pb::ClusterStatus& cluste
     node.set_name(process->name);
     node.set_site(process->site);
     node.set_state("unregistered");
+    node.set_is_log_node(process->storage.is_log_node);
+    if (node.is_log_node()) continue;
     for (pb::ClusterStatus::Site& site : *cluster.mutable_sites()) {
       if (site.name() == process->site) site.set_node_count(site.node_count() + 1);
     }
@@ -203,6 +205,9 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
   }
   if (cluster->min_live_copies() < controller::kCopiesPerSegment) {
     return fmt::format("a segment has {} live copies", cluster->min_live_copies());
+  }
+  if (const auto& missing_nodes = cluster->log_segment().missing_nodes(); !missing_nodes.empty()) {
+    return fmt::format("the log segment has no live voter on {}", FormatShortList(missing_nodes));
   }
   if (cluster->unverified_copy_count() > 0)
     return fmt::format("{} copies are unverified", cluster->unverified_copy_count());

@@ -5,6 +5,7 @@
 #include <iterator>
 
 #include "daemon/admin/status_report.h"
+#include "protocol/log_segment.h"
 #include "protocol/lsn.h"
 #include "protocol/server_role.h"
 #include "runtime/host/units.h"
@@ -37,6 +38,30 @@ std::string FormatSeconds(double seconds) {
   return FormatDuration(std::chrono::ceil<std::chrono::seconds>(std::chrono::duration<double>(seconds)));
 }
 
+std::string FormatSegments(const google::protobuf::RepeatedField<uint32_t>& segments) {
+  Row names;
+  for (const SegmentId segment : segments) {
+    names.insert(segment == kLogSegment ? names.begin() : names.end(),
+                 segment == kLogSegment ? "log" : std::to_string(segment));
+  }
+  return FormatShortList(names);
+}
+
+// Empty if the cluster has no log nodes.
+std::string DescribeLogSegment(const pb::ClusterStatus& cluster) {
+  const pb::ClusterStatus::LogSegment& log = cluster.log_segment();
+  if (log.voter_count() == 0) {
+    const bool is_awaited = std::ranges::any_of(
+        cluster.nodes(), [](const auto& node) { return node.is_log_node() && !node.is_draining(); });
+    return is_awaited ? "NOT IN USE: it needs three live log nodes in each site" : "";
+  }
+  std::string text = fmt::format("{}/{} voters live", log.live_voter_count(), log.voter_count());
+  if (!log.missing_nodes().empty()) text += "; not " + FormatShortList(log.missing_nodes());
+  if (log.is_in_use() == log.should_be_used()) return text;
+  return fmt::format("{}; {} until the next `hexad switchover`", text,
+                     log.is_in_use() ? "drained, but IN USE" : "NOT IN USE");
+}
+
 void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
   const pb::ServerStatus* writer = FindWriter(report.servers);
   const std::string refusal = report.GetWriteRefusal();
@@ -54,10 +79,10 @@ void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
                                           shows_refusal && !wait.empty() ? "; " : "", wait)});
   }
   if (const pb::ClusterStatus& storage = report.GetStorageStatus(); storage.blocked_segments_size() > 0) {
-    rows.push_back({"Blocked segments", FormatShortList(storage.blocked_segments())});
+    rows.push_back({"Blocked segments", FormatSegments(storage.blocked_segments())});
     rows.push_back({"Blocking nodes", FormatShortList(storage.blocking_nodes())});
   } else if (writer && writer->blocked_segments_size() > 0) {
-    rows.push_back({"Blocked segments", FormatShortList(writer->blocked_segments())});
+    rows.push_back({"Blocked segments", FormatSegments(writer->blocked_segments())});
     rows.push_back({"Blocking nodes", FormatShortList(writer->unreachable_nodes())});
   }
   if (writer == nullptr) return;
@@ -82,6 +107,7 @@ void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
   if (cluster.log_only_copy_count() > 0)
     counts.push_back(fmt::format("{} log-only copies", cluster.log_only_copy_count()));
   rows.push_back({"Segments", counts.empty() ? "none" : fmt::format("{}", fmt::join(counts, ", "))});
+  if (std::string log = DescribeLogSegment(cluster); !log.empty()) rows.push_back({"Log segment", std::move(log)});
 
   Row copies;
   for (const auto& [count, state] :
@@ -165,9 +191,10 @@ std::string FormatNodes(const pb::ClusterStatus& cluster, bool list_all_nodes) {
         node.state() + (node.down_seconds() > 0 ? " for " + FormatSeconds(node.down_seconds()) : "") +
         (node.is_draining() ? ", draining" : "") + (node.is_declared_lost() ? ", declared lost" : "") +
         (node.refusal().empty() ? "" : ", refuses its disk or etcd");
-    rows.push_back({node.name(), node.site(), state, std::to_string(node.full_copy_count()),
-                    FormatSize(node.stored_bytes()), FormatSize(node.backlog_bytes()),
-                    FormatSize(node.available_bytes())});
+    rows.push_back(
+        {node.name(), node.site(), state,
+         node.is_log_node() && node.log_only_copy_count() > 0 ? "log" : std::to_string(node.full_copy_count()),
+         FormatSize(node.stored_bytes()), FormatSize(node.backlog_bytes()), FormatSize(node.available_bytes())});
   }
   if (rows.size() == 1) return "";
   return "\n" + FormatTable(rows) + (omitted_count > 0 ? fmt::format("and {} more; see --nodes\n", omitted_count) : "");

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "daemon/admin/status_report.h"
+#include "protocol/log_segment.h"
 
 namespace hexad {
 namespace {
@@ -94,10 +95,11 @@ class WaitDescriber {
   [[nodiscard]] std::string DescribeReadQuorum() const {
     const pb::ClusterStatus::ReadQuorumWait& wait = storage_.read_quorum_wait();
     if (wait.segment_count() == 0 || AcceptsWrites() || !report_.HasEtcdLeader()) return "";
-    const std::string cause = fmt::format(
-        "waiting for a read quorum of {} segment{}: segment {} has {} verified, {} unverified and {} lost copies",
-        wait.segment_count(), wait.segment_count() == 1 ? "" : "s", wait.segment(), wait.verified_count(),
-        wait.unverified_count(), wait.lost_count());
+    const std::string cause =
+        fmt::format("waiting for a read quorum of {} segment{}: {} has {} verified, {} unverified and {} lost copies",
+                    wait.segment_count(), wait.segment_count() == 1 ? "" : "s",
+                    wait.segment() == kLogSegment ? "the log segment" : fmt::format("segment {}", wait.segment()),
+                    wait.verified_count(), wait.unverified_count(), wait.lost_count());
     const Names down_nodes = SelectDownNodes(wait.awaited_nodes());
     const Names unreadable_nodes = SelectNodes([&](const Node& node) {
       return node.unreadable_copy_count() > 0 && std::ranges::count(wait.lost_nodes(), node.name()) > 0;

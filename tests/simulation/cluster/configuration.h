@@ -43,6 +43,8 @@ struct WorkloadOptions {
 // Names, sites and addresses in the options are filled in by SimulatedCluster.
 struct ClusterConfiguration {
   std::array<size_t, kSiteCount> node_counts{2, 2, 2};
+  // Besides those.
+  size_t log_nodes_per_site = 0;
   size_t server_count = 2;
   SimulatorOptions simulator;
   storage::StorageOptions storage;

@@ -23,8 +23,11 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterConfiguration& co
       workload_(simulator_, store_, configuration_) {
   for (size_t site_index = 0; site_index < kSiteCount; ++site_index) {
     const std::string site = GetSiteName(site_index);
-    for (size_t index = 0; index < configuration.node_counts[site_index]; ++index) {
-      Machine& node = AddMachine(site + std::to_string(index), site_index, nodes_);
+    const size_t data_node_count = configuration.node_counts[site_index];
+    for (size_t index = 0; index < data_node_count + configuration.log_nodes_per_site; ++index) {
+      const std::string name = index < data_node_count ? site + std::to_string(index)
+                                                       : fmt::format("log-{}{}", site, index - data_node_count);
+      Machine& node = AddMachine(name, site_index, nodes_);
       configuration_.controller.storage_nodes.push_back(node.name);
       workload_.GetDurabilityChecker().WatchDisk(node);
       workload_.GetErrorChecker().WatchDisk(node);
@@ -67,6 +70,7 @@ void SimulatedCluster::RunNode(Environment& environment, const Machine& machine)
   storage::StorageOptions options = configuration_.storage;
   options.name = machine.name;
   options.site = machine.site;
+  options.is_log_node = IsLogNode(machine);
   options.address = GetCurrentAddress(machine);
   metadata::ClusterStore store(simulator_.GetKeyValueStore().GetClient(machine));
   storage::StorageNode node(environment, store, options);
@@ -114,6 +118,12 @@ void SimulatedCluster::RunServer(Environment& environment, const Machine& machin
   engines_[&environment] = engine.get();
   workload_.StartClients(environment, *engine, server_index);
   SleepForever();
+}
+
+Machines SimulatedCluster::GetLogNodes() const {
+  Machines nodes = nodes_;
+  std::erase_if(nodes, [](const Machine* node) { return !IsLogNode(*node); });
+  return nodes;
 }
 
 Machines SimulatedCluster::ListMachinesInSite(const std::string& site) const {

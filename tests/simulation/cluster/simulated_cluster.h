@@ -17,14 +17,15 @@ namespace hexad::simulation {
 using Machines = std::vector<Machine*>;
 
 // The production storage nodes, controllers and servers on simulated machines, with the workload in the servers.
-// Nodes are named "a0", "a1", "b0" and so on, by site. A process that exits aborts the simulation, unless AllowExit
-// has been called for it.
+// Nodes are named "a0", "a1", "b0" and so on, by site, and log nodes "log-a0" and so on. A process that exits aborts
+// the simulation, unless AllowExit has been called for it.
 class SimulatedCluster {
  public:
   // Starts every process.
   SimulatedCluster(uint64_t seed, const ClusterConfiguration& configuration);
 
   static std::string GetSiteName(size_t site_index) { return {static_cast<char>('a' + site_index)}; }
+  static bool IsLogNode(const Machine& machine) { return machine.name.starts_with("log-"); }
   static std::string GetAddress(const Machine& machine) { return machine.name + ":1"; }
 
   Simulator& GetSimulator() { return simulator_; }
@@ -34,7 +35,9 @@ class SimulatedCluster {
   metadata::ClusterStore& GetStore() { return store_; }
   metadata::VolumeView ReadVolume() { return store_.ReadVolume(0, kNoDeadline).value(); }
 
+  // Includes the log nodes.
   [[nodiscard]] const Machines& GetNodes() const { return nodes_; }
+  [[nodiscard]] Machines GetLogNodes() const;
   [[nodiscard]] const Machines& GetServers() const { return servers_; }
   [[nodiscard]] const Machines& GetControllers() const { return controllers_; }
   [[nodiscard]] const Machines& GetMachines() const { return machines_; }

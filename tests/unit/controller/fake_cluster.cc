@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/keys.h"
+#include "protocol/log_segment.h"
 #include "protocol/quorum.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr std::string_view kSites = "abc";
 
 std::string GetControllerName(char site) { return fmt::format("controller-{}", site); }
+
+bool IsLogNode(const std::string& name) { return name.find("-log") != std::string::npos; }
 
 std::set<uint64_t> ListIds(const google::protobuf::RepeatedPtrField<pb::Copy>& copies) {
   std::set<uint64_t> ids;
@@ -46,12 +49,24 @@ FakeCluster::FakeCluster(int nodes_per_site, uint32_t segment_count, uint64_t se
       has_volume_ |= write.key == metadata::kVolumeKey;
       if (pb::Membership membership;
           write.key.starts_with(metadata::kSegmentPrefix) && membership.ParseFromString(write.value)) {
+        if (membership.segment() == kLogSegment) {
+          CheckLogTransition(membership);
+          log_membership_ = membership;
+          continue;
+        }
         CheckTransition(membership);
         memberships_[membership.segment()] = membership;
         ++update_count_;
       }
     }
   });
+}
+
+void FakeCluster::AddLogNodes(int count_per_site) {
+  for (const char site : kSites) {
+    for (int number = 1; number <= count_per_site; ++number)
+      options.storage_nodes.push_back(fmt::format("{}-log{}", site, number));
+  }
 }
 
 void FakeCluster::Start() {
@@ -90,15 +105,15 @@ std::vector<std::string> FakeCluster::ListNodes(char site) const {
 
 void FakeCluster::CutSitePower(char site) {
   GetController(site).CutPower();
-  for (const std::string& name : ListNodes(site)) {
-    GetNode(name).machine->CutPower();
+  for (const auto& [name, node] : nodes_) {
+    if (name.front() == site) node.machine->CutPower();
   }
 }
 
 void FakeCluster::RestartSite(char site) {
   GetController(site).Restart();
-  for (const std::string& name : ListNodes(site)) {
-    GetNode(name).machine->Restart();
+  for (const auto& [name, node] : nodes_) {
+    if (name.front() == site) node.machine->Restart();
   }
 }
 
@@ -130,6 +145,24 @@ bool FakeCluster::IsSettled(int log_only_count) const {
   });
 }
 
+void FakeCluster::ClaimEpoch() {
+  metadata::VolumeView view = ReadVolume();
+  view.volume->mutable_volume_epoch()->set_epoch(view.volume->volume_epoch().epoch() + 1);
+  GetValueOrDie(store_.UpdateVolume(*view.volume, view.lease, view.volume_revision, std::nullopt, kNoDeadline));
+  is_log_segment_needed_ = true;
+}
+
+void FakeCluster::OpenEpoch(bool uses_log_segment) {
+  metadata::VolumeView view = ReadVolume();
+  pb::Cut& cut = *view.volume->mutable_volume_epoch()->add_cuts();
+  cut.set_opened_epoch(view.volume->volume_epoch().epoch());
+  // The nodes' LSNs stay in epoch 0, and none may be void.
+  cut.set_last_lsn(UINT32_MAX);
+  cut.set_uses_log_segment(uses_log_segment);
+  GetValueOrDie(store_.UpdateVolume(*view.volume, view.lease, view.volume_revision, std::nullopt, kNoDeadline));
+  is_log_segment_needed_ = uses_log_segment;
+}
+
 pb::ClusterStatus FakeCluster::RequestStatus(char site) {
   return GetValueOrDie(CallController<pb::ClusterStatus>(simulator, site, pb::ClusterStatusRequest()));
 }
@@ -147,6 +180,7 @@ void FakeCluster::RunNode(const std::string& name, Environment& environment) {
   record.set_name(name);
   record.set_site(name.substr(0, 1));
   record.set_address(name + ":1");
+  record.set_is_log_node(IsLogNode(name));
   record.set_incarnation(GetNode(name).incarnation);
   absl::StatusOr<metadata::NodeView> view;
   while (!view.ok()) {
@@ -185,9 +219,10 @@ pb::NodeStatus FakeCluster::BuildNodeStatus(const std::string& name, const metad
       if (copy.node() != name || copy.incarnation() != node.incarnation) {
         continue;
       }
-      const bool needs_pages = !copy.log_only() && ListIds(membership.learners()).contains(copy.id());
+      const bool needs_fill =
+          (!copy.log_only() || IsLogNode(name)) && ListIds(membership.learners()).contains(copy.id());
       const TimePoint fill_time =
-          node.fill_times.try_emplace(copy.id(), needs_pages ? now + fill_duration : now).first->second;
+          node.fill_times.try_emplace(copy.id(), needs_fill ? now + fill_duration : now).first->second;
       pb::CopyStatus& entry = *status.add_copies();
       entry.set_segment(membership.segment());
       entry.set_copy_id(copy.id());
@@ -222,6 +257,7 @@ void FakeCluster::CheckTransition(const pb::Membership& next) {
   std::set<std::pair<std::string, uint64_t>> disks;
   for (const pb::Copy& copy : rule.GetMembers()) {
     EXPECT_TRUE(disks.emplace(copy.node(), copy.incarnation()).second) << next.DebugString();
+    EXPECT_FALSE(IsLogNode(copy.node())) << next.DebugString();
   }
   if (!memberships_.contains(next.segment())) {
     EXPECT_EQ(next.segment(), memberships_.size());
@@ -236,6 +272,25 @@ void FakeCluster::CheckTransition(const pb::Membership& next) {
     }
     return;
   }
+  CheckVoterChange(previous, next);
+}
+
+void FakeCluster::CheckLogTransition(const pb::Membership& next) {
+  EXPECT_EQ(next.epoch(), log_membership_.epoch() + 1);
+  for (const auto* voters : {&next.voters(), &next.next_voters()}) {
+    std::set<std::string> names;
+    for (const pb::Copy& voter : *voters) {
+      EXPECT_TRUE(IsLogNode(voter.node()) && voter.log_only() && names.insert(voter.node()).second)
+          << next.DebugString();
+      EXPECT_EQ(std::ranges::count(*voters, voter.site(), &pb::Copy::site), 3) << next.DebugString();
+    }
+    EXPECT_TRUE(voters->empty() || voters->size() == 9) << next.DebugString();
+  }
+  if (is_log_segment_needed_) CheckVoterChange(log_membership_, next);
+}
+
+void FakeCluster::CheckVoterChange(const pb::Membership& previous, const pb::Membership& next) {
+  const std::set<uint64_t> voters = ListIds(next.voters());
   EXPECT_TRUE(voters == ListIds(previous.voters()) || voters == ListIds(previous.next_voters())) << next.DebugString();
   for (const pb::Copy& copy : next.next_voters()) {
     EXPECT_TRUE(voters.contains(copy.id()) ||

@@ -14,7 +14,8 @@
 
 namespace hexad::controller {
 
-// Nodes are named a1, a2, b1 and so on, and controllers controller-a, controller-b and controller-c.
+// Nodes are named a1, a2, b1 and so on, log nodes a-log1 and so on, and controllers controller-a, controller-b and
+// controller-c.
 class FakeCluster {
  public:
   struct Node {
@@ -27,6 +28,8 @@ class FakeCluster {
 
   FakeCluster(int nodes_per_site, uint32_t segment_count, uint64_t seed = 1);
 
+  // Call before Start.
+  void AddLogNodes(int count_per_site);
   // Starts every process, and waits for the volume.
   void Start();
   void StartProcesses();
@@ -48,10 +51,15 @@ class FakeCluster {
   metadata::VolumeView ReadVolume() { return GetValueOrDie(store_.ReadVolume(0, kNoDeadline)); }
   // As of the latest write to etcd.
   [[nodiscard]] const std::map<SegmentId, pb::Membership>& GetMemberships() const { return memberships_; }
+  [[nodiscard]] const pb::Membership& GetLogMembership() const { return log_membership_; }
   [[nodiscard]] int CountCopies(const std::string& node) const;
   // Every segment has exactly two full voters per site and `log_only_count` log-only ones, and no change in progress.
   [[nodiscard]] bool IsSettled(int log_only_count = 0) const;
   [[nodiscard]] uint64_t GetUpdateCount() const { return update_count_; }
+
+  // The two updates of the volume record by a recovery.
+  void ClaimEpoch();
+  void OpenEpoch(bool uses_log_segment);
 
   pb::ClusterStatus RequestStatus(char site);
   absl::Status RequestReplacement(char site, SegmentId segment, const std::string& node);
@@ -72,12 +80,16 @@ class FakeCluster {
   pb::NodeStatus BuildNodeStatus(const std::string& name, const metadata::NodeView& view);
   // Fails the test if `next` is not a legal successor of the segment's membership.
   void CheckTransition(const pb::Membership& next);
+  void CheckVoterChange(const pb::Membership& previous, const pb::Membership& next);
+  void CheckLogTransition(const pb::Membership& next);
 
   const int nodes_per_site_;
   metadata::ClusterStore store_{simulator.GetKeyValueStore().GetDirectClient()};
   std::map<std::string, Node> nodes_;
   std::map<char, simulation::Machine*> controllers_;
   std::map<SegmentId, pb::Membership> memberships_;
+  pb::Membership log_membership_;
+  bool is_log_segment_needed_ = false;
   uint64_t update_count_ = 0;
   bool has_volume_ = false;
 };
