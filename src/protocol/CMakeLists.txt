@@ -4,6 +4,8 @@ hexad_add_library(protocol
     checksum.cc
     chunk.cc
     cuts.cc
+    distribution_batch.cc
+    log_batch.cc
     log_only_base.cc
     partial_page.cc
     quorum.cc

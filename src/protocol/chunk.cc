@@ -2,10 +2,10 @@
 
 #include <lz4.h>
 
-#include <cstring>
 #include <limits>
 
-#include "protocol/encoding.h"
+#include "protocol/chunk_encoding.h"
+#include "protocol/log_segment.h"
 #include "runtime/check.h"
 
 // Layout, in varints except where stated:
@@ -57,34 +57,31 @@ absl::StatusOr<Chunk> ConsumeChunk(std::string_view& input) {
   return chunk;
 }
 
+bool DecompressBody(const Chunk& chunk, std::string& buffer, std::string_view& body) {
+  body = chunk.body;
+  if (chunk.decompressed_bytes == 0) return true;
+  if (buffer.size() < chunk.decompressed_bytes) buffer.resize(chunk.decompressed_bytes);
+  const int expected_bytes = static_cast<int>(chunk.decompressed_bytes);
+  body = {buffer.data(), chunk.decompressed_bytes};
+  return LZ4_decompress_safe(chunk.body.data(), buffer.data(), static_cast<int>(chunk.body.size()), expected_bytes) ==
+         expected_bytes;
+}
+
 absl::Status DecodeRecords(const Chunk& chunk, std::string& buffer, std::vector<RedoRecord>& records) {
-  std::string_view input = chunk.body;
-  if (chunk.decompressed_bytes != 0) {
-    if (buffer.size() < chunk.decompressed_bytes) buffer.resize(chunk.decompressed_bytes);
-    const int expected_bytes = static_cast<int>(chunk.decompressed_bytes);
-    if (LZ4_decompress_safe(input.data(), buffer.data(), static_cast<int>(input.size()), expected_bytes) !=
-        expected_bytes) {
-      return MakeMalformedError(chunk);
-    }
-    input = {buffer.data(), chunk.decompressed_bytes};
-  }
+  if (chunk.segment == kLogSegment) return DecodeLogRecords(chunk, buffer, records, /*batch=*/nullptr);
+  std::string_view input;
+  if (!DecompressBody(chunk, buffer, input)) return MakeMalformedError(chunk);
   RedoRecord record{.lsn = chunk.first, .page = {chunk.segment, 0}};
   for (bool is_first = true; !input.empty(); is_first = false) {
     uint64_t distance_and_mark = 0;
-    uint64_t page_index = 0;
-    uint64_t operation_bytes = 0;
-    if (!ConsumeVarint(input, distance_and_mark) || !ConsumeVarint(input, page_index) ||
-        !ConsumeFixed(input, record.page_version) || !ConsumeVarint(input, operation_bytes) ||
-        !ConsumeBytes(input, operation_bytes, record.operations)) {
+    if (!ConsumeVarint(input, distance_and_mark) || !ConsumeRecordChange(input, record)) {
       return MakeMalformedError(chunk);
     }
     const uint64_t distance = distance_and_mark / 2;
-    if ((distance == 0) != is_first || distance > chunk.end.GetValue() - record.lsn.GetValue() ||
-        page_index > std::numeric_limits<PageIndex>::max() || operation_bytes > kMaxRedoOperationBytes) {
+    if ((distance == 0) != is_first || distance > chunk.end.GetValue() - record.lsn.GetValue()) {
       return MakeMalformedError(chunk);
     }
     record.lsn = record.lsn + distance;
-    record.page.index = static_cast<PageIndex>(page_index);
     record.ends_transaction = distance_and_mark % 2 != 0;
     records.push_back(record);
   }
@@ -96,37 +93,41 @@ void ChunkBuilder::AddRecord(const RedoRecord& record) {
   char header[kMaxRecordHeaderBytes];
   char* end =
       WriteVarint((record.lsn.GetValue() - last_lsn_.GetValue()) * 2 + (record.ends_transaction ? 1 : 0), header);
-  end = WriteVarint(record.page.index, end);
-  std::memcpy(end, &record.page_version, sizeof record.page_version);
-  end = WriteVarint(record.operations.size(), end + sizeof record.page_version);
+  end = WriteRecordChangeHeader(record, end);
   records_.append(header, static_cast<size_t>(end - header)).append(record.operations);
   last_lsn_ = record.lsn;
 }
 
 void ChunkBuilder::FinishChunk(SegmentId segment, Lsn previous, Lsn end, bool should_compress, std::string& output) {
-  HEXAD_CHECK(!records_.empty() && records_.size() <= kMaxChunkRecordBytes && previous < first_lsn_ &&
-              last_lsn_ <= end);
-  const size_t record_bytes = records_.size();
+  HEXAD_CHECK(last_lsn_ <= end);
+  EncodeChunk({.segment = segment, .previous = previous, .first = first_lsn_, .end = end}, records_, should_compress,
+              output);
+}
+
+void EncodeChunk(const Chunk& chunk, std::string& body, bool should_compress, std::string& output) {
+  HEXAD_CHECK(!body.empty() && body.size() <= kMaxChunkRecordBytes && chunk.previous < chunk.first);
+  const size_t record_bytes = body.size();
   int compressed_bytes = 0;
   if (should_compress && record_bytes >= kMinCompressedBytes) {
     // The compressed form goes after the records. LZ4 returns 0 unless it is smaller than they are.
-    records_.resize(2 * record_bytes);
-    compressed_bytes = LZ4_compress_default(records_.data(), records_.data() + record_bytes,
-                                            static_cast<int>(record_bytes), static_cast<int>(record_bytes - 4));
+    body.resize(2 * record_bytes);
+    compressed_bytes = LZ4_compress_default(body.data(), body.data() + record_bytes, static_cast<int>(record_bytes),
+                                            static_cast<int>(record_bytes - 4));
   }
-  const std::string_view buffer = records_;
-  const std::string_view body = compressed_bytes > 0
-                                    ? buffer.substr(record_bytes, static_cast<size_t>(compressed_bytes))
-                                    : buffer.substr(0, record_bytes);
+  const std::string_view buffer = body;
+  const std::string_view stored = compressed_bytes > 0
+                                      ? buffer.substr(record_bytes, static_cast<size_t>(compressed_bytes))
+                                      : buffer.substr(0, record_bytes);
+  const Lsn end = chunk.end;
   char header[7 * kMaxVarintBytes];
   char* header_end = header;
   for (const uint64_t field :
-       {uint64_t{segment}, uint64_t{end.GetEpoch()}, end.GetCounter(), end.GetValue() - previous.GetValue(),
-        end.GetValue() - first_lsn_.GetValue(), compressed_bytes > 0 ? record_bytes : 0, body.size()}) {
+       {uint64_t{chunk.segment}, uint64_t{end.GetEpoch()}, end.GetCounter(), end.GetValue() - chunk.previous.GetValue(),
+        end.GetValue() - chunk.first.GetValue(), compressed_bytes > 0 ? record_bytes : 0, stored.size()}) {
     header_end = WriteVarint(field, header_end);
   }
-  output.append(header, static_cast<size_t>(header_end - header)).append(body);
-  records_.clear();
+  output.append(header, static_cast<size_t>(header_end - header)).append(stored);
+  body.clear();
 }
 
 }  // namespace hexad

@@ -38,7 +38,7 @@ struct Chunk {
 absl::StatusOr<Chunk> ConsumeChunk(std::string_view& input);
 
 // Appends the chunk's records, in LSN order. They refer to `chunk.encoded` or, if it is compressed, to `buffer`,
-// which is overwritten. Safe on arbitrary input.
+// which is overwritten. Also decodes a log batch (protocol/log_batch.h). Safe on arbitrary input.
 absl::Status DecodeRecords(const Chunk& chunk, std::string& buffer, std::vector<RedoRecord>& records);
 
 // Builds one segment's chunks, one after another.
@@ -47,6 +47,7 @@ class ChunkBuilder {
   // Records come in LSN order, within one epoch.
   void AddRecord(const RedoRecord& record);
   [[nodiscard]] bool IsEmpty() const { return records_.empty(); }
+  [[nodiscard]] size_t GetRecordBytes() const { return records_.size(); }
   // Appends the chunk to `output` and empties the builder.
   void FinishChunk(SegmentId segment, Lsn previous, Lsn end, bool should_compress, std::string& output);
 

@@ -34,6 +34,7 @@ constexpr std::array kPermissions = {
     // From a relay. A node can fetch the same pages for repair.
     Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
     Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
+    Permission{"hexad.pb.ReadChainPointsRequest", kServer},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
     Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},
     Permission{"hexad.pb.ServerRoleRequest", kProxy},

@@ -20,6 +20,7 @@ hexad_add_library(storage
     copy/copy_store.cc
     copy/divergence.cc
     copy/epoch_state.cc
+    copy/log_trimmer.cc
     copy/manifest.cc
     copy/manifest_store.cc
     copy/membership_follower.cc

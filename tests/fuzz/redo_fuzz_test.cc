@@ -1,4 +1,4 @@
-// The decoders of the storage protocol: frames, chunks and redo operations.
+// The decoders of the storage protocol: frames, chunks, log batches and redo operations.
 
 #include <gtest/gtest.h>
 
@@ -8,6 +8,7 @@
 #include "fuzz/fuzzer.h"
 #include "protocol/append_frame.h"
 #include "protocol/chunk.h"
+#include "protocol/distribution_batch.h"
 #include "protocol/encoding.h"
 #include "protocol/redo_operations.h"
 #include "protocol/slotted_page.h"
@@ -90,6 +91,43 @@ TEST(RedoFuzzTest, DecodesAppendFrames) {
         ApplyOperations(record.operations, *page);
       }
     }
+    return true;
+  });
+}
+
+TEST(RedoFuzzTest, DistributesLogBatches) {
+  const std::vector<std::string> operations = CreateSampleOperations();
+  std::vector<std::string> samples;
+  for (const bool should_compress : {true, false}) {
+    LogBatchBuilder builder;
+    std::string& sample = samples.emplace_back();
+    builder.AddRecord({Lsn(2, 1), {7, 300}, 1, false, operations[should_compress ? 0 : 1]}, Lsn(1, 5));
+    builder.AddRecord({Lsn(2, 2), {0, 1}, 2, true, operations[1]}, Lsn());
+    builder.FinishBatch(Lsn(1, 9), /*is_marked=*/false, should_compress, sample);
+    builder.AddRecord({Lsn(2, 3), {7, 2}, 3, true, operations[2]}, std::nullopt);
+    builder.FinishBatch(Lsn(2, 2), /*is_marked=*/true, should_compress, sample);
+  }
+
+  fuzz::RunFuzzer(samples, kIterationCount, [](std::string_view input) {
+    DistributionBatchBuilder builder;
+    std::string buffer;
+    LogBatch batch;
+    std::string encoded_chunks;
+    std::vector<ChunkRange> ranges;
+    size_t record_count = 0;
+    while (!input.empty()) {
+      const absl::StatusOr<Chunk> chunk = ConsumeChunk(input);
+      if (!chunk.ok() || !DecodeLogBatch(*chunk, buffer, batch).ok() || !builder.AddLogBatch(batch).ok()) return false;
+      EXPECT_EQ(batch.records.back().lsn, batch.end);
+      record_count += batch.records.size();
+      if (batch.is_marked || input.empty()) builder.FinishBatch(encoded_chunks, ranges);
+    }
+    // Whatever the builder has accepted yields valid chunks, with every record.
+    std::vector<RedoRecord> records;
+    for (std::string_view output = encoded_chunks; !output.empty();) {
+      EXPECT_EQ(DecodeRecords(ConsumeChunk(output).value(), buffer, records), absl::OkStatus());
+    }
+    EXPECT_EQ(records.size(), record_count);
     return true;
   });
 }

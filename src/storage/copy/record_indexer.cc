@@ -10,11 +10,13 @@ namespace hexad::storage {
 
 absl::StatusOr<ChunkLocation> RecordIndexer::DecodeChunk(const Chunk& chunk) {
   records_.clear();
-  HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, decompression_buffer_, records_));
   ChunkLocation location{.end = chunk.end,
                          .size = static_cast<uint32_t>(chunk.encoded.size()),
                          .checksum = ComputeChecksum(chunk.encoded),
                          .min_page = UINT32_MAX};
+  // A log copy neither indexes nor counts records, and commits wait for it.
+  if (chunk.segment == kLogSegment) return location;
+  HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, decompression_buffer_, records_));
   if (IsCounted(epochs_.GetVolumeEpoch(), chunk.end)) location.record_count = static_cast<uint32_t>(records_.size());
   for (const RedoRecord& record : records_) {
     location.min_page = std::min(location.min_page, record.page.index);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 
+#include "protocol/log_segment.h"
 #include "protocol/quorum.h"
 #include "protocol/storage.pb.h"
 #include "runtime/check.h"
@@ -53,6 +54,8 @@ struct SegmentCopy {
 
   [[nodiscard]] bool IsUsable() const { return state.IsUsable(); }
   [[nodiscard]] bool HasPages() const { return IsUsable() && !is_log_only; }
+  // A log-only copy of a data segment, whose base follows the full copies. That of the log segment follows VDL.
+  [[nodiscard]] bool FollowsFullCopies() const { return is_log_only && segment != kLogSegment; }
   [[nodiscard]] bool IsWritingPages() const { return is_writing_pages_; }
   [[nodiscard]] bool CanWritePages() const { return HasPages() && !IsWritingPages() && damaged_pages.empty(); }
   // A full learner that is still filling, and that no controller has recently called urgent.

@@ -58,7 +58,7 @@ Lsn GetHighestScl(std::span<const PeerCopy> peers) {
 
 // True if a round need not wait for the peers that have not answered yet.
 bool HasEnoughPeers(const SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
-  if (copy.is_log_only) return rule.IsWriteQuorum(SelectCompletePeers(peers) & rule.GetFullCopies());
+  if (copy.FollowsFullCopies()) return rule.IsWriteQuorum(SelectCompletePeers(peers) & rule.GetFullCopies());
   const Lsn tail = copy.chain.GetTail();
   // The answers may predate the records of a new target, so the next round should begin.
   return ((IsIncomplete(copy) && GetHighestScl(peers) > tail) || copy.gossip.HasNewTarget(tail)) &&
@@ -125,6 +125,7 @@ Gossip::Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& p
       throttle_(store, options) {}
 
 void Gossip::Start() {
+  log_trimmer_.Start();
   RepairIncompleteCopies();
   Spawn([this] {
     while (true) {
@@ -174,7 +175,7 @@ void Gossip::TrimLogOnlyCopies() {
   std::vector<CopyPointer> copies = store_.ListCopies();
   const TimePoint min_offer_time = GetTime() - kTrimPeriodCount * options_.gossip_period;
   std::erase_if(copies, [&](const CopyPointer& copy) {
-    return !copy->is_log_only || !copy->IsUsable() || copy->gossip.IsRunning() ||
+    return !copy->FollowsFullCopies() || !copy->IsUsable() || copy->gossip.IsRunning() ||
            copy->chain.GetTail() <= copy->chain.GetBase() || copy->gossip.base_offer_time > min_offer_time ||
            AwaitsController(*copy);
   });
@@ -208,7 +209,7 @@ void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
     const CopyPointer copy = store_.FindCopy(base.segment(), base.copy_id());
     const ChainPoint point{Lsn::FromValue(base.lsn()), base.record_count()};
     // A fence reply promises every chunk above the VDL that this node has heard.
-    if (copy != nullptr && copy->is_log_only && copy->IsUsable() && base.volume_epoch() == epochs.GetEpoch() &&
+    if (copy != nullptr && copy->FollowsFullCopies() && copy->IsUsable() && base.volume_epoch() == epochs.GetEpoch() &&
         point.lsn <= epochs.GetDurableLsn()) {
       AdoptLogOnlyBase(copy, point);
     }
@@ -224,7 +225,7 @@ void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
 }
 
 bool Gossip::AwaitsController(const SegmentCopy& copy) const {
-  if (!copy.is_log_only) return false;
+  if (!copy.FollowsFullCopies()) return false;
   // A learner is of no use without a controller, so it waits for its first base however long that takes.
   if (copy.state.IsFilling() && copy.chain.GetTail() == Lsn()) return true;
   // A base is at most VDL, so while that stands still, only the peers can supply more.
@@ -296,7 +297,9 @@ bool Gossip::RunRound(SegmentCopy& copy) {
   const auto is_current = [&] { return copy.IsUsable() && store_.GetEpochs().GetEpoch() == epoch; };
   if (!is_current()) return false;
 
-  if (copy.is_log_only) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
+  if (copy.FollowsFullCopies()) AdvanceLogOnlyBase(copy, rule, membership_epoch, peers);
+  // The peers' logs may start at the VDL that they have just reported.
+  if (copy.segment == kLogSegment) log_trimmer_.TrimLog();
   const std::vector<PeerCopy> responsive_peers = CatchUp(copy, rule, peers);
   if (!MustFill(copy)) return copy.chain.GetTail() >= GetHighestScl(peers);
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/copy/copy_store.h"
+#include "storage/copy/log_trimmer.h"
 #include "storage/pages/materializer.h"
 #include "storage/repair/catch_up_throttle.h"
 #include "storage/repair/page_transfer.h"
@@ -76,6 +77,7 @@ class Gossip {
   const Materializer& materializer_;
   // Separate from that of pages, so that a short hole does not wait behind a transfer.
   CatchUpThrottle throttle_;
+  LogTrimmer log_trimmer_{store_};
   std::map<std::string, Semaphore> connection_attempts_by_site_;
   size_t idle_period_count_ = 0;
   uint64_t fetched_bytes_ = 0;

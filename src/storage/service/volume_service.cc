@@ -58,6 +58,7 @@ void VolumeService::AddHandlers(RpcServer& server) {
       };
   add_handler(&VolumeService::HandleFence);
   add_handler(&VolumeService::HandleReadTail);
+  add_handler(&VolumeService::HandleReadChainPoints);
   add_handler(&VolumeService::HandleEnterEpoch);
   add_handler(&VolumeService::HandleReadPage);
   add_handler(&VolumeService::HandleReadBatch);
@@ -131,6 +132,23 @@ absl::Status VolumeService::HandleReadTail(const pb::ReadTailRequest& request, p
   }
   if (is_throttled) log_read_throttle_.RecordRead(GetTime() - start_time);
   return CheckEpoch(request.epoch());
+}
+
+absl::Status VolumeService::HandleReadChainPoints(const pb::ReadChainPointsRequest& request,
+                                                  pb::ReadChainPointsReply& reply) {
+  HEXAD_RETURN_IF_ERROR(CheckEpoch(request.epoch()));
+  const Lsn lsn = Lsn::FromValue(request.lsn());
+  for (const pb::ReadChainPointsRequest::Copy& reference : request.copies()) {
+    HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindUsableCopy(reference.segment(), reference.copy_id()));
+    if (lsn < copy->chain.GetStart()) {
+      return MakeError(absl::StatusCode::kOutOfRange, "the chain of segment {} on node {} starts at {}, above lsn {}",
+                       copy->segment, options_.name, copy->chain.GetStart(), lsn);
+    }
+    const ChainPoint point = copy->chain.FindPoint(std::min(lsn, copy->chain.GetScl()));
+    reply.add_lsns(point.lsn.GetValue());
+    reply.add_record_counts(point.record_count);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status VolumeService::HandleEnterEpoch(const pb::EnterEpochRequest& request, pb::EnterEpochReply& /*reply*/) {

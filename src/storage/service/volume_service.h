@@ -31,6 +31,7 @@ class VolumeService {
 
   absl::Status HandleFence(const pb::FenceRequest& request, pb::FenceReply& reply);
   absl::Status HandleReadTail(const pb::ReadTailRequest& request, pb::ReadTailReply& reply);
+  absl::Status HandleReadChainPoints(const pb::ReadChainPointsRequest& request, pb::ReadChainPointsReply& reply);
   absl::Status HandleEnterEpoch(const pb::EnterEpochRequest& request, pb::EnterEpochReply& reply);
   absl::Status HandleReadPage(const pb::ReadPageRequest& request, pb::ReadPageReply& reply);
   absl::Status HandleReadBatch(const pb::ReadBatchRequest& request, pb::ReadBatchReply& reply);
