@@ -1,5 +1,6 @@
 #include "storage/copy/log_trimmer.h"
 
+#include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/copy/divergence.h"
@@ -18,8 +19,11 @@ void LogTrimmer::Start() {
 
 CopyPointer LogTrimmer::FindUntrimmedCopy() const {
   const auto entry = store_.GetCopies().find(kLogSegment);
-  const bool is_untrimmed = entry != store_.GetCopies().end() && entry->second->IsUsable() &&
-                            entry->second->chain.GetBase() < store_.GetEpochs().GetDurableLsn();
+  if (entry == store_.GetCopies().end() || !entry->second->IsUsable()) return nullptr;
+  const EpochState& epochs = store_.GetEpochs();
+  // After an accepted loss of commits, a node that returns can spread a VDL that is void.
+  const bool is_untrimmed = entry->second->chain.GetBase() < epochs.GetDurableLsn() &&
+                            !IsVoid(epochs.GetVolumeEpoch(), epochs.GetDurableLsn());
   return is_untrimmed ? entry->second : nullptr;
 }
 

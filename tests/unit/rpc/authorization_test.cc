@@ -21,9 +21,9 @@ class AuthorizationTest : public RuntimeTest {
  protected:
   AuthorizationTest() {
     AcceptCalls<pb::FenceRequest, pb::EnterEpochRequest, pb::ReadPageRequest, pb::ReadTailRequest,
-                pb::NodeStatusRequest, pb::CompareCopiesRequest, pb::FetchPagesRequest, pb::FetchPageVersionRequest,
-                pb::ServerStatusRequest, pb::ServerRoleRequest, pb::CancelStatementRequest, pb::OpenProxyLink,
-                pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
+                pb::ReadChainPointsRequest, pb::NodeStatusRequest, pb::CompareCopiesRequest, pb::FetchPagesRequest,
+                pb::FetchPageVersionRequest, pb::ServerStatusRequest, pb::ServerRoleRequest, pb::CancelStatementRequest,
+                pb::OpenProxyLink, pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
     server_.HandleStreams<pb::OpenAppendStream>([](const pb::OpenAppendStream&, Channel&) { return absl::OkStatus(); });
     server_.HandleStreams<pb::OpenRelay>([](const pb::OpenRelay& request, Channel& channel) -> absl::Status {
       while (true) {
@@ -84,6 +84,7 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::EnterEpochRequest()), Kinds{kServer});
   EXPECT_EQ(list_permitted_kinds(pb::ReadPageRequest()), Kinds{kServer});
   EXPECT_EQ(list_permitted_kinds(pb::ReadTailRequest()), (Kinds{kStorage, kServer}));
+  EXPECT_EQ(list_permitted_kinds(pb::ReadChainPointsRequest()), Kinds{kServer});
   EXPECT_EQ(list_permitted_kinds(pb::CompareCopiesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPagesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPageVersionRequest()), Kinds{kStorage});

@@ -8,6 +8,7 @@ hexad_add_test(storage_test
     file_remover_test.cc
     invalid_page_test.cc
     low_space_known_issue_test.cc
+    log_copy_test.cc
     low_space_test.cc
     node_run_test.cc
     open_file_cache_test.cc

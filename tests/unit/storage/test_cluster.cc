@@ -5,6 +5,7 @@
 #include "protocol/append_frame.h"
 #include "protocol/cuts.h"
 #include "protocol/log_only_base.h"
+#include "protocol/log_segment.h"
 
 namespace hexad::storage {
 namespace {
@@ -100,6 +101,18 @@ void TestCluster::AddLearner(size_t node, bool is_log_only) {
   SaveMembership(membership);
 }
 
+void TestCluster::CreateLogSegment() {
+  pb::Membership membership = membership_;
+  membership.set_segment(kLogSegment);
+  membership.set_epoch(1);
+  for (pb::Copy& copy : *membership.mutable_voters()) {
+    copy.set_id(copy.id() + 100);
+    copy.set_log_only(true);
+  }
+  ApplyUpdate({.memberships = {{pb::Membership(), membership}}});
+  for (const size_t node : kVoters) ASSERT_EQ(GetNodeStatus(node).copies_size(), 2);
+}
+
 void TestCluster::RemoveLearners() {
   pb::Membership membership = membership_;
   membership.clear_learners();
@@ -128,11 +141,15 @@ void TestCluster::RaiseEpoch() {
   SaveVolume();
 }
 
-void TestCluster::PublishCut(const LogModel& model) {
+void TestCluster::PublishCutAt(Lsn last_lsn) {
   pb::Cut& cut = *volume_.mutable_volume_epoch()->add_cuts();
   cut.set_opened_epoch(GetVolumeEpoch().epoch() + 1);
-  cut.set_last_lsn(model.GetTail().GetValue());
+  cut.set_last_lsn(last_lsn.GetValue());
   RaiseEpoch();
+}
+
+void TestCluster::PublishCut(const LogModel& model) {
+  PublishCutAt(model.GetTail());
   model_ = model;
   model_.OpenEpoch(GetVolumeEpoch().epoch());
 }

@@ -46,6 +46,8 @@ class TestCluster {
   // These change etcd.
   void AddLearner(size_t node, bool is_log_only);
   void RemoveLearners();
+  // Gives each voter a copy of the log segment too.
+  void CreateLogSegment();
   void RaiseMembershipEpoch() { SaveMembership(membership_); }
   void SaveWalPosition(size_t node) { SaveWalPosition(node, GetNodeStatus(node)); }
   void SaveWalPosition(size_t node, const pb::NodeStatus& status);
@@ -53,6 +55,7 @@ class TestCluster {
   void RaiseEpoch();
   // Raises the epoch with a cut at `model`'s tail, and continues the log from there.
   void PublishCut(const LogModel& model);
+  void PublishCutAt(Lsn last_lsn);
   // The same at the current tail, but as a recovery of format version 2, from which on records are counted.
   void PublishCountedCut();
 
@@ -62,6 +65,8 @@ class TestCluster {
   void SendTarget(size_t node, Lsn pgcl, uint32_t membership_epoch);
   // Sends new chunks, and after each waits for `nodes` and advances VDL. The minimum read point follows unless held.
   void CommitChunks(const NodeList& nodes, size_t chunk_count, size_t record_count = 20);
+  // For later frames.
+  void SetDurableLsn(Lsn lsn) { durable_lsn_ = lsn; }
   void HoldReadPoint(bool is_held) { is_read_point_held_ = is_held; }
   // Tells the node's log-only copy its base, as a controller would. `edit` may change the message first.
   void OfferLogOnlyBase(size_t node, const std::function<void(pb::NodeStatusRequest::LogOnlyBase&)>& edit = {});
