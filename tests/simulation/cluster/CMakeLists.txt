@@ -15,7 +15,7 @@ add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2 
   budget.2_old_1_lost engine.uncached_cell_read engine.upgrade_merged fault.most_directories_empty fault.older_etcd
   hidden_commit.without_writer recovery.applied_tail shadow.changed_partial_frame shadow.retained_frame)
 add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2
-  --require-probes beyond.lost_suffix beyond.stopped)
+  --require-probes beyond.lost_suffix beyond.stopped recovery.accepted_data_loss)
 add_test(NAME Simulation.UnreachedProbeFails
   COMMAND hexad_simulate --fault-model beyond --max-extra-seeds 1 --require-probes no.such_probe)
 set_tests_properties(Simulation.UnreachedProbeFails PROPERTIES
@@ -33,6 +33,7 @@ hexad_add_test(simulated_cluster_test
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
           claim_delay_test.cc
           damaged_tail_test.cc
+          data_loss_test.cc
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc
