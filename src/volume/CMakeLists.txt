@@ -9,14 +9,17 @@ hexad_add_library(volume
     watermark.cc
     failover/claim_throttle.cc
     failover/election.cc
+    failover/fenced_copies.cc
     failover/leadership_rounds.cc
     failover/lease_keeper.cc
+    failover/log_tail.cc
     failover/missed_redo.cc
     failover/node_survey.cc
     failover/recovery.cc
     failover/recovery_monitor.cc
     failover/site_silence.cc
     failover/tail_analysis.cc
+    failover/tail_replication.cc
     failover/writer_exit.cc
     failover/writer_term.cc
     reader/batch_reader.cc

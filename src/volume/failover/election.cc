@@ -85,7 +85,10 @@ absl::StatusOr<Lsn> CheckReadQuorums(VolumeState& state) {
   std::vector<pb::MetadataPosition> positions;
   Epoch node_epoch = 0;
   uint64_t highest_scl = 0;
-  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(state.topology.ListRoutes(), [&](const pb::NodeStatus& status) {
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<RoutePointer> routes,
+                         ListRecoveryRoutes(state.topology.ListRoutes(), state.topology.GetLogRoute(),
+                                            state.metadata.GetView()->volume->volume_epoch()));
+  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(routes, [&](const pb::NodeStatus& status) {
     positions.push_back(status.metadata_position());
     node_epoch = std::max(node_epoch, status.epoch());
     for (const pb::CopyStatus& copy : status.copies()) highest_scl = std::max(highest_scl, copy.scl());

@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "protocol/log_segment.h"
+
 namespace hexad::volume {
 
 absl::Status MakeReadQuorumError(const Route& route, const ReadReplies& replies) {
@@ -21,15 +23,26 @@ absl::Status MakeReadQuorumError(const Route& route, const ReadReplies& replies)
                    names.empty() ? "" : "; waiting for ", fmt::join(names, ", "));
 }
 
+absl::StatusOr<std::vector<RoutePointer>> ListRecoveryRoutes(std::vector<RoutePointer> routes, RoutePointer log_route,
+                                                             const pb::VolumeEpoch& volume_epoch) {
+  if (!UsesLogSegment(volume_epoch)) return routes;
+  // Any set of replies would be a read quorum of no voters.
+  if (log_route == nullptr || log_route->rule.GetVoters() == 0) {
+    return absl::UnavailableError("the volume uses the log segment, but etcd lists no voter of it");
+  }
+  routes.push_back(std::move(log_route));
+  return routes;
+}
+
 void RequestGossip(const Topology& topology, std::span<const RoutePointer> routes, std::span<const Lsn> segment_lsns,
                    NodeSurvey<pb::NodeStatus>& survey, size_t padding_bytes) {
   const std::vector<Node*> nodes = topology.ListNodes();
   std::vector<pb::NodeStatusRequest> requests(nodes.size());
-  for (const RoutePointer& route : routes) {
-    for (const Node* node : route->nodes) {
+  for (size_t index = 0; index < routes.size(); ++index) {
+    for (const Node* node : routes[index]->nodes) {
       pb::NodeStatusRequest::CatchUpTarget& target = *requests[node->index].add_catch_up_targets();
-      target.set_segment(route->segment);
-      target.set_lsn(segment_lsns[route->segment].GetValue());
+      target.set_segment(routes[index]->segment);
+      target.set_lsn(segment_lsns[index].GetValue());
     }
   }
   for (const Node* node : nodes) {

@@ -114,8 +114,12 @@ class NodeSurvey {
   absl::flat_hash_map<uint64_t, pb::CopyStatus> statuses_;
 };
 
-// Asks every node of `routes` for its status, and has its copies fetch from their peers up to `segment_lsns`, which is
-// indexed by segment. Each request carries `padding_bytes`.
+// The segments of which a recovery needs a read quorum: `routes`, and `log_route` if the last opened epoch uses it.
+absl::StatusOr<std::vector<RoutePointer>> ListRecoveryRoutes(std::vector<RoutePointer> routes, RoutePointer log_route,
+                                                             const pb::VolumeEpoch& volume_epoch);
+
+// Asks every node of `routes` for its status, and has its copies fetch from their peers up to `segment_lsns`, which has
+// one LSN for each route. Each request carries `padding_bytes`.
 void RequestGossip(const Topology& topology, std::span<const RoutePointer> routes, std::span<const Lsn> segment_lsns,
                    NodeSurvey<pb::NodeStatus>& survey, size_t padding_bytes = 0);
 

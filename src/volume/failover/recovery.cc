@@ -5,33 +5,21 @@
 #include <algorithm>
 
 #include "protocol/cuts.h"
+#include "protocol/log_segment.h"
 #include "runtime/backoff.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "volume/failover/claim_throttle.h"
+#include "volume/failover/fenced_copies.h"
+#include "volume/failover/log_tail.h"
 #include "volume/failover/missed_redo.h"
-#include "volume/failover/node_survey.h"
 #include "volume/failover/site_silence.h"
 #include "volume/failover/tail_analysis.h"
-#include "volume/writer/durability_tracker.h"
 
 namespace hexad::volume {
 namespace {
 
-constexpr Duration kMaxTailReadTimeout = 10s;
-constexpr size_t kConcurrentTailReadCount = 64;
-constexpr Duration kGossipPollInterval = 5ms;
 constexpr BackoffPolicy kRetryPolicy{.initial_delay = 50ms, .max_delay = 400ms};
-constexpr Duration kLateFenceTimeout = 200ms;
-
-// What an attempt whose tail read stalled passes on to the next.
-struct TailReadPolicy {
-  // Without progress.
-  Duration timeout;
-  // The next attempt treats this site as down. Its small replies may arrive and its large ones never, and its copies
-  // would then always be chosen as the ones that have the most.
-  std::optional<std::string> stalled_site;
-};
 
 // What all attempts of a recovery share.
 struct RecoveryContext {
@@ -39,82 +27,85 @@ struct RecoveryContext {
   const pb::VolumeRecord& claim;
   MissedRedo& missed_redo;
   RecoveryMonitor& monitor;
-  // From the highest VDL.
+  // From the highest VDL. The last opened epoch's commit path determines which of the two is used.
   TailAnalysis tail;
-  // From the highest minimum read point, below which no cut can lie (I5). It is read only if `tail` is incomplete.
+  LogTail log_tail;
+  // The highest that a node has reported. No cut can lie below it (I5).
+  Lsn min_read_point;
+  // From there. It is read only if the log is incomplete.
   TailAnalysis prefix{Lsn()};
   TailReadPolicy read_policy;
+};
+
+// A prefix of the log that an attempt could open.
+struct KeptLog {
+  Lsn cut;
+  // The end of each segment's last chunk at the cut.
+  std::vector<Lsn> segment_lsns;
+  // The chunks up to here are known to have write quorums.
+  Lsn durable_lsn;
+  // The same ends there.
+  std::vector<Lsn> durable_segment_lsns;
+  // Set if the records above `durable_lsn` are those of the log segment, whose chain ends here.
+  std::optional<Lsn> log_end_lsn;
 };
 
 // One attempt at finding a cut whose records all have a write quorum. Nothing is published, so after a failure
 // another attempt may choose another cut in the same epoch.
 class RecoveryAttempt {
  public:
-  // The routes are fixed before any node is asked. A reply that preceded a membership change could otherwise count
-  // in a read quorum of the new set, although its copy did not yet hold what the old set had acknowledged.
   explicit RecoveryAttempt(RecoveryContext& context)
-      : state_(context.state),
+      : context_(context),
+        state_(context.state),
         volume_epoch_(context.claim.volume_epoch()),
-        commit_lsn_(Lsn::FromValue(context.claim.commit_lsn())),
-        tail_(context.tail),
-        prefix_(context.prefix),
-        missed_redo_(context.missed_redo),
-        monitor_(context.monitor),
-        read_policy_(context.read_policy),
-        routes_(state_.topology.ListRoutes()),
-        fences_(GetTime() + state_.options.silence_timeout) {}
+        copies_(state_, volume_epoch_, context.monitor, context.read_policy,
+                [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); }) {}
 
   absl::StatusOr<RecoveredLog> Run() {
-    HEXAD_RETURN_IF_ERROR(FenceReadQuorums());
-    HEXAD_RETURN_IF_ERROR(ReadTail(tail_));
+    HEXAD_RETURN_IF_ERROR(copies_.FenceReadQuorums());
     // Beyond the fault model, the missing records may be on a copy outside the first read quorum.
-    absl::StatusOr<Lsn> cut;
-    while (!(cut = FindCompleteCut()).ok()) {
+    absl::StatusOr<KeptLog> kept;
+    while (absl::IsDataLoss((kept = ReadCompleteLog()).status())) {
       RecordProbe("recovery.incomplete_log");
-      if (!CollectFences()) return RecoverIntactPrefix(cut.status());
-      HEXAD_RETURN_IF_ERROR(ReadTail(tail_));
+      if (!copies_.CollectFences()) return RecoverIntactPrefix(kept.status());
     }
-    RecoveredLog log{volume_epoch_, tail_.GetSegmentLsns(*cut)};
-    HEXAD_RETURN_IF_ERROR(ReplicateTail(tail_.GetDurableLsn(), log.segment_lsns));
-    FetchMissedRedo();
-    OpenNextEpoch(*cut, log.segment_lsns, log.volume_epoch);
-    if (const size_t max_count = state_.options.max_cut_count;
-        std::cmp_greater(log.volume_epoch.cuts_size(), max_count) && HasFencedEveryCopy()) {
-      RecordProbe("recovery.pruned_cuts");
-      PruneCuts(max_count / 2, log.volume_epoch);
-    }
-    if (*cut > tail_.GetDurableLsn()) RecordProbe("recovery.kept_tail");
+    HEXAD_RETURN_IF_ERROR(kept.status());
+    HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
+    FetchMissedRedo(kept->durable_segment_lsns);
+    if (kept->log_end_lsn.value_or(kept->cut) > kept->durable_lsn) RecordProbe("recovery.kept_tail");
+    RecoveredLog log = OpenLog(*std::move(kept));
+    PruneOldCuts(log.volume_epoch);
     return log;
   }
 
  private:
-  absl::Status FenceReadQuorums() {
-    pb::FenceRequest request;
-    *request.mutable_volume_epoch() = volume_epoch_;
-    const std::optional<std::string> skipped_site = std::exchange(read_policy_.stalled_site, std::nullopt);
-    for (const Node* node : state_.topology.ListNodes()) {
-      if (node->site != skipped_site) fences_.StartCall(*node, request);
-    }
-    return fences_.CollectReadQuorums(routes_, [this](const pb::FenceReply& reply) { return AcceptFence(reply); });
+  void AdoptReadPoints(const pb::FenceReply& reply) {
+    const Lsn durable_lsn = Lsn::FromValue(reply.durable_lsn());
+    context_.tail.RaiseDurableLsn(durable_lsn);
+    // A node that missed an accepted loss of commits has a void one.
+    if (!IsVoid(volume_epoch_, durable_lsn)) context_.log_tail.RaiseStartLsn(durable_lsn);
+    context_.min_read_point =
+        std::max(context_.min_read_point, ClampToCuts(volume_epoch_, Lsn::FromValue(reply.min_read_point())));
   }
 
-  bool AcceptFence(const pb::FenceReply& reply) {
-    tail_.RaiseDurableLsn(Lsn::FromValue(reply.durable_lsn()));
-    prefix_.RaiseDurableLsn(ClampToCuts(volume_epoch_, Lsn::FromValue(reply.min_read_point())));
-    return true;
+  // Every transaction up to here is known to have been committed.
+  [[nodiscard]] Lsn GetKnownCommitLsn() const {
+    return std::max(Lsn::FromValue(context_.claim.commit_lsn()), context_.tail.GetDurableLsn());
   }
 
-  // Suspends until more fence replies have arrived. Returns false if none is pending.
-  bool CollectFences() {
-    return fences_.CollectReplies([this](const pb::FenceReply& reply) { return AcceptFence(reply); });
+  // DataLoss if the copies that have answered lack a commit that is known.
+  absl::StatusOr<KeptLog> ReadCompleteLog() {
+    HEXAD_ASSIGN_OR_RETURN(KeptLog kept, UsesLogSegment(volume_epoch_) ? ReadLogTail() : ReadDataTails(context_.tail));
+    if (kept.cut >= GetKnownCommitLsn()) return kept;
+    return MakeError(absl::StatusCode::kDataLoss,
+                     "there were commits up to LSN {}, but the log of the copies that answer ends at LSN {}",
+                     GetKnownCommitLsn(), kept.cut);
   }
 
   // An analysis takes every record up to its durable LSN for granted. This verifies that.
-  [[nodiscard]] absl::Status CheckRecordCount(const TailAnalysis& tail) const {
-    const Lsn durable_lsn = tail.GetDurableLsn();
+  [[nodiscard]] absl::Status CheckRecordCount(Lsn durable_lsn, uint64_t record_count) const {
     if (!IsCounted(volume_epoch_, durable_lsn)) return absl::OkStatus();
     const std::optional<uint64_t> expected_count = GetExpectedRecordCount(volume_epoch_, durable_lsn);
-    const uint64_t record_count = tail.CountDurableRecords();
     if (record_count == expected_count) return absl::OkStatus();
     if (IsBugInjected("skip_record_count") && record_count < expected_count) return absl::OkStatus();
     return MakeError(absl::StatusCode::kDataLoss,
@@ -123,33 +114,94 @@ class RecoveryAttempt {
                      durable_lsn, static_cast<int64_t>(record_count - expected_count.value_or(0)));
   }
 
-  // DataLoss if the copies that have answered lack a commit that is known.
-  [[nodiscard]] absl::StatusOr<Lsn> FindCompleteCut() const {
-    HEXAD_RETURN_IF_ERROR(CheckRecordCount(tail_));
-    const Lsn cut = tail_.FindCut(volume_epoch_);
-    if (cut >= commit_lsn_ || IsBugInjected("ignore_commit_lsn")) return cut;
-    return MakeError(absl::StatusCode::kDataLoss,
-                     "etcd shows commits up to LSN {}, but the log of the copies that answer ends at LSN {}",
-                     commit_lsn_, cut);
+  // Reads each data segment's chunks above the durable LSN from the copy that has the most, except those that an
+  // earlier attempt has read. A log-only copy has no chunks below VDL.
+  absl::StatusOr<KeptLog> ReadDataTails(TailAnalysis& tail, bool uses_log_only_copies = true) {
+    std::vector<FencedCopies::Source> sources;
+    std::vector<ChainPoint> segment_ends;
+    for (const RoutePointer& route : copies_.GetRoutes()) {
+      segment_ends.push_back(sources.emplace_back(copies_.FindSource(*route, uses_log_only_copies)).end);
+    }
+    tail.SetSegmentEnds(std::move(segment_ends));
+    HEXAD_RETURN_IF_ERROR(copies_.ReadChunks(
+        sources, [&](SegmentId segment) { return tail.GetReadLsn(segment); },
+        [&](const Chunk& chunk) {
+          HEXAD_RETURN_IF_ERROR(tail.AddChunk(chunk));
+          context_.missed_redo.AddChunk(chunk);
+          return absl::OkStatus();
+        }));
+    const Lsn durable_lsn = tail.GetDurableLsn();
+    HEXAD_RETURN_IF_ERROR(CheckRecordCount(durable_lsn, tail.CountDurableRecords()));
+    const Lsn cut = tail.FindCut(volume_epoch_);
+    return KeptLog{cut, tail.GetSegmentLsns(cut), durable_lsn, tail.GetSegmentLsns(durable_lsn)};
+  }
+
+  // Reads the data segments' chain ends at the start, and the log segment's batches above it. Neither a replica's
+  // position nor an opened epoch's start is a VDL here. The result falls short of the last opened epoch unless the log
+  // reaches every published cut.
+  absl::StatusOr<KeptLog> ReadLogTail() {
+    LogTail& tail = context_.log_tail;
+    if (IsBugInjected("start_from_replica_position")) tail.RaiseStartLsn(state_.commit_lsn.GetLsn());
+    KeptLog kept{.durable_lsn = tail.GetStartLsn()};
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<ChainPoint> points, copies_.ReadChainPoints(kept.durable_lsn));
+    uint64_t record_count = 0;
+    for (const ChainPoint& point : points) {
+      kept.durable_segment_lsns.push_back(point.lsn);
+      record_count += point.record_count;
+    }
+    HEXAD_RETURN_IF_ERROR(CheckRecordCount(kept.durable_lsn, record_count));
+    const FencedCopies::Source source = copies_.FindSource(*copies_.GetLogRoute());
+    HEXAD_RETURN_IF_ERROR(copies_.ReadChunks(
+        {&source, 1}, [&](SegmentId) { return tail.GetReadLsn(); },
+        [&](const Chunk& chunk) { return tail.AddBatch(chunk); }));
+    const Lsn log_end_lsn = tail.FindChainEnd(source.end.lsn);
+    kept.log_end_lsn = log_end_lsn;
+    kept.cut = CrossCuts(volume_epoch_, log_end_lsn);
+    HEXAD_ASSIGN_OR_RETURN(kept.segment_lsns,
+                           tail.ComputeSegmentLsns(kept.durable_segment_lsns, log_end_lsn, volume_epoch_));
+    return kept;
+  }
+
+  // The longest prefix that the data copies hold, from the last batch end at or below the minimum read point.
+  absl::StatusOr<KeptLog> ReadDataPrefix() {
+    const Lsn min_read_point = context_.min_read_point;
+    Lsn start_lsn = min_read_point;
+    if (UsesLogSegment(volume_epoch_)) {
+      // The minimum read point may lie within a distribution batch.
+      HEXAD_ASSIGN_OR_RETURN(const std::vector<ChainPoint> points,
+                             copies_.ReadChainPoints(min_read_point, /*uses_log_only_copies=*/false));
+      start_lsn = Lsn(min_read_point.GetEpoch(), 0);
+      for (const ChainPoint& point : points) start_lsn = std::max(start_lsn, point.lsn);
+    }
+    context_.prefix.RaiseDurableLsn(start_lsn);
+    HEXAD_ASSIGN_OR_RETURN(KeptLog kept, ReadDataTails(context_.prefix, /*uses_log_only_copies=*/false));
+    // That batch may begin within a transaction.
+    if (kept.cut < min_read_point) return absl::DataLossError("the log ends below the minimum read point");
+    // No VDL proves a write quorum any longer.
+    kept.durable_lsn = Lsn();
+    return kept;
   }
 
   // Reports the loss and returns `cause`, unless an operator has consented to it.
   absl::StatusOr<RecoveredLog> RecoverIntactPrefix(const absl::Status& cause) {
-    if (!ReadTail(prefix_, /*uses_log_only_copies=*/false).ok()) return cause;
+    absl::StatusOr<KeptLog> kept = ReadDataPrefix();
+    if (absl::IsUnavailable(kept.status())) return cause;
+    if (UsesLogSegment(volume_epoch_)) {
+      absl::StatusOr<KeptLog> logged = ReadLogTail();
+      if (absl::IsUnavailable(logged.status())) return cause;
+      if (logged.ok() && (!kept.ok() || logged->cut > kept->cut)) kept = std::move(logged);
+    }
     pb::DataLoss loss;
     loss.set_opened_epoch(GetOpenedLsn(volume_epoch_).GetEpoch());
-    loss.set_known_lsn(std::max(commit_lsn_, tail_.GetDurableLsn()).GetValue());
-    const Lsn cut = prefix_.FindCut(volume_epoch_);
-    if (CheckRecordCount(prefix_).ok()) loss.set_intact_lsn(cut.GetValue());
-    monitor_.RecordDataLoss(loss);
+    loss.set_known_lsn(GetKnownCommitLsn().GetValue());
+    if (kept.ok()) loss.set_intact_lsn(kept->cut.GetValue());
+    context_.monitor.RecordDataLoss(loss);
     if (!HasConsent(loss)) return cause;
 
-    RecoveredLog log{volume_epoch_, prefix_.GetSegmentLsns(cut)};
-    // No VDL proves a write quorum any longer.
-    HEXAD_RETURN_IF_ERROR(ReplicateTail(Lsn(), log.segment_lsns));
+    HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
     RecordProbe("recovery.accepted_data_loss");
-    spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", cut, GetMessage(cause));
-    OpenNextEpoch(cut, log.segment_lsns, log.volume_epoch);
+    spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", kept->cut, GetMessage(cause));
+    RecoveredLog log = OpenLog(*std::move(kept));
     log.volume_epoch.set_data_loss_epoch(log.volume_epoch.epoch());
     return log;
   }
@@ -161,156 +213,75 @@ class RecoveryAttempt {
     return consent.ok() && consent->opened_epoch() == loss.opened_epoch() && consent->intact_lsn() <= loss.intact_lsn();
   }
 
-  // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums.
-  bool HasFencedEveryCopy() {
-    const TimePoint deadline = GetTime() + kLateFenceTimeout;
-    while (fences_.CollectReplies([](const pb::FenceReply&) { return true; }, deadline)) {
+  // No data chunk of a log segment's tail may be sent before the cut is published: until then another recovery may
+  // close its distribution batch elsewhere.
+  absl::Status ReplicateKeptLog(const KeptLog& kept) {
+    std::vector<KeptChainEnd> ends;
+    if (!kept.log_end_lsn) {
+      for (const RoutePointer& route : copies_.GetRoutes()) ends.push_back({route, kept.segment_lsns[route->segment]});
+    } else if (!IsBugInjected("publish_before_log_quorum")) {
+      ends.push_back({copies_.GetLogRoute(), *kept.log_end_lsn});
     }
-    return std::ranges::all_of(routes_, [this](const RoutePointer& route) {
-      return std::ranges::all_of(route->rule.GetMembers(),
-                                 [this](const pb::Copy& copy) { return fences_.FindStatus(copy) != nullptr; });
-    });
+    std::erase_if(ends, [&](const KeptChainEnd& end) { return end.lsn <= kept.durable_lsn; });
+    return copies_.ReplicateTail(std::move(ends));
   }
 
-  // Reads each segment's chunks above the durable LSN from the copy that has the most, except those that an earlier
-  // attempt has read. A log-only copy has no chunks below VDL.
-  absl::Status ReadTail(TailAnalysis& tail, bool uses_log_only_copies = true) {
-    const std::vector<Node*> nodes = state_.topology.ListNodes();
-    std::vector<pb::ReadTailRequest> requests(nodes.size());
-    std::vector<ChainPoint> segment_ends;
-    for (const RoutePointer& route : routes_) {
-      pb::ReadTailRequest::Range range;
-      ChainPoint& end = segment_ends.emplace_back();
-      const Node* source = nullptr;
-      for (size_t index = 0; index < route->nodes.size(); ++index) {
-        const pb::Copy& copy = route->rule.GetMembers()[index];
-        const pb::CopyStatus* status = uses_log_only_copies || !copy.log_only() ? fences_.FindStatus(copy) : nullptr;
-        if (status == nullptr || !HasKnownScl(status->state()) || status->scl() <= range.last_lsn()) continue;
-        source = route->nodes[index];
-        range.set_segment(route->segment);
-        range.set_copy_id(status->copy_id());
-        range.set_last_lsn(status->scl());
-        end = {Lsn::FromValue(status->scl()), status->record_count()};
-      }
-      if (end.lsn > tail.GetDurableLsn()) *requests[source->index].add_ranges() = range;
-    }
-    tail.SetSegmentEnds(std::move(segment_ends));
-    absl::Status status;
-    RunConcurrently(nodes.size(), kConcurrentTailReadCount, [&](size_t index) {
-      if (read_policy_.stalled_site == nodes[index]->site) return;
-      const absl::Status node_status = ReadRanges(*nodes[index], requests[index], tail);
-      if (absl::IsDeadlineExceeded(node_status)) read_policy_.stalled_site = nodes[index]->site;
-      status.Update(node_status);
-    });
-    if (read_policy_.stalled_site) read_policy_.timeout = std::min(2 * read_policy_.timeout, kMaxTailReadTimeout);
-    // DataLoss is reserved for an incomplete log.
-    return status.ok() ? status
-                       : MakeError(absl::StatusCode::kUnavailable, "cannot read the tail: {}", GetMessage(status));
-  }
-
-  absl::Status ReadRanges(const Node& node, pb::ReadTailRequest ranges, TailAnalysis& tail) {
-    const auto record_progress = [&monitor = monitor_, &loop = *EventLoop::GetCurrent()] {
-      loop.Post([&monitor] { monitor.RecordProgress(); });
-    };
-    ranges.set_epoch(volume_epoch_.epoch());
-    for (pb::ReadTailRequest::Range& range : *ranges.mutable_ranges()) {
-      range.set_after_lsn(tail.GetReadLsn(range.segment()).GetValue());
-    }
-    const auto call = [&](const pb::ReadTailRequest& request) {
-      return node.GetClient()->CallWithProgressTimeout<pb::ReadTailReply>(request, read_policy_.timeout,
-                                                                          record_progress);
-    };
-    return ReadTailRanges(node, std::move(ranges), call, [&](const Chunk& chunk) {
-      HEXAD_RETURN_IF_ERROR(tail.AddChunk(chunk));
-      missed_redo_.AddChunk(chunk);
-      monitor_.RecordProgress();
-      return absl::OkStatus();
-    });
-  }
-
-  // ReadTail has supplied the chunks above the durable LSN.
-  void FetchMissedRedo() {
+  // The chunks or log batches above the durable LSN have been read already.
+  void FetchMissedRedo(std::span<const Lsn> durable_segment_lsns) {
     const absl::Status status =
-        missed_redo_.FetchChunks(volume_epoch_, routes_, fences_, tail_.GetSegmentLsns(tail_.GetDurableLsn()),
-                                 state_.options.silence_timeout, monitor_);
+        context_.missed_redo.FetchChunks(volume_epoch_, copies_.GetRoutes(), copies_.GetFences(), durable_segment_lsns,
+                                         state_.options.silence_timeout, context_.monitor);
     if (status.ok()) return;
     RecordProbe("recovery.missed_redo_unavailable");
     spdlog::warn("cannot catch up: {}", GetMessage(status));
   }
 
-  // Has the copies gossip until the kept tail has a write quorum, counted as for any write (I10). Gives up once no
-  // copy advances, because the only copy of a kept record may have died, and then the cut must move.
-  absl::Status ReplicateTail(Lsn durable_lsn, const std::vector<Lsn>& segment_lsns) {
-    std::vector<RoutePointer> pending;
-    for (const RoutePointer& route : routes_) {
-      if (segment_lsns[route->segment] > durable_lsn) pending.push_back(route);
+  // Adds the cut, and chooses the commit path of the epoch that it opens.
+  RecoveredLog OpenLog(KeptLog kept) {
+    RecoveredLog log{.volume_epoch = volume_epoch_, .segment_lsns = std::move(kept.segment_lsns)};
+    OpenNextEpoch(kept.cut, log.segment_lsns, log.volume_epoch);
+    // Only a writer that uses the log segment can distribute it.
+    const bool has_log_tail = kept.log_end_lsn > kept.durable_lsn && !IsBugInjected("clear_log_flag_with_tail");
+    if (!has_log_tail && !(state_.options.may_use_log_segment && state_.topology.ShouldUseLogSegment())) {
+      if (UsesLogSegment(volume_epoch_)) RecordProbe("recovery.log_flag_cleared");
+      return log;
     }
-    const auto drop_replicated = [&](const auto& survey) {
-      std::erase_if(pending, [&](const RoutePointer& route) {
-        return route->rule.IsWriteQuorum(survey.SelectMembers(*route, [&](const pb::CopyStatus& status) {
-          return HasKnownScl(status.state()) && status.membership_epoch() <= route->membership_epoch &&
-                 Lsn::FromValue(status.scl()) >= segment_lsns[route->segment];
-        }));
-      });
-    };
-    drop_replicated(fences_);
-    TimePoint deadline = GetTime() + state_.options.silence_timeout;
-    const auto accept_reply = [this](const pb::NodeStatus& reply) { return reply.epoch() == volume_epoch_.epoch(); };
-    // Each round waits a little longer for replies, so that neither a silent node nor a slow network stops it.
-    for (Duration round_time = kGossipPollInterval; !pending.empty();
-         round_time = std::min(round_time + round_time / 2, state_.options.silence_timeout / 2)) {
-      if (GetTime() > deadline) {
-        return MakeError(absl::StatusCode::kUnavailable, "the tail of segment {} has no write quorum",
-                         pending.front()->segment);
-      }
-      // Copies that have installed a newer membership never count in this attempt, however long others advance.
-      for (const RoutePointer& route : pending) {
-        if (state_.topology.FindRoute(route->segment)->membership_epoch == route->membership_epoch) continue;
-        RecordProbe("recovery.membership_replaced");
-        return MakeError(absl::StatusCode::kUnavailable, "the membership of segment {} has changed", route->segment);
-      }
-      RecordProbe("recovery.replicate_tail");
-      const TimePoint round_end = GetTime() + round_time;
-      NodeSurvey<pb::NodeStatus> survey(round_end);
-      RequestGossip(state_.topology, pending, segment_lsns, survey);
-      while (!pending.empty() && survey.CollectReplies(accept_reply)) drop_replicated(survey);
-      for (const RoutePointer& route : pending) {
-        if (!IsTailSpreading(*route, segment_lsns[route->segment], survey)) continue;
-        deadline = GetTime() + state_.options.silence_timeout;
-        monitor_.RecordProgress();
-      }
-      if (!pending.empty()) SleepUntil(round_end);
+    Lsn start_lsn = GetOpenedLsn(log.volume_epoch);
+    if (kept.log_end_lsn) {
+      RecordProbe(has_log_tail ? "recovery.kept_log_tail" : "recovery.empty_log_tail");
+      start_lsn = kept.durable_lsn;
+      log.start_segment_lsns = std::move(kept.durable_segment_lsns);
+      log.log_batches = context_.log_tail.TakeBatches(*kept.log_end_lsn);
+    } else {
+      RecordProbe("recovery.log_flag_set");
+      log.start_segment_lsns = log.segment_lsns;
     }
-    return absl::OkStatus();
+    log.log_end_lsn = kept.log_end_lsn.value_or(start_lsn);
+    pb::Cut& cut = *log.volume_epoch.mutable_cuts()->rbegin();
+    cut.set_uses_log_segment(true);
+    cut.set_log_start_lsn(start_lsn.GetValue());
+    return log;
   }
 
-  // True if a copy still holds the segment up to `end`, and another has received more since the last survey.
-  bool IsTailSpreading(const Route& route, Lsn end, const NodeSurvey<pb::NodeStatus>& survey) {
-    bool has_holder = false;
-    bool has_progress = false;
-    for (const pb::Copy& member : route.rule.GetMembers()) {
-      const pb::CopyStatus* status = survey.FindStatus(member);
-      if (status == nullptr) continue;
-      has_holder |= HasKnownScl(status->state()) && Lsn::FromValue(status->scl()) >= end;
-      const uint64_t count = status->fetch_progress_count();
-      has_progress |=
-          std::exchange(fetch_progress_counts_.try_emplace(member.id(), count).first->second, count) < count;
+  void PruneOldCuts(pb::VolumeEpoch& volume_epoch) {
+    const size_t cut_count = volume_epoch.cuts_size();
+    size_t kept_count = state_.options.max_cut_count / 2;
+    if (UsesLogSegment(volume_epoch)) {
+      // They give the record count at the start, and end distribution batches.
+      const auto is_needed = [start_epoch = GetLogStartLsn(volume_epoch).GetEpoch()](const pb::Cut& cut) {
+        return cut.opened_epoch() >= start_epoch;
+      };
+      kept_count = std::max<size_t>(kept_count, std::ranges::count_if(volume_epoch.cuts(), is_needed));
     }
-    return has_holder && has_progress;
+    if (cut_count <= std::max(state_.options.max_cut_count, kept_count) || !copies_.HasFencedEveryCopy()) return;
+    RecordProbe("recovery.pruned_cuts");
+    PruneCuts(kept_count, volume_epoch);
   }
 
+  RecoveryContext& context_;
   VolumeState& state_;
   const pb::VolumeEpoch& volume_epoch_;
-  const Lsn commit_lsn_;
-  TailAnalysis& tail_;
-  TailAnalysis& prefix_;
-  MissedRedo& missed_redo_;
-  RecoveryMonitor& monitor_;
-  TailReadPolicy& read_policy_;
-  const std::vector<RoutePointer> routes_;
-  NodeSurvey<pb::FenceReply> fences_;
-  // By copy id.
-  absl::flat_hash_map<uint64_t, uint64_t> fetch_progress_counts_;
+  FencedCopies copies_;
 };
 
 // Every retry writes the same record, so a lost reply or a late write is harmless.
@@ -337,14 +308,16 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
 
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
                         RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed) {
-  // The position that this server reached as a replica is a VDL too, and its cache depends on it.
+  // Without the log segment, the position that this server reached as a replica is a VDL too.
   const Lsn durable_lsn = std::max(GetOpenedLsn(claim.volume_epoch()), state.commit_lsn.GetLsn());
-  RecoveryContext context{.state = state,
-                          .claim = claim,
-                          .missed_redo = missed_redo,
-                          .monitor = monitor,
-                          .tail = TailAnalysis(durable_lsn),
-                          .read_policy = {.timeout = state.options.silence_timeout}};
+  RecoveryContext context{
+      .state = state,
+      .claim = claim,
+      .missed_redo = missed_redo,
+      .monitor = monitor,
+      .tail = TailAnalysis(durable_lsn),
+      .log_tail = LogTail(UsesLogSegment(claim.volume_epoch()) ? GetLogStartLsn(claim.volume_epoch()) : Lsn()),
+      .read_policy = {.timeout = state.options.silence_timeout}};
   Backoff backoff(state.environment, kRetryPolicy);
   monitor.Start();
   while (true) {

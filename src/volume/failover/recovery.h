@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <string>
 #include <vector>
 
 #include "volume/failover/recovery_monitor.h"
@@ -14,8 +15,17 @@ class MissedRedo;
 struct RecoveredLog {
   // The open epoch, whose last cut is this recovery's.
   pb::VolumeEpoch volume_epoch;
-  // The end of each segment's last chunk.
+  // The end of each segment's last chunk at the cut.
   std::vector<Lsn> segment_lsns;
+
+  // The rest is set only if UsesLogSegment(volume_epoch).
+
+  // The end of each segment's last chunk at GetLogStartLsn(volume_epoch).
+  std::vector<Lsn> start_segment_lsns;
+  // The end of the log's chain, which has a write quorum.
+  Lsn log_end_lsn;
+  // The log batches between those two LSNs, concatenated. The data segments may lack their records.
+  std::string log_batches;
 };
 
 // `claim` is the record that this server wrote, and `state.topology` is from a view that shows it. Suspends until the
