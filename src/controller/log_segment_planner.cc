@@ -63,7 +63,9 @@ class LogSegmentPlanner {
 
   // The voters of `site` that should be replaced, the worst first.
   [[nodiscard]] std::vector<MemberSet> ListLeavingVoters(const std::string& site) const {
-    const bool is_urgent = !segment_.rule.IsWriteQuorum(health_.GetLiveMembers());
+    // The failure that ends the write quorum also ends the read quorum, without which no voter can be replaced.
+    const bool is_urgent =
+        CountMembers(health_.GetLiveMembers() & segment_.voters) < kLogVoterCount - kLogVotersPerSite;
     const Duration timeout = is_urgent ? 0s : context_.options.repair.replacement_delay;
     std::vector<MemberSet> leaving;
     for (MemberSet voters = health_.SelectSite(site) & segment_.voters; voters != 0; voters &= voters - 1) {

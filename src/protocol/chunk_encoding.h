@@ -14,7 +14,8 @@ namespace hexad {
 struct LogBatch;
 
 // DecodeRecords for a log batch. Also adds the mark and the previous chunk ends to `batch`, unless that is null.
-absl::Status DecodeLogRecords(const Chunk& chunk, std::string& buffer, std::vector<RedoRecord>& records, LogBatch* batch);
+absl::Status DecodeLogRecords(const Chunk& chunk, std::string& buffer, std::vector<RedoRecord>& records,
+                              LogBatch* batch);
 
 // Appends a chunk with the segment and the LSNs of `chunk` to `output`, and empties `body`.
 void EncodeChunk(const Chunk& chunk, std::string& body, bool should_compress, std::string& output);

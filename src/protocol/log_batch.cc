@@ -41,11 +41,13 @@ absl::Status DecodeLogBatch(const Chunk& chunk, std::string& buffer, LogBatch& b
   return DecodeLogRecords(chunk, buffer, batch.records, &batch);
 }
 
-absl::Status DecodeLogRecords(const Chunk& chunk, std::string& buffer, std::vector<RedoRecord>& records, LogBatch* batch) {
+absl::Status DecodeLogRecords(const Chunk& chunk, std::string& buffer, std::vector<RedoRecord>& records,
+                              LogBatch* batch) {
   std::string_view input;
   uint8_t mark = 0;
   // Within an epoch, no LSN lies between two log batches.
-  bool is_valid = chunk.segment == kLogSegment && (chunk.previous + 1 == chunk.first || chunk.first.GetCounter() == 1) &&
+  bool is_valid = chunk.segment == kLogSegment &&
+                  (chunk.previous + 1 == chunk.first || chunk.first.GetCounter() == 1) &&
                   DecompressBody(chunk, buffer, input) && ConsumeFixed(input, mark) && mark <= 1;
   if (batch != nullptr) batch->is_marked = mark != 0;
   RedoRecord record{.lsn = chunk.first};

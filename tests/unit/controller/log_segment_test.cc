@@ -96,7 +96,7 @@ TEST_F(LogSegmentTest, IsCreatedOnceEachSiteHasThreeLogNodes) {
 
 TEST_F(LogSegmentTest, DeadVoterMovesToAnotherLogNodeAfterTheDelay) {
   StartCluster(4);
-  cluster_.GetNode("b-log1").machine->CutPower();
+  cluster_.GetNode("b-log1").machine->Kill();
   EXPECT_FALSE(WaitForLogVoters(cluster_.options.repair.replacement_delay));
   EXPECT_THAT(RequestStatus().log_segment().missing_nodes(), ElementsAre("b-log1"));
   EXPECT_TRUE(WaitForLogVoters(3s));
@@ -123,16 +123,18 @@ TEST_F(LogSegmentTest, LostAndFailedVotersAreRebuiltOnTheirNodesWithASiteDown) {
   EXPECT_TRUE(WaitForLogVoters(5s));
 }
 
-TEST_F(LogSegmentTest, MissingWriteQuorumIsReportedAndRepairedAtOnce) {
+TEST_F(LogSegmentTest, VoterMovesWithoutDelayWhileASiteIsDown) {
   StartCluster(4);
   cluster_.CutSitePower('c');
   cluster_.RunFor(5s);
-  for (const char* name : {"a-log1", "a-log2"}) cluster_.GetNode(name).machine->Kill();
-  ASSERT_TRUE(cluster_.RunUntil([&] { return !RequestStatus().blocked_segments().empty(); }, 1s));
-  EXPECT_THAT(RequestStatus().blocked_segments(), ElementsAre(kLogSegment));
+  cluster_.GetNode("a-log1").machine->Kill();
   EXPECT_TRUE(cluster_.RunUntil([&] { return FindLogVoter("a-log4") != nullptr; }, 4s));
-  cluster_.RunFor(1s);
   EXPECT_THAT(RequestStatus().blocked_segments(), IsEmpty());
+
+  for (const char* name : {"b-log1", "b-log2"}) cluster_.GetNode(name).machine->Kill();
+  cluster_.RunFor(30s);
+  EXPECT_THAT(RequestStatus().blocked_segments(), ElementsAre(kLogSegment));
+  EXPECT_EQ(FindLogVoter("b-log4"), nullptr) << "only b-log1, b-log2 and site c may have the last commits";
 }
 
 TEST_F(LogSegmentTest, LostDisksAreReplacedWithoutAQuorumOnlyWhileItIsNotNeeded) {
