@@ -20,6 +20,7 @@ void AddClusterCommands(CLI::App& app);
 void AddNodeCommands(CLI::App& app);
 void AddCheckDiskCommand(CLI::App& node_group);
 void AddDeclareLostCommand(CLI::App& node_group);
+void AddRecoverCommand(CLI::App& app);
 void AddMemberCommands(CLI::App& app);
 void AddUserCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
