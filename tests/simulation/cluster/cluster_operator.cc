@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/controller.pb.h"
+#include "protocol/log_segment.h"
 #include "protocol/quorum.h"
 #include "protocol/server_role.h"
 #include "runtime/probe.h"
@@ -31,6 +32,25 @@ const pb::CopyStatus* FindCopyStatus(const NodeStatuses& statuses, const pb::Cop
     }
   }
   return nullptr;
+}
+
+// The log segment's is last, whether it is in use or not.
+std::vector<pb::Membership> ListAllMemberships(const metadata::VolumeView& view) {
+  std::vector<pb::Membership> memberships = view.memberships;
+  if (view.log_membership) memberships.push_back(*view.log_membership);
+  return memberships;
+}
+
+// Two full voters in each site, or three voters for the log segment, and no change in progress.
+bool IsSettled(const pb::Membership& membership) {
+  const bool is_log_segment = membership.segment() == kLogSegment;
+  const int site_voter_count = is_log_segment ? 3 : 2;
+  std::map<std::string, int> site_counts;
+  return membership.voters_size() == 3 * site_voter_count && membership.next_voters().empty() &&
+         membership.learners().empty() && std::ranges::all_of(membership.voters(), [&](const pb::Copy& copy) {
+           return copy.log_only() == is_log_segment && copy.node().starts_with("log-") == is_log_segment &&
+                  ++site_counts[copy.site()] <= site_voter_count;
+         });
 }
 
 }  // namespace
@@ -129,7 +149,7 @@ void ClusterOperator::AcceptDataLoss(const pb::DataLoss& loss) {
 
 bool ClusterOperator::IsWaitingForUnverifiedCopies() {
   const NodeStatuses statuses = FetchNodeStatuses();
-  return std::ranges::any_of(cluster_.ReadVolume().memberships, [&](const pb::Membership& membership) {
+  return std::ranges::any_of(ListUsedMemberships(cluster_.ReadVolume()), [&](const pb::Membership& membership) {
     const QuorumRule rule(membership);
     return !rule.IsReadQuorum(rule.SelectMembers([&](size_t index) {
       const pb::CopyStatus* status = FindCopyStatus(statuses, rule.GetMembers()[index]);
@@ -161,22 +181,22 @@ absl::Status ClusterOperator::CheckRedundancy() {
   if (!view.volume) {
     return MakeError(kNotYet, "the volume does not exist");
   }
-  for (const pb::Membership& membership : view.memberships) {
-    std::map<std::string, int> site_counts;
-    const bool has_six_full_voters =
-        membership.voters_size() == 6 && std::ranges::all_of(membership.voters(), [&](const pb::Copy& copy) {
-          return !copy.log_only() && ++site_counts[copy.site()] <= 2;
-        });
-    if (!has_six_full_voters || !membership.next_voters().empty() || !membership.learners().empty()) {
-      return MakeError(kNotYet, "segment {} does not have exactly six full voters", membership.segment());
-    }
+  if (cluster_.GetConfiguration().log_nodes_per_site > 0 && !view.log_membership) {
+    return MakeError(kNotYet, "the log segment does not exist");
+  }
+  const std::vector<pb::Membership> memberships = ListAllMemberships(view);
+  if (const auto membership = std::ranges::find_if_not(memberships, IsSettled); membership != memberships.end()) {
+    return MakeError(kNotYet, "segment {} does not have exactly its usual voters", membership->segment());
   }
   const NodeStatuses statuses = FetchNodeStatuses();
   std::map<std::string, int> copy_counts;
-  for (const pb::Membership& membership : view.memberships) {
+  for (const pb::Membership& membership : memberships) {
+    // No writer verifies the copies of a log segment that it does not use.
+    const bool is_used = membership.segment() != kLogSegment || UsesLogSegment(view.volume->volume_epoch());
     for (const pb::Copy& copy : membership.voters()) {
       const pb::CopyStatus* status = FindCopyStatus(statuses, copy);
-      if (status == nullptr || status->state() != pb::COPY_READY) {
+      if (status == nullptr ||
+          (status->state() != pb::COPY_READY && (is_used || status->state() != pb::COPY_UNVERIFIED))) {
         return MakeError(kNotYet, "the copy of segment {} on {} is not ready", membership.segment(), copy.node());
       }
       ++copy_counts[copy.node()];
@@ -232,7 +252,7 @@ std::string ClusterOperator::DescribeCluster() {
   const NodeStatuses statuses = FetchNodeStatuses();
   const metadata::VolumeView view = cluster_.ReadVolume();
   std::string text = "\nvolume: " + (view.volume ? view.volume->ShortDebugString() : "none");
-  for (const pb::Membership& membership : view.memberships) {
+  for (const pb::Membership& membership : ListAllMemberships(view)) {
     text += fmt::format("\nsegment {} epoch {}:", membership.segment(), membership.epoch());
     for (const auto& [role, copies] : {std::pair{"voters", &membership.voters()},
                                        {"next", &membership.next_voters()},

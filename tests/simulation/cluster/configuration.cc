@@ -24,6 +24,7 @@ controller::ControllerOptions CreateSmallControllerOptions() {
   options.repair.joint_timeout = 5s;
   options.repair.replacement_delay = 1s;
   options.repair.stall_timeout = 2s;
+  options.repair.outage_stall_timeout = 1s;
   options.repair.site_outage_delay = 500ms;
   options.repair.site_return_delay = 500ms;
   options.repair.rebalance_delay = 1s;
@@ -170,6 +171,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.max_cut_count = random.DrawChoice({2, 1024});
   configuration.has_shadow_log = true;
   if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
+  configuration.log_nodes_per_site = random.DrawChoice({0, 0, 0, 3, 3, 4});
   return configuration;
 }
 

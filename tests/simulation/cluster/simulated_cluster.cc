@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "controller/controller.h"
+#include "protocol/log_segment.h"
 #include "runtime/check.h"
 #include "simulation/cluster/checked_volume.h"
 #include "volume/cluster_volume.h"
@@ -15,6 +16,12 @@ constexpr Duration kRestartDelay = 300ms;
 constexpr Duration kShutdownTimeout = 1s;
 
 }  // namespace
+
+std::vector<pb::Membership> ListUsedMemberships(const metadata::VolumeView& view) {
+  std::vector<pb::Membership> memberships = view.memberships;
+  if (view.volume && UsesLogSegment(view.volume->volume_epoch())) memberships.push_back(view.log_membership.value());
+  return memberships;
+}
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterConfiguration& configuration)
     : configuration_(configuration),
@@ -137,6 +144,11 @@ Machines SimulatedCluster::ListNodesInSite(const std::string& site) const {
   Machines nodes = nodes_;
   std::erase_if(nodes, [&](const Machine* node) { return node->site != site; });
   return nodes;
+}
+
+bool SimulatedCluster::HasSpareNode(const Machine& node) const {
+  return IsLogNode(node) ? configuration_.log_nodes_per_site > 3
+                         : ListNodesInSite(node.site).size() - configuration_.log_nodes_per_site > 2;
 }
 
 Machine* SimulatedCluster::FindWriter() {

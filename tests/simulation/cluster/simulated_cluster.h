@@ -16,6 +16,9 @@ namespace hexad::simulation {
 
 using Machines = std::vector<Machine*>;
 
+// The memberships that a recovery needs: those of the data segments, and last that of the log segment if it is in use.
+std::vector<pb::Membership> ListUsedMemberships(const metadata::VolumeView& view);
+
 // The production storage nodes, controllers and servers on simulated machines, with the workload in the servers.
 // Nodes are named "a0", "a1", "b0" and so on, by site, and log nodes "log-a0" and so on. A process that exits aborts
 // the simulation, unless AllowExit has been called for it.
@@ -43,6 +46,8 @@ class SimulatedCluster {
   [[nodiscard]] const Machines& GetMachines() const { return machines_; }
   [[nodiscard]] Machines ListMachinesInSite(const std::string& site) const;
   [[nodiscard]] Machines ListNodesInSite(const std::string& site) const;
+  // True if the site of `node` has more nodes of its role than a segment has voters there.
+  [[nodiscard]] bool HasSpareNode(const Machine& node) const;
   [[nodiscard]] Machine& GetMachine(const std::string& name) const { return *machines_by_name_.at(name); }
   // The running server that etcd names as the writer, if it has that role.
   Machine* FindWriter();

@@ -71,8 +71,10 @@ struct HidingRoles {
 HidingRoles DrawHidingRoles(FaultContext& context) {
   Random& random = context.random;
   const metadata::VolumeView view = context.cluster.ReadVolume();
+  const std::vector<pb::Membership> memberships = ListUsedMemberships(view);
+  const bool hides_log = memberships.size() > view.memberships.size() && random.DrawBoolean();
   Machines voters;
-  for (const pb::Copy& voter : random.DrawElement(view.memberships).voters()) {
+  for (const pb::Copy& voter : (hides_log ? memberships.back() : random.DrawElement(view.memberships)).voters()) {
     voters.push_back(&context.cluster.GetMachine(voter.node()));
   }
   random.Shuffle(voters);

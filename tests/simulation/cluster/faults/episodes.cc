@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "protocol/cuts.h"
+#include "protocol/log_segment.h"
 #include "protocol/quorum.h"
 #include "runtime/probe.h"
 #include "simulation/cluster/faults/faults.h"
@@ -22,6 +23,8 @@ metadata::VolumeView ReadVolume(FaultContext& context, const SimulatedKeyValueSt
 bool IsNodeAhead(const pb::NodeStatus& status, const metadata::VolumeView& backup) {
   return status.epoch() > backup.volume->volume_epoch().epoch() ||
          std::ranges::any_of(status.copies(), [&](const pb::CopyStatus& copy) {
+           if (copy.segment() == kLogSegment)
+             return copy.membership_epoch() > backup.log_membership.value_or(pb::Membership()).epoch();
            return copy.segment() >= backup.memberships.size() ||
                   copy.membership_epoch() > backup.memberships[copy.segment()].epoch();
          });
@@ -105,7 +108,7 @@ void RequireRelocationWithSiteDown(FaultContext& context) {
   const std::string site = context.DrawSite();
   // Extra full copies could occupy every other node.
   const controller::RepairOptions& options = cluster.GetConfiguration().controller.repair;
-  if (site == node.site || cluster.ListNodesInSite(node.site).size() <= 2 || !options.extra_voters_are_log_only) {
+  if (site == node.site || !cluster.HasSpareNode(node) || !options.extra_voters_are_log_only) {
     return;
   }
   context.cluster_operator.RequireRedundancy();
@@ -129,10 +132,12 @@ void RequireRelocationWithSiteDown(FaultContext& context) {
       context.ReleaseMachines({&node});
       Sleep(context.random.DrawDuration({}, 400ms));
     }
-    const bool has_full_voter = std::ranges::any_of(cluster.ReadVolume().memberships, [&](const auto& membership) {
-      return std::ranges::any_of(membership.voters(),
-                                 [&](const pb::Copy& voter) { return voter.node() == node.name && !voter.log_only(); });
-    });
+    const bool has_full_voter =
+        std::ranges::any_of(ListUsedMemberships(cluster.ReadVolume()), [&](const auto& membership) {
+          return std::ranges::any_of(membership.voters(), [&](const pb::Copy& voter) {
+            return voter.node() == node.name && (!voter.log_only() || membership.segment() == kLogSegment);
+          });
+        });
     return has_full_voter ? absl::UnavailableError("the impaired node still has a full voter") : absl::OkStatus();
   });
   context.cluster_operator.RequireCommit();
@@ -201,7 +206,7 @@ void StartOnOlderKeyValueStore(FaultContext& context) {
 
 void RetireNode(FaultContext& context) {
   Machine& node = context.DrawNode();
-  if (context.cluster.ListNodesInSite(node.site).size() > 2 && context.budget.BeginFault({&node}, Damage::kLost)) {
+  if (context.cluster.HasSpareNode(node) && context.budget.BeginFault({&node}, Damage::kLost)) {
     context.StopMachines({&node}, StopKind::kPowerLoss);
     LogFault("fault.retire", {&node});
     node.GetDisk().Wipe();

@@ -20,11 +20,12 @@ bool HasReadQuorumInProgress(const metadata::VolumeView& view) {
   }
   const pb::VolumeEpoch& epoch = view.volume->volume_epoch();
   return epoch.cuts().empty() || epoch.cuts().rbegin()->opened_epoch() != epoch.epoch() ||
-         std::ranges::any_of(view.memberships, [](const auto& membership) { return membership.next_voters_size(); });
+         std::ranges::any_of(ListUsedMemberships(view),
+                             [](const auto& membership) { return membership.next_voters_size(); });
 }
 
 bool AreCopiesVerified(const metadata::VolumeView& view, const std::string& node, const pb::NodeStatus& status) {
-  for (const pb::Membership& membership : view.memberships) {
+  for (const pb::Membership& membership : ListUsedMemberships(view)) {
     for (const pb::Copy& voter : membership.voters()) {
       const auto copy = std::ranges::find(status.copies(), voter.id(), &pb::CopyStatus::copy_id);
       if (voter.node() == node && (copy == status.copies().end() || copy->state() != pb::COPY_READY)) {
@@ -44,7 +45,7 @@ bool AreCopiesVerified(const metadata::VolumeView& view, const std::string& node
 FaultBudget::NodeStates FaultBudget::GetEffectiveStates() const {
   NodeStates states = states_;
   const metadata::VolumeView view = cluster_.ReadVolume();
-  for (const pb::Membership& membership : view.memberships) {
+  for (const pb::Membership& membership : ListUsedMemberships(view)) {
     for (const pb::Copy& voter : membership.voters()) {
       if (std::ranges::find(view.nodes, voter.node(), &pb::NodeRecord::name)->incarnation() != voter.incarnation()) {
         states[voter.node()].damage = std::max(states[voter.node()].damage, Damage::kLost);
@@ -55,12 +56,15 @@ FaultBudget::NodeStates FaultBudget::GetEffectiveStates() const {
 }
 
 int FaultBudget::CountVotes(const NodeStates& states, Damage min_damage) const {
-  std::map<std::string, int> site_counts;
-  int vote_count = 0;
-  for (const auto& [name, state] : states) {
-    vote_count += state.damage >= min_damage && ++site_counts[cluster_.GetMachine(name).site] <= kMaxSiteVotes ? 1 : 0;
-  }
-  return vote_count;
+  const auto count_votes = [&](bool are_log_nodes) {
+    std::map<std::string, int> site_counts;
+    return std::ranges::count_if(states, [&](const auto& entry) {
+      const Machine& node = cluster_.GetMachine(entry.first);
+      return SimulatedCluster::IsLogNode(node) == are_log_nodes && entry.second.damage >= min_damage &&
+             ++site_counts[node.site] <= kMaxSiteVotes;
+    });
+  };
+  return static_cast<int>(std::max(count_votes(false), count_votes(true)));
 }
 
 bool FaultBudget::IsAllowed(const Machines& nodes, Damage damage) const {

@@ -25,6 +25,7 @@ enum class Damage {
 // two of those silently. It follows what the injector has done to the disks, not what the nodes have detected.
 //
 // It counts nodes and not copies, because the controller may put any three nodes into one segment at any time.
+// Data nodes and log nodes share no segment, so each role has the whole budget.
 // Use it on the test machine's loop.
 class FaultBudget {
  public:
@@ -56,7 +57,7 @@ class FaultBudget {
   // `states_`, in which a node is also lost while a voter of it is not on its registered disk. That needs no new fault:
   // a temporary directory stays registered until the node starts again, and a new segment may be placed on it.
   [[nodiscard]] NodeStates GetEffectiveStates() const;
-  // The nodes with at least `min_damage`, counting at most two in a site.
+  // The nodes with at least `min_damage`, counting at most two in a site, of the role that has more.
   [[nodiscard]] int CountVotes(const NodeStates& states, Damage min_damage) const;
 
   SimulatedCluster& cluster_;

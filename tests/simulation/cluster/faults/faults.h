@@ -64,6 +64,7 @@ void RunOnEmptyDirectories(FaultContext& context, const Machines& nodes, const s
 // operator_faults.cc
 void SwitchWriter(FaultContext& context);
 void DrainNode(FaultContext& context);
+void ChangeCommitPath(FaultContext& context);
 void ReplaceCopy(FaultContext& context);
 void VerifyVolume(FaultContext& context);
 

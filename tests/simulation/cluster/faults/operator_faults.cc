@@ -18,6 +18,21 @@ void DrainNode(FaultContext& context) {
   context.cluster.GetStore().SetNodeDraining(node.name, false, kNoDeadline).IgnoreError();
 }
 
+// Ends the use of the log segment, and starts it again.
+void ChangeCommitPath(FaultContext& context) {
+  const Machines nodes = context.cluster.GetLogNodes();
+  if (nodes.empty()) return;
+  for (const bool is_draining : {true, false}) {
+    LogFault(is_draining ? "fault.drain_log_nodes" : "fault.restore_log_nodes", {});
+    for (const Machine* node : nodes) {
+      context.cluster.GetStore().SetNodeDraining(node->name, is_draining, kNoDeadline).IgnoreError();
+    }
+    context.HoldFault(300ms);
+    SwitchWriter(context);
+    context.HoldFault();
+  }
+}
+
 void ReplaceCopy(FaultContext& context) {
   const metadata::VolumeView view = context.cluster.ReadVolume();
   if (!view.memberships.empty()) {
