@@ -62,6 +62,22 @@ bool FencedCopies::HasFencedEveryCopy() {
   return std::ranges::all_of(routes_, is_fenced) && (log_route_ == nullptr || is_fenced(log_route_));
 }
 
+bool FencedCopies::ReachesLogWriteQuorum() const {
+  if (log_route_ == nullptr) return false;
+  const Route& route = *log_route_;
+  NodeSurvey<pb::NodeStatus> survey(GetTime() + state_.options.silence_timeout);
+  for (const Node* node : route.nodes) survey.StartCall(*node, pb::NodeStatusRequest());
+  MemberSet answering = 0;
+  const auto add_node = [&](const pb::NodeStatus& status) {
+    answering |= route.rule.SelectMembers([&](size_t index) { return route.nodes[index]->name == status.node_name(); });
+    return true;
+  };
+  while (survey.CollectReplies(add_node)) {
+    if (route.rule.IsWriteQuorum(answering & ~survey.GetReadReplies(route).lost)) return true;
+  }
+  return false;
+}
+
 FencedCopies::Source FencedCopies::FindSource(const Route& route, bool uses_log_only_copies) const {
   Source source{.segment = route.segment};
   for (size_t index = 0; index < route.nodes.size(); ++index) {

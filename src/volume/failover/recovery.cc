@@ -236,13 +236,22 @@ class RecoveryAttempt {
     spdlog::warn("cannot catch up: {}", GetMessage(status));
   }
 
+  // Nine voters without a write quorum have no read quorum either, so no later recovery could clear the flag.
+  bool ShouldUseLogSegment() {
+    if (!state_.options.may_use_log_segment || !state_.topology.ShouldUseLogSegment()) return false;
+    if (UsesLogSegment(volume_epoch_) || copies_.ReachesLogWriteQuorum()) return true;
+    RecordProbe("recovery.log_nodes_unreachable");
+    spdlog::warn("committing without the log segment until the next switchover: too few log nodes answer");
+    return false;
+  }
+
   // Adds the cut, and chooses the commit path of the epoch that it opens.
   RecoveredLog OpenLog(KeptLog kept) {
     RecoveredLog log{.volume_epoch = volume_epoch_, .segment_lsns = std::move(kept.segment_lsns)};
     OpenNextEpoch(kept.cut, log.segment_lsns, log.volume_epoch);
     // Only a writer that uses the log segment can distribute it.
     const bool has_log_tail = kept.log_end_lsn > kept.durable_lsn && !IsBugInjected("clear_log_flag_with_tail");
-    if (!has_log_tail && !(state_.options.may_use_log_segment && state_.topology.ShouldUseLogSegment())) {
+    if (!has_log_tail && !ShouldUseLogSegment()) {
       if (UsesLogSegment(volume_epoch_)) RecordProbe("recovery.log_flag_cleared");
       return log;
     }

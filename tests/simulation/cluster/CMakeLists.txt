@@ -1,6 +1,6 @@
 # The production cluster on the simulated Environment.
 add_library(hexad_simulated_cluster STATIC
-  cluster_operator.cc configuration.cc durability_checker.cc history.cc random_scenario.cc
+  cluster_operator.cc configuration.cc distribution_checker.cc durability_checker.cc history.cc random_scenario.cc
   checked_volume.cc error_checker.cc shadow_log.cc simulated_cluster.cc workload.cc
   faults/data_faults.cc faults/disk_faults.cc faults/episodes.cc faults/fault_budget.cc faults/fault_context.cc
   faults/fault_schedule.cc faults/network_faults.cc faults/operator_faults.cc faults/process_faults.cc)

@@ -15,10 +15,21 @@ bool ContainsMarker(std::string_view data, std::string_view marker) {
                              [&](std::string_view part) { return data.find(part) != std::string_view::npos; });
 }
 
+// The arithmetic of protocol/quorum.h is repeated here, so that a defect in it is detected.
+bool HasWriteQuorum(const pb::Membership& membership, std::set<std::string> uncounted_nodes) {
+  std::map<std::string, int> site_counts;
+  int vote_count = 0;
+  for (const pb::Copy& voter : membership.voters()) {
+    vote_count += uncounted_nodes.erase(voter.node()) > 0 && ++site_counts[voter.site()] <= 2 ? 1 : 0;
+  }
+  return vote_count >= 4;
+}
+
 }  // namespace
 
 void DurabilityChecker::WatchDisk(Machine& machine) {
   machine.GetDisk().SetSyncObserver([this, &machine](std::string_view data) {
+    distribution_checker_.CheckSyncedData(machine, data);
     for (auto& [client_index, commit] : commits_) {
       if (!commit.nodes.contains(machine.name) && ContainsMarker(data, commit.marker)) {
         commit.nodes.insert(machine.name);
@@ -51,15 +62,9 @@ absl::Status DurabilityChecker::CheckMarker(size_t client_index) {
   const TrackedCommit commit = std::move(commits_.extract(client_index).mapped());
   HEXAD_CHECK(commit.is_appended, "a commit's redo does not contain its marker");
   const metadata::VolumeView view = store_.ReadVolume(0, kNoDeadline).value();
+  if (view.log_membership && HasWriteQuorum(*view.log_membership, commit.nodes)) return absl::OkStatus();
   for (const SegmentId segment : commit.segments) {
-    // The arithmetic of protocol/quorum.h is repeated here, so that a defect in it is detected.
-    std::map<std::string, int> site_counts;
-    int vote_count = 0;
-    std::set<std::string> uncounted_nodes = commit.nodes;
-    for (const pb::Copy& voter : view.memberships.at(segment).voters()) {
-      vote_count += uncounted_nodes.erase(voter.node()) > 0 && ++site_counts[voter.site()] <= 2 ? 1 : 0;
-    }
-    if (vote_count < 4) {
+    if (!HasWriteQuorum(view.memberships.at(segment), commit.nodes)) {
       return MakeError(absl::StatusCode::kDataLoss,
                        "an acknowledged commit has no write quorum in segment {}: it is synced on [{}]", segment,
                        fmt::join(commit.nodes, " "));

@@ -8,6 +8,7 @@
 #include "absl/status/status.h"
 #include "metadata/cluster_store.h"
 #include "protocol/redo_record.h"
+#include "simulation/cluster/distribution_checker.h"
 #include "simulation/machine.h"
 
 namespace hexad::simulation {
@@ -21,14 +22,16 @@ class DurabilityChecker {
   // `store` must not suspend.
   explicit DurabilityChecker(metadata::ClusterStore& store) : store_(store) {}
 
+  // Also passes its synced data to the DistributionChecker.
   void WatchDisk(Machine& machine);
+  DistributionChecker& GetDistributionChecker() { return distribution_checker_; }
   // Notes the segments to which the tracked markers are written.
   void RecordAppend(const RedoTransaction& transaction);
 
   // Replaces the client's previous marker. Call before the commit.
   void TrackMarker(size_t client_index, std::string_view marker);
-  // Stops tracking the marker. DataLoss unless, in each of its segments, the disks of four current voters have synced
-  // it, counting at most two in any site. That also holds for a writer with an outdated membership (I10).
+  // Stops tracking the marker. DataLoss unless, in the log segment or in each of its segments, the disks of four current
+  // voters have synced it, counting at most two in any site. That also holds for a writer with an outdated membership (I10).
   absl::Status CheckMarker(size_t client_index);
 
  private:
@@ -40,6 +43,7 @@ class DurabilityChecker {
   };
 
   metadata::ClusterStore& store_;
+  DistributionChecker distribution_checker_{store_};
   std::map<size_t, TrackedCommit> commits_;
 };
 

@@ -417,6 +417,7 @@ void Workload::AllowLostSuffix() {
   are_writes_enabled_ = false;
   may_lose_suffix_ = true;
   history_.AllowLostSuffix();
+  GetDurabilityChecker().GetDistributionChecker().Disable();
 }
 
 void Workload::SkipReadDelays(Duration duration) {
