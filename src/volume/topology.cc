@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/log_nodes.h"
 #include "metadata/lost_copies.h"
 #include "rpc/relay_format.h"
 #include "runtime/spin_lock.h"
@@ -35,6 +36,16 @@ bool Node::IsDeclaredLost() const {
   return record_ && record_->is_declared_lost();
 }
 
+bool Node::IsDraining() const {
+  const std::scoped_lock lock(mutex_);
+  return record_ && record_->is_draining();
+}
+
+bool Node::IsLogNode() const {
+  const std::scoped_lock lock(mutex_);
+  return record_ && record_->is_log_node();
+}
+
 Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
   if (const auto entry = nodes_by_name_.find(name); entry != nodes_by_name_.end()) return entry->second;
   const auto least_loaded_index =
@@ -54,6 +65,12 @@ Node& Topology::GetOrAddNode(const std::string& name, const std::string& site) {
   return node;
 }
 
+RoutePointer Topology::CreateRoute(const pb::Membership& membership) {
+  Route route{membership.segment(), membership.epoch(), QuorumRule(membership), {}};
+  for (const pb::Copy& copy : route.rule.GetMembers()) route.nodes.push_back(&GetOrAddNode(copy.node(), copy.site()));
+  return std::make_shared<const Route>(std::move(route));
+}
+
 std::vector<RoutePointer> Topology::ApplyView(const metadata::VolumeView& view) {
   const std::scoped_lock lock(mutex_);
   for (const pb::NodeRecord& record : view.nodes) {
@@ -66,10 +83,12 @@ std::vector<RoutePointer> Topology::ApplyView(const metadata::VolumeView& view) 
     const SegmentId segment = membership.segment();
     HEXAD_CHECK(segment <= routes_.size(), "segment {} follows only {} segments", segment, routes_.size());
     if (segment < routes_.size() && routes_[segment]->membership_epoch >= membership.epoch()) continue;
-    Route route{segment, membership.epoch(), QuorumRule(membership), {}};
-    for (const pb::Copy& copy : route.rule.GetMembers()) route.nodes.push_back(&GetOrAddNode(copy.node(), copy.site()));
     if (segment == routes_.size()) routes_.emplace_back();
-    routes_[segment] = changed_routes.emplace_back(std::make_shared<const Route>(std::move(route)));
+    routes_[segment] = changed_routes.emplace_back(CreateRoute(membership));
+  }
+  if (view.log_membership && view.log_membership->epoch() > log_membership_.epoch()) {
+    log_membership_ = *view.log_membership;
+    log_route_ = log_membership_.voters().empty() ? nullptr : changed_routes.emplace_back(CreateRoute(log_membership_));
   }
   segment_count_ = static_cast<uint32_t>(routes_.size());
   return changed_routes;
@@ -93,6 +112,17 @@ std::vector<RoutePointer> Topology::ListRoutes() const {
 RoutePointer Topology::FindRoute(SegmentId segment) const {
   const std::unique_lock lock = LockWithSpinning(mutex_);
   return segment < routes_.size() ? routes_[segment] : nullptr;
+}
+
+RoutePointer Topology::GetLogRoute() const {
+  const std::scoped_lock lock(mutex_);
+  return log_route_;
+}
+
+bool Topology::ShouldUseLogSegment() const {
+  const std::scoped_lock lock(mutex_);
+  return metadata::ShouldUseLogSegment(
+      log_membership_, [this](const std::string& name) { return nodes_by_name_.at(name).IsDraining(); });
 }
 
 }  // namespace hexad::volume

@@ -35,6 +35,8 @@ class Node {
   // As of the latest view. `copy` must be on this node.
   [[nodiscard]] bool IsCopyLost(const pb::Copy& copy) const;
   [[nodiscard]] bool IsDeclaredLost() const;
+  [[nodiscard]] bool IsDraining() const;
+  [[nodiscard]] bool IsLogNode() const;
 
   // Nodes are numbered consecutively, in the order in which this process learned of them.
   const size_t index;
@@ -76,7 +78,7 @@ class Topology {
         relay_groups_per_site_(relay_groups_per_site),
         loop_node_counts_(network_loops_.size()) {}
 
-  // Adopts the view's nodes and memberships. Returns the routes that changed.
+  // Adopts the view's nodes and memberships. Returns the routes that changed, the log segment's included.
   std::vector<RoutePointer> ApplyView(const metadata::VolumeView& view);
 
   [[nodiscard]] const std::vector<EventLoop*>& GetNetworkLoops() const { return network_loops_; }
@@ -84,10 +86,14 @@ class Topology {
   [[nodiscard]] std::vector<Node*> ListNodes() const;
   [[nodiscard]] size_t GetNodeCount() const;
   [[nodiscard]] uint32_t GetSegmentCount() const { return segment_count_; }
-  // In segment order.
+  // Of the data segments, in segment order.
   [[nodiscard]] std::vector<RoutePointer> ListRoutes() const;
   // Null for a segment that has not been adopted.
   [[nodiscard]] RoutePointer FindRoute(SegmentId segment) const;
+  // Null while the log segment has no voters.
+  [[nodiscard]] RoutePointer GetLogRoute() const;
+  // See metadata::ShouldUseLogSegment.
+  [[nodiscard]] bool ShouldUseLogSegment() const;
 
  private:
   struct GroupIndexes {
@@ -96,6 +102,7 @@ class Topology {
   };
 
   Node& GetOrAddNode(const std::string& name, const std::string& site);
+  RoutePointer CreateRoute(const pb::Membership& membership);
 
   Network& network_;
   const std::vector<EventLoop*> network_loops_;
@@ -108,6 +115,8 @@ class Topology {
   std::vector<size_t> loop_node_counts_;
   std::vector<Node*> nodes_;
   std::vector<RoutePointer> routes_;
+  pb::Membership log_membership_;
+  RoutePointer log_route_;
   std::atomic<uint32_t> segment_count_ = 0;
 };
 
