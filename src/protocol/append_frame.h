@@ -12,7 +12,7 @@ namespace hexad {
 struct AppendFrame {
   // VDL. To a replica: the position that it reaches with this frame and the earlier ones.
   Lsn durable_lsn;
-  // At most `durable_lsn`. Stored pages advance no further.
+  // At most `durable_lsn`. Stored pages advance no further. To a replica: the sender's readable LSN.
   Lsn min_read_point;
   // Encoded chunks, concatenated; none in a heartbeat. A node may receive a chunk twice, or after a hole.
   std::string_view chunks;

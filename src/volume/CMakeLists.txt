@@ -4,6 +4,7 @@ hexad_add_library(volume
     cluster_volume.cc
     engine_check.cc
     metadata_poller.cc
+    tail_index.cc
     topology.cc
     volume_metrics.cc
     watermark.cc
@@ -35,9 +36,16 @@ hexad_add_library(volume
     replica/redo_publisher.cc
     writer/append_stream.cc
     writer/availability.cc
+    writer/batch_encoder.cc
+    writer/batch_pacer.cc
+    writer/chunk_replicator.cc
+    writer/data_replicator.cc
+    writer/distributor.cc
     writer/durability_tracker.cc
+    writer/log_replicator.cc
     writer/log_writer.cc
     writer/read_point.cc
     writer/redo_buffer.cc
     writer/relay_group.cc
+    writer/write_admission.cc
   LIBRARIES hexad_metadata)

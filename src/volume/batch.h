@@ -6,19 +6,15 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/distribution_batch.h"
 #include "protocol/page.h"
 #include "runtime/clock.h"
 
 namespace hexad::volume {
 
-// A sealed range of the log: one chunk for each segment that it touches. Immutable once shared.
+// A sealed range of the log: one chunk for each segment that it touches, or one of the log segment. Immutable once
+// shared.
 struct Batch {
-  struct ChunkRange {
-    SegmentId segment;
-    uint32_t offset;
-    uint32_t size;
-  };
-
   [[nodiscard]] std::string_view GetChunk(const ChunkRange& location) const {
     return std::string_view(encoded_chunks).substr(location.offset, location.size);
   }

@@ -123,17 +123,17 @@ class ClusterVolume final : public Volume {
 
   absl::Status CheckWriteAvailability() override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeRoleError() : log_writer->CheckWriteAvailability();
+    return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().CheckWriteAvailability();
   }
 
   absl::Status CheckSpace() override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeRoleError() : log_writer->CheckSpace();
+    return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().CheckSpace();
   }
 
   absl::Status AdmitWrite(TimePoint deadline) override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeRoleError() : log_writer->AdmitWrite(deadline);
+    return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().AdmitWrite(deadline);
   }
 
   absl::StatusOr<LsnRange> TryAppend(const RedoTransaction& transaction) override {
@@ -341,7 +341,8 @@ class ClusterVolume final : public Volume {
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;
-  RedoBacklog backlog_{state_.commit_lsn, state_.options.replica_backlog_bytes, state_.options.heartbeat_period};
+  RedoBacklog backlog_{state_.commit_lsn, state_.tail_index, state_.options.replica_backlog_bytes,
+                       state_.options.heartbeat_period};
   std::optional<RedoFollower> follower_;
   // Set on the control loop; other loops use the pointer.
   std::optional<WriterTerm> term_;

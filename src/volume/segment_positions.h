@@ -1,30 +1,44 @@
 #pragma once
 
 #include <mutex>
+#include <span>
 #include <vector>
 
+#include "protocol/cuts.h"
 #include "protocol/page.h"
 #include "runtime/spin_lock.h"
 
 namespace hexad::volume {
 
-// For each segment, the SCL that a copy needs to serve any durable snapshot (I7): at least the end of the segment's
-// last chunk at or below the durable LSN. So it is updated before the durable LSN rises. Thread-safe.
+struct SegmentLsn {
+  SegmentId segment;
+  Lsn lsn;
+};
+
+// For each segment, the SCL that a copy needs to serve a read (I7): at least the LSN of the segment's last committed
+// record that the tail index lacks, and at most the end of a chunk. So a position rises before the commit LSN does, or
+// before the index drops that record. Thread-safe.
 class SegmentPositions {
  public:
-  void SetPositions(std::vector<Lsn> positions) {
+  // Adopts another server's or a recovery's positions. One of its own falls only if a cut has voided it.
+  void MergePositions(const pb::VolumeEpoch& volume_epoch, std::span<const Lsn> positions) {
     const std::scoped_lock lock(mutex_);
-    positions_ = std::move(positions);
+    for (Lsn& position : positions_) {
+      if (IsVoid(volume_epoch, position)) position = Lsn();
+    }
+    for (SegmentId segment = 0; segment < positions.size(); ++segment) RaisePosition(segment, positions[segment]);
   }
 
   // `chunks` is a range of anything with a `segment` field.
   template <typename Chunks>
   void RaisePositions(const Chunks& chunks, Lsn end) {
     const std::scoped_lock lock(mutex_);
-    for (const auto& chunk : chunks) {
-      if (chunk.segment >= positions_.size()) positions_.resize(size_t{chunk.segment} + 1);
-      positions_[chunk.segment] = std::max(positions_[chunk.segment], end);
-    }
+    for (const auto& chunk : chunks) RaisePosition(chunk.segment, end);
+  }
+
+  void RaisePositions(std::span<const SegmentLsn> positions) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [segment, lsn] : positions) RaisePosition(segment, lsn);
   }
 
   [[nodiscard]] Lsn GetPosition(SegmentId segment) const {
@@ -38,6 +52,11 @@ class SegmentPositions {
   }
 
  private:
+  void RaisePosition(SegmentId segment, Lsn lsn) {
+    if (segment >= positions_.size()) positions_.resize(size_t{segment} + 1);
+    positions_[segment] = std::max(positions_[segment], lsn);
+  }
+
   mutable std::mutex mutex_;
   std::vector<Lsn> positions_;
 };

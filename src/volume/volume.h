@@ -99,8 +99,8 @@ class Volume {
   // All zero until the volume is usable.
   [[nodiscard]] virtual VolumeGeometry GetGeometry() const = 0;
 
-  // On the writer, VDL: the last transaction end up to which every record has a write quorum. On a replica, the
-  // position of the latest delivery to the listener. One atomic load.
+  // On the writer, the commit LSN: the last transaction end up to which every record has a write quorum. On a replica,
+  // the position of the latest delivery to the listener. One atomic load.
   [[nodiscard]] virtual Lsn GetDurableLsn() const = 0;
 
   // Suspends until the whole transaction that contains `lsn` is durable. DeadlineExceeded and Aborted (deposed) both

@@ -2,6 +2,7 @@
 
 #include "volume/metadata_poller.h"
 #include "volume/segment_positions.h"
+#include "volume/tail_index.h"
 #include "volume/topology.h"
 #include "volume/volume_options.h"
 #include "volume/watermark.h"
@@ -19,6 +20,7 @@ struct VolumeState {
   // The end of the last committed transaction on the writer, and the applied position on a replica.
   LsnWatermark commit_lsn;
   SegmentPositions segment_positions;
+  TailIndex tail_index{segment_positions};
   // Only a writer uses it. It exists from the start, so that a promotion needs no new thread.
   EventLoop& rounds_loop = environment.CreateEventLoop("volume-rounds");
 };

@@ -133,7 +133,9 @@ absl::StatusOr<std::vector<Lsn>> FetchDurableScls(VolumeState& state, std::span<
 
 // OK if this server, as the writer, would accept writes (I12) and could commit them without waiting for a catch-up.
 absl::Status CheckWriteQuorums(VolumeState& state, const ObservedView& view, size_t padding_bytes = 0) {
-  const std::vector<RoutePointer> routes = state.topology.ListRoutes();
+  HEXAD_ASSIGN_OR_RETURN(
+      const std::vector<RoutePointer> routes,
+      ListRecoveryRoutes(state.topology.ListRoutes(), state.topology.GetLogRoute(), view.volume->volume_epoch()));
   // Without a read quorum this server could not recover either, and the two would hand over back and forth.
   HEXAD_ASSIGN_OR_RETURN(const std::vector<Lsn> durable_scls, FetchDurableScls(state, routes, padding_bytes));
   // Replies are not simultaneous, so a copy is compared with the earlier survey. One that the writer cannot reach has
@@ -141,7 +143,9 @@ absl::Status CheckWriteQuorums(VolumeState& state, const ObservedView& view, siz
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state.options.silence_timeout / 2);
   RequestGossip(state.topology, routes, durable_scls, survey, padding_bytes);
   const SiteSilence site_silence(view.lease, view.lease_seen_time);
-  const auto check_route = [&](const Route& route) {
+  // Known once every call has ended.
+  SiteSet down_sites;
+  const auto check_route = [&](const Route& route, Lsn durable_scl) {
     const MemberSet answering =
         survey.SelectMembers(route, [](const pb::CopyStatus& status) { return HasKnownScl(status.state()); });
     const MemberSet stalled = route.rule.SelectMembers([&](size_t index) {
@@ -149,18 +153,26 @@ absl::Status CheckWriteQuorums(VolumeState& state, const ObservedView& view, siz
       return survey.IsSilent(node) &&
              site_silence.GetSilenceStart(node.site) > GetTime() - state.options.extended_silence_timeout;
     });
-    if (!CanAcceptWrites(route.rule, answering, stalled)) {
+    if (!CanAcceptWrites(route.rule, answering, stalled, down_sites)) {
       return MakeError(absl::StatusCode::kUnavailable, "segment {} has no write quorum", route.segment);
     }
     const MemberSet caught_up = survey.SelectMembers(
-        route, [&](const pb::CopyStatus& status) { return status.scl() >= durable_scls[route.segment].GetValue(); });
-    if (IsCommitQuorum(route.rule, answering & caught_up)) return absl::OkStatus();
+        route, [&](const pb::CopyStatus& status) { return status.scl() >= durable_scl.GetValue(); });
+    if (IsCommitQuorum(route.rule, answering & caught_up) ||
+        (!down_sites.empty() && HasTwoFullVoters(route.rule, answering & caught_up))) {
+      return absl::OkStatus();
+    }
     return MakeError(absl::StatusCode::kUnavailable, "segment {} has no write quorum of copies that have caught up",
                      route.segment);
   };
-  for (const RoutePointer& route : routes) {
-    for (absl::Status status; !(status = check_route(*route)).ok();) {
-      if (!survey.CollectReplies([](const pb::NodeStatus&) { return true; })) return status;
+  for (size_t index = 0; index < routes.size(); ++index) {
+    for (absl::Status status; !(status = check_route(*routes[index], durable_scls[index])).ok();) {
+      if (survey.CollectReplies([](const pb::NodeStatus&) { return true; })) continue;
+      if (!down_sites.empty()) return status;
+      down_sites = FindDownSites(routes, [&](const Route& route, size_t member_index) {
+        return survey.FindStatus(route.rule.GetMembers()[member_index]) != nullptr;
+      });
+      if (down_sites.empty()) return status;
     }
   }
   return absl::OkStatus();

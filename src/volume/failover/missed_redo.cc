@@ -57,7 +57,15 @@ absl::Status ReadTailRanges(const Node& node, pb::ReadTailRequest request,
 }
 
 void MissedRedo::AddChunk(const Chunk& chunk) {
-  if (position_ != Lsn() && chunk.end > position_) chunks_.try_emplace({chunk.end, chunk.segment}, chunk.encoded);
+  if (position_ == Lsn() || chunk.end <= position_ || chunk.segment == kLogSegment) return;
+  chunks_.try_emplace({chunk.end, chunk.segment}, chunk.encoded);
+}
+
+void MissedRedo::AddLogBatches(std::span<const BatchPointer> batches) {
+  for (const BatchPointer& batch : batches) {
+    if (position_ != Lsn() && batch->end > position_)
+      chunks_.try_emplace({batch->end, kLogSegment}, batch->encoded_chunks);
+  }
 }
 
 absl::Status MissedRedo::FetchChunks(const pb::VolumeEpoch& volume_epoch, std::span<const RoutePointer> routes,

@@ -10,6 +10,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "protocol/chunk.h"
+#include "volume/batch.h"
 #include "volume/failover/node_survey.h"
 #include "volume/failover/recovery_monitor.h"
 
@@ -27,8 +28,10 @@ class MissedRedo {
   // A server whose `position` is Lsn() has no cache to keep, and collects nothing.
   explicit MissedRedo(Lsn position) : position_(position) {}
 
-  // Ignores a chunk that it has, or does not need.
+  // Ignores a chunk that it has or does not need, and a log batch.
   void AddChunk(const Chunk& chunk);
+  // Those that the recovery has kept. The data segments supply the earlier records.
+  void AddLogBatches(std::span<const BatchPointer> batches);
 
   // Reads each segment's chunks up to `segment_lsns`, from any copy in the epoch of `volume_epoch` that still has them.
   // `fences` shows which copies answer. Writes wait meanwhile, so it gives up after `timeout`. Suspends.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/cuts.h"
-#include "protocol/redo_operations.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "volume/failover/missed_redo.h"
@@ -40,16 +39,21 @@ void WriterTerm::Run(RedoFollower& follower) {
   RecoveredLog log = RecoverLog(state_, claim_, *missed_redo, recovery_monitor_, is_deposed_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
+  std::vector<BatchPointer> kept_batches;
+  bool is_contiguous = false;
   RunOnLoop(peer_loop_, [&] {
+    kept_batches = SplitLogBatches(std::exchange(log.log_batches, {}));
+    missed_redo->AddLogBatches(kept_batches);
     ApplyMissedRedo(log, *missed_redo, follower);
     missed_redo.reset();
+    is_contiguous = HasEveryRecord(log.volume_epoch, state_.commit_lsn.GetLsn(), log.segment_lsns);
+    PrepareTailIndex(log.volume_epoch, kept_batches, is_contiguous);
     backlog_.SetIsNeeded(backlog_.ContinueAt(GetOpenedLsn(log.volume_epoch)));
   });
   // Depose has not stopped a log that opens after it.
   if (is_deposed_) SleepUntil(kNoDeadline);
-  const bool is_contiguous = HasEveryRecord(log.volume_epoch, state_.commit_lsn.GetLsn(), log.segment_lsns);
   const bool is_empty = std::ranges::all_of(log.segment_lsns, [](Lsn lsn) { return lsn == Lsn(); });
-  OpenLog(std::move(log));
+  OpenLog(log, std::exchange(kept_batches, {}));
   SuperviseWrites(is_contiguous, is_empty);
 }
 
@@ -57,8 +61,9 @@ void WriterTerm::Run(RedoFollower& follower) {
 void WriterTerm::ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_redo, RedoFollower& follower) {
   const std::scoped_lock lock(listener_mutex_);
   const Lsn position = state_.commit_lsn.GetLsn();
+  state_.segment_positions.MergePositions(log.volume_epoch,
+                                          UsesLogSegment(log.volume_epoch) ? log.start_segment_lsns : log.segment_lsns);
   if (position == Lsn() || is_deposed_) return;
-  state_.segment_positions.SetPositions(log.segment_lsns);
   for (const pb::Cut& cut : log.volume_epoch.cuts()) {
     if (cut.opened_epoch() <= position.GetEpoch()) continue;
     const absl::Status status = follower.ApplyTail(missed_redo.TakeChunks(Lsn::FromValue(cut.last_lsn())), cut);
@@ -67,10 +72,18 @@ void WriterTerm::ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_red
   RecordProbe("recovery.caught_up");
 }
 
-void WriterTerm::OpenLog(RecoveredLog log) {
-  const Lsn opened_lsn = GetOpenedLsn(log.volume_epoch);
-  state_.segment_positions.SetPositions(log.segment_lsns);
-  state_.commit_lsn.Raise(opened_lsn);
+void WriterTerm::PrepareTailIndex(const pb::VolumeEpoch& volume_epoch, std::span<const BatchPointer> kept_batches,
+                                  bool is_contiguous) {
+  const Lsn readable_lsn = UsesLogSegment(volume_epoch) ? GetLogStartLsn(volume_epoch) : GetOpenedLsn(volume_epoch);
+  // The index then has every kept batch that its own positions do not cover.
+  if (is_contiguous) return state_.tail_index.RaiseReadableLsn(readable_lsn);
+  std::vector<TailIndex::Range> ranges;
+  for (const BatchPointer& batch : kept_batches) ranges.push_back({.batches = {batch}});
+  state_.tail_index.ReplaceRanges(readable_lsn, std::move(ranges));
+}
+
+void WriterTerm::OpenLog(const RecoveredLog& log, std::span<const BatchPointer> kept_batches) {
+  state_.commit_lsn.Raise(GetOpenedLsn(log.volume_epoch));
   publisher_ = std::make_unique<RedoPublisher>(state_, backlog_);
   const auto handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); };
   rounds_ = std::make_unique<LeadershipRounds>(
@@ -78,11 +91,10 @@ void WriterTerm::OpenLog(RecoveredLog log) {
       LeadershipRounds::Callbacks{.has_unsealed_records = [this] { return log_writer_->HasUnsealedRecords(); },
                                   .handle_fence = handle_fence});
   log_writer_ = std::make_unique<LogWriter>(
-      state_, std::move(log), lease_.GetSiteSilence(), *rounds_,
+      state_, log, kept_batches, lease_.GetSiteSilence(), *rounds_,
       LogWriter::Callbacks{.handle_complete_batch = [this](const BatchPointer& batch) { backlog_.AddBatch(batch); },
-                           .handle_durability = [this] { backlog_.NotifyDurability(); },
+                           .handle_commit = [this] { backlog_.NotifyDurability(); },
                            .handle_fence = handle_fence});
-  log_writer_->AdoptRoutes(state_.topology.ListRoutes());
   published_log_writer_ = log_writer_.get();
   lease_.RequestRenewal();
 }
@@ -140,7 +152,7 @@ void WriterTerm::AdvanceReadPoint() {
   const VolumeOptions& options = state_.options;
   ReadPoint read_point(options.max_snapshot_age);
   while (!is_stopped_) {
-    const Lsn durable_lsn = state_.commit_lsn.GetLsn();
+    const Lsn durable_lsn = log_writer_->GetDurableLsn();
     const Lsn oldest_snapshot =
         std::min({listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot(), verifications_.GetOldestSnapshot()});
     log_writer_->SetMinReadPoint(
@@ -185,9 +197,14 @@ void WriterTerm::StartSwitchover(const std::string& successor) {
   handle_switchover_();
   Spawn([this, successor] {
     if (log_writer_ != nullptr) {
-      log_writer_->StopAdmission("writes are refused: this server is handing over to another writer");
+      log_writer_->GetAdmission().StopAdmission("writes are refused: this server is handing over to another writer");
       Sleep(kAppendGracePeriod);
       state_.commit_lsn.WaitFor(log_writer_->GetLastLsn(), GetTime() + kDrainTimeout).IgnoreError();
+      // The successor can stop using the log segment only if the nodes have heard that it is empty.
+      if (UsesLogSegment(state_.metadata.GetView()->volume->volume_epoch()) && !state_.topology.ShouldUseLogSegment() &&
+          log_writer_->WaitForDistribution(GetTime() + kDrainTimeout)) {
+        Sleep(2 * state_.options.heartbeat_period);
+      }
     }
     lease_.Release(successor);
     Depose(fmt::format("a switchover to {:?} was requested", successor));
@@ -199,7 +216,7 @@ void WriterTerm::Depose(std::string reason) {
   RecordProbe("volume.deposed");
   lease_.Revoke();
   if (LogWriter* log_writer = GetLogWriter()) {
-    log_writer->StopAdmission("writes are refused: this server is no longer the writer");
+    log_writer->GetAdmission().StopAdmission("writes are refused: this server is no longer the writer");
     rounds_->Abort();
   }
   state_.commit_lsn.Abort();
@@ -223,13 +240,9 @@ void WriterTerm::Stop() {
 }
 
 void WriterTerm::AppendEmptyCommit() {
-  if (!log_writer_->AdmitWrite(GetTime()).ok()) return;
-  std::string operations;
-  AppendInitialize(operations);
-  RedoTransaction transaction;
-  transaction.AddRecord(kReservedPage, 0, operations);
+  if (!log_writer_->GetAdmission().AdmitWrite(GetTime()).ok()) return;
   RecordProbe("volume.empty_commit");
-  log_writer_->Append(transaction);
+  log_writer_->Append(GetEmptyCommit());
 }
 
 absl::Status WriterTerm::ConfirmLeadership(TimePoint deadline) { return rounds_->ConfirmLeadership(deadline); }

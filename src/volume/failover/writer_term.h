@@ -45,7 +45,9 @@ class WriterTerm {
  private:
   // Stops at the first cut that `missed_redo` does not lead to.
   void ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_redo, RedoFollower& follower);
-  void OpenLog(RecoveredLog log);
+  void PrepareTailIndex(const pb::VolumeEpoch& volume_epoch, std::span<const BatchPointer> kept_batches,
+                        bool is_contiguous);
+  void OpenLog(const RecoveredLog& log, std::span<const BatchPointer> kept_batches);
   [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
   void AdvanceReadPoint();
   // Appends a transaction that changes no engine page, unless writes are refused.

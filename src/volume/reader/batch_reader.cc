@@ -57,7 +57,7 @@ void BatchReader::StartRead(PageId page_id, const std::optional<CellQuery>& quer
   if (caller.unqueued_reads.empty()) {
     caller.pending_reads.GetLoop().Post([this, &caller] { QueueReads(caller.unqueued_reads); });
   }
-  Read& read = caller.unqueued_reads.emplace_back(ReadTicket(), page_id, min_snapshot, 0, StoredQuery(query));
+  Read& read = caller.unqueued_reads.emplace_back(ReadTicket(), page_id, min_snapshot, 0, StoredQuery(query), nullptr);
   read.ticket = caller.pending_reads.AddRead(read.query, page, std::move(callback));
 }
 
@@ -129,6 +129,7 @@ void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   Lsn snapshot;
   for (const Read& read : reads) snapshot = std::max(snapshot, read.min_snapshot);
   if (IsBugInjected("early_batch_position") && !reads.empty()) snapshot = reads.front().min_snapshot;
+  for (Read& read : reads) read.tail = state_.tail_index.FindPageTail(read.page_id, snapshot);
   // Each has the segment and the index of a read.
   std::vector<std::pair<SegmentId, uint32_t>> order;
   order.reserve(reads.size());
@@ -143,7 +144,7 @@ void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   for (auto next = order.begin(); next != order.end();) {
     const SegmentId segment = next->first;
     const RoutePointer route = state_.topology.FindRoute(segment);
-    // Read after `snapshot` became durable, so it covers every chunk up to there (I7).
+    // Read after `snapshot` was committed and the tails were found, so it covers every other record up to there (I7).
     const Lsn required_scl = state_.segment_positions.GetPosition(segment);
     const MemberSet preferred = route ? get_members_at_(*route, required_scl) : 0;
     const MemberSet members = route ? route->rule.GetVoters() & route->rule.GetFullCopies() : 0;
@@ -183,7 +184,7 @@ void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
         version.set_snapshot_lsn(snapshot.GetValue());
         version.set_required_scl(required_scl.GetValue());
       }
-      AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.query.GetQuery()},
+      AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.GetSentQuery()},
                  *request->message.mutable_reads());
       request->reads.push_back(std::move(read));
     }
@@ -246,11 +247,12 @@ absl::Status BatchReader::DeliverResults(const Request& request, std::string_vie
   for (std::string_view input = reply->results(); !input.empty();) {
     const std::optional<ReadResult> result = ConsumeReadResult(input);
     if (!result || result->read_index >= request.reads.size() || result->GetLsn() > request.snapshot ||
-        !result->IsValid(request.reads[result->read_index].query.GetQuery())) {
+        !result->IsValid(request.reads[result->read_index].GetSentQuery())) {
       return absl::DataLossError("the reply has a malformed result, or one that is not of the snapshot");
     }
     answered.set(result->read_index);
-    deliveries.AddDelivery({request.reads[result->read_index].ticket, result});
+    const Read& read = request.reads[result->read_index];
+    deliveries.AddDelivery({read.ticket, result, read.tail});
   }
   return absl::OkStatus();
 }

@@ -38,12 +38,17 @@ class BatchReader {
 
  private:
   struct Read {
+    // The tail's records apply only to a whole page.
+    [[nodiscard]] std::optional<CellQuery> GetSentQuery() const { return tail ? std::nullopt : query.GetQuery(); }
+
     ReadTicket ticket;
     PageId page_id;
     Lsn min_snapshot;
     // After a membership change the bits may name other copies, which costs at most the fallback.
     MemberSet asked_members = 0;
     StoredQuery query;
+    // As of the latest attempt.
+    std::shared_ptr<const PageTail> tail;
   };
   struct Request;
   using RequestPointer = std::shared_ptr<Request>;

@@ -41,9 +41,12 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
   for (Duration retry_delay = kMinRetryDelay;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
     absl::Status status = absl::UnavailableError("its membership is not known yet");
     if (const RoutePointer route = state_.topology.FindRoute(page_id.segment)) {
+      const std::shared_ptr<const PageTail> tail = state_.tail_index.FindPageTail(page_id, snapshot);
+      if (tail != nullptr && tail->InitializesPage()) return tail->ApplyRecords(page = Page());
       const Lsn required_scl = state_.segment_positions.GetPosition(page_id.segment);
       request.mutable_version()->set_required_scl(required_scl.GetValue());
       status = RunRound(*route, request, get_members_at(*route, required_scl), page, deadline);
+      if (status.ok() && tail != nullptr) return tail->ApplyRecords(page);
       if (status.ok() || absl::IsOutOfRange(status) || absl::IsDataLoss(status)) return status;
     }
     if (GetTime() + retry_delay >= deadline) {

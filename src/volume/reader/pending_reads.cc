@@ -47,21 +47,22 @@ ReadTicket PendingReads::AddRead(const StoredQuery& query, Page& page, Volume::R
 
 void PendingReads::FinishReads(std::span<const ReadDeliveries::Delivery> deliveries) {
   // The processor cache misses of all the reads overlap here.
-  for (const auto& [ticket, result] : deliveries) {
+  for (const auto& [ticket, result, tail] : deliveries) {
     PrefetchLine(&slots_[ticket.slot_index]);
     PrefetchLine(&slots_[ticket.slot_index].callback);
   }
-  for (const auto& [ticket, result] : deliveries) {
+  for (const auto& [ticket, result, tail] : deliveries) {
     if (result) result->PrefetchPage(*slots_[ticket.slot_index].page);
   }
-  for (const auto& [ticket, result] : deliveries) {
+  for (const auto& [ticket, result, tail] : deliveries) {
     Slot& slot = slots_[ticket.slot_index];
     if (slot.generation != ticket.generation) continue;
     ++slot.generation;
-    if (result) result->BuildPage(slot.query.GetQuery(), *slot.page);
+    if (result) result->BuildPage(tail ? std::nullopt : slot.query.GetQuery(), *slot.page);
+    const bool is_valid = result && (!tail || tail->ApplyRecords(*slot.page).ok());
     free_slot_indexes_.push_back(ticket.slot_index);
     // The callback may start a read, which reuses or moves the slot.
-    std::exchange(slot.callback, nullptr)(result.has_value());
+    std::exchange(slot.callback, nullptr)(is_valid);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "protocol/read_batch.h"
 #include "runtime/event_loop.h"
 #include "runtime/processor.h"
+#include "volume/tail_index.h"
 #include "volume/volume.h"
 
 namespace hexad::volume {
@@ -55,6 +56,8 @@ class ReadDeliveries {
     ReadTicket ticket;
     // Valid for the read's query. Nothing if the read has failed.
     std::optional<ReadResult> result;
+    // If there is one, `result` is a whole page.
+    std::shared_ptr<const PageTail> tail;
   };
   void AddDelivery(const Delivery& delivery);
 

@@ -116,7 +116,14 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
   };
   const auto acquire_snapshot = [&] {
     // If the read point passes it before it is held, the comparison takes that for an expiry.
-    hold_snapshot(state_.commit_lsn.GetLsn());
+    const Lsn commit_lsn = state_.commit_lsn.GetLsn();
+    hold_snapshot(commit_lsn);
+    // The copies can be compared only up to where the log has been distributed.
+    const TimePoint deadline = GetTime() + state_.options.silence_timeout;
+    while (state_.tail_index.GetReadableLsn(commit_lsn) < commit_lsn && GetTime() < deadline) {
+      Sleep(state_.options.mark_interval);
+    }
+    hold_snapshot(state_.tail_index.GetReadableLsn(commit_lsn));
     return *held_snapshot;
   };
   absl::Status status = CompareCopies(

@@ -18,7 +18,7 @@ constexpr Duration kTrimPeriod = 1s;
 // A lone commit's batch is mostly overhead.
 size_t CountBytes(const BatchPointer& batch) {
   if (batch == nullptr) return 0;
-  return sizeof(Batch) + batch->record_bytes + batch->chunks.capacity() * sizeof(Batch::ChunkRange);
+  return sizeof(Batch) + batch->record_bytes + batch->chunks.capacity() * sizeof(ChunkRange);
 }
 
 }  // namespace
@@ -142,7 +142,7 @@ absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position, Duration fram
 
     const TimePoint send_time = GetTime();
     std::string& output = channel.BeginFrame();
-    AppendFrameHeader(position, cut.value_or(position), output);
+    AppendFrameHeader(position, cut.value_or(tail_index_.GetReadableLsn(position)), output);
     for (const BatchPointer& batch : batches) output.append(batch->encoded_chunks);
     channel.EndFrame();
     batches.clear();

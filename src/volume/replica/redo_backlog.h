@@ -8,6 +8,7 @@
 #include "absl/functional/function_ref.h"
 #include "rpc/channel.h"
 #include "volume/batch.h"
+#include "volume/tail_index.h"
 #include "volume/watermark.h"
 
 namespace hexad::volume {
@@ -25,8 +26,11 @@ inline constexpr Duration kMaxBacklogAge = 60s;
 // `min_read_point` is the cut.
 class RedoBacklog {
  public:
-  RedoBacklog(const LsnWatermark& durable_lsn, size_t max_bytes, Duration heartbeat_period)
-      : durable_lsn_(durable_lsn), max_bytes_(max_bytes), heartbeat_period_(heartbeat_period) {}
+  RedoBacklog(const LsnWatermark& durable_lsn, const TailIndex& tail_index, size_t max_bytes, Duration heartbeat_period)
+      : durable_lsn_(durable_lsn),
+        tail_index_(tail_index),
+        max_bytes_(max_bytes),
+        heartbeat_period_(heartbeat_period) {}
 
   // Releases the redo that has expired, and what AddBatch leaves of a large transaction.
   [[noreturn]] void RunTrimming();
@@ -74,6 +78,7 @@ class RedoBacklog {
   bool TrimEntries(TimePoint now);
 
   const LsnWatermark& durable_lsn_;
+  const TailIndex& tail_index_;
   const size_t max_bytes_;
   const Duration heartbeat_period_;
   mutable std::mutex mutex_;

@@ -7,6 +7,7 @@
 
 #include "protocol/chunk.h"
 #include "protocol/cuts.h"
+#include "protocol/log_segment.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
@@ -39,6 +40,28 @@ absl::StatusOr<std::string_view> ReceiveRedoFrame(Channel& channel, const Volume
     if (channel.GetLargeFrameBytes() != received_bytes) deadline = GetTime() + options.silence_timeout;
     if (GetTime() >= deadline) return payload;
   }
+}
+
+// Returns the frames that follow `attachment` as one range, or none.
+absl::StatusOr<std::vector<TailIndex::Range>> ReceiveTail(Channel& channel, const pb::ReplicaAttachment& attachment,
+                                                          const VolumeOptions& options) {
+  if (attachment.tail_frame_count() == 0) return std::vector<TailIndex::Range>();
+  RecordProbe("replica.received_tail");
+  std::vector<TailIndex::Range> tail(1);
+  std::string buffer;
+  std::vector<RedoRecord> records;
+  for (uint32_t index = 0; index < attachment.tail_frame_count(); ++index) {
+    HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, ReceiveRedoFrame(channel, options));
+    Lsn end;
+    for (std::string_view input = payload; !input.empty(); records.clear()) {
+      HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(input));
+      end = chunk.end;
+      if (chunk.segment == kLogSegment) HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, buffer, records));
+      std::ranges::copy(ListRecordPositions(records), std::back_inserter(tail.front().positions));
+    }
+    tail.front().batches.push_back(CreateBatch(payload, end, false));
+  }
+  return tail;
 }
 
 }  // namespace
@@ -88,7 +111,7 @@ absl::Status RedoFollower::ApplyTail(std::string_view chunks, const pb::Cut& cut
   const std::scoped_lock lock(delivery_mutex_);
   std::string().swap(incomplete_chunks_);
   if (!chunks.empty()) {
-    HEXAD_RETURN_IF_ERROR(ApplyFrame({last_lsn, last_lsn, chunks}));
+    HEXAD_RETURN_IF_ERROR(ApplyFrame({.durable_lsn = last_lsn, .chunks = chunks}));
     RecordProbe("recovery.applied_tail");
   }
   return CrossCut(last_lsn, Lsn(cut.opened_epoch(), 0));
@@ -115,7 +138,8 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
                                                         request, GetTime() + options.silence_timeout));
   pb::ReplicaAttachment reply;
   HEXAD_RETURN_IF_ERROR(attachment->writer->ReceiveMessage(reply, GetTime() + options.silence_timeout));
-  HEXAD_RETURN_IF_ERROR(Attach(reply));
+  HEXAD_ASSIGN_OR_RETURN(std::vector<TailIndex::Range> tail, ReceiveTail(*attachment->writer, reply, options));
+  HEXAD_RETURN_IF_ERROR(Attach(reply, std::move(tail)));
   RunConcurrently(2, 2, [&](size_t index) {
     attachment->Fail(index == 0 ? SendReports(*attachment, request.epoch()) : ReceiveFromWriter(attachment));
   });
@@ -221,6 +245,8 @@ absl::Status RedoFollower::HandleFrame(Attachment& attachment, uint64_t source_n
   const TimePoint start_time = GetTime();
   const Lsn old_position = state_.commit_lsn.GetLsn();
   HEXAD_RETURN_IF_ERROR(ApplyFrame(frame));
+  // At an epoch's start, that field may be a cut instead.
+  if (frame.durable_lsn.GetCounter() != 0) state_.tail_index.RaiseReadableLsn(frame.min_read_point);
   const TimePoint now = GetTime();
   attachment.apply_duration += now - start_time;
   if (!frame.chunks.empty() && !incomplete_chunks_.empty()) attachment.incomplete_frame_time = now;
@@ -242,7 +268,7 @@ absl::Status RedoFollower::ForwardRedo(const pb::OpenForwardedStream& request, C
   return status;
 }
 
-absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
+absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment, std::vector<TailIndex::Range> tail) {
   const std::scoped_lock lock(delivery_mutex_);
   if (is_stopped_) return absl::CancelledError("stopped");
   const Lsn old_position = state_.commit_lsn.GetLsn();
@@ -252,16 +278,22 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment) {
   }
   std::vector<Lsn> segment_lsns(attachment.segment_lsns().size());
   std::ranges::transform(attachment.segment_lsns(), segment_lsns.begin(), &Lsn::FromValue);
+  const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
+  const bool has_tail_records =
+      tail.empty() || tail.back().batches.back()->end <= old_position || IsBugInjected("contiguous_below_log_end");
   const bool is_contiguous =
       position == old_position ||
-      HasEveryRecord(state_.metadata.GetView()->volume->volume_epoch(), old_position, segment_lsns);
+      (has_tail_records && HasEveryRecord(view->volume->volume_epoch(), old_position, segment_lsns));
   RecordProbe(is_contiguous ? "replica.resumed" : "replica.skipped");
   if (!is_contiguous && old_position != Lsn()) {
     spdlog::warn("dropping the cache: the writer no longer has the redo after LSN {}", old_position);
     cold_cache_deadline_ = GetTime() + kMaxBacklogAge;
   }
   std::string().swap(incomplete_chunks_);
-  state_.segment_positions.SetPositions(std::move(segment_lsns));
+  state_.segment_positions.MergePositions(view->volume->volume_epoch(), segment_lsns);
+  if (position != old_position) {
+    state_.tail_index.ReplaceRanges(Lsn::FromValue(attachment.readable_lsn()), std::move(tail));
+  }
   backlog_.ContinueAt(position);
   state_.commit_lsn.Raise(position);
   listener_.HandleAttachment(position, is_contiguous);
@@ -285,6 +317,8 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   std::vector<BatchPointer> batches;
   std::string_view unretained = input;
   Lsn last_chunk_end;
+  // Of the last log batch, or else `old_position`.
+  Lsn log_end = old_position;
   for (size_t buffer_count = 0; !input.empty();) {
     std::string_view rest = input;
     HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(rest));
@@ -302,8 +336,19 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
       continue;
     }
     if (buffer_count == decompression_buffers_.size()) decompression_buffers_.emplace_back();
+    const auto first_index = std::ssize(records_);
     HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, decompression_buffers_[buffer_count], records_));
     if (chunk.decompressed_bytes != 0) ++buffer_count;
+    if (chunk.segment == kLogSegment) {
+      log_end = chunk.end;
+      continue;
+    }
+    // A successor catches up from the data segments, whose chunks span log batches.
+    if (chunk.first <= log_end) {
+      RecordProbe("replica.skipped_part_of_chunk");
+      const auto first = records_.begin() + first_index;
+      records_.erase(first, std::ranges::upper_bound(first, records_.end(), log_end, {}, &RedoRecord::lsn));
+    }
     state_.segment_positions.RaisePositions(std::span(&chunk, 1), chunk.end);
   }
   if (old_position + records_.size() != frame.durable_lsn) {
@@ -312,6 +357,9 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
   }
   batches.push_back(CreateBatch(unretained.substr(0, unretained.size() - input.size()), frame.durable_lsn, true));
   for (const BatchPointer& batch : batches) backlog_.AddBatch(batch);
+  if (log_end != old_position) {
+    state_.tail_index.AddRange({{batches.begin(), batches.end()}, ListRecordPositions(records_)});
+  }
   state_.commit_lsn.Raise(frame.durable_lsn);
   backlog_.NotifyDurability();
   // The frame is forwarded first, so that each hop adds no time for applying it to the lag.

@@ -88,7 +88,7 @@ class RedoFollower {
   void FollowForwarder(Attachment& attachment, uint64_t source_number);
   void ReceiveFromForwarder(Attachment& attachment, uint64_t source_number, Channel& channel);
   absl::Status HandleFrame(Attachment& attachment, uint64_t source_number, std::string_view payload);
-  absl::Status Attach(const pb::ReplicaAttachment& attachment);
+  absl::Status Attach(const pb::ReplicaAttachment& attachment, std::vector<TailIndex::Range> tail);
   // These need `delivery_mutex_`, and change neither the position nor the backlog if they fail.
   absl::Status ApplyFrame(const AppendFrame& frame);
   absl::Status CrossCut(Lsn cut, Lsn opened_lsn);

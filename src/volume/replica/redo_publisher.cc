@@ -12,6 +12,8 @@ namespace {
 
 // Trades this much replica lag for fewer messages and fewer wakeups on every server.
 constexpr Duration kMinFrameInterval = 2ms;
+// A replica sends no report until it has the tail, so only this many silence timeouts end a stream that has stalled.
+constexpr int kTailFrameTimeoutCount = 8;
 
 }  // namespace
 
@@ -19,9 +21,9 @@ RedoPublisher::RedoPublisher(VolumeState& state, RedoBacklog& backlog)
     : state_(state), backlog_(backlog), tree_(state.options, std::bind_front(&RedoPublisher::ComputeLag, this)) {}
 
 absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Channel& channel) {
-  const pb::ReplicaAttachment attachment = AttachReplica(request);
-  const Lsn position = Lsn::FromValue(attachment.position());
-  absl::Status status = channel.SendMessage(attachment, GetTime() + state_.options.silence_timeout);
+  Attachment attachment = AttachReplica(request);
+  const Lsn position = Lsn::FromValue(attachment.message.position());
+  absl::Status status = SendAttachment(channel, std::move(attachment));
   if (status.ok()) {
     spdlog::info("replica {:?} attached at LSN {}", request.replica(), position);
     Event source_changed;
@@ -44,7 +46,7 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
   return absl::OkStatus();
 }
 
-pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& request) {
+RedoPublisher::Attachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& request) {
   const std::scoped_lock lock(mutex_);
   // Holds the minimum read point where it is until the replica reports. This precedes reading the durable LSN, so the
   // minimum read point cannot have passed that.
@@ -56,10 +58,25 @@ pb::ReplicaAttachment RedoPublisher::AttachReplica(const pb::OpenRedoStream& req
   const Lsn durable_lsn = state_.commit_lsn.GetLsn();
   const Lsn position = Lsn::FromValue(request.position());
   replica.position = backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn;
-  pb::ReplicaAttachment attachment;
-  attachment.set_position(replica.position.GetValue());
-  for (const Lsn lsn : state_.segment_positions.ListPositions()) attachment.add_segment_lsns(lsn.GetValue());
+  Attachment attachment;
+  pb::ReplicaAttachment& message = attachment.message;
+  message.set_position(replica.position.GetValue());
+  // In the order of a read, so that the positions cover every record that the tail lacks.
+  message.set_readable_lsn(state_.tail_index.GetReadableLsn(replica.position).GetValue());
+  if (replica.position != position) attachment.tail = state_.tail_index.ListBatches(replica.position);
+  message.set_tail_frame_count(attachment.tail.size());
+  for (const Lsn lsn : state_.segment_positions.ListPositions()) message.add_segment_lsns(lsn.GetValue());
   return attachment;
+}
+
+absl::Status RedoPublisher::SendAttachment(Channel& channel, Attachment attachment) const {
+  HEXAD_RETURN_IF_ERROR(channel.SendMessage(attachment.message, GetTime() + state_.options.silence_timeout));
+  for (BatchPointer& batch : attachment.tail) {
+    channel.BeginFrame().append(std::exchange(batch, nullptr)->encoded_chunks);
+    channel.EndFrame();
+    HEXAD_RETURN_IF_ERROR(channel.Flush(GetTime() + kTailFrameTimeoutCount * state_.options.silence_timeout));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RedoPublisher::SendFrames(Channel& channel, const ForwardingTree::Member& member, Event& source_changed) {

@@ -43,7 +43,14 @@ class RedoPublisher {
     std::string forwarder;
   };
 
-  pb::ReplicaAttachment AttachReplica(const pb::OpenRedoStream& request);
+  struct Attachment {
+    pb::ReplicaAttachment message;
+    // See ReplicaAttachment.tail_frame_count.
+    std::vector<BatchPointer> tail;
+  };
+
+  Attachment AttachReplica(const pb::OpenRedoStream& request);
+  absl::Status SendAttachment(Channel& channel, Attachment attachment) const;
   // Sends redo or names a forwarder, as `member.source` says, until the stream fails.
   absl::Status SendFrames(Channel& channel, const ForwardingTree::Member& member, Event& source_changed);
   absl::Status ReceiveReports(Channel& channel, ForwardingTree::Member& member);

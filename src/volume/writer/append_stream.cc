@@ -29,10 +29,11 @@ std::string_view GetFramePrefix(std::string_view chunks) {
 
 }  // namespace
 
-AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch,
+AppendStream::AppendStream(Network& network, EventLoop& loop, const Node& node, const pb::VolumeEpoch& volume_epoch,
                            const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                            RelayGroup& relay_group, Owner& owner)
     : network_(network),
+      loop_(loop),
       node_(node),
       options_(options),
       connection_attempts_(connection_attempts),
@@ -40,12 +41,12 @@ AppendStream::AppendStream(Network& network, const Node& node, const pb::VolumeE
       owner_(owner),
       silent_since_(silent_since) {
   *request_.mutable_volume_epoch() = volume_epoch;
-  Spawn(node.loop, [this] { Run(); });
-  Spawn(node.loop, [this] { ReplaceDirectConnections(); });
+  Spawn(loop, [this] { Run(); });
+  Spawn(loop, [this] { ReplaceDirectConnections(); });
 }
 
 void AppendStream::QueueChunk(std::string_view chunk) {
-  if (needs_resend_) return;
+  if (resend_lsn_) return;
   if (queue_.size() - queue_offset_ > options_.max_queue_bytes) {
     RecordProbe("volume.queue_overflow");
     DiscardQueue();
@@ -56,8 +57,11 @@ void AppendStream::QueueChunk(std::string_view chunk) {
 }
 
 void AppendStream::ResendIfIdle() {
-  if (!queue_.empty() || answered_frame_count_ < last_chunk_frame_number_) return;
-  needs_resend_ = true;
+  if (queue_.empty() && !resend_lsn_ && answered_frame_count_ >= last_chunk_frame_number_) Resend();
+}
+
+void AppendStream::Resend() {
+  DiscardQueue();
   sender_wakeup_.NotifyOne();
 }
 
@@ -69,12 +73,12 @@ void AppendStream::Stop() {
 void AppendStream::DiscardQueue() {
   std::string().swap(queue_);
   queue_offset_ = 0;
-  needs_resend_ = true;
+  resend_lsn_ = Lsn();
 }
 
 void AppendStream::MarkReachable() {
   if (std::exchange(has_logged_failure_, false)) spdlog::info("storage node {} is reachable", node_.name);
-  if (silence_timer_) node_.loop.CancelTimer(*std::exchange(silence_timer_, std::nullopt));
+  if (silence_timer_) loop_.CancelTimer(*std::exchange(silence_timer_, std::nullopt));
   silent_since_ = kNoDeadline;
   owner_.HandleHealthChange();
 }
@@ -123,10 +127,9 @@ void AppendStream::RunRelayedConnections() {
 
 void AppendStream::StartSilenceTimer() {
   if (silence_timer_) return;
-  silence_timer_ =
-      node_.loop.StartTimer(last_answer_time_ + options_.silence_timeout, [this, since = last_answer_time_] {
-        MarkUnreachable(since, absl::DeadlineExceededError("it did not answer within silence_timeout"));
-      });
+  silence_timer_ = loop_.StartTimer(last_answer_time_ + options_.silence_timeout, [this, since = last_answer_time_] {
+    MarkUnreachable(since, absl::DeadlineExceededError("it did not answer within silence_timeout"));
+  });
 }
 
 absl::StatusOr<std::unique_ptr<Channel>> AppendStream::OpenRelayedChannel() {
@@ -250,7 +253,7 @@ void AppendStream::SendFrames(Channel& channel) {
       // The next frame flushes it.
       heartbeat_time = targets_time_;
     }
-    if (std::exchange(needs_resend_, false)) owner_.CollectMissingChunks(node_, queue_);
+    if (resend_lsn_ && queue_.empty()) resend_lsn_ = owner_.CollectMissingChunks(node_, *resend_lsn_, queue_);
     if (queue_.empty() && GetTime() < heartbeat_time) {
       is_sender_idle_ = true;
       sender_wakeup_.Wait(heartbeat_time);

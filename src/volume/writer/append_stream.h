@@ -37,13 +37,14 @@ struct NodeHealth {
 // the node unreachable, so a relay's failure changes no node's health.
 class AppendStream {
  public:
-  // Called on the node's loop.
+  // Called on the stream's loop.
   class Owner {
    public:
     virtual ~Owner() = default;
     // The durable points for a frame that is about to be sent.
     virtual AppendFrame GetFrameHeader() = 0;
-    virtual void CollectMissingChunks(const Node& node, std::string& output) = 0;
+    // Appends the chunks above `after_lsn` that the node needs. Returns an LSN if they continue above it.
+    virtual std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) = 0;
     virtual pb::VerificationTargets ListVerificationTargets(const Node& node) = 0;
     virtual void HandleReply(const Node& node, const pb::AppendReply& reply) = 0;
     // A connection that has delivered replies has ended. The next one is used only afterwards (I6).
@@ -53,18 +54,22 @@ class AppendStream {
     virtual void HandleFence(const Node& node) = 0;
   };
 
-  // Starts on the node's loop. `silent_since` is the node's NodeHealth::silent_since before the first attempt.
-  // Each direct attempt holds one unit of `connection_attempts`.
-  AppendStream(Network& network, const Node& node, const pb::VolumeEpoch& volume_epoch, const VolumeOptions& options,
-               TimePoint silent_since, Semaphore& connection_attempts, RelayGroup& relay_group, Owner& owner);
+  // Starts on `loop`, which is that of `relay_group`. `silent_since` is the node's NodeHealth::silent_since before the
+  // first attempt. Each direct attempt holds one unit of `connection_attempts`.
+  AppendStream(Network& network, EventLoop& loop, const Node& node, const pb::VolumeEpoch& volume_epoch,
+               const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
+               RelayGroup& relay_group, Owner& owner);
 
-  // These three only on the node's loop.
+  // These four only on the stream's loop.
   void QueueChunk(std::string_view chunk);
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
+  // Replaces the queue with the missing chunks.
+  void Resend();
   void Stop();
 
   // These are thread-safe.
+  [[nodiscard]] EventLoop& GetLoop() const { return loop_; }
   [[nodiscard]] NodeHealth GetHealth() const {
     return {silent_since_, incarnation_, held_percent_, space_level_, projected_space_level_, released_space_level_};
   }
@@ -91,6 +96,7 @@ class AppendStream {
   void MarkUnreachable(TimePoint silent_since, const absl::Status& cause);
 
   Network& network_;
+  EventLoop& loop_;
   const Node& node_;
   pb::OpenAppendStream request_;
   const VolumeOptions& options_;
@@ -111,8 +117,8 @@ class AppendStream {
   uint64_t first_redo_frame_number_ = 0;
   bool is_connected_ = false;
   bool is_stopped_ = false;
-  // While set, nothing is queued: the owner will supply every chunk that matters.
-  bool needs_resend_ = true;
+  // While set, QueueChunk does nothing: the owner will supply every chunk above this LSN that matters.
+  std::optional<Lsn> resend_lsn_ = Lsn();
   // When this connection last carried the verification targets.
   TimePoint targets_time_;
   // The unsent chunks are queue_[queue_offset_...].

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
+#include <ranges>
 
 #include "volume/writer/durability_tracker.h"
 
@@ -68,6 +70,11 @@ std::string Availability::DescribeRefusal() const {
            "silence_timeout";
   }
   if (blocked_segments.empty()) return space_level == pb::SPACE_EXHAUSTED ? DescribeSpaceShortage() : "";
+  if (blocked_segments.front() == kLogSegment) {
+    return fmt::format(
+        "writes are refused: the log segment has fewer than four reachable votes; unreachable copies are on {}",
+        FormatNodeList(unreachable_nodes));
+  }
   return fmt::format(
       "writes are refused: {} segments (first: {}) have fewer than four reachable copies; "
       "unreachable copies are on {}",
@@ -83,9 +90,38 @@ std::string Availability::DescribeSpaceShortage() const {
                      FormatNodeList(full_nodes));
 }
 
-bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled) {
+SiteSet FindDownSites(std::span<const RoutePointer> routes,
+                      absl::FunctionRef<bool(const Route&, size_t member_index)> is_answering) {
+  SiteSet down_sites;
+  if (routes.empty() || routes.back()->segment != kLogSegment) return down_sites;
+  for (const std::span<const RoutePointer> group : {routes.first(routes.size() - 1), routes.last(1)}) {
+    std::map<std::string_view, bool> has_answer_by_site;
+    for (const RoutePointer& route : group) {
+      for (MemberSet voters = route->rule.GetVoters(); voters != 0; voters &= voters - 1) {
+        const size_t index = std::countr_zero(voters);
+        bool& has_answer = has_answer_by_site[route->nodes[index]->site];
+        has_answer = has_answer || is_answering(*route, index);
+      }
+      // Every segment has voters in every site.
+      if (std::ranges::all_of(has_answer_by_site | std::views::values, std::identity())) break;
+    }
+    for (const auto& [site, has_answer] : has_answer_by_site) {
+      if (!has_answer) down_sites.push_back(site);
+    }
+  }
+  return down_sites;
+}
+
+bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled, const SiteSet& down_sites) {
+  const MemberSet full_copies = rule.GetFullCopies();
+  if (full_copies == 0) return rule.IsWriteQuorum(answering);
+  if (stalled != 0 && !down_sites.empty() && HasTwoFullVoters(rule, answering)) {
+    const MemberSet in_other_sites = rule.SelectMembers(
+        [&](size_t index) { return std::ranges::count(down_sites, rule.GetMembers()[index].site()) == 0; });
+    if (rule.IsWriteQuorum((answering | (stalled & in_other_sites)) & full_copies)) return true;
+  }
   if (stalled != 0) stalled &= SelectCoveredMembers(rule, answering);
-  return IsCommitQuorum(rule, answering) && rule.IsWriteQuorum((answering | stalled) & rule.GetFullCopies());
+  return IsCommitQuorum(rule, answering) && rule.IsWriteQuorum((answering | stalled) & full_copies);
 }
 
 Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
@@ -95,7 +131,12 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
   std::vector<const Node*> full_nodes(health.size());
   pb::SpaceLevel projected_level = pb::SPACE_SUFFICIENT;
   pb::SpaceLevel released_level = pb::SPACE_SUFFICIENT;
+  const SiteSet down_sites = FindDownSites(routes, [&](const Route& route, size_t index) {
+    return health[route.nodes[index]->index].silent_since == kNoDeadline;
+  });
+  availability.is_site_down = !down_sites.empty();
   for (const RoutePointer& route : routes) {
+    const MemberSet unusable = unusable_members[&route - routes.data()];
     const QuorumRule& rule = route->rule;
     MemberSet answering = 0;
     MemberSet stalled = 0;
@@ -108,8 +149,8 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
       const pb::Copy& copy = rule.GetMembers()[index];
       const Node* node = route->nodes[index];
       const NodeHealth& node_health = health[node->index];
-      const bool exists = (node_health.incarnation == 0 || node_health.incarnation == copy.incarnation()) &&
-                          (unusable_members[route->segment] & member) == 0;
+      const bool exists =
+          (node_health.incarnation == 0 || node_health.incarnation == copy.incarnation()) && (unusable & member) == 0;
       has_held_space_pressure |= node_health.silent_since == kNoDeadline &&
                                  node_health.projected_space_level > node_health.released_space_level;
       if (exists && node_health.silent_since == kNoDeadline) {
@@ -124,7 +165,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     }
     projected_level = std::max(projected_level, EvaluateSpace(rule, answering, projected_shortage));
     released_level = std::max(released_level, EvaluateSpace(rule, answering, released_shortage));
-    if (!CanAcceptWrites(rule, answering, stalled)) {
+    if (!CanAcceptWrites(rule, answering, stalled, down_sites)) {
       availability.blocked_segments.push_back(route->segment);
       // The repair may need the space of any member, also of a learner.
       availability.needs_held_space |= has_held_space_pressure;
@@ -138,7 +179,8 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     }
   }
   for (const Node* node : unreachable_nodes) {
-    if (node != nullptr) availability.site_silence.RecordSilence(node->site, health[node->index].silent_since);
+    if (node == nullptr || node->IsLogNode()) continue;
+    availability.site_silence.RecordSilence(node->site, health[node->index].silent_since);
   }
   availability.unreachable_nodes = ListNames(unreachable_nodes);
   availability.needs_held_space |= projected_level > released_level && availability.blocked_segments.empty();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "volume/failover/site_silence.h"
 #include "volume/topology.h"
 #include "volume/writer/append_stream.h"
@@ -18,6 +19,8 @@ struct Availability {
   SiteSilence site_silence;
   // Some segment lacks even a reachable read quorum, as when this server's site is cut off.
   bool is_isolated = false;
+  // Only with the log segment. See FindDownSites.
+  bool is_site_down = false;
   // Redo is pending and none has become complete for long, whatever the nodes answer.
   bool is_stalled = false;
 
@@ -35,11 +38,20 @@ struct Availability {
   [[nodiscard]] std::string DescribeSpaceShortage() const;
 };
 
-// The rule of I12 for one segment. The `stalled` members have been silent for less than `extended_silence_timeout`.
-bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled);
+using SiteSet = absl::InlinedVector<std::string_view, 3>;
 
-// `health` is indexed by Node::index, and `unusable_members` by segment. A full copy in a site where a log-only
-// voter answers still counts as reachable if it has been silent only since `extended_silence_start`.
+// The sites in which no voter of a data segment answers, or none of the log segment. Empty unless the last of `routes`
+// is the log segment's.
+SiteSet FindDownSites(std::span<const RoutePointer> routes,
+                      absl::FunctionRef<bool(const Route&, size_t member_index)> is_answering);
+
+// The rule of I12 for one segment. The `stalled` members have been silent for less than `extended_silence_timeout`. A
+// full copy among them counts as reachable if commits can do without it: if a log-only voter of its site answers, or
+// `down_sites` names only other sites.
+bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled, const SiteSet& down_sites);
+
+// `health` is indexed by Node::index, and `unusable_members` like `routes`, which end with the log segment's if that is
+// in use. A member is stalled if it has been silent only since `extended_silence_start`.
 Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
                                   std::span<const NodeHealth> health, TimePoint extended_silence_start);
 

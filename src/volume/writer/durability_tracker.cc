@@ -21,18 +21,29 @@ constexpr int kPrefetchDistance = 4;
 
 }  // namespace
 
+bool HasTwoFullVoters(const QuorumRule& rule, MemberSet members) {
+  return std::popcount(members & rule.GetVoters() & rule.GetFullCopies()) >= kMinFullCopyCount;
+}
+
 bool IsCommitQuorum(const QuorumRule& rule, MemberSet members) {
-  return rule.IsWriteQuorum(members) &&
-         std::popcount(members & rule.GetVoters() & rule.GetFullCopies()) >= kMinFullCopyCount;
+  return rule.IsWriteQuorum(members) && (rule.GetFullCopies() == 0 || HasTwoFullVoters(rule, members));
 }
 
 DurabilityTracker::DurabilityTracker(std::span<const Lsn> segment_lsns) {
   for (const Lsn lsn : segment_lsns) segments_.emplace_back().pgcl = lsn;
 }
 
+DurabilityTracker::DurabilityTracker(Lsn log_end_lsn) : segments_(1), is_log_(true) { segments_[0].pgcl = log_end_lsn; }
+
+void DurabilityTracker::SetReadableSiteCount(int site_count) {
+  if (std::exchange(readable_site_count_, site_count) <= site_count) return;
+  for (Segment& segment : segments_) AdvanceSegment(segment);
+}
+
 void DurabilityTracker::SetRoute(RoutePointer route) {
-  if (route->segment >= segments_.size()) segments_.resize(route->segment + 1);
-  Segment& segment = segments_[route->segment];
+  const size_t index = GetIndex(route->segment);
+  if (index >= segments_.size()) segments_.resize(index + 1);
+  Segment& segment = segments_[index];
   segment.route = std::move(route);
   segment.membership_epoch = segment.route->membership_epoch;
   const std::vector<Acknowledgement> earlier(segment.counted.begin(), segment.counted.end());
@@ -47,20 +58,26 @@ void DurabilityTracker::SetRoute(RoutePointer route) {
 
 void DurabilityTracker::AddBatch(BatchPointer batch) {
   const size_t chunk_count = batch->chunks.size();
-  PendingBatch& pending = batches_.emplace_back(PendingBatch{std::move(batch), chunk_count});
-  for (const Batch::ChunkRange& chunk : pending.batch->chunks) {
-    HEXAD_CHECK(chunk.segment < segments_.size() && segments_[chunk.segment].route != nullptr,
+  PendingBatch& pending = batches_.emplace_back(PendingBatch{std::move(batch), chunk_count, chunk_count});
+  for (const ChunkRange& chunk : pending.batch->chunks) {
+    const size_t index = GetIndex(chunk.segment);
+    HEXAD_CHECK(index < segments_.size() && segments_[index].route != nullptr,
                 "redo was appended for segment {}, which does not exist", chunk.segment);
-    segments_[chunk.segment].pending.push_back({pending.batch->end, &pending});
+    Segment& segment = segments_[index];
+    segment.pending.push_back({pending.batch->end, &pending});
+    // The copies may have this chunk from an earlier writer, and would then not report it again.
+    if (pending.batch->end <= segment.pgcl) AdvanceSegment(segment);
   }
 }
 
 bool DurabilityTracker::RecordStatus(const Node& node, const pb::CopyStatus& status) {
-  if (status.segment() >= segments_.size()) {
-    if (status.segment() >= segments_.size() + kMaxUnadoptedSegmentCount) return false;
-    segments_.resize(status.segment() + 1);
+  if ((status.segment() == kLogSegment) != is_log_) return true;
+  const size_t index = GetIndex(status.segment());
+  if (index >= segments_.size()) {
+    if (index >= segments_.size() + kMaxUnadoptedSegmentCount) return false;
+    segments_.resize(index + 1);
   }
-  Segment& segment = segments_[status.segment()];
+  Segment& segment = segments_[index];
   const bool is_usable = HasKnownScl(status.state());
   const Acknowledgement acknowledgement{status.copy_id(), status.membership_epoch(), is_usable,
                                         is_usable ? Lsn::FromValue(status.scl()) : Lsn(), &node};
@@ -138,7 +155,25 @@ MemberSet DurabilityTracker::GetMembersAt(const Segment& segment, Lsn lsn) {
   return members;
 }
 
-void DurabilityTracker::AdvanceSegment(Segment& segment) {
+bool DurabilityTracker::IsReadable(const Segment& segment, MemberSet members) const {
+  if (std::popcount(members) < kMinFullCopyCount) return false;
+  const QuorumRule& rule = segment.route->rule;
+  if (!HasTwoFullVoters(rule, members)) return false;
+  if (readable_site_count_ == 1 || rule.IsWriteQuorum(members)) return true;
+  members &= rule.GetVoters() & rule.GetFullCopies();
+  const std::string& first_site = segment.counted[std::countr_zero(members)].node->site;
+  for (members &= members - 1; members != 0; members &= members - 1) {
+    if (segment.counted[std::countr_zero(members)].node->site != first_site) return true;
+  }
+  return false;
+}
+
+void DurabilityTracker::AdvanceSegment(Segment& segment) const {
+  for (; readable_site_count_ != 0 && segment.readable_count < segment.pending.size(); ++segment.readable_count) {
+    const PendingChunk& chunk = segment.pending[segment.readable_count];
+    if (!IsReadable(segment, GetMembersAt(segment, chunk.end))) break;
+    --chunk.batch->unreadable_chunk_count;
+  }
   const PendingChunk* chunk = segment.pending.begin();
   for (; chunk != segment.pending.end(); ++chunk) {
     MemberSet members = GetMembersAt(segment, chunk->end);
@@ -146,16 +181,30 @@ void DurabilityTracker::AdvanceSegment(Segment& segment) {
       members = segment.route->rule.GetVoters();
     // The count spares most statuses a read of the route.
     if (std::popcount(members) < kWriteQuorumSize || !IsCommitQuorum(segment.route->rule, members)) break;
-    segment.pgcl = chunk->end;
+    segment.pgcl = std::max(segment.pgcl, chunk->end);
+    if (segment.readable_count > 0) {
+      --segment.readable_count;
+    } else {
+      --chunk->batch->unreadable_chunk_count;
+    }
     --chunk->batch->pending_chunk_count;
   }
   if (chunk != segment.pending.begin()) segment.pending.erase(segment.pending.begin(), chunk);
+}
+
+BatchPointer DurabilityTracker::TakeReadableBatch() {
+  if (readable_site_count_ == 0 || readable_batch_count_ == batches_.size() ||
+      batches_[readable_batch_count_].unreadable_chunk_count > 0) {
+    return nullptr;
+  }
+  return batches_[readable_batch_count_++].batch;
 }
 
 BatchPointer DurabilityTracker::TakeCompleteBatch() {
   if (batches_.empty() || batches_.front().pending_chunk_count > 0) return nullptr;
   BatchPointer batch = std::move(batches_.front().batch);
   batches_.pop_front();
+  if (readable_batch_count_ > 0) --readable_batch_count_;
   return batch;
 }
 
@@ -165,7 +214,7 @@ MemberSet DurabilityTracker::GetMembersAt(const Route& route, Lsn lsn) const {
 }
 
 MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
-  return ~GetMembersAt(segments_[segment], Lsn());
+  return ~GetMembersAt(segments_[GetIndex(segment)], Lsn());
 }
 
 std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
@@ -184,17 +233,27 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
   return node_indexes;
 }
 
-void DurabilityTracker::CollectMissingChunks(const Node& node, std::string& output) const {
-  for (const PendingBatch& pending : batches_) {
-    for (const Batch::ChunkRange& chunk : pending.batch->chunks) {
-      const Segment& segment = segments_[chunk.segment];
-      const auto member = std::ranges::find(segment.route->nodes, &node);
-      if (member != segment.route->nodes.end() &&
-          segment.counted[member - segment.route->nodes.begin()].scl < pending.batch->end) {
-        output.append(pending.batch->GetChunk(chunk));
-      }
+std::optional<Lsn> DurabilityTracker::CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes,
+                                                           std::string& output) const {
+  const auto get_end = [](const PendingBatch& pending) { return pending.batch->end; };
+  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end); pending != batches_.end();
+       ++pending) {
+    if (output.size() >= max_bytes) return after_lsn;
+    const Batch& batch = *pending->batch;
+    for (const ChunkRange& chunk : batch.chunks) {
+      const Segment& segment = segments_[GetIndex(chunk.segment)];
+      const auto* counted = std::ranges::find(segment.counted, &node, &Acknowledgement::node);
+      if (counted != segment.counted.end() && counted->scl < batch.end) output.append(batch.GetChunk(chunk));
     }
+    after_lsn = batch.end;
   }
+  return std::nullopt;
+}
+
+Lsn DurabilityTracker::GetAcknowledgedLsn(SegmentId segment, const Node& node) const {
+  const auto& acknowledgements = segments_[GetIndex(segment)].counted;
+  const auto* counted = std::ranges::find(acknowledgements, &node, &Acknowledgement::node);
+  return counted == acknowledgements.end() ? Lsn() : counted->scl;
 }
 
 }  // namespace hexad::volume

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -17,24 +18,35 @@ namespace hexad::volume {
 // True if a copy in `state` is complete up to the SCL that it reports.
 inline bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY || state == pb::COPY_UNVERIFIED; }
 
-// True if the acknowledgements of `members` complete a chunk: they are a write quorum that includes two full copies.
+bool HasTwoFullVoters(const QuorumRule& rule, MemberSet members);
+
+// True if the acknowledgements of `members` complete a chunk: they are a write quorum that includes two full copies,
+// unless the segment is the log.
 bool IsCommitQuorum(const QuorumRule& rule, MemberSet members);
 
-// Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and belongs to no loop: LogWriter's
-// mutex guards it.
+// Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and belongs to no loop: its
+// replicator's mutex guards it.
 //
 // A batch counts its chunks that lack a write quorum, and an acknowledgement looks only at its own segment's oldest
 // chunks, so the cost of advancing VCL does not depend on the number of segments. With thousands of active segments,
 // there are millions of statuses a second and their cost is cache misses, so what a status reads is contiguous.
 class DurabilityTracker {
  public:
-  // `segment_lsns` has the end of each segment's last chunk when the epoch opened.
+  // For the data segments. `segment_lsns` has the end of each one's last chunk when the epoch opened.
   explicit DurabilityTracker(std::span<const Lsn> segment_lsns = {});
+  // For the log segment alone.
+  explicit DurabilityTracker(Lsn log_end_lsn);
+
+  // Numbers the segments of one tracker consecutively from 0.
+  static size_t GetIndex(SegmentId segment) { return segment == kLogSegment ? 0 : segment; }
+
+  // Enables TakeReadableBatch, before the first batch. Later calls change the number.
+  void SetReadableSiteCount(int site_count);
 
   // Adopts a new segment or a newer membership.
   void SetRoute(RoutePointer route);
 
-  // Batches come in LSN order, and touch only adopted segments.
+  // Batches come in LSN order, and touch only adopted segments. The first ones may precede the opened epoch.
   void AddBatch(BatchPointer batch);
 
   // The caller has checked the volume epoch. Returns false if the status is for a membership that has not been
@@ -48,9 +60,11 @@ class DurabilityTracker {
   // The PGCL of each copy on `node`. The acknowledgements of the node's earlier streams must have been discarded.
   [[nodiscard]] pb::VerificationTargets ListVerificationTargets(const Node& node) const;
 
+  // Returns each batch once, in order, when all of its chunks are on two full voters in the required number of sites,
+  // or have a write quorum. Otherwise returns null. Call it until then before TakeCompleteBatch.
+  BatchPointer TakeReadableBatch();
   // Removes and returns the oldest batch if all of its chunks have a write quorum; otherwise returns null.
   BatchPointer TakeCompleteBatch();
-  [[nodiscard]] size_t GetBatchCount() const { return batches_.size(); }
   // The oldest batch that has not been taken, or null.
   [[nodiscard]] const Batch* GetOldestBatch() const {
     return batches_.empty() ? nullptr : batches_.front().batch.get();
@@ -63,8 +77,11 @@ class DurabilityTracker {
 
   // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index.
   [[nodiscard]] std::set<size_t> ListLaggingNodes() const;
-  // Appends, in LSN order, the chunks of untaken batches that `node` should hold and has not acknowledged.
-  void CollectMissingChunks(const Node& node, std::string& output) const;
+  // Appends, in LSN order, the chunks of untaken batches above `after_lsn` that `node` should hold and has not
+  // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue.
+  std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes, std::string& output) const;
+  // The SCL that counts for the copy on `node`, or Lsn().
+  [[nodiscard]] Lsn GetAcknowledgedLsn(SegmentId segment, const Node& node) const;
 
  private:
   struct Acknowledgement {
@@ -77,6 +94,7 @@ class DurabilityTracker {
   struct PendingBatch {
     BatchPointer batch;
     size_t pending_chunk_count;
+    size_t unreadable_chunk_count;
   };
   struct PendingChunk {
     Lsn end;
@@ -86,6 +104,8 @@ class DurabilityTracker {
     RoutePointer route;
     // The route's.
     uint32_t membership_epoch = 0;
+    // How many of the first `pending` chunks are readable.
+    uint32_t readable_count = 0;
     // The end of the last chunk that has had a write quorum. It never falls.
     Lsn pgcl;
     // The latest of each copy that is ahead of the route.
@@ -99,10 +119,16 @@ class DurabilityTracker {
   void PrefetchSegment(SegmentId segment) const;
   static bool TryCount(Segment& segment, const Acknowledgement& acknowledgement);
   static MemberSet GetMembersAt(const Segment& segment, Lsn lsn);
-  static void AdvanceSegment(Segment& segment);
+  void AdvanceSegment(Segment& segment) const;
+  [[nodiscard]] bool IsReadable(const Segment& segment, MemberSet members) const;
 
   std::vector<Segment> segments_;
   std::deque<PendingBatch> batches_;
+  bool is_log_ = false;
+  // 0 while readability is not tracked.
+  int readable_site_count_ = 0;
+  // How many of the first `batches_` TakeReadableBatch has returned.
+  size_t readable_batch_count_ = 0;
 };
 
 }  // namespace hexad::volume

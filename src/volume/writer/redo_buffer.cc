@@ -1,13 +1,12 @@
 #include "volume/writer/redo_buffer.h"
 
+#include "protocol/redo_operations.h"
 #include "runtime/check.h"
 #include "runtime/spin_lock.h"
 
 namespace hexad::volume {
 namespace {
 
-// At least the encoded size of a record's header.
-constexpr size_t kRecordOverheadBytes = 16;
 constexpr size_t kMaxRetainedBytes = size_t{8} << 20;
 
 template <typename Integer>
@@ -15,7 +14,22 @@ void AddUnderLock(std::atomic<Integer>& counter, uint64_t amount) {
   counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
 }
 
+size_t CountRecordBytes(const RedoTransaction& transaction) {
+  return transaction.GetOperations().size() + transaction.GetEntries().size() * kRecordOverheadBytes;
+}
+
 }  // namespace
+
+const RedoTransaction& GetEmptyCommit() {
+  static const RedoTransaction empty_commit = [] {
+    std::string operations;
+    AppendInitialize(operations);
+    RedoTransaction transaction;
+    transaction.AddRecord(kReservedPage, 0, operations);
+    return transaction;
+  }();
+  return empty_commit;
+}
 
 void RedoBuffer::Records::Clear() {
   if (operations.capacity() > kMaxRetainedBytes) {
@@ -26,28 +40,22 @@ void RedoBuffer::Records::Clear() {
   operations.clear();
 }
 
-RedoBuffer::RedoBuffer(const Clock& clock, Lsn last_lsn, const std::vector<Lsn>& segment_lsns, size_t max_batch_bytes)
-    : clock_(clock), max_batch_bytes_(max_batch_bytes), last_lsn_(last_lsn), sealed_lsn_(last_lsn) {
+RedoBuffer::RedoBuffer(const Clock& clock, Lsn last_lsn, size_t max_batch_bytes, bool announces_splits)
+    : clock_(clock),
+      max_batch_bytes_(max_batch_bytes),
+      announces_splits_(announces_splits),
+      last_lsn_(last_lsn),
+      sealed_lsn_(last_lsn) {
   HEXAD_CHECK(max_batch_bytes <= kMaxChunkRecordBytes / 2);
-  for (const Lsn lsn : segment_lsns) chains_.push_back({lsn, {}});
 }
 
 Lsn RedoBuffer::Append(const RedoTransaction& transaction) {
-  const std::span<const RedoTransaction::Entry> entries = transaction.GetEntries();
-  HEXAD_CHECK(!entries.empty());
-  const size_t record_bytes = transaction.GetOperations().size() + entries.size() * kRecordOverheadBytes;
-
+  HEXAD_CHECK(!transaction.GetEntries().empty());
   std::unique_lock lock = LockWithSpinning(mutex_);
-  const Lsn first_lsn = GetLastLsn() + 1;
-  HEXAD_CHECK(first_lsn.GetCounter() + entries.size() <= Lsn::kMaxCounter);
   if (appended_.entries.empty()) appended_.append_time = clock_.GetTime();
-  appended_.transactions.push_back({entries.size(), record_bytes});
-  appended_.entries.insert(appended_.entries.end(), entries.begin(), entries.end());
-  appended_.operations.append(transaction.GetOperations());
-  AddUnderLock(last_lsn_, entries.size());
-  // An empty commit is the writer's own.
-  if (entries.front().page != kReservedPage) AddUnderLock(transaction_count_, 1);
-  AddUnderLock(appended_bytes_, record_bytes);
+  if (announces_splits_ && CountRecordBytes(transaction) > max_batch_bytes_) AddTransaction(GetEmptyCommit());
+  const Lsn first_lsn = GetLastLsn() + 1;
+  AddTransaction(transaction);
   const bool should_wake = std::exchange(is_consumer_waiting_, false);
   lock.unlock();
 
@@ -55,16 +63,32 @@ Lsn RedoBuffer::Append(const RedoTransaction& transaction) {
   return first_lsn;
 }
 
-void RedoBuffer::WaitForRecords() {
-  if (HasUnsealedRecords()) return;
-  std::unique_lock lock = LockWithSpinning(mutex_);
-  if (!appended_.entries.empty()) return;
-  is_consumer_waiting_ = true;
-  lock.unlock();
-  records_appended_.Wait();
+void RedoBuffer::AddTransaction(const RedoTransaction& transaction) {
+  const std::span<const RedoTransaction::Entry> entries = transaction.GetEntries();
+  const size_t record_bytes = CountRecordBytes(transaction);
+  HEXAD_CHECK(GetLastLsn().GetCounter() + entries.size() < Lsn::kMaxCounter);
+  appended_.transactions.push_back({entries.size(), record_bytes});
+  appended_.entries.insert(appended_.entries.end(), entries.begin(), entries.end());
+  appended_.operations.append(transaction.GetOperations());
+  AddUnderLock(last_lsn_, entries.size());
+  // An empty commit is the writer's own.
+  if (entries.front().page != kReservedPage) AddUnderLock(transaction_count_, 1);
+  AddUnderLock(appended_bytes_, record_bytes);
 }
 
-BatchPointer RedoBuffer::SealBatch() {
+bool RedoBuffer::WaitForRecords(TimePoint deadline) {
+  if (HasUnsealedRecords()) return true;
+  // A notification may be left over from a wait that timed out.
+  while (true) {
+    std::unique_lock lock = LockWithSpinning(mutex_);
+    if (!appended_.entries.empty()) return true;
+    is_consumer_waiting_ = true;
+    lock.unlock();
+    if (!records_appended_.Wait(deadline)) return false;
+  }
+}
+
+BatchPointer RedoBuffer::SealBatch(BatchEncoder& encoder) {
   if (!HasUnsealedRecords()) {
     sealing_.Clear();
     next_transaction_ = next_entry_ = next_operation_offset_ = 0;
@@ -81,31 +105,20 @@ BatchPointer RedoBuffer::SealBatch() {
       remaining_record_count_ = next.record_count;
       ++next_transaction_;
     }
-    AddNextRecord(*batch);
+    AddNextRecord(*batch, encoder);
   }
   batch->end = sealed_lsn_;
   batch->ends_transaction = remaining_record_count_ == 0;
-
-  std::string& output = batch->encoded_chunks;
-  output.reserve(batch->record_bytes);
-  for (Batch::ChunkRange& location : batch->chunks) {
-    SegmentChain& chain = chains_[location.segment];
-    location.offset = static_cast<uint32_t>(output.size());
-    chain.builder.FinishChunk(location.segment, std::exchange(chain.last_lsn, batch->end), batch->end,
-                              /*should_compress=*/true, output);
-    location.size = static_cast<uint32_t>(output.size()) - location.offset;
-  }
+  encoder.FinishBatch(*batch, next_transaction_ < sealing_.transactions.size() &&
+                                  sealing_.transactions[next_transaction_].record_bytes > max_batch_bytes_);
   return batch;
 }
 
-void RedoBuffer::AddNextRecord(Batch& batch) {
+void RedoBuffer::AddNextRecord(Batch& batch, BatchEncoder& encoder) {
   const RedoTransaction::Entry& entry = sealing_.entries[next_entry_++];
   HEXAD_CHECK(entry.operation_bytes <= kMaxRedoOperationBytes);
-  if (entry.page.segment >= chains_.size()) chains_.resize(entry.page.segment + 1);
-  ChunkBuilder& builder = chains_[entry.page.segment].builder;
-  if (builder.IsEmpty()) batch.chunks.push_back({entry.page.segment, 0, 0});
   sealed_lsn_ = sealed_lsn_ + 1;
-  builder.AddRecord({sealed_lsn_, entry.page, entry.page_version, --remaining_record_count_ == 0,
+  encoder.AddRecord({sealed_lsn_, entry.page, entry.page_version, --remaining_record_count_ == 0,
                      std::string_view(sealing_.operations.data() + next_operation_offset_, entry.operation_bytes)});
   next_operation_offset_ += entry.operation_bytes;
   batch.record_bytes += entry.operation_bytes + kRecordOverheadBytes;

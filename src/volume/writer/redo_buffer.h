@@ -4,19 +4,22 @@
 #include <mutex>
 #include <vector>
 
-#include "protocol/chunk.h"
 #include "runtime/synchronization.h"
-#include "volume/batch.h"
+#include "volume/writer/batch_encoder.h"
 
 namespace hexad::volume {
+
+// A transaction that changes no engine page.
+const RedoTransaction& GetEmptyCommit();
 
 // Assigns LSNs to transactions from many threads, and seals them into batches for one consumer.
 //
 // Appending only copies bytes under a lock. Dividing them by segment, encoding and compressing are the consumer's work.
 class RedoBuffer {
  public:
-  // `segment_lsns` has the end of each segment's last chunk.
-  RedoBuffer(const Clock& clock, Lsn last_lsn, const std::vector<Lsn>& segment_lsns, size_t max_batch_bytes);
+  // With `announces_splits`, an empty commit precedes each transaction above `max_batch_bytes`, so that the encoder
+  // always learns of the split one batch earlier.
+  RedoBuffer(const Clock& clock, Lsn last_lsn, size_t max_batch_bytes, bool announces_splits);
 
   // Thread-safe. Returns the first record's LSN.
   Lsn Append(const RedoTransaction& transaction);
@@ -26,10 +29,10 @@ class RedoBuffer {
   // The sum of Batch::record_bytes over everything appended, sealed or not.
   [[nodiscard]] uint64_t GetAppendedBytes() const { return appended_bytes_.load(std::memory_order_relaxed); }
 
-  // For the consumer. Suspends until there is a record to seal.
-  void WaitForRecords();
+  // For the consumer. Suspends until there is a record to seal. Returns false at `deadline`.
+  bool WaitForRecords(TimePoint deadline);
   // Seals the oldest records, up to about `max_batch_bytes`. Call after WaitForRecords.
-  BatchPointer SealBatch();
+  BatchPointer SealBatch(BatchEncoder& encoder);
   // True if the last batch was ended by its size limit.
   [[nodiscard]] bool HasUnsealedRecords() const { return next_entry_ < sealing_.entries.size(); }
 
@@ -46,15 +49,14 @@ class RedoBuffer {
     std::string operations;
     TimePoint append_time;
   };
-  struct SegmentChain {
-    Lsn last_lsn;
-    ChunkBuilder builder;
-  };
 
-  void AddNextRecord(Batch& batch);
+  // Needs `mutex_`.
+  void AddTransaction(const RedoTransaction& transaction);
+  void AddNextRecord(Batch& batch, BatchEncoder& encoder);
 
   const Clock& clock_;
   const size_t max_batch_bytes_;
+  const bool announces_splits_;
 
   alignas(64) std::mutex mutex_;
   Records appended_;
@@ -71,7 +73,6 @@ class RedoBuffer {
   size_t next_entry_ = 0;
   size_t next_operation_offset_ = 0;
   Lsn sealed_lsn_;
-  std::vector<SegmentChain> chains_;
 };
 
 }  // namespace hexad::volume

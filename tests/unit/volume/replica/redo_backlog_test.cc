@@ -38,7 +38,9 @@ class RedoBacklogTest : public testing::Test {
   }
 
   LsnWatermark durable_lsn_;
-  RedoBacklog backlog_{durable_lsn_, 10 * kMiB + kMiB / 2, 200ms};
+  SegmentPositions positions_;
+  TailIndex tail_index_{positions_};
+  RedoBacklog backlog_{durable_lsn_, tail_index_, 10 * kMiB + kMiB / 2, 200ms};
   Lsn end_ = kStart;
 };
 

@@ -124,8 +124,8 @@ TEST_F(DurabilityTrackerTest, CollectsOnlyTheChunksThatANodeLacks) {
   Acknowledge({0}, 1, 1);
   std::string member_chunks;
   std::string other_chunks;
-  tracker_.CollectMissingChunks(GetNode(0), member_chunks);
-  tracker_.CollectMissingChunks(GetNode(2), other_chunks);
+  tracker_.CollectMissingChunks(GetNode(0), Lsn(), SIZE_MAX, member_chunks);
+  tracker_.CollectMissingChunks(GetNode(2), Lsn(), SIZE_MAX, other_chunks);
   EXPECT_EQ(member_chunks, "234");
   EXPECT_EQ(other_chunks, "");
 }

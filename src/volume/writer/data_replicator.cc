@@ -1,0 +1,102 @@
+#include "volume/writer/data_replicator.h"
+
+#include <algorithm>
+
+#include "runtime/spin_lock.h"
+
+namespace hexad::volume {
+
+DataReplicator::DataReplicator(const Context& context, std::span<const Lsn> segment_lsns, Callbacks callbacks)
+    : ChunkReplicator(context, DurabilityTracker(segment_lsns), callbacks) {
+  if (callbacks.handle_readable_batch) SetSiteDown(false);
+}
+
+void DataReplicator::AdoptRoutes(std::span<const RoutePointer> routes) {
+  std::unique_lock dispatch_lock(dispatch_mutex_);
+  std::unique_lock lock(mutex_);
+  AddDestinations(routes);
+  for (const RoutePointer& route : routes) {
+    if (route->segment == segment_node_indexes_.size()) segment_node_indexes_.emplace_back();
+    segment_node_indexes_[route->segment].clear();
+    for (const Node* node : route->nodes) segment_node_indexes_[route->segment].push_back(node->index);
+    AdoptRoute(route);
+  }
+  dispatch_lock.unlock();
+  AdvanceBatches(std::move(lock));
+}
+
+void DataReplicator::AddDestinations(std::span<const RoutePointer> routes) {
+  const VolumeOptions& options = context_.state.options;
+  const std::vector<Node*> nodes = context_.state.topology.ListNodes();
+  std::vector<const Node*> new_nodes;
+  const auto add_node = [&](const Node* node) {
+    if (std::exchange(destinations_[node->index].node, node) == nullptr) new_nodes.push_back(node);
+  };
+  const size_t known_count = destinations_.size();
+  destinations_.resize(nodes.size());
+  for (const Node* node : std::span(nodes).subspan(known_count)) {
+    if (!node->IsLogNode()) add_node(node);
+  }
+  // A log node may have been removed, and added again as a data node.
+  for (const RoutePointer& route : routes) std::ranges::for_each(route->nodes, add_node);
+
+  // The groups are complete before any new stream runs.
+  for (const Node* node : new_nodes) {
+    while (node->relay_group_index >= relay_groups_.size())
+      relay_groups_.emplace_back(context_.state.environment.GetNetwork(), options.silence_timeout);
+    node->loop.Post([node, &group = relay_groups_[node->relay_group_index]] { group.AddNode(*node); });
+  }
+  relayed_lsns_.resize(relay_groups_.size());
+  stream_count_ += new_nodes.size();
+  if (stream_count_ >= options.min_relayed_node_count) std::ranges::for_each(relay_groups_, &RelayGroup::Enable);
+  for (const Node* node : new_nodes) {
+    destinations_[node->index].stream = &AddStream(*node, node->loop, relay_groups_[node->relay_group_index]);
+  }
+}
+
+size_t DataReplicator::SendBatch(const BatchPointer& batch) {
+  std::unique_lock tracker_lock = LockWithSpinning(mutex_);
+  tracker_.AddBatch(batch);
+  AdvanceBatches(std::move(tracker_lock));
+
+  const std::vector<EventLoop*>& loops = context_.state.topology.GetNetworkLoops();
+  std::vector<std::vector<Delivery>> deliveries(loops.size());
+  size_t message_count = 0;
+  std::unique_lock lock(dispatch_mutex_);
+  for (const ChunkRange& location : batch->chunks) {
+    for (const uint32_t node_index : segment_node_indexes_[location.segment]) {
+      auto& [node, stream, dispatched_lsn] = destinations_[node_index];
+      deliveries[node->loop_index].push_back({stream, batch->GetChunk(location)});
+      if (std::exchange(dispatched_lsn, batch->end) != batch->end &&
+          (!stream->IsRelayed() || std::exchange(relayed_lsns_[node->relay_group_index], batch->end) != batch->end)) {
+        ++message_count;
+      }
+    }
+  }
+  lock.unlock();
+  for (size_t index = 0; index < loops.size(); ++index) {
+    if (deliveries[index].empty()) continue;
+    loops[index]->Post([batch, deliveries = std::move(deliveries[index])] {
+      for (const Delivery& delivery : deliveries) delivery.stream->QueueChunk(delivery.chunk);
+    });
+  }
+  return message_count;
+}
+
+void DataReplicator::SetSiteDown(bool is_site_down) {
+  std::unique_lock lock(mutex_);
+  tracker_.SetReadableSiteCount(is_site_down ? 1 : 2);
+  AdvanceBatches(std::move(lock));
+}
+
+std::optional<Lsn> DataReplicator::CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) {
+  const std::scoped_lock lock(mutex_);
+  return tracker_.CollectMissingChunks(node, after_lsn, context_.state.options.max_queue_bytes / 2 + 1, output);
+}
+
+MemberSet DataReplicator::GetMembersAt(const Route& route, Lsn lsn) const {
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  return tracker_.GetMembersAt(route, lsn);
+}
+
+}  // namespace hexad::volume

@@ -1,0 +1,103 @@
+#include "volume/writer/distributor.h"
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "runtime/spin_lock.h"
+
+namespace hexad::volume {
+namespace {
+
+// This process has encoded the batch, or its recovery has decoded it before.
+void CheckDecoding(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
+
+Chunk ConsumeValidChunk(std::string_view& input) {
+  const absl::StatusOr<Chunk> chunk = ConsumeChunk(input);
+  CheckDecoding(chunk.status());
+  return *chunk;
+}
+
+}  // namespace
+
+Distributor::Distributor(const ChunkReplicator::Context& context, WriteAdmission& admission)
+    : state_(context.state),
+      volume_epoch_(context.volume_epoch),
+      admission_(admission),
+      durable_lsn_(GetLogStartLsn(volume_epoch_)) {}
+
+ChunkReplicator::Callbacks Distributor::GetReplicatorCallbacks() {
+  return {.handle_readable_batch = [this](const BatchPointer& batch) { HandleReadableBatch(*batch); },
+          .handle_complete_batch = [this](const BatchPointer& batch) { HandleCompleteBatch(*batch); }};
+}
+
+void Distributor::Start(DataReplicator& replicator) {
+  Spawn(state_.environment.CreateEventLoop("distribution"), [this, &replicator] { Run(replicator); });
+}
+
+void Distributor::AddLogBatch(const BatchPointer& batch) {
+  std::unique_lock lock = LockWithSpinning(mutex_);
+  queue_.push_back(batch);
+  lock.unlock();
+  batch_queued_.Notify();
+}
+
+void Distributor::Run(DataReplicator& replicator) {
+  DistributionBatchBuilder builder;
+  std::string buffer;
+  LogBatch log_batch;
+  TimePoint append_time;
+  while (true) {
+    std::unique_lock lock = LockWithSpinning(mutex_);
+    if (queue_.empty()) {
+      lock.unlock();
+      batch_queued_.Wait();
+      continue;
+    }
+    const BatchPointer source = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+
+    std::string_view input = source->encoded_chunks;
+    CheckDecoding(DecodeLogBatch(ConsumeValidChunk(input), buffer, log_batch));
+    if (builder.IsEmpty()) append_time = source->append_time;
+    CheckDecoding(builder.AddLogBatch(log_batch));
+    if (!EndsDistributionBatch(log_batch, volume_epoch_)) continue;
+    if (!log_batch.is_marked) RecordProbe("volume.cut_closed_distribution_batch");
+    auto batch = std::make_shared<Batch>(
+        Batch{.end = log_batch.end, .ends_transaction = log_batch.EndsTransaction(), .append_time = append_time});
+    builder.FinishBatch(batch->encoded_chunks, batch->chunks);
+    replicator.SendBatch(batch);
+  }
+}
+
+void Distributor::HandleReadableBatch(const Batch& batch) {
+  for (const ChunkRange& chunk : batch.chunks) unfinished_positions_.push_back({chunk.segment, batch.end});
+  if (batch.ends_transaction) {
+    state_.segment_positions.RaisePositions(unfinished_positions_);
+    unfinished_positions_.clear();
+    state_.tail_index.RaiseReadableLsn(batch.end);
+  }
+  admission_.CompleteBatches(WriteAdmission::kReadable, batch.end);
+}
+
+void Distributor::HandleCompleteBatch(const Batch& batch) {
+  if (batch.ends_transaction) durable_lsn_ = batch.end;
+  admission_.CompleteBatches(WriteAdmission::kDistributed, batch.end);
+}
+
+std::vector<BatchPointer> SplitLogBatches(std::string_view log_batches) {
+  std::vector<BatchPointer> batches;
+  while (!log_batches.empty()) {
+    const Chunk chunk = ConsumeValidChunk(log_batches);
+    batches.push_back(
+        std::make_shared<Batch>(Batch{.end = chunk.end,
+                                      .append_time = GetTime(),
+                                      .record_bytes = std::max(chunk.body.size(), chunk.decompressed_bytes),
+                                      .encoded_chunks = std::string(chunk.encoded),
+                                      .chunks = {{kLogSegment, 0, static_cast<uint32_t>(chunk.encoded.size())}}}));
+  }
+  return batches;
+}
+
+}  // namespace hexad::volume

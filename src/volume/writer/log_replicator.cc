@@ -1,0 +1,133 @@
+#include "volume/writer/log_replicator.h"
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "runtime/spin_lock.h"
+
+namespace hexad::volume {
+namespace {
+
+// How often within `spare_delay` the progress of pending batches is checked.
+constexpr int kProgressCheckCount = 4;
+
+}  // namespace
+
+LogReplicator::LogReplicator(const Context& context, EventLoop& loop, Lsn log_end_lsn,
+                             std::span<const BatchPointer> kept_batches, Callbacks callbacks)
+    : ChunkReplicator(context, DurabilityTracker(log_end_lsn), std::move(callbacks)),
+      loop_(loop),
+      relay_group_(context.state.environment.GetNetwork(), context.state.options.silence_timeout),
+      retained_batches_(kept_batches.begin(), kept_batches.end()) {}
+
+void LogReplicator::AdoptLogRoute(const RoutePointer& route) {
+  std::unique_lock lock(mutex_);
+  const std::vector<Member> earlier_members = std::exchange(members_, {});
+  for (const Node* node : route->nodes) {
+    AppendStream* stream = FindStream(*node);
+    const auto earlier = std::ranges::find(earlier_members, node, &Member::node);
+    members_.push_back(earlier != earlier_members.end()
+                           ? *earlier
+                           : Member{node, stream != nullptr ? stream : &AddStream(*node, loop_, relay_group_)});
+  }
+  AdoptRoute(route);
+  if (std::exchange(route_, route) == nullptr) Spawn(loop_, [this] { RunSelection(); });
+  selection_due_.Notify();
+  AdvanceBatches(std::move(lock));
+}
+
+size_t LogReplicator::SendBatch(const BatchPointer& batch) {
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  tracker_.AddBatch(batch);
+  retained_batches_.push_back(batch);
+  if (oldest_pending_lsn_ == Lsn()) selection_due_.Notify();
+  size_t message_count = 0;
+  for (const Member& member : members_) {
+    if (!member.is_fed) continue;
+    member.stream->QueueChunk(batch->GetChunk(batch->chunks.front()));
+    ++message_count;
+  }
+  return message_count;
+}
+
+void LogReplicator::RunSelection() {
+  const VolumeOptions& options = context_.state.options;
+  while (true) {
+    const TimePoint now = GetTime();
+    std::unique_lock lock(mutex_);
+    DropDistributedBatches();
+    const Batch* oldest = tracker_.GetOldestBatch();
+    const bool is_idle = oldest == nullptr;
+    const Lsn oldest_lsn = is_idle ? Lsn() : oldest->end;
+    if (std::exchange(oldest_pending_lsn_, oldest_lsn) != oldest_lsn) oldest_pending_time_ = now;
+    SelectFedMembers(now);
+    lock.unlock();
+    selection_due_.Wait(now + (is_idle ? options.heartbeat_period : options.spare_delay / kProgressCheckCount));
+  }
+}
+
+bool LogReplicator::SelectPrimaries() {
+  const MemberSet usable_voters = route_->rule.GetVoters() & ~tracker_.GetUnusableMembers(kLogSegment);
+  const auto is_eligible = [&](size_t index) {
+    return (usable_voters & GetMemberBit(index)) != 0 &&
+           members_[index].stream->GetHealth().silent_since == kNoDeadline;
+  };
+  const auto count_primaries = [&](const Member& member) {
+    return std::ranges::count_if(
+        members_, [&](const Member& other) { return other.is_primary && other.node->site == member.node->site; });
+  };
+  // A primary stays one for as long as it can, because a change resends the log from VDL on.
+  for (size_t index = 0; index < members_.size(); ++index) members_[index].is_primary &= is_eligible(index);
+  for (size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    if (is_eligible(index) && count_primaries(member) < kMaxVotesPerSite) member.is_primary = true;
+  }
+  return std::ranges::all_of(members_, count_primaries);
+}
+
+void LogReplicator::SelectFedMembers(TimePoint now) {
+  const VolumeOptions& options = context_.state.options;
+  const bool is_paused = oldest_pending_lsn_ != Lsn() && now - oldest_pending_time_ >= options.spare_delay;
+  if (!SelectPrimaries() || is_paused) spare_end_time_ = now + options.spare_duration;
+  const MemberSet voters = route_->rule.GetVoters();
+  const bool is_joint = route_->rule.IsNextWriteQuorum(voters);
+  for (size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    const bool is_fed = member.is_primary || now < spare_end_time_ || is_joint || (voters & GetMemberBit(index)) == 0;
+    if (std::exchange(member.is_fed, is_fed) == is_fed) continue;
+    RecordProbe(is_fed ? "volume.log_feed_started" : "volume.log_feed_stopped");
+    member.stream->Resend();
+  }
+}
+
+// Each later frame carries a VDL at least as high, to which a log copy trims.
+void LogReplicator::DropDistributedBatches() {
+  const Lsn durable_lsn = context_.get_frame_header().durable_lsn;
+  while (!retained_batches_.empty() && retained_batches_.front()->end <= durable_lsn) retained_batches_.pop_front();
+}
+
+// A copy that lacks more than half a queue of complete batches fetches them from its peers.
+std::optional<Lsn> LogReplicator::CollectMissingChunks(const Node& node, Lsn /*after_lsn*/, std::string& output) {
+  const std::scoped_lock lock(mutex_);
+  const auto member = std::ranges::find(members_, &node, &Member::node);
+  if (member == members_.end() || !member->is_fed) return std::nullopt;
+  DropDistributedBatches();
+  const Batch* oldest_pending = tracker_.GetOldestBatch();
+  const auto get_end = [](const BatchPointer& batch) { return batch->end; };
+  auto first = std::ranges::upper_bound(retained_batches_, tracker_.GetAcknowledgedLsn(kLogSegment, node), {}, get_end);
+  const auto first_pending = std::ranges::lower_bound(
+      first, retained_batches_.end(), oldest_pending == nullptr ? Lsn::GetMax() : oldest_pending->end, {}, get_end);
+  size_t complete_bytes = 0;
+  for (auto batch = first; batch != first_pending; ++batch) {
+    complete_bytes += (*batch)->chunks.front().size;
+    if (complete_bytes <= context_.state.options.max_queue_bytes / 2) continue;
+    RecordProbe("volume.log_copy_skipped");
+    first = first_pending;
+    break;
+  }
+  for (; first != retained_batches_.end(); ++first) output.append((*first)->GetChunk((*first)->chunks.front()));
+  return std::nullopt;
+}
+
+}  // namespace hexad::volume

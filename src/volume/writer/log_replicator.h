@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "volume/writer/chunk_replicator.h"
+
+namespace hexad::volume {
+
+// Sends log batches to two voters in each site. The third, the spare, gets only VDL, until a site is down or commits
+// pause. That decision needs neither etcd nor a controller.
+class LogReplicator final : public ChunkReplicator {
+ public:
+  // The streams run on `loop`, and so must SendBatch. `kept_batches` are those above VDL, up to `log_end_lsn`.
+  LogReplicator(const Context& context, EventLoop& loop, Lsn log_end_lsn, std::span<const BatchPointer> kept_batches,
+                Callbacks callbacks);
+
+  // Calls never overlap.
+  void AdoptLogRoute(const RoutePointer& route);
+  size_t SendBatch(const BatchPointer& batch) override;
+
+ private:
+  struct Member {
+    const Node* node;
+    AppendStream* stream;
+    // One of the two voters of its site that always get the log.
+    bool is_primary = false;
+    bool is_fed = false;
+  };
+
+  [[noreturn]] void RunSelection();
+  // These need `mutex_`.
+  // Returns false if a site has no voter that answers.
+  bool SelectPrimaries();
+  void SelectFedMembers(TimePoint now);
+  void DropDistributedBatches();
+
+  std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) override;
+
+  EventLoop& loop_;
+  // Never enabled.
+  RelayGroup relay_group_;
+  Event selection_due_;
+
+  // `mutex_` guards the rest.
+  RoutePointer route_;
+  // One for each member of `route_`.
+  std::vector<Member> members_;
+  // Those above VDL, which a spare lacks.
+  std::deque<BatchPointer> retained_batches_;
+  // The oldest pending batch, and since when it has been that. Lsn() while none is pending.
+  Lsn oldest_pending_lsn_;
+  TimePoint oldest_pending_time_;
+  TimePoint spare_end_time_ = TimePoint::min();
+};
+
+}  // namespace hexad::volume

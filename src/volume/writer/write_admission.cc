@@ -1,0 +1,159 @@
+#include "volume/writer/write_admission.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "runtime/spin_lock.h"
+
+namespace hexad::volume {
+namespace {
+
+// Pending redo without progress for this many silence timeouts refuses writes. Availability::DescribeRefusal names it.
+constexpr int kStallTimeoutCount = 4;
+// Writes wait while the oldest pending batch is this many silence timeouts old. On slow storage, a bound on bytes alone
+// admits more than can become durable before its commits time out, and their retries then keep the queue full.
+constexpr int kMaxBacklogTimeoutCount = 2;
+
+int64_t ClampBytes(size_t byte_count) { return static_cast<int64_t>(std::min<size_t>(byte_count, INT64_MAX / 2)); }
+
+}  // namespace
+
+WriteAdmission::WriteAdmission(const VolumeOptions& options, const RedoBuffer& buffer, bool uses_log_segment)
+    : options_(options), buffer_(buffer) {
+  backlogs_.push_back({ClampBytes(options.max_undurable_bytes), kMaxBacklogTimeoutCount * options.silence_timeout});
+  if (uses_log_segment)
+    backlogs_.push_back({ClampBytes(options.max_undistributed_bytes), options.max_undistributed_age});
+  UpdateByteLimit();
+}
+
+absl::Status WriteAdmission::GetRefusal() const {
+  if (!stop_reason_.empty()) return absl::UnavailableError(stop_reason_);
+  if (availability_.IsBlocked()) return absl::UnavailableError(availability_.DescribeRefusal());
+  if (availability_.space_level == pb::SPACE_EXHAUSTED)
+    return absl::ResourceExhaustedError(availability_.DescribeSpaceShortage());
+  return absl::OkStatus();
+}
+
+absl::Status WriteAdmission::CheckSpace() {
+  if (!is_refusing_growth_.load(std::memory_order_relaxed)) [[likely]] {
+    return absl::OkStatus();
+  }
+  const std::scoped_lock lock(mutex_);
+  if (availability_.space_level == pb::SPACE_SUFFICIENT) return absl::OkStatus();
+  RecordProbe("volume.growth_refused");
+  return absl::ResourceExhaustedError(availability_.DescribeSpaceShortage());
+}
+
+absl::Status WriteAdmission::CheckWriteAvailability() {
+  if (!is_refusing_.load(std::memory_order_relaxed)) [[likely]] {
+    return absl::OkStatus();
+  }
+  const std::scoped_lock lock(mutex_);
+  return GetRefusal();
+}
+
+absl::Status WriteAdmission::AdmitWrite(TimePoint deadline) {
+  if (is_fast_admission_enabled_.load(std::memory_order_relaxed)) [[likely]] {
+    return absl::OkStatus();
+  }
+  std::unique_lock lock(mutex_);
+  while (true) {
+    HEXAD_RETURN_IF_ERROR(GetRefusal());
+    const bool is_idle = backlogs_.back().batches.empty();
+    if (!IsOverByteLimit() && (is_idle || !HasOldBacklog(GetTime()))) {
+      is_fast_admission_enabled_ = true;
+      return absl::OkStatus();
+    }
+    HEXAD_RETURN_IF_ERROR(CheckCanSuspend());
+    RecordProbe("volume.backpressure");
+    if (!admission_changed_.Wait(lock, deadline)) {
+      return absl::DeadlineExceededError("storage did not accept the earlier redo in time");
+    }
+  }
+}
+
+void WriteAdmission::StopAdmission(std::string reason) {
+  const std::scoped_lock lock(mutex_);
+  stop_reason_ = std::move(reason);
+  is_refusing_ = true;
+  is_fast_admission_enabled_ = false;
+  admission_changed_.NotifyAll();
+}
+
+void WriteAdmission::AddBatch(const Batch& batch, bool is_inherited) {
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  for (Backlog& backlog : backlogs_) {
+    backlog.batches.push_back({batch.end, batch.append_time, batch.record_bytes});
+    if (is_inherited) backlog.max_appended_bytes -= ClampBytes(batch.record_bytes);
+  }
+  if (is_inherited) UpdateByteLimit();
+}
+
+void WriteAdmission::CompleteBatches(Stage stage, Lsn lsn) {
+  const TimePoint now = GetTime();
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  Backlog& backlog = backlogs_[stage];
+  for (; !backlog.batches.empty() && backlog.batches.front().end <= lsn; backlog.batches.pop_front()) {
+    backlog.max_appended_bytes += ClampBytes(backlog.batches.front().record_bytes);
+  }
+  backlog.progress_time = now;
+  UpdateByteLimit();
+  if (!IsOverByteLimit()) admission_changed_.NotifyAll();
+}
+
+void WriteAdmission::UpdateByteLimit() {
+  max_appended_bytes_ = std::ranges::min_element(backlogs_, {}, &Backlog::max_appended_bytes)->max_appended_bytes;
+}
+
+bool WriteAdmission::HasOldBacklog(TimePoint now) const {
+  return std::ranges::any_of(backlogs_, [now](const Backlog& backlog) { return backlog.IsTooOld(now); });
+}
+
+bool WriteAdmission::DetectStall(TimePoint now) {
+  const auto is_stalled = [&](const Backlog& backlog, TimePoint wait_start_time) {
+    return std::max(wait_start_time, backlog.progress_time) < now - kStallTimeoutCount * options_.silence_timeout;
+  };
+  const Backlog& unreadable = backlogs_[kReadable];
+  if (!unreadable.batches.empty() && is_stalled(unreadable, unreadable.batches.front().append_time)) return true;
+  if (backlogs_.size() <= kDistributed) return false;
+  // Every admitted commit completes on the log segment, so only the backpressure shows that VDL is stuck.
+  const Backlog& undistributed = backlogs_[kDistributed];
+  const bool is_at_limit =
+      undistributed.IsTooOld(now) || std::cmp_greater(buffer_.GetAppendedBytes(), undistributed.max_appended_bytes);
+  distribution_limit_time_ = is_at_limit ? std::min(distribution_limit_time_, now) : kNoDeadline;
+  return is_stalled(undistributed, distribution_limit_time_);
+}
+
+void WriteAdmission::UpdateAvailability(Availability& availability) {
+  const TimePoint now = GetTime();
+  const std::scoped_lock lock(mutex_);
+  // Full disks explain a stall, and another writer would not end it.
+  availability.is_stalled = DetectStall(now) && availability.space_level != pb::SPACE_EXHAUSTED;
+  const bool has_space = availability.space_level == pb::SPACE_SUFFICIENT;
+  if (availability.space_level != availability_.space_level) {
+    spdlog::warn("{}", has_space ? "disk space no longer restricts writes" : availability.DescribeSpaceShortage());
+  }
+  availability_ = availability;
+  is_refusing_ = !GetRefusal().ok();
+  is_refusing_growth_ = !has_space;
+  if (is_refusing_ || HasOldBacklog(now)) is_fast_admission_enabled_ = false;
+  if (is_refusing_) admission_changed_.NotifyAll();
+}
+
+bool WriteAdmission::NeedsHeldSpace() const {
+  const std::scoped_lock lock(mutex_);
+  return availability_.needs_held_space;
+}
+
+void WriteAdmission::FillStatus(pb::ServerStatus& status) const {
+  const std::scoped_lock lock(mutex_);
+  status.set_write_refusal(stop_reason_.empty() ? availability_.DescribeRefusal() : stop_reason_);
+  if (is_refusing_growth_) status.set_growth_refusal(availability_.DescribeSpaceShortage());
+  status.mutable_blocked_segments()->Add(availability_.blocked_segments.begin(), availability_.blocked_segments.end());
+  for (const std::string& node : availability_.unreachable_nodes) status.add_unreachable_nodes(node);
+}
+
+}  // namespace hexad::volume

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "protocol/server.pb.h"
+#include "runtime/synchronization.h"
+#include "volume/writer/availability.h"
+#include "volume/writer/redo_buffer.h"
+
+namespace hexad::volume {
+
+// Refuses writes (I12), and delays them while too much redo is pending. Thread-safe.
+class WriteAdmission {
+ public:
+  // What pending redo waits for. Each stage has its own limits.
+  enum Stage : uint8_t {
+    // Reads of the data segments can return it. Without the log segment, that is when it has its quorums.
+    kReadable,
+    // Only with the log segment: it has the quorums of its data segments.
+    kDistributed,
+  };
+
+  WriteAdmission(const VolumeOptions& options, const RedoBuffer& buffer, bool uses_log_segment);
+
+  // As in Volume.
+  absl::Status CheckWriteAvailability();
+  absl::Status CheckSpace();
+  absl::Status AdmitWrite(TimePoint deadline);
+  // Call after each append to the buffer.
+  void HandleAppend() {
+    if (IsOverByteLimit()) is_fast_admission_enabled_ = false;
+  }
+  // Refuses all later writes with `reason`.
+  void StopAdmission(std::string reason);
+
+  // Batches come in order. An inherited one is an earlier writer's, and so was never in the buffer.
+  void AddBatch(const Batch& batch, bool is_inherited = false);
+  // The batches up to `lsn` have passed `stage`.
+  void CompleteBatches(Stage stage, Lsn lsn);
+
+  // Sets `availability.is_stalled`, and adopts the result. Call it several times a second.
+  void UpdateAvailability(Availability& availability);
+  [[nodiscard]] bool NeedsHeldSpace() const;
+  void FillStatus(pb::ServerStatus& status) const;
+
+ private:
+  struct PendingBatch {
+    Lsn end;
+    TimePoint append_time;
+    size_t record_bytes;
+  };
+  struct Backlog {
+    [[nodiscard]] bool IsTooOld(TimePoint now) const {
+      return !batches.empty() && now - batches.front().append_time > max_age;
+    }
+
+    // RedoBuffer::GetAppendedBytes may reach this. It rises as batches complete.
+    int64_t max_appended_bytes;
+    Duration max_age;
+    std::deque<PendingBatch> batches;
+    TimePoint progress_time;
+  };
+
+  [[nodiscard]] bool IsOverByteLimit() const {
+    return std::cmp_greater(buffer_.GetAppendedBytes(), max_appended_bytes_.load(std::memory_order_relaxed));
+  }
+  // These need `mutex_`.
+  [[nodiscard]] absl::Status GetRefusal() const;
+  [[nodiscard]] bool HasOldBacklog(TimePoint now) const;
+  bool DetectStall(TimePoint now);
+  void UpdateByteLimit();
+
+  const VolumeOptions& options_;
+  const RedoBuffer& buffer_;
+
+  // Read by every commit and seldom written.
+  alignas(64) std::atomic<bool> is_fast_admission_enabled_ = false;
+  std::atomic<bool> is_refusing_ = false;
+  std::atomic<bool> is_refusing_growth_ = false;
+  // The least of the backlogs'.
+  alignas(64) std::atomic<int64_t> max_appended_bytes_ = 0;
+
+  alignas(64) mutable std::mutex mutex_;
+  // Indexed by Stage.
+  std::vector<Backlog> backlogs_;
+  // Since when the backlog of kDistributed has exceeded a limit, or kNoDeadline.
+  TimePoint distribution_limit_time_ = kNoDeadline;
+  ConditionVariable admission_changed_;
+  Availability availability_;
+  std::string stop_reason_;
+};
+
+}  // namespace hexad::volume
