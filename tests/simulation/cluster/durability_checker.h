@@ -30,8 +30,9 @@ class DurabilityChecker {
 
   // Replaces the client's previous marker. Call before the commit.
   void TrackMarker(size_t client_index, std::string_view marker);
-  // Stops tracking the marker. DataLoss unless, in the log segment or in each of its segments, the disks of four current
-  // voters have synced it, counting at most two in any site. That also holds for a writer with an outdated membership (I10).
+  // Stops tracking the marker. DataLoss unless, in the log segment or in each of its segments, the disks of four
+  // current voters have synced it, counting at most two in any site. That also holds for a writer with an outdated
+  // membership (I10).
   absl::Status CheckMarker(size_t client_index);
 
  private:
