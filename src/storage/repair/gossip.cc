@@ -167,6 +167,8 @@ void Gossip::CompareWithNextPeer() {
   for (const pb::CopyDescription& description : reply->copies()) {
     const auto entry = store_.GetCopies().find(description.status().segment());
     if (entry == store_.GetCopies().end()) continue;
+    // A spare always lacks the newest log batches, and VDL is about to pass them.
+    if (entry->first == kLogSegment && store_.GetEpochs().IsVolumeCommitting()) continue;
     RequestRecords(entry->second, Lsn::FromValue(description.status().scl()));
   }
 }

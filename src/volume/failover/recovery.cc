@@ -96,7 +96,7 @@ class RecoveryAttempt {
   // DataLoss if the copies that have answered lack a commit that is known.
   absl::StatusOr<KeptLog> ReadCompleteLog() {
     HEXAD_ASSIGN_OR_RETURN(KeptLog kept, UsesLogSegment(volume_epoch_) ? ReadLogTail() : ReadDataTails(context_.tail));
-    if (kept.cut >= GetKnownCommitLsn()) return kept;
+    if (kept.cut >= GetKnownCommitLsn() || IsBugInjected("ignore_commit_lsn")) return kept;
     return MakeError(absl::StatusCode::kDataLoss,
                      "there were commits up to LSN {}, but the log of the copies that answer ends at LSN {}",
                      GetKnownCommitLsn(), kept.cut);
