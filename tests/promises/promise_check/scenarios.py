@@ -155,8 +155,8 @@ def declare_site_lost_with_damaged_tails(operator: Operator, generator: random.R
         cluster.start_processes(name for name in names if name not in lost_nodes)
         for node in lost_nodes:
             operator.declare_lost(node)
-        if operator.wait_for_commit(5 * operator.time_scale):
-            operator.recorder.record_violation("P1", "opened_with_damaged_tails", f"site {lost_site} is declared lost")
+        with operator.expect("P1", "damaged WAL tails and a site declared lost", Requirement.CLOSED):
+            time.sleep(5 * operator.time_scale)
         cluster.start_processes(lost_nodes)
     operator.resume_all()
     operator.recover_from_damage()
