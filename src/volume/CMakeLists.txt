@@ -31,6 +31,7 @@ hexad_add_library(volume
     reader/pending_reads.cc
     reader/read_relays.cc
     replica/forwarding_tree.cc
+    replica/log_service.cc
     replica/redo_backlog.cc
     replica/redo_follower.cc
     replica/redo_publisher.cc
@@ -48,4 +49,5 @@ hexad_add_library(volume
     writer/redo_buffer.cc
     writer/relay_group.cc
     writer/write_admission.cc
+  PROTOS replica/log_service.proto
   LIBRARIES hexad_metadata)

@@ -23,6 +23,10 @@ struct VolumeState {
   TailIndex tail_index{segment_positions};
   // Only a writer uses it. It exists from the start, so that a promotion needs no new thread.
   EventLoop& rounds_loop = environment.CreateEventLoop("volume-rounds");
+  // Likewise. The first seals and sends log batches, where the bursts of
+  // the data streams do not delay a commit.
+  EventLoop& log_loop = environment.CreateEventLoop("volume-log");
+  EventLoop& distribution_loop = environment.CreateEventLoop("distribution");
 };
 
 }  // namespace hexad::volume

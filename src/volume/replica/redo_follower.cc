@@ -8,6 +8,7 @@
 #include "protocol/chunk.h"
 #include "protocol/cuts.h"
 #include "protocol/log_segment.h"
+#include "protocol/seal_time.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
@@ -335,6 +336,7 @@ absl::Status RedoFollower::ApplyFrame(const AppendFrame& frame) {
       unretained = input;
       continue;
     }
+    if (chunk.segment == kSealTimeSegment) continue;
     if (buffer_count == decompression_buffers_.size()) decompression_buffers_.emplace_back();
     const auto first_index = std::ssize(records_);
     HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, decompression_buffers_[buffer_count], records_));

@@ -32,7 +32,7 @@ ChunkReplicator::Callbacks Distributor::GetReplicatorCallbacks() {
 }
 
 void Distributor::Start(DataReplicator& replicator) {
-  Spawn(state_.environment.CreateEventLoop("distribution"), [this, &replicator] { Run(replicator); });
+  Spawn(state_.distribution_loop, [this, &replicator] { Run(replicator); });
 }
 
 void Distributor::AddLogBatch(const BatchPointer& batch) {

@@ -1,6 +1,7 @@
 #include "volume/writer/redo_buffer.h"
 
 #include "protocol/redo_operations.h"
+#include "protocol/seal_time.h"
 #include "runtime/check.h"
 #include "runtime/spin_lock.h"
 
@@ -111,6 +112,7 @@ BatchPointer RedoBuffer::SealBatch(BatchEncoder& encoder) {
   batch->ends_transaction = remaining_record_count_ == 0;
   encoder.FinishBatch(*batch, next_transaction_ < sealing_.transactions.size() &&
                                   sealing_.transactions[next_transaction_].record_bytes > max_batch_bytes_);
+  if (batch->ends_transaction) AppendSealTime(batch->end, clock_.GetWallTime(), batch->encoded_chunks);
   return batch;
 }
 
