@@ -38,6 +38,7 @@ hexad_add_test(simulated_cluster_test
           failover_progress_test.cc
           repair_progress_test.cc
           log_only_base_test.cc
+          log_path_test.cc
           log_recovery_test.cc
           membership_announcement_test.cc
           quorum_known_issues_test.cc volume_known_issues_test.cc

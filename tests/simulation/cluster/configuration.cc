@@ -45,6 +45,10 @@ volume::VolumeOptions CreateSmallVolumeOptions() {
   options.max_queue_bytes = 64 * kKiB;
   options.replica_backlog_bytes = 128 * kKiB;
   options.max_batch_bytes = 16 * kKiB;
+  options.may_use_log_segment = true;
+  options.max_undistributed_bytes = 2048 * kKiB;
+  options.max_undistributed_age = 1500ms;
+  options.spare_duration = 1s;
   return options;
 }
 
@@ -172,6 +176,8 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   configuration.has_shadow_log = true;
   if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
   configuration.log_nodes_per_site = random.DrawChoice({0, 0, 0, 3, 3, 4});
+  volume.mark_interval = random.DrawChoice<Duration>({2ms, 50ms, 50ms, 200ms});
+  volume.max_undistributed_bytes = random.DrawChoice({32 * kKiB, 2048 * kKiB});
   return configuration;
 }
 

@@ -1,0 +1,290 @@
+// Commits, reads and replicas in an epoch that uses the log segment. Every data segment is on a0, a1, b0, b1, c0 and
+// c1.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "protocol/log_segment.h"
+#include "simulation/cluster/page_engine.h"
+#include "simulation/cluster/scripted_scenario.h"
+
+namespace hexad::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr PageId kCounterPage{1, 1};
+
+ClusterConfiguration CreateConfiguration(size_t server_count) {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.node_counts.fill(2);
+  configuration.log_nodes_per_site = 3;
+  configuration.server_count = server_count;
+  configuration.volume.extended_silence_timeout = 30s;
+  configuration.volume.max_undistributed_age = 16s;
+  configuration.volume.max_undistributed_bytes = size_t{1} << 30;
+  return configuration;
+}
+
+Machines ListDataNodes(Scenario& scenario, std::string_view sites = "abc") {
+  Machines nodes = scenario.GetNodes();
+  std::erase_if(nodes, [&](const Machine* node) {
+    return Scenario::IsLogNode(*node) || sites.find(node->site) == std::string_view::npos;
+  });
+  return nodes;
+}
+
+// The site that the writer is not in, and that the tests take down.
+std::string SelectOtherSite(Scenario& scenario) { return scenario.WaitForWriter().site == "c" ? "b" : "c"; }
+
+TEST(LogPathOutageTest, StalledNodesPauseNoCommitFromTheStartOfASiteOutage) {
+  for (const char* stalled_name : {"a0", "log-a0", "log-a1", "log-a2"}) {
+    const auto script = [&](Scenario& scenario) {
+      Sleep(2 * scenario.GetConfiguration().volume.spare_duration);
+      Scenario::CutPower(scenario.ListMachinesInSite(SelectOtherSite(scenario)));
+      scenario.GetMachine(stalled_name).Pause();
+      scenario.ExpectUninterruptedCommits(2s, 100ms);
+      scenario.GetMachine(stalled_name).Resume();
+    };
+    RunScenario(CreateConfiguration(1), script, 1);
+  }
+}
+
+TEST(LogPathOutageTest, FailoverDoesNotWaitForAStalledDataNode) {
+  const auto script = [](Scenario& scenario) {
+    Machine& writer = scenario.WaitForWriter();
+    Machine& stalled_node = *ListDataNodes(scenario, SelectOtherSite(scenario)).front();
+    stalled_node.Pause();
+    scenario.RunLoad(200ms);
+    const TimePoint failure_time = GetTime();
+    Scenario::CutPower(scenario.ListMachinesInSite(writer.site));
+    scenario.WaitForWriter(&writer);
+    EXPECT_LT(GetTime() - failure_time, 3s);
+    stalled_node.Resume();
+  };
+  RunScenario(CreateConfiguration(3), script, 2);
+}
+
+// The test's own engines commit a counter: each record changes the page that the previous one left.
+class LogPathTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  // `script` starts once a writer in site a has distributed value 1 and stopped feeding the spares, without
+  // controllers.
+  void RunTest(const std::function<void()>& script) {
+    scenario_.emplace(GetParam(), configuration_);
+    scenario_->GetSimulator().RunFiber([&](Environment&) {
+      writer_ = &engines_.emplace_back(*scenario_, "writer", "a");
+      ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 20s));
+      scenario_->GetOperator().RequireRedundancy();
+      ASSERT_TRUE(UsesLogSegment(scenario_->ReadVolume().volume->volume_epoch()));
+      Scenario::CutPower(scenario_->GetControllers());
+      ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+      Sleep(2 * configuration_.volume.spare_duration);
+      script();
+    });
+  }
+
+  PageEngine& AttachReplica(const std::string& name, const std::string& site) {
+    PageEngine& replica = engines_.emplace_back(*scenario_, name, site);
+    EXPECT_TRUE(WaitUntil([&] { return replica.IsAttached(); }, 5s, 1ms));
+    return replica;
+  }
+
+  absl::Status IncrementCounter(Duration timeout = 100ms) {
+    std::string operations;
+    if (counter_ == 0) AppendInitialize(operations);
+    AppendWriteBytes(operations, kPagePayloadBytes - 1, std::string(1, static_cast<char>(counter_ + 1)));
+    RedoTransaction transaction;
+    transaction.AddRecord(kCounterPage, counter_, operations);
+    absl::Status status = writer_->Commit(transaction, timeout);
+    if (status.ok()) ++counter_;
+    return status;
+  }
+
+  // Through both kinds of read, once `engine` has the last commit.
+  void ExpectCurrentCounter(PageEngine& engine) {
+    const auto page = std::make_unique<Page>();
+    const Lsn commit_lsn = engine.GetOldestSnapshot();
+    engine.UseVolume([&](volume::Volume& volume) {
+      EXPECT_EQ(volume.ReadPage(kCounterPage, commit_lsn, *page, GetTime() + 300ms), absl::OkStatus());
+      EXPECT_EQ(page->version, counter_);
+      *page = Page();
+      Event finished;
+      volume.StartRead(kCounterPage, std::nullopt, commit_lsn, *page, [&](bool) { finished.Notify(); });
+      finished.Wait();
+      EXPECT_EQ(page->version, counter_);
+    });
+  }
+
+  void WaitForReplica(PageEngine& replica) {
+    const Lsn commit_lsn = writer_->GetOldestSnapshot();
+    EXPECT_TRUE(WaitUntil([&] { return replica.GetOldestSnapshot() >= commit_lsn; }, 20ms, 1ms));
+  }
+
+  void SetDistributionBlocked(PageEngine& writer, bool is_blocked, std::string_view sites = "abc") {
+    scenario_->SetLinksBlocked({&writer.GetMachine()}, ListDataNodes(*scenario_, sites), is_blocked);
+  }
+
+  pb::ServerStatus FetchWriterStatus() {
+    return scenario_->GetOperator().FetchServerStatus(writer_->GetMachine()).value();
+  }
+  uint64_t GetProbeCount(const char* name) { return scenario_->GetSimulator().GetProbeCount(name); }
+
+  ClusterConfiguration configuration_ = CreateConfiguration(0);
+  std::deque<PageEngine> engines_;
+  std::optional<Scenario> scenario_;
+  PageEngine* writer_ = nullptr;
+  uint16_t counter_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogPathTest, testing::Range<uint64_t>(1, 3));
+
+TEST_P(LogPathTest, NeitherCommitsNorReadsNorReplicasWaitForAMark) {
+  configuration_.volume.mark_interval = 400ms;
+  RunTest([&] {
+    PageEngine& replica = AttachReplica("replica", "b");
+    for (int index = 0; index < 5; ++index) ASSERT_EQ(IncrementCounter(20ms), absl::OkStatus());
+    WaitForReplica(replica);
+    ExpectCurrentCounter(*writer_);
+    ExpectCurrentCounter(replica);
+    // A new replica gets the log above the readable LSN.
+    ExpectCurrentCounter(AttachReplica("late-replica", "c"));
+    const pb::ServerStatus status = FetchWriterStatus();
+    EXPECT_LT(status.distributed_lsn(), status.durable_lsn());
+
+    // An empty commit carries the mark, after which no read needs the index.
+    Sleep(1s);
+    EXPECT_EQ(FetchWriterStatus().distributed_lsn(), status.durable_lsn() + 1);
+    const uint64_t applied_count = GetProbeCount("volume.applied_tail_record");
+    for (PageEngine& engine : engines_) ExpectCurrentCounter(engine);
+    EXPECT_EQ(GetProbeCount("volume.applied_tail_record"), applied_count);
+  });
+}
+
+TEST_P(LogPathTest, SparesGetTheLogOnlyAfterAPause) {
+  configuration_.volume.mark_interval = 400ms;
+  RunTest([&] {
+    // The second commit has no mark, so only the nodes that are fed have it.
+    const auto list_fed_nodes = [&] {
+      for (int index = 0; index < 2; ++index) EXPECT_EQ(IncrementCounter(), absl::OkStatus());
+      const Lsn commit_lsn = writer_->GetOldestSnapshot();
+      Sleep(20ms);
+      Machines nodes = scenario_->GetLogNodes();
+      std::erase_if(nodes, [&](const Machine* node) {
+        return node->IsPaused() ||
+               scenario_->GetOperator().FetchNodeStatus(*node)->copies(0).scl() < commit_lsn.GetValue();
+      });
+      return nodes;
+    };
+    const Machines primaries = list_fed_nodes();
+    ASSERT_EQ(primaries.size(), 6);
+    for (const size_t index : {0, 2, 4}) primaries[index]->Pause();
+    Sleep(1ms);
+    EXPECT_EQ(list_fed_nodes().size(), 6);
+    for (const size_t index : {0, 2, 4}) primaries[index]->Resume();
+    Sleep(3 * configuration_.volume.spare_duration);
+    EXPECT_EQ(list_fed_nodes().size(), 6);
+  });
+}
+
+TEST_P(LogPathTest, ReplicaBelowTheEndOfTheKeptLogDropsItsCache) {
+  RunTest([&] {
+    PageEngine& replica = AttachReplica("replica", "b");
+    const size_t gap_count = replica.GetGapCount();
+    const Machines isolated = {&replica.GetMachine()};
+    scenario_->SetIsolated(isolated, true);
+    SetDistributionBlocked(*writer_, true);
+    ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    writer_->GetMachine().CutPower();
+    SetDistributionBlocked(*writer_, false);
+    // The new process has no backlog, and cannot distribute the commit. So every chain end is below the replica.
+    writer_->SetPromotionHook([&] { scenario_->SetIsolated(isolated, false); });
+    writer_->GetMachine().Restart();
+    const int cut_count = scenario_->ReadVolume().volume->volume_epoch().cuts_size();
+    ASSERT_TRUE(
+        WaitUntil([&] { return scenario_->ReadVolume().volume->volume_epoch().cuts_size() > cut_count; }, 10s, 10us));
+    SetDistributionBlocked(*writer_, true);
+    EXPECT_TRUE(WaitUntil([&] { return replica.GetGapCount() > gap_count; }, 5s));
+    ExpectCurrentCounter(replica);
+  });
+}
+
+TEST_P(LogPathTest, ReadableChunkSurvivesTheWritersSite) {
+  RunTest([&] {
+    PageEngine& replica = AttachReplica("replica", "b");
+    SetDistributionBlocked(*writer_, true, "bc");
+    scenario_->SetLinksBlocked(ListDataNodes(*scenario_, "a"), ListDataNodes(*scenario_, "bc"), true);
+    ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    // Site a has the chunk, and a heartbeat has reached the replica. No node has timed out yet.
+    Sleep(configuration_.volume.heartbeat_period + 50ms);
+    Scenario::CutPower(ListDataNodes(*scenario_, "a"));
+    writer_->GetMachine().CutPower();
+    ExpectCurrentCounter(replica);
+  });
+}
+
+TEST_P(LogPathTest, WriterIsBlockedOnceBackpressureMakesNoProgress) {
+  configuration_.volume.max_undistributed_age = 3s;
+  RunTest([&] {
+    Scenario::CutPower(scenario_->ListNodesInSite("c"));
+    scenario_->GetMachine("a0").Pause();
+    const TimePoint start_time = GetTime();
+    while (IncrementCounter().ok()) Sleep(100ms);
+    EXPECT_GT(GetTime() - start_time, configuration_.volume.max_undistributed_age);
+    EXPECT_EQ(FetchWriterStatus().write_refusal(), "");
+    EXPECT_TRUE(WaitUntil([&] { return scenario_->ReadVolume().lease.is_write_blocked(); },
+                          5 * configuration_.volume.silence_timeout));
+    EXPECT_EQ(IncrementCounter().code(), absl::StatusCode::kUnavailable);
+    scenario_->GetMachine("a0").Resume();
+    EXPECT_TRUE(WaitUntil([&] { return IncrementCounter(1s).ok(); }, 5s));
+    ExpectCurrentCounter(*writer_);
+  });
+}
+
+TEST_P(LogPathTest, RefusedConnectionRefusesWritesAtOnceInAnOutage) {
+  RunTest([&] {
+    std::ranges::for_each(scenario_->ListNodesInSite("c"), &Machine::Kill);
+    Sleep(50ms);
+    EXPECT_EQ(IncrementCounter(), absl::OkStatus());
+    scenario_->GetMachine("a0").Kill();
+    Sleep(50ms);
+    EXPECT_THAT(IncrementCounter().message(), HasSubstr("fewer than four reachable copies"));
+  });
+}
+
+TEST_P(LogPathTest, StalledCopiesRefuseWritesWhileNoSiteIsDown) {
+  RunTest([&] {
+    std::ranges::for_each(scenario_->GetMachines({"a0", "b0", "c0"}), &Machine::Pause);
+    Sleep(2 * configuration_.volume.silence_timeout);
+    EXPECT_THAT(IncrementCounter().message(), HasSubstr("fewer than four reachable copies"));
+  });
+}
+
+TEST_P(LogPathTest, LogSegmentNeedsFourVotes) {
+  RunTest([&] {
+    std::ranges::for_each(scenario_->GetMachines({"log-c0", "log-c1", "log-c2", "log-b0"}), &Machine::Kill);
+    Sleep(50ms);
+    EXPECT_EQ(IncrementCounter(), absl::OkStatus());
+    // Site a's three copies count as two.
+    scenario_->GetMachine("log-b1").Kill();
+    Sleep(50ms);
+    EXPECT_THAT(IncrementCounter().message(), HasSubstr("the log segment has fewer than four reachable votes"));
+  });
+}
+
+TEST_P(LogPathTest, SwitchoverEndsTheUseOfDrainingLogNodes) {
+  RunTest([&] {
+    PageEngine& replica = AttachReplica("replica", "b");
+    for (const Machine* node : scenario_->GetLogNodes()) {
+      ASSERT_EQ(scenario_->GetStore().SetNodeDraining(node->name, true, kNoDeadline), absl::OkStatus());
+    }
+    scenario_->GetOperator().RequestSwitchover(replica.GetMachine());
+    while (IncrementCounter().ok()) Sleep(10ms);
+    ASSERT_TRUE(WaitUntil([&] { return replica.IsPromoted(); }, 5s));
+    EXPECT_FALSE(UsesLogSegment(scenario_->ReadVolume().volume->volume_epoch()));
+    ExpectCurrentCounter(replica);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
