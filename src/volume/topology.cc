@@ -4,6 +4,7 @@
 
 #include "metadata/log_nodes.h"
 #include "metadata/lost_copies.h"
+#include "protocol/log_segment.h"
 #include "rpc/relay_format.h"
 #include "runtime/spin_lock.h"
 
@@ -111,6 +112,7 @@ std::vector<RoutePointer> Topology::ListRoutes() const {
 
 RoutePointer Topology::FindRoute(SegmentId segment) const {
   const std::unique_lock lock = LockWithSpinning(mutex_);
+  if (segment == kLogSegment) return log_route_;
   return segment < routes_.size() ? routes_[segment] : nullptr;
 }
 
