@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/injected_bug.h"
 #include "runtime/spin_lock.h"
 
 namespace hexad::volume {
@@ -85,7 +86,7 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
 
 void DataReplicator::SetSiteDown(bool is_site_down) {
   std::unique_lock lock(mutex_);
-  tracker_.SetReadableSiteCount(is_site_down ? 1 : 2);
+  tracker_.SetReadableSiteCount(is_site_down || IsBugInjected("readable_in_one_site") ? 1 : 2);
   AdvanceBatches(std::move(lock));
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 
@@ -118,7 +119,7 @@ bool WriteAdmission::DetectStall(TimePoint now) {
   };
   const Backlog& unreadable = backlogs_[kReadable];
   if (!unreadable.batches.empty() && is_stalled(unreadable, unreadable.batches.front().append_time)) return true;
-  if (backlogs_.size() <= kDistributed) return false;
+  if (backlogs_.size() <= kDistributed || IsBugInjected("ignore_stuck_distribution")) return false;
   // Every admitted commit completes on the log segment, so only the backpressure shows that VDL is stuck.
   const Backlog& undistributed = backlogs_[kDistributed];
   const bool is_at_limit =

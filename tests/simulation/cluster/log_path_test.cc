@@ -209,6 +209,25 @@ TEST_P(LogPathTest, ReplicaBelowTheEndOfTheKeptLogDropsItsCache) {
   });
 }
 
+TEST_P(LogPathTest, CutOfAnUnfinishedTransactionSplitsNoChunk) {
+  configuration_.volume.mark_interval = 400ms;
+  RunTest([&] {
+    // The second commit has no mark.
+    for (int index = 0; index < 2; ++index) ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    RedoTransaction transaction;
+    for (int index = 0; index < 2000; ++index)
+      PageEngine::AddPage({kCounterPage.segment, 2}, std::string(4000, 'x'), transaction);
+    ASSERT_EQ(writer_->Commit(transaction, 20ms).code(), absl::StatusCode::kDeadlineExceeded);
+    writer_->GetMachine().Restart();
+    Sleep(10ms);
+    ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 10s));
+    ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    EXPECT_TRUE(WaitUntil(
+        [&] { return FetchWriterStatus().distributed_lsn() >= writer_->GetOldestSnapshot().GetValue(); }, 2s));
+    ExpectCurrentCounter(*writer_);
+  });
+}
+
 TEST_P(LogPathTest, ReadableChunkSurvivesTheWritersSite) {
   RunTest([&] {
     PageEngine& replica = AttachReplica("replica", "b");

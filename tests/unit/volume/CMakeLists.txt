@@ -4,6 +4,7 @@ hexad_add_test(volume_test
     reader/batch_reader_test.cc
     replica/forwarding_tree_test.cc
     replica/redo_backlog_test.cc
+    tail_index_test.cc
     writer/availability_test.cc
     writer/durability_tracker_test.cc
     writer/read_point_test.cc

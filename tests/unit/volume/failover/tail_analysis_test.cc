@@ -23,7 +23,8 @@ struct SealedLog {
 
 // Batches are so small that many transactions span several.
 SealedLog SealRandomLog(Environment& environment, std::mt19937_64& random) {
-  RedoBuffer buffer(environment.GetClock(), kOpenedLsn, {}, 200);
+  RedoBuffer buffer(environment.GetClock(), kOpenedLsn, 200, /*announces_splits=*/false);
+  DataBatchEncoder encoder({});
   SealedLog log;
   for (int group = 0; group < 5; ++group) {
     for (uint64_t count = 1 + random() % 4; count > 0; --count) {
@@ -34,7 +35,7 @@ SealedLog SealRandomLog(Environment& environment, std::mt19937_64& random) {
       log.transaction_ends.insert(buffer.Append(transaction) + (transaction.GetEntries().size() - 1));
     }
     do {
-      log.batches.push_back(buffer.SealBatch());
+      log.batches.push_back(buffer.SealBatch(encoder));
     } while (buffer.HasUnsealedRecords());
   }
   return log;
@@ -47,7 +48,7 @@ struct SurvivingLog {
     std::string buffer;
     for (const BatchPointer& batch : log.batches) {
       EXPECT_EQ(batch->ends_transaction, log.transaction_ends.contains(batch->end));
-      for (const Batch::ChunkRange& location : batch->chunks) {
+      for (const ChunkRange& location : batch->chunks) {
         if (random() % 40 == 0) broken_segments.insert(location.segment);
         if (broken_segments.contains(location.segment)) continue;
         std::string_view encoded = batch->GetChunk(location);

@@ -130,6 +130,37 @@ TEST_F(DurabilityTrackerTest, CollectsOnlyTheChunksThatANodeLacks) {
   EXPECT_EQ(other_chunks, "");
 }
 
+TEST_F(DurabilityTrackerTest, CollectsALongBacklogInPieces) {
+  for (uint64_t counter = 1; counter <= 3; ++counter) AddBatch(counter, 0);
+  std::string first_piece;
+  std::string last_piece;
+  EXPECT_EQ(tracker_.CollectMissingChunks(GetNode(0), Lsn(), 2, first_piece), Lsn(2, 2));
+  EXPECT_EQ(tracker_.CollectMissingChunks(GetNode(0), Lsn(2, 2), 2, last_piece), std::nullopt);
+  EXPECT_EQ(first_piece + "," + last_piece, "12,3");
+}
+
+TEST_F(DurabilityTrackerTest, ReadableBatchIsInTwoSitesUnlessOneSuffices) {
+  tracker_.SetReadableSiteCount(2);
+  for (uint64_t counter = 1; counter <= 2; ++counter) AddBatch(counter, 0);
+  Acknowledge({0, 1}, 0, 2);
+  EXPECT_EQ(tracker_.TakeReadableBatch(), nullptr);
+  Acknowledge({4}, 0, 1);
+  EXPECT_NE(tracker_.TakeReadableBatch(), nullptr);
+  EXPECT_EQ(tracker_.TakeReadableBatch(), nullptr);
+  tracker_.SetReadableSiteCount(1);
+  EXPECT_NE(tracker_.TakeReadableBatch(), nullptr);
+  EXPECT_EQ(GetCompleteCounter(), 0);
+}
+
+TEST_F(DurabilityTrackerTest, RedistributedChunkCountsEarlierStatusesAndLowersNoTarget) {
+  tracker_ = DurabilityTracker(std::vector{Lsn(2, 5)});
+  tracker_.SetRoute(MakeRoute(0, 1, kSixCopies));
+  Acknowledge({0, 1, 4, 5}, 0, 3);
+  AddBatch(3, 0);
+  EXPECT_EQ(GetCompleteCounter(), 3);
+  EXPECT_EQ(tracker_.ListVerificationTargets(GetNode(8)).targets(0).pgcl(), Lsn(2, 5).GetValue());
+}
+
 TEST_F(DurabilityTrackerTest, OnlyNodesThatOweChunkWithoutQuorumAreLagging) {
   AddBatch(1, 0);
   AddBatch(2, 1);
