@@ -1,0 +1,52 @@
+# The writer and the replicas on the log segment
+
+**Problem.** Every commit waited for a quorum of every segment that its batch touched. On one idle machine with 32 cores, 12 nodes committed
+1,067,000 row changes/s and 600 nodes 155,000 to 224,000. [The manual](../../docs/log_segment.md) has the design, and
+[another entry](log_copies_and_recovery.md) the log copies and recovery. This one has the choices on the servers.
+
+## One writer for two paths
+
+`LogWriter` had one mutex for sealing, acknowledgements, admission and status. It is now `RedoBuffer` with a `BatchEncoder`, `BatchPacer`,
+`WriteAdmission` and `ChunkReplicator`. The log path adds a second replicator and a `Distributor` between the two. Each replicator has its own lock, and
+the log's streams share a loop with the sealer, so the data nodes' acknowledgements never delay a commit.
+
+The distributor decodes the log batches again, although the sealer had the records. Building chunks in the sealer would save that, but compressing
+thousands of them at a mark would stop commits for that long. A successor needs the decoding path anyway.
+
+## The tail index
+
+| Question | Options | Choice |
+|---|---|---|
+| When is a batch indexed? | At its commit; or at the first read that needs it | At the read. A cached workload pays for a pointer. The cost: a rare miss indexes all that is not yet readable |
+| What does a replica require of a copy? | The exact chunk end, which needs the marks; or the LSN of the segment's last record | The record's. An SCL is a chunk end, so the two are equivalent, and a replica needs to know nothing of marks |
+| What does a new replica get? | An attachment once the readable LSN has passed the commit LSN; or the index's batches | The batches. Waiting is simpler, but no replica could start while the log has no quorum for the mark |
+
+Positions from another server are merged and never lowered, unless a cut voids them. For that to be safe, the writer raises them only at a
+transaction's end: a void position would otherwise hide committed records that the index has dropped.
+
+A successor behind the start catches up from merged chunks, which overlap the log batches in its backlog. A replica that resumes there
+gets both, so it skips a chunk's records up to the last log batch.
+
+## Backpressure
+
+The design had tight limits normally, and loose ones "while any segment has at most four voters that answer and have caught up". But four copies define VDL,
+so whenever VDL is the bottleneck the other two tend to lag and that condition holds. Both limits now always apply, each to its own point. If all copies are
+equally slow, the readable LSN lags too and the tight limit binds. What is lost: with two fast copies and four slow ones, the writer holds 1 GiB instead of 64 MiB.
+
+A node's queue could take every pending chunk at a reconnection while those were at most 8 MiB. They now come in pieces, which is each node's window.
+
+## Spares
+
+The design feeds them once a batch has waited 20 ms. A large commit always has such batches in its window, and would cost nine copies instead of six. So the
+trigger is 20 ms without a completion.
+
+## Checks
+
+`LogPathTest` has a scenario for each rule that the design's model omits, and `tests/simulation/mutations/bugs.toml` plants eight bugs in this code. Random seeds
+find four of them, and scenarios the others. 240 seeds missed the absent mark before a large transaction. That an inherited batch completes no leadership
+round has no test: it never reaches `BatchPacer`, which holds the rounds.
+
+## Not built
+
+- Distribution by log copies. The writer sends each byte twelve times, against six without the log segment.
+- A successor that reads only the log above its own position.
