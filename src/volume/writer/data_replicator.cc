@@ -7,7 +7,7 @@
 
 namespace hexad::volume {
 
-DataReplicator::DataReplicator(const Context& context, std::span<const Lsn> segment_lsns, Callbacks callbacks)
+DataReplicator::DataReplicator(const Context& context, std::span<const Lsn> segment_lsns, const Callbacks& callbacks)
     : ChunkReplicator(context, DurabilityTracker(segment_lsns), callbacks) {
   if (callbacks.handle_readable_batch) SetSiteDown(false);
 }

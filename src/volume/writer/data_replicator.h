@@ -11,7 +11,7 @@ namespace hexad::volume {
 class DataReplicator final : public ChunkReplicator {
  public:
   // `segment_lsns` has the end of each segment's last chunk at the cut.
-  DataReplicator(const Context& context, std::span<const Lsn> segment_lsns, Callbacks callbacks);
+  DataReplicator(const Context& context, std::span<const Lsn> segment_lsns, const Callbacks& callbacks);
 
   // Adopts the topology's new nodes and the given routes. Calls never overlap, and the first passes every route.
   void AdoptRoutes(std::span<const RoutePointer> routes);
