@@ -235,7 +235,10 @@ class CopyVerifier {
                        page_index, route.segment, route.nodes[members[0]]->name, route.nodes[members[index]]->name,
                        snapshot);
     }
-    reply_.set_page_count(reply_.page_count() + copies[0]->size());
+    // The writer's empty commits create that page at any time, so it would make the count of an idle volume vary.
+    const bool has_reserved_page =
+        !copies[0]->empty() && PageId{route.segment, copies[0]->front().first} == kReservedPage;
+    reply_.set_page_count(reply_.page_count() + copies[0]->size() - (has_reserved_page ? 1 : 0));
     reply_.set_next_page_indexes(static_cast<int>(route.segment), end);
     reply_.set_last_snapshot_lsn(std::max(reply_.last_snapshot_lsn(), snapshot.GetValue()));
     if (end == kEndOfSegment) reply_.set_copy_count(reply_.copy_count() + static_cast<uint32_t>(members.size()));
