@@ -125,7 +125,8 @@ Gossip::Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& p
       throttle_(store, options) {}
 
 void Gossip::Start() {
-  log_trimmer_.Start();
+  // It wakes at every change of the store, and a data node has no copy of the log.
+  if (options_.is_log_node) log_trimmer_.Start();
   RepairIncompleteCopies();
   Spawn([this] {
     while (true) {

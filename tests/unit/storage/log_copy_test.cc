@@ -13,6 +13,7 @@ using simulation::WaitUntil;
 class LogCopyTest : public testing::Test, protected TestCluster {
  protected:
   void RunLogTest(const std::function<void()>& body) {
+    GetOptions().is_log_node = true;
     RunTest([&] {
       CreateLogSegment();
       log_end_ = Lsn(GetVolumeEpoch().epoch(), 0);
