@@ -43,6 +43,8 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
       admission_.AddBatch(*batch, /*is_inherited=*/true);
       distributor_->AddLogBatch(batch);
     }
+    // Commits need not wait until what this server knew to be readable as a replica has been distributed again.
+    admission_.CompleteBatches(WriteAdmission::kReadable, state.tail_index.GetReadableLsn(state.commit_lsn.GetLsn()));
   }
   AdoptRoutes(std::move(routes));
   if (distributor_ != nullptr) distributor_->Start(data_);
