@@ -30,6 +30,7 @@ void ChunkReplicator::AdoptRoute(const RoutePointer& route) {
 
 void ChunkReplicator::StopStreams() {
   const std::scoped_lock lock(mutex_);
+  is_stopped_ = true;
   for (const auto& stream : streams_) {
     if (stream != nullptr) stream->GetLoop().Post([stream = stream.get()] { stream->Stop(); });
   }

@@ -78,6 +78,7 @@ class ChunkReplicator : protected AppendStream::Owner {
   const Context& context_;
   alignas(64) mutable std::mutex mutex_;
   DurabilityTracker tracker_;
+  bool is_stopped_ = false;
 
  private:
   AppendFrame GetFrameHeader() override { return context_.get_frame_header(); }

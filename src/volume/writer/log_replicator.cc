@@ -56,6 +56,7 @@ void LogReplicator::RunSelection() {
   while (true) {
     const TimePoint now = GetTime();
     std::unique_lock lock(mutex_);
+    if (is_stopped_) return;
     DropDistributedBatches();
     const Batch* oldest = tracker_.GetOldestBatch();
     const bool is_idle = oldest == nullptr;

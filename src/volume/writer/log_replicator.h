@@ -28,7 +28,8 @@ class LogReplicator final : public ChunkReplicator {
     bool is_fed = false;
   };
 
-  [[noreturn]] void RunSelection();
+  // Returns after StopStreams.
+  void RunSelection();
   // These need `mutex_`.
   // Returns false if a site has no voter that answers.
   bool SelectPrimaries();
