@@ -32,8 +32,10 @@ def test_missing_log_voters_fire_alerts(tmp_path, live_count, is_in_use, is_redu
               'hexad_controller_live_log_voters{instance="cut_off"}': "3x41",
               'hexad_controller_log_segment_in_use{instance="a"}': f"{is_in_use}x41"}
     for name, is_firing, severity, summary in (
-            ("HexadLogRedundancyReduced", is_reduced, "warning", f"had only {live_count} of 9 live voters for 10 minutes"),
+            ("HexadLogRedundancyReduced", is_reduced, "warning",
+             f"had only {live_count} of 9 live voters for 10 minutes"),
             ("HexadLogRedundancyCritical", is_critical, "critical",
              f"only {live_count} live voters. Writes need 4, with at most 2 from a site")):
-        alert = {"exp_labels": {"severity": severity}, "exp_annotations": {"summary": f"The log segment has {summary}."}}
+        alert = {"exp_labels": {"severity": severity},
+                 "exp_annotations": {"summary": f"The log segment has {summary}."}}
         check_alerts(tmp_path, series, name, [alert] if is_firing else [])
