@@ -85,7 +85,7 @@ absl::Status Archive::AppendEntry(ObjectContents contents) {
   contents.header.mutable_log_entry()->set_previous_id(catalog_.log_id());
   const pb::ObjectHeader header = contents.header;
   const std::string name = FormatLogName(catalog_.log_number() + 1);
-  const absl::Status status = store_.WriteObject(name, std::move(contents));
+  absl::Status status = store_.WriteObject(name, std::move(contents));
   if (status.ok()) return ApplyObject(header);
   if (!absl::IsAlreadyExists(status)) return status;
   HEXAD_ASSIGN_OR_RETURN(const SealedObject existing, store_.OpenObject(name));

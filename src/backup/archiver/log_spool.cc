@@ -74,7 +74,7 @@ absl::StatusOr<LogPiecePointer> LogSpool::ReadFile(const Entry& entry) {
   return piece;
 }
 
-void LogSpool::AppendPiece(LogPiece piece) {
+void LogSpool::AppendPiece(const LogPiece& piece) {
   const size_t size = piece.chunks.size();
   memory_bytes_ += size;
   if (entries_.empty() || !entries_.back().is_growing || entries_.back().end != piece.begin || size == 0) {

@@ -34,7 +34,7 @@ class LogSpool {
 
   // While false, nothing may be appended. Suspends, to move the newest pieces to the disk.
   bool MakeSpace();
-  void AppendPiece(LogPiece piece);
+  void AppendPiece(const LogPiece& piece);
 
   [[nodiscard]] bool IsEmpty() const { return entries_.empty(); }
   // Requires a piece.

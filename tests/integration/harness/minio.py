@@ -7,7 +7,7 @@ import subprocess
 import urllib.request
 from pathlib import Path
 
-from .cluster import REPOSITORY
+from .cluster_directory import REPOSITORY
 from .postgres import reserve_port
 from .waiting import wait_until
 

@@ -64,7 +64,14 @@ TEST_F(RestoreTest, ResumesAfterAPowerLossEverywhereAndWithANodeDown) {
   RestoredCluster restored(2, CreateSmallConfiguration(), store, expected);
   restored.Run([&] {
     SimulatedCluster& cluster = restored.GetCluster();
-    ASSERT_TRUE(WaitUntil([&] { return restored.GetStatus(*cluster.GetControllers()[0]).filled_copy_count > 0; }, 30s));
+    // Its calls outlive this function.
+    auto& cluster_operator = *new ClusterOperator(cluster);
+    const auto has_filled_copy = [&] {
+      return std::ranges::any_of(cluster_operator.FetchNodeStatuses(), [](const auto& node) {
+        return std::ranges::any_of(node.second.copies(), [](const pb::CopyStatus& copy) { return copy.scl() != 0; });
+      });
+    };
+    ASSERT_TRUE(WaitUntil(has_filled_copy, 30s));
     for (Machine* machine : cluster.GetMachines()) machine->CutPower();
     ASSERT_FALSE(cluster.ReadVolume().volume);
     Machine* late_node = cluster.GetNodes().front();
