@@ -17,7 +17,8 @@ from types import FrameType
 
 from harness import BINARY, REPOSITORY
 
-from . import fault_scenarios, peer_scenarios, proxy_scenarios, sql_scenarios, table_scenarios, throughput_scenarios
+from . import (application_scenarios, fault_scenarios, peer_scenarios, proxy_scenarios, sql_scenarios, table_scenarios,
+               throughput_scenarios)
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
 
@@ -44,6 +45,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "failover": fault_scenarios.measure_failover,
     "proxy": proxy_scenarios.measure_proxy,
     "sql": sql_scenarios.measure_sql,
+    "applications": application_scenarios.measure_applications,
 }
 MIN_FREE_BYTES = 4 << 30
 
