@@ -11,6 +11,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
 - [Reading one cell instead of a leaf](decisions/cell_reads.md)
+- [A lower bound for recovery, and consent to a loss](decisions/commit_lsn_in_etcd.md)
 - [The commit path](decisions/commit_path.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
@@ -89,6 +90,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [The target of an abandoned move stopped the listed process](bugs/abandoned_move_stops_listed_processes.md)
 - [The target of an abandoned move became the writer while the listed server ran 0.2.0](bugs/abandoned_target_becomes_writer_during_upgrade.md)
+- [A user could not be removed, and the password `a` was accepted](bugs/access_cannot_be_withdrawn.md)
 - [`certificates revoke admin` ended a running `status --wait`](bugs/admin_revocation_aborts_status_wait.md)
 - [A revocation could have no effect, a repeated `node replace` could hang, and status gave risky advice](bugs/commands_trust_clock_and_partial_state.md)
 - [Concurrent drains never ended](bugs/concurrent_drains_never_end.md)
@@ -172,6 +174,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Repair and membership
 
+- [A controller's takeover was not logged if etcd's reply was lost](bugs/takeover_with_lost_reply_is_not_logged.md)
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
 - [In a site outage, a crash loop restarts the move off its node (open)](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
@@ -257,6 +260,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The status page was green while a copy's lag was unknown](bugs/page_is_green_while_lag_is_unknown.md)
 - [The status page is green while an added node has never started](bugs/page_is_green_without_added_node.md)
 - [The status page hid failures and showed figures that were not measured](bugs/page_is_green_without_spare_processes.md)
+- [A resumed controller showed its old state as green](bugs/resumed_controller_shows_old_state.md)
 - [`verify --resume` printed OK although the run had found a damaged page](bugs/resumed_verification_loses_damage_report.md)
 - [Status promised a writer within seconds while claims were delayed](bugs/status_hides_claim_delay.md)
 - [Status named running etcd members and exhausted copies wrongly, and no alert showed a crash loop](bugs/status_misreports_members_and_copies.md)
@@ -282,6 +286,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
+- [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
+- [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)
@@ -304,6 +310,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The volume library reported a discarded commit as durable](bugs/discarded_commit_reported_durable.md)
 - [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
 - [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
+- [`lease_reads` returned stale rows](bugs/lease_reads_return_stale_rows.md)
 - [The volume library crashed on invalid calls, or accepted them](bugs/library_accepted_invalid_calls.md)
 - [The volume library could not be linked into a shared object](bugs/library_not_position_independent.md)
 - [A blocked writer behind an MTU fault never sees the switchover request](bugs/mtu_fault_hides_switchover_from_writer.md)
@@ -339,7 +346,9 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Commands from two copies of `admin/` can end etcd's majority](bugs/member_replace_from_two_admin_copies_stops_etcd.md)
 - [etcd was never founded if members were added before the first start](bugs/members_added_before_first_start_block_founding.md)
 - [An etcd leader behind an MTU fault blocked the failover](bugs/mtu_fault_at_etcd_leader_prevents_failover.md)
+- [A member whose log etcd refused exited at every start](bugs/oversized_etcd_frame_is_not_damage.md)
 - [An etcd member with a new peer port never caught up after a long stop](bugs/peer_port_change_after_downtime.md)
+- [One stalled or unresolvable etcd member kept another from rejoining](bugs/rejoin_depends_on_every_member.md)
 - [An etcd member never served if its marker directory was removed while it waited for a majority](bugs/removed_marker_disables_waiting_member.md)
 - [Every etcd member exited when its marker directory was removed](bugs/removed_marker_stops_etcd.md)
 - [After a restore of etcd, the target of an abandoned move stops the listed server](bugs/restored_etcd_forgets_reverted_move.md)
@@ -347,5 +356,6 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An etcd member with a revoked certificate kept its vote](bugs/revoked_member_keeps_voting.md)
 - [A rolling change of etcd's `port` cut every running process off from etcd](bugs/rolling_etcd_port_change.md)
 - [Outdated records of etcd's members cut processes off, and readmitted a replaced member](bugs/stale_member_records.md)
+- [An etcd member with a stalled disk counted as healthy, and kept the others from starting](bugs/stalled_etcd_member_blocks_restart.md)
 - [Two failing rejoins made `hexad member replace` time out](bugs/two_failing_rejoins_block_member_replace.md)
 - [An etcd member voted with a shortened log](bugs/zeroed_etcd_log_header_loses_commit.md)

@@ -35,7 +35,9 @@ pb::ControllerRecord::Reachability ComputeReachability(const ClusterState& state
 absl::Status Leadership::ReadState() {
   // A controller that stops updating lets another one, which may see more, take over.
   is_active_ = is_active_ && MayUpdate();
+  const TimePoint start_time = GetTime();
   const absl::Status status = ReadRecords();
+  read_start_time_ = start_time;
   if (!status.ok() && status.code() != read_status_.code()) {
     spdlog::warn("cannot read etcd: {}", GetMessage(status));
   }
@@ -114,6 +116,7 @@ absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
   if (!update.memberships.empty() || state_.GetHistory().term_ends().empty()) {
     metadata::EnterTerm(term_id_, update.history.emplace(state_.GetHistory()));
   }
+  has_unreported_takeover_ |= GetActiveName() != options_.name;
   const absl::StatusOr<metadata::Revision> revision =
       store_.ApplyControllerUpdate(update, GetTime() + options_.etcd_timeout);
   if (!revision.ok()) {
@@ -122,7 +125,7 @@ absl::Status Leadership::CommitUpdate(metadata::ControllerUpdate update) {
     is_active_ = may_update_ = false;
     return revision.status();
   }
-  if (GetActiveName() != options_.name) {
+  if (std::exchange(has_unreported_takeover_, false)) {
     RecordProbe("controller.takeover");
     spdlog::info("{} is now the active controller", options_.name);
     if (better_reachability_since_ != kNoDeadline) {

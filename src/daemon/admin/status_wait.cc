@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <set>
 
+#include "daemon/admin/data_loss.h"
 #include "daemon/admin/status_report.h"
 
 namespace hexad {
@@ -112,13 +113,20 @@ class WaitDescriber {
           "{}. Only the earlier disks of {} end the wait: stop those nodes, and put these disks back. {}", cause,
           FormatShortList(names), DescribeNodeStart(names));
     }
+    if (!wait.damaged_nodes().empty()) {
+      return fmt::format(
+          "{}. The last WAL group of {} is damaged, and may have held commits that only the lost disks have. Start a "
+          "node on one of those disks (no risk), or run `hexad recover --accept-data-loss`, which gives them up",
+          cause, FormatShortList(Names(wait.damaged_nodes().begin(), wait.damaged_nodes().end())));
+    }
     if (down_nodes.empty()) return cause + ". Its nodes are up, so no command is needed yet";
     const std::string start = fmt::format("{}. {}", cause, DescribeNodeStart(down_nodes));
     if (!wait.is_ended_by_declaration()) return start + "; too few copies answer to do without them";
     return fmt::format(
         "{}. If those disks are gone for good, run `hexad node declare-lost {}` instead. Risk: if an unverified disk "
         "is "
-        "old, as after a restore from a snapshot, acknowledged commits are lost; Hexad cannot tell",
+        "old, as after a restore from a snapshot, acknowledged commits are lost; Hexad cannot tell for those of the "
+        "last 0.2 s",
         start, FormatTargets(down_nodes));
   }
 
@@ -128,10 +136,20 @@ class WaitDescriber {
     const std::string cause =
         fmt::format("waiting for the disks that hold the rest of the log, which declare-lost cannot replace: {}",
                     server->recovery_wait_reason());
-    if (const Names names = ListDownNodes(); !names.empty())
-      return fmt::format("{}. {}", cause, DescribeNodeStart(names));
-    return fmt::format("{}. Stop the nodes that are on old disks, put the current ones back, and run {} (no risk)",
-                       cause, FormatStartCommand("storage", "storage"));
+    const Names names = ListDownNodes();
+    const std::string remedy =
+        names.empty()
+            ? fmt::format("Stop the nodes that are on old disks, put the current ones back, and run {} (no risk)",
+                          FormatStartCommand("storage", "storage"))
+            : DescribeNodeStart(names);
+    if (!server->has_data_loss()) return fmt::format("{}. {}", cause, remedy);
+    if (!server->data_loss().has_intact_lsn()) {
+      return fmt::format("{}. {}. Nothing else opens the volume: {}", cause, remedy,
+                         DescribeDataLoss(server->data_loss()));
+    }
+    return fmt::format(
+        "{}. {}. If those disks are permanently lost, run `hexad recover --accept-data-loss`. It discards {}", cause,
+        remedy, DescribeDataLoss(server->data_loss()));
   }
 
   [[nodiscard]] std::string DescribeWriteQuorum() const {

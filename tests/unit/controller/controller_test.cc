@@ -60,6 +60,27 @@ TEST(ControllerTest, CreatesVolumeWithoutMissingNodeAfterTimeout) {
   EXPECT_EQ(cluster.RequestStatus('a').nodes().rbegin()->state(), "unregistered");
 }
 
+TEST(ControllerTest, ReportsTakeoverWhoseReplyWasLost) {
+  FakeCluster cluster(2, 1);
+  cluster.Start();
+  const char old_site = cluster.GetActiveSite();
+  const char new_site = old_site == 'a' ? 'b' : 'a';
+  for (const char site : {'a', 'b', 'c'}) {
+    if (site != new_site) cluster.GetController(site).Kill();
+  }
+  const uint64_t takeover_count = cluster.simulator.GetProbeCount("controller.takeover");
+  auto& etcd = cluster.simulator.GetKeyValueStore();
+  // Only the reply to the first write is lost.
+  etcd.SetWriteObserver([&](const auto&) {
+    etcd.GetOptions().lost_reply_probability = cluster.simulator.GetProbeCount("controller.update_unknown") == 0;
+  });
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.simulator.GetProbeCount("controller.update_unknown") > 0; }, 60s));
+  etcd.GetOptions().lost_reply_probability = 0;
+  ASSERT_EQ(cluster.GetActiveSite(), new_site);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.simulator.GetProbeCount("controller.takeover"), takeover_count + 1);
+}
+
 TEST(ControllerTest, FinishesInterruptedCreationAfterDisksAreLost) {
   constexpr uint32_t kSegmentCount = 100;
   for (const std::vector<std::string>& wiped_nodes : std::vector<std::vector<std::string>>{
@@ -78,6 +99,24 @@ TEST(ControllerTest, FinishesInterruptedCreationAfterDisksAreLost) {
     EXPECT_TRUE(cluster.RunUntil([&] { return cluster.ReadVolume().volume.has_value(); }, 30s));
     EXPECT_EQ(cluster.GetMemberships().size(), kSegmentCount);
     EXPECT_TRUE(cluster.IsSettled());
+  }
+}
+
+TEST(ControllerTest, ReportsNothingAsCurrentThatItObservedBeforeAPause) {
+  for (const Duration pause_duration : {Duration(1100ms), Duration(30s)}) {
+    FakeCluster cluster(2, 4);
+    cluster.Start();
+    const char site = cluster.GetActiveSite();
+    cluster.GetController(site).Pause();
+    for (const char* name : {"a1", "b1", "c1"}) cluster.GetNode(name).machine->CutPower();
+    cluster.RunFor(pause_duration);
+    cluster.GetController(site).Resume();
+    pb::ClusterStatus status = cluster.RequestStatus(site);
+    EXPECT_NE(status.unknown_reason(), "");
+    EXPECT_EQ(status.active_controller(), "");
+    ASSERT_TRUE(cluster.RunUntil([&] { return !(status = cluster.RequestStatus(site)).is_stale(); }, 3s));
+    EXPECT_EQ(status.unknown_reason(), "");
+    EXPECT_LE(status.min_live_copies(), 3);
   }
 }
 
