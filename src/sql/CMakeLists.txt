@@ -10,6 +10,13 @@ hexad_add_library(sql
     access/table_scanner.cc
     access/table_writer.cc
     access/table_writer_requests.cc
+    binder/from_binder.cc
+    binder/grouping_binder.cc
+    binder/query_binder.cc
+    binder/set_binder.cc
+    binder/subquery_binder.cc
+    binder/window_binder.cc
+    binder/write_binder.cc
     catalog/catalog.cc
     catalog/catalog_entry.cc
     catalog/names.cc
@@ -34,15 +41,29 @@ hexad_add_library(sql
     ddl/statements.cc
     ddl/table_builds.cc
     ddl/table_change.cc
+    executor/aggregate_node.cc
     executor/aggregator.cc
+    executor/execution.cc
+    executor/join_nodes.cc
+    executor/node.cc
     executor/query_memory.cc
+    executor/query_plan.cc
+    executor/row_nodes.cc
+    executor/set_nodes.cc
+    executor/sort_nodes.cc
+    executor/source_nodes.cc
+    executor/subquery_evaluator.cc
+    executor/window_node.cc
+    executor/write_nodes.cc
     expression/binder.cc
     expression/binder_arrays.cc
+    expression/binder_columns.cc
     expression/binder_functions.cc
     expression/binder_operators.cc
     expression/coercion.cc
     expression/deparse.cc
     expression/expression.cc
+    expression/scope.cc
     functions/advisory_lock_functions.cc
     functions/aggregate_functions.cc
     functions/array_functions.cc
@@ -59,8 +80,12 @@ hexad_add_library(sql
     functions/registry.cc
     functions/sequence_functions.cc
     functions/session_functions.cc
+    functions/set_functions.cc
     functions/string_functions.cc
     functions/syntax_functions.cc
+    optimizer/conditions.cc
+    optimizer/join_planner.cc
+    optimizer/optimizer.cc
     parser/identifier.cc
     parser/parser.cc
     parser/query_shape.cc

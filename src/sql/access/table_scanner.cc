@@ -42,6 +42,11 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 
 }  // namespace
 
+AccessPath ChooseScanPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order, bool is_limited, ExecutionContext& context) {
+  const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
+  return ChooseAccessPath(table, indexes, filter, order, is_limited, context);
+}
+
 ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context)
     : table(table), filter(std::move(request.filter)), locks_rows(request.locks_rows), skips_locked_rows(request.skips_locked_rows) {
   FoldConstants(filter, context);
@@ -50,8 +55,7 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
     preconditions = ListRowIndependentConditions(*filter);
   }
   has_volatile_filter = filter && CallsVolatileFunction(*filter);
-  const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
-  path = ChooseAccessPath(table, indexes, filter, request.order, request.is_limited, context);
+  path = ChooseScanPath(table, filter, request.order, request.is_limited, context);
   if (path.residual_filter) CollectColumns(*path.residual_filter, request.columns);
   if (path.index != &table.primary_key) {
     is_index_only = !request.locks_rows && IsCovering(table, *path.index, request.columns);

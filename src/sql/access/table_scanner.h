@@ -28,6 +28,9 @@ struct ScanRequest {
   bool skips_locked_rows = false;
 };
 
+// The path that a ScanPlan takes.
+AccessPath ChooseScanPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order, bool is_limited, ExecutionContext& context);
+
 struct ScanPlan {
   ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context);
 

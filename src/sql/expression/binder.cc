@@ -1,11 +1,11 @@
 #include "sql/expression/binder.h"
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 #include <limits>
 
 #include "absl/cleanup/cleanup.h"
+#include "sql/binder/query_binder.h"
 #include "sql/catalog/system_views.h"
 #include "sql/catalog/type_names.h"
 #include "sql/expression/coercion.h"
@@ -18,8 +18,6 @@ namespace {
 
 using enum ExpressionKind;
 
-constexpr std::string_view kAnonymousColumnName = "?column?";
-constexpr std::array<std::string_view, 6> kSystemColumnNames = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"};
 
 std::optional<int64_t> ParseInteger(std::string_view text) {
   int64_t integer = 0;
@@ -27,63 +25,7 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
   return error == std::errc() && end == text.end() ? std::optional(integer) : std::nullopt;
 }
 
-struct OutputName {
-  std::string_view text;
-  // A strong name takes precedence over that of an enclosing cast or CASE.
-  bool is_strong = false;
-};
-
-OutputName DeriveOutputName(const ast::Node* node) {
-  if (node == nullptr) return {kAnonymousColumnName};
-  const auto prefer_inner_name = [](const ast::Node* inner, std::string_view fallback) {
-    const OutputName name = DeriveOutputName(inner);
-    return name.is_strong ? name : OutputName{fallback};
-  };
-  switch (node->node_case) {
-    case HEXAD_AST_KIND(COLUMN_REF):
-      return {HEXAD_AST_LIST(*node->column_ref, fields).back()->string->sval, true};
-    case HEXAD_AST_KIND(FUNC_CALL):
-      return {GetBuiltinName(HEXAD_AST_LIST(*node->func_call, funcname)), true};
-    case HEXAD_AST_KIND(SQLVALUE_FUNCTION):
-      return {GetValueFunctionKeyword(*node->sqlvalue_function), true};
-    case HEXAD_AST_KIND(COALESCE_EXPR):
-      return {"coalesce", true};
-    case HEXAD_AST_KIND(MIN_MAX_EXPR):
-      return {node->min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least", true};
-    case HEXAD_AST_KIND(A_ARRAY_EXPR):
-      return {"array", true};
-    case HEXAD_AST_KIND(A_EXPR):
-      if (node->a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF) return {"nullif", true};
-      return {kAnonymousColumnName};
-    case HEXAD_AST_KIND(A_INDIRECTION):
-      return DeriveOutputName(node->a_indirection->arg);
-    case HEXAD_AST_KIND(COLLATE_CLAUSE):
-      return DeriveOutputName(node->collate_clause->arg);
-    case HEXAD_AST_KIND(TYPE_CAST):
-      return prefer_inner_name(node->type_cast->arg,
-                               GetNames(HEXAD_AST_LIST(*node->type_cast->type_name, names)).back());
-    case HEXAD_AST_KIND(CASE_EXPR):
-      return prefer_inner_name(node->case_expr->defresult, "case");
-    default:
-      return {kAnonymousColumnName};
-  }
-}
-
-bool IsStar(const ast::Node& node) {
-  return node.node_case == HEXAD_AST_KIND(COLUMN_REF) &&
-         HEXAD_AST_LIST(*node.column_ref, fields).back()->node_case == HEXAD_AST_KIND(A_STAR);
-}
-
-// The table name in a reference such as t.a or public.t.a, or an empty string.
-std::string_view GetQualifier(const ast::ColumnReference& reference) {
-  const std::vector<std::string_view> names = GetNames({reference.fields, reference.n_fields - 1});
-  RejectFeatureIf(names.size() > 2, "a column name qualified by a database");
-  return names.empty() ? std::string_view() : names.back();
-}
-
 }  // namespace
-
-std::string_view DeriveColumnName(const ast::Node& node) { return DeriveOutputName(&node).text; }
 
 void CheckComparable(Type type) {
   if (HasOrdering(type.id)) return;
@@ -103,6 +45,7 @@ const Table& Binder::ResolveRelation(const ast::Relation& relation) {
   const QualifiedName name = GetQualifiedName(relation);
   const std::shared_ptr<const Catalog>& part = context_.catalog.ResolveRelation(name);
   if (catalog_ == nullptr || catalog_->key != part->key) catalog_ = part;
+  if (query_binder_ != nullptr && table_resolver_) catalog_ = table_resolver_(relation);
   if (const Table* table = catalog_->FindTable(catalog_->key)) return *table;
   if (catalog_->HasRelation(catalog_->key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
   if (name.schema.empty() && name.name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name.name));
@@ -117,19 +60,6 @@ const Table& Binder::ResolveTable(const ast::Relation& relation) {
     throw Error(sql_state::kWrongObjectType, R"("{}" is a read-only system view, not a table)", table.name);
   }
   return table;
-}
-
-void Binder::AddToScope(const Table& table, std::string_view name) { scope_.push_back({&table, name}); }
-
-void Binder::AddToScope(const Table& table, const ast::Relation& relation) {
-  RejectFeatureIf(relation.alias != nullptr && relation.alias->n_colnames > 0, "a list of column aliases");
-  AddToScope(table, relation.alias != nullptr ? relation.alias->aliasname : relation.relname);
-}
-
-void Binder::CheckInScope(std::string_view name) const {
-  if (std::ranges::find(scope_, name, &ScopeEntry::name) == scope_.end()) {
-    throw Error(sql_state::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", name);
-  }
 }
 
 void Binder::CountNodes(size_t node_count) {
@@ -188,6 +118,9 @@ Expression Binder::BindExpression(const ast::Node& node) {
       return BindIndirection(*node.a_indirection);
     case HEXAD_AST_KIND(COLLATE_CLAUSE):
       return BindCollation(*node.collate_clause);
+    case HEXAD_AST_KIND(SUB_LINK):
+      RejectFeatureIf(query_binder_ == nullptr, "a subquery in this position");
+      return query_binder_->BindSubquery(*node.sub_link);
     case HEXAD_AST_KIND(SET_TO_DEFAULT):
       throw Error(sql_state::kSyntaxError, "DEFAULT is not allowed in this context");
     default:
@@ -200,6 +133,15 @@ std::vector<Expression> Binder::BindList(ast::List nodes) {
   expressions.reserve(nodes.size());
   for (const ast::Node* node : nodes) expressions.push_back(BindExpression(*node));
   return expressions;
+}
+
+std::optional<Expression> Binder::BindRowCount(const ast::Node* node, std::string_view clause) {
+  if (node == nullptr) return std::nullopt;
+  Expression count = CoerceArgument(BindExpression(*node), TypeId::kInt8, clause);
+  if (ContainsKind(count, kColumn)) {
+    throw Error(sql_state::kInvalidColumnReference, "argument of {} must not contain variables", clause);
+  }
+  return count;
 }
 
 SortKey Binder::MakeSortKey(Expression expression, const ast::SortBy& item) {
@@ -247,35 +189,6 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
     }
   }
   return assignments;
-}
-
-OutputList Binder::BindOutputs(ast::List targets) {
-  OutputList outputs;
-  for (const ast::Node* node : targets) {
-    const ast::Target& target = *node->res_target;
-    if (IsStar(*target.val)) {
-      ExpandStar(*target.val->column_ref, outputs);
-    } else {
-      const Type type = outputs.expressions.emplace_back(ResolveUnknown(BindExpression(*target.val))).type;
-      outputs.columns.push_back(
-          {std::string(IsPresent(target.name) ? target.name : DeriveOutputName(target.val).text), type});
-    }
-    if (outputs.columns.size() > kMaxResultColumns) {
-      throw Error(sql_state::kTooManyColumns, "target lists can have at most {} entries", kMaxResultColumns);
-    }
-  }
-  return outputs;
-}
-
-void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outputs) {
-  const std::string_view qualifier = GetQualifier(reference);
-  if (!qualifier.empty()) CheckInScope(qualifier);
-  if (scope_.empty()) throw Error(sql_state::kSyntaxError, "SELECT * with no tables specified is not valid");
-  const std::vector<Column>& columns = scope_[0].table->columns;
-  for (size_t index = 0; index < columns.size(); ++index) {
-    outputs.expressions.push_back(MakeExpression(kColumn, columns[index].type, index));
-    outputs.columns.push_back({columns[index].name, columns[index].type});
-  }
 }
 
 Type Binder::BindType(const ast::TypeName& name) { return ResolveType(statement_, name, context_.catalog); }
@@ -382,37 +295,6 @@ Expression Binder::BindParameter(int number) {
   }
   if (parameter_types_->size() < static_cast<size_t>(number)) parameter_types_->resize(number, TypeId::kUnknown);
   return MakeExpression(kParameter, {(*parameter_types_)[number - 1]}, number - 1);
-}
-
-Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
-  const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
-  const std::string_view qualifier = GetQualifier(reference);
-  std::optional<Expression> result;
-  size_t first_column = 0;
-  for (const auto& [table, table_name] : scope_) {
-    const std::optional<size_t> column = table->FindColumn(name);
-    if (column && (qualifier.empty() || qualifier == table_name)) {
-      if (result) throw Error(sql_state::kAmbiguousColumn, R"(column reference "{}" is ambiguous)", name);
-      result = MakeExpression(kColumn, table->columns[*column].type, first_column + *column);
-    }
-    first_column += table->columns.size();
-  }
-  if (result) return std::move(*result);
-
-  const bool is_schema_statement = parameter_types_ == nullptr;
-  RejectFeatureIf(is_schema_statement && scope_.empty(), "a column reference in a DEFAULT expression");
-  if (!qualifier.empty()) CheckInScope(qualifier);
-  RejectFeatureIf(qualifier.empty() && std::ranges::find(scope_, name, &ScopeEntry::name) != scope_.end(),
-                  "a reference to a whole row");
-  if (!scope_.empty() && std::ranges::find(kSystemColumnNames, name) != kSystemColumnNames.end()) {
-    RejectFeature(fmt::format("system column {}", name));
-  }
-  for (const auto& [table, table_name] : scope_) {
-    if (IsOmittedViewColumn(*table, name)) RejectFeature(fmt::format("column {} of system view {}", name, table->name));
-  }
-  Error error(sql_state::kUndefinedColumn, R"(column "{}" does not exist)", name);
-  error.position = statement_.GetPosition(reference.location);
-  throw std::move(error);
 }
 
 Expression Binder::BindCast(const ast::Node& operand, const ast::TypeName& name) {

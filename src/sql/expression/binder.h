@@ -1,6 +1,7 @@
 // Turns a statement's syntax into typed expressions: resolves names and operators, and infers parameter types.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,7 +9,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
-#include "sql/expression/expression.h"
+#include "sql/expression/scope.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 
@@ -25,36 +26,39 @@ struct Assignment {
   Expression value;
 };
 
+class QueryBinder;
+
+// Returns the part of the catalog that holds a relation, which it may lock first.
+using TableResolver = std::function<std::shared_ptr<const Catalog>(const ast::Relation& relation)>;
+
 // Its session's fiber owns it.
 class Binder {
  public:
   // Extends `parameter_types` as needed, and replaces its kUnknown entries. If it is null, parameters are errors.
   Binder(const ParsedStatement& statement, ExecutionContext& context, std::vector<TypeId>* parameter_types)
       : statement_(statement), context_(context), parameter_types_(parameter_types) {}
+  Binder(const Binder&) = delete;
+  Binder& operator=(const Binder&) = delete;
 
   [[nodiscard]] const ParsedStatement& GetStatement() const { return statement_; }
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
-  // The catalog that names were resolved in, which owns the tables. Null if no name was.
+  // The part of the catalog that owns the table that was resolved last. Null if none was.
   [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
   [[nodiscard]] size_t GetNodeCount() const { return node_count_; }
   // `catalog` is null, or a part that replaces the session's current one of the same key.
   void SetCatalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
+  // For the tables of a query, which may be several.
+  void SetTableResolver(TableResolver resolver) { table_resolver_ = std::move(resolver); }
+  [[nodiscard]] const std::vector<TypeId>& GetSlotTypes() const { return slot_types_; }
 
-  // A binder resolves one name. These throw 42P01. The second refuses system views.
+  // These throw 42P01. The second refuses system views.
   const Table& ResolveRelation(const ast::Relation& relation);
   const Table& ResolveTable(const ast::Relation& relation);
 
   // Makes the columns of `table` visible. In the row, they follow those of the tables added before.
   void AddToScope(const Table& table, std::string_view name);
   void AddToScope(const Table& table, const ast::Relation& relation);
-  void RemoveLastFromScope() { scope_.pop_back(); }
-  // Throws 42P01 unless a table is visible under `name`.
-  void CheckInScope(std::string_view name) const;
-
-  // Aggregate calls are appended to `aggregates`, or are errors while it is null.
-  void SetAggregateList(std::vector<Aggregate>* aggregates) { aggregates_ = aggregates; }
-  // Equal aggregate calls are computed once. If their argument is volatile, that holds only for calls after this.
-  void ShareVolatileAggregates() { shares_volatile_aggregates_ = true; }
+  void RemoveLastFromScope() { scope_->entries.pop_back(); }
 
   // The result may have type kUnknown, until it is coerced.
   Expression BindExpression(const ast::Node& node);
@@ -68,7 +72,8 @@ class Binder {
   // Throws 42804 unless an assignment cast exists.
   Expression CoerceToColumn(Expression value, const Column& column);
   std::vector<Assignment> BindAssignments(ast::List targets, const Table& table);
-  OutputList BindOutputs(ast::List targets);
+  // An output of unknown type becomes text if `resolves_unknowns`.
+  OutputList BindOutputs(ast::List targets, bool resolves_unknowns = true);
   // Takes the direction from `item`.
   SortKey MakeSortKey(Expression expression, const ast::SortBy& item);
   Type BindType(const ast::TypeName& name);
@@ -79,10 +84,7 @@ class Binder {
   Expression ResolveUnknown(Expression expression);
 
  private:
-  struct ScopeEntry {
-    const Table* table;
-    std::string_view name;
-  };
+  friend QueryBinder;
 
   void CountNodes(size_t node_count);
   // The caller has checked that the cast exists.
@@ -95,7 +97,6 @@ class Binder {
 
   Expression BindConstant(const ast::Constant& constant);
   Expression BindParameter(int number);
-  Expression BindColumnReference(const ast::ColumnReference& reference);
   Expression BindCast(const ast::Node& operand, const ast::TypeName& name);
   Expression BindCollation(const PgQuery__CollateClause& clause);
   Expression BindBooleanExpression(const ast::BooleanExpression& expression);
@@ -103,10 +104,25 @@ class Binder {
   Expression BindCoalesce(ast::List arguments);
   Expression BindNullTest(const PgQuery__NullTest& test);
   std::vector<Expression> BindList(ast::List nodes);
+  std::optional<Expression> BindRowCount(const ast::Node* node, std::string_view clause);
+
+  // In binder_columns.cc.
+  Slot AllocateSlot(TypeId type);
+  // One for each column. Returns the first.
+  Slot AllocateSlots(const Table& table);
+  Expression BindColumnReference(const ast::ColumnReference& reference);
+  [[noreturn]] void ThrowUndefinedColumn(const ast::ColumnReference& reference) const;
+  // Makes `value`, an expression of the level `owner`, usable at `level`, which is that one or is nested in it.
+  Expression ImportValue(Expression value, Scope& owner, Scope& level);
   void ExpandStar(const ast::ColumnReference& reference, OutputList& outputs);
 
   // In binder_functions.cc.
   Expression BindFunctionCall(const ast::FunctionCall& call);
+  // A set-returning call stays a kFunction.
+  Expression BindScalarCall(std::string_view name, const ast::FunctionCall& call);
+  // unnest with several arrays is one call for each.
+  std::vector<Expression> BindFunctionInFrom(const ast::Node& node);
+  Expression BindFieldOfCall(const ast::Node& node, std::string_view field);
   Expression BindAggregate(std::string_view name, const ast::FunctionCall& call);
   Expression BindValueFunction(const ast::ValueFunction& function);
   Expression BindExtreme(const PgQuery__MinMaxExpr& expression);
@@ -137,9 +153,12 @@ class Binder {
   ExecutionContext& context_;
   std::vector<TypeId>* parameter_types_;
   std::shared_ptr<const Catalog> catalog_;
-  std::vector<ScopeEntry> scope_;
-  std::vector<Aggregate>* aggregates_ = nullptr;
-  bool shares_volatile_aggregates_ = false;
+  TableResolver table_resolver_;
+  // Null unless the statement may have subqueries.
+  QueryBinder* query_binder_ = nullptr;
+  Scope outermost_scope_;
+  Scope* scope_ = &outermost_scope_;
+  std::vector<TypeId> slot_types_;
   size_t node_count_ = 0;
   size_t expression_depth_ = 0;
 };

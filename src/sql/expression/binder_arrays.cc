@@ -28,8 +28,9 @@ Expression Binder::BindArray(ast::List elements, std::optional<Type> element_typ
 
 Expression Binder::BindIndirection(const PgQuery__AIndirection& indirection) {
   const ast::Node& step = *indirection.indirection[0];
-  RejectFeatureIf(step.node_case != HEXAD_AST_KIND(A_INDICES), "a field of a composite value");
-  RejectFeatureIf(indirection.n_indirection > 1, "more than one subscript");
+  RejectFeatureIf(indirection.n_indirection > 1, "more than one subscript or field selection");
+  if (step.node_case == HEXAD_AST_KIND(STRING)) return BindFieldOfCall(*indirection.arg, step.string->sval);
+  RejectFeatureIf(step.node_case != HEXAD_AST_KIND(A_INDICES), "all fields of a composite value");
   std::vector<Expression> operands = MakeList(BindExpression(*indirection.arg));
   const Type type = operands[0].type;
   RejectFeatureIf(type.id == TypeId::kJsonb || type.id == TypeId::kName, "a subscript of a value other than an array");

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "absl/strings/ascii.h"
-#include "sql/expression/binder.h"
+#include "sql/binder/query_binder.h"
 #include "sql/expression/coercion.h"
 #include "sql/functions/registry.h"
 #include "sql/limits.h"
@@ -18,11 +18,13 @@ bool IsAggregateName(std::string_view name) {
   return !overloads.empty() && GetFunction(overloads.front()).aggregate != nullptr;
 }
 
-bool AreAggregatesEqual(const Aggregate& left, const Aggregate& right) {
-  return left.is_distinct == right.is_distinct && AreExpressionsEqual(left.call, right.call) &&
-         left.filter.has_value() == right.filter.has_value() &&
-         (!left.filter || AreExpressionsEqual(*left.filter, *right.filter)) &&
-         std::ranges::equal(left.order, right.order, AreSortKeysEqual);
+std::string_view GetFunctionName(const ast::FunctionCall& call) {
+  RejectFeatureIf(call.agg_within_group != 0, "WITHIN GROUP");
+  RejectFeatureIf(call.func_variadic != 0, "VARIADIC");
+  const ast::List names = HEXAD_AST_LIST(call, funcname);
+  // The functions of this schema are those whose names start with an underscore.
+  const bool is_internal = names.size() == 2 && GetNames(names)[0] == "information_schema" && GetNames(names)[1].starts_with('_');
+  return GetBuiltinName(is_internal ? names.last(1) : names);
 }
 
 bool IsVolatileAggregate(const Aggregate& aggregate) {
@@ -72,16 +74,49 @@ Expression Binder::MakeCall(std::string_view name, std::vector<Expression> opera
     call.operands[index] = Coerce(std::move(call.operands[index]), {overload->argument_types[index]},
                                   function.uses_assignment_casts ? CastContext::kAssignment : CastContext::kImplicit);
   }
+  if (function.volatility == Volatility::kVolatile && query_binder_ != nullptr) query_binder_->RecordSideEffect();
   if (function.check_constants != nullptr) function.check_constants(call);
   return call;
 }
 
 Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
-  RejectFeatureIf(call.over != nullptr, "a window function");
-  RejectFeatureIf(call.agg_within_group != 0, "WITHIN GROUP");
-  RejectFeatureIf(call.func_variadic != 0, "VARIADIC");
-  const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(call, funcname));
+  const std::string_view name = GetFunctionName(call);
+  if (call.over != nullptr) {
+    if (query_binder_ == nullptr) throw Error("42P20", "window function {} is not allowed here", name);
+    return query_binder_->BindWindowCall(name, call);
+  }
   if (IsAggregateName(name)) return BindAggregate(name, call);
+  Expression result = BindScalarCall(name, call);
+  if (!IsSetFunction(result)) return result;
+  RejectFeatureIf(query_binder_ == nullptr, "a set-returning function in this position");
+  RejectFeatureIf(ListResultColumns(result).size() > 1, "a function that returns a row, outside FROM,");
+  return query_binder_->AddSetFunction(std::move(result));
+}
+
+std::vector<Expression> Binder::BindFunctionInFrom(const ast::Node& node) {
+  if (node.node_case != HEXAD_AST_KIND(FUNC_CALL)) return MakeList(ResolveUnknown(BindExpression(node)));
+  const ast::FunctionCall& call = *node.func_call;
+  const std::string_view name = GetFunctionName(call);
+  if (call.over != nullptr || IsAggregateName(name)) return MakeList(BindExpression(node));
+  if (name != "unnest" || call.n_args <= 1) return MakeList(BindScalarCall(name, call));
+  std::vector<Expression> calls = BindList(HEXAD_AST_LIST(call, args));
+  for (Expression& array : calls) array = MakeCall(name, MakeList(std::move(array)));
+  return calls;
+}
+
+Expression Binder::BindFieldOfCall(const ast::Node& node, std::string_view field) {
+  RejectFeatureIf(node.node_case != HEXAD_AST_KIND(FUNC_CALL) || query_binder_ == nullptr, "a field of a composite value");
+  Expression call = std::move(BindFunctionInFrom(node).front());
+  const std::vector<ResultColumn> columns = ListResultColumns(call);
+  const auto column = std::ranges::find(columns, field, &ResultColumn::name);
+  if (column == columns.end() || columns.size() == 1) {
+    throw Error(sql_state::kUndefinedColumn, R"(the function's result has no field "{}")", field);
+  }
+  const Slot first_slot = query_binder_->AddSetFunction(std::move(call)).detail;
+  return MakeExpression(kComputedColumn, column->type, first_slot + (column - columns.begin()));
+}
+
+Expression Binder::BindScalarCall(std::string_view name, const ast::FunctionCall& call) {
   const std::optional<TypeId> cast_type =
       call.n_args == 1 && ListOverloads(name).empty() ? FindTypeByName(name) : std::nullopt;
   if (!cast_type && (!(absl::ascii_islower(name.front()) || name.front() == '_') || ListOverloads(name).empty())) {
@@ -92,7 +127,9 @@ Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
   }
   if (cast_type) return CastExplicitly(BindExpression(*call.args[0]), {*cast_type});
   Expression result = MakeCall(name, BindList(HEXAD_AST_LIST(call, args)));
-  RejectFeatureIf(GetFunction(result.detail).create_generator != nullptr, "a set-returning function");
+  if (GetFunction(result.detail).is_window_function) {
+    throw Error(sql_state::kWrongObjectType, "window function {} requires an OVER clause", name);
+  }
   return result;
 }
 
@@ -100,7 +137,8 @@ Expression Binder::BindAggregate(std::string_view name, const ast::FunctionCall&
   if (name == "count" && call.n_args == 0 && call.agg_star == 0) {
     throw Error(sql_state::kWrongObjectType, "count without an argument must be written as count(*)");
   }
-  std::vector<Aggregate>* const aggregates = std::exchange(aggregates_, nullptr);
+  const ClauseRules rules = std::exchange(scope_->rules, {});
+  std::vector<Aggregate>* const aggregates = rules.aggregates;
   std::vector<Expression> arguments = BindList(HEXAD_AST_LIST(call, args));
   Aggregate aggregate{.is_distinct = call.agg_distinct != 0, .filter = BindCondition(call.agg_filter, "FILTER")};
   aggregate.call = MakeCall(name, std::move(arguments));
@@ -120,11 +158,18 @@ Expression Binder::BindAggregate(std::string_view name, const ast::FunctionCall&
     if (GetFunction(aggregate.call.detail).aggregate->is_order_sensitive)
       aggregate.order.push_back({CopyExpression(operand)});
   }
-  aggregates_ = aggregates;
+  scope_->rules = rules;
+  bool has_column = false;
+  bool has_outer_column = false;
+  VisitAggregateInputs(aggregate, [&](const Expression& input) {
+    has_column |= ContainsKind(input, kColumn);
+    has_outer_column |= ContainsKind(input, kOuterColumn);
+  });
+  RejectFeatureIf(has_outer_column && !has_column, "an aggregate of an outer query inside a subquery");
   if (aggregates == nullptr) throw Error(sql_state::kGroupingError, "aggregate function {} is not allowed here", name);
 
   const Type type = aggregate.call.type;
-  const bool can_share = shares_volatile_aggregates_ || !IsVolatileAggregate(aggregate);
+  const bool can_share = scope_->shares_volatile_aggregates || !IsVolatileAggregate(aggregate);
   const auto duplicate = std::ranges::find_if(
       *aggregates, [&](const Aggregate& other) { return can_share && AreAggregatesEqual(other, aggregate); });
   const size_t index = duplicate - aggregates->begin();

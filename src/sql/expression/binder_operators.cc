@@ -77,6 +77,7 @@ Expression Binder::BindBinaryOperation(std::string_view name, const ast::Node& l
     std::vector<Expression> left_fields = BindList(HEXAD_AST_LIST(*left.row_expr, args));
     return MakeRowComparison(name, std::move(left_fields), BindList(HEXAD_AST_LIST(*right.row_expr, args)));
   }
+  RejectFeatureIf(IsRow(left) && right.node_case == HEXAD_AST_KIND(SUB_LINK), "a comparison of a row with a subquery");
   Expression left_operand = BindExpression(left);
   return MakeBinaryOperation(name, std::move(left_operand), BindExpression(right));
 }

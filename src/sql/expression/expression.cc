@@ -147,6 +147,13 @@ const Value& EvaluateQuantifier(const Expression& expression, std::span<const Va
   return has_null ? kNull : StoreBoolean(expression, expression.kind == kAll);
 }
 
+const Value& EvaluateSubquery(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
+  const size_t old_bytes = GetChargedBytes(expression.value);
+  expression.value = context.query->EvaluateSubquery(expression, row);
+  AccountForResult(expression, old_bytes, context);
+  return expression.value;
+}
+
 const Value& EvaluateIn(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
   const Value& left = EvaluateExpression(expression.operands[0], row, context);
   const bool stops_early = expression.detail != kEvaluatesAllItems;
@@ -250,6 +257,7 @@ void FoldShortCircuit(Expression& expression, ExecutionContext& context) {
 bool IsSimpleCondition(const Expression& expression) {
   switch (expression.kind) {
     case kFunction:
+    case kSubquery:
     case kArithmetic:
     case kDateArithmetic:
     case kConcatenation:
@@ -263,24 +271,27 @@ bool IsSimpleCondition(const Expression& expression) {
   }
 }
 
+void AppendConjuncts(Expression& filter, std::vector<Expression*>& conditions) {
+  if (filter.kind != kAnd) return conditions.push_back(&filter);
+  for (Expression& operand : filter.operands) AppendConjuncts(operand, conditions);
+}
+
 void MoveConjuncts(Expression& conjunction, std::vector<Expression>& conditions) {
-  for (Expression& operand : conjunction.operands) {
-    operand.kind == kAnd ? MoveConjuncts(operand, conditions) : conditions.push_back(std::move(operand));
-  }
+  for (Expression* condition : ListConjuncts(conjunction)) conditions.push_back(std::move(*condition));
 }
 
 // Of the node itself, without its operands.
 Volatility GetVolatility(const Expression& expression) {
   if (expression.kind == kFunction) return GetFunction(expression.detail).volatility;
   const bool is_stable =
-      expression.kind == kParameter ||
+      expression.kind == kParameter || expression.kind == kOuterColumn || expression.kind == kSubquery ||
       (expression.kind == kCast && IsCastSessionDependent(expression.operands[0].type.id, expression.type.id));
   return is_stable ? Volatility::kStable : Volatility::kImmutable;
 }
 
 bool IsStrict(const Expression& expression) {
   if (expression.kind == kFunction) return GetFunction(expression.detail).is_strict;
-  return expression.kind != kIsNull && expression.kind != kIn && expression.kind != kAny && expression.kind != kAll;
+  return expression.kind != kIsNull && expression.kind != kIn && expression.kind != kAny && expression.kind != kAll && expression.kind != kSubquery;
 }
 
 }  // namespace
@@ -319,8 +330,12 @@ const Value& EvaluateOperator(const Expression& expression, std::span<const Valu
       return EvaluateQuantifier(expression, row, context);
     case kPlaceholder:
       return expression.value;
+    case kOuterColumn:
+      return context.query->slots[expression.detail];
+    case kSubquery:
+      return EvaluateSubquery(expression, row, context);
     default:
-      HEXAD_CHECK(expression.kind == kAggregate);
+      HEXAD_CHECK(expression.kind == kAggregate || expression.kind == kComputedColumn);
       return row[expression.detail];
   }
 }
@@ -338,15 +353,17 @@ bool IsSatisfied(const Expression& condition, std::span<const Value> row, Execut
                              [&](const Expression& operand) { return IsSatisfied(operand, row, context); });
 }
 
+void CheckResultRowSize(size_t string_bytes) {
+  if (string_bytes <= kMaxResultRowBytes) return;
+  throw Error(sql_state::kProgramLimitExceeded, "result row exceeds the limit of {} bytes", kMaxResultRowBytes);
+}
+
 void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
                 Row& output) {
   size_t string_bytes = 0;
   for (size_t index = 0; index < expressions.size(); ++index) {
     const Value& value = output[index] = EvaluateExpression(expressions[index], row, context);
-    if (const auto* bytes = std::get_if<std::string>(&value)) string_bytes += bytes->size();
-    if (string_bytes > kMaxResultRowBytes) {
-      throw Error(sql_state::kProgramLimitExceeded, "result row exceeds the limit of {} bytes", kMaxResultRowBytes);
-    }
+    if (const auto* bytes = std::get_if<std::string>(&value)) CheckResultRowSize(string_bytes += bytes->size());
   }
 }
 
@@ -409,6 +426,28 @@ std::vector<Expression> ListRowIndependentConditions(const Expression& filter) {
   return conditions;
 }
 
+std::vector<Expression*> ListConjuncts(Expression& filter) {
+  std::vector<Expression*> conditions;
+  AppendConjuncts(filter, conditions);
+  return conditions;
+}
+
+void VisitNodes(const Expression& expression, absl::FunctionRef<void(const Expression&)> visit) {
+  for (const Expression& operand : expression.operands) VisitNodes(operand, visit);
+  visit(expression);
+}
+
+void ReplaceNodes(Expression& expression, absl::FunctionRef<void(Expression&)> visit) {
+  for (Expression& operand : expression.operands) ReplaceNodes(operand, visit);
+  visit(expression);
+}
+
+void VisitAggregateInputs(Aggregate& aggregate, absl::FunctionRef<void(Expression&)> visit) {
+  std::ranges::for_each(aggregate.call.operands, visit);
+  if (aggregate.filter) visit(*aggregate.filter);
+  std::ranges::for_each(aggregate.order, visit, &SortKey::expression);
+}
+
 bool ContainsKind(const Expression& expression, ExpressionKind kind) {
   return expression.kind == kind ||
          std::ranges::any_of(expression.operands, [kind](const auto& operand) { return ContainsKind(operand, kind); });
@@ -424,7 +463,7 @@ bool IsImmutable(const Expression& expression) {
 }
 
 bool IsRowIndependent(const Expression& expression) {
-  if (expression.kind == kColumn || expression.kind == kAggregate) return false;
+  if (expression.kind == kColumn || expression.kind == kAggregate || expression.kind == kComputedColumn) return false;
   if (GetVolatility(expression) == Volatility::kVolatile) return false;
   return std::ranges::all_of(expression.operands, IsRowIndependent);
 }
@@ -444,6 +483,13 @@ bool AreExpressionsEqual(const Expression& left, const Expression& right) {
 bool AreSortKeysEqual(const SortKey& left, const SortKey& right) {
   return left.is_descending == right.is_descending && left.are_nulls_first == right.are_nulls_first &&
          AreExpressionsEqual(left.expression, right.expression);
+}
+
+bool AreAggregatesEqual(const Aggregate& left, const Aggregate& right) {
+  return left.is_distinct == right.is_distinct && AreExpressionsEqual(left.call, right.call) &&
+         left.filter.has_value() == right.filter.has_value() &&
+         (!left.filter || AreExpressionsEqual(*left.filter, *right.filter)) &&
+         std::ranges::equal(left.order, right.order, AreSortKeysEqual);
 }
 
 void CollectColumns(const Expression& expression, ColumnSet& columns) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "sql/session/execution_context.h"
 #include "sql/types.h"
 #include "sql/value.h"
@@ -15,6 +16,8 @@
 namespace hexad::sql {
 
 using Row = std::vector<Value>;
+// An index into the row of a query with several sources. See sql/binder/query.h.
+using Slot = int32_t;
 // One flag for each column of a table.
 using ColumnSet = std::vector<bool>;
 
@@ -52,6 +55,12 @@ enum class ExpressionKind {
   kAll,
   // Its parent sets its `value`.
   kPlaceholder,
+  // These three are never stored. `detail` is a slot, whose value is the same for all rows.
+  kOuterColumn,
+  // `detail` is the slot of a group key, an aggregate, a window call or a set-returning call.
+  kComputedColumn,
+  // `detail` is the index of a Subquery, which reads nothing of the row but the operands.
+  kSubquery,
 };
 
 // These make volatile functions run as often as in PostgreSQL. They are flags rather than kinds, so that a release that
@@ -90,6 +99,15 @@ struct Aggregate {
   bool is_distinct = false;
   std::optional<Expression> filter;
   std::vector<SortKey> order;
+};
+
+// What expressions use of the query that is executing.
+class QueryState {
+ public:
+  virtual ~QueryState() = default;
+  virtual Value EvaluateSubquery(const Expression& expression, std::span<const Value> row) = 0;
+
+  Row slots;
 };
 
 inline Expression MakeConstant(TypeId type, Value value) { return {.type = {type}, .value = std::move(value)}; }
@@ -133,6 +151,8 @@ inline bool IsSatisfied(const std::optional<Expression>& condition, std::span<co
   return !condition || IsSatisfied(*condition, row, context);
 }
 
+// Throws 54000 if the strings of one result row have more than kMaxResultRowBytes.
+void CheckResultRowSize(size_t string_bytes);
 // Evaluates one expression for each value of `output`. Throws 54000 if they are too large together.
 void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
                 Row& output);
@@ -167,6 +187,15 @@ void PrioritizeSimpleConditions(Expression& filter);
 // The conditions of `filter` that depend on no row.
 std::vector<Expression> ListRowIndependentConditions(const Expression& filter);
 
+// The conditions that `filter` joins with AND.
+std::vector<Expression*> ListConjuncts(Expression& filter);
+
+// These call `visit` for each node after its operands.
+void VisitNodes(const Expression& expression, absl::FunctionRef<void(const Expression&)> visit);
+void ReplaceNodes(Expression& expression, absl::FunctionRef<void(Expression&)> visit);
+// Visits the roots of the arguments, the filter and the sort keys.
+void VisitAggregateInputs(Aggregate& aggregate, absl::FunctionRef<void(Expression&)> visit);
+
 bool ContainsKind(const Expression& expression, ExpressionKind kind);
 bool CallsVolatileFunction(const Expression& expression);
 // Whether the value depends only on the row.
@@ -175,6 +204,7 @@ bool IsImmutable(const Expression& expression);
 bool IsRowIndependent(const Expression& expression);
 bool AreExpressionsEqual(const Expression& left, const Expression& right);
 bool AreSortKeysEqual(const SortKey& left, const SortKey& right);
+bool AreAggregatesEqual(const Aggregate& left, const Aggregate& right);
 void CollectColumns(const Expression& expression, ColumnSet& columns);
 
 }  // namespace hexad::sql

@@ -21,6 +21,7 @@ struct Registry {
     AddPatternFunctions(functions);
     AddSequenceFunctions(functions);
     AddSessionFunctions(functions);
+    AddSetFunctions(functions);
     AddStringFunctions(functions);
     AddSyntaxFunctions(functions);
     for (size_t index = 0; index < functions.size(); ++index) {
@@ -48,6 +49,25 @@ std::string Arguments::FormatText(size_t index) const {
 bool Function::IsOperator() const { return !absl::ascii_isalpha(name.front()) && name.front() != '_'; }
 
 const Function& GetFunction(int32_t index) { return GetRegistry().functions[index]; }
+
+std::vector<ResultColumn> ListResultColumns(const Expression& expression) {
+  std::vector<ResultColumn> columns;
+  if (IsSetFunction(expression)) {
+    for (const auto& [name, type] : GetFunction(expression.detail).result_columns) {
+      columns.push_back({std::string(name), type == kAnyElement ? expression.type : Type{type}});
+    }
+  }
+  if (columns.empty()) columns.push_back({"", expression.type});
+  return columns;
+}
+
+std::optional<SortKey> FindExtremeOrder(const Aggregate& aggregate) {
+  const std::string_view name = GetFunction(aggregate.call.detail).name;
+  if ((name != "min" && name != "max") || aggregate.filter || !aggregate.order.empty()) return std::nullopt;
+  const Expression& argument = aggregate.call.operands[0];
+  if (argument.kind != ExpressionKind::kColumn) return std::nullopt;
+  return SortKey{argument, name == "max", name == "max"};
+}
 
 std::span<const int32_t> ListOverloads(std::string_view name) {
   const auto entry = GetRegistry().overloads.find(name);

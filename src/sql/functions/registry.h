@@ -74,6 +74,9 @@ class RowGenerator {
   virtual bool GenerateRow(std::span<Value> row) = 0;
 };
 
+// Gives `values`, row after row.
+std::unique_ptr<RowGenerator> GenerateValues(std::vector<Value> values);
+
 struct Function {
   // A name with capitals is that of SQL syntax, such as NULLIF, and cannot be called as a function.
   std::string_view name;
@@ -93,6 +96,7 @@ struct Function {
   // Throws 0A000 for an unsupported constant operand of `call`, so that the refusal precedes any execution.
   void (*check_constants)(const Expression& call) = nullptr;
   const AggregateCallbacks* aggregate = nullptr;
+  bool is_window_function = false;
   // The generator copies what it needs of `arguments`.
   std::unique_ptr<RowGenerator> (*create_generator)(const Arguments& arguments) = nullptr;
   // Of a set-returning function that names its columns. Otherwise it has one, of `result_type`.
@@ -101,7 +105,7 @@ struct Function {
   [[nodiscard]] bool IsKeyword() const { return keyword_type != TypeId::kUnknown; }
   [[nodiscard]] bool IsOperator() const;
   [[nodiscard]] bool IsSupported() const {
-    return call != nullptr || aggregate != nullptr || create_generator != nullptr;
+    return call != nullptr || aggregate != nullptr || create_generator != nullptr || is_window_function;
   }
 };
 
@@ -121,6 +125,7 @@ void AddMathFunctions(FunctionList& list);
 void AddPatternFunctions(FunctionList& list);
 void AddSequenceFunctions(FunctionList& list);
 void AddSessionFunctions(FunctionList& list);
+void AddSetFunctions(FunctionList& list);
 void AddStringFunctions(FunctionList& list);
 void AddSyntaxFunctions(FunctionList& list);
 
@@ -128,6 +133,14 @@ void AddSyntaxFunctions(FunctionList& list);
 const Function& GetFunction(int32_t index);
 // The indexes of the functions with this name.
 std::span<const int32_t> ListOverloads(std::string_view name);
+
+inline bool IsSetFunction(const Expression& expression) {
+  return expression.kind == ExpressionKind::kFunction && GetFunction(expression.detail).create_generator != nullptr;
+}
+// The columns that `expression` gives in FROM. A lone column of a function that names none has an empty name.
+std::vector<ResultColumn> ListResultColumns(const Expression& expression);
+// For a min or a max of a bare column, the order whose first row that is not NULL has the result.
+std::optional<SortKey> FindExtremeOrder(const Aggregate& aggregate);
 
 struct Overload {
   int32_t index = 0;

@@ -16,6 +16,8 @@ struct ParseTree {
   std::pmr::monotonic_buffer_resource arena;
   size_t size_bytes = 0;
   std::vector<const ast::Node*> statements;
+  // One for each statement, as ParsedStatement::HasSubquery.
+  std::vector<bool> subquery_flags;
   // The query that was parsed, to which locations refer. Empty unless the tree is shared.
   std::string text;
   std::vector<LiteralRange> literals;
@@ -103,11 +105,11 @@ void AppendChildMessages(const ProtobufCMessage& message, std::vector<const Prot
   }
 }
 
-// Calls `visit` for each message of `tree`, except those below one for which it returns false.
-void VisitMessages(const ParseTree& tree, absl::FunctionRef<bool(const ProtobufCMessage&)> visit) {
+// Calls `visit` for each message of `statements`, except those below one for which it returns false.
+void VisitMessages(std::span<const ast::Node* const> statements, absl::FunctionRef<bool(const ProtobufCMessage&)> visit) {
   std::vector<const ProtobufCMessage*> pending_messages;
-  pending_messages.reserve(tree.statements.size());
-  for (const ast::Node* statement : tree.statements) pending_messages.push_back(&statement->base);
+  pending_messages.reserve(statements.size());
+  for (const ast::Node* statement : statements) pending_messages.push_back(&statement->base);
   while (!pending_messages.empty()) {
     const ProtobufCMessage& message = *pending_messages.back();
     pending_messages.pop_back();
@@ -144,7 +146,7 @@ int ConvertToPosition(std::string_view text, size_t offset) {
 // libpg_query extends the grammar to read the normalized queries of pg_stat_statements, such as SELECT DATE $1.
 void RejectParametersForConstants(const ParseTree& tree, std::string_view text) {
   if (text.find('$') == std::string_view::npos) return;
-  VisitMessages(tree, [text](const ProtobufCMessage& message) {
+  VisitMessages(tree.statements, [text](const ProtobufCMessage& message) {
     for (const ast::Node* operand : ListConstantOnlyOperands(message)) {
       if (operand->node_case != HEXAD_AST_KIND(PARAM_REF)) continue;
       Error error(sql_state::kSyntaxError, R"(syntax error at or near "${}")", operand->param_ref->number);
@@ -155,11 +157,21 @@ void RejectParametersForConstants(const ParseTree& tree, std::string_view text) 
   });
 }
 
+bool IsWriteWithSubquery(const ast::Node* statement) {
+  bool has_subquery = false;
+  if (statement->node_case == HEXAD_AST_KIND(SELECT_STMT)) return false;
+  VisitMessages({&statement, 1}, [&has_subquery](const ProtobufCMessage& message) {
+    has_subquery |= message.descriptor == &pg_query__sub_link__descriptor;
+    return !has_subquery;
+  });
+  return has_subquery;
+}
+
 // Whether the grammar has turned each literal into exactly one constant node. It consumes some itself, such as the
 // precision in CURRENT_TIMESTAMP(3), and the tree is then right for that value alone.
 bool HasConstantForEachLiteral(const ParseTree& tree) {
   std::vector<uint32_t> constant_counts(tree.literals.size());
-  VisitMessages(tree, [&](const ProtobufCMessage& message) {
+  VisitMessages(tree.statements, [&](const ProtobufCMessage& message) {
     // BEGIN has no literals, and its modes are constants with the location of a keyword.
     if (message.descriptor == &pg_query__transaction_stmt__descriptor) return false;
     if (message.descriptor != &pg_query__a__const__descriptor) return true;
@@ -266,6 +278,7 @@ std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::stri
     std::shared_ptr<ParseTree> tree;
     RunOnSeparateStack(kParserStackBytes, [&] { tree = ParseText(query->text); });
     RejectParametersForConstants(*tree, text);
+    std::ranges::transform(tree->statements, std::back_inserter(tree->subquery_flags), IsWriteWithSubquery);
     const size_t entry_bytes = tree->size_bytes + text.size() + shape.key.size();
     if (!shape.key.empty() && entry_bytes <= max_cache_bytes_ * kMaxTreeToCacheRatio && TryShareTree(*tree, *query)) {
       if (cache_bytes_ > max_cache_bytes_) {
@@ -283,7 +296,7 @@ std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::stri
   std::vector<std::shared_ptr<const ParsedStatement>> statements;
   statements.reserve(query->tree->statements.size());
   for (const ast::Node* root : query->tree->statements) {
-    statements.push_back(std::make_shared<ParsedStatement>(query, *root));
+    statements.push_back(std::make_shared<ParsedStatement>(query, *root, query->tree->subquery_flags[statements.size()]));
   }
   return statements;
 }

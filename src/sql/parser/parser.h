@@ -33,10 +33,12 @@ struct ParsedQuery {
 // Its session's fiber owns it.
 class ParsedStatement {
  public:
-  ParsedStatement(std::shared_ptr<const ParsedQuery> query, const ast::Node& root)
-      : query_(std::move(query)), root_(&root) {}
+  ParsedStatement(std::shared_ptr<const ParsedQuery> query, const ast::Node& root, bool has_subquery = false)
+      : query_(std::move(query)), root_(&root), has_subquery_(has_subquery) {}
 
   [[nodiscard]] const ast::Node& GetRoot() const { return *root_; }
+  // Whether a write has a subquery in an expression.
+  [[nodiscard]] bool HasSubquery() const { return has_subquery_; }
   [[nodiscard]] std::string_view GetQueryText() const { return query_->text; }
   // Of the whole query's text and tree.
   [[nodiscard]] size_t GetMemoryBytes() const;
@@ -49,6 +51,7 @@ class ParsedStatement {
  private:
   std::shared_ptr<const ParsedQuery> query_;
   const ast::Node* root_;
+  bool has_subquery_;
 };
 
 // Its session's fiber owns it.

@@ -14,6 +14,7 @@ namespace hexad::sql {
 
 struct Catalog;
 class PortalSet;
+class QueryState;
 class SessionCatalog;
 class SessionRegistry;
 
@@ -48,6 +49,8 @@ struct ExecutionContext {
   // Of the current statement.
   std::span<const Value> parameters;
   TimePoint deadline = kNoDeadline;
+  // Set while the operators of a query run.
+  QueryState* query = nullptr;
   // The memory that expressions have allocated for large results.
   size_t expression_bytes = 0;
   // The memory of such results that an earlier Execute had allocated, and that this one has freed.

@@ -39,7 +39,9 @@ void PortalSet::ChargeReplacedPlan(const SessionStatement& statement, RetainedMe
 bool PortalSet::HasLockingPortal(Oid table_oid) const {
   return std::any_of(portals_.begin(), portals_.end(), [table_oid](const SessionPortal& portal) {
     const Plan* const plan = portal.plan_.get();
-    return plan != nullptr && plan->statement_class == StatementClass::kLockingRead && plan->table->oid == table_oid;
+    if (plan == nullptr || plan->statement_class != StatementClass::kLockingRead) return false;
+    const auto is_table = [table_oid](const TableUse& use) { return use.table->oid == table_oid; };
+    return plan->table != nullptr ? plan->table->oid == table_oid : std::ranges::any_of(plan->table_uses, is_table);
   });
 }
 
@@ -105,7 +107,7 @@ size_t SessionPortal::GetRetainedBytes() const {
 
 void SessionPortal::Open(std::shared_ptr<Plan> plan, bool has_source) {
   plan_ = std::move(plan);
-  if (plan_->table != nullptr) {
+  if (plan_->UsesTables()) {
     view_ = context_.transaction.SaveReadView();
   } else if (has_source) {
     catalog_ = context_.catalog.GetWhole();
@@ -143,7 +145,7 @@ uint64_t SessionPortal::SendRows(uint64_t row_limit) {
     if (is_named_) row_bytes_ = std::max(row_bytes_, GetAllocatedStringBytes(*row));
   }
   expression_bytes_ += context_.expression_bytes;
-  if (view_ == nullptr && plan_->table != nullptr && !rows_->IsIsolatedFromLaterStatements()) {
+  if (view_ == nullptr && plan_->UsesTables() && !rows_->IsIsolatedFromLaterStatements()) {
     view_ = context_.transaction.SaveReadView();
   }
   return row_count;

@@ -400,7 +400,7 @@ class SqlSession final : public Session {
       // What planning finds in an undurable catalog is held (I11), and a refusal must not wait behind it.
       if (IsRowWrite(*statement.syntax) && !IsCatalogDurable()) transaction_->CheckWriteAvailability();
     }
-    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
+    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
     CheckBlockAccepts(statement.plan.get());
     statement.time_zone = context_.GetTimeZone();
     statement.has_catalog_parameters = std::ranges::any_of(statement.parameter_types, NeedsResolver);
@@ -428,7 +428,10 @@ class SqlSession final : public Session {
   std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name) {
     // NOWAIT waits for a schema change, as in PostgreSQL, but not for an index build, which blocks only row locks.
     const bool is_write = IsRowWrite(syntax) && !IsLockWaitForbidden(syntax);
-    const engine::TreeLockMode mode = is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead;
+    return LockNamedTable(syntax, table_name, is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead);
+  }
+
+  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name, engine::TreeLockMode mode) {
     for (std::optional<engine::TreeId> locked_tree;;) {
       const std::shared_ptr<const Catalog>& catalog = catalog_.ResolveRelation(table_name);
       const Table* const table = catalog->FindTable(catalog->key);
@@ -452,10 +455,10 @@ class SqlSession final : public Session {
     return context_.engine.IsSatisfied({.lsn = Lsn::FromValue(transaction_->GetCatalogVersion())});
   }
 
-  void PlanStatementAgain(SessionStatement& statement, std::shared_ptr<const Catalog> catalog) {
+  void PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
     RecordProbe("sql.replan");
     std::unique_ptr<Plan> plan =
-        PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
+        PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
     const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
       return left.name == right.name && left.type == right.type;
     };
@@ -481,7 +484,7 @@ class SqlSession final : public Session {
     values->time_zone = statement.time_zone;
     settings_.RestoreState({std::move(values), state.after_commit});
     const absl::Cleanup restore_settings = [&] { settings_.RestoreState(state); };
-    PlanStatementAgain(statement, std::move(catalog));
+    PlanStatementAgain(statement, catalog);
   }
 
   void RunPreparationStep(absl::FunctionRef<void()> step) {
@@ -524,7 +527,7 @@ class SqlSession final : public Session {
     BeginEngineStatement(*statement.plan);
     context_.has_restored_view = false;
     if (statement.plan->table == nullptr) {
-      if (!catalog_.IsCurrent(statement.plan->catalog_stamp)) PlanStatementAgain(statement, nullptr);
+      LockUsedTablesAndUpdatePlan(statement);
       if (statement.plan->table == nullptr) return;
     }
     if (!TryLockPlannedTable(*statement.plan)) [[unlikely]] {
@@ -537,6 +540,36 @@ class SqlSession final : public Session {
       transaction_->ObserveExclusiveHolders(statement.plan->table->primary_key.tree);
     }
     transaction_->HideLaterWrites();
+  }
+
+  // For a plan without Plan::table.
+  void LockUsedTablesAndUpdatePlan(SessionStatement& statement) {
+    const auto is_current = [this](const TableUse& use) { return use.catalog->IsEquivalentTo(*catalog_.GetPart(use.table->key)); };
+    for (bool is_new_plan = false;; is_new_plan = true) {
+      const Plan& plan = *statement.plan;
+      if (plan.table != nullptr) return;
+      for (const TableUse& use : plan.table_uses) LockUsedTable(statement, use);
+      if (std::ranges::all_of(plan.table_uses, is_current) && (is_new_plan || (catalog_.IsCurrent(plan.catalog_stamp) && !plan.is_temporary))) break;
+      transaction_->CheckForInterruptAfterWait();
+      PlanStatementAgain(statement, nullptr);
+    }
+    if (statement.plan->table_uses.empty()) return;
+    if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+    for (const TableUse& use : statement.plan->table_uses) {
+      if (use.locks_rows) transaction_->ObserveExclusiveHolders(use.table->primary_key.tree);
+    }
+    transaction_->HideLaterWrites();
+  }
+
+  // NOWAIT waits for a schema change, as in LockNamedTable.
+  void LockUsedTable(const SessionStatement& statement, const TableUse& use) {
+    using enum engine::TreeLockMode;
+    const engine::TreeId tree = use.table->primary_key.tree;
+    if (transaction_->TryLockTree(tree, use.locks_rows ? kShared : kRead)) return;
+    block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
+    WaitForTableLock(*statement.syntax, tree, use.locks_rows && !statement.plan->is_lock_wait_forbidden ? kShared : kRead);
+    BeginEngineStatement(*statement.plan);
+    if (use.locks_rows) transaction_->LockTree(tree, kShared);
   }
 
   void LockTableAndUpdatePlan(SessionStatement& statement) {
@@ -559,12 +592,19 @@ class SqlSession final : public Session {
 
   // A write still maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
   void AvoidIndexesNewerThanSnapshot(SessionStatement& statement) {
-    const Table& table = *statement.plan->table;
-    const size_t index_count = catalog_.CountIndexesInSnapshot(table);
-    if (index_count == table.indexes.size()) return;
+    size_t index_count = SIZE_MAX;
+    bool has_newer_index = false;
+    const auto add_table = [&](const Table& table) {
+      const size_t usable_count = catalog_.CountIndexesInSnapshot(table);
+      has_newer_index |= usable_count < table.indexes.size();
+      index_count = std::min(index_count, usable_count);
+    };
+    if (statement.plan->table != nullptr) add_table(*statement.plan->table);
+    for (const TableUse& use : statement.plan->table_uses) add_table(*use.table);
+    if (!has_newer_index) return;
     context_.max_usable_index_count = index_count;
     const absl::Cleanup allow_all_indexes = [this] { context_.max_usable_index_count = SIZE_MAX; };
-    PlanStatementAgain(statement, statement.plan->catalog);
+    PlanStatementAgain(statement, std::shared_ptr(statement.plan->catalog));
     statement.plan->is_temporary = true;
   }
 
@@ -652,7 +692,7 @@ class SqlSession final : public Session {
   StatementTrimmer trimmer_;
   TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;
-  const SessionState state_{context_, block_, portals_, named_statements_};
+  const SessionState state_{context_, block_, portals_, named_statements_, [this](const ParsedStatement& syntax, QualifiedName name) { return LockNamedTable(syntax, name, engine::TreeLockMode::kRead); }};
   Pipeline* pipeline_ = nullptr;
   // Spent on parsing, planning and table locks since the last Execute or Sync. It counts towards the timeout.
   Duration preparation_duration_{};

@@ -174,6 +174,8 @@ class CopyToPlan final : public Plan {
         texts_(query_->result_columns.size()),
         fields_(texts_.size()) {
     table = query_->table;
+    table_uses = query_->table_uses;
+    memory_bytes = query_->memory_bytes;
     is_lock_wait_forbidden = query_->is_lock_wait_forbidden;
   }
 
@@ -228,7 +230,7 @@ std::unique_ptr<Plan> PlanCopy(Binder& binder, const ast::Copy& copy) {
   RejectFeatureIf(options.checks_header && copy.is_from == 0, "COPY TO with HEADER MATCH");
   if (copy.query != nullptr) {
     RejectFeatureIf(copy.query->node_case != HEXAD_AST_KIND(SELECT_STMT), "COPY of a statement other than SELECT");
-    return std::make_unique<CopyToPlan>(context, PlanSelect(binder, *copy.query->select_stmt), std::move(options));
+    return std::make_unique<CopyToPlan>(context, PlanSelect(binder, *copy.query), std::move(options));
   }
   const Table& table = binder.ResolveTable(*copy.relation);
   std::vector<size_t> columns = ResolveColumnList(table, GetNames(HEXAD_AST_LIST(copy, attlist)));

@@ -46,8 +46,6 @@ class DeletePlan final : public WritePlan {
 }  // namespace
 
 std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion) {
-  RejectFeatureIf(deletion.with_clause != nullptr, "WITH");
-  RejectFeatureIf(deletion.n_using_clause > 0, "DELETE with USING");
   const Table& table = binder.ResolveTable(*deletion.relation);
   binder.AddToScope(table, *deletion.relation);
   ScanRequest request{.filter = binder.BindCondition(deletion.where_clause, "WHERE"),

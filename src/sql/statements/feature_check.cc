@@ -21,7 +21,9 @@ void FeatureChecker::RecordSchemaChanges(const ParsedStatement& statement) {
 void FeatureChecker::CheckStatement(const ParsedStatement& statement) {
   const QualifiedName table_name = FindTableName(statement);
   std::vector<TypeId> parameter_types;
-  PlanStatement(session_, statement, parameter_types, table_name.name.empty() ? nullptr : FindCatalog(table_name));
+  SessionState session = session_;
+  session.resolve_table = [this](const ParsedStatement&, QualifiedName name) { return FindCatalog(name); };
+  PlanStatement(session, statement, parameter_types, table_name.name.empty() ? nullptr : FindCatalog(table_name));
   RecordSchemaChanges(statement);
 
   // These statements are analyzed only when they execute.

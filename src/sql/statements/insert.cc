@@ -13,6 +13,8 @@ struct ValuesList {
   size_t row_count = 0;
   // Row after row, one value for each of `columns`.
   std::vector<Expression> values;
+  // If it is set, the one row is evaluated for each row of a query.
+  std::shared_ptr<InsertSource> source;
 };
 
 struct ConflictClause {
@@ -133,12 +135,17 @@ class InsertPlan final : public WritePlan {
   void WriteRows() override {
     ExecutionContext& context = GetContext();
     std::optional<KeySet> written_keys;
-    if (updates_on_conflict_ && values_.row_count > 1) written_keys.emplace(context, "ON CONFLICT DO UPDATE");
+    if (updates_on_conflict_ && (values_.row_count > 1 || values_.source != nullptr)) written_keys.emplace(context, "ON CONFLICT DO UPDATE");
 
     auto value = values_.values.begin();
     size_t loaded_row_count = 0;
-    for (size_t row_index = 0; row_index < values_.row_count; ++row_index) {
-      if (row_index == loaded_row_count) loaded_row_count = LoadRowPages(row_index);
+    InsertSource* const source = values_.source.get();
+    for (size_t row_index = 0; source != nullptr ? source->read_row() : row_index < values_.row_count; ++row_index) {
+      if (source != nullptr) {
+        value = values_.values.begin();
+      } else if (row_index == loaded_row_count) {
+        loaded_row_count = LoadRowPages(row_index);
+      }
       for (const size_t column : values_.columns) new_row_[column] = EvaluateExpression(*value++, {}, context);
       for (const auto& [column, expression] : defaults_) new_row_[column] = EvaluateExpression(expression, {}, context);
       writer_.ValidateRow(new_row_);
@@ -244,9 +251,9 @@ class InsertPlan final : public WritePlan {
   std::string entry_value_;
 };
 
-Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column, PgQuery__OverridingKind overriding) {
-  Expression value = binder.BindColumnValue(node, column);
-  if (column.identity == Identity::kNone || node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return value;
+// `value` was given for `column`.
+Expression ApplyOverriding(Expression value, Binder& binder, const Column& column, PgQuery__OverridingKind overriding) {
+  if (column.identity == Identity::kNone) return value;
   if (overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return binder.CopyExpression(GetDefaultValue(column));
   if (column.identity == Identity::kAlways && overriding != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
     throw Error(sql_state::kGeneratedAlways, R"(cannot insert a non-DEFAULT value into column "{}", which is GENERATED ALWAYS)", column.name);
@@ -254,7 +261,13 @@ Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column
   return value;
 }
 
-ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table) {
+Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column, PgQuery__OverridingKind overriding) {
+  Expression value = binder.BindColumnValue(node, column);
+  if (node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return value;
+  return ApplyOverriding(std::move(value), binder, column, overriding);
+}
+
+ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table, std::shared_ptr<InsertSource> query) {
   if (insert.select_stmt == nullptr) return {.row_count = 1};
   std::vector<std::string_view> names;
   for (const ast::Node* node : HEXAD_AST_LIST(insert, cols)) {
@@ -262,13 +275,8 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
     names.emplace_back(node->res_target->name);
   }
   const ast::Select& source = *insert.select_stmt->select_stmt;
-  RejectFeatureIf(source.n_values_lists == 0, "INSERT with SELECT");
-  RejectFeatureIf(source.n_sort_clause > 0 || source.limit_count != nullptr || source.limit_offset != nullptr ||
-                      source.n_locking_clause > 0 || source.with_clause != nullptr,
-                  "VALUES with ORDER BY, LIMIT, OFFSET, FOR UPDATE or WITH");
-
-  ValuesList list{.columns = ResolveColumnList(table, names), .row_count = source.n_values_lists};
-  const size_t value_count = source.values_lists[0]->list->n_items;
+  ValuesList list{.columns = ResolveColumnList(table, names), .row_count = query != nullptr ? 1 : source.n_values_lists};
+  const size_t value_count = query != nullptr ? query->values.size() : source.values_lists[0]->list->n_items;
   if (value_count > list.columns.size()) {
     throw Error(sql_state::kSyntaxError, "INSERT has more expressions than target columns");
   }
@@ -276,6 +284,14 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
     throw Error(sql_state::kSyntaxError, "INSERT has more target columns than expressions");
   }
   list.columns.resize(value_count);
+  if (query != nullptr) {
+    for (size_t index = 0; index < value_count; ++index) {
+      const Column& column = table.columns[list.columns[index]];
+      list.values.push_back(ApplyOverriding(binder.CoerceToColumn(query->values[index], column), binder, column, insert.override));
+    }
+    list.source = std::move(query);
+    return list;
+  }
   for (const ast::Node* row : HEXAD_AST_LIST(source, values_lists)) {
     if (row->list->n_items != value_count) {
       throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
@@ -323,10 +339,19 @@ ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause,
 
 }  // namespace
 
+bool HasQuery(const ast::Insert& insert) {
+  if (insert.select_stmt == nullptr) return false;
+  const ast::Select& source = *insert.select_stmt->select_stmt;
+  return source.n_values_lists == 0 || source.n_sort_clause > 0 || source.limit_count != nullptr ||
+         source.limit_offset != nullptr || source.n_locking_clause > 0 || source.with_clause != nullptr;
+}
+
 std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert) {
-  RejectFeatureIf(insert.with_clause != nullptr, "WITH");
-  const Table& table = binder.ResolveTable(*insert.relation);
-  ValuesList values = BindValues(binder, insert, table);
+  return PlanInsert(binder, insert, binder.ResolveTable(*insert.relation), nullptr);
+}
+
+std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table, std::shared_ptr<InsertSource> source) {
+  ValuesList values = BindValues(binder, insert, table, std::move(source));
   binder.AddToScope(table, *insert.relation);
   ConflictClause conflict = BindConflictClause(binder, insert.on_conflict_clause, table);
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(insert, returning_list));

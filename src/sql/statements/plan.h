@@ -45,6 +45,23 @@ struct Outcome {
   std::string_view tag;
 };
 
+// A stored table of a plan that has several, or that may have.
+struct TableUse {
+  const Table* table = nullptr;
+  // Owns `table`. The plan is valid only while this is the session's part for that table.
+  std::shared_ptr<const Catalog> catalog;
+  // The statement writes or locks its rows.
+  bool locks_rows = false;
+};
+
+// Gives an INSERT the rows of its query, one at a time.
+struct InsertSource {
+  // Of type kUnknown for a literal or a parameter. The others are kOuterColumn.
+  std::vector<Expression> values;
+  // Set by the operator that runs the INSERT. Moves to the next row, and returns false after the last.
+  std::function<bool()> read_row;
+};
+
 // Its session's fiber owns it.
 class Plan {
  public:
@@ -65,6 +82,7 @@ class Plan {
   virtual void RequestReads() {}
   // Roughly the bytes of the row values that the plan keeps from its executions, besides those in its expressions.
   [[nodiscard]] virtual size_t GetBufferBytes() const { return 0; }
+  [[nodiscard]] bool UsesTables() const { return table != nullptr || !table_uses.empty(); }
 
   StatementClass statement_class;
   // The command tag, without its row count.
@@ -88,6 +106,8 @@ class Plan {
   const Table* table = nullptr;
   // Owns `table`. If it is set, the plan is valid only while this is the session's part for that table.
   std::shared_ptr<const Catalog> catalog;
+  // Replaces `table` and `catalog` in a plan of sql/executor.
+  std::vector<TableUse> table_uses;
   // What else the names in the statement depend on.
   CatalogStamp catalog_stamp;
 };
@@ -108,8 +128,12 @@ class CommandPlan final : public Plan {
 };
 
 // The planners of data statements, each in the file of its statement.
-std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Select& select);
+std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Node& select);
 std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert);
+// As a part of a larger plan. `source` is null unless HasQuery(insert).
+std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table, std::shared_ptr<InsertSource> source);
+// Whether the rows come from anything but plain VALUES.
+bool HasQuery(const ast::Insert& insert);
 std::unique_ptr<Plan> PlanUpdate(Binder& binder, const ast::Update& update);
 std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion);
 std::unique_ptr<Plan> PlanCopy(Binder& binder, const ast::Copy& copy);

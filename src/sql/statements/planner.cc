@@ -4,6 +4,7 @@
 
 #include "sql/catalog/system_views.h"
 #include "sql/ddl/statements.h"
+#include "sql/executor/query_plan.h"
 #include "sql/limits.h"
 
 namespace hexad::sql {
@@ -51,12 +52,29 @@ std::unique_ptr<Plan> PlanVacuum(const SessionState& session, const ParsedStatem
       });
 }
 
+bool IsWriteWithOtherSources(const ParsedStatement& statement) {
+  const ast::Node& root = statement.GetRoot();
+  switch (root.node_case) {
+    case HEXAD_AST_KIND(INSERT_STMT):
+      return statement.HasSubquery() || root.insert_stmt->with_clause != nullptr || HasQuery(*root.insert_stmt);
+    case HEXAD_AST_KIND(UPDATE_STMT):
+      return statement.HasSubquery() || root.update_stmt->with_clause != nullptr || root.update_stmt->n_from_clause > 0;
+    case HEXAD_AST_KIND(DELETE_STMT):
+      return statement.HasSubquery() || root.delete_stmt->with_clause != nullptr || root.delete_stmt->n_using_clause > 0;
+    default:
+      return false;
+  }
+}
+
 std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& binder) {
   const ParsedStatement& statement = binder.GetStatement();
   const ast::Node& root = statement.GetRoot();
+  if (IsWriteWithOtherSources(statement)) return PlanGeneralWrite(binder, root);
   switch (root.node_case) {
     case HEXAD_AST_KIND(SELECT_STMT):
-      return PlanSelect(binder, *root.select_stmt);
+      return PlanSelect(binder, root);
+    case HEXAD_AST_KIND(EXPLAIN_STMT):
+      return PlanExplain(binder, *root.explain_stmt);
     case HEXAD_AST_KIND(INSERT_STMT):
       return PlanInsert(binder, *root.insert_stmt);
     case HEXAD_AST_KIND(UPDATE_STMT):
@@ -100,7 +118,7 @@ const ast::Relation* FindRelation(const ast::Node& node) {
   switch (node.node_case) {
     case HEXAD_AST_KIND(SELECT_STMT): {
       const ast::List sources = HEXAD_AST_LIST(*node.select_stmt, from_clause);
-      return sources.size() == 1 && sources[0]->node_case == HEXAD_AST_KIND(RANGE_VAR) ? sources[0]->range_var
+      return sources.size() == 1 && node.select_stmt->with_clause == nullptr && sources[0]->node_case == HEXAD_AST_KIND(RANGE_VAR) ? sources[0]->range_var
                                                                                        : nullptr;
     }
     case HEXAD_AST_KIND(INSERT_STMT):
@@ -156,6 +174,7 @@ bool IsDataStatement(const ParsedStatement& statement) {
     case HEXAD_AST_KIND(UPDATE_STMT):
     case HEXAD_AST_KIND(DELETE_STMT):
     case HEXAD_AST_KIND(COPY_STMT):
+    case HEXAD_AST_KIND(EXPLAIN_STMT):
       return true;
     default:
       return false;
@@ -163,17 +182,25 @@ bool IsDataStatement(const ParsedStatement& statement) {
 }
 
 std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
-                                    std::vector<TypeId>& parameter_types, std::shared_ptr<const Catalog> catalog) {
+                                    std::vector<TypeId>& parameter_types, const std::shared_ptr<const Catalog>& catalog) {
   Binder binder(statement, session.context, &parameter_types);
-  binder.SetCatalog(std::move(catalog));
+  binder.SetCatalog(catalog);
+  const auto resolve_table = [&](const ast::Relation& relation) {
+    if (&relation != FindRelation(GetQueryNode(statement))) return session.resolve_table(statement, GetQualifiedName(relation));
+    return catalog != nullptr && catalog->key == binder.GetCatalog()->key ? catalog : binder.GetCatalog();
+  };
+  binder.SetTableResolver(std::cref(resolve_table));
   session.context.catalog.TakeStamp();
   std::unique_ptr<Plan> plan = DispatchStatement(session, binder);
   plan->catalog_stamp = session.context.catalog.TakeStamp();
   plan->catalog = binder.GetCatalog();
   const size_t column_count = plan->table == nullptr ? 0 : plan->table->columns.size();
-  plan->memory_bytes = kPlanBytes + kBytesPerNode * (binder.GetNodeCount() + column_count);
+  plan->memory_bytes += kPlanBytes + kBytesPerNode * (binder.GetNodeCount() + column_count);
   if (plan->statement_class == StatementClass::kWrite && plan->table != nullptr) {
     plan->memory_bytes += GetConstraintBytes(*plan->table);
+  }
+  for (const TableUse& use : plan->table_uses) {
+    plan->memory_bytes += kBytesPerNode * use.table->columns.size() + (use.locks_rows ? GetConstraintBytes(*use.table) : 0);
   }
   for (size_t index = 0; index < parameter_types.size(); ++index) {
     if (parameter_types[index] == TypeId::kUnknown) {

@@ -19,6 +19,8 @@ struct SessionState {
   TransactionBlock& block;
   PortalSet& portals;
   StatementMap& named_statements;
+  // For each table of a query but the one that FindTableName gives: returns its part of the catalog.
+  std::function<std::shared_ptr<const Catalog>(const ParsedStatement& statement, QualifiedName name)> resolve_table;
 };
 
 // Whether planning reads the catalog, and so needs a statement to have begun in the engine.
@@ -34,7 +36,7 @@ QualifiedName FindTableName(const ParsedStatement& statement);
 // Names are resolved in `catalog`, or if that is null in the session's current one.
 std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
                                     std::vector<TypeId>& parameter_types,
-                                    std::shared_ptr<const Catalog> catalog = nullptr);
+                                    const std::shared_ptr<const Catalog>& catalog = nullptr);
 
 // In session_commands.cc.
 // Throws what BEGIN, SET or RESET would for the names and values of its settings, and changes nothing.

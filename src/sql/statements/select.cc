@@ -1,9 +1,9 @@
 #include <algorithm>
 
 #include "sql/access/speculation.h"
+#include "sql/binder/query_binder.h"
 #include "sql/catalog/system_views.h"
-#include "sql/functions/registry.h"
-#include "sql/limits.h"
+#include "sql/executor/query_plan.h"
 #include "sql/statements/select_query.h"
 
 namespace hexad::sql {
@@ -19,17 +19,14 @@ std::vector<ScanPlan> PlanExtremeScans(const Table& table, const std::optional<E
   if (filter && CallsVolatileFunction(*filter)) return {};
   std::vector<ScanPlan> scans;
   for (const Aggregate& aggregate : aggregates) {
-    const std::string_view name = GetFunction(aggregate.call.detail).name;
-    const bool is_max = name == "max";
-    if ((!is_max && name != "min") || aggregate.filter || !aggregate.order.empty()) return {};
-    const Expression& argument = aggregate.call.operands[0];
-    if (argument.kind != kColumn) return {};
-    const SortKey order{argument, is_max, is_max};
+    const std::optional<SortKey> order = FindExtremeOrder(aggregate);
+    if (!order) return {};
+    const Expression& argument = order->expression;
     Expression condition = MakeExpression(kNot, kBoolean, 0, MakeExpression(kIsNull, kBoolean, 0, argument));
     if (filter) condition = MakeExpression(kAnd, kBoolean, 0, *filter, std::move(condition));
     ScanRequest request{.filter = std::move(condition),
                         .columns = ColumnSet(table.columns.size()),
-                        .order = {&order, 1},
+                        .order = {&*order, 1},
                         .is_limited = true};
     CollectColumns(argument, request.columns);
     if (!scans.emplace_back(table, std::move(request), context).path.is_ordered) return {};
@@ -59,11 +56,7 @@ class SelectPlan final : public Plan {
       CollectColumns(expression, request.columns);
     };
     std::ranges::for_each(query_.outputs, add_expression);
-    for (Aggregate& aggregate : query_.aggregates) {
-      std::ranges::for_each(aggregate.call.operands, add_expression);
-      std::ranges::for_each(aggregate.order, add_expression, &SortKey::expression);
-      if (aggregate.filter) add_expression(*aggregate.filter);
-    }
+    for (Aggregate& aggregate : query_.aggregates) VisitAggregateInputs(aggregate, add_expression);
     std::ranges::for_each(query_.sort_keys, add_expression, &SortKey::expression);
     // DISTINCT evaluates a volatile output for every row, even if an index gives the order.
     const bool can_use_scan_order = query_.aggregates.empty() &&
@@ -95,7 +88,7 @@ class SelectPlan final : public Plan {
       requesting_scanners_.reserve(query_.scans.size());
       for (const ScanPlan& scan : query_.scans) requesting_scanners_.emplace_back(scan, context_);
     }
-    const std::optional<uint64_t> row_limit = GetScannedRowLimit(query_, EvaluateRowWindow(query_, context_));
+    const std::optional<uint64_t> row_limit = GetScannedRowLimit(query_, EvaluateRowWindow(query_.offset, query_.limit, context_));
     for (TableScanner& scanner : requesting_scanners_) scanner.RequestReads(row_limit);
   }
 
@@ -116,142 +109,39 @@ class SelectPlan final : public Plan {
   std::vector<TableScanner> requesting_scanners_;
 };
 
-void RejectUnsupportedClauses(const ast::Select& select) {
-  RejectFeatureIf(select.op != PG_QUERY__SET_OPERATION__SETOP_NONE, "UNION, INTERSECT or EXCEPT");
-  RejectFeatureIf(select.with_clause != nullptr, "WITH");
-  RejectFeatureIf(select.into_clause != nullptr, "SELECT INTO");
-  RejectFeatureIf(select.n_values_lists > 0, "VALUES outside INSERT");
-  RejectFeatureIf(select.n_from_clause > 1, "a join (several tables in FROM)");
-  RejectFeatureIf(select.n_group_clause > 0, "GROUP BY");
-  RejectFeatureIf(select.having_clause != nullptr, "HAVING");
-  RejectFeatureIf(select.n_window_clause > 0, "WINDOW");
-  RejectFeatureIf(select.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
-  // Plain DISTINCT is a list of one empty node.
-  RejectFeatureIf(select.n_distinct_clause > 0 && select.distinct_clause[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET,
-                  "DISTINCT ON");
-  RejectFeatureIf(select.n_locking_clause > 1, "more than one locking clause");
-}
-
-const Table& BindSource(Binder& binder, const ast::Select& select) {
-  if (select.n_from_clause == 0) return GetSingleRowTable();
-  const ast::Node& source = *select.from_clause[0];
-  if (source.node_case != HEXAD_AST_KIND(RANGE_VAR)) RejectNode(source);
-  const Table& table = binder.ResolveRelation(*source.range_var);
-  binder.AddToScope(table, *source.range_var);
-  return table;
-}
-
-// An ORDER BY item may be the position or the name of an output column.
-const Expression* FindSortedOutput(Binder& binder, const ast::Node& node, const OutputList& outputs) {
-  if (node.node_case == HEXAD_AST_KIND(A_CONST)) {
-    const Expression position = binder.BindExpression(node);
-    if (position.type.id != TypeId::kInt4) throw Error(sql_state::kSyntaxError, "non-integer constant in ORDER BY");
-    const int64_t number = std::get<int64_t>(position.value);
-    if (number >= 1 && number <= std::ssize(outputs.columns)) return &outputs.expressions[number - 1];
-    throw Error(sql_state::kInvalidColumnReference, "ORDER BY position {} is not in select list", number);
-  }
-  if (node.node_case != HEXAD_AST_KIND(COLUMN_REF) || node.column_ref->n_fields != 1) return nullptr;
-  const std::string_view name = GetNames(HEXAD_AST_LIST(*node.column_ref, fields))[0];
-  const Expression* match = nullptr;
-  for (size_t index = 0; index < outputs.columns.size(); ++index) {
-    if (outputs.columns[index].name != name) continue;
-    if (match != nullptr && !AreExpressionsEqual(*match, outputs.expressions[index])) {
-      throw Error(sql_state::kAmbiguousColumn, R"(ORDER BY "{}" is ambiguous)", name);
-    }
-    if (match == nullptr) match = &outputs.expressions[index];
-  }
-  return match;
-}
-
-// Appends to `key_outputs`, for each key, the index of the output that it names or equals.
-std::vector<SortKey> BindSortKeys(Binder& binder, const ast::Select& select, const OutputList& outputs,
-                                  std::vector<std::optional<size_t>>& key_outputs) {
-  if (select.n_sort_clause > kMaxResultColumns) {
-    throw Error(sql_state::kTooManyColumns, "ORDER BY can have at most {} entries", kMaxResultColumns);
-  }
-  std::vector<SortKey> keys;
-  for (const ast::Node* node : HEXAD_AST_LIST(select, sort_clause)) {
-    const ast::SortBy& item = *node->sort_by;
-    const Expression* output = FindSortedOutput(binder, *item.node, outputs);
-    const SortKey& key = keys.emplace_back(binder.MakeSortKey(
-        output != nullptr ? binder.CopyExpression(*output) : binder.BindExpression(*item.node), item));
-    const auto is_key = [&key](const Expression& other) { return AreExpressionsEqual(key.expression, other); };
-    const size_t output_index = output != nullptr
-                                    ? output - outputs.expressions.data()
-                                    : std::ranges::find_if(outputs.expressions, is_key) - outputs.expressions.begin();
-    const bool is_output = output_index < outputs.expressions.size();
-    key_outputs.push_back(is_output ? std::optional(output_index) : std::nullopt);
-    if (select.n_distinct_clause > 0 && !is_output) {
-      throw Error(sql_state::kInvalidColumnReference,
-                  "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
-    }
-  }
-  return keys;
-}
-
-std::optional<Expression> BindRowCount(Binder& binder, const ast::Node* node, std::string_view clause) {
-  if (node == nullptr) return std::nullopt;
-  Expression count = binder.CoerceArgument(binder.BindExpression(*node), TypeId::kInt8, clause);
-  if (ContainsKind(count, kColumn)) {
-    throw Error(sql_state::kInvalidColumnReference, "argument of {} must not contain variables", clause);
-  }
-  return count;
-}
-
-void CheckLockingClause(const PgQuery__LockingClause& clause, const SelectQuery& query) {
-  RejectFeatureIf(clause.strength != PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORUPDATE &&
-                      clause.strength != PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE,
-                  "FOR SHARE or FOR KEY SHARE");
-  RejectFeatureIf(query.is_distinct, "FOR UPDATE with DISTINCT");
-  RejectFeatureIf(!query.aggregates.empty(), "FOR UPDATE with aggregate functions");
-}
-
-void CheckNoUngroupedColumn(const Expression& expression) {
-  if (ContainsKind(expression, kColumn)) {
-    throw Error(sql_state::kGroupingError,
-                "in a query with aggregates, a column must be used in an aggregate function");
-  }
+bool FitsSingleTablePlan(const BoundStatement& statement) {
+  const Query& query = *statement.query;
+  return statement.subqueries.empty() && statement.ctes.empty() &&
+         (query.sources.empty() || (query.sources.size() == 1 && query.sources[0].kind == Source::Kind::kTable)) &&
+         query.group_keys.empty() && query.is_grouped == !query.aggregates.empty() && !query.having &&
+         query.windows.empty() && query.set_functions.empty() && !query.has_distinct_on && !query.includes_ties;
 }
 
 }  // namespace
 
-std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Select& select) {
-  RejectUnsupportedClauses(select);
-  const Table& table = BindSource(binder, select);
-  SelectQuery query{.is_distinct = select.n_distinct_clause > 0};
-
-  // The order of the clauses is PostgreSQL's, which decides the parameter types and which error comes first.
-  binder.SetAggregateList(&query.aggregates);
-  OutputList outputs = binder.BindOutputs(HEXAD_AST_LIST(select, target_list));
-  binder.SetAggregateList(nullptr);
-  std::optional<Expression> filter = binder.BindCondition(select.where_clause, "WHERE");
-  binder.SetAggregateList(&query.aggregates);
-  binder.ShareVolatileAggregates();
+std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Node& select) {
+  QueryBinder query_binder(binder);
+  BoundStatement& statement = query_binder.BindStatement(select);
+  if (!FitsSingleTablePlan(statement)) return PlanQuery(binder, statement);
+  // The slots are those of the table's columns, from 0.
+  Query& bound = *statement.query;
+  SelectQuery query{.aggregates = std::move(bound.aggregates),
+                    .is_distinct = !bound.distinct_outputs.empty(),
+                    .locks_rows = bound.locks_rows,
+                    .skips_locked_rows = bound.locks_rows && bound.sources[0].lock->skips_locked_rows,
+                    .offset = std::move(bound.offset),
+                    .limit = std::move(bound.limit)};
   std::vector<std::optional<size_t>> key_outputs;
-  query.sort_keys = BindSortKeys(binder, select, outputs, key_outputs);
-  binder.SetAggregateList(nullptr);
-  query.offset = BindRowCount(binder, select.limit_offset, "OFFSET");
-  query.limit = BindRowCount(binder, select.limit_count, "LIMIT");
-  query.outputs = std::move(outputs.expressions);
-  if (query.is_distinct) std::ranges::for_each(query.outputs, CheckComparable, &Expression::type);
-
-  const PgQuery__LockingClause* locking =
-      select.n_locking_clause > 0 ? select.locking_clause[0]->locking_clause : nullptr;
-  if (locking != nullptr) {
-    CheckLockingClause(*locking, query);
-    for (const ast::Node* node : HEXAD_AST_LIST(*locking, locked_rels)) binder.CheckInScope(node->range_var->relname);
-    query.locks_rows = table.generate_rows == nullptr;
-    query.skips_locked_rows = locking->wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip;
+  for (const auto& [output, is_descending, are_nulls_first] : bound.order) {
+    query.sort_keys.push_back({binder.CopyExpression(bound.outputs[output]), is_descending, are_nulls_first});
+    key_outputs.push_back(output < bound.columns.size() ? std::optional(output) : std::nullopt);
   }
-  if (!query.aggregates.empty()) {
-    std::ranges::for_each(query.outputs, CheckNoUngroupedColumn);
-    std::ranges::for_each(query.sort_keys, CheckNoUngroupedColumn, &SortKey::expression);
-  }
-
-  auto plan = std::make_unique<SelectPlan>(binder.GetContext(), table, std::move(filter), std::move(query),
-                                           std::move(outputs.columns), key_outputs);
-  plan->is_lock_wait_forbidden =
-      locking != nullptr && locking->wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError;
+  bound.outputs.resize(bound.columns.size());
+  query.outputs = std::move(bound.outputs);
+  const Table& table = bound.sources.empty() ? GetSingleRowTable() : *bound.sources[0].table;
+  auto plan = std::make_unique<SelectPlan>(binder.GetContext(), table, std::move(bound.filter), std::move(query),
+                                           std::move(bound.columns), key_outputs);
+  plan->is_lock_wait_forbidden = statement.is_lock_wait_forbidden;
   return plan;
 }
 

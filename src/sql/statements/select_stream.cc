@@ -209,9 +209,9 @@ class SelectStream final : public RowStream {
 
 }  // namespace
 
-RowWindow EvaluateRowWindow(const SelectQuery& query, ExecutionContext& context) {
-  return {EvaluateRowCount(query.offset, "OFFSET", sql_state::kInvalidRowCountInOffset, context).value_or(0),
-          EvaluateRowCount(query.limit, "LIMIT", sql_state::kInvalidRowCountInLimit, context)};
+RowWindow EvaluateRowWindow(const std::optional<Expression>& offset, const std::optional<Expression>& limit, ExecutionContext& context) {
+  return {EvaluateRowCount(offset, "OFFSET", sql_state::kInvalidRowCountInOffset, context).value_or(0),
+          EvaluateRowCount(limit, "LIMIT", sql_state::kInvalidRowCountInLimit, context)};
 }
 
 std::optional<uint64_t> GetScannedRowLimit(const SelectQuery& query, const RowWindow& window) {
@@ -222,7 +222,7 @@ std::optional<uint64_t> GetScannedRowLimit(const SelectQuery& query, const RowWi
 
 std::unique_ptr<RowStream> OpenSelectStream(const SelectQuery& query, std::span<const ResultColumn> columns,
                                             ExecutionContext& context) {
-  return std::make_unique<SelectStream>(query, columns, EvaluateRowWindow(query, context), context);
+  return std::make_unique<SelectStream>(query, columns, EvaluateRowWindow(query.offset, query.limit, context), context);
 }
 
 }  // namespace hexad::sql

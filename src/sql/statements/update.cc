@@ -68,8 +68,6 @@ class UpdatePlan final : public WritePlan {
 }  // namespace
 
 std::unique_ptr<Plan> PlanUpdate(Binder& binder, const ast::Update& update) {
-  RejectFeatureIf(update.with_clause != nullptr, "WITH");
-  RejectFeatureIf(update.n_from_clause > 0, "UPDATE with FROM");
   const Table& table = binder.ResolveTable(*update.relation);
   binder.AddToScope(table, *update.relation);
   std::optional<Expression> filter = binder.BindCondition(update.where_clause, "WHERE");

@@ -1,0 +1,220 @@
+// The part of Binder that resolves column names and names result columns.
+#include <algorithm>
+#include <array>
+
+#include "sql/catalog/system_views.h"
+#include "sql/expression/binder.h"
+#include "sql/limits.h"
+
+namespace hexad::sql {
+namespace {
+
+using enum ExpressionKind;
+
+constexpr std::string_view kAnonymousColumnName = "?column?";
+constexpr std::array<std::string_view, 6> kSystemColumnNames = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"};
+
+bool IsStar(const ast::Node& node) {
+  return node.node_case == HEXAD_AST_KIND(COLUMN_REF) &&
+         HEXAD_AST_LIST(*node.column_ref, fields).back()->node_case == HEXAD_AST_KIND(A_STAR);
+}
+
+struct OutputName {
+  std::string_view text;
+  // A strong name takes precedence over that of an enclosing cast or CASE.
+  bool is_strong = false;
+};
+
+OutputName DeriveOutputName(const ast::Node* node);
+
+OutputName DeriveSubqueryName(const PgQuery__SubLink& link) {
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return {"exists", true};
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) return {"array", true};
+  if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) return {kAnonymousColumnName};
+  const ast::Select* select = link.subselect->select_stmt;
+  while (select->larg != nullptr) select = select->larg;
+  if (select->n_target_list == 0) return {"column1", true};
+  const ast::Target& target = *select->target_list[0]->res_target;
+  return {IsPresent(target.name) ? target.name : DeriveOutputName(target.val).text, true};
+}
+
+OutputName DeriveOutputName(const ast::Node* node) {
+  if (node == nullptr) return {kAnonymousColumnName};
+  const auto prefer_inner_name = [](const ast::Node* inner, std::string_view fallback) {
+    const OutputName name = DeriveOutputName(inner);
+    return name.is_strong ? name : OutputName{fallback};
+  };
+  switch (node->node_case) {
+    case HEXAD_AST_KIND(COLUMN_REF):
+      if (IsStar(*node)) return {kAnonymousColumnName};
+      return {HEXAD_AST_LIST(*node->column_ref, fields).back()->string->sval, true};
+    case HEXAD_AST_KIND(FUNC_CALL):
+      return {HEXAD_AST_LIST(*node->func_call, funcname).back()->string->sval, true};
+    case HEXAD_AST_KIND(SQLVALUE_FUNCTION):
+      return {GetValueFunctionKeyword(*node->sqlvalue_function), true};
+    case HEXAD_AST_KIND(COALESCE_EXPR):
+      return {"coalesce", true};
+    case HEXAD_AST_KIND(MIN_MAX_EXPR):
+      return {node->min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least", true};
+    case HEXAD_AST_KIND(A_ARRAY_EXPR):
+      return {"array", true};
+    case HEXAD_AST_KIND(A_EXPR):
+      if (node->a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF) return {"nullif", true};
+      return {kAnonymousColumnName};
+    case HEXAD_AST_KIND(A_INDIRECTION): {
+      const ast::Node& step = *HEXAD_AST_LIST(*node->a_indirection, indirection).back();
+      if (step.node_case == HEXAD_AST_KIND(STRING)) return {step.string->sval, true};
+      return DeriveOutputName(node->a_indirection->arg);
+    }
+    case HEXAD_AST_KIND(SUB_LINK):
+      return DeriveSubqueryName(*node->sub_link);
+    case HEXAD_AST_KIND(COLLATE_CLAUSE):
+      return DeriveOutputName(node->collate_clause->arg);
+    case HEXAD_AST_KIND(TYPE_CAST):
+      return prefer_inner_name(node->type_cast->arg,
+                               GetNames(HEXAD_AST_LIST(*node->type_cast->type_name, names)).back());
+    case HEXAD_AST_KIND(CASE_EXPR):
+      return prefer_inner_name(node->case_expr->defresult, "case");
+    default:
+      return {kAnonymousColumnName};
+  }
+}
+
+// The table name in a reference such as t.a or public.t.a, or an empty string.
+std::string_view GetQualifier(const ast::ColumnReference& reference) {
+  const std::vector<std::string_view> names = GetNames({reference.fields, reference.n_fields - 1});
+  RejectFeatureIf(names.size() > 2, "a column name qualified by a database");
+  return names.empty() ? std::string_view() : names.back();
+}
+
+[[noreturn]] void ThrowMissingTable(std::string_view name) {
+  throw Error(sql_state::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", name);
+}
+
+// The innermost level at which a table is visible under `name`, or null.
+Scope* FindLevelOfTable(Scope* level, std::string_view name) {
+  while (level != nullptr && level->FindEntry(name) == nullptr) level = level->parent;
+  return level;
+}
+
+}  // namespace
+
+std::string_view DeriveColumnName(const ast::Node& node) { return DeriveOutputName(&node).text; }
+
+Slot Binder::AllocateSlot(TypeId type) {
+  if (slot_types_.size() == kMaxQuerySlots) {
+    throw Error(sql_state::kStatementTooComplex, "the tables and subqueries of a statement exceed the limit of {} columns", kMaxQuerySlots);
+  }
+  slot_types_.push_back(type);
+  return static_cast<Slot>(slot_types_.size() - 1);
+}
+
+Slot Binder::AllocateSlots(const Table& table) {
+  const auto first_slot = static_cast<Slot>(slot_types_.size());
+  for (const Column& column : table.columns) AllocateSlot(column.type.id);
+  return first_slot;
+}
+
+void Binder::AddToScope(const Table& table, std::string_view name) {
+  std::vector<ScopeEntry>& entries = scope_->entries;
+  const size_t first_column = entries.empty() ? 0 : entries.back().first_slot + entries.back().table->columns.size();
+  entries.push_back({.table = &table, .name = name, .first_slot = static_cast<Slot>(first_column), .source = &table});
+}
+
+void Binder::AddToScope(const Table& table, const ast::Relation& relation) {
+  RejectFeatureIf(relation.alias != nullptr && relation.alias->n_colnames > 0, "a list of column aliases");
+  AddToScope(table, relation.alias != nullptr ? relation.alias->aliasname : relation.relname);
+}
+
+Expression Binder::ImportValue(Expression value, Scope& owner, Scope& level) {
+  if (&level == &owner) return value;
+  value = ImportValue(std::move(value), owner, *level.parent);
+  if (level.captures == nullptr) {
+    ReplaceNodes(value, [&owner](Expression& node) {
+      if (node.kind != kColumn) return;
+      node.kind = kOuterColumn;
+      owner.lateral_slots.push_back(node.detail);
+    });
+    return value;
+  }
+  Captures& captures = *level.captures;
+  const Type type = value.type;
+  const auto is_value = [&value](const Expression& operand) { return AreExpressionsEqual(operand, value); };
+  const size_t index = std::ranges::find_if(captures.operands, is_value) - captures.operands.begin();
+  if (index == captures.operands.size()) {
+    captures.slots.push_back(AllocateSlot(type.id));
+    captures.operands.push_back(std::move(value));
+  }
+  return MakeExpression(kOuterColumn, type, captures.slots[index]);
+}
+
+Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
+  const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
+  const std::string_view qualifier = GetQualifier(reference);
+  for (Scope* level = scope_; level != nullptr; level = level->parent) {
+    if (std::optional<Expression> value = level->FindColumn(qualifier, name)) {
+      if (!value->operands.empty()) value = CopyExpression(*value);
+      return ImportValue(std::move(*value), *level, *scope_);
+    }
+    if (!qualifier.empty() && level->FindEntry(qualifier) != nullptr) break;
+  }
+  ThrowUndefinedColumn(reference);
+}
+
+void Binder::ThrowUndefinedColumn(const ast::ColumnReference& reference) const {
+  const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
+  const std::string_view qualifier = GetQualifier(reference);
+  const bool is_schema_statement = parameter_types_ == nullptr;
+  RejectFeatureIf(is_schema_statement && scope_->entries.empty(), "a column reference in a DEFAULT expression");
+  if (!qualifier.empty() && FindLevelOfTable(scope_, qualifier) == nullptr) ThrowMissingTable(qualifier);
+  RejectFeatureIf(qualifier.empty() && FindLevelOfTable(scope_, name) != nullptr, "a reference to a whole row");
+  for (const Scope* level = scope_; level != nullptr; level = level->parent) {
+    for (const ScopeEntry& entry : level->GetVisibleEntries()) {
+      if (entry.source == nullptr || (!qualifier.empty() && qualifier != entry.name)) continue;
+      if (std::ranges::count(kSystemColumnNames, name) > 0) RejectFeature(fmt::format("system column {}", name));
+      if (IsOmittedViewColumn(*entry.source, name)) {
+        RejectFeature(fmt::format("column {} of system view {}", name, entry.source->name));
+      }
+    }
+  }
+  Error error(sql_state::kUndefinedColumn, R"(column "{}" does not exist)", name);
+  error.position = statement_.GetPosition(reference.location);
+  throw std::move(error);
+}
+
+OutputList Binder::BindOutputs(ast::List targets, bool resolves_unknowns) {
+  OutputList outputs;
+  for (const ast::Node* node : targets) {
+    const ast::Target& target = *node->res_target;
+    if (IsStar(*target.val)) {
+      ExpandStar(*target.val->column_ref, outputs);
+    } else {
+      Expression value = BindExpression(*target.val);
+      if (resolves_unknowns) value = ResolveUnknown(std::move(value));
+      const Type type = outputs.expressions.emplace_back(std::move(value)).type;
+      outputs.columns.push_back(
+          {std::string(IsPresent(target.name) ? target.name : DeriveOutputName(target.val).text), type});
+    }
+    if (outputs.columns.size() > kMaxResultColumns) {
+      throw Error(sql_state::kTooManyColumns, "target lists can have at most {} entries", kMaxResultColumns);
+    }
+  }
+  return outputs;
+}
+
+void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outputs) {
+  const std::string_view qualifier = GetQualifier(reference);
+  Scope* const level = qualifier.empty() ? scope_ : FindLevelOfTable(scope_, qualifier);
+  if (level == nullptr) ThrowMissingTable(qualifier);
+  if (level->entries.empty()) throw Error(sql_state::kSyntaxError, "SELECT * with no tables specified is not valid");
+  for (const ScopeEntry& entry : level->GetVisibleEntries()) {
+    if (qualifier.empty() ? !entry.are_columns_visible : qualifier != entry.name) continue;
+    for (size_t index = 0; index < entry.table->columns.size(); ++index) {
+      const Column& column = entry.table->columns[index];
+      outputs.expressions.push_back(ImportValue(CopyExpression(entry.GetValue(index)), *level, *scope_));
+      outputs.columns.push_back({column.name, column.type});
+    }
+  }
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,314 @@
+// Plans the clauses of a query around its joins.
+#include "sql/optimizer/optimizer.h"
+
+#include <algorithm>
+
+#include "sql/optimizer/conditions.h"
+
+namespace hexad::sql {
+namespace {
+
+using enum ExpressionKind;
+
+void FoldSource(Source& source, ExecutionContext& context) {
+  for (Source& operand : source.operands) FoldSource(operand, context);
+  FoldConstants(source.condition, context);
+  for (Expression& value : source.values) FoldConstants(value, context);
+  for (SetFunction& function : source.functions) {
+    for (Expression& operand : function.call.operands) FoldConstants(operand, context);
+  }
+}
+
+// What a query has to lock, and to check again afterwards. It is collected before planning consumes the conditions.
+struct LockPlan {
+  explicit LockPlan(const Query& query) {
+    if (!query.locks_rows) return;
+    for (const Source& source : query.sources) AddSource(source);
+    if (query.filter) rechecks.push_back({*query.filter});
+  }
+
+  // No locked table is on a nullable side, so nothing changes within one.
+  void AddSource(const Source& source) {
+    if (source.lock) tables.push_back({source.table, source.slots, *source.lock});
+    if (source.kind != Source::Kind::kJoin || source.join_kind == JoinKind::kFull) return;
+    const bool is_inner = source.join_kind == JoinKind::kInner;
+    AddSource(source.operands[0]);
+    if (is_inner) AddSource(source.operands[1]);
+    if (source.condition) {
+      rechecks.push_back({*source.condition, is_inner ? std::nullopt : std::optional(ListSourceSlots(source.operands[1]))});
+    }
+  }
+
+  std::vector<LockedTable> tables;
+  std::vector<Recheck> rechecks;
+};
+
+std::vector<Expression> TakeConditions(Query& query) {
+  std::vector<Expression> conditions;
+  AppendConjuncts(std::move(query.filter), conditions);
+  return conditions;
+}
+
+std::vector<SortKey> ListWindowOrder(const WindowCall& call) {
+  std::vector<SortKey> keys;
+  for (const Expression& key : call.partition_keys) keys.push_back({key});
+  keys.insert(keys.end(), call.order.begin(), call.order.end());
+  return keys;
+}
+
+Expression MakeNotNullTest(const Expression& operand) {
+  return MakeExpression(kNot, {TypeId::kBoolean}, 0, MakeExpression(kIsNull, {TypeId::kBoolean}, 0, operand));
+}
+
+}  // namespace
+
+void Optimizer::PlanStatement() {
+  program_.ctes.resize(statement_.ctes.size());
+  program_.bound_subqueries = std::move(statement_.subqueries);
+  for (Subquery& subquery : program_.bound_subqueries) {
+    SubqueryPlan& plan = program_.subqueries.emplace_back(SubqueryPlan{&subquery});
+    if (subquery.query == nullptr) continue;
+    const bool is_correlated = subquery.operand_slots.size() > (subquery.test ? subquery.result.count : 0);
+    plan.is_volatile = is_correlated && subquery.query->has_side_effects;
+    plan.root = PlanQuery(*subquery.query, subquery.result, is_correlated);
+    subquery.query.reset();
+  }
+  program_.result = AllocateSlots(statement_.query->columns);
+  program_.root = PlanQuery(*statement_.query, program_.result, /*is_repeated=*/false);
+  program_.root->Prepare(SlotSet(program_.result), program_);
+  // An INSERT evaluates expressions of its own.
+  for (size_t index = 0; index < program_.subqueries.size(); ++index) program_.PrepareSubquery(index);
+}
+
+Slot Optimizer::AllocateSlot(TypeId type) {
+  program_.slot_types.push_back(type);
+  return static_cast<Slot>(program_.slot_types.size() - 1);
+}
+
+SlotRange Optimizer::AllocateSlots(std::span<const ResultColumn> columns) {
+  const SlotRange slots{static_cast<Slot>(program_.slot_types.size()), columns.size()};
+  for (const ResultColumn& column : columns) AllocateSlot(column.type.id);
+  return slots;
+}
+
+bool Optimizer::CanInline(const Cte& cte) const {
+  return cte.reference_count == 1 && !cte.is_recursive && !cte.is_materialized && (cte.query == nullptr || !cte.query->has_side_effects);
+}
+
+void Optimizer::InlineCte(Source& source) {
+  if (source.kind != Source::Kind::kCte || !CanInline(statement_.ctes[source.cte])) return;
+  source.kind = Source::Kind::kQuery;
+  source.queries.push_back(std::move(statement_.ctes[source.cte].query));
+}
+
+void Optimizer::FoldQuery(Query& query) {
+  ExecutionContext& context = program_.context;
+  const auto fold = [&context](Expression& expression) { FoldConstants(expression, context); };
+  for (Source& source : query.sources) FoldSource(source, context);
+  FoldConstants(query.filter, context);
+  std::ranges::for_each(query.group_keys, fold);
+  for (Aggregate& aggregate : query.aggregates) VisitAggregateInputs(aggregate, fold);
+  VisitExpressionsAfterGrouping(query, fold);
+  if (query.write) std::ranges::for_each(query.write->assignments, fold, &Assignment::value);
+}
+
+NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeated) {
+  program_.stack_guard.CheckDepth();
+  FoldQuery(query);
+  LockPlan locks(query);
+  const bool has_limit = query.limit || query.offset;
+  const Slot bound_slot = has_limit ? AllocateSlot(TypeId::kInt8) : 0;
+  std::vector<Slot> slots = ListSlots(result);
+  while (slots.size() < query.outputs.size()) slots.push_back(AllocateSlot(query.outputs[slots.size()].type.id));
+
+  JoinRequest request{.is_repeated = is_repeated, .can_read_ahead = !has_limit || !query.has_side_effects};
+  JoinPlan plan;
+  if (query.is_grouped) {
+    plan.root = PlanGrouping(query, request);
+  } else {
+    std::vector<SortKey> order;
+    if (!query.windows.empty()) {
+      order = ListWindowOrder(query.windows.front());
+    } else if (query.distinct_outputs.empty() || std::ranges::none_of(query.outputs, CallsVolatileFunction)) {
+      for (const OutputOrder& item : query.order) order.push_back({query.outputs[item.output], item.is_descending, item.are_nulls_first});
+      if (query.limit && (order.empty() || std::ranges::all_of(order, [](const SortKey& key) { return key.expression.kind == kColumn; }))) {
+        request.row_limit_slot = bound_slot;
+      }
+    }
+    request.order = order;
+    plan = PlanJoins(query.sources, TakeConditions(query), request);
+  }
+  if (!query.windows.empty()) plan = {PlanWindows(std::move(plan), query)};
+
+  LimitSpecification limit{std::move(query.offset), std::move(query.limit), bound_slot};
+  if (query.includes_ties) {
+    for (const OutputOrder& item : query.order) limit.tie_slots.push_back(slots[item.output]);
+  }
+  // A locked row may be dropped after the sort.
+  const bool bounds_sort = limit.limit && !query.includes_ties && !query.locks_rows && !query.has_distinct_on;
+  NodePointer root = PlanOutputs(std::move(plan), query, slots, bounds_sort ? std::optional(bound_slot) : std::nullopt, [&](NodePointer rows) {
+    if (query.locks_rows) rows = MakeLock(std::move(rows), std::move(locks.tables), std::move(locks.rechecks));
+    return query.write ? MakeWrite(std::move(rows), std::move(*query.write)) : std::move(rows);
+  });
+  if (has_limit) root = MakeLimit(std::move(root), std::move(limit));
+  return PlanCtes(std::move(root), query);
+}
+
+// As in PostgreSQL, an output that has an effect is computed after the sort, for the rows that LIMIT reads, and every
+// output after the locks.
+NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const Slot> slots, std::optional<Slot> bound_slot,
+                                   absl::FunctionRef<NodePointer(NodePointer)> lock_rows) {
+  NodePointer root = std::move(input.root);
+  const bool has_set_functions = !query.set_functions.empty();
+  if (has_set_functions) {
+    root = MakeJoin(std::move(root), MakeSetFunctions(std::move(query.set_functions), std::nullopt), JoinKind::kInner, /*is_batched=*/false);
+  }
+  const bool needs_sort = !query.order.empty() && !input.is_ordered;
+  const bool changes_rows = query.locks_rows || query.write;
+  std::vector<SlotAssignment> early_outputs;
+  std::vector<SlotAssignment> late_outputs;
+  for (size_t index = 0; index < query.outputs.size(); ++index) {
+    Expression& output = query.outputs[index];
+    const bool is_key = (needs_sort && std::ranges::count(query.order, index, &OutputOrder::output) > 0) ||
+                        std::ranges::count(query.distinct_outputs, index) > 0;
+    const bool is_volatile = CallsVolatileFunction(output);
+    if (is_key && changes_rows && !is_volatile) late_outputs.push_back({slots[index], output});
+    const bool is_late = !is_key && (changes_rows || is_volatile || ContainsKind(output, kSubquery));
+    (is_late ? late_outputs : early_outputs).push_back({slots[index], std::move(output)});
+  }
+  root = MakeCompute(std::move(root), std::move(early_outputs));
+
+  std::vector<Slot> distinct_slots;
+  for (const size_t output : query.distinct_outputs) distinct_slots.push_back(slots[output]);
+  if (!distinct_slots.empty() && !query.has_distinct_on) root = MakeDistinct(std::move(root), distinct_slots, /*is_sorted=*/false);
+  if (needs_sort) {
+    // The rows of one call keep their order.
+    SortSpecification sort{.bound_slot = bound_slot, .is_stable = has_set_functions};
+    for (const auto& [output, is_descending, are_nulls_first] : query.order) {
+      sort.keys.push_back({MakeExpression(kColumn, {program_.slot_types[slots[output]]}, slots[output]), is_descending, are_nulls_first});
+    }
+    root = MakeSort(std::move(root), std::move(sort));
+  }
+  if (query.has_distinct_on) root = MakeDistinct(std::move(root), std::move(distinct_slots), /*is_sorted=*/true);
+  return MakeCompute(lock_rows(std::move(root)), std::move(late_outputs));
+}
+
+NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request) {
+  request.can_read_ahead = true;
+  NodePointer root = PlanExtremeRows(query);
+  if (root == nullptr) root = PlanJoins(query.sources, TakeConditions(query), request).root;
+  std::vector<SlotAssignment> keys;
+  for (size_t index = 0; index < query.group_keys.size(); ++index) {
+    Expression& key = query.group_keys[index];
+    if (key.kind != kColumn || key.detail != query.group_key_slots[index]) keys.push_back({query.group_key_slots[index], std::move(key)});
+  }
+  const SlotRange result{static_cast<Slot>(program_.slot_types.size()), query.aggregates.size()};
+  for (const Aggregate& aggregate : query.aggregates) AllocateSlot(aggregate.call.type.id);
+  VisitExpressionsAfterGrouping(query, [result](Expression& expression) {
+    ReplaceNodes(expression, [result](Expression& node) {
+      if (node.kind == kAggregate) node = MakeExpression(kComputedColumn, node.type, result[node.detail]);
+    });
+  });
+  root = MakeAggregate(MakeCompute(std::move(root), std::move(keys)), query.group_key_slots, std::move(query.aggregates), result);
+  return MakeFilter(std::move(root), std::move(query.having));
+}
+
+// Each aggregate also sees the others' rows, which cannot change its result.
+NodePointer Optimizer::PlanExtremeRows(const Query& query) {
+  if (!query.group_keys.empty() || query.aggregates.empty() || query.sources.size() != 1) return nullptr;
+  const Source& source = query.sources[0];
+  if (source.kind != Source::Kind::kTable || source.table->generate_rows != nullptr || (query.filter && CallsVolatileFunction(*query.filter))) return nullptr;
+  NodePointer root;
+  for (const Aggregate& aggregate : query.aggregates) {
+    const std::optional<SortKey> order = FindExtremeOrder(aggregate);
+    if (!order) return nullptr;
+    std::vector<Expression> conditions = MakeList(MakeNotNullTest(order->expression));
+    AppendConjuncts(query.filter, conditions);
+    ScanSpecification scan{.table = source.table,
+                           .alias = source.name,
+                           .slots = source.slots,
+                           .filter = LocalizeExpression(*CombineConjuncts(std::move(conditions)), source.slots),
+                           .order = {*order},
+                           .row_limit_slot = AllocateSlot(TypeId::kInt8)};
+    scan.order[0].expression.detail -= source.slots.first;
+    if (!ChooseScanPath(*source.table, scan.filter, scan.order, /*is_limited=*/true, program_.context).is_ordered) return nullptr;
+    LimitSpecification limit{.limit = MakeConstant(TypeId::kInt8, int64_t{1}), .bound_slot = *scan.row_limit_slot};
+    NodePointer row = MakeLimit(MakeScan(std::move(scan)), std::move(limit));
+    root = root == nullptr ? std::move(row) : MakeAppend(std::move(root), std::move(row));
+  }
+  return root;
+}
+
+NodePointer Optimizer::PlanWindows(JoinPlan input, Query& query) {
+  for (std::vector<WindowCall>& remaining_calls = query.windows; !remaining_calls.empty();) {
+    std::vector<WindowCall> calls;
+    const WindowCall first_call = remaining_calls.front();
+    const auto same_calls = std::ranges::stable_partition(remaining_calls, [&](const WindowCall& call) { return !HaveSameKeys(call, first_call); });
+    std::ranges::move(same_calls, std::back_inserter(calls));
+    remaining_calls.erase(same_calls.begin(), same_calls.end());
+    // Each key is computed once, also if it is volatile.
+    std::vector<SlotAssignment> keys;
+    const auto move_to_slot = [&](Expression& key) {
+      if (key.kind == kColumn || key.kind == kComputedColumn) return;
+      const Slot slot = AllocateSlot(key.type.id);
+      keys.push_back({slot, std::exchange(key, MakeExpression(kComputedColumn, key.type, slot))});
+    };
+    std::ranges::for_each(calls[0].partition_keys, move_to_slot);
+    std::ranges::for_each(calls[0].order, move_to_slot, &SortKey::expression);
+    input.root = MakeCompute(std::move(input.root), std::move(keys));
+    std::vector<SortKey> order = ListWindowOrder(calls[0]);
+    if (!order.empty() && !input.is_ordered) input.root = MakeSort(std::move(input.root), {std::move(order)});
+    input = {MakeWindow(std::move(input.root), std::move(calls))};
+  }
+  return std::move(input.root);
+}
+
+NodePointer Optimizer::PlanCtes(NodePointer child, const Query& query) {
+  std::vector<size_t> ctes;
+  std::vector<size_t> writing_ctes;
+  for (const size_t index : query.ctes) {
+    Cte& cte = statement_.ctes[index];
+    if (CanInline(cte) || (cte.reference_count == 0 && !cte.query->write)) continue;
+    ctes.push_back(index);
+    if (cte.query->write) writing_ctes.push_back(index);
+    const SlotRange result = AllocateSlots(cte.query->columns);
+    program_.ctes[index] = {PlanQuery(*cte.query, result, /*is_repeated=*/false), result, cte.version_slot, cte.name, cte.reference_count > 0};
+  }
+  return MakeWith(std::move(child), std::move(ctes), std::move(writing_ctes), program_);
+}
+
+NodePointer Optimizer::PlanSource(Source& source, const JoinRequest& request) {
+  switch (source.kind) {
+    case Source::Kind::kQuery:
+      return PlanQuery(*source.queries[0], source.slots, request.is_repeated);
+    case Source::Kind::kValues:
+      return MakeValues(source.slots, std::move(source.values), source.row_count);
+    case Source::Kind::kFunctions:
+      return MakeSetFunctions(std::move(source.functions), source.has_ordinality ? std::optional(source.slots[source.slots.count - 1]) : std::nullopt);
+    case Source::Kind::kCte: {
+      const Cte& cte = statement_.ctes[source.cte];
+      return MakeCteScan(source, source.is_self_reference ? cte.iteration_slot : cte.version_slot);
+    }
+    case Source::Kind::kSetOperation:
+      return PlanSetOperation(source, request.is_repeated);
+    default:
+      return PlanFullJoin(source, request);
+  }
+}
+
+NodePointer Optimizer::PlanSetOperation(Source& source, bool is_repeated) {
+  NodePointer first = PlanQuery(*source.queries[0], source.slots, is_repeated);
+  NodePointer second = PlanQuery(*source.queries[1], source.slots, is_repeated || source.is_recursive);
+  if (!source.is_recursive) return MakeSetOperation(std::move(first), std::move(second), source.slots, source.operation, source.keeps_duplicates);
+  return MakeRecursiveUnion(std::move(first), std::move(second), source.slots, source.keeps_duplicates, source.cte, statement_.ctes[source.cte].iteration_slot);
+}
+
+NodePointer Optimizer::PlanFullJoin(Source& source, const JoinRequest& request) {
+  std::vector<Expression> conditions;
+  AppendConjuncts(std::move(source.condition), conditions);
+  JoinKeys keys = FindJoinKeys(std::move(conditions), ListSourceSlots(source.operands[1]), /*needs_bare_columns=*/false);
+  NodePointer outer = PlanJoins({&source.operands[0], 1}, {}, request).root;
+  return MakeFullJoin(std::move(outer), PlanJoins({&source.operands[1], 1}, {}, request).root, std::move(keys));
+}
+
+}  // namespace hexad::sql

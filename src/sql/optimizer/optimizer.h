@@ -1,0 +1,72 @@
+// Turns a bound statement into a tree of nodes. There are no statistics, so the choices follow the keys and indexes, and
+// do not depend on parameter values (journal/decisions/query_executor.md).
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/executor/nodes.h"
+
+namespace hexad::sql {
+
+// What the reader of a join would like.
+struct JoinRequest {
+  // The slots of the same query that are set before the join is opened.
+  SlotSet available_slots;
+  // It will be opened many times.
+  bool is_repeated = false;
+  // It may read its sources further than its reader needs.
+  bool can_read_ahead = true;
+  std::span<const SortKey> order;
+  // As in ScanSpecification.
+  std::optional<Slot> row_limit_slot;
+};
+
+struct JoinPlan {
+  NodePointer root;
+  // The rows come in the requested order.
+  bool is_ordered = false;
+};
+
+// It moves the statement's expressions into the program. Its session's fiber owns it.
+class Optimizer {
+ public:
+  Optimizer(BoundStatement& statement, Program& program) : statement_(statement), program_(program) {}
+
+  // In optimizer.cc. The program has its slot types.
+  void PlanStatement();
+
+  // These are for JoinPlanner.
+  [[nodiscard]] ExecutionContext& GetContext() const { return program_.context; }
+  // Replaces the only reference to a CTE by the CTE's query, if that changes no result.
+  void InlineCte(Source& source);
+  // For a source that is neither a table nor an inner or left join.
+  NodePointer PlanSource(Source& source, const JoinRequest& request);
+  // In join_planner.cc. `conditions` are joined by AND.
+  JoinPlan PlanJoins(std::span<Source> sources, std::vector<Expression> conditions, const JoinRequest& request);
+
+ private:
+  Slot AllocateSlot(TypeId type);
+  SlotRange AllocateSlots(std::span<const ResultColumn> columns);
+  [[nodiscard]] bool CanInline(const Cte& cte) const;
+  void FoldQuery(Query& query);
+
+  // The node sets `result`, which is empty if no column is needed.
+  NodePointer PlanQuery(Query& query, SlotRange result, bool is_repeated);
+  NodePointer PlanCtes(NodePointer child, const Query& query);
+  NodePointer PlanSetOperation(Source& source, bool is_repeated);
+  NodePointer PlanFullJoin(Source& source, const JoinRequest& request);
+  NodePointer PlanGrouping(Query& query, JoinRequest request);
+  // Returns null unless indexes give the rows that hold each min and max.
+  NodePointer PlanExtremeRows(const Query& query);
+  NodePointer PlanWindows(JoinPlan input, Query& query);
+  // Everything after the windows, except LIMIT.
+  NodePointer PlanOutputs(JoinPlan input, Query& query, std::span<const Slot> slots, std::optional<Slot> bound_slot,
+                          absl::FunctionRef<NodePointer(NodePointer)> lock_rows);
+
+  BoundStatement& statement_;
+  Program& program_;
+};
+
+}  // namespace hexad::sql
