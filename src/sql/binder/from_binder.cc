@@ -8,8 +8,6 @@ namespace {
 
 using enum ExpressionKind;
 
-constexpr char kDuplicateAlias[] = "42712";
-
 ast::List GetColumnAliases(const PgQuery__Alias* alias) {
   return alias == nullptr ? ast::List() : HEXAD_AST_LIST(*alias, colnames);
 }
@@ -214,8 +212,9 @@ Source QueryBinder::BindJoin(const PgQuery__JoinExpr& join) {
 // Adds an entry for the join itself, and the condition of USING.
 void QueryBinder::MergeJoinColumns(const PgQuery__JoinExpr& join, size_t left_entry, size_t right_entry, Source& source) {
   std::vector<ScopeEntry>& entries = GetScope().entries;
-  ColumnList left(std::span(entries).subspan(left_entry, right_entry - left_entry));
-  ColumnList right(std::span(entries).subspan(right_entry));
+  const std::span<const ScopeEntry> all_entries = entries;
+  ColumnList left(all_entries.subspan(left_entry, right_entry - left_entry));
+  ColumnList right(all_entries.subspan(right_entry));
   std::vector<std::string_view> names = GetNames(HEXAD_AST_LIST(join, using_clause));
   if (join.is_natural != 0) {
     std::ranges::copy_if(left.names, std::back_inserter(names),

@@ -12,6 +12,9 @@
 
 namespace hexad::sql {
 
+inline constexpr const char* kDuplicateAlias = "42712";
+inline constexpr const char* kWindowingError = "42P20";
+
 // For one statement. Its session's fiber owns it.
 class QueryBinder {
  public:

@@ -10,7 +10,6 @@ namespace {
 using enum ExpressionKind;
 
 constexpr char kInvalidRecursion[] = "42P19";
-constexpr char kDuplicateAlias[] = "42712";
 
 bool IsWrite(const ast::Node& node) { return node.node_case != HEXAD_AST_KIND(SELECT_STMT); }
 

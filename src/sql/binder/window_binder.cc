@@ -6,8 +6,6 @@
 namespace hexad::sql {
 namespace {
 
-constexpr char kWindowingError[] = "42P20";
-
 // The bits of WindowDef::frame_options, which libpg_query does not export.
 enum FrameOption : int32_t {
   kNonDefault = 0x1,

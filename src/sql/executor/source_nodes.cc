@@ -9,7 +9,7 @@ namespace {
 
 SlotSet ListDefinedSlots(const ScanSpecification& specification) {
   SlotSet slots(specification.slots);
-  if (specification.lock) slots |= SlotSet({specification.lock->key_slot, specification.lock->version_slot});
+  if (specification.lock) slots |= SlotSet(std::vector{specification.lock->key_slot, specification.lock->version_slot});
   return slots;
 }
 

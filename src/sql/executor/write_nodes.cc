@@ -18,7 +18,7 @@ struct LockNode : Node {
     SlotSet slots;
     for (const Recheck& recheck : rechecks) slots |= program.ListUsedSlots(recheck.condition);
     for (const LockedTable& locked : tables) {
-      slots |= SlotSet({locked.lock.key_slot, locked.lock.version_slot});
+      slots |= SlotSet(std::vector{locked.lock.key_slot, locked.lock.version_slot});
       ScanRequest request{.columns = ColumnSet(locked.slots.count), .locks_rows = true, .skips_locked_rows = locked.lock.skips_locked_rows};
       for (size_t column = 0; column < locked.slots.count; ++column) {
         request.columns[column] = slots.Contains(locked.slots[column]) || output_slots.Contains(locked.slots[column]);

@@ -82,7 +82,7 @@ Expression Binder::MakeCall(std::string_view name, std::vector<Expression> opera
 Expression Binder::BindFunctionCall(const ast::FunctionCall& call) {
   const std::string_view name = GetFunctionName(call);
   if (call.over != nullptr) {
-    if (query_binder_ == nullptr) throw Error("42P20", "window function {} is not allowed here", name);
+    if (query_binder_ == nullptr) throw Error(kWindowingError, "window function {} is not allowed here", name);
     return query_binder_->BindWindowCall(name, call);
   }
   if (IsAggregateName(name)) return BindAggregate(name, call);
