@@ -1,0 +1,55 @@
+"""Compares joins, subqueries, grouping, CTEs, windows and functions with PostgreSQL's.
+
+HEXAD_QUERY_SEEDS=FIRST:COUNT chooses the seeds.
+"""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from query_generator import QueryGenerator
+from sql_client import SqlClient, create_reference_database
+from sql_generator import Statement
+from test_sql_differential import ClientPair
+
+FIRST_SEED, SEED_COUNT = map(int, os.environ.get("HEXAD_QUERY_SEEDS", "1:10").split(":"))
+QUERIES_PER_SEED = 200
+
+
+@pytest.fixture
+def pair(cluster, postgres):
+    with SqlClient(cluster.dsn) as hexad, SqlClient(create_reference_database(postgres.dsn)) as reference:
+        reference.execute_checked("SET jit = off")
+        yield ClientPair(hexad, reference)
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_random_queries_match_postgres(pair, seed):
+    generator = QueryGenerator(seed)
+    for text in generator.generate_schema():
+        assert pair.compare_responses(Statement(text)).sql_state is None
+    nonempty_count = 0
+    for _ in range(QUERIES_PER_SEED):
+        is_write = generator.draw_chance(0.2)
+        if is_write:
+            pair.compare_responses(Statement("BEGIN"))
+        statement = Statement(generator.generate_write()) if is_write else generator.generate_query()
+        nonempty_count += bool(pair.compare_responses(statement, is_prepared=generator.draw_chance(0.3)).rows)
+        if is_write:
+            for name in generator.table_names:
+                pair.compare_responses(Statement(f"SELECT * FROM {name}"))
+            pair.compare_responses(Statement("ROLLBACK"))
+    assert nonempty_count > QUERIES_PER_SEED / 4
+    pair.compare_responses(Statement(f"DROP TABLE {', '.join(generator.table_names)}"))
+
+
+@pytest.mark.parametrize("name", ["sql_query_cases.sql", "sql_function_cases.sql"])
+def test_listed_statements_match_postgres(pair, name):
+    differences = []
+    for line in (Path(__file__).parent / name).read_text(encoding="utf-8").splitlines():
+        try:
+            pair.compare_responses(Statement(line, is_ordered="-- ordered" in line))
+        except AssertionError as error:
+            differences.append(str(error)[str(error).index("is_prepared"):].split("\nassert")[0])
+    assert not differences, "\n".join(differences)
