@@ -17,7 +17,8 @@ class StackGuard {
     // The rest is for the operators and expressions below the last check.
     constexpr size_t kMaxBytes = kSessionStackBytes * 3 / 8;
     if (base_ > GetFrameAddress() + kMaxBytes) [[unlikely]] {
-      throw engine::Error(sql_state::kStatementTooComplex, "query nesting exceeds the stack limit of {} bytes", kMaxBytes);
+      throw engine::Error(sql_state::kStatementTooComplex, "query nesting exceeds the stack limit of {} bytes",
+                          kMaxBytes);
     }
   }
 

@@ -42,7 +42,8 @@ bool IsCovering(const Table& table, const Index& index, ColumnSet columns) {
 
 }  // namespace
 
-AccessPath ChooseScanPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order, bool is_limited, ExecutionContext& context) {
+AccessPath ChooseScanPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order,
+                          bool is_limited, ExecutionContext& context) {
   const std::span indexes(table.indexes.data(), std::min(table.indexes.size(), context.max_usable_index_count));
   return ChooseAccessPath(table, indexes, filter, order, is_limited, context);
 }

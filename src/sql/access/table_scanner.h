@@ -29,7 +29,8 @@ struct ScanRequest {
 };
 
 // The path that a ScanPlan takes.
-AccessPath ChooseScanPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order, bool is_limited, ExecutionContext& context);
+AccessPath ChooseScanPath(const Table& table, const std::optional<Expression>& filter, std::span<const SortKey> order,
+                          bool is_limited, ExecutionContext& context);
 
 struct ScanPlan {
   ScanPlan(const Table& table, ScanRequest request, ExecutionContext& context);

@@ -56,11 +56,14 @@ bool ContainsSlot(const Source& source, Slot slot) {
 
 bool ReadsLaterally(const Source& source, const Source& other) {
   return std::ranges::any_of(source.lateral_slots, [&other](Slot slot) { return ContainsSlot(other, slot); }) ||
-         std::ranges::any_of(source.operands, [&other](const Source& operand) { return ReadsLaterally(operand, other); });
+         std::ranges::any_of(source.operands,
+                             [&other](const Source& operand) { return ReadsLaterally(operand, other); });
 }
 
 bool ReadsTable(const Source& source) {
-  const auto reads_table = [](const std::unique_ptr<Query>& query) { return std::ranges::any_of(query->sources, ReadsTable); };
+  const auto reads_table = [](const std::unique_ptr<Query>& query) {
+    return std::ranges::any_of(query->sources, ReadsTable);
+  };
   return (source.kind == Source::Kind::kTable && source.table->generate_rows == nullptr) ||
          std::ranges::any_of(source.operands, ReadsTable) || std::ranges::any_of(source.queries, reads_table);
 }
@@ -88,7 +91,8 @@ Source QueryBinder::BindSource(const ast::Node& node) {
   }
 }
 
-const Table& QueryBinder::DescribeColumns(std::span<const ResultColumn> columns, ast::List names, std::string_view table_name) {
+const Table& QueryBinder::DescribeColumns(std::span<const ResultColumn> columns, ast::List names,
+                                          std::string_view table_name) {
   if (names.size() > columns.size()) {
     throw Error(sql_state::kInvalidColumnReference, R"(table "{}" has {} columns available but {} columns specified)",
                 table_name, columns.size(), names.size());
@@ -96,7 +100,8 @@ const Table& QueryBinder::DescribeColumns(std::span<const ResultColumn> columns,
   binder_.CountNodes(columns.size());
   Table& table = descriptions_.emplace_back();
   for (size_t index = 0; index < columns.size(); ++index) {
-    table.columns.push_back({index < names.size() ? names[index]->string->sval : columns[index].name, columns[index].type});
+    table.columns.push_back(
+        {index < names.size() ? names[index]->string->sval : columns[index].name, columns[index].type});
   }
   return table;
 }
@@ -105,8 +110,9 @@ void QueryBinder::AddEntry(ScopeEntry entry) {
   std::vector<ScopeEntry>& entries = GetScope().entries;
   for (const ScopeEntry& other : entries) {
     // Tables of different schemas may share their own name.
-    const bool are_distinct_tables = entry.source != nullptr && other.source != nullptr && entry.source->name == entry.name &&
-                                     other.source->name == entry.name && entry.source->schema != other.source->schema;
+    const bool are_distinct_tables = entry.source != nullptr && other.source != nullptr &&
+                                     entry.source->name == entry.name && other.source->name == entry.name &&
+                                     entry.source->schema != other.source->schema;
     if (!entry.name.empty() && other.name == entry.name && !are_distinct_tables) {
       throw Error(kDuplicateAlias, R"(table name "{}" specified more than once)", entry.name);
     }
@@ -170,11 +176,12 @@ Source QueryBinder::BindFunctions(const PgQuery__RangeFunction& item) {
       source.functions.push_back({std::move(expression), {.count = result_columns.size()}});
     }
   }
-  if (source.functions.size() == 1 && ListResultColumns(source.functions[0].call)[0].name.empty()) columns[0].name = name;
+  if (source.functions.size() == 1 && ListResultColumns(source.functions[0].call)[0].name.empty())
+    columns[0].name = name;
   if (source.has_ordinality) columns.push_back({"ordinality", {TypeId::kInt8}});
   source.name = name;
   source.slots = AllocateSlots(columns);
-  for (Slot slot = source.slots.first; SetFunction& function : source.functions) {
+  for (Slot slot = source.slots.first; SetFunction & function : source.functions) {
     function.slots.first = slot;
     slot = function.slots[function.slots.count];
   }
@@ -196,7 +203,8 @@ Source QueryBinder::BindJoin(const PgQuery__JoinExpr& join) {
   source.join_kind = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER  ? JoinKind::kInner
                      : join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL ? JoinKind::kFull
                                                                        : JoinKind::kLeft;
-  if ((is_right_join || source.join_kind == JoinKind::kFull) && ReadsLaterally(source.operands[1], source.operands[0])) {
+  if ((is_right_join || source.join_kind == JoinKind::kFull) &&
+      ReadsLaterally(source.operands[1], source.operands[0])) {
     throw Error(sql_state::kInvalidColumnReference, "a LATERAL reference needs an INNER or LEFT join");
   }
   scope.first_visible_entry = left_entry;
@@ -210,7 +218,8 @@ Source QueryBinder::BindJoin(const PgQuery__JoinExpr& join) {
 }
 
 // Adds an entry for the join itself, and the condition of USING.
-void QueryBinder::MergeJoinColumns(const PgQuery__JoinExpr& join, size_t left_entry, size_t right_entry, Source& source) {
+void QueryBinder::MergeJoinColumns(const PgQuery__JoinExpr& join, size_t left_entry, size_t right_entry,
+                                   Source& source) {
   std::vector<ScopeEntry>& entries = GetScope().entries;
   const std::span<const ScopeEntry> all_entries = entries;
   ColumnList left(all_entries.subspan(left_entry, right_entry - left_entry));
@@ -231,16 +240,19 @@ void QueryBinder::MergeJoinColumns(const PgQuery__JoinExpr& join, size_t left_en
     const Type left_type = merged.operands[0].type;
     const Type right_type = merged.operands[1].type;
     merged.type = binder_.UnifyTypes(merged.operands, "JOIN/USING");
-    const bool shows_right = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ||
-                             (source.join_kind == JoinKind::kInner && left_type != merged.type && right_type == merged.type);
-    entry.values.push_back(std::move(source.join_kind == JoinKind::kFull ? merged : merged.operands[shows_right ? 1 : 0]));
+    const bool shows_right =
+        join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ||
+        (source.join_kind == JoinKind::kInner && left_type != merged.type && right_type == merged.type);
+    entry.values.push_back(
+        std::move(source.join_kind == JoinKind::kFull ? merged : merged.operands[shows_right ? 1 : 0]));
   }
   for (ColumnList* side : {&left, &right}) {
     names.insert(names.end(), side->names.begin(), side->names.end());
     std::ranges::move(side->values, std::back_inserter(entry.values));
   }
   std::vector<ResultColumn> columns;
-  for (size_t index = 0; index < names.size(); ++index) columns.push_back({std::string(names[index]), entry.values[index].type});
+  for (size_t index = 0; index < names.size(); ++index)
+    columns.push_back({std::string(names[index]), entry.values[index].type});
   entry.table = &DescribeColumns(columns, GetColumnAliases(join.alias), entry.name);
   for (ScopeEntry& operand : std::span(entries).subspan(left_entry)) {
     operand.are_columns_visible = false;

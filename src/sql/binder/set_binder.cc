@@ -26,7 +26,8 @@ bool CheckSelfReference(const Source& source, size_t cte, bool is_monotonic, std
   if (source.is_self_reference && source.cte == cte) {
     if (is_monotonic) return true;
     throw Error(kInvalidRecursion,
-                R"(recursive reference to query "{}" must not appear within an outer join, an aggregate or EXCEPT)", name);
+                R"(recursive reference to query "{}" must not appear within an outer join, an aggregate or EXCEPT)",
+                name);
   }
   for (size_t index = 0; index < source.operands.size(); ++index) {
     const bool is_nullable = source.join_kind == JoinKind::kFull || (source.join_kind == JoinKind::kLeft && index == 1);
@@ -83,7 +84,8 @@ void QueryBinder::BindCte(const PgQuery__CommonTableExpr& syntax, size_t visible
     Query& query = *cte.query;
     query.sources[0].is_recursive = true;
     query.sources[0].cte = index;
-    RejectFeatureIf(!query.order.empty() || query.limit || query.offset, "ORDER BY, LIMIT or OFFSET in a recursive query");
+    RejectFeatureIf(!query.order.empty() || query.limit || query.offset,
+                    "ORDER BY, LIMIT or OFFSET in a recursive query");
     RejectFeatureIf(!CheckSelfReference(query, index, /*is_monotonic=*/true, cte.name),
                     "a recursive reference inside another WITH query");
     if (!std::ranges::equal(query.columns, cte.description->columns, {}, &ResultColumn::type, &Column::type)) {
@@ -102,7 +104,8 @@ std::optional<Source> QueryBinder::FindCte(const ast::Relation& relation) {
   if (IsPresent(relation.schemaname) || visible == visible_ctes_.rend()) return std::nullopt;
   RejectFeatureIf(!visible->index, "a reference to a later query of the same WITH RECURSIVE");
   Cte& cte = statement_.ctes[*visible->index];
-  Source source{.kind = Source::Kind::kCte, .cte = *visible->index, .is_self_reference = visible->open_depth.has_value()};
+  Source source{
+      .kind = Source::Kind::kCte, .cte = *visible->index, .is_self_reference = visible->open_depth.has_value()};
   if (!source.is_self_reference) {
     if (cte.query->write && cte.query->columns.empty()) {
       RejectFeature(fmt::format(R"(reading WITH query "{}", which has no RETURNING clause,)", name));
@@ -124,12 +127,14 @@ Source QueryBinder::BindValues(ast::List rows, std::vector<ResultColumn>& column
     throw Error(sql_state::kTooManyColumns, "VALUES lists can have at most {} entries", kMaxResultColumns);
   }
   for (const ast::Node* row : rows) {
-    if (row->list->n_items != column_count) throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
+    if (row->list->n_items != column_count)
+      throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
     std::ranges::move(binder_.BindList(HEXAD_AST_LIST(*row->list, items)), std::back_inserter(source.values));
   }
   for (size_t column = 0; column < column_count; ++column) {
     std::vector<Expression*> items;
-    for (size_t index = column; index < source.values.size(); index += column_count) items.push_back(&source.values[index]);
+    for (size_t index = column; index < source.values.size(); index += column_count)
+      items.push_back(&source.values[index]);
     columns.push_back({fmt::format("column{}", column + 1), binder_.UnifyTypes(items, "VALUES")});
   }
   source.slots = AllocateSlots(columns);
@@ -158,8 +163,8 @@ Source QueryBinder::BindSetOperation(const ast::Select& select, std::vector<Resu
     throw Error(sql_state::kSyntaxError, "each {} query must have the same number of columns", name);
   }
   for (size_t index = 0; index < columns.size(); ++index) {
-    std::vector<Expression> nulls = MakeList(Expression{.type = left->columns[index].type},
-                                             Expression{.type = right->columns[index].type});
+    std::vector<Expression> nulls =
+        MakeList(Expression{.type = left->columns[index].type}, Expression{.type = right->columns[index].type});
     columns[index] = {columns[index].name, binder_.UnifyTypes(nulls, name)};
     if (source.operation != SetOperation::kUnion || !source.keeps_duplicates) CheckComparable(columns[index].type);
   }
@@ -169,7 +174,8 @@ Source QueryBinder::BindSetOperation(const ast::Select& select, std::vector<Resu
   return source;
 }
 
-std::unique_ptr<Query> QueryBinder::ConvertOutputs(std::unique_ptr<Query> query, std::span<const ResultColumn> columns) {
+std::unique_ptr<Query> QueryBinder::ConvertOutputs(std::unique_ptr<Query> query,
+                                                   std::span<const ResultColumn> columns) {
   bool needs_cast = false;
   for (size_t index = 0; index < columns.size(); ++index) {
     Type& type = query->columns[index].type;

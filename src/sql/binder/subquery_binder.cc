@@ -60,21 +60,25 @@ void QueryBinder::BindQuantifiedTest(const PgQuery__SubLink& link, Subquery& sub
   subquery.kind = is_any ? Subquery::Kind::kAny : Subquery::Kind::kAll;
   const std::string_view name = link.n_oper_name == 0 ? "=" : GetBuiltinName(HEXAD_AST_LIST(link, oper_name));
   const bool is_row = link.testexpr->node_case == HEXAD_AST_KIND(ROW_EXPR);
-  expression.operands = binder_.BindList(is_row ? HEXAD_AST_LIST(*link.testexpr->row_expr, args) : ast::List(&link.testexpr, 1));
+  expression.operands =
+      binder_.BindList(is_row ? HEXAD_AST_LIST(*link.testexpr->row_expr, args) : ast::List(&link.testexpr, 1));
   std::vector<ResultColumn> columns = subquery.query->columns;
   if (columns.size() != expression.operands.size()) {
-    throw Error(sql_state::kSyntaxError, "subquery has too {} columns", columns.size() < expression.operands.size() ? "few" : "many");
+    throw Error(sql_state::kSyntaxError, "subquery has too {} columns",
+                columns.size() < expression.operands.size() ? "few" : "many");
   }
   std::vector<Expression> left;
   for (size_t index = 0; index < columns.size(); ++index) {
     Expression& subject = expression.operands[index];
-    const Expression test = binder_.MakeBinaryOperation(name, MakeConstant(subject.type.id, {}), MakeConstant(columns[index].type.id, {}));
+    const Expression test =
+        binder_.MakeBinaryOperation(name, MakeConstant(subject.type.id, {}), MakeConstant(columns[index].type.id, {}));
     if (test.type.id != TypeId::kBoolean) {
       throw Error(sql_state::kDatatypeMismatch, "operator {} must yield type boolean to compare with a subquery", name);
     }
     subject = binder_.Coerce(std::move(subject), {test.operands[0].type.id});
     columns[index].type = {test.operands[1].type.id};
-    left.push_back(MakeExpression(kColumn, subject.type, subquery.operand_slots.emplace_back(binder_.AllocateSlot(subject.type.id))));
+    left.push_back(MakeExpression(kColumn, subject.type,
+                                  subquery.operand_slots.emplace_back(binder_.AllocateSlot(subject.type.id))));
   }
   subquery.query = ConvertOutputs(std::move(subquery.query), columns);
   subquery.result = AllocateSlots(columns);

@@ -26,7 +26,8 @@ FrameBound::Kind GetBoundKind(int32_t options) {
 }
 
 size_t FindWindow(ast::List windows, std::string_view name) {
-  const auto window = std::ranges::find_if(windows, [name](const ast::Node* node) { return node->window_def->name == name; });
+  const auto window =
+      std::ranges::find_if(windows, [name](const ast::Node* node) { return node->window_def->name == name; });
   if (window == windows.end()) throw Error(sql_state::kUndefinedObject, R"(window "{}" does not exist)", name);
   return window - windows.begin();
 }
@@ -51,16 +52,19 @@ bool HaveSameKeys(const WindowCall& left, const WindowCall& right) {
 Expression QueryBinder::BindWindowCall(std::string_view name, const ast::FunctionCall& call) {
   Scope& scope = GetScope();
   if (!scope.rules.allows_windows) throw Error(kWindowingError, "window function {} is not allowed here", name);
-  RejectFeatureIf(call.agg_distinct != 0 || call.n_agg_order > 0, "DISTINCT or ORDER BY in a window function's arguments");
+  RejectFeatureIf(call.agg_distinct != 0 || call.n_agg_order > 0,
+                  "DISTINCT or ORDER BY in a window function's arguments");
   const ClauseRules rules = std::exchange(scope.rules, {scope.rules.aggregates});
   std::vector<Expression> arguments = binder_.BindList(HEXAD_AST_LIST(call, args));
   WindowCall window{.function = {.filter = binder_.BindCondition(call.agg_filter, "FILTER")}};
   window.function.call = binder_.MakeCall(name, std::move(arguments));
   const Function& function = GetFunction(window.function.call.detail);
   if (function.aggregate == nullptr && !function.is_window_function) {
-    throw Error(sql_state::kWrongObjectType, "OVER specified, but {} is not a window function nor an aggregate function", name);
+    throw Error(sql_state::kWrongObjectType,
+                "OVER specified, but {} is not a window function nor an aggregate function", name);
   }
-  RejectFeatureIf(function.is_window_function && window.function.filter, "FILTER for a function that is not an aggregate");
+  RejectFeatureIf(function.is_window_function && window.function.filter,
+                  "FILTER for a function that is not an aggregate");
   const bool is_named = IsPresent(call.over->name);
   const size_t position = is_named ? FindWindow(windows_, call.over->name) : windows_.size();
   const PgQuery__WindowDef& definition = is_named ? *windows_[position]->window_def : *call.over;
@@ -70,7 +74,8 @@ Expression QueryBinder::BindWindowCall(std::string_view name, const ast::Functio
   scope.rules = rules;
 
   std::vector<WindowCall>& windows = scope.query->windows;
-  auto entry = std::ranges::find_if(windows, [&window](const WindowCall& other) { return AreCallsEqual(window, other); });
+  auto entry =
+      std::ranges::find_if(windows, [&window](const WindowCall& other) { return AreCallsEqual(window, other); });
   if (entry == windows.end()) {
     CountRelation();
     window.slot = binder_.AllocateSlot(window.function.call.type.id);
@@ -88,7 +93,8 @@ void QueryBinder::BindWindowKeys(const PgQuery__WindowDef& window, size_t visibl
     BindWindowKeys(base, position, call);
     if (window.n_partition_clause > 0 || (window.n_order_clause > 0 && !call.order.empty()) ||
         (base.frame_options & kNonDefault) != 0) {
-      throw Error(kWindowingError, R"(cannot override the PARTITION BY, ORDER BY or frame of window "{}")", window.refname);
+      throw Error(kWindowingError, R"(cannot override the PARTITION BY, ORDER BY or frame of window "{}")",
+                  window.refname);
     }
   }
   for (const ast::Node* node : HEXAD_AST_LIST(window, order_clause)) {

@@ -63,7 +63,8 @@ std::unique_ptr<Query> QueryBinder::BindRowChange(const Statement& statement, as
   const ast::Relation& relation = *statement.relation;
   const Table& table = ResolveRelation(relation, /*is_written=*/true);
   const std::string_view name = relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
-  Source target{.slots = {binder_.AllocateSlots(table), table.columns.size()}, .name = std::string(name), .table = &table};
+  Source target{
+      .slots = {binder_.AllocateSlots(table), table.columns.size()}, .name = std::string(name), .table = &table};
   AddRowLock(target, PG_QUERY__LOCK_WAIT_POLICY__LockWaitBlock, query);
   Write& write = query.write.emplace(Write{.kind = kIsUpdate ? Write::Kind::kUpdate : Write::Kind::kDelete,
                                            .table = &table,

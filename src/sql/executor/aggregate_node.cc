@@ -35,7 +35,8 @@ class AggregateOperator final : public UnaryOperator {
  public:
   AggregateOperator(const AggregateNode& node, Execution& execution)
       : UnaryOperator(node, execution), node_(node), keys_(execution.memory), first_rows_(execution.memory) {
-    for (const Aggregate& aggregate : node.aggregates) aggregators_.emplace_back(aggregate, execution.context, execution.memory);
+    for (const Aggregate& aggregate : node.aggregates)
+      aggregators_.emplace_back(aggregate, execution.context, execution.memory);
   }
 
   void Open() override {
@@ -93,7 +94,8 @@ class AggregateOperator final : public UnaryOperator {
 
 }  // namespace
 
-NodePointer MakeAggregate(NodePointer child, std::vector<Slot> key_slots, std::vector<Aggregate> aggregates, SlotRange result) {
+NodePointer MakeAggregate(NodePointer child, std::vector<Slot> key_slots, std::vector<Aggregate> aggregates,
+                          SlotRange result) {
   return std::make_unique<NodeWithOperator<AggregateNode, AggregateOperator>>(std::move(child), std::move(key_slots),
                                                                               std::move(aggregates), result);
 }

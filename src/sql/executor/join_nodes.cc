@@ -12,7 +12,9 @@ struct JoinNode : Node {
   JoinNode(NodePointer outer, NodePointer inner, JoinKind kind, bool is_batched)
       : Node({}, std::move(outer), std::move(inner)), kind(kind), is_batched(is_batched) {}
 
-  [[nodiscard]] std::string Describe() const override { return kind == JoinKind::kLeft ? "Nested Loop Left Join" : "Nested Loop"; }
+  [[nodiscard]] std::string Describe() const override {
+    return kind == JoinKind::kLeft ? "Nested Loop Left Join" : "Nested Loop";
+  }
 
   JoinKind kind;
   bool is_batched;
@@ -21,7 +23,10 @@ struct JoinNode : Node {
 class JoinOperator final : public Operator {
  public:
   JoinOperator(const JoinNode& node, Execution& execution)
-      : node_(node), execution_(execution), outer_(*node.children[0], execution), inner_(node.children[1]->CreateOperator(execution)) {}
+      : node_(node),
+        execution_(execution),
+        outer_(*node.children[0], execution),
+        inner_(node.children[1]->CreateOperator(execution)) {}
 
   void Open() override {
     is_inner_open_ = false;
@@ -133,7 +138,8 @@ class JoinTable {
 };
 
 struct KeyedNode : Node {
-  KeyedNode(NodePointer first, NodePointer second, JoinKeys keys) : Node({}, std::move(first), std::move(second)), keys(std::move(keys)) {}
+  KeyedNode(NodePointer first, NodePointer second, JoinKeys keys)
+      : Node({}, std::move(first), std::move(second)), keys(std::move(keys)) {}
 
   SlotSet PrepareSelf(Program& program) override {
     SlotSet slots = program.ListUsedSlots(keys.build);
@@ -174,9 +180,13 @@ class HashLookupOperator final : public Operator {
     state_ == State::kComplete ? table_->StartProbe() : direct_->Open();
   }
 
-  bool ReadRow() override { return state_ == State::kComplete ? table_->ReadMatch() != JoinTable::kNoRow : direct_->ReadRow(); }
+  bool ReadRow() override {
+    return state_ == State::kComplete ? table_->ReadMatch() != JoinTable::kNoRow : direct_->ReadRow();
+  }
 
-  [[nodiscard]] bool LooksUpKeys() const override { return state_ != State::kComplete && direct_ != nullptr && direct_->LooksUpKeys(); }
+  [[nodiscard]] bool LooksUpKeys() const override {
+    return state_ != State::kComplete && direct_ != nullptr && direct_->LooksUpKeys();
+  }
   void RequestReads() override { direct_->RequestReads(); }
 
  private:
@@ -215,7 +225,8 @@ class HashLookupOperator final : public Operator {
         return;
       }
       table_->AddRow(/*keeps_unmatchable=*/false);
-      if (node_.is_optional && memory.GetUsedBytes() > memory.GetLimitBytes() / kOptionalMemoryDivisor) return AbandonTable();
+      if (node_.is_optional && memory.GetUsedBytes() > memory.GetLimitBytes() / kOptionalMemoryDivisor)
+        return AbandonTable();
     }
   }
 
@@ -244,7 +255,10 @@ struct FullJoinNode : KeyedNode {
 class FullJoinOperator final : public UnaryOperator {
  public:
   FullJoinOperator(const FullJoinNode& node, Execution& execution)
-      : UnaryOperator(node, execution), node_(node), stored_(node.children[1]->CreateOperator(execution)), is_matched_(&execution.memory) {}
+      : UnaryOperator(node, execution),
+        node_(node),
+        stored_(node.children[1]->CreateOperator(execution)),
+        is_matched_(&execution.memory) {}
 
   void Open() override {
     table_.emplace(node_.keys, *node_.children[1], GetExecution());
@@ -293,15 +307,18 @@ class FullJoinOperator final : public UnaryOperator {
 }  // namespace
 
 NodePointer MakeJoin(NodePointer outer, NodePointer inner, JoinKind kind, bool is_batched) {
-  return std::make_unique<NodeWithOperator<JoinNode, JoinOperator>>(std::move(outer), std::move(inner), kind, is_batched);
+  return std::make_unique<NodeWithOperator<JoinNode, JoinOperator>>(std::move(outer), std::move(inner), kind,
+                                                                    is_batched);
 }
 
 NodePointer MakeHashLookup(NodePointer stored, JoinKeys keys, NodePointer direct, bool is_optional) {
-  return std::make_unique<NodeWithOperator<HashLookupNode, HashLookupOperator>>(std::move(stored), std::move(keys), std::move(direct), is_optional);
+  return std::make_unique<NodeWithOperator<HashLookupNode, HashLookupOperator>>(std::move(stored), std::move(keys),
+                                                                                std::move(direct), is_optional);
 }
 
 NodePointer MakeFullJoin(NodePointer outer, NodePointer stored, JoinKeys keys) {
-  return std::make_unique<NodeWithOperator<FullJoinNode, FullJoinOperator>>(std::move(outer), std::move(stored), std::move(keys));
+  return std::make_unique<NodeWithOperator<FullJoinNode, FullJoinOperator>>(std::move(outer), std::move(stored),
+                                                                            std::move(keys));
 }
 
 }  // namespace hexad::sql

@@ -93,7 +93,8 @@ NodePointer MakeSetOperation(NodePointer first, NodePointer second, SlotRange sl
 NodePointer MakeRecursiveUnion(NodePointer initial, NodePointer recursive, SlotRange slots, bool keeps_duplicates,
                                size_t cte, Slot iteration_slot);
 // Provides `ctes` to `child`. Those in `eager_ctes` are run to their end first.
-NodePointer MakeWith(NodePointer child, std::vector<size_t> ctes, std::vector<size_t> eager_ctes, const Program& program);
+NodePointer MakeWith(NodePointer child, std::vector<size_t> ctes, std::vector<size_t> eager_ctes,
+                     const Program& program);
 NodePointer MakeCteScan(const Source& source, Slot version_slot);
 
 // In write_nodes.cc.

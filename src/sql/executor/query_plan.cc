@@ -43,12 +43,15 @@ class QueryStream final : public RowStream {
 
 std::string_view GetCommandTag(const Query& query) {
   if (!query.write) return "SELECT";
-  return query.write->kind == Write::Kind::kInsert ? "INSERT 0" : query.write->kind == Write::Kind::kUpdate ? "UPDATE" : "DELETE";
+  return query.write->kind == Write::Kind::kInsert   ? "INSERT 0"
+         : query.write->kind == Write::Kind::kUpdate ? "UPDATE"
+                                                     : "DELETE";
 }
 
 size_t EstimateBytes(const Node* node) {
   if (node == nullptr) return 0;
-  size_t byte_count = kBytesPerNode + sizeof(Slot) * (node->output_slots.GetSlots().size() + node->free_slots.GetSlots().size());
+  size_t byte_count =
+      kBytesPerNode + sizeof(Slot) * (node->output_slots.GetSlots().size() + node->free_slots.GetSlots().size());
   for (const NodePointer& child : node->children) byte_count += EstimateBytes(child.get());
   return byte_count;
 }
@@ -118,7 +121,9 @@ std::vector<std::string> DescribeProgram(const Program& program) {
 class ExplainPlan final : public Plan {
  public:
   ExplainPlan(ExecutionContext& context, QueryPlan& plan)
-      : Plan(StatementClass::kRead, "EXPLAIN", /*has_row_count=*/false), context_(context), lines_(DescribeProgram(plan.GetProgram())) {
+      : Plan(StatementClass::kRead, "EXPLAIN", /*has_row_count=*/false),
+        context_(context),
+        lines_(DescribeProgram(plan.GetProgram())) {
     returns_rows = true;
     result_columns = {{"QUERY PLAN", {TypeId::kText}}};
     table_uses = std::move(plan.table_uses);
@@ -139,7 +144,9 @@ class ExplainPlan final : public Plan {
 
 }  // namespace
 
-std::unique_ptr<Plan> PlanQuery(Binder& binder, BoundStatement& statement) { return std::make_unique<QueryPlan>(binder, statement); }
+std::unique_ptr<Plan> PlanQuery(Binder& binder, BoundStatement& statement) {
+  return std::make_unique<QueryPlan>(binder, statement);
+}
 
 std::unique_ptr<Plan> PlanGeneralWrite(Binder& binder, const ast::Node& statement) {
   QueryBinder query_binder(binder);

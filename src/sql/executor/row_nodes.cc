@@ -105,7 +105,9 @@ class LimitOperator final : public PassThroughOperator {
   }
 
   void RequestReads() override {
-    const auto is_volatile = [](const std::optional<Expression>& count) { return count && CallsVolatileFunction(*count); };
+    const auto is_volatile = [](const std::optional<Expression>& count) {
+      return count && CallsVolatileFunction(*count);
+    };
     if (is_volatile(specification_.offset) || is_volatile(specification_.limit)) return;
     EvaluateCounts();
     GetChild().RequestReads();
@@ -129,7 +131,8 @@ class LimitOperator final : public PassThroughOperator {
  private:
   void EvaluateCounts() {
     window_ = EvaluateRowWindow(specification_.offset, specification_.limit, GetExecution().context);
-    const uint64_t bound = std::min<uint64_t>(window_.offset + window_.limit.value_or(0), std::numeric_limits<int64_t>::max());
+    const uint64_t bound =
+        std::min<uint64_t>(window_.offset + window_.limit.value_or(0), std::numeric_limits<int64_t>::max());
     GetExecution().slots[specification_.bound_slot] = window_.limit ? Value(static_cast<int64_t>(bound)) : Value();
   }
 

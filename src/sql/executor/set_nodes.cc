@@ -48,7 +48,9 @@ class AppendOperator final : public BinaryOperator {
 // Compares whole rows, so it needs all their slots.
 struct RowSetNode : Node {
   RowSetNode(SlotSet own_slots, NodePointer first, NodePointer second, SlotRange range, bool keeps_duplicates)
-      : Node(std::move(own_slots), std::move(first), std::move(second)), slots(ListSlots(range)), keeps_duplicates(keeps_duplicates) {}
+      : Node(std::move(own_slots), std::move(first), std::move(second)),
+        slots(ListSlots(range)),
+        keeps_duplicates(keeps_duplicates) {}
 
   SlotSet PrepareSelf(Program&) override { return SlotSet(slots); }
 
@@ -58,9 +60,12 @@ struct RowSetNode : Node {
 
 struct SetOperationNode : RowSetNode {
   SetOperationNode(NodePointer first, NodePointer second, SlotRange range, bool is_intersection, bool keeps_duplicates)
-      : RowSetNode({}, std::move(first), std::move(second), range, keeps_duplicates), is_intersection(is_intersection) {}
+      : RowSetNode({}, std::move(first), std::move(second), range, keeps_duplicates),
+        is_intersection(is_intersection) {}
 
-  [[nodiscard]] std::string Describe() const override { return is_intersection ? "HashSetOp Intersect" : "HashSetOp Except"; }
+  [[nodiscard]] std::string Describe() const override {
+    return is_intersection ? "HashSetOp Intersect" : "HashSetOp Except";
+  }
 
   bool is_intersection;
 };
@@ -104,8 +109,10 @@ class SetOperationOperator final : public BinaryOperator {
 };
 
 struct RecursiveUnionNode : RowSetNode {
-  RecursiveUnionNode(NodePointer initial, NodePointer recursive, SlotRange range, bool keeps_duplicates, size_t cte, Slot iteration_slot)
-      : RowSetNode(SlotSet(std::vector{iteration_slot}), std::move(initial), std::move(recursive), range, keeps_duplicates),
+  RecursiveUnionNode(NodePointer initial, NodePointer recursive, SlotRange range, bool keeps_duplicates, size_t cte,
+                     Slot iteration_slot)
+      : RowSetNode(SlotSet(std::vector{iteration_slot}), std::move(initial), std::move(recursive), range,
+                   keeps_duplicates),
         cte(cte),
         iteration_slot(iteration_slot) {}
 
@@ -160,7 +167,8 @@ bool ProduceRow(size_t cte, Execution& execution) {
   if (state.producer == nullptr) state.producer = plan.root->CreateOperator(execution);
   if (!std::exchange(state.is_started, true)) state.producer->Open();
   state.is_complete = !state.producer->ReadRow();
-  if (!state.is_complete && plan.has_readers) state.rows.Append(execution.EncodeSlots(plan.root->output_slots.GetSlots()));
+  if (!state.is_complete && plan.has_readers)
+    state.rows.Append(execution.EncodeSlots(plan.root->output_slots.GetSlots()));
   return !state.is_complete;
 }
 
@@ -172,7 +180,9 @@ SlotSet ListVersionSlots(std::span<const size_t> ctes, const Program& program) {
 
 struct WithNode : Node {
   WithNode(NodePointer child, std::vector<size_t> list, std::vector<size_t> eager_ctes, const Program& program)
-      : Node(ListVersionSlots(list, program), std::move(child)), ctes(std::move(list)), eager_ctes(std::move(eager_ctes)) {}
+      : Node(ListVersionSlots(list, program), std::move(child)),
+        ctes(std::move(list)),
+        eager_ctes(std::move(eager_ctes)) {}
 
   SlotSet PrepareSelf(Program& program) override {
     SlotSet slots;
@@ -244,7 +254,8 @@ class CteScanOperator final : public Operator {
   CteScanOperator(const CteScanNode& node, Execution& execution)
       : node_(node),
         execution_(execution),
-        rows_(node.is_self_reference ? execution.GetCte(node.cte).previous_iteration : execution.GetCte(node.cte).rows) {}
+        rows_(node.is_self_reference ? execution.GetCte(node.cte).previous_iteration
+                                     : execution.GetCte(node.cte).rows) {}
 
   void Open() override { next_row_ = 0; }
 
@@ -268,7 +279,8 @@ NodePointer MakeAppend(NodePointer first, NodePointer second) {
   return std::make_unique<NodeWithOperator<AppendNode, AppendOperator>>(std::move(first), std::move(second));
 }
 
-NodePointer MakeSetOperation(NodePointer first, NodePointer second, SlotRange slots, SetOperation operation, bool keeps_duplicates) {
+NodePointer MakeSetOperation(NodePointer first, NodePointer second, SlotRange slots, SetOperation operation,
+                             bool keeps_duplicates) {
   if (operation != SetOperation::kUnion) {
     return std::make_unique<NodeWithOperator<SetOperationNode, SetOperationOperator>>(
         std::move(first), std::move(second), slots, operation == SetOperation::kIntersect, keeps_duplicates);
@@ -277,14 +289,17 @@ NodePointer MakeSetOperation(NodePointer first, NodePointer second, SlotRange sl
   return keeps_duplicates ? std::move(rows) : MakeDistinct(std::move(rows), ListSlots(slots), /*is_sorted=*/false);
 }
 
-NodePointer MakeRecursiveUnion(NodePointer initial, NodePointer recursive, SlotRange slots, bool keeps_duplicates, size_t cte, Slot iteration_slot) {
+NodePointer MakeRecursiveUnion(NodePointer initial, NodePointer recursive, SlotRange slots, bool keeps_duplicates,
+                               size_t cte, Slot iteration_slot) {
   return std::make_unique<NodeWithOperator<RecursiveUnionNode, RecursiveUnionOperator>>(
       std::move(initial), std::move(recursive), slots, keeps_duplicates, cte, iteration_slot);
 }
 
-NodePointer MakeWith(NodePointer child, std::vector<size_t> ctes, std::vector<size_t> eager_ctes, const Program& program) {
+NodePointer MakeWith(NodePointer child, std::vector<size_t> ctes, std::vector<size_t> eager_ctes,
+                     const Program& program) {
   if (ctes.empty()) return child;
-  return std::make_unique<NodeWithOperator<WithNode, WithOperator>>(std::move(child), std::move(ctes), std::move(eager_ctes), program);
+  return std::make_unique<NodeWithOperator<WithNode, WithOperator>>(std::move(child), std::move(ctes),
+                                                                    std::move(eager_ctes), program);
 }
 
 NodePointer MakeCteScan(const Source& source, Slot version_slot) {

@@ -24,7 +24,8 @@ struct SortNode : Node {
 class SortOperator final : public UnaryOperator {
  public:
   SortOperator(const SortNode& node, Execution& execution) : UnaryOperator(node, execution), node_(node) {
-    execution.buffer_gauges.emplace_back([this] { return key_.capacity() + (sorter_ ? sorter_->GetUnchargedBytes() : 0); });
+    execution.buffer_gauges.emplace_back(
+        [this] { return key_.capacity() + (sorter_ ? sorter_->GetUnchargedBytes() : 0); });
   }
 
   void Open() override {
@@ -107,7 +108,8 @@ NodePointer MakeSort(NodePointer child, SortSpecification specification) {
 }
 
 NodePointer MakeDistinct(NodePointer child, std::vector<Slot> key_slots, bool is_sorted) {
-  return std::make_unique<NodeWithOperator<DistinctNode, DistinctOperator>>(std::move(child), std::move(key_slots), is_sorted);
+  return std::make_unique<NodeWithOperator<DistinctNode, DistinctOperator>>(std::move(child), std::move(key_slots),
+                                                                            is_sorted);
 }
 
 }  // namespace hexad::sql

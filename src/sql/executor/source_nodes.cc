@@ -23,7 +23,8 @@ struct ScanNode : Node {
                         .is_limited = specification.row_limit_slot.has_value(),
                         .locks_rows = specification.lock.has_value()};
     for (const Slot slot : output_slots.GetSlots()) {
-      if (specification.slots.Contains(slot)) request.columns[columns.emplace_back(slot - specification.slots.first)] = true;
+      if (specification.slots.Contains(slot))
+        request.columns[columns.emplace_back(slot - specification.slots.first)] = true;
     }
     SlotSet used_slots;
     if (request.filter) {
@@ -50,8 +51,8 @@ struct ScanNode : Node {
     if (path.index == &table.primary_key && !UsesKeys() && !(path.is_ordered && !specification.order.empty())) {
       return "Seq Scan on " + target;
     }
-    return fmt::format("Index {}Scan {}using {} on {}", plan->is_index_only ? "Only " : "", path.is_reverse ? "Backward " : "",
-                       QuoteIdentifier(path.index->name), target);
+    return fmt::format("Index {}Scan {}using {} on {}", plan->is_index_only ? "Only " : "",
+                       path.is_reverse ? "Backward " : "", QuoteIdentifier(path.index->name), target);
   }
 
   ScanSpecification specification;
@@ -174,7 +175,8 @@ class FunctionOperator final : public Operator {
   void Open() override {
     row_count_ = 0;
     execution_.memory.RemoveBytes(std::exchange(charged_bytes_, 0));
-    for (size_t index = 0; index < generators_.size(); ++index) generators_[index] = CreateGenerator(node_.functions[index].call);
+    for (size_t index = 0; index < generators_.size(); ++index)
+      generators_[index] = CreateGenerator(node_.functions[index].call);
   }
 
   bool ReadRow() override {

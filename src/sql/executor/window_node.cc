@@ -77,7 +77,8 @@ class WindowOperator final : public UnaryOperator {
       CallState& state = states_.emplace_back(call);
       if (state.function == kAggregate) state.aggregator.emplace(call.function, execution.context, execution.memory);
     }
-    execution.buffer_gauges.emplace_back([this] { return next_row_.capacity() + 2 * (partition_key_.size() + peer_key_.size()); });
+    execution.buffer_gauges.emplace_back(
+        [this] { return next_row_.capacity() + 2 * (partition_key_.size() + peer_key_.size()); });
   }
 
   void Open() override {
@@ -169,7 +170,8 @@ class WindowOperator final : public UnaryOperator {
   [[nodiscard]] int64_t GetSegmentEnd() const { return segment_start_ + static_cast<int64_t>(rows_.GetSize()); }
 
   void LoadRow(int64_t position) {
-    if (std::exchange(loaded_position_, position) != position) GetExecution().DecodeSlots(row_slots_, rows_[position - segment_start_]);
+    if (std::exchange(loaded_position_, position) != position)
+      GetExecution().DecodeSlots(row_slots_, rows_[position - segment_start_]);
   }
 
   Value EvaluateArgument(const CallState& state, size_t index, int64_t position) {
@@ -231,7 +233,8 @@ class WindowOperator final : public UnaryOperator {
     if (state.function == kNthValue) {
       const Value number = EvaluateArgument(state, 1, position_);
       if (IsNull(number)) return {};
-      if (std::get<int64_t>(number) <= 0) throw Error(kInvalidArgumentForNthValue, "argument of nth_value must be greater than zero");
+      if (std::get<int64_t>(number) <= 0)
+        throw Error(kInvalidArgumentForNthValue, "argument of nth_value must be greater than zero");
       position += std::get<int64_t>(number) - 1;
     }
     return position >= start && position < end ? EvaluateArgument(state, 0, position) : Value();

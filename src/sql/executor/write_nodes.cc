@@ -19,7 +19,9 @@ struct LockNode : Node {
     for (const Recheck& recheck : rechecks) slots |= program.ListUsedSlots(recheck.condition);
     for (const LockedTable& locked : tables) {
       slots |= SlotSet(std::vector{locked.lock.key_slot, locked.lock.version_slot});
-      ScanRequest request{.columns = ColumnSet(locked.slots.count), .locks_rows = true, .skips_locked_rows = locked.lock.skips_locked_rows};
+      ScanRequest request{.columns = ColumnSet(locked.slots.count),
+                          .locks_rows = true,
+                          .skips_locked_rows = locked.lock.skips_locked_rows};
       for (size_t column = 0; column < locked.slots.count; ++column) {
         request.columns[column] = slots.Contains(locked.slots[column]) || output_slots.Contains(locked.slots[column]);
       }
@@ -102,7 +104,9 @@ struct WriteNode : Node {
     return slots |= SlotSet(std::vector{write.key_slot});
   }
   [[nodiscard]] std::string Describe() const override {
-    const char* verb = write.kind == Write::Kind::kInsert ? "Insert" : write.kind == Write::Kind::kUpdate ? "Update" : "Delete";
+    const char* verb = write.kind == Write::Kind::kInsert   ? "Insert"
+                       : write.kind == Write::Kind::kUpdate ? "Update"
+                                                            : "Delete";
     return fmt::format("{} on {}", verb, QuoteIdentifier(write.table->name));
   }
 
@@ -118,7 +122,9 @@ class InsertOperator final : public Operator {
     Plan& insertion = *node_.write.insertion;
     if (node_.write.source != nullptr) {
       input_.Open();
-      node_.write.source->read_row = [&] { return input_.ReadRow(/*has_lookups=*/true, [&] { insertion.RequestReads(); }); };
+      node_.write.source->read_row = [&] {
+        return input_.ReadRow(/*has_lookups=*/true, [&] { insertion.RequestReads(); });
+      };
     }
     outcome_ = insertion.Execute();
   }
@@ -127,7 +133,8 @@ class InsertOperator final : public Operator {
     if (outcome_.row_count == 0) return false;
     --outcome_.row_count;
     if (outcome_.rows == nullptr) return true;
-    for (Slot slot = node_.write.result.first; const Value& value : *outcome_.rows->ReadRow()) execution_.SetSlot(slot++, value);
+    for (Slot slot = node_.write.result.first; const Value& value : *outcome_.rows->ReadRow())
+      execution_.SetSlot(slot++, value);
     return true;
   }
 
@@ -142,7 +149,8 @@ class InsertOperator final : public Operator {
 std::vector<Assignment> MakeCopyingAssignments(const Write& write) {
   std::vector<Assignment> assignments;
   for (const auto& [column, value] : write.assignments) {
-    assignments.push_back({column, MakeExpression(ExpressionKind::kColumn, value.type, write.input.count + assignments.size())});
+    assignments.push_back(
+        {column, MakeExpression(ExpressionKind::kColumn, value.type, write.input.count + assignments.size())});
   }
   return assignments;
 }
@@ -180,7 +188,8 @@ class RowChangeOperator final : public UnaryOperator {
 }  // namespace
 
 NodePointer MakeLock(NodePointer child, std::vector<LockedTable> tables, std::vector<Recheck> rechecks) {
-  return std::make_unique<NodeWithOperator<LockNode, LockOperator>>(std::move(child), std::move(tables), std::move(rechecks));
+  return std::make_unique<NodeWithOperator<LockNode, LockOperator>>(std::move(child), std::move(tables),
+                                                                    std::move(rechecks));
 }
 
 NodePointer MakeWrite(NodePointer child, Write write) {

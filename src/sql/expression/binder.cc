@@ -18,7 +18,6 @@ namespace {
 
 using enum ExpressionKind;
 
-
 std::optional<int64_t> ParseInteger(std::string_view text) {
   int64_t integer = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);

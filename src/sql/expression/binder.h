@@ -37,8 +37,6 @@ class Binder {
   // Extends `parameter_types` as needed, and replaces its kUnknown entries. If it is null, parameters are errors.
   Binder(const ParsedStatement& statement, ExecutionContext& context, std::vector<TypeId>* parameter_types)
       : statement_(statement), context_(context), parameter_types_(parameter_types) {}
-  Binder(const Binder&) = delete;
-  Binder& operator=(const Binder&) = delete;
 
   [[nodiscard]] const ParsedStatement& GetStatement() const { return statement_; }
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
@@ -156,8 +154,8 @@ class Binder {
   TableResolver table_resolver_;
   // Null unless the statement may have subqueries.
   QueryBinder* query_binder_ = nullptr;
-  Scope outermost_scope_;
-  Scope* scope_ = &outermost_scope_;
+  std::unique_ptr<Scope> outermost_scope_ = std::make_unique<Scope>();
+  Scope* scope_ = outermost_scope_.get();
   std::vector<TypeId> slot_types_;
   size_t node_count_ = 0;
   size_t expression_depth_ = 0;

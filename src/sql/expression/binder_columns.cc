@@ -103,7 +103,8 @@ std::string_view DeriveColumnName(const ast::Node& node) { return DeriveOutputNa
 
 Slot Binder::AllocateSlot(TypeId type) {
   if (slot_types_.size() == kMaxQuerySlots) {
-    throw Error(sql_state::kStatementTooComplex, "the tables and subqueries of a statement exceed the limit of {} columns", kMaxQuerySlots);
+    throw Error(sql_state::kStatementTooComplex,
+                "the tables and subqueries of a statement exceed the limit of {} columns", kMaxQuerySlots);
   }
   slot_types_.push_back(type);
   return static_cast<Slot>(slot_types_.size() - 1);

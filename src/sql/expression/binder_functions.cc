@@ -23,7 +23,8 @@ std::string_view GetFunctionName(const ast::FunctionCall& call) {
   RejectFeatureIf(call.func_variadic != 0, "VARIADIC");
   const ast::List names = HEXAD_AST_LIST(call, funcname);
   // The functions of this schema are those whose names start with an underscore.
-  const bool is_internal = names.size() == 2 && GetNames(names)[0] == "information_schema" && GetNames(names)[1].starts_with('_');
+  const bool is_internal =
+      names.size() == 2 && GetNames(names)[0] == "information_schema" && GetNames(names)[1].starts_with('_');
   return GetBuiltinName(is_internal ? names.last(1) : names);
 }
 
@@ -131,7 +132,8 @@ std::vector<Expression> Binder::BindFunctionInFrom(const ast::Node& node) {
 }
 
 Expression Binder::BindFieldOfCall(const ast::Node& node, std::string_view field) {
-  RejectFeatureIf(node.node_case != HEXAD_AST_KIND(FUNC_CALL) || query_binder_ == nullptr, "a field of a composite value");
+  RejectFeatureIf(node.node_case != HEXAD_AST_KIND(FUNC_CALL) || query_binder_ == nullptr,
+                  "a field of a composite value");
   Expression call = std::move(BindFunctionInFrom(node).front());
   const std::vector<ResultColumn> columns = ListResultColumns(call);
   const auto column = std::ranges::find(columns, field, &ResultColumn::name);

@@ -291,7 +291,8 @@ Volatility GetVolatility(const Expression& expression) {
 
 bool IsStrict(const Expression& expression) {
   if (expression.kind == kFunction) return GetFunction(expression.detail).is_strict;
-  return expression.kind != kIsNull && expression.kind != kIn && expression.kind != kAny && expression.kind != kAll && expression.kind != kSubquery;
+  return expression.kind != kIsNull && expression.kind != kIn && expression.kind != kAny && expression.kind != kAll &&
+         expression.kind != kSubquery;
 }
 
 }  // namespace

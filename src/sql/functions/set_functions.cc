@@ -86,7 +86,8 @@ class ElementGenerator final : public RowGenerator {
 std::unique_ptr<RowGenerator> GenerateSeries(const Arguments& arguments) {
   const TypeId type = arguments.GetResultType();
   Value step = arguments.GetCount() > 2 ? arguments[2] : type == kNumeric ? Value(Numeric{1, 0}) : Value(int64_t{1});
-  return std::make_unique<SeriesGenerator>(type, arguments[0], arguments[1], std::move(step), arguments.context.GetTimeZone());
+  return std::make_unique<SeriesGenerator>(type, arguments[0], arguments[1], std::move(step),
+                                           arguments.context.GetTimeZone());
 }
 
 std::unique_ptr<RowGenerator> GenerateSubscripts(const Arguments& arguments) {
@@ -94,24 +95,35 @@ std::unique_ptr<RowGenerator> GenerateSubscripts(const Arguments& arguments) {
   const int64_t first = IsVector(arguments.GetType(0)) ? 0 : 1;
   const int64_t last = first + count - 1;
   const bool is_reverse = arguments.GetCount() > 2 && IsTrue(arguments[2]);
-  return std::make_unique<SeriesGenerator>(kInt4, is_reverse ? last : first, is_reverse ? first : last, int64_t{is_reverse ? -1 : 1}, TimeZone());
+  return std::make_unique<SeriesGenerator>(kInt4, is_reverse ? last : first, is_reverse ? first : last,
+                                           int64_t{is_reverse ? -1 : 1}, TimeZone());
 }
 
-std::unique_ptr<RowGenerator> GenerateElements(const Arguments& arguments) { return std::make_unique<ElementGenerator>(arguments); }
+std::unique_ptr<RowGenerator> GenerateElements(const Arguments& arguments) {
+  return std::make_unique<ElementGenerator>(arguments);
+}
 
 }  // namespace
 
-std::unique_ptr<RowGenerator> GenerateValues(std::vector<Value> values) { return std::make_unique<ValueListGenerator>(std::move(values)); }
+std::unique_ptr<RowGenerator> GenerateValues(std::vector<Value> values) {
+  return std::make_unique<ValueListGenerator>(std::move(values));
+}
 
 void AddSetFunctions(FunctionList& list) {
-  const auto add_set = [&list](std::string_view name, std::vector<TypeId> types, TypeId result_type, decltype(Function::create_generator) create) {
-    list.push_back({.name = name, .argument_types = std::move(types), .result_type = result_type, .volatility = Volatility::kStable, .create_generator = create});
+  const auto add_set = [&list](std::string_view name, std::vector<TypeId> types, TypeId result_type,
+                               decltype(Function::create_generator) create) {
+    list.push_back({.name = name,
+                    .argument_types = std::move(types),
+                    .result_type = result_type,
+                    .volatility = Volatility::kStable,
+                    .create_generator = create});
   };
   for (const TypeId type : {kInt4, kInt8, kNumeric}) {
     add_set("generate_series", {type, type}, type, GenerateSeries);
     add_set("generate_series", {type, type, type}, type, GenerateSeries);
   }
-  for (const TypeId type : {kTimestamp, kTimestampTz}) add_set("generate_series", {type, type, kInterval}, type, GenerateSeries);
+  for (const TypeId type : {kTimestamp, kTimestampTz})
+    add_set("generate_series", {type, type, kInterval}, type, GenerateSeries);
   add_set("generate_subscripts", {kAnyArray, kInt4}, kInt4, GenerateSubscripts);
   add_set("generate_subscripts", {kAnyArray, kInt4, kBoolean}, kInt4, GenerateSubscripts);
   add_set("unnest", {kAnyArray}, kAnyElement, GenerateElements);
@@ -119,7 +131,8 @@ void AddSetFunctions(FunctionList& list) {
   list.back().result_columns = {{"x", kAnyElement}, {"n", kInt4}};
 
   const auto add_window = [&list](std::string_view name, std::vector<TypeId> types, TypeId result_type) {
-    list.push_back({.name = name, .argument_types = std::move(types), .result_type = result_type, .is_window_function = true});
+    list.push_back(
+        {.name = name, .argument_types = std::move(types), .result_type = result_type, .is_window_function = true});
   };
   for (const char* name : {"row_number", "rank", "dense_rank"}) add_window(name, {}, kInt8);
   for (const char* name : {"percent_rank", "cume_dist"}) add_window(name, {}, kFloat8);

@@ -24,14 +24,17 @@ size_t CountNodes(const Expression& expression) {
 }
 
 void PushIntoQuery(Expression condition, SlotRange slots, Query& query) {
-  if (query.limit || query.offset || query.has_distinct_on || !query.windows.empty() || !query.set_functions.empty() || query.write) return;
+  if (query.limit || query.offset || query.has_distinct_on || !query.windows.empty() || !query.set_functions.empty() ||
+      query.write)
+    return;
   bool is_safe = true;
   size_t added_node_count = 0;
   ReplaceNodes(condition, [&](Expression& node) {
     if (node.kind != kColumn || !is_safe) return;
     const Expression& output = query.outputs[node.detail - slots.first];
     added_node_count += CountNodes(output) - 1;
-    is_safe = added_node_count <= kMaxSubstitutedNodes && !CallsVolatileFunction(output) && !ContainsKind(output, kSubquery);
+    is_safe =
+        added_node_count <= kMaxSubstitutedNodes && !CallsVolatileFunction(output) && !ContainsKind(output, kSubquery);
     if (!is_safe) return;
     // The reference may have been relabeled to a wider type.
     const Type type = node.type;
@@ -40,9 +43,12 @@ void PushIntoQuery(Expression condition, SlotRange slots, Query& query) {
     if (node.type.id != type.id) node = MakeExpression(kCast, {type.id}, CastContext::kImplicit, std::move(node));
   });
   // Without group keys there is a group even if no row passes WHERE.
-  const bool needs_groups = query.is_grouped && (query.group_keys.empty() || ContainsKind(condition, kAggregate) || ContainsKind(condition, kComputedColumn));
+  const bool needs_groups = query.is_grouped && (query.group_keys.empty() || ContainsKind(condition, kAggregate) ||
+                                                 ContainsKind(condition, kComputedColumn));
   if (!is_safe || needs_groups) return;
-  query.filter = query.filter ? MakeExpression(kAnd, {TypeId::kBoolean}, 0, std::move(*query.filter), std::move(condition)) : std::move(condition);
+  query.filter = query.filter
+                     ? MakeExpression(kAnd, {TypeId::kBoolean}, 0, std::move(*query.filter), std::move(condition))
+                     : std::move(condition);
 }
 
 }  // namespace
@@ -94,7 +100,9 @@ JoinKeys FindJoinKeys(std::vector<Expression> conditions, const SlotSet& slots, 
     return !used_slots.IsEmpty() && slots.Includes(used_slots) && !ContainsKind(operand, kOuterColumn) &&
            !ContainsKind(operand, kSubquery) && (operand.kind == kColumn || !needs_bare_columns);
   };
-  const auto is_probe_key = [&slots](const Expression& operand) { return (ListColumnSlots(operand) & slots).IsEmpty(); };
+  const auto is_probe_key = [&slots](const Expression& operand) {
+    return (ListColumnSlots(operand) & slots).IsEmpty();
+  };
   JoinKeys keys;
   std::vector<Expression> other_conditions;
   for (Expression& condition : conditions) {
@@ -138,7 +146,8 @@ void InferEqualities(std::vector<Expression>& conditions) {
         continue;
       }
       values.emplace(column.detail, known->second);
-      inferred_conditions.push_back(MakeExpression(kComparison, condition.type, Comparison::kEqual, std::move(subject), std::move(value)));
+      inferred_conditions.push_back(
+          MakeExpression(kComparison, condition.type, Comparison::kEqual, std::move(subject), std::move(value)));
     }
   }
   std::ranges::move(inferred_conditions, std::back_inserter(conditions));
@@ -152,10 +161,13 @@ void PushDownCondition(const Expression& condition, Source& source) {
 }
 
 bool RejectsNulls(const Expression& condition, SlotRange slots) {
-  const auto is_column = [slots](const Expression& operand) { return operand.kind == kColumn && slots.Contains(operand.detail); };
+  const auto is_column = [slots](const Expression& operand) {
+    return operand.kind == kColumn && slots.Contains(operand.detail);
+  };
   if (condition.kind == kComparison) return std::ranges::any_of(condition.operands, is_column);
   if (condition.kind == kIn || condition.kind == kAny) return is_column(condition.operands[0]);
-  return condition.kind == kNot && condition.operands[0].kind == kIsNull && is_column(condition.operands[0].operands[0]);
+  return condition.kind == kNot && condition.operands[0].kind == kIsNull &&
+         is_column(condition.operands[0].operands[0]);
 }
 
 }  // namespace hexad::sql

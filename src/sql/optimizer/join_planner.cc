@@ -42,7 +42,9 @@ struct Unit {
   bool is_lateral = false;
   std::optional<std::vector<Expression>> left_join_conditions;
 
-  [[nodiscard]] bool IsStoredTable() const { return source->kind == Source::Kind::kTable && source->table->generate_rows == nullptr; }
+  [[nodiscard]] bool IsStoredTable() const {
+    return source->kind == Source::Kind::kTable && source->table->generate_rows == nullptr;
+  }
 };
 
 struct Estimate {
@@ -63,12 +65,16 @@ SlotSet ListLateralSlots(const Source& source) {
 
 bool DependsOnOuterRow(const AccessPath& path) {
   const auto is_dependent = [](const Expression& value) { return ContainsKind(value, kOuterColumn); };
-  return std::ranges::any_of(path.equalities, [&](const auto& values) { return std::ranges::any_of(values, is_dependent); }) ||
-         (path.lower_bound && is_dependent(path.lower_bound->value)) || (path.upper_bound && is_dependent(path.upper_bound->value));
+  return std::ranges::any_of(path.equalities,
+                             [&](const auto& values) { return std::ranges::any_of(values, is_dependent); }) ||
+         (path.lower_bound && is_dependent(path.lower_bound->value)) ||
+         (path.upper_bound && is_dependent(path.upper_bound->value));
 }
 
 double EstimateScannedRows(const AccessPath& path) {
-  const double range_share = path.lower_bound && path.upper_bound ? 0.01 : path.lower_bound || path.upper_bound ? 0.3 : 1;
+  const double range_share = path.lower_bound && path.upper_bound   ? 0.01
+                             : path.lower_bound || path.upper_bound ? 0.3
+                                                                    : 1;
   if (path.equalities.empty()) return kTableRows * range_share;
   double row_count = path.IsPointLookup() ? 1 : kRowsPerKey;
   for (const std::vector<Expression>& values : path.equalities) row_count *= static_cast<double>(values.size());
@@ -95,7 +101,8 @@ class JoinPlanner {
       if (CallsVolatileFunction(expression)) {
         volatile_conditions.push_back(std::move(expression));
       } else {
-        conditions_.push_back({.slots = ListColumnSlots(expression), .has_outer_columns = ContainsKind(expression, kOuterColumn)});
+        conditions_.push_back(
+            {.slots = ListColumnSlots(expression), .has_outer_columns = ContainsKind(expression, kOuterColumn)});
         conditions_.back().expression = std::move(expression);
       }
     }
@@ -129,7 +136,9 @@ class JoinPlanner {
   // A LEFT JOIN whose unmatched rows WHERE removes is an inner join, whose right side may come first.
   void ReduceLeftJoins(std::vector<Expression>& conditions) {
     for (auto unit = units_.rbegin(); unit != units_.rend(); ++unit) {
-      const auto rejects_nulls = [&unit](const Expression& condition) { return RejectsNulls(condition, unit->source->slots); };
+      const auto rejects_nulls = [&unit](const Expression& condition) {
+        return RejectsNulls(condition, unit->source->slots);
+      };
       if (!unit->left_join_conditions || std::ranges::none_of(conditions, rejects_nulls)) continue;
       std::ranges::move(*std::exchange(unit->left_join_conditions, std::nullopt), std::back_inserter(conditions));
       unit->prerequisites = ListLateralSlots(*unit->source);
@@ -163,7 +172,8 @@ class JoinPlanner {
   }
 
   // The conditions that depend only on `unit`, and the others.
-  [[nodiscard]] std::pair<ConditionList, ConditionList> SplitConditions(const ConditionList& list, const Unit& unit) const {
+  [[nodiscard]] std::pair<ConditionList, ConditionList> SplitConditions(const ConditionList& list,
+                                                                        const Unit& unit) const {
     std::pair<ConditionList, ConditionList> parts;
     for (const size_t index : list) (IsLocal(index, unit) ? parts.first : parts.second).push_back(index);
     return parts;
@@ -172,7 +182,8 @@ class JoinPlanner {
   // The first unit gets the request's order, if that is of its own columns.
   [[nodiscard]] ScanSpecification DescribeScan(const Unit& unit, const ConditionList& list, bool is_first) const {
     const Source& source = *unit.source;
-    ScanSpecification scan{source.table, source.name, source.slots, source.lock, CombineConjuncts(CopyConditions(list))};
+    ScanSpecification scan{source.table, source.name, source.slots, source.lock,
+                           CombineConjuncts(CopyConditions(list))};
     if (scan.filter) scan.filter = LocalizeExpression(std::move(*scan.filter), source.slots);
     const auto is_own_column = [&source](const SortKey& key) {
       return key.expression.kind == kColumn && source.slots.Contains(key.expression.detail);
@@ -188,28 +199,35 @@ class JoinPlanner {
   }
 
   [[nodiscard]] AccessPath ChoosePath(const ScanSpecification& scan) const {
-    return ChooseScanPath(*scan.table, scan.filter, scan.order, scan.row_limit_slot.has_value(), optimizer_.GetContext());
+    return ChooseScanPath(*scan.table, scan.filter, scan.order, scan.row_limit_slot.has_value(),
+                          optimizer_.GetContext());
   }
 
   [[nodiscard]] Estimate EstimateUnit(const Unit& unit, const ConditionList& list, bool is_first) const {
     if (unit.left_join_conditions) return {.cost = 2 * kLookupCost, .row_count = 2};
     const Source& source = *unit.source;
     const auto [local_list, dependent_list] = SplitConditions(list, unit);
-    Estimate scan{.cost = source.kind == Source::Kind::kTable ? kViewRows : source.kind == Source::Kind::kValues ? static_cast<double>(source.row_count) : kQueryRows};
+    Estimate scan{.cost = source.kind == Source::Kind::kTable    ? kViewRows
+                          : source.kind == Source::Kind::kValues ? static_cast<double>(source.row_count)
+                                                                 : kQueryRows};
     scan.row_count = ApplyConditions(scan.cost, local_list.size());
     if (unit.IsStoredTable()) {
       const ScanSpecification specification = DescribeScan(unit, list, is_first);
       const AccessPath path = ChoosePath(specification);
       const bool is_lookup = DependsOnOuterRow(path);
-      const size_t used_count = std::min(path.equalities.size() + (path.has_range ? 1 : 0), is_lookup ? list.size() : local_list.size());
+      const size_t used_count =
+          std::min(path.equalities.size() + (path.has_range ? 1 : 0), is_lookup ? list.size() : local_list.size());
       scan = {.cost = kLookupCost + EstimateScannedRows(path), .is_ordered = !specification.order.empty()};
-      scan.row_count = ApplyConditions(EstimateScannedRows(path), (is_lookup ? list.size() : local_list.size()) - used_count);
+      scan.row_count =
+          ApplyConditions(EstimateScannedRows(path), (is_lookup ? list.size() : local_list.size()) - used_count);
       if (is_lookup) return scan;
     }
     if (unit.is_lateral || (is_first && !request_.is_repeated)) return scan;
     const bool has_keys = !FindJoinKeys(CopyConditions(dependent_list), unit.slots, false).build.empty();
-    const double match_count = has_keys ? std::min(kRowsPerKey * scan.row_count / scan.cost, scan.row_count) : scan.row_count;
-    return {.setup_cost = scan.cost + kStoredRowCost * scan.row_count, .cost = 1 + match_count,
+    const double match_count =
+        has_keys ? std::min(kRowsPerKey * scan.row_count / scan.cost, scan.row_count) : scan.row_count;
+    return {.setup_cost = scan.cost + kStoredRowCost * scan.row_count,
+            .cost = 1 + match_count,
             .row_count = has_keys ? std::max(match_count, 1.0) : ApplyConditions(match_count, dependent_list.size())};
   }
 
@@ -251,10 +269,13 @@ class JoinPlanner {
     if (units_.size() <= 1) return std::vector<size_t>(units_.size());
     std::vector<size_t> first_units;
     for (size_t unit = 0; unit < units_.size(); ++unit) {
-      if (!units_[unit].left_join_conditions && request_.available_slots.Includes(units_[unit].prerequisites)) first_units.push_back(unit);
+      if (!units_[unit].left_join_conditions && request_.available_slots.Includes(units_[unit].prerequisites))
+        first_units.push_back(unit);
     }
     if (units_.size() > kMaxSourcesForSearch) {
-      first_units = {std::ranges::min(first_units, {}, [this](size_t unit) { return GetEstimate(unit, request_.available_slots, true).row_count; })};
+      first_units = {std::ranges::min(first_units, {}, [this](size_t unit) {
+        return GetEstimate(unit, request_.available_slots, true).row_count;
+      })};
     }
     std::vector<size_t> best_order;
     double best_cost = 0;
@@ -271,7 +292,8 @@ class JoinPlanner {
 
   JoinPlan BuildJoins(std::span<const size_t> order) {
     if (order.empty()) {
-      return {MakeFilter(MakeSingleRow(), CombineConjuncts(CopyConditions(ListConditions({}, request_.available_slots, true))))};
+      return {MakeFilter(MakeSingleRow(),
+                         CombineConjuncts(CopyConditions(ListConditions({}, request_.available_slots, true))))};
     }
     JoinPlan plan;
     SlotSet placed_slots = request_.available_slots;
@@ -281,12 +303,15 @@ class JoinPlanner {
       const ConditionList list = ListConditions(unit, placed_slots, is_first);
       const JoinRequest inner_request{placed_slots, !is_first || request_.is_repeated, request_.can_read_ahead};
       if (unit.left_join_conditions) {
-        NodePointer inner = optimizer_.PlanJoins({unit.source, 1}, std::move(*unit.left_join_conditions), inner_request).root;
-        plan.root = MakeFilter(MakeJoin(std::move(plan.root), std::move(inner), JoinKind::kLeft, request_.can_read_ahead),
-                               CombineConjuncts(CopyConditions(list)));
+        NodePointer inner =
+            optimizer_.PlanJoins({unit.source, 1}, std::move(*unit.left_join_conditions), inner_request).root;
+        plan.root =
+            MakeFilter(MakeJoin(std::move(plan.root), std::move(inner), JoinKind::kLeft, request_.can_read_ahead),
+                       CombineConjuncts(CopyConditions(list)));
       } else {
-        JoinPlan inner = unit.source->kind == Source::Kind::kTable ? BuildTableAccess(unit, list, is_first)
-                                                                   : JoinPlan{BuildSourceAccess(unit, list, inner_request)};
+        JoinPlan inner = unit.source->kind == Source::Kind::kTable
+                             ? BuildTableAccess(unit, list, is_first)
+                             : JoinPlan{BuildSourceAccess(unit, list, inner_request)};
         if (is_first) {
           plan = std::move(inner);
         } else {
@@ -304,14 +329,18 @@ class JoinPlanner {
     if (is_first && !request_.is_repeated) return {MakeScan(std::move(direct)), is_ordered};
     if (DependsOnOuterRow(ChoosePath(direct))) {
       JoinKeys keys = FindJoinKeys(CopyConditions(list), unit.slots, /*needs_bare_columns=*/true);
-      const auto is_dependent = [](const Expression& key) { return ContainsKind(key, kColumn) || ContainsKind(key, kOuterColumn); };
+      const auto is_dependent = [](const Expression& key) {
+        return ContainsKind(key, kColumn) || ContainsKind(key, kOuterColumn);
+      };
       const AccessPath path = ChoosePath(direct);
       // The hash table has no order and no ranges, so it replaces only a lookup by equal keys.
-      if (is_ordered || direct.row_limit_slot || path.lower_bound || path.upper_bound || keys.build.size() < path.equalities.size() ||
-          std::ranges::none_of(keys.probe, is_dependent) || unit.source->lock) {
+      if (is_ordered || direct.row_limit_slot || path.lower_bound || path.upper_bound ||
+          keys.build.size() < path.equalities.size() || std::ranges::none_of(keys.probe, is_dependent) ||
+          unit.source->lock) {
         return {MakeScan(std::move(direct)), is_ordered};
       }
-      return {MakeHashLookup(MakeScan(DescribeScan(unit, {}, false)), std::move(keys), MakeScan(std::move(direct)), /*is_optional=*/true)};
+      return {MakeHashLookup(MakeScan(DescribeScan(unit, {}, false)), std::move(keys), MakeScan(std::move(direct)),
+                             /*is_optional=*/true)};
     }
     const auto [local_list, dependent_list] = SplitConditions(list, unit);
     JoinKeys keys = FindJoinKeys(CopyConditions(dependent_list), unit.slots, /*needs_bare_columns=*/false);
@@ -319,13 +348,15 @@ class JoinPlanner {
     // Without keys, scanning the table again costs no more than the stored rows do, up to a constant factor.
     const bool is_optional = keys.build.empty() && unit.IsStoredTable();
     NodePointer first_pass = unit.IsStoredTable() ? MakeScan(DescribeScan(unit, list, false)) : nullptr;
-    return {MakeHashLookup(MakeScan(DescribeScan(unit, local_list, false)), std::move(keys), std::move(first_pass), is_optional)};
+    return {MakeHashLookup(MakeScan(DescribeScan(unit, local_list, false)), std::move(keys), std::move(first_pass),
+                           is_optional)};
   }
 
   NodePointer BuildSourceAccess(const Unit& unit, const ConditionList& list, JoinRequest request) {
     auto [local_list, dependent_list] = SplitConditions(list, unit);
     for (const size_t index : local_list) PushDownCondition(conditions_[index].expression, *unit.source);
-    const bool is_stored = request.is_repeated && !unit.is_lateral && !(unit.source->is_self_reference && dependent_list.empty());
+    const bool is_stored =
+        request.is_repeated && !unit.is_lateral && !(unit.source->is_self_reference && dependent_list.empty());
     request.is_repeated = request_.is_repeated || unit.is_lateral;
     NodePointer rows = optimizer_.PlanSource(*unit.source, request);
     JoinKeys keys = FindJoinKeys(CopyConditions(dependent_list), unit.slots, /*needs_bare_columns=*/false);
@@ -333,7 +364,8 @@ class JoinPlanner {
     if (!is_stored || (keys.build.empty() && request.available_slots.IsEmpty() && units_.size() == 1)) {
       return MakeFilter(std::move(rows), CombineConjuncts(CopyConditions(list)));
     }
-    return MakeHashLookup(MakeFilter(std::move(rows), CombineConjuncts(CopyConditions(local_list))), std::move(keys), nullptr, /*is_optional=*/false);
+    return MakeHashLookup(MakeFilter(std::move(rows), CombineConjuncts(CopyConditions(local_list))), std::move(keys),
+                          nullptr, /*is_optional=*/false);
   }
 
   Optimizer& optimizer_;
@@ -345,7 +377,8 @@ class JoinPlanner {
 
 }  // namespace
 
-JoinPlan Optimizer::PlanJoins(std::span<Source> sources, std::vector<Expression> conditions, const JoinRequest& request) {
+JoinPlan Optimizer::PlanJoins(std::span<Source> sources, std::vector<Expression> conditions,
+                              const JoinRequest& request) {
   program_.stack_guard.CheckDepth();
   return JoinPlanner(*this, request).PlanJoins(sources, std::move(conditions));
 }

@@ -35,7 +35,8 @@ struct LockPlan {
     AddSource(source.operands[0]);
     if (is_inner) AddSource(source.operands[1]);
     if (source.condition) {
-      rechecks.push_back({*source.condition, is_inner ? std::nullopt : std::optional(ListSourceSlots(source.operands[1]))});
+      rechecks.push_back(
+          {*source.condition, is_inner ? std::nullopt : std::optional(ListSourceSlots(source.operands[1]))});
     }
   }
 
@@ -92,7 +93,8 @@ SlotRange Optimizer::AllocateSlots(std::span<const ResultColumn> columns) {
 }
 
 bool Optimizer::CanInline(const Cte& cte) const {
-  return cte.reference_count == 1 && !cte.is_recursive && !cte.is_materialized && (cte.query == nullptr || !cte.query->has_side_effects);
+  return cte.reference_count == 1 && !cte.is_recursive && !cte.is_materialized &&
+         (cte.query == nullptr || !cte.query->has_side_effects);
 }
 
 void Optimizer::InlineCte(Source& source) {
@@ -130,8 +132,11 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
     if (!query.windows.empty()) {
       order = ListWindowOrder(query.windows.front());
     } else if (query.distinct_outputs.empty() || std::ranges::none_of(query.outputs, CallsVolatileFunction)) {
-      for (const OutputOrder& item : query.order) order.push_back({query.outputs[item.output], item.is_descending, item.are_nulls_first});
-      if (query.limit && (order.empty() || std::ranges::all_of(order, [](const SortKey& key) { return key.expression.kind == kColumn; }))) {
+      for (const OutputOrder& item : query.order)
+        order.push_back({query.outputs[item.output], item.is_descending, item.are_nulls_first});
+      if (query.limit && (order.empty() || std::ranges::all_of(order, [](const SortKey& key) {
+                            return key.expression.kind == kColumn;
+                          }))) {
         request.row_limit_slot = bound_slot;
       }
     }
@@ -146,22 +151,25 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
   }
   // A locked row may be dropped after the sort.
   const bool bounds_sort = limit.limit && !query.includes_ties && !query.locks_rows && !query.has_distinct_on;
-  NodePointer root = PlanOutputs(std::move(plan), query, slots, bounds_sort ? std::optional(bound_slot) : std::nullopt, [&](NodePointer rows) {
-    if (query.locks_rows) rows = MakeLock(std::move(rows), std::move(locks.tables), std::move(locks.rechecks));
-    return query.write ? MakeWrite(std::move(rows), std::move(*query.write)) : std::move(rows);
-  });
+  NodePointer root = PlanOutputs(
+      std::move(plan), query, slots, bounds_sort ? std::optional(bound_slot) : std::nullopt, [&](NodePointer rows) {
+        if (query.locks_rows) rows = MakeLock(std::move(rows), std::move(locks.tables), std::move(locks.rechecks));
+        return query.write ? MakeWrite(std::move(rows), std::move(*query.write)) : std::move(rows);
+      });
   if (has_limit) root = MakeLimit(std::move(root), std::move(limit));
   return PlanCtes(std::move(root), query);
 }
 
 // As in PostgreSQL, an output that has an effect is computed after the sort, for the rows that LIMIT reads, and every
 // output after the locks.
-NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const Slot> slots, std::optional<Slot> bound_slot,
+NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const Slot> slots,
+                                   std::optional<Slot> bound_slot,
                                    absl::FunctionRef<NodePointer(NodePointer)> lock_rows) {
   NodePointer root = std::move(input.root);
   const bool has_set_functions = !query.set_functions.empty();
   if (has_set_functions) {
-    root = MakeJoin(std::move(root), MakeSetFunctions(std::move(query.set_functions), std::nullopt), JoinKind::kInner, /*is_batched=*/false);
+    root = MakeJoin(std::move(root), MakeSetFunctions(std::move(query.set_functions), std::nullopt), JoinKind::kInner,
+                    /*is_batched=*/false);
   }
   const bool needs_sort = !query.order.empty() && !input.is_ordered;
   const bool changes_rows = query.locks_rows || query.write;
@@ -180,12 +188,14 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
 
   std::vector<Slot> distinct_slots;
   for (const size_t output : query.distinct_outputs) distinct_slots.push_back(slots[output]);
-  if (!distinct_slots.empty() && !query.has_distinct_on) root = MakeDistinct(std::move(root), distinct_slots, /*is_sorted=*/false);
+  if (!distinct_slots.empty() && !query.has_distinct_on)
+    root = MakeDistinct(std::move(root), distinct_slots, /*is_sorted=*/false);
   if (needs_sort) {
     // The rows of one call keep their order.
     SortSpecification sort{.bound_slot = bound_slot, .is_stable = has_set_functions};
     for (const auto& [output, is_descending, are_nulls_first] : query.order) {
-      sort.keys.push_back({MakeExpression(kColumn, {program_.slot_types[slots[output]]}, slots[output]), is_descending, are_nulls_first});
+      sort.keys.push_back({MakeExpression(kColumn, {program_.slot_types[slots[output]]}, slots[output]), is_descending,
+                           are_nulls_first});
     }
     root = MakeSort(std::move(root), std::move(sort));
   }
@@ -200,7 +210,8 @@ NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request) {
   std::vector<SlotAssignment> keys;
   for (size_t index = 0; index < query.group_keys.size(); ++index) {
     Expression& key = query.group_keys[index];
-    if (key.kind != kColumn || key.detail != query.group_key_slots[index]) keys.push_back({query.group_key_slots[index], std::move(key)});
+    if (key.kind != kColumn || key.detail != query.group_key_slots[index])
+      keys.push_back({query.group_key_slots[index], std::move(key)});
   }
   const SlotRange result{static_cast<Slot>(program_.slot_types.size()), query.aggregates.size()};
   for (const Aggregate& aggregate : query.aggregates) AllocateSlot(aggregate.call.type.id);
@@ -209,7 +220,8 @@ NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request) {
       if (node.kind == kAggregate) node = MakeExpression(kComputedColumn, node.type, result[node.detail]);
     });
   });
-  root = MakeAggregate(MakeCompute(std::move(root), std::move(keys)), query.group_key_slots, std::move(query.aggregates), result);
+  root = MakeAggregate(MakeCompute(std::move(root), std::move(keys)), query.group_key_slots,
+                       std::move(query.aggregates), result);
   return MakeFilter(std::move(root), std::move(query.having));
 }
 
@@ -217,7 +229,9 @@ NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request) {
 NodePointer Optimizer::PlanExtremeRows(const Query& query) {
   if (!query.group_keys.empty() || query.aggregates.empty() || query.sources.size() != 1) return nullptr;
   const Source& source = query.sources[0];
-  if (source.kind != Source::Kind::kTable || source.table->generate_rows != nullptr || (query.filter && CallsVolatileFunction(*query.filter))) return nullptr;
+  if (source.kind != Source::Kind::kTable || source.table->generate_rows != nullptr ||
+      (query.filter && CallsVolatileFunction(*query.filter)))
+    return nullptr;
   NodePointer root;
   for (const Aggregate& aggregate : query.aggregates) {
     const std::optional<SortKey> order = FindExtremeOrder(aggregate);
@@ -231,7 +245,8 @@ NodePointer Optimizer::PlanExtremeRows(const Query& query) {
                            .order = {*order},
                            .row_limit_slot = AllocateSlot(TypeId::kInt8)};
     scan.order[0].expression.detail -= source.slots.first;
-    if (!ChooseScanPath(*source.table, scan.filter, scan.order, /*is_limited=*/true, program_.context).is_ordered) return nullptr;
+    if (!ChooseScanPath(*source.table, scan.filter, scan.order, /*is_limited=*/true, program_.context).is_ordered)
+      return nullptr;
     LimitSpecification limit{.limit = MakeConstant(TypeId::kInt8, int64_t{1}), .bound_slot = *scan.row_limit_slot};
     NodePointer row = MakeLimit(MakeScan(std::move(scan)), std::move(limit));
     root = root == nullptr ? std::move(row) : MakeAppend(std::move(root), std::move(row));
@@ -243,7 +258,8 @@ NodePointer Optimizer::PlanWindows(JoinPlan input, Query& query) {
   for (std::vector<WindowCall>& remaining_calls = query.windows; !remaining_calls.empty();) {
     std::vector<WindowCall> calls;
     const WindowCall first_call = remaining_calls.front();
-    const auto same_calls = std::ranges::stable_partition(remaining_calls, [&](const WindowCall& call) { return !HaveSameKeys(call, first_call); });
+    const auto same_calls = std::ranges::stable_partition(
+        remaining_calls, [&](const WindowCall& call) { return !HaveSameKeys(call, first_call); });
     std::ranges::move(same_calls, std::back_inserter(calls));
     remaining_calls.erase(same_calls.begin(), same_calls.end());
     // Each key is computed once, also if it is volatile.
@@ -272,7 +288,8 @@ NodePointer Optimizer::PlanCtes(NodePointer child, const Query& query) {
     ctes.push_back(index);
     if (cte.query->write) writing_ctes.push_back(index);
     const SlotRange result = AllocateSlots(cte.query->columns);
-    program_.ctes[index] = {PlanQuery(*cte.query, result, /*is_repeated=*/false), result, cte.version_slot, cte.name, cte.reference_count > 0};
+    program_.ctes[index] = {PlanQuery(*cte.query, result, /*is_repeated=*/false), result, cte.version_slot, cte.name,
+                            cte.reference_count > 0};
   }
   return MakeWith(std::move(child), std::move(ctes), std::move(writing_ctes), program_);
 }
@@ -284,7 +301,9 @@ NodePointer Optimizer::PlanSource(Source& source, const JoinRequest& request) {
     case Source::Kind::kValues:
       return MakeValues(source.slots, std::move(source.values), source.row_count);
     case Source::Kind::kFunctions:
-      return MakeSetFunctions(std::move(source.functions), source.has_ordinality ? std::optional(source.slots[source.slots.count - 1]) : std::nullopt);
+      return MakeSetFunctions(std::move(source.functions), source.has_ordinality
+                                                               ? std::optional(source.slots[source.slots.count - 1])
+                                                               : std::nullopt);
     case Source::Kind::kCte: {
       const Cte& cte = statement_.ctes[source.cte];
       return MakeCteScan(source, source.is_self_reference ? cte.iteration_slot : cte.version_slot);
@@ -299,14 +318,18 @@ NodePointer Optimizer::PlanSource(Source& source, const JoinRequest& request) {
 NodePointer Optimizer::PlanSetOperation(Source& source, bool is_repeated) {
   NodePointer first = PlanQuery(*source.queries[0], source.slots, is_repeated);
   NodePointer second = PlanQuery(*source.queries[1], source.slots, is_repeated || source.is_recursive);
-  if (!source.is_recursive) return MakeSetOperation(std::move(first), std::move(second), source.slots, source.operation, source.keeps_duplicates);
-  return MakeRecursiveUnion(std::move(first), std::move(second), source.slots, source.keeps_duplicates, source.cte, statement_.ctes[source.cte].iteration_slot);
+  if (!source.is_recursive)
+    return MakeSetOperation(std::move(first), std::move(second), source.slots, source.operation,
+                            source.keeps_duplicates);
+  return MakeRecursiveUnion(std::move(first), std::move(second), source.slots, source.keeps_duplicates, source.cte,
+                            statement_.ctes[source.cte].iteration_slot);
 }
 
 NodePointer Optimizer::PlanFullJoin(Source& source, const JoinRequest& request) {
   std::vector<Expression> conditions;
   AppendConjuncts(std::move(source.condition), conditions);
-  JoinKeys keys = FindJoinKeys(std::move(conditions), ListSourceSlots(source.operands[1]), /*needs_bare_columns=*/false);
+  JoinKeys keys =
+      FindJoinKeys(std::move(conditions), ListSourceSlots(source.operands[1]), /*needs_bare_columns=*/false);
   NodePointer outer = PlanJoins({&source.operands[0], 1}, {}, request).root;
   return MakeFullJoin(std::move(outer), PlanJoins({&source.operands[1], 1}, {}, request).root, std::move(keys));
 }

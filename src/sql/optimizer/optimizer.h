@@ -1,5 +1,5 @@
-// Turns a bound statement into a tree of nodes. There are no statistics, so the choices follow the keys and indexes, and
-// do not depend on parameter values (journal/decisions/query_executor.md).
+// Turns a bound statement into a tree of nodes. There are no statistics, so the choices follow the keys and indexes,
+// and do not depend on parameter values (journal/decisions/query_executor.md).
 #pragma once
 
 #include <optional>

@@ -106,7 +106,8 @@ void AppendChildMessages(const ProtobufCMessage& message, std::vector<const Prot
 }
 
 // Calls `visit` for each message of `statements`, except those below one for which it returns false.
-void VisitMessages(std::span<const ast::Node* const> statements, absl::FunctionRef<bool(const ProtobufCMessage&)> visit) {
+void VisitMessages(std::span<const ast::Node* const> statements,
+                   absl::FunctionRef<bool(const ProtobufCMessage&)> visit) {
   std::vector<const ProtobufCMessage*> pending_messages;
   pending_messages.reserve(statements.size());
   for (const ast::Node* statement : statements) pending_messages.push_back(&statement->base);
@@ -296,7 +297,8 @@ std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::stri
   std::vector<std::shared_ptr<const ParsedStatement>> statements;
   statements.reserve(query->tree->statements.size());
   for (const ast::Node* root : query->tree->statements) {
-    statements.push_back(std::make_shared<ParsedStatement>(query, *root, query->tree->subquery_flags[statements.size()]));
+    statements.push_back(
+        std::make_shared<ParsedStatement>(query, *root, query->tree->subquery_flags[statements.size()]));
   }
   return statements;
 }

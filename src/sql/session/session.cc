@@ -433,7 +433,8 @@ class SqlSession final : public Session {
     return LockNamedTable(syntax, table_name, is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead);
   }
 
-  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name, engine::TreeLockMode mode) {
+  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name,
+                                                engine::TreeLockMode mode) {
     for (std::optional<engine::TreeId> locked_tree;;) {
       const std::shared_ptr<const Catalog>& catalog = catalog_.ResolveRelation(table_name);
       const Table* const table = catalog->FindTable(catalog->key);
@@ -459,8 +460,7 @@ class SqlSession final : public Session {
 
   void PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
     RecordProbe("sql.replan");
-    std::unique_ptr<Plan> plan =
-        PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
+    std::unique_ptr<Plan> plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
     const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
       return left.name == right.name && left.type == right.type;
     };
@@ -546,12 +546,16 @@ class SqlSession final : public Session {
 
   // For a plan without Plan::table.
   void LockUsedTablesAndUpdatePlan(SessionStatement& statement) {
-    const auto is_current = [this](const TableUse& use) { return use.catalog->IsEquivalentTo(*catalog_.GetPart(use.table->key)); };
+    const auto is_current = [this](const TableUse& use) {
+      return use.catalog->IsEquivalentTo(*catalog_.GetPart(use.table->key));
+    };
     for (bool is_new_plan = false;; is_new_plan = true) {
       const Plan& plan = *statement.plan;
       if (plan.table != nullptr) return;
       for (const TableUse& use : plan.table_uses) LockUsedTable(statement, use);
-      if (std::ranges::all_of(plan.table_uses, is_current) && (is_new_plan || (catalog_.IsCurrent(plan.catalog_stamp) && !plan.is_temporary))) break;
+      if (std::ranges::all_of(plan.table_uses, is_current) &&
+          (is_new_plan || (catalog_.IsCurrent(plan.catalog_stamp) && !plan.is_temporary)))
+        break;
       transaction_->CheckForInterruptAfterWait();
       PlanStatementAgain(statement, nullptr);
     }
@@ -569,7 +573,8 @@ class SqlSession final : public Session {
     const engine::TreeId tree = use.table->primary_key.tree;
     if (transaction_->TryLockTree(tree, use.locks_rows ? kShared : kRead)) return;
     block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    WaitForTableLock(*statement.syntax, tree, use.locks_rows && !statement.plan->is_lock_wait_forbidden ? kShared : kRead);
+    WaitForTableLock(*statement.syntax, tree,
+                     use.locks_rows && !statement.plan->is_lock_wait_forbidden ? kShared : kRead);
     BeginEngineStatement(*statement.plan);
     if (use.locks_rows) transaction_->LockTree(tree, kShared);
   }
@@ -695,7 +700,10 @@ class SqlSession final : public Session {
   StatementTrimmer trimmer_;
   TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;
-  const SessionState state_{context_, block_, portals_, named_statements_, [this](const ParsedStatement& syntax, QualifiedName name) { return LockNamedTable(syntax, name, engine::TreeLockMode::kRead); }};
+  const SessionState state_{context_, block_, portals_, named_statements_,
+                            [this](const ParsedStatement& syntax, QualifiedName name) {
+                              return LockNamedTable(syntax, name, engine::TreeLockMode::kRead);
+                            }};
   Pipeline* pipeline_ = nullptr;
   // Spent on parsing, planning and table locks since the last Execute or Sync. It counts towards the timeout.
   Duration preparation_duration_{};

@@ -137,7 +137,8 @@ class InsertPlan final : public WritePlan {
   void WriteRows() override {
     ExecutionContext& context = GetContext();
     std::optional<KeySet> written_keys;
-    if (updates_on_conflict_ && (values_.row_count > 1 || values_.source != nullptr)) written_keys.emplace(context, "ON CONFLICT DO UPDATE");
+    if (updates_on_conflict_ && (values_.row_count > 1 || values_.source != nullptr))
+      written_keys.emplace(context, "ON CONFLICT DO UPDATE");
 
     auto value = values_.values.begin();
     size_t loaded_row_count = 0;
@@ -256,7 +257,8 @@ class InsertPlan final : public WritePlan {
 // `value` was given for `column`.
 Expression ApplyOverriding(Expression value, Binder& binder, const Column& column, PgQuery__OverridingKind overriding) {
   if (column.identity == Identity::kNone) return value;
-  if (overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return binder.CopyExpression(GetDefaultValue(column));
+  if (overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
+    return binder.CopyExpression(GetDefaultValue(column));
   if (column.identity == Identity::kAlways && overriding != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
     throw Error(sql_state::kGeneratedAlways,
                 R"(cannot insert a non-DEFAULT value into column "{}", which is GENERATED ALWAYS)", column.name);
@@ -264,13 +266,15 @@ Expression ApplyOverriding(Expression value, Binder& binder, const Column& colum
   return value;
 }
 
-Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column, PgQuery__OverridingKind overriding) {
+Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column,
+                             PgQuery__OverridingKind overriding) {
   Expression value = binder.BindColumnValue(node, column);
   if (node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return value;
   return ApplyOverriding(std::move(value), binder, column, overriding);
 }
 
-ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table, std::shared_ptr<InsertSource> query) {
+ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table,
+                      std::shared_ptr<InsertSource> query) {
   if (insert.select_stmt == nullptr) return {.row_count = 1};
   std::vector<std::string_view> names;
   for (const ast::Node* node : HEXAD_AST_LIST(insert, cols)) {
@@ -278,7 +282,8 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
     names.emplace_back(node->res_target->name);
   }
   const ast::Select& source = *insert.select_stmt->select_stmt;
-  ValuesList list{.columns = ResolveColumnList(table, names), .row_count = query != nullptr ? 1 : source.n_values_lists};
+  ValuesList list{.columns = ResolveColumnList(table, names),
+                  .row_count = query != nullptr ? 1 : source.n_values_lists};
   const size_t value_count = query != nullptr ? query->values.size() : source.values_lists[0]->list->n_items;
   if (value_count > list.columns.size()) {
     throw Error(sql_state::kSyntaxError, "INSERT has more expressions than target columns");
@@ -290,7 +295,8 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
   if (query != nullptr) {
     for (size_t index = 0; index < value_count; ++index) {
       const Column& column = table.columns[list.columns[index]];
-      list.values.push_back(ApplyOverriding(binder.CoerceToColumn(query->values[index], column), binder, column, insert.override));
+      list.values.push_back(
+          ApplyOverriding(binder.CoerceToColumn(query->values[index], column), binder, column, insert.override));
     }
     list.source = std::move(query);
     return list;
@@ -356,7 +362,8 @@ std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert) {
   return PlanInsert(binder, insert, binder.ResolveTable(*insert.relation), nullptr);
 }
 
-std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table, std::shared_ptr<InsertSource> source) {
+std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table,
+                                 std::shared_ptr<InsertSource> source) {
   ValuesList values = BindValues(binder, insert, table, std::move(source));
   binder.AddToScope(table, *insert.relation);
   ConflictClause conflict = BindConflictClause(binder, insert.on_conflict_clause, table);

@@ -131,7 +131,8 @@ class CommandPlan final : public Plan {
 std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Node& select);
 std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert);
 // As a part of a larger plan. `source` is null unless HasQuery(insert).
-std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table, std::shared_ptr<InsertSource> source);
+std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table,
+                                 std::shared_ptr<InsertSource> source);
 // Whether the rows come from anything but plain VALUES.
 bool HasQuery(const ast::Insert& insert);
 std::unique_ptr<Plan> PlanUpdate(Binder& binder, const ast::Update& update);

@@ -61,7 +61,8 @@ bool IsWriteWithOtherSources(const ParsedStatement& statement) {
     case HEXAD_AST_KIND(UPDATE_STMT):
       return statement.HasSubquery() || root.update_stmt->with_clause != nullptr || root.update_stmt->n_from_clause > 0;
     case HEXAD_AST_KIND(DELETE_STMT):
-      return statement.HasSubquery() || root.delete_stmt->with_clause != nullptr || root.delete_stmt->n_using_clause > 0;
+      return statement.HasSubquery() || root.delete_stmt->with_clause != nullptr ||
+             root.delete_stmt->n_using_clause > 0;
     default:
       return false;
   }
@@ -119,8 +120,10 @@ const ast::Relation* FindRelation(const ast::Node& node) {
   switch (node.node_case) {
     case HEXAD_AST_KIND(SELECT_STMT): {
       const ast::List sources = HEXAD_AST_LIST(*node.select_stmt, from_clause);
-      return sources.size() == 1 && node.select_stmt->with_clause == nullptr && sources[0]->node_case == HEXAD_AST_KIND(RANGE_VAR) ? sources[0]->range_var
-                                                                                       : nullptr;
+      return sources.size() == 1 && node.select_stmt->with_clause == nullptr &&
+                     sources[0]->node_case == HEXAD_AST_KIND(RANGE_VAR)
+                 ? sources[0]->range_var
+                 : nullptr;
     }
     case HEXAD_AST_KIND(INSERT_STMT):
       return node.insert_stmt->relation;
@@ -183,11 +186,13 @@ bool IsDataStatement(const ParsedStatement& statement) {
 }
 
 std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
-                                    std::vector<TypeId>& parameter_types, const std::shared_ptr<const Catalog>& catalog) {
+                                    std::vector<TypeId>& parameter_types,
+                                    const std::shared_ptr<const Catalog>& catalog) {
   Binder binder(statement, session.context, &parameter_types);
   binder.SetCatalog(catalog);
   const auto resolve_table = [&](const ast::Relation& relation) {
-    if (&relation != FindRelation(GetQueryNode(statement))) return session.resolve_table(statement, GetQualifiedName(relation));
+    if (&relation != FindRelation(GetQueryNode(statement)))
+      return session.resolve_table(statement, GetQualifiedName(relation));
     return catalog != nullptr && catalog->key == binder.GetCatalog()->key ? catalog : binder.GetCatalog();
   };
   binder.SetTableResolver(std::cref(resolve_table));
@@ -201,7 +206,8 @@ std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedSta
     plan->memory_bytes += GetConstraintBytes(*plan->table);
   }
   for (const TableUse& use : plan->table_uses) {
-    plan->memory_bytes += kBytesPerNode * use.table->columns.size() + (use.locks_rows ? GetConstraintBytes(*use.table) : 0);
+    plan->memory_bytes +=
+        kBytesPerNode * use.table->columns.size() + (use.locks_rows ? GetConstraintBytes(*use.table) : 0);
   }
   for (size_t index = 0; index < parameter_types.size(); ++index) {
     if (parameter_types[index] == TypeId::kUnknown) {

@@ -88,7 +88,8 @@ class SelectPlan final : public Plan {
       requesting_scanners_.reserve(query_.scans.size());
       for (const ScanPlan& scan : query_.scans) requesting_scanners_.emplace_back(scan, context_);
     }
-    const std::optional<uint64_t> row_limit = GetScannedRowLimit(query_, EvaluateRowWindow(query_.offset, query_.limit, context_));
+    const std::optional<uint64_t> row_limit =
+        GetScannedRowLimit(query_, EvaluateRowWindow(query_.offset, query_.limit, context_));
     for (TableScanner& scanner : requesting_scanners_) scanner.RequestReads(row_limit);
   }
 

@@ -43,7 +43,8 @@ struct RowWindow {
 // is.
 void PlanSortInputs(SelectQuery& query, std::span<const std::optional<size_t>> key_outputs);
 
-RowWindow EvaluateRowWindow(const std::optional<Expression>& offset, const std::optional<Expression>& limit, ExecutionContext& context);
+RowWindow EvaluateRowWindow(const std::optional<Expression>& offset, const std::optional<Expression>& limit,
+                            ExecutionContext& context);
 // How many rows each scan yields before the query stops, or nothing if it needs them all.
 std::optional<uint64_t> GetScannedRowLimit(const SelectQuery& query, const RowWindow& window);
 

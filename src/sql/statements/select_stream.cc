@@ -209,7 +209,8 @@ class SelectStream final : public RowStream {
 
 }  // namespace
 
-RowWindow EvaluateRowWindow(const std::optional<Expression>& offset, const std::optional<Expression>& limit, ExecutionContext& context) {
+RowWindow EvaluateRowWindow(const std::optional<Expression>& offset, const std::optional<Expression>& limit,
+                            ExecutionContext& context) {
   return {EvaluateRowCount(offset, "OFFSET", sql_state::kInvalidRowCountInOffset, context).value_or(0),
           EvaluateRowCount(limit, "LIMIT", sql_state::kInvalidRowCountInLimit, context)};
 }
