@@ -32,8 +32,7 @@ void AppendRowDescription(std::span<const sql::ResultColumn> columns, std::span<
   writer.AddInteger<uint16_t>(columns.size());
   for (size_t i = 0; i < columns.size(); ++i) {
     const sql::Type type = columns[i].type;
-    // With a table OID and a column number of 0, drivers send no catalog query about the column.
-    writer.AddString(columns[i].name).AddInteger<uint32_t>(0).AddInteger<uint16_t>(0);
+    writer.AddString(columns[i].name).AddInteger(columns[i].table_oid).AddInteger(columns[i].column_id);
     writer.AddInteger(static_cast<uint32_t>(type.id)).AddInteger(sql::GetTypeLength(type.id)).AddInteger(type.modifier);
     writer.AddInteger(static_cast<int16_t>(SelectFormat(formats, i)));
   }

@@ -278,6 +278,10 @@ bool QueryProcessor::IsExecuteNext(std::string_view portal_name) const {
 void QueryProcessor::HandleDescribe(FieldReader& fields) {
   const Target target = ReadTarget(fields);
   if (!target.is_statement) {
+    if (const auto* cursor = target.name.empty() ? nullptr : session_.FindCursorStatement(target.name)) {
+      session_.CheckDescribable(*cursor);
+      return DescribeResult(*cursor, {});
+    }
     const BoundPortal& bound = FindPortal(target.name);
     session_.CheckDescribable(*bound.statement);
     DescribeResult(*bound.statement, bound.result_formats);

@@ -22,7 +22,6 @@ hexad_add_library(sql
     catalog/names.cc
     catalog/object_resolver.cc
     catalog/sequence_state.cc
-    catalog/system_views.cc
     catalog/table.cc
     catalog/type_names.cc
     copy_format.cc
@@ -70,6 +69,7 @@ hexad_add_library(sql
     functions/aggregate_functions.cc
     functions/array_functions.cc
     functions/binary_functions.cc
+    functions/catalog_functions.cc
     functions/datetime_format.cc
     functions/datetime_functions.cc
     functions/enum_functions.cc
@@ -102,6 +102,7 @@ hexad_add_library(sql
     session/transaction_block.cc
     statements/copy.cc
     statements/copy_options.cc
+    statements/cursors.cc
     statements/delete.cc
     statements/feature_check.cc
     statements/insert.cc
@@ -113,6 +114,13 @@ hexad_add_library(sql
     statements/session_commands.cc
     statements/update.cc
     statements/write_plan.cc
+    system_catalog/definitions.cc
+    system_catalog/empty_tables.cc
+    system_catalog/relation_tables.cc
+    system_catalog/server_tables.cc
+    system_catalog/standard_views.cc
+    system_catalog/system_table.cc
+    system_catalog/type_tables.cc
   PROTOS catalog.proto
   LIBRARIES hexad_engine absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings
             OpenSSL::Crypto PkgConfig::RE2 protobuf::libprotobuf ${PG_QUERY_LIBRARY})

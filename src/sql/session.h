@@ -25,6 +25,9 @@ inline constexpr std::string_view kDatabaseName = "hexad";
 struct ResultColumn {
   std::string name;
   Type type;
+  // Zero unless it is a column of a table in the same query.
+  Oid table_oid = 0;
+  uint16_t column_id = 0;
 };
 
 // The client's side of a session. Methods may suspend for backpressure, and may throw. Its session's fiber owns it.
@@ -118,6 +121,8 @@ class Session {
   // Throws 26000 if absent.
   virtual const std::shared_ptr<PreparedStatement>& FindStatement(std::string_view name) = 0;
   virtual void CloseStatement(std::string_view name) = 0;
+  // The query of the open cursor that DECLARE has given `name`, or null.
+  virtual const PreparedStatement* FindCursorStatement(std::string_view name) = 0;
   // Throws 25P02 for a statement that returns rows, if the transaction block has failed.
   virtual void CheckDescribable(const PreparedStatement& statement) const = 0;
 

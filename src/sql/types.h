@@ -54,7 +54,7 @@ class ObjectResolver {
   virtual ~ObjectResolver() = default;
   // The reference lasts until the next call.
   virtual const EnumType& GetEnumType(TypeId type) = 0;
-  // `type` is kRegclass, kRegtype or kRegnamespace.
+  // `type` is one for which IsObjectName holds.
   virtual Oid ParseObjectName(TypeId type, std::string_view text) = 0;
   // Returns std::nullopt if no such object has `oid`.
   virtual std::optional<std::string> FormatObjectName(TypeId type, Oid oid) = 0;
@@ -84,7 +84,7 @@ std::span<const TypeDescriptor> ListBuiltinTypes();
 inline bool IsFloat(TypeId type) { return type == TypeId::kFloat4 || type == TypeId::kFloat8; }
 inline bool IsJson(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
 inline bool IsObjectName(TypeId type) {
-  return type == TypeId::kRegclass || type == TypeId::kRegtype || type == TypeId::kRegnamespace;
+  return type == TypeId::kRegproc || type == TypeId::kRegclass || type == TypeId::kRegtype || type == TypeId::kRegnamespace;
 }
 inline bool IsObjectId(TypeId type) { return type == TypeId::kOid || IsObjectName(type); }
 // False for json and its array type, whose values cannot be compared, sorted or indexed.

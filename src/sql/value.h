@@ -17,6 +17,7 @@ enum class TypeId : uint32_t {
   kInt2 = 21,
   kInt2Vector = 22,
   kInt4 = 23,
+  kRegproc = 24,
   kText = 25,
   kOid = 26,
   kOidVector = 30,

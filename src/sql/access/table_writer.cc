@@ -39,7 +39,7 @@ Error MakeUniqueViolation(const Table& table, const Index& index, std::span<cons
   std::vector<std::string> values;
   for (const Value& value : IndexEncoder(table, index, context).ComputeKeyValues(row)) {
     const Expression key = table.MakeKeyExpression(index, keys.size());
-    keys.push_back(FormatExpression(key, table, context.GetValueContext()));
+    keys.push_back(FormatExpression(key, table, {context.GetValueContext()}));
     values.push_back(FormatValue(key.type.id, value, context.GetValueContext()));
   }
   Error error(sql_state::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")", index.name);

@@ -147,6 +147,7 @@ Source QueryBinder::BindTable(const ast::Relation& relation) {
 Source QueryBinder::BindDerivedTable(const PgQuery__RangeSubselect& item) {
   Scope& scope = GetScope();
   scope.first_visible_entry = item.lateral != 0 ? 0 : scope.entries.size();
+  allows_row_outputs_ = item.alias->n_colnames == 0;
   Source source = MakeQuerySource(BindQuery(*item.subquery));
   scope.first_visible_entry = 0;
   source.lateral_slots = std::exchange(scope.lateral_slots, {});

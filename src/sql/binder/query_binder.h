@@ -136,6 +136,8 @@ class QueryBinder {
   ast::List windows_;
   // Set for the next set operation: the recursive CTE that it defines, and that CTE's column names.
   std::optional<std::pair<size_t, ast::List>> recursive_definition_;
+  // Set for the next SELECT, as Scope::allows_row_outputs.
+  bool allows_row_outputs_ = false;
   size_t subquery_depth_ = 0;
   size_t relation_count_ = 0;
   size_t side_effect_count_ = 0;

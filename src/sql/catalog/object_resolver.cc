@@ -1,5 +1,7 @@
 #include "sql/catalog/object_resolver.h"
 
+#include <algorithm>
+
 #include "sql/catalog/system_views.h"
 #include "sql/catalog/type_names.h"
 #include "sql/parser/identifier.h"
@@ -37,6 +39,10 @@ Oid CatalogObjectResolver::ParseObjectName(TypeId type, std::string_view text) {
   catalog_.RecordDependencyOnAllObjects();
   if (type == TypeId::kRegtype) return static_cast<Oid>(ParseTypeName(text, catalog_).id);
   const std::vector<std::string> parts = ParseDottedName(text);
+  if (type == TypeId::kRegproc) {
+    if (const std::optional<Oid> oid = FindProcedureOid(parts.back())) return *oid;
+    RejectFeature(fmt::format("the OID of function {}", parts.back()));
+  }
   if (type == TypeId::kRegclass) {
     return ResolveRelationOid(GetQualifiedName(std::vector<std::string_view>(parts.begin(), parts.end())));
   }
@@ -65,6 +71,7 @@ Oid CatalogObjectResolver::ResolveRelationOid(QualifiedName name) {
 }
 
 std::optional<std::string> CatalogObjectResolver::FormatObjectName(TypeId type, Oid oid) {
+  if (type == TypeId::kRegproc) return FindProcedureName(oid);
   if (type == TypeId::kRegclass) return FormatRelationName(oid);
   if (type == TypeId::kRegtype) {
     if (IsUserType(TypeId{oid})) return FormatUserTypeName(TypeId{oid});
@@ -80,6 +87,11 @@ std::optional<std::string> CatalogObjectResolver::FormatObjectName(TypeId type, 
 }
 
 std::optional<std::string> CatalogObjectResolver::FormatRelationName(Oid oid) {
+  if (oid < kFirstUserOid) {
+    const auto view = std::ranges::find(ListSystemViews(), oid, &Table::oid);
+    if (view == ListSystemViews().end()) return std::nullopt;
+    return QuoteName(view->schema, view->name, view->schema == "pg_catalog");
+  }
   // By value, because the lookup may discard the part that holds them.
   const auto format_name = [this](const std::pair<std::string, std::string> qualified_name) {
     const auto& [schema, name] = qualified_name;

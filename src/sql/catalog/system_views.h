@@ -1,6 +1,9 @@
-// Read-only views of the schema and of the sessions.
+// The tables of pg_catalog and information_schema, which sql/system_catalog defines.
 #pragma once
 
+#include <list>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "sql/catalog/table.h"
@@ -9,6 +12,12 @@ namespace hexad::sql {
 
 // Returns null if there is no such view. An empty `schema` finds those of pg_catalog.
 const Table* FindSystemView(std::string_view schema, std::string_view name);
+
+const std::list<Table>& ListSystemViews();
+
+// For the values of regproc.
+std::optional<Oid> FindProcedureOid(std::string_view name);
+std::optional<std::string> FindProcedureName(Oid oid);
 
 // Whether `table` is a system view, and PostgreSQL's view of that name has a column `name` that it lacks.
 bool IsOmittedViewColumn(const Table& table, std::string_view name);

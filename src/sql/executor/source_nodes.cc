@@ -69,9 +69,6 @@ class ScanOperator final : public Operator {
 
   void Open() override {
     ExecutionContext& context = execution_.context;
-    if (node_.specification.table->generate_rows != nullptr && context.portal_catalog == nullptr) {
-      context.portal_catalog = context.catalog.GetWhole();
-    }
     scanner_.Close();
     // A list of long keys is charged at each Open, although the scanner reuses their memory.
     context.expression_bytes -= std::min(context.expression_bytes, std::exchange(key_bytes_, 0));

@@ -42,6 +42,8 @@ class Binder {
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
   // The part of the catalog that owns the table that was resolved last. Null if none was.
   [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+  // As inferred so far.
+  [[nodiscard]] const std::vector<TypeId>& GetParameterTypes() const { return *parameter_types_; }
   [[nodiscard]] size_t GetNodeCount() const { return node_count_; }
   // `catalog` is null, or a part that replaces the session's current one of the same key.
   void SetCatalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
@@ -109,6 +111,13 @@ class Binder {
   // One for each column. Returns the first.
   Slot AllocateSlots(const Table& table);
   Expression BindColumnReference(const ast::ColumnReference& reference);
+  std::optional<Expression> FindColumn(std::string_view qualifier, std::string_view name);
+  // The system column of a system table.
+  std::optional<Expression> BindTableOid(std::string_view qualifier);
+  Expression BindFieldOfColumn(const ast::ColumnReference& reference, std::string_view field);
+  // Returns false unless `target` calls a function that returns rows, and the clause allows that.
+  bool TryBindRowOutput(const ast::Target& target, OutputList& outputs);
+  void AddOutput(std::string_view name, Expression value, OutputList& outputs) const;
   [[noreturn]] void ThrowUndefinedColumn(const ast::ColumnReference& reference) const;
   // Makes `value`, an expression of the level `owner`, usable at `level`, which is that one or is nested in it.
   Expression ImportValue(Expression value, Scope& owner, Scope& level);

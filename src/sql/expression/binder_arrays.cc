@@ -29,12 +29,15 @@ Expression Binder::BindArray(ast::List elements, std::optional<Type> element_typ
 Expression Binder::BindIndirection(const PgQuery__AIndirection& indirection) {
   const ast::Node& step = *indirection.indirection[0];
   RejectFeatureIf(indirection.n_indirection > 1, "more than one subscript or field selection");
-  if (step.node_case == HEXAD_AST_KIND(STRING)) return BindFieldOfCall(*indirection.arg, step.string->sval);
+  if (step.node_case == HEXAD_AST_KIND(STRING)) {
+    if (indirection.arg->node_case != HEXAD_AST_KIND(COLUMN_REF)) return BindFieldOfCall(*indirection.arg, step.string->sval);
+    return BindFieldOfColumn(*indirection.arg->column_ref, step.string->sval);
+  }
   RejectFeatureIf(step.node_case != HEXAD_AST_KIND(A_INDICES), "all fields of a composite value");
   std::vector<Expression> operands = MakeList(BindExpression(*indirection.arg));
   const Type type = operands[0].type;
-  RejectFeatureIf(type.id == TypeId::kJsonb || type.id == TypeId::kName, "a subscript of a value other than an array");
-  if (!IsArray(type.id)) {
+  RejectFeatureIf(type.id == TypeId::kJsonb, "a subscript of a jsonb value");
+  if (!IsArray(type.id) && type.id != TypeId::kName) {
     throw Error(sql_state::kDatatypeMismatch, "cannot subscript type {}", FormatTypeName({type.id}));
   }
   const auto add_subscript = [&](const ast::Node* node, int64_t default_value) {

@@ -87,6 +87,9 @@ std::string_view GetQualifier(const ast::ColumnReference& reference) {
   return names.empty() ? std::string_view() : names.back();
 }
 
+// No identifier has the byte 0.
+std::string MakeFieldName(std::string_view column, std::string_view field) { return fmt::format("{}{}{}", column, '\0', field); }
+
 [[noreturn]] void ThrowMissingTable(std::string_view name) {
   throw Error(sql_state::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", name);
 }
@@ -149,9 +152,7 @@ Expression Binder::ImportValue(Expression value, Scope& owner, Scope& level) {
   return MakeExpression(kOuterColumn, type, captures.slots[index]);
 }
 
-Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
-  const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
-  const std::string_view qualifier = GetQualifier(reference);
+std::optional<Expression> Binder::FindColumn(std::string_view qualifier, std::string_view name) {
   for (Scope* level = scope_; level != nullptr; level = level->parent) {
     if (std::optional<Expression> value = level->FindColumn(qualifier, name)) {
       if (!value->operands.empty()) value = CopyExpression(*value);
@@ -159,7 +160,55 @@ Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
     }
     if (!qualifier.empty() && level->FindEntry(qualifier) != nullptr) break;
   }
-  ThrowUndefinedColumn(reference);
+  return std::nullopt;
+}
+
+Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
+  const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
+  const std::string_view qualifier = GetQualifier(reference);
+  std::optional<Expression> value = FindColumn(qualifier, name);
+  if (!value && name == "tableoid") value = BindTableOid(qualifier);
+  if (!value) ThrowUndefinedColumn(reference);
+  return std::move(*value);
+}
+
+std::optional<Expression> Binder::BindTableOid(std::string_view qualifier) {
+  const std::span<const ScopeEntry> entries = scope_->GetVisibleEntries();
+  const ScopeEntry* const entry = !qualifier.empty() ? scope_->FindEntry(qualifier) : entries.size() == 1 ? entries.data() : nullptr;
+  if (entry == nullptr || entry->source == nullptr || entry->source->schema != "pg_catalog") return std::nullopt;
+  // The first column is NULL only in a row that an outer join adds.
+  return MakeExpression(kCase, {TypeId::kOid}, 0, MakeExpression(kIsNull, {TypeId::kBoolean}, 0, entry->GetValue(0)),
+                        MakeConstant(TypeId::kOid, {}), MakeConstant(TypeId::kOid, int64_t{entry->source->oid}));
+}
+
+Expression Binder::BindFieldOfColumn(const ast::ColumnReference& reference, std::string_view field) {
+  const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
+  std::optional<Expression> value = FindColumn(GetQualifier(reference), MakeFieldName(name, field));
+  RejectFeatureIf(!value, "a field of a composite value");
+  return std::move(*value);
+}
+
+bool Binder::TryBindRowOutput(const ast::Target& target, OutputList& outputs) {
+  if (!scope_->allows_row_outputs || target.val->node_case != HEXAD_AST_KIND(FUNC_CALL)) return false;
+  const std::string_view function_name = DeriveColumnName(*target.val);
+  const std::span<const int32_t> overloads = ListOverloads(function_name);
+  if (overloads.empty() || GetFunction(overloads.front()).result_columns.size() <= 1) return false;
+  for (const auto& [field, type] : GetFunction(overloads.front()).result_columns) {
+    AddOutput(MakeFieldName(IsPresent(target.name) ? target.name : function_name, field), BindFieldOfCall(*target.val, field), outputs);
+  }
+  return true;
+}
+
+void Binder::AddOutput(std::string_view name, Expression value, OutputList& outputs) const {
+  ResultColumn& result = outputs.columns.emplace_back(ResultColumn{std::string(name), value.type});
+  for (const ScopeEntry& entry : scope_->entries) {
+    const auto index = static_cast<size_t>(value.detail - entry.first_slot);
+    if (value.kind != kColumn || entry.source == nullptr || index >= entry.source->columns.size()) continue;
+    if (entry.source->columns[index].type != value.type) break;
+    result.table_oid = entry.source->oid;
+    result.column_id = static_cast<uint16_t>(entry.source->columns[index].id);
+  }
+  outputs.expressions.push_back(std::move(value));
 }
 
 void Binder::ThrowUndefinedColumn(const ast::ColumnReference& reference) const {
@@ -171,7 +220,10 @@ void Binder::ThrowUndefinedColumn(const ast::ColumnReference& reference) const {
   RejectFeatureIf(qualifier.empty() && FindLevelOfTable(scope_, name) != nullptr, "a reference to a whole row");
   for (const Scope* level = scope_; level != nullptr; level = level->parent) {
     for (const ScopeEntry& entry : level->GetVisibleEntries()) {
-      if (entry.source == nullptr || (!qualifier.empty() && qualifier != entry.name)) continue;
+      if (!qualifier.empty() && qualifier != entry.name) continue;
+      const auto is_field = [name](const Column& column) { return column.name.starts_with(MakeFieldName(name, "")); };
+      RejectFeatureIf(std::ranges::any_of(entry.table->columns, is_field), "a composite value");
+      if (entry.source == nullptr) continue;
       if (std::ranges::count(kSystemColumnNames, name) > 0) RejectFeature(fmt::format("system column {}", name));
       if (IsOmittedViewColumn(*entry.source, name)) {
         RejectFeature(fmt::format("column {} of system view {}", name, entry.source->name));
@@ -189,12 +241,10 @@ OutputList Binder::BindOutputs(ast::List targets, bool resolves_unknowns) {
     const ast::Target& target = *node->res_target;
     if (IsStar(*target.val)) {
       ExpandStar(*target.val->column_ref, outputs);
-    } else {
+    } else if (!TryBindRowOutput(target, outputs)) {
       Expression value = BindExpression(*target.val);
       if (resolves_unknowns) value = ResolveUnknown(std::move(value));
-      const Type type = outputs.expressions.emplace_back(std::move(value)).type;
-      outputs.columns.push_back(
-          {std::string(IsPresent(target.name) ? target.name : DeriveOutputName(target.val).text), type});
+      AddOutput(IsPresent(target.name) ? target.name : DeriveOutputName(target.val).text, std::move(value), outputs);
     }
     if (outputs.columns.size() > kMaxResultColumns) {
       throw Error(sql_state::kTooManyColumns, "target lists can have at most {} entries", kMaxResultColumns);
@@ -212,8 +262,8 @@ void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outpu
     if (qualifier.empty() ? !entry.are_columns_visible : qualifier != entry.name) continue;
     for (size_t index = 0; index < entry.table->columns.size(); ++index) {
       const Column& column = entry.table->columns[index];
-      outputs.expressions.push_back(ImportValue(CopyExpression(entry.GetValue(index)), *level, *scope_));
-      outputs.columns.push_back({column.name, column.type});
+      RejectFeatureIf(column.name.find('\0') != std::string::npos, "a composite value");
+      AddOutput(column.name, ImportValue(CopyExpression(entry.GetValue(index)), *level, *scope_), outputs);
     }
   }
 }

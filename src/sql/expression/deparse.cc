@@ -21,27 +21,71 @@ bool IsKeywordFunction(const Expression& expression) {
   return expression.kind == kFunction && GetFunction(expression.detail).IsKeyword();
 }
 
+bool IsImplicitCast(const Expression& expression) {
+  return expression.kind == kCast && CastContext{expression.detail} != CastContext::kExplicit;
+}
+
+const Expression& SkipImplicitCasts(const Expression& expression) {
+  return IsImplicitCast(expression) ? SkipImplicitCasts(expression.operands[0]) : expression;
+}
+
+// How an expression binds to its neighbours. From kAdditive on, each is an operator that may need parentheses.
+enum class Syntax { kPrimary, kAdditive, kMultiplicative, kOtherOperator, kQuantifier, kNegation, kConjunction, kDisjunction };
+
+Syntax GetSyntax(const Expression& expression) {
+  switch (expression.kind) {
+    case kArithmetic:
+    case kDateArithmetic:
+      if (expression.operands[0].kind == kConstant && expression.operands[0].detail == kIsOperandOfSign) return Syntax::kOtherOperator;
+      return ArithmeticOperator{expression.detail} <= ArithmeticOperator::kSubtract ? Syntax::kAdditive : Syntax::kMultiplicative;
+    case kComparison:
+    case kConcatenation:
+    case kIsNull:
+      return Syntax::kOtherOperator;
+    case kFunction: {
+      const Function& function = GetFunction(expression.detail);
+      if (expression.operands.size() == 2 && (function.name == "+" || function.name == "-")) return Syntax::kAdditive;
+      if (function.name == "*" || function.name == "/") return Syntax::kMultiplicative;
+      return function.IsOperator() || function.name.starts_with("IS ") ? Syntax::kOtherOperator : Syntax::kPrimary;
+    }
+    case kIn:
+    case kAny:
+    case kAll:
+      return Syntax::kQuantifier;
+    case kNot:
+      return expression.operands[0].kind == kIsNull || expression.operands[0].kind == kIn ? GetSyntax(expression.operands[0]) : Syntax::kNegation;
+    case kAnd:
+      return Syntax::kConjunction;
+    case kOr:
+      return Syntax::kDisjunction;
+    default:
+      return Syntax::kPrimary;
+  }
+}
+
+// PostgreSQL's rule for its pretty form.
+bool NeedsParentheses(Syntax operand, Syntax parent, bool is_first) {
+  using enum Syntax;
+  if (operand == kPrimary || operand == kQuantifier) return operand == kQuantifier;
+  if (operand >= kNegation) return parent <= kNegation || (operand == kDisjunction && parent != kDisjunction);
+  if (operand <= kMultiplicative && (parent == kAdditive || parent == kMultiplicative)) return operand < parent || (operand == parent && !is_first);
+  return parent < kNegation;
+}
+
 class Deparser {
  public:
-  Deparser(const Table& table, const ValueContext& context) : table_(table), context_(context) {}
+  Deparser(const Table& table, const DeparseOptions& options) : table_(table), context_(options.context), is_pretty_(options.is_pretty) {}
 
-  std::string FormatWithoutImplicitCast(const Expression& expression) {
-    if (IsImplicitCast(expression)) return FormatWithoutImplicitCast(expression.operands[0]);
+  std::string FormatWithoutImplicitCast(const Expression& outer_expression) {
+    const Expression& expression = SkipImplicitCasts(outer_expression);
     if (expression.kind == kColumn) return QuoteIdentifier(table_.columns[expression.detail].name);
     if (expression.kind == kConstant) return FormatConstant(GetSourceType(expression), expression.value);
-    return FormatOperator(expression);
+    std::string text = FormatOperator(expression);
+    return is_pretty_ || GetSyntax(expression) == Syntax::kPrimary ? text : "(" + text + ")";
   }
 
  private:
-  static bool IsImplicitCast(const Expression& expression) {
-    return expression.kind == kCast && CastContext{expression.detail} != CastContext::kExplicit;
-  }
-
-  // Without a modifier, "character" would be read as character(1).
-  [[nodiscard]] std::string FormatCastTarget(Type type) const {
-    if (type.modifier < 0 && GetScalarType(type.id) == TypeId::kChar) return IsArray(type.id) ? "bpchar[]" : "bpchar";
-    return FormatTypeName(type, context_.resolver);
-  }
+  [[nodiscard]] std::string FormatType(Type type) const { return FormatCastTarget(type, context_.resolver); }
 
   // The type before an implicit conversion, which for a column or a constant may have left no node.
   [[nodiscard]] TypeId GetSourceType(const Expression& expression) const {
@@ -51,15 +95,32 @@ class Deparser {
                                                                  : expression.type.id;
   }
 
-  std::string FormatArgument(const Expression& expression) {
-    std::string text = FormatWithoutImplicitCast(expression);
-    if (GetSourceType(expression) == expression.type.id) return text;
-    return fmt::format("({})::{}", text, FormatCastTarget(expression.type));
+  std::string FormatCastOf(const Expression& operand, Type type) {
+    const bool is_bare = is_pretty_ && GetSyntax(SkipImplicitCasts(operand)) == Syntax::kPrimary;
+    const std::string text = FormatWithoutImplicitCast(operand);
+    return fmt::format("{}::{}", is_bare ? text : "(" + text + ")", FormatType(type));
   }
 
-  std::string FormatOperand(const Expression& expression) {
-    return HasMixedTypeOperators(GetSourceType(expression), expression.type.id) ? FormatWithoutImplicitCast(expression)
-                                                                                : FormatArgument(expression);
+  std::string FormatArgument(const Expression& expression) {
+    if (GetSourceType(expression) == expression.type.id) return FormatWithoutImplicitCast(expression);
+    return FormatCastOf(expression, expression.type);
+  }
+
+  std::string FormatOperand(const Expression& operand, Syntax parent, bool is_first = true) {
+    const TypeId source_type = GetSourceType(operand);
+    if (source_type != operand.type.id && !HasMixedTypeOperators(source_type, operand.type.id)) return FormatArgument(operand);
+    std::string text = FormatWithoutImplicitCast(operand);
+    return is_pretty_ && NeedsParentheses(GetSyntax(SkipImplicitCasts(operand)), parent, is_first) ? "(" + text + ")" : text;
+  }
+
+  std::string FormatConditions(const Expression& expression) {
+    std::string text;
+    for (const Expression& operand : expression.operands) {
+      if (!text.empty()) text += expression.kind == kAnd ? " AND " : " OR ";
+      text += FormatOperand(operand, GetSyntax(expression));
+    }
+    // A row without fields has no conditions.
+    return text.empty() ? "true" : text;
   }
 
   std::string FormatList(std::span<const Expression> expressions, std::string_view separator) {
@@ -73,7 +134,7 @@ class Deparser {
 
   // Has no label if the parser gives the literal this type by itself, or if `has_label` is false.
   [[nodiscard]] std::string FormatConstant(TypeId type, const Value& value, bool has_label = true) const {
-    const std::string label = has_label && type != TypeId::kUnknown ? "::" + FormatCastTarget({type}) : "";
+    const std::string label = has_label && type != TypeId::kUnknown ? "::" + FormatType({type}) : "";
     if (IsNull(value)) return "NULL" + label;
     if (type == TypeId::kBoolean) return IsTrue(value) ? "true" : "false";
     std::string text;
@@ -90,16 +151,16 @@ class Deparser {
       return cast.type.modifier < 0 ? std::string(keyword) : fmt::format("{}({})", keyword, cast.type.modifier);
     }
     if (operand.kind == kConstant && GetSourceType(operand) == cast.type.id) {
-      return FormatConstant(cast.type.id, operand.value, /*has_label=*/false) + "::" + FormatCastTarget(cast.type);
+      return FormatConstant(cast.type.id, operand.value, /*has_label=*/false) + "::" + FormatType(cast.type);
     }
-    return fmt::format("({})::{}", FormatWithoutImplicitCast(operand), FormatCastTarget(cast.type));
+    return FormatCastOf(operand, cast.type);
   }
 
   std::string FormatInfix(const Expression& expression, std::string_view name) {
     const Expression& left = expression.operands[0];
-    const std::string right_text = FormatOperand(expression.operands[1]);
-    if (left.kind == kConstant && left.detail == kIsOperandOfSign) return fmt::format("({} {})", name, right_text);
-    return fmt::format("({} {} {})", FormatOperand(left), name, right_text);
+    const std::string right_text = FormatOperand(expression.operands[1], GetSyntax(expression), /*is_first=*/false);
+    if (left.kind == kConstant && left.detail == kIsOperandOfSign) return fmt::format("{} {}", name, right_text);
+    return fmt::format("{} {} {}", FormatOperand(left, GetSyntax(expression)), name, right_text);
   }
 
   std::string FormatIn(const Expression& expression, std::string_view comparison) {
@@ -111,13 +172,14 @@ class Deparser {
       if (!list.empty()) list += ", ";
       list += is_varchar_array ? FormatWithoutImplicitCast(item) : FormatArgument(item);
     }
-    const std::string array = is_varchar_array ? "(ARRAY[" + list + "])::text[]" : "ARRAY[" + list + "]";
-    return fmt::format("({} {} ({}))", FormatOperand(expression.operands[0]), comparison, array);
+    std::string array = "ARRAY[" + list + "]";
+    if (is_varchar_array) array = (is_pretty_ ? array : "(" + array + ")") + "::text[]";
+    return fmt::format("{} {} ({})", FormatOperand(expression.operands[0], Syntax::kQuantifier), comparison, array);
   }
 
   std::string FormatNegation(const Expression& operand) {
-    if (operand.kind == kIsNull) return fmt::format("({} IS NOT NULL)", FormatArgument(operand.operands[0]));
-    return operand.kind == kIn ? FormatIn(operand, "<> ALL") : fmt::format("(NOT {})", FormatArgument(operand));
+    if (operand.kind == kIsNull) return FormatOperand(operand.operands[0], Syntax::kOtherOperator) + " IS NOT NULL";
+    return operand.kind == kIn ? FormatIn(operand, "<> ALL") : "NOT " + FormatOperand(operand, Syntax::kNegation);
   }
 
   std::string FormatCase(std::span<const Expression> operands) {
@@ -140,8 +202,8 @@ class Deparser {
     if (function.IsKeyword()) return std::string(function.name);
     if (function.IsOperator() || name.starts_with("IS ")) {
       if (operands.size() == 2) return FormatInfix(call, name);
-      const std::string operand = FormatArgument(operands[0]);
-      return function.IsOperator() ? fmt::format("({} {})", name, operand) : fmt::format("({} {})", operand, name);
+      const std::string operand = FormatOperand(operands[0], Syntax::kOtherOperator);
+      return function.IsOperator() ? name + " " + operand : operand + " " + name;
     }
     if (name == "ARRAY") return fmt::format("ARRAY[{}]", FormatList(operands, ", "));
     if (name == "SUBSCRIPT" || name == "SLICE") {
@@ -172,12 +234,12 @@ class Deparser {
       case kIn:
         return FormatIn(expression, "= ANY");
       case kIsNull:
-        return fmt::format("({} IS NULL)", FormatArgument(operands[0]));
+        return FormatOperand(operands[0], Syntax::kOtherOperator) + " IS NULL";
       case kNot:
         return FormatNegation(operands[0]);
       case kAnd:
       case kOr:
-        return fmt::format("({})", FormatList(operands, expression.kind == kAnd ? " AND " : " OR "));
+        return FormatConditions(expression);
       case kCase:
         return FormatCase(operands);
       case kCoalesce:
@@ -190,7 +252,7 @@ class Deparser {
         const Expression& test = operands[2];
         const std::string_view name =
             test.kind == kComparison ? kComparisonNames.at(test.detail) : GetFunction(test.detail).name;
-        return fmt::format("({} {} {} ({}))", FormatOperand(operands[0]), name, expression.kind == kAny ? "ANY" : "ALL",
+        return fmt::format("{} {} {} ({})", FormatOperand(operands[0], Syntax::kQuantifier), name, expression.kind == kAny ? "ANY" : "ALL",
                            FormatArgument(operands[1]));
       }
       default:
@@ -200,13 +262,26 @@ class Deparser {
 
   const Table& table_;
   ValueContext context_;
+  bool is_pretty_;
   size_t case_depth_ = 0;
 };
 
 }  // namespace
 
-std::string FormatExpression(const Expression& expression, const Table& table, const ValueContext& context) {
-  return Deparser(table, context).FormatWithoutImplicitCast(expression);
+std::string FormatExpression(const Expression& expression, const Table& table, const DeparseOptions& options) {
+  return Deparser(table, options).FormatWithoutImplicitCast(expression);
+}
+
+bool IsSpelledAsCall(const Expression& expression) {
+  if (expression.kind != kFunction) return expression.kind == kCoalesce;
+  const std::string_view name = GetFunction(expression.detail).name;
+  return GetSyntax(expression) == Syntax::kPrimary && name != "ARRAY" && name != "SUBSCRIPT" && name != "SLICE";
+}
+
+// Without a modifier, "character" would be read as character(1).
+std::string FormatCastTarget(Type type, ObjectResolver* resolver) {
+  if (type.modifier < 0 && GetScalarType(type.id) == TypeId::kChar) return IsArray(type.id) ? "bpchar[]" : "bpchar";
+  return FormatTypeName(type, resolver);
 }
 
 std::string QuoteLiteral(std::string_view text) {

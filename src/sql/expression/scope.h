@@ -60,6 +60,9 @@ struct Scope {
   ClauseRules rules;
   // Equal aggregate calls are computed once. If their argument is volatile, that holds only while this is set.
   bool shares_volatile_aggregates = false;
+  // Set for a subquery in FROM that only returns its rows. There are no composite values, so an output that is a row
+  // becomes one hidden column for each field.
+  bool allows_row_outputs = false;
 
   [[nodiscard]] std::span<const ScopeEntry> GetVisibleEntries() const {
     return std::span(entries).subspan(first_visible_entry);

@@ -12,6 +12,7 @@ struct Registry {
     AddAggregateFunctions(functions);
     AddArrayFunctions(functions);
     AddBinaryFunctions(functions);
+    AddCatalogFunctions(functions);
     AddDatetimeFunctions(functions);
     AddEnumFunctions(functions);
     AddIntervalFunctions(functions);

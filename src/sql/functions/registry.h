@@ -118,6 +118,7 @@ void AddAdvisoryLockFunctions(FunctionList& list);
 void AddAggregateFunctions(FunctionList& list);
 void AddArrayFunctions(FunctionList& list);
 void AddBinaryFunctions(FunctionList& list);
+void AddCatalogFunctions(FunctionList& list);
 void AddDatetimeFunctions(FunctionList& list);
 void AddEnumFunctions(FunctionList& list);
 void AddIntervalFunctions(FunctionList& list);

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/functions/registry.h"
+#include "sql/limits.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
 
@@ -57,6 +58,13 @@ Value GetElement(const Arguments& arguments) {
   return index >= 0 && index < std::ssize(elements) ? std::move(elements[index]) : Value();
 }
 
+// A name is an array of 64 bytes from subscript 0, padded with zeros.
+Value GetByteOfName(const Arguments& arguments) {
+  const auto index = static_cast<uint64_t>(arguments.GetInteger(1));
+  if (index > kMaxNameBytes) return {};
+  return index < arguments.GetText(0).size() ? arguments.GetText(0).substr(index, 1) : std::string();
+}
+
 Value GetSlice(const Arguments& arguments) {
   const std::vector<Value> elements = DecodeArray(arguments.GetType(0), arguments[0]);
   const int64_t start = std::clamp<int64_t>(ConvertSubscript(arguments, 1), 0, std::ssize(elements));
@@ -69,6 +77,7 @@ Value GetSlice(const Arguments& arguments) {
 void AddSyntaxFunctions(FunctionList& list) {
   using enum TypeId;
   list.push_back({"SUBSCRIPT", {kAnyArray, kInt4}, kAnyElement, GetElement});
+  list.push_back({"SUBSCRIPT", {kName, kInt4}, kInternalChar, GetByteOfName});
   list.push_back({"SLICE", {kAnyArray, kInt4, kInt4}, kAnyArray, GetSlice});
   const size_t first_index = list.size();
   list.push_back({"IS DISTINCT FROM", {kAnyElement, kAnyElement}, kBoolean, IsDistinct});

@@ -20,15 +20,15 @@ bool IsLowerCaseWord(const std::string& name) {
   });
 }
 
-bool IsRestrictedKeyword(const std::string& word) {
+PgQuery__KeywordKind GetKeywordKind(const std::string& word) {
   const PgQueryScanResult result = pg_query_scan(word.c_str());
   PgQuery__ScanResult* message =
       pg_query__scan_result__unpack(nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
   pg_query_free_scan_result(result);
   HEXAD_CHECK(message != nullptr && message->n_tokens == 1, "word {} is not one token", word);
-  const bool is_restricted = message->tokens[0]->keyword_kind > PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD;
+  const PgQuery__KeywordKind kind = message->tokens[0]->keyword_kind;
   pg_query__scan_result__free_unpacked(message, nullptr);
-  return is_restricted;
+  return kind;
 }
 
 std::optional<std::string> ConsumeIdentifier(std::string_view& text, char separator) {
@@ -60,8 +60,21 @@ std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, 
 }
 
 std::string QuoteIdentifier(const std::string& name) {
-  if (IsLowerCaseWord(name) && !IsRestrictedKeyword(name)) return name;
+  if (IsLowerCaseWord(name) && GetKeywordKind(name) <= PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD) return name;
   return fmt::format("\"{}\"", absl::StrReplaceAll(name, {{"\"", "\"\""}}));
+}
+
+// The lexer names the token of a keyword after it, with the suffix _P if that would be a macro.
+std::vector<std::pair<std::string, char>> ListKeywords() {
+  std::vector<std::pair<std::string, char>> keywords;
+  for (const ProtobufCEnumValue& token : std::span(pg_query__token__descriptor.values, pg_query__token__descriptor.n_values)) {
+    std::string word = ConvertToLowerCase(token.name);
+    if (word.ends_with("_p")) word.resize(word.size() - 2);
+    const PgQuery__KeywordKind kind = GetKeywordKind(word);
+    if (kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD) keywords.emplace_back(std::move(word), " UCTR"[kind]);
+  }
+  std::ranges::sort(keywords);
+  return keywords;
 }
 
 }  // namespace hexad::sql

@@ -13,4 +13,7 @@ std::string QuoteIdentifier(const std::string& name);
 // malformed.
 std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, char separator);
 
+// Each with its category as pg_get_keywords names it, in alphabetical order.
+std::vector<std::pair<std::string, char>> ListKeywords();
+
 }  // namespace hexad::sql

@@ -37,6 +37,10 @@ class ParsedStatement {
       : query_(std::move(query)), root_(&root), has_subquery_(has_subquery) {}
 
   [[nodiscard]] const ast::Node& GetRoot() const { return *root_; }
+  // For a statement inside this one.
+  [[nodiscard]] std::shared_ptr<const ParsedStatement> MakeSubstatement(const ast::Node& root) const {
+    return std::make_shared<ParsedStatement>(query_, root, has_subquery_);
+  }
   // Whether a write has a subquery in an expression.
   [[nodiscard]] bool HasSubquery() const { return has_subquery_; }
   [[nodiscard]] std::string_view GetQueryText() const { return query_->text; }

@@ -141,7 +141,7 @@ uint64_t SessionPortal::SendRows(uint64_t row_limit) {
       EndExecution(State::kFinished);
       return row_count;
     }
-    context_.client.SendRow(*row);
+    receive_row_ ? receive_row_(*row) : context_.client.SendRow(*row);
     if (is_named_) row_bytes_ = std::max(row_bytes_, GetAllocatedStringBytes(*row));
   }
   expression_bytes_ += context_.expression_bytes;

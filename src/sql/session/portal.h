@@ -59,6 +59,8 @@ class SessionPortal final
   void StartExecution();
   // Takes over the rows of an execution of `plan`, and becomes suspended.
   void SetRows(std::shared_ptr<Plan> plan, std::unique_ptr<RowStream> rows);
+  // Unless it is null, it gets the rows instead of the client.
+  void SetRowReceiver(std::function<void(const Row&)> receiver) { receive_row_ = std::move(receiver); }
   // Sends at most `row_limit` rows, or all if that is 0, and returns their number. Finishes if there were fewer.
   uint64_t SendRows(uint64_t row_limit);
 
@@ -92,6 +94,7 @@ class SessionPortal final
   // While opened, for a plan that reads a system view.
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<RowStream> rows_;
+  std::function<void(const Row&)> receive_row_;
 };
 
 // The portals of one session that are not closed. They hold cursors and snapshots, so they are closed or failed before

@@ -11,6 +11,7 @@
 #include "sql/row_codec.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/session_statement.h"
+#include "sql/statements/cursors.h"
 #include "sql/statements/feature_check.h"
 #include "sql/statements/planner.h"
 
@@ -157,6 +158,11 @@ class SqlSession final : public Session {
   }
 
   void CloseStatement(std::string_view name) override { named_statements_.erase(std::string(name)); }
+
+  const PreparedStatement* FindCursorStatement(std::string_view name) override {
+    const Cursor* const cursor = cursors_.FindCursor(name);
+    return cursor == nullptr ? nullptr : cursor->statement.get();
+  }
 
   void CheckDescribable(const PreparedStatement& statement) const override {
     if (block_.GetStatus() == TransactionStatus::kFailed && statement.ReturnsRows()) RejectInFailedBlock();
@@ -700,7 +706,8 @@ class SqlSession final : public Session {
   StatementTrimmer trimmer_;
   TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;
-  const SessionState state_{context_, block_, portals_, named_statements_,
+  CursorSet cursors_{retained_memory_};
+  const SessionState state_{*this, context_, block_, portals_, named_statements_, cursors_,
                             [this](const ParsedStatement& syntax, QualifiedName name) {
                               return LockNamedTable(syntax, name, engine::TreeLockMode::kRead);
                             }};

@@ -6,6 +6,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/executor/query_plan.h"
 #include "sql/limits.h"
+#include "sql/statements/cursors.h"
 
 namespace hexad::sql {
 namespace {
@@ -97,6 +98,14 @@ std::unique_ptr<Plan> DispatchStatement(const SessionState& session, Binder& bin
       return PlanShow(session, root.variable_show_stmt->name);
     case HEXAD_AST_KIND(DISCARD_STMT):
       return PlanDiscard(session, root.discard_stmt->target);
+    case HEXAD_AST_KIND(DECLARE_CURSOR_STMT):
+      return PlanDeclareCursor(session, binder, *root.declare_cursor_stmt);
+    case HEXAD_AST_KIND(FETCH_STMT):
+      return PlanFetch(session, *root.fetch_stmt);
+    case HEXAD_AST_KIND(PREPARE_STMT):
+      return PlanPrepare(session, binder, *root.prepare_stmt);
+    case HEXAD_AST_KIND(EXECUTE_STMT):
+      return PlanExecute(session, binder, *root.execute_stmt);
     case HEXAD_AST_KIND(CLOSE_PORTAL_STMT):
       return PlanClose(session, root.close_portal_stmt->portalname);
     case HEXAD_AST_KIND(UNLISTEN_STMT):
@@ -179,6 +188,9 @@ bool IsDataStatement(const ParsedStatement& statement) {
     case HEXAD_AST_KIND(DELETE_STMT):
     case HEXAD_AST_KIND(COPY_STMT):
     case HEXAD_AST_KIND(EXPLAIN_STMT):
+    case HEXAD_AST_KIND(DECLARE_CURSOR_STMT):
+    case HEXAD_AST_KIND(PREPARE_STMT):
+    case HEXAD_AST_KIND(EXECUTE_STMT):
       return true;
     default:
       return false;

@@ -11,14 +11,18 @@
 
 namespace hexad::sql {
 
+struct CursorSet;
+
 using StatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
 // What the plans of a session act on.
 struct SessionState {
+  Session& session;
   ExecutionContext& context;
   TransactionBlock& block;
   PortalSet& portals;
   StatementMap& named_statements;
+  CursorSet& cursors;
   // For each table of a query but the one that FindTableName gives: returns its part of the catalog.
   std::function<std::shared_ptr<const Catalog>(const ParsedStatement& statement, QualifiedName name)> resolve_table;
 };
@@ -45,7 +49,6 @@ std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const 
 std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement& statement, const ast::Set& set);
 std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view name);
 std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardMode mode);
-std::unique_ptr<Plan> PlanClose(const SessionState& session, std::string_view portal_name);
 std::unique_ptr<Plan> PlanUnlisten();
 std::unique_ptr<Plan> PlanDeallocate(const SessionState& session, std::string_view name);
 

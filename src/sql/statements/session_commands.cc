@@ -1,7 +1,7 @@
 // The statements that act on the session: transaction control, SET, RESET, SHOW, DISCARD, DEALLOCATE, CLOSE and
 // UNLISTEN.
 #include "absl/cleanup/cleanup.h"
-#include "sql/statements/planner.h"
+#include "sql/statements/cursors.h"
 #include "sql/statements/row_buffer.h"
 
 namespace hexad::sql {
@@ -202,16 +202,12 @@ std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardM
     session.block.CheckOutsideBlock("DISCARD ALL");
     session.context.settings.ResetAll();
     session.named_statements.clear();
+    session.cursors.cursors.clear();
     session.context.transaction.ReleaseAdvisoryLocks();
     discard_sequences();
     // As in PostgreSQL, it does not wait for Sync. This closes the portals.
     session.block.CommitImplicit();
   });
-}
-
-std::unique_ptr<Plan> PlanClose(const SessionState& session, std::string_view portal_name) {
-  RejectFeatureIf(!portal_name.empty(), "CLOSE of one cursor");
-  return MakeCommand("CLOSE CURSOR ALL", [session] { session.portals.CloseAll(); });
 }
 
 // Without LISTEN, a session listens on no channel.

@@ -46,6 +46,7 @@ constexpr auto kTypes = std::to_array<TypeDescriptor>({
     {TypeId::kName, 1003, "name", "name", "", 64},
     {TypeId::kInternalChar, 1002, "char", "\"char\"", "", 1},
     {TypeId::kOid, 1028, "oid", "oid", "", 4},
+    {TypeId::kRegproc, 1008, "regproc", "regproc", "", 4},
     {TypeId::kRegclass, 2210, "regclass", "regclass", "", 4},
     {TypeId::kRegtype, 2211, "regtype", "regtype", "", 4},
     {TypeId::kRegnamespace, 4090, "regnamespace", "regnamespace", "", 4},
