@@ -46,6 +46,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A site down while nodes stall](decisions/site_outage.md)
 - [Recovery and catching up on slow links](decisions/slow_links.md)
 - [Parsing and executing SQL](decisions/sql_execution.md)
+- [Joins, grouping and subqueries beside the single-table plans](decisions/query_executor.md)
+- [A pg_catalog that is generated from the schema](decisions/system_catalog.md)
 - [Reacting to a fault at 600 nodes](decisions/storms.md)
 - [The time that scripts/test takes](decisions/test_time.md)
 - [A torn log, diverged copies and foreign engines](decisions/torn_log.md)
@@ -244,11 +246,13 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A commit under an exclusive table lock was invisible to the next lock holder](bugs/table_lock_holder_commit_is_invisible.md)
 - [A shared parse tree kept another query's timestamp precision](bugs/timestamp_precision_from_cached_statement.md)
 - [A schema change without its quorum blocks every read on the writer](bugs/undurable_schema_change_blocks_all_reads.md)
+- [`DATE $1` was accepted](bugs/typed_parameter_syntax_is_accepted.md)
 - [Eight rare statements differed from PostgreSQL](bugs/unlisted_sql_differences.md)
 - [Other tables' schema changes hung a large statement and its thread](bugs/unrelated_schema_changes_hang_large_statement.md)
 - [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
 - [A volatile output that is also a sort key ran twice](bugs/volatile_sort_key_evaluated_twice.md)
+- [The system views and error fields gave wrong metadata](bugs/wrong_metadata.md)
 
 ### Status and verification
 

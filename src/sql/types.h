@@ -84,7 +84,8 @@ std::span<const TypeDescriptor> ListBuiltinTypes();
 inline bool IsFloat(TypeId type) { return type == TypeId::kFloat4 || type == TypeId::kFloat8; }
 inline bool IsJson(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
 inline bool IsObjectName(TypeId type) {
-  return type == TypeId::kRegproc || type == TypeId::kRegclass || type == TypeId::kRegtype || type == TypeId::kRegnamespace;
+  return type == TypeId::kRegproc || type == TypeId::kRegclass || type == TypeId::kRegtype ||
+         type == TypeId::kRegnamespace;
 }
 inline bool IsObjectId(TypeId type) { return type == TypeId::kOid || IsObjectName(type); }
 // False for json and its array type, whose values cannot be compared, sorted or indexed.

@@ -154,7 +154,8 @@ class QueryGenerator:
         if right_count > 1:
             right, right_columns = self.generate_join(outer_columns, right_count, depth)
         else:
-            right, right_columns = self.generate_source(outer_columns, left_columns * (kind in ("INNER", "LEFT")), depth)
+            lateral_columns = left_columns if kind in ("INNER", "LEFT") else []
+            right, right_columns = self.generate_source(outer_columns, lateral_columns, depth)
         columns = left_columns + right_columns
         conditions = [self.generate_equality(left_columns, right_columns)] if self.draw_chance(0.85) else []
         if kind == "FULL":
@@ -225,7 +226,8 @@ class QueryGenerator:
             suffix = f" GROUP BY {', '.join(key.text for key in keys) or '()'}"
             suffix += f" HAVING {self.generate_condition(keys + aggregates, 0)}" * self.draw_chance(0.3)
         else:
-            outputs = [self.generate_expression(columns + outer_columns[:1], category, depth) for category in categories]
+            outputs = [self.generate_expression(columns + outer_columns[:1], category, depth)
+                       for category in categories]
             if self.draw_chance(0.15):
                 outputs[0] = self.generate_window_call(columns, categories[0])
         prefix = self.random.choice([*[""] * 8, "DISTINCT ", "DISTINCT ON (1) "])

@@ -95,4 +95,31 @@ COPY (SELECT a.name, count(*) FROM accounts a JOIN entries e ON e.account = a.id
 BEGIN READ ONLY
 WITH d AS (DELETE FROM entries) SELECT 1
 ROLLBACK
+DECLARE c CURSOR FOR SELECT 1
+BEGIN
+DECLARE c NO SCROLL CURSOR FOR SELECT e.id, name FROM entries e JOIN accounts a ON a.id = account ORDER BY e.id LIMIT 7
+DECLARE held CURSOR WITH HOLD FOR SELECT id FROM accounts ORDER BY id
+FETCH c
+DELETE FROM entries WHERE id < 9
+FETCH FORWARD 2 FROM c -- ordered
+MOVE 2 IN c
+FETCH ALL FROM c -- ordered
+FETCH 1 FROM c
+COMMIT
+FETCH c
+FETCH 2 FROM held -- ordered
+DECLARE held CURSOR WITH HOLD FOR SELECT 1
+CLOSE held
+CLOSE held
+PREPARE find (int) AS SELECT name, $2::text FROM accounts WHERE id = $1
+PREPARE find AS SELECT 1
+EXECUTE find (1 + 0, 'x')
+EXECUTE find (1)
+EXECUTE find (true, 'x')
+PREPARE change AS UPDATE accounts SET name = $1 WHERE id IN (SELECT 2)
+EXECUTE change ('renamed')
+PREPARE remove AS DELETE FROM accounts WHERE id = $1 RETURNING name
+EXECUTE remove (2)
+DEALLOCATE ALL
+EXECUTE remove (2)
 DROP TABLE accounts, entries

@@ -31,7 +31,7 @@ def get_resident_bytes(cluster):
 BAD_STATEMENTS = {
     "syntax": (b"DELETE FROM kept WHER k = 'k'", "42601"),
     "unterminated": (b"DELETE FROM kept; SELECT 'x", "42601"),
-    "unsupported": (b"DELETE FROM kept; SELECT * FROM kept a JOIN kept b USING (k)", "0A000"),
+    "unsupported": (b"DELETE FROM kept; SELECT k FROM kept GROUP BY CUBE (k)", "0A000"),
     "nested_parentheses": (b"SELECT " + b"(" * 100_000 + b"1" + b")" * 100_000, "54001"),
     "operator_chain": (b"SELECT 1" + b" + 1" * 200_000, "54001"),
     "nested_not": (b"SELECT " + b"NOT " * 100_000 + b"true", "54001"),

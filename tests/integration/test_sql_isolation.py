@@ -112,6 +112,29 @@ CASES = {
         (0, read_row(1)), (1, "DROP INDEX items_value_idx"), (0, write_row(1, 11)), (0, "COMMIT"), (1, "COMMIT"),
     ],
     **build_conflict_cases("drop_table", "DROP TABLE items; CREATE TABLE items (id int, value int)", read_row(1)),
+    **build_conflict_cases("update_from", write_row(1, 11), "UPDATE items SET value = value + v.n "
+                           "FROM (VALUES (1, 5), (1, 5), (2, 5)) v (k, n) WHERE k = id"),
+    **build_conflict_cases("update_from_self", write_row(1, 11),
+                           "UPDATE items a SET value = a.value + b.value FROM items b WHERE b.id = a.id RETURNING a.*"),
+    **build_conflict_cases("join_condition_changes", write_row(1, 11),
+                           "DELETE FROM items USING (VALUES (10), (11), (20)) v (n) WHERE value = n RETURNING id"),
+    **build_conflict_cases("joined_row_deleted", "DELETE FROM items WHERE id = 1",
+                           "UPDATE items SET value = 0 WHERE id IN (SELECT id FROM items WHERE value < 30)"),
+    **build_conflict_cases("subquery_keeps_snapshot", "UPDATE items SET value = value + 1",
+                           "UPDATE items SET value = value + (SELECT sum(value) FROM items) WHERE id = 1"),
+    **build_conflict_cases("lock_of_left_join", write_row(1, 11), "SELECT * FROM items a LEFT JOIN items b "
+                           "ON b.value = a.value ORDER BY a.id FOR UPDATE OF a"),
+    **build_conflict_cases("claim_of_job", write_row(1, 0), "UPDATE items SET value = 0 WHERE id = "
+                           "(SELECT id FROM items WHERE value > 0 ORDER BY id LIMIT 1 FOR UPDATE) RETURNING id"),
+    **build_conflict_cases("move_in_cte", write_row(2, 21),
+                           "WITH d AS (DELETE FROM items WHERE id = 2 RETURNING value) "
+                           "INSERT INTO items SELECT 3, value FROM d"),
+    **build_conflict_cases("join_during_add_column", "ALTER TABLE items ADD COLUMN note text",
+                           "SELECT * FROM items a JOIN items b USING (id) ORDER BY id"),
+    "join_during_index_build": [
+        (1, read_row(1)), (0, "CREATE UNIQUE INDEX ON items (tag, value)"), (0, "COMMIT"),
+        (1, "SELECT b.id FROM (VALUES (10, 'a')) a (value, tag) JOIN items b USING (tag, value)"),
+    ],
 }
 # Here Hexad's REPEATABLE READ answers 40001, as docs/sql.md says, where PostgreSQL's leaves its snapshot.
 SERIALIZATION_FAILURES = {"index_build_commit", "drop_table_commit", "reuse_id_commit", "reuse_tag_commit"}

@@ -6,6 +6,7 @@ HEXAD_QUERY_SEEDS=FIRST:COUNT chooses the seeds.
 import os
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from query_generator import QueryGenerator
@@ -53,3 +54,22 @@ def test_listed_statements_match_postgres(pair, name):
         except AssertionError as error:
             differences.append(str(error)[str(error).index("is_prepared"):].split("\nassert")[0])
     assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT count(*) FROM generate_series(1, 1000000000000)",
+    "SELECT count(*) FROM generate_series(1, 200000) a, generate_series(1, 200000) b WHERE a + b < 0",
+    "SELECT 1 FROM generate_series(1, 200000) a WHERE a < ANY (SELECT -b FROM generate_series(1, 200000) b)",
+    "SELECT max(s) FROM (SELECT sum(n) OVER (ROWS 200000 PRECEDING) AS s FROM generate_series(1, 900000) n) w",
+    "SELECT count(*) FROM generate_series(1, 200000) a JOIN generate_series(1, 200000) b ON a % 2 = b % 2",
+])
+def test_statement_timeout_ends_query_that_reads_no_table(cluster, query):
+    with SqlClient(cluster.dsn) as client:
+        client.execute_checked("SET statement_timeout = 300")
+        assert client.execute_query(query).sql_state == "57014"
+
+
+def test_server_side_cursor_of_psycopg(cluster):
+    with psycopg.connect(cluster.dsn) as connection, connection.cursor("numbers") as cursor:
+        cursor.execute("SELECT n FROM generate_series(1, %s::int) n", [250])
+        assert [number for number, in cursor] == list(range(1, 251))

@@ -62,7 +62,8 @@ std::unique_ptr<Query> QueryBinder::BindSelect(const ast::Select& select, Captur
   RejectFeatureIf(select.into_clause != nullptr, "SELECT INTO");
   const auto definition = std::exchange(recursive_definition_, std::nullopt);
   Level level(*this, captures);
-  GetScope().allows_row_outputs = std::exchange(allows_row_outputs_, false) && select.n_sort_clause + select.n_group_clause + select.n_distinct_clause == 0;
+  GetScope().allows_row_outputs = std::exchange(allows_row_outputs_, false) &&
+                                  select.n_sort_clause + select.n_group_clause + select.n_distinct_clause == 0;
   Query& query = level.GetQuery();
   BindWith(select.with_clause, query);
   const bool is_set_operation = select.op != PG_QUERY__SET_OPERATION__SETOP_NONE;

@@ -154,8 +154,8 @@ void TableChange::ConvertColumn(size_t position, Type type, Expression conversio
 void TableChange::RebindExpressions(const Table& previous_table, size_t position) {
   const auto rebind = [&](Expression& expression, const Table* scope,
                           absl::FunctionRef<Expression(Binder&, const ast::Node&)> bind) {
-    expression = BindExpressionText(context_, FormatExpression(expression, previous_table, {context_.GetValueContext()}),
-                                    scope, bind);
+    expression = BindExpressionText(
+        context_, FormatExpression(expression, previous_table, {context_.GetValueContext()}), scope, bind);
   };
   const auto bind_condition = [](Binder& binder, const ast::Node& node) {
     return *binder.BindCondition(&node, "CHECK");

@@ -30,7 +30,8 @@ Expression Binder::BindIndirection(const PgQuery__AIndirection& indirection) {
   const ast::Node& step = *indirection.indirection[0];
   RejectFeatureIf(indirection.n_indirection > 1, "more than one subscript or field selection");
   if (step.node_case == HEXAD_AST_KIND(STRING)) {
-    if (indirection.arg->node_case != HEXAD_AST_KIND(COLUMN_REF)) return BindFieldOfCall(*indirection.arg, step.string->sval);
+    if (indirection.arg->node_case != HEXAD_AST_KIND(COLUMN_REF))
+      return BindFieldOfCall(*indirection.arg, step.string->sval);
     return BindFieldOfColumn(*indirection.arg->column_ref, step.string->sval);
   }
   RejectFeatureIf(step.node_case != HEXAD_AST_KIND(A_INDICES), "all fields of a composite value");

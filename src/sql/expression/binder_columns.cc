@@ -88,7 +88,9 @@ std::string_view GetQualifier(const ast::ColumnReference& reference) {
 }
 
 // No identifier has the byte 0.
-std::string MakeFieldName(std::string_view column, std::string_view field) { return fmt::format("{}{}{}", column, '\0', field); }
+std::string MakeFieldName(std::string_view column, std::string_view field) {
+  return fmt::format("{}{}{}", column, '\0', field);
+}
 
 [[noreturn]] void ThrowMissingTable(std::string_view name) {
   throw Error(sql_state::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", name);
@@ -174,7 +176,9 @@ Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
 
 std::optional<Expression> Binder::BindTableOid(std::string_view qualifier) {
   const std::span<const ScopeEntry> entries = scope_->GetVisibleEntries();
-  const ScopeEntry* const entry = !qualifier.empty() ? scope_->FindEntry(qualifier) : entries.size() == 1 ? entries.data() : nullptr;
+  const ScopeEntry* const entry = !qualifier.empty()    ? scope_->FindEntry(qualifier)
+                                  : entries.size() == 1 ? entries.data()
+                                                        : nullptr;
   if (entry == nullptr || entry->source == nullptr || entry->source->schema != "pg_catalog") return std::nullopt;
   // The first column is NULL only in a row that an outer join adds.
   return MakeExpression(kCase, {TypeId::kOid}, 0, MakeExpression(kIsNull, {TypeId::kBoolean}, 0, entry->GetValue(0)),
@@ -194,7 +198,8 @@ bool Binder::TryBindRowOutput(const ast::Target& target, OutputList& outputs) {
   const std::span<const int32_t> overloads = ListOverloads(function_name);
   if (overloads.empty() || GetFunction(overloads.front()).result_columns.size() <= 1) return false;
   for (const auto& [field, type] : GetFunction(overloads.front()).result_columns) {
-    AddOutput(MakeFieldName(IsPresent(target.name) ? target.name : function_name, field), BindFieldOfCall(*target.val, field), outputs);
+    AddOutput(MakeFieldName(IsPresent(target.name) ? target.name : function_name, field),
+              BindFieldOfCall(*target.val, field), outputs);
   }
   return true;
 }

@@ -30,14 +30,25 @@ const Expression& SkipImplicitCasts(const Expression& expression) {
 }
 
 // How an expression binds to its neighbours. From kAdditive on, each is an operator that may need parentheses.
-enum class Syntax { kPrimary, kAdditive, kMultiplicative, kOtherOperator, kQuantifier, kNegation, kConjunction, kDisjunction };
+enum class Syntax {
+  kPrimary,
+  kAdditive,
+  kMultiplicative,
+  kOtherOperator,
+  kQuantifier,
+  kNegation,
+  kConjunction,
+  kDisjunction
+};
 
 Syntax GetSyntax(const Expression& expression) {
   switch (expression.kind) {
     case kArithmetic:
     case kDateArithmetic:
-      if (expression.operands[0].kind == kConstant && expression.operands[0].detail == kIsOperandOfSign) return Syntax::kOtherOperator;
-      return ArithmeticOperator{expression.detail} <= ArithmeticOperator::kSubtract ? Syntax::kAdditive : Syntax::kMultiplicative;
+      if (expression.operands[0].kind == kConstant && expression.operands[0].detail == kIsOperandOfSign)
+        return Syntax::kOtherOperator;
+      return ArithmeticOperator{expression.detail} <= ArithmeticOperator::kSubtract ? Syntax::kAdditive
+                                                                                    : Syntax::kMultiplicative;
     case kComparison:
     case kConcatenation:
     case kIsNull:
@@ -53,7 +64,9 @@ Syntax GetSyntax(const Expression& expression) {
     case kAll:
       return Syntax::kQuantifier;
     case kNot:
-      return expression.operands[0].kind == kIsNull || expression.operands[0].kind == kIn ? GetSyntax(expression.operands[0]) : Syntax::kNegation;
+      return expression.operands[0].kind == kIsNull || expression.operands[0].kind == kIn
+                 ? GetSyntax(expression.operands[0])
+                 : Syntax::kNegation;
     case kAnd:
       return Syntax::kConjunction;
     case kOr:
@@ -68,13 +81,15 @@ bool NeedsParentheses(Syntax operand, Syntax parent, bool is_first) {
   using enum Syntax;
   if (operand == kPrimary || operand == kQuantifier) return operand == kQuantifier;
   if (operand >= kNegation) return parent <= kNegation || (operand == kDisjunction && parent != kDisjunction);
-  if (operand <= kMultiplicative && (parent == kAdditive || parent == kMultiplicative)) return operand < parent || (operand == parent && !is_first);
+  if (operand <= kMultiplicative && (parent == kAdditive || parent == kMultiplicative))
+    return operand < parent || (operand == parent && !is_first);
   return parent < kNegation;
 }
 
 class Deparser {
  public:
-  Deparser(const Table& table, const DeparseOptions& options) : table_(table), context_(options.context), is_pretty_(options.is_pretty) {}
+  Deparser(const Table& table, const DeparseOptions& options)
+      : table_(table), context_(options.context), is_pretty_(options.is_pretty) {}
 
   std::string FormatWithoutImplicitCast(const Expression& outer_expression) {
     const Expression& expression = SkipImplicitCasts(outer_expression);
@@ -108,9 +123,11 @@ class Deparser {
 
   std::string FormatOperand(const Expression& operand, Syntax parent, bool is_first = true) {
     const TypeId source_type = GetSourceType(operand);
-    if (source_type != operand.type.id && !HasMixedTypeOperators(source_type, operand.type.id)) return FormatArgument(operand);
+    if (source_type != operand.type.id && !HasMixedTypeOperators(source_type, operand.type.id))
+      return FormatArgument(operand);
     std::string text = FormatWithoutImplicitCast(operand);
-    return is_pretty_ && NeedsParentheses(GetSyntax(SkipImplicitCasts(operand)), parent, is_first) ? "(" + text + ")" : text;
+    return is_pretty_ && NeedsParentheses(GetSyntax(SkipImplicitCasts(operand)), parent, is_first) ? "(" + text + ")"
+                                                                                                   : text;
   }
 
   std::string FormatConditions(const Expression& expression) {
@@ -252,8 +269,8 @@ class Deparser {
         const Expression& test = operands[2];
         const std::string_view name =
             test.kind == kComparison ? kComparisonNames.at(test.detail) : GetFunction(test.detail).name;
-        return fmt::format("{} {} {} ({})", FormatOperand(operands[0], Syntax::kQuantifier), name, expression.kind == kAny ? "ANY" : "ALL",
-                           FormatArgument(operands[1]));
+        return fmt::format("{} {} {} ({})", FormatOperand(operands[0], Syntax::kQuantifier), name,
+                           expression.kind == kAny ? "ANY" : "ALL", FormatArgument(operands[1]));
       }
       default:
         RejectFeature("showing an expression with a parameter or an aggregate");

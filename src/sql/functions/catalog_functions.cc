@@ -47,7 +47,9 @@ Value FormatType(const Arguments& arguments) {
 Value FormatStoredExpression(const Arguments& arguments) {
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(arguments.context);
   const Table* const table = FindTable(*catalog, GetOid(arguments, 1));
-  return table == nullptr ? Value() : ConvertText(FormatReferencedExpression(arguments.GetText(0), *table, GetOptions(arguments)));
+  return table == nullptr
+             ? Value()
+             : ConvertText(FormatReferencedExpression(arguments.GetText(0), *table, GetOptions(arguments)));
 }
 
 Value FormatIndex(const Arguments& arguments) {
@@ -62,7 +64,10 @@ Value FormatIndex(const Arguments& arguments) {
       return exists ? FormatIndexColumn(*table, *index, number - 1, options) : "";
     }
     const std::string full_name = FormatQualifiedName(table->schema, table->name);
-    const std::string name = options.is_pretty ? arguments.context.object_resolver.FormatObjectName(kRegclass, table->oid).value_or(full_name) : full_name;
+    const std::string name =
+        options.is_pretty
+            ? arguments.context.object_resolver.FormatObjectName(kRegclass, table->oid).value_or(full_name)
+            : full_name;
     return FormatIndexDefinition(*table, *index, name, options);
   }
   return {};
@@ -75,7 +80,8 @@ Value FormatConstraint(const Arguments& arguments) {
   for (auto entry = catalog->tables.begin(); table == nullptr && entry != catalog->tables.end(); ++entry) {
     if (HasConstraintWithoutIndex(entry->second, oid)) table = &entry->second;
   }
-  for (const ConstraintSummary& constraint : table == nullptr ? std::vector<ConstraintSummary>() : ListConstraints(*table)) {
+  for (const ConstraintSummary& constraint :
+       table == nullptr ? std::vector<ConstraintSummary>() : ListConstraints(*table)) {
     if (constraint.oid == oid) return FormatConstraintDefinition(*table, constraint, GetOptions(arguments));
   }
   return {};
@@ -86,7 +92,8 @@ Value FindComment(const Arguments& arguments, Oid catalog_oid, int64_t column) {
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(arguments.context);
   Value result;
   const auto visit = [&](Oid comment_catalog, Oid oid, uint32_t comment_column, std::string_view comment) {
-    if (oid == GetOid(arguments) && comment_column == column && (catalog_oid == 0 || comment_catalog == catalog_oid)) result = std::string(comment);
+    if (oid == GetOid(arguments) && comment_column == column && (catalog_oid == 0 || comment_catalog == catalog_oid))
+      result = std::string(comment);
   };
   const Table* const table = FindTable(*catalog, GetOid(arguments));
   table != nullptr ? VisitTableComments(*table, visit) : VisitComments(*catalog, visit);
@@ -99,19 +106,25 @@ Value GetObjectComment(const Arguments& arguments) {
   return catalog == nullptr ? Value() : FindComment(arguments, catalog->oid, 0);
 }
 
-Value GetColumnComment(const Arguments& arguments) { return FindComment(arguments, kPgClassOid, arguments.GetInteger(1)); }
+Value GetColumnComment(const Arguments& arguments) {
+  return FindComment(arguments, kPgClassOid, arguments.GetInteger(1));
+}
 
 // An object is visible if its name needs no schema.
 template <TypeId NameType>
 Value IsVisible(const Arguments& arguments) {
-  const std::optional<std::string> name = arguments.context.object_resolver.FormatObjectName(NameType, GetOid(arguments));
+  const std::optional<std::string> name =
+      arguments.context.object_resolver.FormatObjectName(NameType, GetOid(arguments));
   if (!name) return {};
   bool is_quoted = false;
-  return ConvertBoolean(std::ranges::none_of(*name, [&is_quoted](char byte) { return !(is_quoted ^= byte == '"') && byte == '.'; }));
+  return ConvertBoolean(
+      std::ranges::none_of(*name, [&is_quoted](char byte) { return !(is_quoted ^= byte == '"') && byte == '.'; }));
 }
 
 // Only pg_catalog has such objects.
-Value IsBuiltinVisible(const Arguments& arguments) { return MakeOptionalValue(GetOid(arguments) < kFirstUserOid, ConvertBoolean(true)); }
+Value IsBuiltinVisible(const Arguments& arguments) {
+  return MakeOptionalValue(GetOid(arguments) < kFirstUserOid, ConvertBoolean(true));
+}
 
 Value IsPublishable(const Arguments& arguments) {
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(arguments.context);
@@ -138,7 +151,9 @@ Value FindObjectByName(const Arguments& arguments) {
     return int64_t{arguments.context.object_resolver.ParseObjectName(arguments.GetResultType(), arguments.GetText(0))};
   } catch (const Error& error) {
     const std::string_view code = error.sql_state;
-    if (code != sql_state::kUndefinedTable && code != sql_state::kUndefinedObject && code != sql_state::kInvalidSchemaName) throw;
+    if (code != sql_state::kUndefinedTable && code != sql_state::kUndefinedObject &&
+        code != sql_state::kInvalidSchemaName)
+      throw;
     return {};
   }
 }
@@ -157,8 +172,17 @@ Value ListDefaultPrivileges(const Arguments& arguments) {
     std::string_view of_owner;
     std::string_view of_public;
   };
-  constexpr auto kDefaults = std::to_array<Defaults>({{"r", "arwdDxt"}, {"s", "rwU"}, {"n", "UC"}, {"d", "CTc", "Tc"}, {"f", "X", "X"},
-                                                      {"l", "U", "U"}, {"T", "U", "U"}, {"L", "rw"}, {"t", "C"}, {"F", "U"}, {"S", "U"}});
+  constexpr auto kDefaults = std::to_array<Defaults>({{"r", "arwdDxt"},
+                                                      {"s", "rwU"},
+                                                      {"n", "UC"},
+                                                      {"d", "CTc", "Tc"},
+                                                      {"f", "X", "X"},
+                                                      {"l", "U", "U"},
+                                                      {"T", "U", "U"},
+                                                      {"L", "rw"},
+                                                      {"t", "C"},
+                                                      {"F", "U"},
+                                                      {"S", "U"}});
   const auto* defaults = std::ranges::find(kDefaults, std::string_view(arguments.GetText(0)), &Defaults::kind);
   if (defaults == kDefaults.end()) return std::string();
   const std::array<const Value*, 1> owner_oid = {arguments.values[1]};
@@ -206,7 +230,8 @@ std::unique_ptr<RowGenerator> GenerateKeywords(const Arguments&) {
 }  // namespace
 
 void AddCatalogFunctions(FunctionList& list) {
-  const auto add = [&list](std::string_view name, std::vector<TypeId> types, TypeId result_type, decltype(Function::call) call) {
+  const auto add = [&list](std::string_view name, std::vector<TypeId> types, TypeId result_type,
+                           decltype(Function::call) call) {
     list.push_back({name, std::move(types), result_type, call, Volatility::kVolatile});
   };
   add("format_type", {kOid, kInt4}, kText, FormatType);
@@ -223,7 +248,8 @@ void AddCatalogFunctions(FunctionList& list) {
   add("col_description", {kOid, kInt4}, kText, GetColumnComment);
   add("pg_table_is_visible", {kOid}, kBoolean, IsVisible<kRegclass>);
   add("pg_type_is_visible", {kOid}, kBoolean, IsVisible<kRegtype>);
-  for (const char* name : {"pg_function_is_visible", "pg_collation_is_visible", "pg_opclass_is_visible"}) add(name, {kOid}, kBoolean, IsBuiltinVisible);
+  for (const char* name : {"pg_function_is_visible", "pg_collation_is_visible", "pg_opclass_is_visible"})
+    add(name, {kOid}, kBoolean, IsBuiltinVisible);
   add("pg_relation_is_publishable", {kRegclass}, kBoolean, IsPublishable);
   add("pg_get_userbyid", {kOid}, kName, GetUserName);
   add("current_schemas", {kBoolean}, GetArrayType(kName), ListCurrentSchemas);
@@ -241,17 +267,28 @@ void AddCatalogFunctions(FunctionList& list) {
     add(name, {kOid}, kText, GetNull);
     add(name, {kOid, kBoolean}, kText, GetNull);
   }
-  for (const char* name : {"pg_get_partkeydef", "pg_get_statisticsobjdef_columns", "pg_get_function_result", "pg_get_function_arguments",
-                           "pg_get_function_identity_arguments", "pg_tablespace_location"}) {
+  for (const char* name :
+       {"pg_get_partkeydef", "pg_get_statisticsobjdef_columns", "pg_get_function_result", "pg_get_function_arguments",
+        "pg_get_function_identity_arguments", "pg_tablespace_location"}) {
     add(name, {kOid}, kText, GetNull);
   }
   // Sizes are not known.
-  for (const char* name : {"pg_table_size", "pg_relation_size", "pg_indexes_size", "pg_total_relation_size"}) add(name, {kRegclass}, kInt8, GetNull);
+  for (const char* name : {"pg_table_size", "pg_relation_size", "pg_indexes_size", "pg_total_relation_size"})
+    add(name, {kRegclass}, kInt8, GetNull);
 
-  list.push_back({.name = "pg_partition_ancestors", .argument_types = {kRegclass}, .result_type = kRegclass, .create_generator = GenerateNothing});
-  list.push_back({.name = "pg_options_to_table", .argument_types = {kTextArray}, .result_type = kText, .create_generator = GenerateOptions,
+  list.push_back({.name = "pg_partition_ancestors",
+                  .argument_types = {kRegclass},
+                  .result_type = kRegclass,
+                  .create_generator = GenerateNothing});
+  list.push_back({.name = "pg_options_to_table",
+                  .argument_types = {kTextArray},
+                  .result_type = kText,
+                  .create_generator = GenerateOptions,
                   .result_columns = {{"option_name", kText}, {"option_value", kText}}});
-  list.push_back({.name = "pg_get_keywords", .result_type = kText, .create_generator = GenerateKeywords, .result_columns = {{"word", kText}, {"catcode", kInternalChar}}});
+  list.push_back({.name = "pg_get_keywords",
+                  .result_type = kText,
+                  .create_generator = GenerateKeywords,
+                  .result_columns = {{"word", kText}, {"catcode", kInternalChar}}});
 }
 
 }  // namespace hexad::sql

@@ -67,7 +67,8 @@ std::string QuoteIdentifier(const std::string& name) {
 // The lexer names the token of a keyword after it, with the suffix _P if that would be a macro.
 std::vector<std::pair<std::string, char>> ListKeywords() {
   std::vector<std::pair<std::string, char>> keywords;
-  for (const ProtobufCEnumValue& token : std::span(pg_query__token__descriptor.values, pg_query__token__descriptor.n_values)) {
+  for (const ProtobufCEnumValue& token :
+       std::span(pg_query__token__descriptor.values, pg_query__token__descriptor.n_values)) {
     std::string word = ConvertToLowerCase(token.name);
     if (word.ends_with("_p")) word.resize(word.size() - 2);
     const PgQuery__KeywordKind kind = GetKeywordKind(word);

@@ -707,7 +707,12 @@ class SqlSession final : public Session {
   TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;
   CursorSet cursors_{retained_memory_};
-  const SessionState state_{*this, context_, block_, portals_, named_statements_, cursors_,
+  const SessionState state_{*this,
+                            context_,
+                            block_,
+                            portals_,
+                            named_statements_,
+                            cursors_,
                             [this](const ParsedStatement& syntax, QualifiedName name) {
                               return LockNamedTable(syntax, name, engine::TreeLockMode::kRead);
                             }};

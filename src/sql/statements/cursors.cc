@@ -11,7 +11,8 @@ namespace {
 enum CursorOption : int32_t { kBinary = 0x1, kScroll = 0x2, kHold = 0x20 };
 
 // Gives at most `row_limit` rows of `portal` to `receive_row`, or all if that is 0.
-ExecutionResult RunPortal(Session& session, Portal& portal, uint64_t row_limit, std::function<void(const Row&)> receive_row) {
+ExecutionResult RunPortal(Session& session, Portal& portal, uint64_t row_limit,
+                          std::function<void(const Row&)> receive_row) {
   auto& session_portal = static_cast<SessionPortal&>(portal);
   session_portal.SetRowReceiver(std::move(receive_row));
   const absl::Cleanup remove_receiver = [&session_portal] { session_portal.SetRowReceiver(nullptr); };
@@ -25,12 +26,13 @@ Cursor& GetCursor(const SessionState& session, std::string_view name) {
 
 // A plan that is described when it is prepared must find the same columns when it runs.
 void CheckColumnsUnchanged(std::span<const ResultColumn> planned_columns, const PreparedStatement& statement) {
-  RejectFeatureIf(!std::ranges::equal(planned_columns, statement.GetResultColumns(), {}, &ResultColumn::type, &ResultColumn::type),
-                  "running a prepared FETCH or EXECUTE after its result type has changed");
+  RejectFeatureIf(
+      !std::ranges::equal(planned_columns, statement.GetResultColumns(), {}, &ResultColumn::type, &ResultColumn::type),
+      "running a prepared FETCH or EXECUTE after its result type has changed");
 }
 
-void DeclareCursor(const SessionState& session, std::shared_ptr<const ParsedStatement> query, std::span<const TypeId> parameter_types,
-                   std::string_view name, bool is_held) {
+void DeclareCursor(const SessionState& session, std::shared_ptr<const ParsedStatement> query,
+                   std::span<const TypeId> parameter_types, std::string_view name, bool is_held) {
   if (!is_held && session.block.GetStatus() == TransactionStatus::kIdle && !session.block.IsInImplicitBlock()) {
     throw Error(sql_state::kNoActiveSqlTransaction, "DECLARE CURSOR can only be used in transaction blocks");
   }
@@ -46,7 +48,8 @@ void DeclareCursor(const SessionState& session, std::shared_ptr<const ParsedStat
   std::ranges::copy(parameters.first(parameter_types.size()), cursor.portal->GetParameters().begin());
   session.session.OpenPortal(*cursor.portal);
   if (is_held) {
-    cursor.held_rows = std::make_unique<RowBuffer>(cursor.statement->GetResultColumns(), session.context, "a cursor WITH HOLD");
+    cursor.held_rows =
+        std::make_unique<RowBuffer>(cursor.statement->GetResultColumns(), session.context, "a cursor WITH HOLD");
     RunPortal(session.session, *cursor.portal, 0, [&cursor](const Row& row) { cursor.held_rows->AddRow(row); });
     cursor.portal.reset();
     cursor.memory_share = std::make_unique<RetainedMemory::Share>(session.cursors.memory);
@@ -58,9 +61,13 @@ void DeclareCursor(const SessionState& session, std::shared_ptr<const ParsedStat
 class FetchPlan final : public Plan {
  public:
   FetchPlan(SessionState session, const PgQuery__FetchStmt& fetch)
-      : Plan(StatementClass::kRead, fetch.ismove != 0 ? "MOVE" : "FETCH", /*has_row_count=*/true), session_(std::move(session)), fetch_(fetch) {
+      : Plan(StatementClass::kRead, fetch.ismove != 0 ? "MOVE" : "FETCH", /*has_row_count=*/true),
+        session_(std::move(session)),
+        fetch_(fetch) {
     returns_rows = fetch.ismove == 0;
-    if (returns_rows) std::ranges::copy(GetCursor(session_, fetch.portalname).statement->GetResultColumns(), std::back_inserter(result_columns));
+    if (returns_rows)
+      std::ranges::copy(GetCursor(session_, fetch.portalname).statement->GetResultColumns(),
+                        std::back_inserter(result_columns));
   }
 
   Outcome Execute() override {
@@ -76,7 +83,8 @@ class FetchPlan final : public Plan {
     if (cursor.held_rows == nullptr) {
       RunPortal(session_.session, *cursor.portal, row_limit, add_row);
     } else {
-      for (const Row* row = nullptr; row_count < row_limit && (row = cursor.held_rows->ReadRow()) != nullptr;) add_row(*row);
+      for (const Row* row = nullptr; row_count < row_limit && (row = cursor.held_rows->ReadRow()) != nullptr;)
+        add_row(*row);
     }
     return {.row_count = row_count, .rows = std::move(rows)};
   }
@@ -89,14 +97,18 @@ class FetchPlan final : public Plan {
 class ExecutePlan final : public Plan {
  public:
   ExecutePlan(SessionState session, Binder& binder, const PgQuery__ExecuteStmt& execution)
-      : Plan(StatementClass::kRead, "EXECUTE", /*has_row_count=*/false), session_(std::move(session)), name_(execution.name) {
+      : Plan(StatementClass::kRead, "EXECUTE", /*has_row_count=*/false),
+        session_(std::move(session)),
+        name_(execution.name) {
     const PreparedStatement& statement = *session_.session.FindStatement(name_);
     const std::span<const TypeId> types = statement.GetParameterTypes();
     if (types.size() != execution.n_params) {
-      throw Error(sql_state::kSyntaxError, R"(prepared statement "{}" needs {} parameters, not {})", name_, types.size(), execution.n_params);
+      throw Error(sql_state::kSyntaxError, R"(prepared statement "{}" needs {} parameters, not {})", name_,
+                  types.size(), execution.n_params);
     }
     for (size_t index = 0; index < types.size(); ++index) {
-      arguments_.push_back(binder.CoerceArgument(binder.BindExpression(*execution.params[index]), types[index], "EXECUTE"));
+      arguments_.push_back(
+          binder.CoerceArgument(binder.BindExpression(*execution.params[index]), types[index], "EXECUTE"));
     }
     returns_rows = statement.ReturnsRows();
     std::ranges::copy(statement.GetResultColumns(), std::back_inserter(result_columns));
@@ -137,39 +149,45 @@ Cursor* CursorSet::FindCursor(std::string_view name) {
   return entry == cursors.end() || !entry->second.IsOpen() ? nullptr : &entry->second;
 }
 
-std::unique_ptr<Plan> PlanDeclareCursor(const SessionState& session, Binder& binder, const PgQuery__DeclareCursorStmt& declaration) {
+std::unique_ptr<Plan> PlanDeclareCursor(const SessionState& session, Binder& binder,
+                                        const PgQuery__DeclareCursorStmt& declaration) {
   RejectFeatureIf((declaration.options & (kBinary | kScroll)) != 0, "a BINARY or SCROLL cursor");
   const bool is_held = (declaration.options & kHold) != 0;
   const StatementClass query_class = PlanSelect(binder, *declaration.query)->statement_class;
   RejectFeatureIf(query_class == StatementClass::kWrite, "a cursor for a query that writes");
   RejectFeatureIf(is_held && query_class != StatementClass::kRead, "a cursor WITH HOLD and FOR UPDATE");
-  return std::make_unique<CommandPlan>(StatementClass::kRead, "DECLARE CURSOR",
-      [session, query = binder.GetStatement().MakeSubstatement(*declaration.query), types = binder.GetParameterTypes(), &declaration, is_held] {
-        DeclareCursor(session, query, types, declaration.portalname, is_held);
-      });
+  return std::make_unique<CommandPlan>(
+      StatementClass::kRead, "DECLARE CURSOR",
+      [session, query = binder.GetStatement().MakeSubstatement(*declaration.query), types = binder.GetParameterTypes(),
+       &declaration, is_held] { DeclareCursor(session, query, types, declaration.portalname, is_held); });
 }
 
 std::unique_ptr<Plan> PlanFetch(const SessionState& session, const PgQuery__FetchStmt& fetch) {
-  RejectFeatureIf(fetch.direction != PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD || fetch.how_many <= 0, "FETCH or MOVE other than forward");
+  RejectFeatureIf(fetch.direction != PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD || fetch.how_many <= 0,
+                  "FETCH or MOVE other than forward");
   return std::make_unique<FetchPlan>(session, fetch);
 }
 
 std::unique_ptr<Plan> PlanClose(const SessionState& session, std::string_view name) {
-  return std::make_unique<CommandPlan>(StatementClass::kSession, name.empty() ? "CLOSE CURSOR ALL" : "CLOSE CURSOR", [session, name] {
-    if (name.empty()) {
-      session.cursors.cursors.clear();
-      session.portals.CloseAll();
-    } else {
-      GetCursor(session, name);
-      session.cursors.cursors.erase(std::string(name));
-    }
-  });
+  return std::make_unique<CommandPlan>(StatementClass::kSession, name.empty() ? "CLOSE CURSOR ALL" : "CLOSE CURSOR",
+                                       [session, name] {
+                                         if (name.empty()) {
+                                           session.cursors.cursors.clear();
+                                           session.portals.CloseAll();
+                                         } else {
+                                           GetCursor(session, name);
+                                           session.cursors.cursors.erase(std::string(name));
+                                         }
+                                       });
 }
 
-std::unique_ptr<Plan> PlanPrepare(const SessionState& session, Binder& binder, const PgQuery__PrepareStmt& preparation) {
+std::unique_ptr<Plan> PlanPrepare(const SessionState& session, Binder& binder,
+                                  const PgQuery__PrepareStmt& preparation) {
   std::vector<TypeId> types;
-  for (const ast::Node* node : HEXAD_AST_LIST(preparation, argtypes)) types.push_back(binder.BindType(*node->type_name).id);
-  return std::make_unique<CommandPlan>(StatementClass::kSession, "PREPARE",
+  for (const ast::Node* node : HEXAD_AST_LIST(preparation, argtypes))
+    types.push_back(binder.BindType(*node->type_name).id);
+  return std::make_unique<CommandPlan>(
+      StatementClass::kSession, "PREPARE",
       [session, query = binder.GetStatement().MakeSubstatement(*preparation.query), types, &preparation] {
         session.session.Prepare(preparation.name, query, types);
       });

@@ -31,7 +31,8 @@ struct CursorSet {
 };
 
 // `binder` infers the parameter types of the cursor's query.
-std::unique_ptr<Plan> PlanDeclareCursor(const SessionState& session, Binder& binder, const PgQuery__DeclareCursorStmt& declaration);
+std::unique_ptr<Plan> PlanDeclareCursor(const SessionState& session, Binder& binder,
+                                        const PgQuery__DeclareCursorStmt& declaration);
 std::unique_ptr<Plan> PlanFetch(const SessionState& session, const PgQuery__FetchStmt& fetch);
 // An empty `name` closes all cursors and portals.
 std::unique_ptr<Plan> PlanClose(const SessionState& session, std::string_view name);

@@ -22,7 +22,8 @@ std::string FormatIncludedColumns(const Table& table, const Index& index) {
 std::string FormatKeyOptions(const KeyOptions& options) {
   std::string text = options.operator_class.empty() ? "" : " " + options.operator_class;
   if (options.is_descending) text += " DESC";
-  if (options.are_nulls_first != options.is_descending) text += options.are_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+  if (options.are_nulls_first != options.is_descending)
+    text += options.are_nulls_first ? " NULLS FIRST" : " NULLS LAST";
   return text;
 }
 
@@ -30,7 +31,8 @@ std::string FormatKeyOptions(const KeyOptions& options) {
 
 bool HasDefault(const Column& column) {
   const std::optional<Expression>& value = column.default_value;
-  return value && column.identity == Identity::kNone && !(value->kind == ExpressionKind::kConstant && IsNull(value->value));
+  return value && column.identity == Identity::kNone &&
+         !(value->kind == ExpressionKind::kConstant && IsNull(value->value));
 }
 
 std::string FormatQualifiedName(const std::string& schema, const std::string& name) {
@@ -46,13 +48,16 @@ std::string FormatIndexColumn(const Table& table, const Index& index, size_t pos
   return IsSpelledAsCall(key) ? text : "(" + text + ")";
 }
 
-std::string FormatIndexDefinition(const Table& table, const Index& index, std::string_view table_name, const DeparseOptions& options) {
+std::string FormatIndexDefinition(const Table& table, const Index& index, std::string_view table_name,
+                                  const DeparseOptions& options) {
   std::vector<std::string> keys;
   for (size_t position = 0; position < index.columns.size(); ++position) {
-    keys.push_back(FormatIndexColumn(table, index, position, options) + (index.options.empty() ? "" : FormatKeyOptions(index.options[position])));
+    keys.push_back(FormatIndexColumn(table, index, position, options) +
+                   (index.options.empty() ? "" : FormatKeyOptions(index.options[position])));
   }
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}", index.is_unique ? "UNIQUE " : "", QuoteIdentifier(index.name), table_name,
-                     fmt::join(keys, ", "), FormatIncludedColumns(table, index), index.are_nulls_equal ? " NULLS NOT DISTINCT" : "",
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}", index.is_unique ? "UNIQUE " : "",
+                     QuoteIdentifier(index.name), table_name, fmt::join(keys, ", "),
+                     FormatIncludedColumns(table, index), index.are_nulls_equal ? " NULLS NOT DISTINCT" : "",
                      index.predicate ? " WHERE " + FormatExpression(*index.predicate, table, options) : "");
 }
 
@@ -60,40 +65,50 @@ std::vector<ConstraintSummary> ListConstraints(const Table& table) {
   std::vector<ConstraintSummary> constraints;
   for (const Index* index : table.ListIndexes()) {
     if (!index->is_constraint) continue;
-    constraints.push_back({index->oid, index->name, index == &table.primary_key ? "p" : "u", index->columns, index->constraint_comment, index});
+    constraints.push_back({index->oid, index->name, index == &table.primary_key ? "p" : "u", index->columns,
+                           index->constraint_comment, index});
   }
   for (const Check& check : table.checks) {
     std::vector<size_t> columns;
     VisitNodes(check.condition, [&columns](const Expression& node) {
-      if (node.kind == ExpressionKind::kColumn && std::ranges::count(columns, node.detail) == 0) columns.push_back(node.detail);
+      if (node.kind == ExpressionKind::kColumn && std::ranges::count(columns, node.detail) == 0)
+        columns.push_back(node.detail);
     });
     constraints.push_back({check.oid, check.name, "c", std::move(columns), check.comment, nullptr, &check});
   }
   return constraints;
 }
 
-bool HasConstraintWithoutIndex(const Table& table, Oid oid) { return std::ranges::count(table.checks, oid, &Check::oid) > 0; }
-
-std::string FormatConstraintDefinition(const Table& table, const ConstraintSummary& constraint, const DeparseOptions& options) {
-  if (const Check* check = constraint.check) {
-    return fmt::format("CHECK ({}){}", FormatExpression(check->condition, table, options), check->is_validated ? "" : " NOT VALID");
-  }
-  const Index& index = *constraint.index;
-  return fmt::format("{} {}{}{}", constraint.kind == "p" ? "PRIMARY KEY" : "UNIQUE", index.are_nulls_equal ? "NULLS NOT DISTINCT " : "",
-                     FormatColumnList(table, index.columns), FormatIncludedColumns(table, index));
+bool HasConstraintWithoutIndex(const Table& table, Oid oid) {
+  return std::ranges::count(table.checks, oid, &Check::oid) > 0;
 }
 
-std::optional<std::string> FormatReferencedExpression(std::string_view reference, const Table& table, const DeparseOptions& options) {
+std::string FormatConstraintDefinition(const Table& table, const ConstraintSummary& constraint,
+                                       const DeparseOptions& options) {
+  if (const Check* check = constraint.check) {
+    return fmt::format("CHECK ({}){}", FormatExpression(check->condition, table, options),
+                       check->is_validated ? "" : " NOT VALID");
+  }
+  const Index& index = *constraint.index;
+  return fmt::format("{} {}{}{}", constraint.kind == "p" ? "PRIMARY KEY" : "UNIQUE",
+                     index.are_nulls_equal ? "NULLS NOT DISTINCT " : "", FormatColumnList(table, index.columns),
+                     FormatIncludedColumns(table, index));
+}
+
+std::optional<std::string> FormatReferencedExpression(std::string_view reference, const Table& table,
+                                                      const DeparseOptions& options) {
   using enum ExpressionReference::Kind;
   const auto matches = [reference](ExpressionReference candidate) { return candidate.Encode() == reference; };
   for (const Column& column : table.columns) {
-    if (HasDefault(column) && matches({kDefault, column.id})) return FormatExpression(*column.default_value, table, options);
+    if (HasDefault(column) && matches({kDefault, column.id}))
+      return FormatExpression(*column.default_value, table, options);
   }
   for (const Check& check : table.checks) {
     if (matches({kCheck, check.oid})) return FormatExpression(check.condition, table, options);
   }
   for (const Index& index : table.indexes) {
-    if (index.predicate && matches({kIndexPredicate, index.oid})) return FormatExpression(*index.predicate, table, options);
+    if (index.predicate && matches({kIndexPredicate, index.oid}))
+      return FormatExpression(*index.predicate, table, options);
     if (!matches({kIndexKeys, index.oid})) continue;
     std::vector<std::string> keys;
     for (const Expression& key : index.expressions) keys.push_back(FormatExpression(key, table, options));

@@ -16,7 +16,8 @@ bool HasDefault(const Column& column);
 // `position` may also be that of an INCLUDE column, after the keys.
 std::string FormatIndexColumn(const Table& table, const Index& index, size_t position, const DeparseOptions& options);
 // `table_name` is quoted.
-std::string FormatIndexDefinition(const Table& table, const Index& index, std::string_view table_name, const DeparseOptions& options);
+std::string FormatIndexDefinition(const Table& table, const Index& index, std::string_view table_name,
+                                  const DeparseOptions& options);
 std::string FormatQualifiedName(const std::string& schema, const std::string& name);
 
 // A constraint of any kind.
@@ -35,7 +36,8 @@ struct ConstraintSummary {
 std::vector<ConstraintSummary> ListConstraints(const Table& table);
 // For the constraints that Catalog::relation_keys does not lead to.
 bool HasConstraintWithoutIndex(const Table& table, Oid oid);
-std::string FormatConstraintDefinition(const Table& table, const ConstraintSummary& constraint, const DeparseOptions& options);
+std::string FormatConstraintDefinition(const Table& table, const ConstraintSummary& constraint,
+                                       const DeparseOptions& options);
 
 // What the columns of type pg_node_tree hold. pg_get_expr looks the expression up.
 struct ExpressionReference {
@@ -48,6 +50,7 @@ struct ExpressionReference {
   [[nodiscard]] std::string Encode() const { return static_cast<char>(kind) + std::to_string(id); }
 };
 // Returns std::nullopt if `table` has no such expression.
-std::optional<std::string> FormatReferencedExpression(std::string_view reference, const Table& table, const DeparseOptions& options);
+std::optional<std::string> FormatReferencedExpression(std::string_view reference, const Table& table,
+                                                      const DeparseOptions& options);
 
 }  // namespace hexad::sql

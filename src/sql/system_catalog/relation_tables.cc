@@ -12,9 +12,15 @@ namespace {
 
 using enum ExpressionReference::Kind;
 
-void AddRelation(RowList& rows, Oid oid, std::string_view schema, std::string_view name, std::string_view owner, const char* kind, size_t column_count) {
-  rows.AddRow({{"oid", oid}, {"relname", name}, {"relnamespace", GetSchemaOid(*rows.catalog, schema)}, {"relowner", GetRoleOid(owner)},
-               {"relfilenode", oid}, {"relkind", kind}, {"relnatts", column_count}});
+void AddRelation(RowList& rows, Oid oid, std::string_view schema, std::string_view name, std::string_view owner,
+                 const char* kind, size_t column_count) {
+  rows.AddRow({{"oid", oid},
+               {"relname", name},
+               {"relnamespace", GetSchemaOid(*rows.catalog, schema)},
+               {"relowner", GetRoleOid(owner)},
+               {"relfilenode", oid},
+               {"relkind", kind},
+               {"relnatts", column_count}});
 }
 
 void ListClasses(RowList& rows) {
@@ -23,28 +29,41 @@ void ListClasses(RowList& rows) {
   }
   for (const auto& [key, table] : rows.catalog->tables) {
     AddRelation(rows, table.oid, table.schema, table.name, table.owner, "r", table.columns.size());
-    rows.SetFields({{"relam", kHeapMethodOid}, {"relhasindex", !table.ListIndexes().empty()}, {"relchecks", table.checks.size()}, {"relreplident", "d"}});
+    rows.SetFields({{"relam", kHeapMethodOid},
+                    {"relhasindex", !table.ListIndexes().empty()},
+                    {"relchecks", table.checks.size()},
+                    {"relreplident", "d"}});
     for (const Index* index : table.ListIndexes()) {
-      AddRelation(rows, index->oid, table.schema, index->name, table.owner, "i", index->columns.size() + index->included_columns.size());
+      AddRelation(rows, index->oid, table.schema, index->name, table.owner, "i",
+                  index->columns.size() + index->included_columns.size());
       rows.SetFields({{"relam", kBtreeMethodOid}});
     }
   }
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
-    AddRelation(rows, oid, sequence.schema, sequence.name, sequence.owner, "S", MakeSequenceView("", oid).columns.size());
+    AddRelation(rows, oid, sequence.schema, sequence.name, sequence.owner, "S",
+                MakeSequenceView("", oid).columns.size());
   }
 }
 
 void AddAttribute(RowList& rows, Oid relation, size_t number, std::string_view name, Type type) {
-  rows.AddRow({{"attrelid", relation}, {"attname", name}, {"atttypid", type.id}, {"attnum", number}, {"attndims", IsArray(type.id)},
-               {"atttypmod", type.modifier}, {"attcollation", GetCollationOid(type.id)}});
+  rows.AddRow({{"attrelid", relation},
+               {"attname", name},
+               {"atttypid", type.id},
+               {"attnum", number},
+               {"attndims", IsArray(type.id)},
+               {"atttypmod", type.modifier},
+               {"attcollation", GetCollationOid(type.id)}});
   SetStorageFields(rows, "att", type.id);
 }
 
 void AddTableAttributes(RowList& rows, const Table& table) {
   for (const Column& column : table.columns) {
     AddAttribute(rows, table.oid, column.id, column.name, column.type);
-    rows.SetFields({{"attnotnull", column.is_not_null}, {"atthasdef", HasDefault(column)},
-                    {"attidentity", column.identity == Identity::kNone ? "" : column.identity == Identity::kAlways ? "a" : "d"}});
+    rows.SetFields({{"attnotnull", column.is_not_null},
+                    {"atthasdef", HasDefault(column)},
+                    {"attidentity", column.identity == Identity::kNone     ? ""
+                                    : column.identity == Identity::kAlways ? "a"
+                                                                           : "d"}});
   }
   // pg_dump requires consecutive numbers.
   for (uint32_t id = 1; id <= table.last_column_id; ++id) {
@@ -60,7 +79,8 @@ void AddIndexAttributes(RowList& rows, const Table& table, const Index& index) {
     const Type type = table.GetKeyType(index, number++);
     AddAttribute(rows, index.oid, number, column == Index::kExpression ? "expr" : table.columns[column].name, type);
   }
-  for (const size_t column : index.included_columns) AddAttribute(rows, index.oid, ++number, table.columns[column].name, table.columns[column].type);
+  for (const size_t column : index.included_columns)
+    AddAttribute(rows, index.oid, ++number, table.columns[column].name, table.columns[column].type);
 }
 
 void ListAttributes(RowList& rows) {
@@ -89,7 +109,10 @@ void VisitDefaults(const Catalog& catalog, Visitor visit) {
 
 void ListDefaults(RowList& rows) {
   VisitDefaults(*rows.catalog, [&rows](Oid oid, const Table& table, const Column& column) {
-    rows.AddRow({{"oid", oid}, {"adrelid", table.oid}, {"adnum", column.id}, {"adbin", ExpressionReference{kDefault, column.id}.Encode()}});
+    rows.AddRow({{"oid", oid},
+                 {"adrelid", table.oid},
+                 {"adnum", column.id},
+                 {"adbin", ExpressionReference{kDefault, column.id}.Encode()}});
   });
 }
 
@@ -113,12 +136,22 @@ void AddIndex(RowList& rows, const Table& table, const Index& index) {
     classes.push_back(GetOperatorClassOid(type, options.operator_class));
     flags.push_back((options.is_descending ? 1 : 0) | (options.are_nulls_first ? 2 : 0));
   }
-  rows.AddRow({{"indexrelid", index.oid}, {"indrelid", table.oid}, {"indnatts", numbers.size()}, {"indnkeyatts", index.columns.size()},
-               {"indisunique", index.is_unique}, {"indnullsnotdistinct", index.are_nulls_equal}, {"indisprimary", &index == &table.primary_key},
-               {"indisvalid", index.state == IndexState::kReady}, {"indkey", MakeIntegerArray(numbers)}, {"indcollation", MakeIntegerArray(collations)},
-               {"indclass", MakeIntegerArray(classes)}, {"indoption", MakeIntegerArray(flags)},
-               {"indexprs", MakeOptionalValue(!index.expressions.empty(), ExpressionReference{kIndexKeys, index.oid}.Encode())},
-               {"indpred", MakeOptionalValue(index.predicate.has_value(), ExpressionReference{kIndexPredicate, index.oid}.Encode())}});
+  rows.AddRow(
+      {{"indexrelid", index.oid},
+       {"indrelid", table.oid},
+       {"indnatts", numbers.size()},
+       {"indnkeyatts", index.columns.size()},
+       {"indisunique", index.is_unique},
+       {"indnullsnotdistinct", index.are_nulls_equal},
+       {"indisprimary", &index == &table.primary_key},
+       {"indisvalid", index.state == IndexState::kReady},
+       {"indkey", MakeIntegerArray(numbers)},
+       {"indcollation", MakeIntegerArray(collations)},
+       {"indclass", MakeIntegerArray(classes)},
+       {"indoption", MakeIntegerArray(flags)},
+       {"indexprs", MakeOptionalValue(!index.expressions.empty(), ExpressionReference{kIndexKeys, index.oid}.Encode())},
+       {"indpred",
+        MakeOptionalValue(index.predicate.has_value(), ExpressionReference{kIndexPredicate, index.oid}.Encode())}});
 }
 
 void ListIndexes(RowList& rows) {
@@ -130,12 +163,18 @@ void ListIndexes(RowList& rows) {
 void ListTableConstraints(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     for (const ConstraintSummary& constraint : ListConstraints(table)) {
-      rows.AddRow({{"oid", constraint.oid}, {"conname", constraint.name}, {"connamespace", GetSchemaOid(*rows.catalog, table.schema)},
-                   {"contype", constraint.kind}, {"conrelid", table.oid},
-                   {"conkey", MakeOptionalValue(!constraint.columns.empty(), MakeIntegerArray(ListColumnNumbers(table, constraint.columns)))}});
+      rows.AddRow({{"oid", constraint.oid},
+                   {"conname", constraint.name},
+                   {"connamespace", GetSchemaOid(*rows.catalog, table.schema)},
+                   {"contype", constraint.kind},
+                   {"conrelid", table.oid},
+                   {"conkey", MakeOptionalValue(!constraint.columns.empty(),
+                                                MakeIntegerArray(ListColumnNumbers(table, constraint.columns)))}});
       if (constraint.index != nullptr) rows.SetFields({{"conindid", constraint.index->oid}});
       if (constraint.check != nullptr) {
-        rows.SetFields({{"convalidated", constraint.check->is_validated}, {"connoinherit", false}, {"conbin", ExpressionReference{kCheck, constraint.oid}.Encode()}});
+        rows.SetFields({{"convalidated", constraint.check->is_validated},
+                        {"connoinherit", false},
+                        {"conbin", ExpressionReference{kCheck, constraint.oid}.Encode()}});
       }
     }
   }
@@ -148,8 +187,13 @@ struct ObjectAddress {
 };
 
 void AddDependency(RowList& rows, ObjectAddress dependent, ObjectAddress referenced, const char* kind) {
-  rows.AddRow({{"classid", dependent.catalog}, {"objid", dependent.oid}, {"objsubid", dependent.column}, {"refclassid", referenced.catalog},
-               {"refobjid", referenced.oid}, {"refobjsubid", referenced.column}, {"deptype", kind}});
+  rows.AddRow({{"classid", dependent.catalog},
+               {"objid", dependent.oid},
+               {"objsubid", dependent.column},
+               {"refclassid", referenced.catalog},
+               {"refobjid", referenced.oid},
+               {"refobjsubid", referenced.column},
+               {"deptype", kind}});
 }
 
 void AddSchemaDependency(RowList& rows, ObjectAddress dependent, std::string_view schema) {
@@ -160,7 +204,8 @@ void AddExpressionDependencies(RowList& rows, ObjectAddress dependent, const Exp
   VisitNodes(expression, [&](const Expression& node) {
     if (node.kind != ExpressionKind::kConstant || IsNull(node.value)) return;
     if (IsUserType(node.type.id)) AddDependency(rows, dependent, {kPgTypeOid, static_cast<Oid>(node.type.id)}, "n");
-    if (node.type.id == TypeId::kRegclass) AddDependency(rows, dependent, {kPgClassOid, static_cast<Oid>(std::get<int64_t>(node.value))}, "n");
+    if (node.type.id == TypeId::kRegclass)
+      AddDependency(rows, dependent, {kPgClassOid, static_cast<Oid>(std::get<int64_t>(node.value))}, "n");
   });
 }
 
@@ -176,7 +221,8 @@ void AddTableDependencies(RowList& rows, const Table& table) {
   }
   for (const ConstraintSummary& constraint : ListConstraints(table)) {
     const ObjectAddress address{kPgConstraintOid, constraint.oid};
-    for (const size_t column : constraint.columns) AddDependency(rows, address, {kPgClassOid, table.oid, table.columns[column].id}, "a");
+    for (const size_t column : constraint.columns)
+      AddDependency(rows, address, {kPgClassOid, table.oid, table.columns[column].id}, "a");
     if (constraint.check != nullptr) AddExpressionDependencies(rows, address, constraint.check->condition);
   }
   for (const Index* index : table.ListIndexes()) {
@@ -196,7 +242,8 @@ void ListDependencies(RowList& rows) {
     AddDependency(rows, {kPgAttrdefOid, oid}, {kPgClassOid, table.oid, column.id}, "a");
     AddExpressionDependencies(rows, {kPgAttrdefOid, oid}, *column.default_value);
   });
-  for (const auto& [oid, sequence] : rows.catalog->sequences) AddSchemaDependency(rows, {kPgClassOid, oid}, sequence.schema);
+  for (const auto& [oid, sequence] : rows.catalog->sequences)
+    AddSchemaDependency(rows, {kPgClassOid, oid}, sequence.schema);
   for (const auto& [oid, type] : rows.catalog->enum_types) {
     AddSchemaDependency(rows, {kPgTypeOid, oid}, type.schema);
     AddDependency(rows, {kPgTypeOid, static_cast<Oid>(GetArrayType(TypeId{oid}))}, {kPgTypeOid, oid}, "i");
@@ -211,48 +258,103 @@ void ListDescriptions(RowList& rows) {
 
 void ListSequenceParameters(RowList& rows) {
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
-    rows.AddRow({{"seqrelid", oid}, {"seqtypid", sequence.type}, {"seqstart", sequence.start}, {"seqincrement", sequence.increment},
-                 {"seqmax", sequence.max_value}, {"seqmin", sequence.min_value}, {"seqcache", sequence.cache_size}, {"seqcycle", sequence.cycles}});
+    rows.AddRow({{"seqrelid", oid},
+                 {"seqtypid", sequence.type},
+                 {"seqstart", sequence.start},
+                 {"seqincrement", sequence.increment},
+                 {"seqmax", sequence.max_value},
+                 {"seqmin", sequence.min_value},
+                 {"seqcache", sequence.cache_size},
+                 {"seqcycle", sequence.cycles}});
   }
 }
 
 void ListSequences(RowList& rows) {
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
     const engine::CounterState state = ReadSequenceState(rows.context, oid);
-    rows.AddRow({{"schemaname", sequence.schema}, {"sequencename", sequence.name}, {"sequenceowner", GetOwnerName(sequence.owner)},
-                 {"data_type", sequence.type}, {"start_value", sequence.start}, {"min_value", sequence.min_value}, {"max_value", sequence.max_value},
-                 {"increment_by", sequence.increment}, {"cycle", sequence.cycles}, {"cache_size", sequence.cache_size},
+    rows.AddRow({{"schemaname", sequence.schema},
+                 {"sequencename", sequence.name},
+                 {"sequenceowner", GetOwnerName(sequence.owner)},
+                 {"data_type", sequence.type},
+                 {"start_value", sequence.start},
+                 {"min_value", sequence.min_value},
+                 {"max_value", sequence.max_value},
+                 {"increment_by", sequence.increment},
+                 {"cycle", sequence.cycles},
+                 {"cache_size", sequence.cache_size},
                  {"last_value", MakeOptionalValue(state.is_used, state.value)}});
   }
 }
 
 void ListTables(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
-    rows.AddRow({{"schemaname", table.schema}, {"tablename", table.name}, {"tableowner", GetOwnerName(table.owner)}, {"hasindexes", !table.ListIndexes().empty()}});
+    rows.AddRow({{"schemaname", table.schema},
+                 {"tablename", table.name},
+                 {"tableowner", GetOwnerName(table.owner)},
+                 {"hasindexes", !table.ListIndexes().empty()}});
   }
 }
 
 void ListIndexDefinitions(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     for (const Index* index : table.ListIndexes()) {
-      rows.AddRow({{"schemaname", table.schema}, {"tablename", table.name}, {"indexname", index->name},
-                   {"indexdef", FormatIndexDefinition(table, *index, FormatQualifiedName(table.schema, table.name), {rows.context.GetValueContext()})}});
+      rows.AddRow({{"schemaname", table.schema},
+                   {"tablename", table.name},
+                   {"indexname", index->name},
+                   {"indexdef", FormatIndexDefinition(table, *index, FormatQualifiedName(table.schema, table.name),
+                                                      {rows.context.GetValueContext()})}});
     }
   }
 }
 
 constexpr auto kTables = std::to_array<SystemTableDefinition>({
-    {kPgClassOid, "pg_class", "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid, relowner oid, relam oid, relfilenode oid, reltablespace oid, relpages int4, reltuples float4=-1, relallvisible int4, reltoastrelid oid, relhasindex bool, relisshared bool, relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool, relispopulated bool=t, relreplident char=n, relispartition bool, relrewrite oid, relfrozenxid oid, relminmxid oid, relacl _text, reloptions _text, relpartbound text", ListClasses},
-    {1249, "pg_attribute", "attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, attnum int2, attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool, attalign char, attstorage char, attcompression char, attnotnull bool, atthasdef bool, atthasmissing bool, attidentity char, attgenerated char, attisdropped bool, attislocal bool=t, attinhcount int4, attcollation oid, attacl _text, attoptions _text, attfdwoptions _text, attmissingval _text", ListAttributes},
+    {kPgClassOid, "pg_class",
+     "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid, relowner oid, relam oid, relfilenode oid, "
+     "reltablespace oid, relpages int4, reltuples float4=-1, relallvisible int4, reltoastrelid oid, relhasindex bool, "
+     "relisshared bool, relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, "
+     "relhastriggers bool, relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool, relispopulated bool=t, "
+     "relreplident char=n, relispartition bool, relrewrite oid, relfrozenxid oid, relminmxid oid, relacl _text, "
+     "reloptions _text, relpartbound text",
+     ListClasses},
+    {1249, "pg_attribute",
+     "attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, attnum int2, attndims int4, "
+     "attcacheoff int4=-1, atttypmod int4, attbyval bool, attalign char, attstorage char, attcompression char, "
+     "attnotnull bool, atthasdef bool, atthasmissing bool, attidentity char, attgenerated char, attisdropped bool, "
+     "attislocal bool=t, attinhcount int4, attcollation oid, attacl _text, attoptions _text, attfdwoptions _text, "
+     "attmissingval _text",
+     ListAttributes},
     {kPgAttrdefOid, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", ListDefaults},
-    {2610, "pg_index", "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool=t, indisclustered bool, indisvalid bool, indcheckxmin bool, indisready bool=t, indislive bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text, indpred text", ListIndexes},
-    {kPgConstraintOid, "pg_constraint", "oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated bool=t, conrelid oid, contypid oid, conindid oid, conparentid oid, confrelid oid, confupdtype char= , confdeltype char= , confmatchtype char= , conislocal bool=t, coninhcount int4, connoinherit bool=t, conkey _int2, confkey _int2, conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, conbin text", ListTableConstraints},
-    {2608, "pg_depend", "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char", ListDependencies},
+    {2610, "pg_index",
+     "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool, "
+     "indisprimary bool, indisexclusion bool, indimmediate bool=t, indisclustered bool, indisvalid bool, indcheckxmin "
+     "bool, indisready bool=t, indislive bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, "
+     "indclass oidvector, indoption int2vector, indexprs text, indpred text",
+     ListIndexes},
+    {kPgConstraintOid, "pg_constraint",
+     "oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated "
+     "bool=t, conrelid oid, contypid oid, conindid oid, conparentid oid, confrelid oid, confupdtype char= , "
+     "confdeltype char= , confmatchtype char= , conislocal bool=t, coninhcount int4, connoinherit bool=t, conkey "
+     "_int2, confkey _int2, conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, "
+     "conbin text",
+     ListTableConstraints},
+    {2608, "pg_depend",
+     "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
+     ListDependencies},
     {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text", ListDescriptions},
-    {2224, "pg_sequence", "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool", ListSequenceParameters},
-    {12048, "pg_sequences", "schemaname name, sequencename name, sequenceowner name, data_type regtype, start_value int8, min_value int8, max_value int8, increment_by int8, cycle bool, cache_size int8, last_value int8", ListSequences},
-    {12033, "pg_tables", "schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f, hastriggers bool=f, rowsecurity bool=f", ListTables},
-    {12043, "pg_indexes", "schemaname name, tablename name, indexname name, tablespace name, indexdef text", ListIndexDefinitions},
+    {2224, "pg_sequence",
+     "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle "
+     "bool",
+     ListSequenceParameters},
+    {12048, "pg_sequences",
+     "schemaname name, sequencename name, sequenceowner name, data_type regtype, start_value int8, min_value int8, "
+     "max_value int8, increment_by int8, cycle bool, cache_size int8, last_value int8",
+     ListSequences},
+    {12033, "pg_tables",
+     "schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f, hastriggers "
+     "bool=f, rowsecurity bool=f",
+     ListTables},
+    {12043, "pg_indexes", "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
+     ListIndexDefinitions},
 });
 
 }  // namespace
@@ -266,7 +368,8 @@ void VisitTableComments(const Table& table, CommentVisitor visit) {
   visit_comment(kPgClassOid, table.oid, 0, table.comment);
   for (const Column& column : table.columns) visit_comment(kPgClassOid, table.oid, column.id, column.comment);
   for (const Index* index : table.ListIndexes()) visit_comment(kPgClassOid, index->oid, 0, index->comment);
-  for (const ConstraintSummary& constraint : ListConstraints(table)) visit_comment(kPgConstraintOid, constraint.oid, 0, constraint.comment);
+  for (const ConstraintSummary& constraint : ListConstraints(table))
+    visit_comment(kPgConstraintOid, constraint.oid, 0, constraint.comment);
 }
 
 void VisitComments(const Catalog& catalog, CommentVisitor visit) {
@@ -279,7 +382,8 @@ void VisitComments(const Catalog& catalog, CommentVisitor visit) {
   for (const auto& [name, schema] : catalog.schemas) {
     // pg_dump would otherwise remove this comment from the database that it restores to.
     const bool has_initial_comment = schema.oid == kUserSchemaOid && schema.comment.empty();
-    visit_comment(kPgNamespaceOid, schema.oid, has_initial_comment ? std::string_view("standard public schema") : schema.comment);
+    visit_comment(kPgNamespaceOid, schema.oid,
+                  has_initial_comment ? std::string_view("standard public schema") : schema.comment);
   }
 }
 

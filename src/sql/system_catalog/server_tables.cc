@@ -19,7 +19,9 @@ void ListSchemas(RowList& rows) {
   rows.AddRow({{"oid", kPgCatalogOid}, {"nspname", "pg_catalog"}});
   rows.AddRow({{"oid", kInformationSchemaOid}, {"nspname", "information_schema"}});
   for (const auto& [name, schema] : rows.catalog->schemas) {
-    rows.AddRow({{"oid", schema.oid}, {"nspname", name}, {"nspowner", GetRoleOid(schema.owner.empty() ? kDatabaseOwnerRole : schema.owner)}});
+    rows.AddRow({{"oid", schema.oid},
+                 {"nspname", name},
+                 {"nspowner", GetRoleOid(schema.owner.empty() ? kDatabaseOwnerRole : schema.owner)}});
     if (schema.oid != kUserSchemaOid) continue;
     // pg_dump emits nothing for these privileges, which are those of a new PostgreSQL database.
     const std::string_view owner = schema.owner.empty() ? kDatabaseOwnerRole : schema.owner;
@@ -28,7 +30,9 @@ void ListSchemas(RowList& rows) {
   }
 }
 
-void ListDatabases(RowList& rows) { rows.AddRow({{"oid", kDatabaseOid}, {"datname", rows.context.session_options.database}}); }
+void ListDatabases(RowList& rows) {
+  rows.AddRow({{"oid", kDatabaseOid}, {"datname", rows.context.session_options.database}});
+}
 
 void ListTablespaces(RowList& rows) { rows.AddRow({{"oid", kDefaultTablespaceOid}, {"spcname", "pg_default"}}); }
 
@@ -47,9 +51,10 @@ void ListUsers(RowList& rows) {
 void ListSettings(RowList& rows) {
   const Settings& settings = rows.context.settings;
   const SettingValues& values = settings.GetValues();
-  const std::map<std::string_view, Duration> durations = {{"statement_timeout", values.statement_timeout},
-                                                          {"lock_timeout", values.lock_timeout},
-                                                          {"idle_in_transaction_session_timeout", values.idle_in_transaction_timeout}};
+  const std::map<std::string_view, Duration> durations = {
+      {"statement_timeout", values.statement_timeout},
+      {"lock_timeout", values.lock_timeout},
+      {"idle_in_transaction_session_timeout", values.idle_in_transaction_timeout}};
   for (SettingId setting = 0; setting < SettingValues::kCount; ++setting) {
     rows.AddRow({{"name", GetSettingName(setting)}, {"setting", settings.GetText(setting)}});
     if (const auto duration = durations.find(GetSettingName(setting)); duration != durations.end()) {
@@ -70,10 +75,16 @@ void ListSessions(RowList& rows) {
   for (const engine::LockWait& wait : context.engine.ListLockWaits()) blockers.emplace(wait.waiter, wait.holder);
   for (const SessionActivity& session : context.sessions.ListSessions(context.session_options)) {
     const bool is_in_transaction = session.is_active || session.status != TransactionStatus::kIdle;
-    rows.AddRow({{"datname", session.database}, {"pid", session.id}, {"usename", session.user}, {"application_name", session.application_name},
-                 {"client_addr", session.client_address}, {"backend_start", ConvertToTimestamp(session.start_time)},
-                 {"xact_start", MakeOptionalValue(is_in_transaction, ConvertToTimestamp(session.transaction_start_time))},
-                 {"state", FormatState(session)}, {"query", session.query}});
+    rows.AddRow(
+        {{"datname", session.database},
+         {"pid", session.id},
+         {"usename", session.user},
+         {"application_name", session.application_name},
+         {"client_addr", session.client_address},
+         {"backend_start", ConvertToTimestamp(session.start_time)},
+         {"xact_start", MakeOptionalValue(is_in_transaction, ConvertToTimestamp(session.transaction_start_time))},
+         {"state", FormatState(session)},
+         {"query", session.query}});
     if (const auto blocker = blockers.find(session.id); blocker != blockers.end()) {
       rows.SetFields({{"wait_event_type", "Lock"}, {"blocking_pid", blocker->second}});
     }
@@ -82,12 +93,30 @@ void ListSessions(RowList& rows) {
 
 constexpr auto kTables = std::to_array<SystemTableDefinition>({
     {kPgNamespaceOid, "pg_namespace", "oid oid, nspname name, nspowner oid=10, nspacl _text", ListSchemas},
-    {1262, "pg_database", "oid oid, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, datistemplate bool, datallowconn bool=t, datconnlimit int4=-1, datfrozenxid oid, datminmxid oid, dattablespace oid=1663, datcollate text=C, datctype text=C, daticulocale text, datcollversion text, datacl _text", ListDatabases},
+    {1262, "pg_database",
+     "oid oid, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, datistemplate bool, datallowconn "
+     "bool=t, datconnlimit int4=-1, datfrozenxid oid, datminmxid oid, dattablespace oid=1663, datcollate text=C, "
+     "datctype text=C, daticulocale text, datcollversion text, datacl _text",
+     ListDatabases},
     {1213, "pg_tablespace", "oid oid, spcname name, spcowner oid=10, spcacl _text, spcoptions _text", ListTablespaces},
-    {12000, "pg_roles", "rolname name, rolsuper bool=f, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f, rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool=f, rolconfig _text, oid oid", ListRoles},
-    {12014, "pg_user", "usename name, usesysid oid, usecreatedb bool=f, usesuper bool=f, userepl bool=f, usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text", ListUsers},
-    {12104, "pg_settings", "name text, setting text, unit text", ListSettings, "category short_desc extra_desc context vartype source min_val max_val enumvals boot_val reset_val sourcefile sourceline pending_restart"},
-    {12222, "pg_stat_activity", "datname name, pid int4, usename name, application_name text, client_addr text, backend_start timestamptz, xact_start timestamptz, wait_event_type text, blocking_pid int4, state text, query text", ListSessions, "datid leader_pid usesysid client_hostname client_port query_start state_change wait_event backend_xid backend_xmin query_id backend_type"},
+    {12000, "pg_roles",
+     "rolname name, rolsuper bool=f, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f, rolcanlogin bool, "
+     "rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls "
+     "bool=f, rolconfig _text, oid oid",
+     ListRoles},
+    {12014, "pg_user",
+     "usename name, usesysid oid, usecreatedb bool=f, usesuper bool=f, userepl bool=f, usebypassrls bool=f, passwd "
+     "text=********, valuntil timestamptz, useconfig _text",
+     ListUsers},
+    {12104, "pg_settings", "name text, setting text, unit text", ListSettings,
+     "category short_desc extra_desc context vartype source min_val max_val enumvals boot_val reset_val sourcefile "
+     "sourceline pending_restart"},
+    {12222, "pg_stat_activity",
+     "datname name, pid int4, usename name, application_name text, client_addr text, backend_start timestamptz, "
+     "xact_start timestamptz, wait_event_type text, blocking_pid int4, state text, query text",
+     ListSessions,
+     "datid leader_pid usesysid client_hostname client_port query_start state_change wait_event backend_xid "
+     "backend_xmin query_id backend_type"},
 });
 
 }  // namespace

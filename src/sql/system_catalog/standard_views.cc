@@ -17,12 +17,16 @@ Value ConvertSize(std::optional<int64_t> size) { return size ? Value(*size) : Va
 
 // Adds a row that has the columns PREFIX_catalog, PREFIX_schema and PREFIX_name.
 void AddObject(RowList& rows, const std::string& prefix, std::string_view schema, std::string_view name) {
-  rows.AddRow({{prefix + "_catalog", rows.context.session_options.database}, {prefix + "_schema", schema}, {prefix + "_name", name}});
+  rows.AddRow({{prefix + "_catalog", rows.context.session_options.database},
+               {prefix + "_schema", schema},
+               {prefix + "_name", name}});
 }
 
 void ListSchemas(RowList& rows) {
   const auto add_schema = [&rows](std::string_view name, std::string_view owner) {
-    rows.AddRow({{"catalog_name", rows.context.session_options.database}, {"schema_name", name}, {"schema_owner", GetOwnerName(owner)}});
+    rows.AddRow({{"catalog_name", rows.context.session_options.database},
+                 {"schema_name", name},
+                 {"schema_owner", GetOwnerName(owner)}});
   };
   for (const char* name : {"pg_catalog", "information_schema"}) add_schema(name, "");
   for (const auto& [name, schema] : rows.catalog->schemas) add_schema(name, schema.owner);
@@ -40,26 +44,37 @@ void SetTypeFields(RowList& rows, Type type) {
   constexpr int64_t kUnlimitedStringBytes = int64_t{1} << 30;
   constexpr int32_t kDefaultTimePrecision = 6;
   const auto [name, schema] = GetCatalogTypeName(*rows.catalog, type.id);
-  rows.SetFields({{"data_type", IsArray(type.id) ? "ARRAY" : IsEnum(type.id) ? "USER-DEFINED" : FormatTypeName({type.id})},
-                  {"udt_catalog", rows.context.session_options.database}, {"udt_schema", schema}, {"udt_name", name}});
+  rows.SetFields({{"data_type", IsArray(type.id)  ? "ARRAY"
+                                : IsEnum(type.id) ? "USER-DEFINED"
+                                                  : FormatTypeName({type.id})},
+                  {"udt_catalog", rows.context.session_options.database},
+                  {"udt_schema", schema},
+                  {"udt_name", name}});
   const TypeDimensions dimensions = GetDimensions(type);
   const char category = GetPostgresCategory(type.id);
   if (category == 'S' && type.id != kName) {
     rows.SetFields({{"character_maximum_length", ConvertSize(dimensions.length)},
-                    {"character_octet_length", dimensions.length ? *dimensions.length * kMaxCharacterBytes : kUnlimitedStringBytes}});
+                    {"character_octet_length",
+                     dimensions.length ? *dimensions.length * kMaxCharacterBytes : kUnlimitedStringBytes}});
   } else if (GetCategory(type.id) == TypeCategory::kNumber) {
-    rows.SetFields({{"numeric_precision", ConvertSize(dimensions.precision)}, {"numeric_precision_radix", type.id == kNumeric ? 10 : 2}, {"numeric_scale", ConvertSize(dimensions.scale)}});
+    rows.SetFields({{"numeric_precision", ConvertSize(dimensions.precision)},
+                    {"numeric_precision_radix", type.id == kNumeric ? 10 : 2},
+                    {"numeric_scale", ConvertSize(dimensions.scale)}});
   } else if (category == 'D' || category == 'T') {
     // The upper half of an interval's modifier has its fields.
-    rows.SetFields({{"datetime_precision", type.id == kDate ? 0 : std::min(type.modifier & 0xffff, kDefaultTimePrecision)}});
+    rows.SetFields(
+        {{"datetime_precision", type.id == kDate ? 0 : std::min(type.modifier & 0xffff, kDefaultTimePrecision)}});
   }
 }
 
 void SetIdentityFields(RowList& rows, const Column& column) {
   const Sequence& sequence = rows.catalog->sequences.at(column.owned_sequences.front());
-  rows.SetFields({{"is_identity", "YES"}, {"identity_generation", column.identity == Identity::kAlways ? "ALWAYS" : "BY DEFAULT"},
-                  {"identity_start", std::to_string(sequence.start)}, {"identity_increment", std::to_string(sequence.increment)},
-                  {"identity_maximum", std::to_string(sequence.max_value)}, {"identity_minimum", std::to_string(sequence.min_value)},
+  rows.SetFields({{"is_identity", "YES"},
+                  {"identity_generation", column.identity == Identity::kAlways ? "ALWAYS" : "BY DEFAULT"},
+                  {"identity_start", std::to_string(sequence.start)},
+                  {"identity_increment", std::to_string(sequence.increment)},
+                  {"identity_maximum", std::to_string(sequence.max_value)},
+                  {"identity_minimum", std::to_string(sequence.min_value)},
                   {"identity_cycle", FormatFlag(sequence.cycles)}});
 }
 
@@ -67,10 +82,18 @@ void ListColumns(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     for (const Column& column : table.columns) {
       AddObject(rows, "table", table.schema, table.name);
-      rows.SetFields({{"column_name", column.name}, {"ordinal_position", column.id}, {"is_nullable", FormatFlag(!column.is_not_null)},
-                      {"dtd_identifier", std::to_string(column.id)}, {"is_self_referencing", "NO"}, {"is_identity", "NO"},
-                      {"identity_cycle", "NO"}, {"is_generated", "NEVER"}, {"is_updatable", "YES"}});
-      if (HasDefault(column)) rows.SetFields({{"column_default", FormatExpression(*column.default_value, table, {rows.context.GetValueContext()})}});
+      rows.SetFields({{"column_name", column.name},
+                      {"ordinal_position", column.id},
+                      {"is_nullable", FormatFlag(!column.is_not_null)},
+                      {"dtd_identifier", std::to_string(column.id)},
+                      {"is_self_referencing", "NO"},
+                      {"is_identity", "NO"},
+                      {"identity_cycle", "NO"},
+                      {"is_generated", "NEVER"},
+                      {"is_updatable", "YES"}});
+      if (HasDefault(column))
+        rows.SetFields(
+            {{"column_default", FormatExpression(*column.default_value, table, {rows.context.GetValueContext()})}});
       SetTypeFields(rows, column.type);
       if (column.identity != Identity::kNone) SetIdentityFields(rows, column);
     }
@@ -88,16 +111,23 @@ void ListSequences(RowList& rows) {
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
     if (identity_sequences.contains(oid)) continue;
     AddObject(rows, "sequence", sequence.schema, sequence.name);
-    rows.SetFields({{"data_type", FormatTypeName({sequence.type})}, {"numeric_precision", ConvertSize(GetDimensions({sequence.type}).precision)},
-                    {"numeric_precision_radix", 2}, {"numeric_scale", 0}, {"start_value", std::to_string(sequence.start)},
-                    {"minimum_value", std::to_string(sequence.min_value)}, {"maximum_value", std::to_string(sequence.max_value)},
-                    {"increment", std::to_string(sequence.increment)}, {"cycle_option", FormatFlag(sequence.cycles)}});
+    rows.SetFields({{"data_type", FormatTypeName({sequence.type})},
+                    {"numeric_precision", ConvertSize(GetDimensions({sequence.type}).precision)},
+                    {"numeric_precision_radix", 2},
+                    {"numeric_scale", 0},
+                    {"start_value", std::to_string(sequence.start)},
+                    {"minimum_value", std::to_string(sequence.min_value)},
+                    {"maximum_value", std::to_string(sequence.max_value)},
+                    {"increment", std::to_string(sequence.increment)},
+                    {"cycle_option", FormatFlag(sequence.cycles)}});
   }
 }
 
 void AddConstraint(RowList& rows, const Table& table, std::string_view name, const Table& constrained_table) {
   AddObject(rows, "constraint", table.schema, name);
-  rows.SetFields({{"table_catalog", rows.context.session_options.database}, {"table_schema", constrained_table.schema}, {"table_name", constrained_table.name}});
+  rows.SetFields({{"table_catalog", rows.context.session_options.database},
+                  {"table_schema", constrained_table.schema},
+                  {"table_name", constrained_table.name}});
 }
 
 // The standard shows NOT NULL as a check constraint.
@@ -109,8 +139,13 @@ void ListTableConstraints(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     const auto add_constraint = [&rows, &owner = table](std::string_view name, std::string_view kind) {
       AddConstraint(rows, owner, name, owner);
-      rows.SetFields({{"constraint_type", kind == "p" ? "PRIMARY KEY" : kind == "u" ? "UNIQUE" : kind == "f" ? "FOREIGN KEY" : "CHECK"},
-                      {"is_deferrable", "NO"}, {"initially_deferred", "NO"}, {"enforced", "YES"}});
+      rows.SetFields({{"constraint_type", kind == "p"   ? "PRIMARY KEY"
+                                          : kind == "u" ? "UNIQUE"
+                                          : kind == "f" ? "FOREIGN KEY"
+                                                        : "CHECK"},
+                      {"is_deferrable", "NO"},
+                      {"initially_deferred", "NO"},
+                      {"enforced", "YES"}});
     };
     for (const ConstraintSummary& constraint : ListConstraints(table)) {
       add_constraint(constraint.name, constraint.kind);
@@ -143,7 +178,8 @@ void ListKeyColumns(RowList& rows) {
     for (const ConstraintSummary& constraint : ListConstraints(table)) {
       for (size_t position = 0; constraint.check == nullptr && position < constraint.columns.size(); ++position) {
         AddConstraint(rows, table, constraint.name, table);
-        rows.SetFields({{"column_name", table.columns[constraint.columns[position]].name}, {"ordinal_position", position + 1}});
+        rows.SetFields(
+            {{"column_name", table.columns[constraint.columns[position]].name}, {"ordinal_position", position + 1}});
       }
     }
   }
@@ -161,16 +197,56 @@ void ListConstraintColumns(RowList& rows) {
 }
 
 constexpr auto kViews = std::to_array<SystemTableDefinition>({
-    {13001, "schemata", "catalog_name name, schema_name name, schema_owner name, default_character_set_catalog name, default_character_set_schema name, default_character_set_name name, sql_path varchar", ListSchemas},
-    {13002, "tables", "table_catalog name, table_schema name, table_name name, table_type varchar, self_referencing_column_name name, reference_generation varchar, user_defined_type_catalog name, user_defined_type_schema name, user_defined_type_name name, is_insertable_into varchar, is_typed varchar, commit_action varchar", ListTables},
-    {13003, "columns", "table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4, character_octet_length int4, numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, interval_type varchar, interval_precision int4, character_set_catalog name, character_set_schema name, character_set_name name, collation_catalog name, collation_schema name, collation_name name, domain_catalog name, domain_schema name, domain_name name, udt_catalog name, udt_schema name, udt_name name, scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4, dtd_identifier name, is_self_referencing varchar, is_identity varchar, identity_generation varchar, identity_start varchar, identity_increment varchar, identity_maximum varchar, identity_minimum varchar, identity_cycle varchar, is_generated varchar, generation_expression varchar, is_updatable varchar", ListColumns},
-    {13004, "sequences", "sequence_catalog name, sequence_schema name, sequence_name name, data_type varchar, numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, start_value varchar, minimum_value varchar, maximum_value varchar, increment varchar, cycle_option varchar", ListSequences},
-    {13005, "table_constraints", "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, table_name name, constraint_type varchar, is_deferrable varchar, initially_deferred varchar, enforced varchar, nulls_distinct varchar", ListTableConstraints},
-    {13006, "check_constraints", "constraint_catalog name, constraint_schema name, constraint_name name, check_clause varchar", ListCheckConstraints},
-    {13007, "key_column_usage", "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, position_in_unique_constraint int4", ListKeyColumns},
-    {13008, "constraint_column_usage", "table_catalog name, table_schema name, table_name name, column_name name, constraint_catalog name, constraint_schema name, constraint_name name", ListConstraintColumns},
-    {13009, "referential_constraints", "constraint_catalog name, constraint_schema name, constraint_name name, unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name name, match_option varchar, update_rule varchar, delete_rule varchar"},
-    {13010, "views", "table_catalog name, table_schema name, table_name name, view_definition varchar, check_option varchar, is_updatable varchar, is_insertable_into varchar, is_trigger_updatable varchar, is_trigger_deletable varchar, is_trigger_insertable_into varchar"},
+    {13001, "schemata",
+     "catalog_name name, schema_name name, schema_owner name, default_character_set_catalog name, "
+     "default_character_set_schema name, default_character_set_name name, sql_path varchar",
+     ListSchemas},
+    {13002, "tables",
+     "table_catalog name, table_schema name, table_name name, table_type varchar, self_referencing_column_name name, "
+     "reference_generation varchar, user_defined_type_catalog name, user_defined_type_schema name, "
+     "user_defined_type_name name, is_insertable_into varchar, is_typed varchar, commit_action varchar",
+     ListTables},
+    {13003, "columns",
+     "table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, column_default "
+     "varchar, is_nullable varchar, data_type varchar, character_maximum_length int4, character_octet_length int4, "
+     "numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, interval_type "
+     "varchar, interval_precision int4, character_set_catalog name, character_set_schema name, character_set_name "
+     "name, collation_catalog name, collation_schema name, collation_name name, domain_catalog name, domain_schema "
+     "name, domain_name name, udt_catalog name, udt_schema name, udt_name name, scope_catalog name, scope_schema name, "
+     "scope_name name, maximum_cardinality int4, dtd_identifier name, is_self_referencing varchar, is_identity "
+     "varchar, identity_generation varchar, identity_start varchar, identity_increment varchar, identity_maximum "
+     "varchar, identity_minimum varchar, identity_cycle varchar, is_generated varchar, generation_expression varchar, "
+     "is_updatable varchar",
+     ListColumns},
+    {13004, "sequences",
+     "sequence_catalog name, sequence_schema name, sequence_name name, data_type varchar, numeric_precision int4, "
+     "numeric_precision_radix int4, numeric_scale int4, start_value varchar, minimum_value varchar, maximum_value "
+     "varchar, increment varchar, cycle_option varchar",
+     ListSequences},
+    {13005, "table_constraints",
+     "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, "
+     "table_name name, constraint_type varchar, is_deferrable varchar, initially_deferred varchar, enforced varchar, "
+     "nulls_distinct varchar",
+     ListTableConstraints},
+    {13006, "check_constraints",
+     "constraint_catalog name, constraint_schema name, constraint_name name, check_clause varchar",
+     ListCheckConstraints},
+    {13007, "key_column_usage",
+     "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, "
+     "table_name name, column_name name, ordinal_position int4, position_in_unique_constraint int4",
+     ListKeyColumns},
+    {13008, "constraint_column_usage",
+     "table_catalog name, table_schema name, table_name name, column_name name, constraint_catalog name, "
+     "constraint_schema name, constraint_name name",
+     ListConstraintColumns},
+    {13009, "referential_constraints",
+     "constraint_catalog name, constraint_schema name, constraint_name name, unique_constraint_catalog name, "
+     "unique_constraint_schema name, unique_constraint_name name, match_option varchar, update_rule varchar, "
+     "delete_rule varchar"},
+    {13010, "views",
+     "table_catalog name, table_schema name, table_name name, view_definition varchar, check_option varchar, "
+     "is_updatable varchar, is_insertable_into varchar, is_trigger_updatable varchar, is_trigger_deletable varchar, "
+     "is_trigger_insertable_into varchar"},
 });
 
 }  // namespace

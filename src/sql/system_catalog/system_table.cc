@@ -42,7 +42,8 @@ struct SystemTables {
   }
 
   void AddTable(std::string_view schema, const SystemTableDefinition& definition) {
-    Table& table = tables.emplace_back(Table{.name = std::string(definition.name), .oid = definition.oid, .schema = std::string(schema)});
+    Table& table = tables.emplace_back(
+        Table{.name = std::string(definition.name), .oid = definition.oid, .schema = std::string(schema)});
     for (const std::string& text : SplitText(definition.columns, ",")) {
       table.columns.push_back(ParseColumn(text, IsDerivedView(table)));
       table.columns.back().id = ++table.last_column_id;
@@ -69,13 +70,15 @@ const SystemTables& GetSystemTables() {
 
 }  // namespace
 
-RowList::RowList(const Table& table, ExecutionContext& context) : context(context), catalog(GetListedCatalog(context)), table_(table) {}
+RowList::RowList(const Table& table, ExecutionContext& context)
+    : context(context), catalog(GetListedCatalog(context)), table_(table) {}
 
 void RowList::AddRow(std::initializer_list<Field> fields) {
   context.transaction.CheckForInterrupt();
   const size_t limit_bytes = context.database_options.work_memory_bytes;
   if (rows_.size() * table_.columns.size() * sizeof(Value) > limit_bytes) {
-    throw Error(sql_state::kOutOfMemory, "the rows of {} exceed the work memory limit of {} bytes", table_.name, limit_bytes);
+    throw Error(sql_state::kOutOfMemory, "the rows of {} exceed the work memory limit of {} bytes", table_.name,
+                limit_bytes);
   }
   Row& row = rows_.emplace_back();
   row.reserve(table_.columns.size());

@@ -30,12 +30,23 @@ std::string GetProcedurePrefix(TypeId type) {
 
 void AddType(RowList& rows, TypeId type, Oid owner) {
   const auto [name, schema] = GetCatalogTypeName(*rows.catalog, type);
-  const bool is_preferred = type == kBoolean || type == kText || type == kFloat8 || type == kOid || type == kTimestampTz || type == kInterval;
+  const bool is_preferred =
+      type == kBoolean || type == kText || type == kFloat8 || type == kOid || type == kTimestampTz || type == kInterval;
   const Oid first_procedure = *FindProcedureOid(GetProcedurePrefix(type) + "in");
-  rows.AddRow({{"oid", type}, {"typname", name}, {"typnamespace", GetSchemaOid(*rows.catalog, schema)}, {"typowner", owner},
-               {"typtype", IsEnum(type) ? "e" : type == kUnknown ? "p" : "b"}, {"typcategory", std::string(1, GetPostgresCategory(type))},
-               {"typispreferred", is_preferred}, {"typinput", first_procedure}, {"typoutput", first_procedure + 1},
-               {"typreceive", first_procedure + 2}, {"typsend", first_procedure + 3}, {"typcollation", GetCollationOid(type)}});
+  rows.AddRow({{"oid", type},
+               {"typname", name},
+               {"typnamespace", GetSchemaOid(*rows.catalog, schema)},
+               {"typowner", owner},
+               {"typtype", IsEnum(type)       ? "e"
+                           : type == kUnknown ? "p"
+                                              : "b"},
+               {"typcategory", std::string(1, GetPostgresCategory(type))},
+               {"typispreferred", is_preferred},
+               {"typinput", first_procedure},
+               {"typoutput", first_procedure + 1},
+               {"typreceive", first_procedure + 2},
+               {"typsend", first_procedure + 3},
+               {"typcollation", GetCollationOid(type)}});
   SetStorageFields(rows, "typ", type);
   if (IsArray(type)) rows.SetFields({{"typelem", GetElementType(type)}});
 }
@@ -57,7 +68,10 @@ void ListTypes(RowList& rows) {
 void ListEnumLabels(RowList& rows) {
   for (Oid label_oid = kFirstUserOid; const auto& [oid, type] : rows.catalog->enum_types) {
     for (double position = 0; const EnumLabel& label : type.labels) {
-      rows.AddRow({{"oid", label_oid++}, {"enumtypid", oid}, {"enumsortorder", EncodeFloat(++position)}, {"enumlabel", label.name}});
+      rows.AddRow({{"oid", label_oid++},
+                   {"enumtypid", oid},
+                   {"enumsortorder", EncodeFloat(++position)},
+                   {"enumlabel", label.name}});
     }
   }
 }
@@ -77,17 +91,23 @@ const std::vector<std::string>& ListProcedureNames() {
 
 // Drivers recognize a type's kind by the names of these functions.
 void ListProcedures(RowList& rows) {
-  for (Oid oid = kFirstProcedureOid; const std::string& name : ListProcedureNames()) rows.AddRow({{"oid", oid++}, {"proname", name}, {"prosrc", name}});
+  for (Oid oid = kFirstProcedureOid; const std::string& name : ListProcedureNames())
+    rows.AddRow({{"oid", oid++}, {"proname", name}, {"prosrc", name}});
 }
 
 void ListAccessMethods(RowList& rows) {
-  rows.AddRow({{"oid", kHeapMethodOid}, {"amname", "heap"}, {"amhandler", *FindProcedureOid("heap_tableam_handler")}, {"amtype", "t"}});
-  rows.AddRow({{"oid", kBtreeMethodOid}, {"amname", "btree"}, {"amhandler", *FindProcedureOid("bthandler")}, {"amtype", "i"}});
+  rows.AddRow({{"oid", kHeapMethodOid},
+               {"amname", "heap"},
+               {"amhandler", *FindProcedureOid("heap_tableam_handler")},
+               {"amtype", "t"}});
+  rows.AddRow(
+      {{"oid", kBtreeMethodOid}, {"amname", "btree"}, {"amhandler", *FindProcedureOid("bthandler")}, {"amtype", "i"}});
 }
 
 void ListCollations(RowList& rows) {
   rows.AddRow({{"oid", kDefaultCollationOid}, {"collname", "default"}, {"collprovider", "d"}});
-  for (Oid oid = kCCollationOid; const char* name : {"C", "POSIX"}) rows.AddRow({{"oid", oid++}, {"collname", name}, {"collcollate", name}, {"collctype", name}});
+  for (Oid oid = kCCollationOid; const char* name : {"C", "POSIX"})
+    rows.AddRow({{"oid", oid++}, {"collname", name}, {"collcollate", name}, {"collctype", name}});
 }
 
 struct OperatorClass {
@@ -98,10 +118,12 @@ struct OperatorClass {
 
 const std::vector<OperatorClass>& ListOperatorClasses() {
   static const auto& classes = *new auto([] {
-    std::vector<OperatorClass> list = {{"array_ops", kAnyArray, true}, {"enum_ops", kAnyEnum, true}, {"varchar_ops", kText, false},
-                                       {"text_pattern_ops", kText, false}, {"varchar_pattern_ops", kText, false}, {"bpchar_pattern_ops", kChar, false}};
+    std::vector<OperatorClass> list = {{"array_ops", kAnyArray, true},        {"enum_ops", kAnyEnum, true},
+                                       {"varchar_ops", kText, false},         {"text_pattern_ops", kText, false},
+                                       {"varchar_pattern_ops", kText, false}, {"bpchar_pattern_ops", kChar, false}};
     for (const TypeDescriptor& type : ListBuiltinTypes()) {
-      if (HasOrdering(type.id) && !IsArray(type.id) && !IsObjectName(type.id) && type.id != kVarchar && type.id != kUnknown) {
+      if (HasOrdering(type.id) && !IsArray(type.id) && !IsObjectName(type.id) && type.id != kVarchar &&
+          type.id != kUnknown) {
         list.push_back({fmt::format("{}_ops", type.catalog_name), type.id, true});
       }
     }
@@ -117,12 +139,30 @@ void ListOperatorClassRows(RowList& rows) {
 }
 
 constexpr auto kTables = std::to_array<SystemTableDefinition>({
-    {kPgTypeOid, "pg_type", "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, typtype char, typcategory char, typispreferred bool, typisdefined bool=t, typdelim char=\\054, typrelid oid, typsubscript regproc, typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, typmodin regproc, typmodout regproc, typanalyze regproc, typalign char, typstorage char, typnotnull bool, typbasetype oid, typtypmod int4=-1, typndims int4, typcollation oid, typdefaultbin text, typdefault text, typacl _text", ListTypes},
+    {kPgTypeOid, "pg_type",
+     "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, typtype char, typcategory "
+     "char, typispreferred bool, typisdefined bool=t, typdelim char=\\054, typrelid oid, typsubscript regproc, typelem "
+     "oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, typmodin regproc, "
+     "typmodout regproc, typanalyze regproc, typalign char, typstorage char, typnotnull bool, typbasetype oid, "
+     "typtypmod int4=-1, typndims int4, typcollation oid, typdefaultbin text, typdefault text, typacl _text",
+     ListTypes},
     {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name", ListEnumLabels},
-    {1255, "pg_proc", "oid oid, proname name, pronamespace oid=11, proowner oid=10, prolang oid=12, procost float4=1, prorows float4, provariadic oid, prosupport regproc, prokind char=f, prosecdef bool, proleakproof bool, proisstrict bool=t, proretset bool, provolatile char=s, proparallel char=s, pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text, protrftypes _oid, prosrc text, probin text, prosqlbody text, proconfig _text, proacl _text", ListProcedures},
+    {1255, "pg_proc",
+     "oid oid, proname name, pronamespace oid=11, proowner oid=10, prolang oid=12, procost float4=1, prorows float4, "
+     "provariadic oid, prosupport regproc, prokind char=f, prosecdef bool, proleakproof bool, proisstrict bool=t, "
+     "proretset bool, provolatile char=s, proparallel char=s, pronargs int2, pronargdefaults int2, prorettype oid, "
+     "proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text, "
+     "protrftypes _oid, prosrc text, probin text, prosqlbody text, proconfig _text, proacl _text",
+     ListProcedures},
     {2601, "pg_am", "oid oid, amname name, amhandler regproc, amtype char", ListAccessMethods},
-    {3456, "pg_collation", "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char=c, collisdeterministic bool=t, collencoding int4=-1, collcollate text, collctype text, colliculocale text, collversion text", ListCollations},
-    {2616, "pg_opclass", "oid oid, opcmethod oid=403, opcname name, opcnamespace oid=11, opcowner oid=10, opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid", ListOperatorClassRows},
+    {3456, "pg_collation",
+     "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char=c, collisdeterministic bool=t, "
+     "collencoding int4=-1, collcollate text, collctype text, colliculocale text, collversion text",
+     ListCollations},
+    {2616, "pg_opclass",
+     "oid oid, opcmethod oid=403, opcname name, opcnamespace oid=11, opcowner oid=10, opcfamily oid, opcintype oid, "
+     "opcdefault bool, opckeytype oid",
+     ListOperatorClassRows},
 });
 
 }  // namespace
@@ -144,7 +184,9 @@ std::pair<std::string, std::string> GetCatalogTypeName(const Catalog& catalog, T
   const bool is_array = IsArray(type) && !IsVector(type);
   const std::string prefix = is_array ? "_" : "";
   if (is_array) type = GetElementType(type);
-  if (!IsEnum(type)) return {prefix + std::string(std::ranges::find(ListBuiltinTypes(), type, &TypeDescriptor::id)->catalog_name), "pg_catalog"};
+  if (!IsEnum(type))
+    return {prefix + std::string(std::ranges::find(ListBuiltinTypes(), type, &TypeDescriptor::id)->catalog_name),
+            "pg_catalog"};
   const EnumType& definition = catalog.enum_types.at(static_cast<Oid>(type));
   return {prefix + definition.name, definition.schema};
 }
@@ -161,13 +203,22 @@ void SetStorageFields(RowList& rows, std::string_view prefix, TypeId type) {
   const char* alignment = has_wide_alignment ? "d" : length == 2 ? "s" : length == 4 || length < 0 ? "i" : "c";
   const char* storage = length > 0 || IsVector(type) ? "p" : type == kNumeric ? "m" : "x";
   const std::string name(prefix);
-  rows.SetFields({{name + "len", length}, {name + "byval", length > 0 && length <= 8}, {name + "align", alignment}, {name + "storage", storage}});
+  rows.SetFields({{name + "len", length},
+                  {name + "byval", length > 0 && length <= 8},
+                  {name + "align", alignment},
+                  {name + "storage", storage}});
 }
 
 Oid GetOperatorClassOid(TypeId type, std::string_view name) {
-  type = IsArray(type) ? kAnyArray : IsEnum(type) ? kAnyEnum : IsObjectName(type) ? kOid : type == kVarchar ? kText : type;
+  type = IsArray(type)        ? kAnyArray
+         : IsEnum(type)       ? kAnyEnum
+         : IsObjectName(type) ? kOid
+         : type == kVarchar   ? kText
+                              : type;
   const std::vector<OperatorClass>& classes = ListOperatorClasses();
-  const auto entry = std::ranges::find_if(classes, [&](const OperatorClass& item) { return name.empty() ? item.is_default && item.type == type : item.name == name; });
+  const auto entry = std::ranges::find_if(classes, [&](const OperatorClass& item) {
+    return name.empty() ? item.is_default && item.type == type : item.name == name;
+  });
   return entry == classes.end() ? 0 : kFirstOperatorClassOid + (entry - classes.begin());
 }
 

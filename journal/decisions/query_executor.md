@@ -1,0 +1,47 @@
+# Joins, grouping and subqueries beside the single-table plans
+
+**Problem.** A statement could name one table. Reports and ORMs need joins, subqueries, grouping and windows, and the ledger's statements
+must not pay for them.
+
+Only the chosen designs were built. The others were rejected by reasoning, without measurements.
+
+## Two paths
+
+A statement that the single-table plans can run still uses them, with their shared rounds of reads. Any other goes through `binder/`, which
+resolves names, `optimizer/`, which builds a tree of nodes, and `executor/`. Both paths use the same expressions, access paths and
+`TableWriter`, so index choice, constraints and row locks exist once.
+
+## Rows
+
+| Option | Cost |
+|---|---|
+| Column vectors | A second implementation of every function, and care that `CASE` and `LIMIT` evaluate nothing that PostgreSQL skips |
+| A tuple that each operator passes up | A copy at each join, and columns that must be renumbered whenever the optimizer moves a condition |
+| **One array of slots for the statement** | An operator that keeps a row must know which slots its readers need |
+
+Each column and computed value has a slot, fixed by the binder. A correlated subquery, a `LATERAL` item and the inner side of a join all
+read slots that something outside sets, so one mechanism serves them. Batches exist only where they save round trips: `BatchReader`
+reads outer rows ahead and requests the inner side's pages together.
+
+## Joins without statistics
+
+| Option | Cost |
+|---|---|
+| `ANALYZE` and a cost model | Plans that change by themselves, and are worst just after a load |
+| Always look up by index | A B-tree descent for each of ten million entries, to find one of a thousand accounts |
+| **Look up, and meanwhile load a hash table** | A bounded amount of wasted loading if the table is too large |
+
+After 256 lookups, each further one stores four rows. If the table ends, the join switches to it. If it reaches a quarter of the work memory,
+it is dropped. So an indexed join never fails for memory.
+
+## Memory, cancellation and depth
+
+Operators allocate from `QueryMemory`, which charges the session's budget. Nothing spills, because a server has no disk of its own.
+Every loop that can produce rows without reading a page checks for cancellation. Each recursive step checks the fiber's remaining stack
+(`stack_guard.h`), since a flat list of tables or `WITH` queries becomes a deep tree.
+
+## Functions
+
+`functions/registry.h` holds overloads, and resolves a call by PostgreSQL's rules for implicit casts and preferred types. A stored
+expression records a function's name, not its index, so the registry can grow. Regular expressions use RE2: a backtracking matcher
+could not be cancelled, or bounded in time or stack.

@@ -1,0 +1,131 @@
+// What a comparison with PostgreSQL cannot show about queries: their plans, memory and stack.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "unit/sql/sql_fixture.h"
+
+namespace hexad::sql {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr DatabaseOptions kSmallMemory{.work_memory_bytes = 256 << 10, .total_work_memory_bytes = 1 << 20};
+
+TEST(QueryTest, JoinStartsAtTheSelectiveTableAndLooksUpTheOthers) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 0);
+    for (const char* query : {"SELECT * FROM t a JOIN t b ON a.k = b.id JOIN t c ON c.id = b.k WHERE c.id = 5",
+                              "SELECT * FROM t a LEFT JOIN t b ON b.id = a.k WHERE b.id = 5",
+                              "SELECT * FROM (SELECT k, count(*) FROM t GROUP BY k UNION SELECT id, 1 FROM t) s WHERE k = 5",
+                              "WITH w AS (SELECT * FROM t) SELECT (SELECT max(k) FROM t WHERE k < w.id) FROM w WHERE id = 5",
+                              "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE k > 5 LIMIT 10)",
+                              "UPDATE t SET k = v.k FROM (VALUES (1, 2), (3, 4)) v (id, k) WHERE t.id = v.id"}) {
+      const std::string plan = client.Query(std::string("EXPLAIN ") + query);
+      // The only full scan allowed is the one that may replace a lookup.
+      EXPECT_THAT(plan, HasSubstr("Index ")) << query;
+      size_t scan_count = 0;
+      for (size_t offset = 0; (offset = plan.find("Seq Scan", offset + 1)) != std::string::npos;) ++scan_count;
+      for (size_t offset = 0; (offset = plan.find("then Hash", offset + 1)) != std::string::npos;) --scan_count;
+      EXPECT_EQ(scan_count, 0U) << plan;
+    }
+    EXPECT_THAT(client.Query("EXPLAIN SELECT * FROM t a JOIN t b ON b.id = a.k ORDER BY a.id DESC LIMIT 3"), Not(HasSubstr("Sort")));
+  });
+}
+
+TEST(QueryTest, JoinByIndexNeedsNoMemoryForItsTables) {
+  RunWithServer(
+      [](TestServer& server) {
+        TestClient client(server);
+        CreateNumberedTable(client, 4000, 200);
+        EXPECT_EQ(client.Query("SELECT count(*), max(length(b.padding)) FROM t a JOIN t b ON b.id = -a.k"), "4000,200");
+        EXPECT_EQ(client.Query("SELECT max(total) FROM (SELECT sum(length(padding)) OVER (ORDER BY id) AS total FROM t) s"), "800000");
+      },
+      kSmallMemory);
+}
+
+TEST(QueryTest, EveryBufferIsLimitedAndReleased) {
+  RunWithServer(
+      [](TestServer& server) {
+        TestClient client(server);
+        const std::string rows = "(SELECT n, repeat('x', 100) || n AS s FROM generate_series(1, 20000) n)";
+        for (const char* pattern : {
+                 "SELECT s FROM {0} a GROUP BY s",
+                 "SELECT count(DISTINCT s) FROM {0} a",
+                 "SELECT max(s) FROM {0} a GROUP BY n % 2500",
+                 "SELECT a.s, b.s FROM {0} a JOIN {0} b USING (n)",
+                 "SELECT a.s, b.s FROM {0} a FULL JOIN {0} b USING (n)",
+                 "SELECT 'y' IN (SELECT s FROM {0} a)",
+                 "SELECT s FROM {0} a EXCEPT SELECT s FROM {0} b",
+                 "WITH w AS MATERIALIZED {0} SELECT count(*) FROM w",
+                 "SELECT s, count(*) OVER () FROM {0} a",
+                 "SELECT s FROM {0} a ORDER BY s",
+                 "WITH RECURSIVE w (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM w) SELECT count(*) FROM w",
+             }) {
+          const std::string query = fmt::format(fmt::runtime(pattern), rows);
+          // A leak would exhaust the quota of all sessions, whose error names it.
+          for (int repetition = 0; repetition < 10; ++repetition) {
+            ASSERT_EQ(client.Query(query), "53200") << query;
+            ASSERT_THAT(client.last_error_message, HasSubstr("work memory limit")) << query;
+          }
+        }
+      },
+      kSmallMemory);
+}
+
+TEST(QueryTest, ChainsOfCtesAndJoinsAreRefusedBeforeTheStackOverflows) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    for (const char* step : {"c{1} AS (SELECT n + 1 AS n FROM c{0})", "c{1} AS MATERIALIZED (SELECT n + 1 AS n FROM c{0})",
+                             "c{1} AS MATERIALIZED (SELECT (SELECT max(n) FROM c{0}) + 1 AS n)"}) {
+      for (const int length : {20, 300, 700, 1000, 1300, 5000}) {
+        std::string query = "WITH c0 AS (SELECT 0 AS n)";
+        for (int index = 0; index < length; ++index) query += ", " + fmt::format(fmt::runtime(step), index, index + 1);
+        const std::string response = client.Query(fmt::format("{} SELECT n FROM c{}", query, length));
+        EXPECT_TRUE(response == std::to_string(length) || (length > 20 && response == "54001")) << step << ": " << response;
+      }
+    }
+    std::string query = "SELECT count(*) FROM generate_series(1, 1) s0";
+    for (int index = 1; index < 100; ++index) query += fmt::format(", generate_series(1, 1) s{}", index);
+    EXPECT_EQ(client.Query(query), "1");
+    EXPECT_EQ(client.Query(query + ", generate_series(1, 1)"), "54001");
+  });
+}
+
+TEST(QueryTest, PortalsOfOnePlanKeepTheirOwnRowsAndSnapshots) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 3);
+    client.Query("BEGIN");
+    const auto statement = client.Prepare("SELECT a.id, (SELECT count(*) FROM t WHERE id >= a.id) FROM t a JOIN t b ON b.id = -a.k WHERE a.id >= $1 ORDER BY a.id");
+    const auto first = client.Bind(statement, {int64_t{1}}, /*is_named=*/true);
+    EXPECT_EQ(client.Execute(*first, 1), "1,3...");
+    client.Query("DELETE FROM t WHERE id = 3");
+    const auto second = client.Bind(statement, {int64_t{2}}, /*is_named=*/true);
+    EXPECT_EQ(client.Execute(*second, 1), "2,1...");
+    EXPECT_EQ(client.Execute(*first), "2,2;3,1");
+  });
+}
+
+TEST(QueryTest, PreparedJoinFollowsAChangeOfAnyOfItsTables) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    TestClient other(server);
+    client.Query("CREATE TABLE a (x int); CREATE TABLE b (x int); INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)");
+    const auto statement = client.Prepare("SELECT count(*) FROM a WHERE x IN (SELECT x FROM b)");
+    const auto execute = [&] {
+      std::string response = client.Execute(*client.Bind(statement));
+      client.GetSession().CommitImplicitTransaction();
+      return response;
+    };
+    EXPECT_EQ(execute(), "1");
+    other.Query("DROP TABLE b; CREATE TABLE b (y text, x bigint); INSERT INTO b VALUES ('', 2)");
+    EXPECT_EQ(execute(), "0");
+    other.Query("INSERT INTO b VALUES ('', 1)");
+    EXPECT_EQ(execute(), "1");
+  });
+}
+
+}  // namespace
+}  // namespace hexad::sql
