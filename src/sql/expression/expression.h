@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "sql/session/execution_context.h"
 #include "sql/types.h"
 #include "sql/value.h"
@@ -15,6 +16,8 @@
 namespace hexad::sql {
 
 using Row = std::vector<Value>;
+// An index into the row of a query with several sources. See sql/binder/query.h.
+using Slot = int32_t;
 // One flag for each column of a table.
 using ColumnSet = std::vector<bool>;
 
@@ -47,6 +50,17 @@ enum class ExpressionKind {
   kCase,
   // `detail` is 0 or kIsSharedOperand.
   kCoalesce,
+  // A value, an array, and a test whose two operands are kPlaceholder: for the value, and for each element.
+  kAny,
+  kAll,
+  // Its parent sets its `value`.
+  kPlaceholder,
+  // These three are never stored. `detail` is a slot, whose value is the same for all rows.
+  kOuterColumn,
+  // `detail` is the slot of a group key, an aggregate, a window call or a set-returning call.
+  kComputedColumn,
+  // `detail` is the index of a Subquery, which reads nothing of the row but the operands.
+  kSubquery,
 };
 
 // These make volatile functions run as often as in PostgreSQL. They are flags rather than kinds, so that a release that
@@ -73,6 +87,29 @@ struct Expression {
   mutable Value value;
 };
 
+struct SortKey {
+  Expression expression;
+  bool is_descending = false;
+  bool are_nulls_first = false;
+};
+
+struct Aggregate {
+  // A kFunction that is never evaluated as a whole.
+  Expression call;
+  bool is_distinct = false;
+  std::optional<Expression> filter;
+  std::vector<SortKey> order;
+};
+
+// What expressions use of the query that is executing.
+class QueryState {
+ public:
+  virtual ~QueryState() = default;
+  virtual Value EvaluateSubquery(const Expression& expression, std::span<const Value> row) = 0;
+
+  Row slots;
+};
+
 inline Expression MakeConstant(TypeId type, Value value) { return {.type = {type}, .value = std::move(value)}; }
 
 template <typename Detail = int32_t, typename... Operands>
@@ -81,6 +118,12 @@ Expression MakeExpression(ExpressionKind kind, Type type, Detail detail = {}, Op
   expression.operands.reserve(sizeof...(operands));
   (expression.operands.push_back(std::move(operands)), ...);
   return expression;
+}
+
+// Unlike an initializer list, it moves its items.
+template <typename... Items>
+std::vector<Expression> MakeList(Items... items) {
+  return MakeExpression(ExpressionKind::kAnd, {}, 0, std::move(items)...).operands;
 }
 
 // Counts memory that the current statement holds until it ends. Throws 53200 beyond the work memory limit.
@@ -108,9 +151,15 @@ inline bool IsSatisfied(const std::optional<Expression>& condition, std::span<co
   return !condition || IsSatisfied(*condition, row, context);
 }
 
+// Throws 54000 if the strings of one result row have more than kMaxResultRowBytes.
+void CheckResultRowSize(size_t string_bytes);
 // Evaluates one expression for each value of `output`. Throws 54000 if they are too large together.
 void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
                 Row& output);
+
+// Appends bytes whose memcmp order is that of `keys`.
+void AppendSortKey(std::span<const SortKey> keys, std::span<const Value> row, ExecutionContext& context,
+                   std::string& bytes);
 
 inline size_t GetAllocatedStringBytes(const Row& row) {
   size_t byte_count = 0;
@@ -138,11 +187,24 @@ void PrioritizeSimpleConditions(Expression& filter);
 // The conditions of `filter` that depend on no row.
 std::vector<Expression> ListRowIndependentConditions(const Expression& filter);
 
+// The conditions that `filter` joins with AND.
+std::vector<Expression*> ListConjuncts(Expression& filter);
+
+// These call `visit` for each node after its operands.
+void VisitNodes(const Expression& expression, absl::FunctionRef<void(const Expression&)> visit);
+void ReplaceNodes(Expression& expression, absl::FunctionRef<void(Expression&)> visit);
+// Visits the roots of the arguments, the filter and the sort keys.
+void VisitAggregateInputs(Aggregate& aggregate, absl::FunctionRef<void(Expression&)> visit);
+
 bool ContainsKind(const Expression& expression, ExpressionKind kind);
 bool CallsVolatileFunction(const Expression& expression);
+// Whether the value depends only on the row.
+bool IsImmutable(const Expression& expression);
 // Whether the value is the same for all rows of one execution.
 bool IsRowIndependent(const Expression& expression);
 bool AreExpressionsEqual(const Expression& left, const Expression& right);
+bool AreSortKeysEqual(const SortKey& left, const SortKey& right);
+bool AreAggregatesEqual(const Aggregate& left, const Aggregate& right);
 void CollectColumns(const Expression& expression, ColumnSet& columns);
 
 }  // namespace hexad::sql

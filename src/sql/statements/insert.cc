@@ -1,6 +1,6 @@
 #include <algorithm>
-#include <set>
 
+#include "sql/access/index_matching.h"
 #include "sql/access/provisional_locks.h"
 #include "sql/access/table_writer.h"
 #include "sql/statements/write_plan.h"
@@ -13,22 +13,27 @@ struct ValuesList {
   size_t row_count = 0;
   // Row after row, one value for each of `columns`.
   std::vector<Expression> values;
+  // If it is set, the one row is evaluated for each row of a query.
+  std::shared_ptr<InsertSource> source;
 };
 
 struct ConflictClause {
   // Null if the statement has no such clause.
   const ast::OnConflict* syntax = nullptr;
+  // The target's columns and expressions, and its WHERE clause.
+  std::vector<Expression> target_keys;
+  std::optional<Expression> target_predicate;
   // Empty for DO NOTHING. These and `condition` see the existing row, followed by the excluded one.
   std::vector<Assignment> assignments;
   std::optional<Expression> condition;
 };
 
 // Returns the unique indexes whose conflicts an ON CONFLICT clause handles.
-std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferClause* target) {
+std::vector<const Index*> FindArbiters(const Table& table, ConflictClause& conflict, ExecutionContext& context) {
+  const PgQuery__InferClause* target = conflict.syntax->infer;
   std::vector<const Index*> indexes = table.ListIndexes();
-  std::erase_if(indexes, [](const Index* index) { return !index->is_unique; });
+  std::erase_if(indexes, [](const Index* index) { return !index->is_unique || index->state != IndexState::kReady; });
   if (target == nullptr) return indexes;
-  RejectFeatureIf(target->where_clause != nullptr, "a partial index as a conflict target");
 
   if (IsPresent(target->conname)) {
     std::erase_if(indexes, [&](const Index* index) { return !index->is_constraint || index->name != target->conname; });
@@ -39,19 +44,10 @@ std::vector<const Index*> FindArbiters(const Table& table, const PgQuery__InferC
     throw Error(sql_state::kUndefinedObject, R"(unique constraint "{}" for table "{}" does not exist)", target->conname,
                 table.name);
   }
-  std::set<size_t> columns;
-  for (const ast::Node* node : HEXAD_AST_LIST(*target, index_elems)) {
-    const ast::IndexElement& element = *node->index_elem;
-    RejectFeatureIf(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
-                    "a conflict target other than a list of columns");
-    if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
-        element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
-      throw Error(sql_state::kInvalidColumnReference, "a conflict target cannot have ASC, DESC or NULLS");
-    }
-    columns.insert(table.GetColumnIndex(element.name));
-  }
-  std::erase_if(indexes, [&columns](const Index* index) {
-    return std::set<size_t>(index->columns.begin(), index->columns.end()) != columns;
+  FoldConstants(conflict.target_predicate, context);
+  std::erase_if(indexes, [&](const Index* index) {
+    return !HasSameKeys(table, *index, conflict.target_keys) ||
+           !ImpliesPredicate(conflict.target_predicate, table, *index, context);
   });
   if (!indexes.empty()) return indexes;
   throw Error(sql_state::kInvalidColumnReference,
@@ -73,10 +69,10 @@ class InsertPlan final : public WritePlan {
         new_row_(std::span(existing_and_new_row_).last(target.columns.size())) {
     for (Expression& value : values_.values) FoldConstants(value, context);
     FoldConstants(update_condition_, context);
-    if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict.syntax->infer);
+    if (conflict.syntax != nullptr) arbiters_ = FindArbiters(target, conflict, context);
     can_defer_locks = values_.row_count == 1 && conflict.syntax == nullptr && !returns_rows &&
-                      writer_.CanDeferLocks() && std::ranges::none_of(values_.values, CallsVolatileFunction) &&
-                      std::ranges::none_of(defaults_, CallsVolatileFunction, &Assignment::value);
+                      writer_.CanDeferLocks() && std::ranges::all_of(values_.values, IsRepeatable) &&
+                      std::ranges::all_of(defaults_, IsRepeatable, &Assignment::value);
     if (values_.row_count == 1 && conflict.syntax == nullptr && target.HasPrimaryKey() &&
         std::ranges::all_of(target.indexes, &Index::is_unique)) {
       independent_key_count = 1 + target.indexes.size();
@@ -85,7 +81,8 @@ class InsertPlan final : public WritePlan {
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     const auto column = std::ranges::find(values_.columns, index.columns[position]);
-    return column == values_.columns.end() ? nullptr : &values_.values[column - values_.columns.begin()];
+    return column == values_.columns.end() || index.predicate ? nullptr
+                                                              : &values_.values[column - values_.columns.begin()];
   }
 
   void RequestReads() override { RequestRowReads(0); }
@@ -128,7 +125,7 @@ class InsertPlan final : public WritePlan {
     engine::SpeculativeReader& reader = GetContext().speculative_reader;
     const engine::TreeId row_tree = table->primary_key.tree;
     if (GetKeyCertainty(index, certainties_) != Certainty::kExact) return;
-    if (!EncodeIndexColumns(*table, index, new_row_, arbiter_key_)) return;
+    if (!writer_.GetEncoder(index).EncodeKey(new_row_, arbiter_key_)) return;
     existing_key_ = arbiter_key_;
     if (index.tree != row_tree && !reader.PeekValue(index.tree, arbiter_key_, kLock, existing_key_)) return;
     if (!writer_.CanChangeOtherKeys()) return reader.RequestKey(row_tree, existing_key_, kLock);
@@ -140,12 +137,18 @@ class InsertPlan final : public WritePlan {
   void WriteRows() override {
     ExecutionContext& context = GetContext();
     std::optional<KeySet> written_keys;
-    if (updates_on_conflict_ && values_.row_count > 1) written_keys.emplace(context, "ON CONFLICT DO UPDATE");
+    if (updates_on_conflict_ && (values_.row_count > 1 || values_.source != nullptr))
+      written_keys.emplace(context, "ON CONFLICT DO UPDATE");
 
     auto value = values_.values.begin();
     size_t loaded_row_count = 0;
-    for (size_t row_index = 0; row_index < values_.row_count; ++row_index) {
-      if (row_index == loaded_row_count) loaded_row_count = LoadRowPages(row_index);
+    InsertSource* const source = values_.source.get();
+    for (size_t row_index = 0; source != nullptr ? source->read_row() : row_index < values_.row_count; ++row_index) {
+      if (source != nullptr) {
+        value = values_.values.begin();
+      } else if (row_index == loaded_row_count) {
+        loaded_row_count = LoadRowPages(row_index);
+      }
       for (const size_t column : values_.columns) new_row_[column] = EvaluateExpression(*value++, {}, context);
       for (const auto& [column, expression] : defaults_) new_row_[column] = EvaluateExpression(expression, {}, context);
       writer_.ValidateRow(new_row_);
@@ -178,7 +181,7 @@ class InsertPlan final : public WritePlan {
     const Index* violated_index = nullptr;
     while (std::ranges::none_of(arbiters_, has_conflict)) {
       if (violated_index != nullptr && std::ranges::find(arbiters_, violated_index) == arbiters_.end()) {
-        throw MakeUniqueViolation(*table, *violated_index, new_row_, GetContext().GetTimeZone());
+        throw MakeUniqueViolation(*table, *violated_index, new_row_, GetContext());
       }
       violated_index = writer_.TryInsertRow(new_row_);
       if (violated_index == nullptr) {
@@ -197,7 +200,7 @@ class InsertPlan final : public WritePlan {
   bool LockConflictingRow(const Index& index) {
     engine::Transaction& transaction = GetContext().transaction;
     const engine::TreeId row_tree = table->primary_key.tree;
-    if (!EncodeIndexColumns(*table, index, new_row_, arbiter_key_)) return false;
+    if (!writer_.GetEncoder(index).EncodeKey(new_row_, arbiter_key_)) return false;
     if (index.tree == row_tree) {
       existing_key_ = arbiter_key_;
       return transaction.LockAndGet(row_tree, existing_key_, existing_value_);
@@ -251,7 +254,27 @@ class InsertPlan final : public WritePlan {
   std::string entry_value_;
 };
 
-ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table) {
+// `value` was given for `column`.
+Expression ApplyOverriding(Expression value, Binder& binder, const Column& column, PgQuery__OverridingKind overriding) {
+  if (column.identity == Identity::kNone) return value;
+  if (overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
+    return binder.CopyExpression(GetDefaultValue(column));
+  if (column.identity == Identity::kAlways && overriding != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
+    throw Error(sql_state::kGeneratedAlways,
+                R"(cannot insert a non-DEFAULT value into column "{}", which is GENERATED ALWAYS)", column.name);
+  }
+  return value;
+}
+
+Expression BindInsertedValue(Binder& binder, const ast::Node& node, const Column& column,
+                             PgQuery__OverridingKind overriding) {
+  Expression value = binder.BindColumnValue(node, column);
+  if (node.node_case == HEXAD_AST_KIND(SET_TO_DEFAULT)) return value;
+  return ApplyOverriding(std::move(value), binder, column, overriding);
+}
+
+ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& table,
+                      std::shared_ptr<InsertSource> query) {
   if (insert.select_stmt == nullptr) return {.row_count = 1};
   std::vector<std::string_view> names;
   for (const ast::Node* node : HEXAD_AST_LIST(insert, cols)) {
@@ -259,13 +282,9 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
     names.emplace_back(node->res_target->name);
   }
   const ast::Select& source = *insert.select_stmt->select_stmt;
-  RejectFeatureIf(source.n_values_lists == 0, "INSERT with SELECT");
-  RejectFeatureIf(source.n_sort_clause > 0 || source.limit_count != nullptr || source.limit_offset != nullptr ||
-                      source.n_locking_clause > 0 || source.with_clause != nullptr,
-                  "VALUES with ORDER BY, LIMIT, OFFSET, FOR UPDATE or WITH");
-
-  ValuesList list{.columns = ResolveColumnList(table, names), .row_count = source.n_values_lists};
-  const size_t value_count = source.values_lists[0]->list->n_items;
+  ValuesList list{.columns = ResolveColumnList(table, names),
+                  .row_count = query != nullptr ? 1 : source.n_values_lists};
+  const size_t value_count = query != nullptr ? query->values.size() : source.values_lists[0]->list->n_items;
   if (value_count > list.columns.size()) {
     throw Error(sql_state::kSyntaxError, "INSERT has more expressions than target columns");
   }
@@ -273,20 +292,51 @@ ValuesList BindValues(Binder& binder, const ast::Insert& insert, const Table& ta
     throw Error(sql_state::kSyntaxError, "INSERT has more target columns than expressions");
   }
   list.columns.resize(value_count);
+  if (query != nullptr) {
+    for (size_t index = 0; index < value_count; ++index) {
+      const Column& column = table.columns[list.columns[index]];
+      list.values.push_back(
+          ApplyOverriding(binder.CoerceToColumn(query->values[index], column), binder, column, insert.override));
+    }
+    list.source = std::move(query);
+    return list;
+  }
   for (const ast::Node* row : HEXAD_AST_LIST(source, values_lists)) {
     if (row->list->n_items != value_count) {
       throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
     }
     for (size_t index = 0; index < value_count; ++index) {
-      list.values.push_back(binder.BindColumnValue(*row->list->items[index], table.columns[list.columns[index]]));
+      list.values.push_back(
+          BindInsertedValue(binder, *row->list->items[index], table.columns[list.columns[index]], insert.override));
     }
   }
   return list;
 }
 
+void BindConflictTarget(Binder& binder, const PgQuery__InferClause& target, const Table& table,
+                        ConflictClause& conflict) {
+  for (const ast::Node* node : HEXAD_AST_LIST(target, index_elems)) {
+    const ast::IndexElement& element = *node->index_elem;
+    RejectFeatureIf(element.n_collation > 0 || element.n_opclass > 0,
+                    "COLLATE or an operator class in a conflict target");
+    if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
+        element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
+      throw Error(sql_state::kInvalidColumnReference, "a conflict target cannot have ASC, DESC or NULLS");
+    }
+    if (element.expr != nullptr) {
+      conflict.target_keys.push_back(binder.BindExpression(*element.expr));
+    } else {
+      const size_t column = table.GetColumnIndex(element.name);
+      conflict.target_keys.push_back(MakeExpression(ExpressionKind::kColumn, table.columns[column].type, column));
+    }
+  }
+  conflict.target_predicate = binder.BindCondition(target.where_clause, "WHERE");
+}
+
 ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause, const Table& table) {
   if (clause == nullptr) return {};
   ConflictClause conflict{.syntax = clause};
+  if (clause->infer != nullptr) BindConflictTarget(binder, *clause->infer, table, conflict);
   if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) {
     if (clause->infer == nullptr) {
       throw Error(sql_state::kSyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
@@ -301,11 +351,20 @@ ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause,
 
 }  // namespace
 
+bool HasQuery(const ast::Insert& insert) {
+  if (insert.select_stmt == nullptr) return false;
+  const ast::Select& source = *insert.select_stmt->select_stmt;
+  return source.n_values_lists == 0 || source.n_sort_clause > 0 || source.limit_count != nullptr ||
+         source.limit_offset != nullptr || source.n_locking_clause > 0 || source.with_clause != nullptr;
+}
+
 std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert) {
-  RejectFeatureIf(insert.with_clause != nullptr, "WITH");
-  RejectFeatureIf(insert.override != PG_QUERY__OVERRIDING_KIND__OVERRIDING_NOT_SET, "OVERRIDING");
-  const Table& table = binder.ResolveTable(*insert.relation);
-  ValuesList values = BindValues(binder, insert, table);
+  return PlanInsert(binder, insert, binder.ResolveTable(*insert.relation), nullptr);
+}
+
+std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table,
+                                 std::shared_ptr<InsertSource> source) {
+  ValuesList values = BindValues(binder, insert, table, std::move(source));
   binder.AddToScope(table, *insert.relation);
   ConflictClause conflict = BindConflictClause(binder, insert.on_conflict_clause, table);
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(insert, returning_list));

@@ -26,6 +26,7 @@ struct SelectQuery {
   // row before the sort, and `sort_keys` and `outputs` take their values as the row.
   std::vector<Expression> sort_inputs;
   bool locks_rows = false;
+  bool skips_locked_rows = false;
   std::optional<Expression> offset;
   std::optional<Expression> limit;
   // The closed scanner of an earlier execution, if any, which saves the next one its allocations.
@@ -42,7 +43,8 @@ struct RowWindow {
 // is.
 void PlanSortInputs(SelectQuery& query, std::span<const std::optional<size_t>> key_outputs);
 
-RowWindow EvaluateRowWindow(const SelectQuery& query, ExecutionContext& context);
+RowWindow EvaluateRowWindow(const std::optional<Expression>& offset, const std::optional<Expression>& limit,
+                            ExecutionContext& context);
 // How many rows each scan yields before the query stops, or nothing if it needs them all.
 std::optional<uint64_t> GetScannedRowLimit(const SelectQuery& query, const RowWindow& window);
 
