@@ -243,6 +243,9 @@ class Transaction {
   // Identifies the committed contents of kCatalogTree that this statement should use: the latest on the writer, the
   // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans by equality.
   virtual uint64_t GetCatalogVersion() = 0;
+  // Under REPEATABLE READ, the confirmation of leadership that the snapshot needs also covers the later calls of
+  // GetCatalogVersion. Call this if output must instead reflect every schema change that has been acknowledged.
+  virtual void ObserveLatestCatalog() = 0;
   // Scans that version of kCatalogTree, or a later one on the writer, with the transaction's own writes.
   virtual std::unique_ptr<Cursor> ScanCatalog() = 0;
   // Reads one entry of what ScanCatalog would.
@@ -288,6 +291,8 @@ class Transaction {
   [[nodiscard]] virtual OutputBarrier GetObservations() const = 0;
   // Covers every version of the catalog that this session has read so far.
   [[nodiscard]] virtual Lsn GetObservedCatalogLsn() const = 0;
+  // Covers every value that AdvanceCounter has returned to this session.
+  [[nodiscard]] virtual Lsn GetObservedCounterLsn() const = 0;
   // Between transactions only. Discards the observations that neither `retained` nor the session's own commits cover,
   // so that later barriers and snapshots do not wait for them. The caller keeps nothing that it derived from them.
   virtual void DiscardObservations(const OutputBarrier& retained) = 0;

@@ -311,12 +311,19 @@ void ClientChannel::ThrowIfClosed() {
   }
 }
 
+std::string& ClientChannel::GetRowOutput() {
+  const std::optional<Lsn> bare_row_lsn = session_->FindBareRowLsn(*row_statement_);
+  if (!bare_row_lsn) return GetHeldOutput();
+  HoldFor({.lsn = *bare_row_lsn});
+  return GetStatementOutput(*row_statement_);
+}
+
 void ClientChannel::SendRow(std::span<const sql::Value> row) {
   {
     const std::span<const sql::ResultColumn> columns = row_statement_->GetResultColumns();
     HEXAD_CHECK(row.size() == columns.size(), "{} values for {} columns", row.size(), columns.size());
     const sql::ValueContext context = session_->GetValueContext(/*is_speculative=*/false);
-    MessageWriter writer(BackendMessage::kDataRow, GetHeldOutput());
+    MessageWriter writer(BackendMessage::kDataRow, GetRowOutput());
     writer.AddInteger<uint16_t>(row.size());
     for (size_t i = 0; i < row.size(); ++i) {
       writer.AddValue(columns[i].type.id, SelectFormat(row_formats_, i), row[i], context);

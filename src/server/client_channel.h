@@ -19,7 +19,7 @@ namespace hexad::server {
 // A session's input and output: what the SQL layer sees as its client, and the decision which output is held (I11).
 //
 // By default a message is held for all that the session had observed when it was produced. The exceptions are narrow:
-// see AppendCommandComplete and AppendError.
+// see AppendCommandComplete, AppendError and sql::Session::FindBareRowLsn.
 // Once the output queue is closed, every method that may suspend throws 08006, to unwind the session.
 // It belongs to its connection's current loop.
 class ClientChannel final : public sql::Client {
@@ -143,6 +143,8 @@ class ClientChannel final : public sql::Client {
   // The unflushed bytes that DiscardTrailingCompletion would leave.
   [[nodiscard]] size_t CountBytesBeforeTrailingCompletion() const;
   void HoldFor(const engine::OutputBarrier& barrier);
+  // Returns the buffer for a row of `row_statement_`.
+  std::string& GetRowOutput();
   void ClearPendingStatement();
   [[nodiscard]] bool IsFlushDue() const;
   Message ReadMessage(bool is_between_statements);

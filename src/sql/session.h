@@ -69,7 +69,8 @@ struct ExecutionResult {
   uint64_t row_count = 0;
   // The row limit was reached; execute the portal again for more.
   bool is_suspended = false;
-  // The tag is that of a successful write, with no rows, inside a transaction block, so it may precede durability.
+  // The tag is that of a successful write, with no rows or only bare ones (Session::FindBareRowLsn), inside a
+  // transaction block, so it may precede durability.
   bool is_bare_write = false;
   // The statement rolled back the transaction, or to a savepoint, so its tag depends on no observation.
   bool is_rollback = false;
@@ -169,6 +170,9 @@ class Session {
   virtual engine::OutputBarrier TakeOutputBarrier() = 0;
   [[nodiscard]] virtual engine::OutputBarrier GetObservations() const = 0;
   virtual void DiscardObservations(const engine::OutputBarrier& retained) = 0;
+  // The rows of the executing `statement` are bare if they reveal no more of other transactions' rows than a bare
+  // write's tag. They then need no confirmation of leadership, and wait only for the returned LSN.
+  [[nodiscard]] virtual std::optional<Lsn> FindBareRowLsn(const PreparedStatement& statement) const = 0;
 
   // Thread-safe. Cancels the running statement, or else the next one that reads or writes, or a commit of writes.
   virtual void Cancel() = 0;

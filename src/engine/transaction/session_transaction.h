@@ -73,6 +73,7 @@ class SessionTransaction final : public Transaction {
     return write_set_.GetPosition().total_bytes > write_set_.GetMaxBytes() / 2;
   }
   uint64_t GetCatalogVersion() override;
+  void ObserveLatestCatalog() override;
   std::unique_ptr<Cursor> ScanCatalog() override;
   bool GetCatalogEntry(std::string_view key, std::string& value) override;
   uint64_t GenerateUniqueId() override;
@@ -94,6 +95,7 @@ class SessionTransaction final : public Transaction {
   OutputBarrier TakeOutputBarrier() override;
   [[nodiscard]] OutputBarrier GetObservations() const override;
   [[nodiscard]] Lsn GetObservedCatalogLsn() const override;
+  [[nodiscard]] Lsn GetObservedCounterLsn() const override { return std::min(observed_lsn_, counter_lsn_); }
   void DiscardObservations(const OutputBarrier& retained) override;
   void CheckForInterrupt() override;
   void CheckForInterruptAfterWait() override { ThrowIfCancelled(context_); }
@@ -205,6 +207,8 @@ class SessionTransaction final : public Transaction {
   // than `observed_lsn_` has been read: the other pages are the same at both positions.
   Lsn raised_snapshot_lsn_;
   Lsn last_commit_lsn_;
+  // The newest reservation from which AdvanceCounter has taken a value.
+  Lsn counter_lsn_;
   // The session has read as the writer since it last took an output barrier or committed.
   bool needs_leadership_ = false;
   // Those that the session has used recently.

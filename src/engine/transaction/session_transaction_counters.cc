@@ -17,6 +17,7 @@ void SessionTransaction::SetCounter(TreeId tree, CounterState state) {
 std::optional<int64_t> SessionTransaction::AdvanceCounter(TreeId tree, const CounterRules& rules) {
   Lsn lsn;
   const std::optional<int64_t> value = GetCounter(tree).Advance(context_, rules, lsn);
+  counter_lsn_ = std::max(counter_lsn_, lsn);
   RecordObservation(lsn);
   return value;
 }

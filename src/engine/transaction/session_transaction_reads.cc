@@ -91,8 +91,12 @@ uint64_t SessionTransaction::GetCatalogVersion() {
     return std::min(snapshot_lsn, engine_.snapshots.GetSchemaLsn()).GetValue();
   }
   const Lsn schema_lsn = engine_.snapshots.GetSchemaLsn();
-  RecordObservation(schema_lsn);
+  if (!transaction_snapshot_.IsHeld() || schema_lsn > observed_lsn_) RecordObservation(schema_lsn);
   return schema_lsn.GetValue();
+}
+
+void SessionTransaction::ObserveLatestCatalog() {
+  if (is_writer_) RecordObservation(engine_.snapshots.GetSchemaLsn());
 }
 
 std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {

@@ -311,10 +311,18 @@ class SqlSession final : public Session {
   void DiscardObservations(const engine::OutputBarrier& retained) override {
     if (!block_.HasEngineTransaction()) transaction_->DiscardObservations(retained);
   }
+  [[nodiscard]] std::optional<Lsn> FindBareRowLsn(const PreparedStatement& statement) const override {
+    if (!HasBareRows(*static_cast<const SessionStatement&>(statement).plan)) return std::nullopt;
+    return std::max(transaction_->GetObservedCatalogLsn(), transaction_->GetObservedCounterLsn());
+  }
   void Cancel() override { transaction_->Interrupt(); }
   void ClearCancellation() override { transaction_->ClearInterrupt(); }
 
  private:
+  [[nodiscard]] bool HasBareRows(const Plan& plan) const {
+    return plan.has_bare_rows && block_.GetStatus() == TransactionStatus::kInBlock;
+  }
+
   static bool CanDeferLocks(const SessionPortal& portal) {
     const Plan* plan = portal.GetStatement()->plan.get();
     return plan != nullptr && plan->can_defer_locks;
@@ -671,7 +679,8 @@ class SqlSession final : public Session {
     const uint64_t row_count = portal.SendRows(row_limit);
     return {.command_tag = FormatTag(plan, row_count),
             .row_count = row_count,
-            .is_suspended = portal.GetState() == SessionPortal::State::kSuspended};
+            .is_suspended = portal.GetState() == SessionPortal::State::kSuspended,
+            .is_bare_write = HasBareRows(plan)};
   }
 
   std::string_view FormatTag(const Plan& plan, uint64_t row_count) {

@@ -47,6 +47,7 @@ void TransactionBlock::BeginEngineStatement(StatementClass statement_class, std:
   // Before the statement waits for a lock or observes an undurable commit, either of which would delay the error.
   if (statement_class != StatementClass::kRead) context_.transaction.CheckWriteAvailability();
   context_.transaction.BeginStatement(context_.isolation, context_.deadline, lock_timeout);
+  if (statement_class == StatementClass::kSchema) context_.transaction.ObserveLatestCatalog();
 }
 
 void TransactionBlock::BeginEngineTransaction() {
@@ -102,6 +103,10 @@ void TransactionBlock::CommitImplicit() {
 void TransactionBlock::AbortStatement() {
   is_in_implicit_block_ = false;
   if (state_ == State::kFailed) return;
+  // The error may be that a cached version of the catalog lacks a name.
+  if (has_engine_transaction_ && context_.isolation == engine::Isolation::kRepeatableRead) {
+    context_.transaction.ObserveLatestCatalog();
+  }
   if (state_ != State::kInBlock) return EndTransaction(/*should_commit=*/false, /*is_chained=*/false);
   // Locks are released now, not when the client sends ROLLBACK. The portals keep their names until then.
   portals_.FailSince(savepoints_.empty() ? 0 : savepoints_.back().portal_mark);

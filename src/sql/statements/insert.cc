@@ -1,8 +1,10 @@
 #include <algorithm>
+#include <array>
 
 #include "sql/access/index_matching.h"
 #include "sql/access/provisional_locks.h"
 #include "sql/access/table_writer.h"
+#include "sql/functions/registry.h"
 #include "sql/statements/write_plan.h"
 
 namespace hexad::sql {
@@ -54,6 +56,20 @@ std::vector<const Index*> FindArbiters(const Table& table, ConflictClause& confl
               "there is no unique or exclusion constraint matching the ON CONFLICT specification");
 }
 
+// Whether the value follows from the new row, the parameters, the catalog, sequences, the clock and random numbers.
+bool ReadsNoStoredRow(const Expression& expression) {
+  using enum ExpressionKind;
+  constexpr std::array<std::string_view, 4> kGenerators = {"nextval", "gen_random_uuid", "random", "clock_timestamp"};
+  if (expression.kind == kSubquery || expression.kind == kOuterColumn) return false;
+  if (expression.kind == kFunction) {
+    const Function& function = GetFunction(expression.detail);
+    if (function.volatility == Volatility::kVolatile && std::ranges::count(kGenerators, function.name) == 0) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(expression.operands, ReadsNoStoredRow);
+}
+
 class InsertPlan final : public WritePlan {
  public:
   InsertPlan(ExecutionContext& context, const Table& target, ValuesList values, ConflictClause conflict,
@@ -73,6 +89,10 @@ class InsertPlan final : public WritePlan {
     can_defer_locks = values_.row_count == 1 && conflict.syntax == nullptr && !returns_rows &&
                       writer_.CanDeferLocks() && std::ranges::all_of(values_.values, IsRepeatable) &&
                       std::ranges::all_of(defaults_, IsRepeatable, &Assignment::value);
+    has_bare_rows = returns_rows && conflict.syntax == nullptr && values_.source == nullptr &&
+                    std::ranges::all_of(values_.values, ReadsNoStoredRow) &&
+                    std::ranges::all_of(defaults_, ReadsNoStoredRow, &Assignment::value) &&
+                    std::ranges::all_of(GetReturningList(), ReadsNoStoredRow);
     if (values_.row_count == 1 && conflict.syntax == nullptr && target.HasPrimaryKey() &&
         std::ranges::all_of(target.indexes, &Index::is_unique)) {
       independent_key_count = 1 + target.indexes.size();

@@ -90,6 +90,8 @@ class Plan {
   bool has_row_count;
   bool returns_rows = false;
   std::vector<ResultColumn> result_columns;
+  // An INSERT whose returned rows follow from its parameters, the catalog and sequences, and from no stored row.
+  bool has_bare_rows = false;
   // FOR UPDATE NOWAIT.
   bool is_lock_wait_forbidden = false;
   // It writes at most one row, whose key depends on no stored data, and it may run twice: see Session::TryDefer.

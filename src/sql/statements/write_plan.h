@@ -25,6 +25,7 @@ class WritePlan : public Plan {
 
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
   [[nodiscard]] uint64_t GetRowCount() const { return row_count_; }
+  [[nodiscard]] std::span<const Expression> GetReturningList() const { return returning_; }
   [[nodiscard]] size_t GetReturnedRowBytes() const { return GetAllocatedStringBytes(returned_row_); }
 
  private:

@@ -249,6 +249,87 @@ TEST(HeldOutput, AReadWaitsForLeadership) {
   });
 }
 
+// Runs `setup`, and then requires that `query` is answered only once the leadership is confirmed.
+void ExpectWaitForLeadership(const std::string& setup, const std::string& query) {
+  SCOPED_TRACE(query);
+  RunWithUndurableCommit([&](Scenario& scenario) {
+    scenario.storage.SetDurabilityPaused(false);
+    ASSERT_THAT(scenario.client.RunQuery(setup), testing::EndsWith("Z:T"));
+    scenario.storage.SetLeadershipConfirmed(false);
+    EXPECT_EQ(scenario.client.RunQuery(query), "");
+    scenario.storage.SetLeadershipConfirmed(true);
+    EXPECT_THAT(scenario.client.ReadReply(), testing::HasSubstr("Z:"));
+  });
+}
+
+constexpr const char* kBeginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT v FROM t WHERE k = 2";
+
+TEST(HeldOutput, LaterReadsAtOneSnapshotNeedNoLeadership) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    scenario.storage.SetDurabilityPaused(false);
+    scenario.client.RunQuery(kBeginSnapshot);
+    scenario.storage.SetLeadershipConfirmed(false);
+    EXPECT_EQ(scenario.client.RunQuery("SELECT k FROM t WHERE k = 1"), "T D:1 C:SELECT 1 Z:T");
+    EXPECT_EQ(scenario.client.Exchange(EncodeStatement("SELECT k FROM t WHERE k = 9") + EncodeSync()),
+              "1 2 C:SELECT 0 Z:T");
+    EXPECT_EQ(scenario.client.RunQuery("COMMIT"), "C:COMMIT Z:I");
+    EXPECT_EQ(scenario.client.RunQuery(kBeginSnapshot), "");
+  });
+}
+
+TEST(HeldOutput, ReadsBeyondASnapshotWaitForLeadership) {
+  for (const char* query : {"SELECT v FROM t WHERE k = 1 FOR UPDATE", "UPDATE t SET v = 5 WHERE k = 1 RETURNING v",
+                            "SELECT absent FROM t", "CREATE TABLE IF NOT EXISTS t (k int)"}) {
+    ExpectWaitForLeadership(kBeginSnapshot, query);
+  }
+  ExpectWaitForLeadership("BEGIN; SELECT v FROM t WHERE k = 2", "SELECT v FROM t WHERE k = 2");
+  // The write takes the snapshot, and its bare tag confirms nothing.
+  ExpectWaitForLeadership("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (8, 0)",
+                          "SELECT v FROM t WHERE k = 1");
+}
+
+TEST(HeldOutput, InsertedValuesAreReturnedLikeABareTag) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    scenario.storage.SetLeadershipConfirmed(false);
+    EXPECT_EQ(scenario.client.RunQuery("BEGIN; INSERT INTO t VALUES (8, 0) RETURNING k + 1"),
+              "C:BEGIN T D:9 C:INSERT 0 1 Z:T");
+    EXPECT_EQ(scenario.client.Exchange(EncodeStatement("INSERT INTO t VALUES (9, 0) RETURNING k") + EncodeSync()),
+              "1 2 D:9 C:INSERT 0 1 Z:T");
+    EXPECT_EQ(scenario.client.RunQuery("COMMIT"), "");
+  });
+}
+
+TEST(HeldOutput, AnInsertThatRevealsStoredRowsWaitsForLeadership) {
+  for (const char* query :
+       {"INSERT INTO t VALUES (1, 0) RETURNING k", "INSERT INTO t VALUES (1, 0) ON CONFLICT DO NOTHING RETURNING k",
+        "INSERT INTO t VALUES (8, (SELECT max(v) FROM t)) RETURNING v",
+        "INSERT INTO t SELECT k + 8, v FROM t RETURNING v",
+        "INSERT INTO t VALUES (8, 0) RETURNING (SELECT max(v) FROM t)",
+        "INSERT INTO t VALUES (8, 0) RETURNING pg_try_advisory_lock(1)"}) {
+    ExpectWaitForLeadership("BEGIN", query);
+  }
+}
+
+TEST(HeldOutput, ReturnedDefaultsWaitForTheirSequenceAndCatalog) {
+  RunWithUndurableCommit([](Scenario& scenario) {
+    scenario.storage.SetDurabilityPaused(false);
+    scenario.writer.ReadReply();
+    EXPECT_EQ(scenario.writer.RunQuery("CREATE TABLE u (k serial, v int)"), "C:CREATE TABLE Z:I");
+    scenario.storage.SetDurabilityPaused(true);
+    EXPECT_EQ(scenario.client.RunQuery("BEGIN; INSERT INTO u VALUES (DEFAULT) RETURNING k"), "");
+    scenario.storage.MakeDurable();
+    EXPECT_EQ(scenario.client.ReadReply(), "C:BEGIN T D:1 C:INSERT 0 1 Z:T");
+    const std::string insertion = EncodeBind("", "s") + EncodeExecute("") + EncodeSync();
+    scenario.client.RunQuery("ROLLBACK");
+    scenario.client.Exchange(EncodeParse("s", "INSERT INTO u VALUES (0) RETURNING v") + EncodeSync());
+    EXPECT_EQ(scenario.writer.RunQuery("ALTER TABLE u ALTER v SET DEFAULT 5"), "");
+    EXPECT_EQ(scenario.client.RunQuery("BEGIN"), "C:BEGIN Z:T");
+    EXPECT_EQ(scenario.client.Exchange(insertion), "");
+    scenario.storage.MakeDurable();
+    EXPECT_EQ(scenario.client.ReadReply(), "2 D:5 C:INSERT 0 1 Z:T");
+  });
+}
+
 TEST(HeldOutput, WaitingForHeldOutputIsNotIdleness) {
   RunWithUndurableCommit([](Scenario& scenario) {
     scenario.client.RunQuery("SET idle_in_transaction_session_timeout = 100; BEGIN");
