@@ -91,7 +91,9 @@ uint64_t SessionTransaction::GetCatalogVersion() {
     return std::min(snapshot_lsn, engine_.snapshots.GetSchemaLsn()).GetValue();
   }
   const Lsn schema_lsn = engine_.snapshots.GetSchemaLsn();
-  if (!transaction_snapshot_.IsHeld() || schema_lsn > observed_lsn_) RecordObservation(schema_lsn);
+  if (!transaction_snapshot_.IsHeld() || schema_lsn > observed_lsn_ || engine_.role == Role::kDeposed) {
+    RecordObservation(schema_lsn);
+  }
   return schema_lsn.GetValue();
 }
 
