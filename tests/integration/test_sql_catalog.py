@@ -18,7 +18,7 @@ CREATE TABLE accounts (
   currency char(3) DEFAULT 'USD' CHECK (currency IN ('USD', 'EUR')), kind varchar(5) CHECK (kind NOT IN ('a', 'b')),
   balance numeric(18, 2) DEFAULT 0 CHECK ((balance + 1) * 2 - (3 - id) >= -5 OR NOT (balance IS NULL OR id = 1)),
   number int DEFAULT nextval('zeta'), tags text[] DEFAULT '{}', metadata jsonb DEFAULT '{"a": 1}', ratio float8,
-  token uuid DEFAULT gen_random_uuid(), opened timestamptz(3) DEFAULT now() + interval '1 day', term interval);
+  token uuid DEFAULT gen_random_uuid(), opened timestamptz DEFAULT now() + interval '1 day', due time(3));
 ALTER TABLE accounts DROP COLUMN obsolete;
 CREATE TABLE "Billing"."order" (
   id int GENERATED ALWAYS AS IDENTITY (START 7), "Line" smallint, state state DEFAULT 'pending', states state[],
@@ -84,12 +84,12 @@ def dump_database(dsn, *options):
 @pytest.fixture(scope="module")
 def reference_dsn(postgres):
     with SqlClient(postgres.dsn) as client:
-        client.execute_checked("CREATE ROLE admin LOGIN")
-        client.execute_checked("CREATE DATABASE catalog OWNER admin")
+        client.execute_checked("CREATE ROLE hexad LOGIN")
+        client.execute_checked("CREATE DATABASE catalog OWNER hexad")
         client.execute_checked("ALTER DATABASE catalog SET TimeZone = 'UTC'")
-        yield psycopg.conninfo.make_conninfo(postgres.dsn, dbname="catalog", user="admin")
+        yield psycopg.conninfo.make_conninfo(postgres.dsn, dbname="catalog", user="hexad")
         client.execute_checked("DROP DATABASE catalog WITH (FORCE)")
-        client.execute_checked("DROP ROLE admin")
+        client.execute_checked("DROP ROLE hexad")
 
 
 @pytest.fixture(scope="module")
