@@ -12,6 +12,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Data ten times the cache](decisions/cache_misses.md)
 - [A catalog with ids, and changes that rewrite no rows](decisions/catalog.md)
 - [Reading one cell instead of a leaf](decisions/cell_reads.md)
+- [A lower bound for recovery, and consent to a loss](decisions/commit_lsn_in_etcd.md)
 - [The commit path](decisions/commit_path.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
@@ -94,6 +95,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [The target of an abandoned move stopped the listed process](bugs/abandoned_move_stops_listed_processes.md)
 - [The target of an abandoned move became the writer while the listed server ran 0.2.0](bugs/abandoned_target_becomes_writer_during_upgrade.md)
+- [A user could not be removed, and the password `a` was accepted](bugs/access_cannot_be_withdrawn.md)
 - [`certificates revoke admin` ended a running `status --wait`](bugs/admin_revocation_aborts_status_wait.md)
 - [A revocation could have no effect, a repeated `node replace` could hang, and status gave risky advice](bugs/commands_trust_clock_and_partial_state.md)
 - [Concurrent drains never ended](bugs/concurrent_drains_never_end.md)
@@ -177,6 +179,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Repair and membership
 
+- [A controller's takeover was not logged if etcd's reply was lost](bugs/takeover_with_lost_reply_is_not_logged.md)
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
 - [In a site outage, a crash loop restarts the move off its node (open)](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
@@ -290,6 +293,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
+- [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
+- [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)
@@ -312,6 +317,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The volume library reported a discarded commit as durable](bugs/discarded_commit_reported_durable.md)
 - [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
 - [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
+- [`lease_reads` returned stale rows](bugs/lease_reads_return_stale_rows.md)
 - [The volume library crashed on invalid calls, or accepted them](bugs/library_accepted_invalid_calls.md)
 - [The volume library could not be linked into a shared object](bugs/library_not_position_independent.md)
 - [A blocked writer behind an MTU fault never sees the switchover request](bugs/mtu_fault_hides_switchover_from_writer.md)

@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 hexad_add_library(cli
   SOURCES
     bench_command.cc
+    check_disk_command.cc
     cluster_commands.cc
     commands.cc
     daemon_commands.cc
@@ -10,6 +11,7 @@ hexad_add_library(cli
     local_commands.cc
     member_commands.cc
     node_commands.cc
+    recover_command.cc
     user_commands.cc
     verify_command.cc
   LIBRARIES hexad_bench hexad_local CLI11::CLI11)

@@ -1,5 +1,6 @@
 hexad_add_library(storage
   SOURCES
+    disk_check.cc
     disk_io.cc
     disk_space_monitor.cc
     held_space.cc
@@ -43,9 +44,11 @@ hexad_add_library(storage
     repair/scrubber.cc
     service/append_receiver.cc
     service/batch_read.cc
+    service/copy_exchange.cc
     service/peer_service.cc
     service/volume_service.cc
     wal/wal.cc
     wal/wal_format.cc
+    wal/wal_recovery.cc
   PROTOS manifest.proto peer.proto
   LIBRARIES hexad_metadata)

@@ -26,7 +26,8 @@ constexpr size_t kMaxDamageReportCount = 64;
 
 std::string_view GetPageBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
-// Above the index of every page that the copy has a record or an image of.
+}  // namespace
+
 PageIndex GetWrittenPageLimit(const SegmentCopy& copy) {
   PageIndex limit = std::max(copy.pages.GetPageLimit(), copy.redo.GetPageLimit());
   copy.chain.VisitChunks(copy.indexed_lsn, [&](const ChunkLocation& chunk) {
@@ -35,8 +36,6 @@ PageIndex GetWrittenPageLimit(const SegmentCopy& copy) {
   });
   return limit;
 }
-
-}  // namespace
 
 VolumeService::VolumeService(Environment& environment, CopyStore& store, PageCache& cache,
                              const StorageOptions& options, const Materializer& materializer, Gossip& gossip,
@@ -85,9 +84,11 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
   store_.GetEpochs().WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
   reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());
+  reply.set_min_read_point(store_.GetEpochs().GetMinReadPoint().GetValue());
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(status);
+    status.set_has_damaged_tail(store_.HasDamagedTail(*copy));
     status.set_record_count(copy->chain.FindPoint(copy->chain.GetScl()).record_count);
   }
   return absl::OkStatus();
@@ -151,6 +152,9 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
     if (version.is_retry()) gossip_.RequestRecords(copy, required_scl);
     return MakeError(absl::StatusCode::kUnavailable, "required_scl {} of segment {} is void, or above the SCL {}",
                      required_scl, copy->segment, copy->chain.GetScl());
+  }
+  if (IsVoid(store_.GetEpochs().GetVolumeEpoch(), snapshot_lsn)) {
+    return MakeError(absl::StatusCode::kOutOfRange, "a recovery has discarded snapshot_lsn {}", snapshot_lsn);
   }
   return copy;
 }
@@ -329,6 +333,7 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(store_.GetEpochs().GetDurableLsn(), status);
+    status.set_has_damaged_tail(store_.HasDamagedTail(*copy));
     status.set_fetch_progress_count(copy->fetch_progress_count);
     if (copy->HasPages()) {
       status.set_size_bytes(copy->pages.GetLiveBytes() +

@@ -276,8 +276,8 @@ TEST_F(ClusterStoreTest, ControllerUpdateNeedsLatestControllerAndVolumeRevisions
 TEST_F(ClusterStoreTest, RefusesOlderFormatUntilItIsRaised) {
   const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "1"}}}, kNoDeadline)).revision;
   EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 1"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 1"));
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 
   const ControllerView stale_view = GetValue(writer_.ReadController(kNoDeadline));
@@ -285,15 +285,15 @@ TEST_F(ClusterStoreTest, RefusesOlderFormatUntilItIsRaised) {
   EXPECT_THAT(writer_.RaiseFormatVersion(stale_view, kNoDeadline), HasError(StatusCode::kAborted, "controller"));
   EXPECT_THAT(writer_.RaiseFormatVersion(GetValue(writer_.ReadController(kNoDeadline)), kNoDeadline), IsOk());
   EXPECT_EQ(GetValue(writer_.ReadController(kNoDeadline)).older_format_revision, 0);
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), IsOk());
 }
 
 TEST_F(ClusterStoreTest, RefusesNewerFormatAndWritesNothing) {
   Register(MakeNode("x"));
   const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "4"}}}, kNoDeadline)).revision;
   EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 4"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
-  EXPECT_THAT(writer_.SaveUser({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 }
 
@@ -432,6 +432,35 @@ TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
   EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
   ASSERT_THAT(writer_.SaveUser(user, kNoDeadline), IsOk());
   EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
+}
+
+TEST_F(ClusterStoreTest, StaleSaveDoesNotRestoreRemovedUser) {
+  Commit({});
+  pb::User user;
+  user.set_name("ada");
+  ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+  ASSERT_THAT(writer_.RemoveUser("ada", kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.RemoveUser("ada", kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+  EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).empty());
+  pb::User successor = user;
+  successor.set_id(1);
+  ASSERT_THAT(writer_.CreateUser(successor, kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+}
+
+TEST_F(ClusterStoreTest, ControllerDoesNotRestoreRemovedInitialUser) {
+  Commit({});
+  ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
+  const pb::User user = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
+  ASSERT_THAT(writer_.RemoveUser(user.name(), kNoDeadline), IsOk());
+  ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
+  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "hexad"));
+  const pb::User tombstone = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
+  EXPECT_TRUE(tombstone.is_removed());
+  EXPECT_EQ(tombstone.scram_verifier(), "");
+  ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+  EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_removed());
 }
 
 TEST_F(ClusterStoreTest, RejectsInvalidRegistration) {
