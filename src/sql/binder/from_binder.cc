@@ -252,6 +252,7 @@ void QueryBinder::MergeJoinColumns(const PgQuery__JoinExpr& join, size_t left_en
     std::ranges::move(side->values, std::back_inserter(entry.values));
   }
   std::vector<ResultColumn> columns;
+  columns.reserve(names.size());
   for (size_t index = 0; index < names.size(); ++index)
     columns.push_back({std::string(names[index]), entry.values[index].type});
   entry.table = &DescribeColumns(columns, GetColumnAliases(join.alias), entry.name);

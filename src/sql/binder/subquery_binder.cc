@@ -83,6 +83,7 @@ void QueryBinder::BindQuantifiedTest(const PgQuery__SubLink& link, Subquery& sub
   subquery.query = ConvertOutputs(std::move(subquery.query), columns);
   subquery.result = AllocateSlots(columns);
   std::vector<Expression> right;
+  right.reserve(columns.size());
   for (size_t index = 0; index < columns.size(); ++index) {
     right.push_back(MakeExpression(kColumn, columns[index].type, subquery.result[index]));
   }

@@ -148,6 +148,7 @@ class InsertOperator final : public Operator {
 // The writer's row is the old one, followed by the assigned values.
 std::vector<Assignment> MakeCopyingAssignments(const Write& write) {
   std::vector<Assignment> assignments;
+  assignments.reserve(write.assignments.size());
   for (const auto& [column, value] : write.assignments) {
     assignments.push_back(
         {column, MakeExpression(ExpressionKind::kColumn, value.type, write.input.count + assignments.size())});

@@ -52,6 +52,7 @@ std::vector<Expression> TakeConditions(Query& query) {
 
 std::vector<SortKey> ListWindowOrder(const WindowCall& call) {
   std::vector<SortKey> keys;
+  keys.reserve(call.partition_keys.size() + call.order.size());
   for (const Expression& key : call.partition_keys) keys.push_back({key});
   keys.insert(keys.end(), call.order.begin(), call.order.end());
   return keys;
@@ -187,6 +188,7 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
   root = MakeCompute(std::move(root), std::move(early_outputs));
 
   std::vector<Slot> distinct_slots;
+  distinct_slots.reserve(query.distinct_outputs.size());
   for (const size_t output : query.distinct_outputs) distinct_slots.push_back(slots[output]);
   if (!distinct_slots.empty() && !query.has_distinct_on)
     root = MakeDistinct(std::move(root), distinct_slots, /*is_sorted=*/false);

@@ -7,10 +7,10 @@ The control uses CREATE VIEW, which is refused first.
 from harness import Fault, run_case
 
 COMMANDS = [
-    "ALTER TABLE accounts ADD COLUMN note text",
-    "CREATE TABLE documents (id int PRIMARY KEY, body jsonb)",
-    "CREATE TABLE entries (account int REFERENCES accounts)",
-    "CREATE INDEX ON accounts (balance) WHERE balance > 0",
+    "ALTER TABLE accounts ADD COLUMN note xml",
+    "CREATE TABLE documents (id int PRIMARY KEY, body xml)",
+    "CREATE TABLE entries (id int, EXCLUDE (id WITH =))",
+    "CREATE INDEX ON accounts USING hash (balance)",
 ]
 CONTROL_COMMANDS = ["CREATE VIEW balances AS SELECT balance FROM accounts"]
 

@@ -16,12 +16,13 @@ TEST(QueryTest, JoinStartsAtTheSelectiveTableAndLooksUpTheOthers) {
   RunWithServer([](TestServer& server) {
     TestClient client(server);
     CreateNumberedTable(client, 0);
-    for (const char* query : {"SELECT * FROM t a JOIN t b ON a.k = b.id JOIN t c ON c.id = b.k WHERE c.id = 5",
-                              "SELECT * FROM t a LEFT JOIN t b ON b.id = a.k WHERE b.id = 5",
-                              "SELECT * FROM (SELECT k, count(*) FROM t GROUP BY k UNION SELECT id, 1 FROM t) s WHERE k = 5",
-                              "WITH w AS (SELECT * FROM t) SELECT (SELECT max(k) FROM t WHERE k < w.id) FROM w WHERE id = 5",
-                              "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE k > 5 LIMIT 10)",
-                              "UPDATE t SET k = v.k FROM (VALUES (1, 2), (3, 4)) v (id, k) WHERE t.id = v.id"}) {
+    for (const char* query :
+         {"SELECT * FROM t a JOIN t b ON a.k = b.id JOIN t c ON c.id = b.k WHERE c.id = 5",
+          "SELECT * FROM t a LEFT JOIN t b ON b.id = a.k WHERE b.id = 5",
+          "SELECT * FROM (SELECT k, count(*) FROM t GROUP BY k UNION SELECT id, 1 FROM t) s WHERE k = 5",
+          "WITH w AS (SELECT * FROM t) SELECT (SELECT max(k) FROM t WHERE k < w.id) FROM w WHERE id = 5",
+          "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE k > 5 LIMIT 10)",
+          "UPDATE t SET k = v.k FROM (VALUES (1, 2), (3, 4)) v (id, k) WHERE t.id = v.id"}) {
       const std::string plan = client.Query(std::string("EXPLAIN ") + query);
       // The only full scan allowed is the one that may replace a lookup.
       EXPECT_THAT(plan, HasSubstr("Index ")) << query;
@@ -30,7 +31,8 @@ TEST(QueryTest, JoinStartsAtTheSelectiveTableAndLooksUpTheOthers) {
       for (size_t offset = 0; (offset = plan.find("then Hash", offset + 1)) != std::string::npos;) --scan_count;
       EXPECT_EQ(scan_count, 0U) << plan;
     }
-    EXPECT_THAT(client.Query("EXPLAIN SELECT * FROM t a JOIN t b ON b.id = a.k ORDER BY a.id DESC LIMIT 3"), Not(HasSubstr("Sort")));
+    EXPECT_THAT(client.Query("EXPLAIN SELECT * FROM t a JOIN t b ON b.id = a.k ORDER BY a.id DESC LIMIT 3"),
+                Not(HasSubstr("Sort")));
   });
 }
 
@@ -40,7 +42,9 @@ TEST(QueryTest, JoinByIndexNeedsNoMemoryForItsTables) {
         TestClient client(server);
         CreateNumberedTable(client, 4000, 200);
         EXPECT_EQ(client.Query("SELECT count(*), max(length(b.padding)) FROM t a JOIN t b ON b.id = -a.k"), "4000,200");
-        EXPECT_EQ(client.Query("SELECT max(total) FROM (SELECT sum(length(padding)) OVER (ORDER BY id) AS total FROM t) s"), "800000");
+        EXPECT_EQ(
+            client.Query("SELECT max(total) FROM (SELECT sum(length(padding)) OVER (ORDER BY id) AS total FROM t) s"),
+            "800000");
       },
       kSmallMemory);
 }
@@ -77,13 +81,15 @@ TEST(QueryTest, EveryBufferIsLimitedAndReleased) {
 TEST(QueryTest, ChainsOfCtesAndJoinsAreRefusedBeforeTheStackOverflows) {
   RunWithServer([](TestServer& server) {
     TestClient client(server);
-    for (const char* step : {"c{1} AS (SELECT n + 1 AS n FROM c{0})", "c{1} AS MATERIALIZED (SELECT n + 1 AS n FROM c{0})",
-                             "c{1} AS MATERIALIZED (SELECT (SELECT max(n) FROM c{0}) + 1 AS n)"}) {
+    for (const char* step :
+         {"c{1} AS (SELECT n + 1 AS n FROM c{0})", "c{1} AS MATERIALIZED (SELECT n + 1 AS n FROM c{0})",
+          "c{1} AS MATERIALIZED (SELECT (SELECT max(n) FROM c{0}) + 1 AS n)"}) {
       for (const int length : {20, 300, 700, 1000, 1300, 5000}) {
         std::string query = "WITH c0 AS (SELECT 0 AS n)";
         for (int index = 0; index < length; ++index) query += ", " + fmt::format(fmt::runtime(step), index, index + 1);
         const std::string response = client.Query(fmt::format("{} SELECT n FROM c{}", query, length));
-        EXPECT_TRUE(response == std::to_string(length) || (length > 20 && response == "54001")) << step << ": " << response;
+        EXPECT_TRUE(response == std::to_string(length) || (length > 20 && response == "54001"))
+            << step << ": " << response;
       }
     }
     std::string query = "SELECT count(*) FROM generate_series(1, 1) s0";
@@ -98,7 +104,9 @@ TEST(QueryTest, PortalsOfOnePlanKeepTheirOwnRowsAndSnapshots) {
     TestClient client(server);
     CreateNumberedTable(client, 3);
     client.Query("BEGIN");
-    const auto statement = client.Prepare("SELECT a.id, (SELECT count(*) FROM t WHERE id >= a.id) FROM t a JOIN t b ON b.id = -a.k WHERE a.id >= $1 ORDER BY a.id");
+    const auto statement = client.Prepare(
+        "SELECT a.id, (SELECT count(*) FROM t WHERE id >= a.id) FROM t a JOIN t b ON b.id = -a.k WHERE a.id >= $1 "
+        "ORDER BY a.id");
     const auto first = client.Bind(statement, {int64_t{1}}, /*is_named=*/true);
     EXPECT_EQ(client.Execute(*first, 1), "1,3...");
     client.Query("DELETE FROM t WHERE id = 3");
