@@ -51,7 +51,8 @@ def get_error_fields(client, text, fields):
 @pytest.mark.parametrize("view, name_column", zip(VIEWS, ["table_name", "table_name", "tablename", "tablename"]))
 def test_view_rows_match_postgres(clients, view, name_column):
     columns = ", ".join(f"c{index} {definition}" for index, definition in enumerate(COLUMN_DEFINITIONS))
-    names = [name for name in list_column_names(clients[0], view) if name not in ("table_catalog", "udt_catalog")]
+    installation_names = ("table_catalog", "udt_catalog", "tableowner")
+    names = [name for name in list_column_names(clients[0], view) if name not in installation_names]
     results = []
     for client in clients:
         client.execute_checked(f"CREATE TABLE described (id int PRIMARY KEY, {columns}, UNIQUE (c0, c1))")

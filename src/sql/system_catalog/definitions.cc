@@ -51,6 +51,7 @@ std::string FormatIndexColumn(const Table& table, const Index& index, size_t pos
 std::string FormatIndexDefinition(const Table& table, const Index& index, std::string_view table_name,
                                   const DeparseOptions& options) {
   std::vector<std::string> keys;
+  keys.reserve(index.columns.size());
   for (size_t position = 0; position < index.columns.size(); ++position) {
     keys.push_back(FormatIndexColumn(table, index, position, options) +
                    (index.options.empty() ? "" : FormatKeyOptions(index.options[position])));
@@ -111,6 +112,7 @@ std::optional<std::string> FormatReferencedExpression(std::string_view reference
       return FormatExpression(*index.predicate, table, options);
     if (!matches({kIndexKeys, index.oid})) continue;
     std::vector<std::string> keys;
+    keys.reserve(index.expressions.size());
     for (const Expression& key : index.expressions) keys.push_back(FormatExpression(key, table, options));
     return fmt::format("{}", fmt::join(keys, ", "));
   }
