@@ -93,7 +93,7 @@ std::optional<std::string> CatalogObjectResolver::FormatRelationName(Oid oid) {
     return QuoteName(view->schema, view->name, view->schema == "pg_catalog");
   }
   // By value, because the lookup may discard the part that holds them.
-  const auto format_name = [this](const std::pair<std::string, std::string> qualified_name) {
+  const auto format_name = [this](const std::pair<std::string, std::string>& qualified_name) {
     const auto& [schema, name] = qualified_name;
     return QuoteName(schema, name, catalog_.ResolveRelation({"", name})->key == MakeRelationKey({schema, name}));
   };
